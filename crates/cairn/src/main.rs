@@ -69,7 +69,11 @@ fn run(cli: Cli) -> Result<Exit> {
         false => runtime::for_client(matches!(cli.command, Command::Backup(_) | Command::Run(_)))?,
     };
     let context = Context::new(cli.options);
-    let exit = runtime.block_on(cli.command.run(&context));
+    let mut exit = runtime.block_on(cli.command.run(&context));
+    if context.has_fragile_change() {
+        output::note(&format!("warning: {}", cairn_ledger::lasting::FRAGILE_CHANGE));
+        exit = exit.map(|exit| if exit == Exit::Complete { Exit::Incomplete } else { exit });
+    }
     context.finish();
     // Everything that matters is durable by now, so don't wait for work that is stuck on a disk.
     runtime.shutdown_background();

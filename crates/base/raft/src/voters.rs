@@ -66,7 +66,28 @@ impl Voters {
         !self.current.is_empty() && self.sides().all(covers)
     }
 
+    /// Whether an entry that these voters have synced is still found after `old_disks` of them have lost it. A restarted voter
+    /// does without the word of one voter of five (see [`Self::is_witnessed`]), so that one mustn't be the last to have it.
+    pub fn outlasts(&self, old_disks: usize, has_synced: impl Fn(NodeId) -> bool) -> bool {
+        self.sides().all(|members| {
+            let unasked = (members.len() - 1).saturating_sub(members.len() / 2 + 1);
+            let holders = members.keys().filter(|&&node| has_synced(node)).count();
+            holders >= (old_disks + unasked + 1).min(members.len())
+        })
+    }
+
     fn sides(&self) -> impl Iterator<Item = &Members> {
         [&self.current, &self.outgoing].into_iter().filter(|members| !members.is_empty())
     }
+}
+
+#[test]
+fn an_entry_outlasts_old_disks_once_every_set_of_witnesses_has_a_voter_that_kept_it() {
+    let members =
+        |ids: std::ops::RangeInclusive<u32>| Members::from_iter(ids.map(|id| (NodeId(id), "".into())));
+    let needed =
+        |voters: &Voters, old_disks| (0..).find(|&last| voters.outlasts(old_disks, |node| node.0 <= last));
+    let settled = |count, old_disks| needed(&Voters::settled(members(1..=count)), old_disks).unwrap();
+    assert_eq!([settled(1, 2), settled(3, 1), settled(3, 2), settled(5, 1), settled(5, 2)], [1, 2, 3, 3, 4]);
+    assert_eq!(needed(&Voters { current: members(3..=7), outgoing: members(1..=5) }, 2), Some(6));
 }

@@ -119,11 +119,14 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             Some(Action::Clear(whose)) => clear(whose, stored, &before, context).await?,
             Some(Action::Set(settings)) => set(settings, stored, &before, context).await?,
         };
-        Ok((commands, ()))
+        let is_unchanged = commands.is_empty();
+        Ok((commands, is_unchanged))
     };
     if !matches!(args.action, None | Some(Action::Show)) {
         context.credential()?.require(cairn_env::Access::Managers)?;
-        ledger.decide(plan).await?;
+        if ledger.decide(plan).await? {
+            ledger.check_is_lasting().await?;
+        }
     }
     let policy = ledger.refresh_map().await?.settings.policy;
     let has_lock = ledger.map().await?.level >= Level::THIRD;

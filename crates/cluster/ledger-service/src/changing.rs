@@ -84,9 +84,12 @@ impl LedgerService {
         commands.push(last.command);
         ensure!(commands.iter().all(Command::is_change), Invalid, "that command takes no ticket");
         commands.iter().try_for_each(|command| command.check_access(peer))?;
+        let protects = commands.iter().any(Command::protects);
         let outcome =
             self.change_in_turn(peer, last.build, Some((ticket, rests_on_reading)), commands).await?;
-        Ok(outcome.map(|outcome| self.submitted(outcome, last.map_version, last.held_pieces)))
+        let Some(outcome) = outcome else { return Ok(None) };
+        let is_lasting = outcome.is_ok() && protects && self.until_lasting().await?;
+        Ok(Some(Submitted { is_lasting, ..self.submitted(outcome, last.map_version, last.held_pieces) }))
     }
 
     /// `None` if the ticket doesn't count. An earlier release sends none.

@@ -9,6 +9,7 @@ mod enrolment;
 mod guards;
 mod halting;
 mod large_packets;
+mod lasting;
 mod levels;
 mod liveness;
 mod long_replies;

@@ -59,6 +59,7 @@ impl LedgerService {
         self.on_leader(router, Self::submit);
         self.on_leader(router, Self::get_ticket);
         self.on_leader(router, Self::change);
+        self.on_leader(router, Self::is_lasting);
         self.on_leader(router, Self::heartbeat);
         self.on_leader(router, Self::report_activity);
         self.on_leader(router, Self::ask_turn);
@@ -198,7 +199,7 @@ impl LedgerService {
             Some(held) => (None, Some(self.pieces_of(ledger.map()).changes_from(&held))),
             None => (Some(ledger.map().clone()), None),
         };
-        Submitted { outcome, position: ledger.position(), map, map_changes }
+        Submitted { outcome, position: ledger.position(), map, map_changes, is_lasting: false }
     }
 
     async fn get_map_changes(self: Arc<Self>, _: Principal, request: GetMapChanges) -> Result<MapChanges> {

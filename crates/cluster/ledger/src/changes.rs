@@ -129,10 +129,15 @@ impl LedgerClient {
         mut earlier: Vec<Command>,
     ) -> Result<Option<Outcome>> {
         let _asked = Vec::from_iter(earlier.iter().map(|command| self.note_asking(command)));
+        let protects = earlier.iter().any(Command::protects);
         let Some(last) = earlier.pop() else { return Ok(Some(Outcome::Done)) };
         let (last, held) = self.request_for(last, None);
         let reply = unless_older(self.ask(Change { ticket, rests_on_reading, earlier, last }).await)?;
-        reply.flatten().map(|submitted| self.learn_outcome(&held, submitted)).transpose()
+        let Some(submitted) = reply.flatten() else { return Ok(None) };
+        if protects && submitted.outcome.is_ok() {
+            self.note_protection(submitted.is_lasting);
+        }
+        self.learn_outcome(&held, submitted).map(Some)
     }
 
     /// In the middle of an upgrade, the node that was asked may know no tickets.

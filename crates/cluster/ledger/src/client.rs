@@ -55,6 +55,7 @@ struct Known {
     seen_before: Seen,
     confirmed: Confirmed,
     has_answered: bool,
+    has_fragile_change: bool,
     /// Whom to ask while no leader is known. Requests that start together ask the same node.
     turn: usize,
 }
@@ -87,6 +88,7 @@ impl LedgerClient {
             seen_before: Seen::default(),
             confirmed: Confirmed::default(),
             has_answered: false,
+            has_fragile_change: false,
             turn: 0,
         };
         Self {
@@ -168,6 +170,15 @@ impl LedgerClient {
         }
         self.learn_position(submitted.position);
         submitted.outcome
+    }
+
+    /// Whether this client has made a change that protects data, and that old disks could still undo. See [`crate::lasting`].
+    pub fn has_fragile_change(&self) -> bool {
+        self.known.lock().has_fragile_change
+    }
+
+    pub(crate) fn note_protection(&self, is_lasting: bool) {
+        self.known.lock().has_fragile_change |= !is_lasting;
     }
 
     /// A position at or after every command that this client has committed.

@@ -12,6 +12,7 @@ pub mod digests;
 pub mod fleet;
 mod genesis;
 pub mod keeping;
+pub mod lasting;
 mod lease;
 pub mod level;
 pub mod map_pieces;

@@ -229,6 +229,9 @@ pub struct Submitted {
     pub map: Option<ClusterMap>,
     #[serde(default)]
     pub map_changes: Option<crate::map_pieces::MapChanges>,
+    /// For a change that [protects](Command::protects): it would outlast the promised old disks.
+    #[serde(default)]
+    pub is_lasting: bool,
 }
 
 /// Renews a writer's lease, outside the log. It fails as `Fenced` once the writer is closed.

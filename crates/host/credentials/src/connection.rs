@@ -106,6 +106,11 @@ impl Connection {
         Ok(ledger)
     }
 
+    /// See [`LedgerClient::has_fragile_change`].
+    pub fn has_fragile_change(&self) -> bool {
+        self.connected.get().is_some_and(|(ledger, ..)| ledger.has_fragile_change())
+    }
+
     /// Keeps what the command has learnt of the cluster, for the next one.
     pub fn finish(&self) {
         if let Some((ledger, known, seen, last, kept)) = self.connected.get()

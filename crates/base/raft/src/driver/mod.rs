@@ -7,7 +7,7 @@ mod proposing;
 mod status;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -224,6 +224,11 @@ impl<M: Machine> Raft<M> {
             }
             state.protocol.want_voters(wanted);
         });
+    }
+
+    /// On the leader: the nodes that have synced its log up to `index`.
+    pub fn holders_of(&self, index: Index) -> Result<BTreeSet<NodeId>> {
+        self.state.lock().protocol.holders_of(index).ok_or_else(|| self.not_leading())
     }
 
     /// On the leader: makes way for another voter.

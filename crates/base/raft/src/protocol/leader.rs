@@ -3,7 +3,10 @@
 //! Each follower has at most one append and one beat under way. Appends wait for its disk, so entries gather
 //! into batches by themselves. Beats don't, so a slow disk costs no election.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cairn_core::NodeId;
 
@@ -98,6 +101,14 @@ impl Protocol {
     pub fn established_at(&self) -> Option<Index> {
         let Role::Leader(leader) = &self.role else { return None };
         (self.commit >= leader.first_index).then_some(leader.first_index)
+    }
+
+    /// The nodes that are known to have synced the log up to `index`, or `None` if this node doesn't lead.
+    pub fn holders_of(&self, index: Index) -> Option<BTreeSet<NodeId>> {
+        let Role::Leader(leader) = &self.role else { return None };
+        let others = leader.followers.iter().map(|(&node, progress)| (node, progress.matched));
+        let all = others.chain([(self.me, self.saving.synced)]);
+        Some(all.filter(|&(_, synced)| synced >= index).map(|(node, _)| node).collect())
     }
 
     /// Moves towards these voters, for as long as this node leads.

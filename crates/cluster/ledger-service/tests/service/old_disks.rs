@@ -1,12 +1,14 @@
 //! More old disks at once than rule 20 bears. The ledger either finds its commits, or halts.
 
-use cairn_core::{NodeId, Principal};
-use cairn_ledger::{Command, Role, messages::Status};
+use cairn_core::{Code, NodeId, Principal};
+use cairn_ledger::{
+    Command, LedgerClient, Role, keeping::GetRetention, lasting::IsLasting, messages::Status,
+};
 use cairn_world::Image;
 use tokio::time::sleep;
 
 use crate::{
-    cluster::{Cluster, SECOND},
+    cluster::{Cluster, SECOND, seeds},
     for_each_seed,
 };
 
@@ -94,4 +96,55 @@ fn a_node_that_remembers_another_history_halts_the_ledger_and_applies_nothing_of
             assert!(ledger.hosts().iter().all(|host| host.name.starts_with("lost")));
         });
     }
+}
+
+/// Holds every snapshot of a new host, and says whether the hold was confirmed as lasting.
+async fn hold(cluster: &Cluster, name: &str) -> bool {
+    cluster.commit(name).await;
+    let admin = LedgerClient::new(cluster.admin.env().clone(), seeds());
+    let hold = Command::AddHold { name: name.into(), host: Some(name.into()), snapshots: Vec::new() };
+    admin.submit(hold).await.unwrap();
+    !admin.has_fragile_change()
+}
+
+/// Some voters miss the hold. Two that have it then return with old disks, and a third stays away.
+#[test]
+fn a_hold_is_called_lasting_only_if_it_outlasts_two_old_disks_and_an_absence() {
+    for missing in [1, 2] {
+        for_each_seed(10, async |world| {
+            let mut cluster = Cluster::found(world, 5).await;
+            cluster.admin.submit(Command::SetCode(Code { data: 1, parity: 2 })).await.unwrap();
+            let mut nodes = Vec::from_iter(cluster.ids());
+            nodes.sort_by_cached_key(|_| cluster.world.dice().roll());
+            let images = images(&cluster, &nodes[..2]);
+            nodes[5 - missing..].iter().for_each(|&node| cluster.node(node).process.crash());
+            let is_lasting = hold(&cluster, "case").await;
+            assert_eq!(is_lasting, missing == 1);
+
+            nodes.iter().for_each(|&node| cluster.node(node).process.crash());
+            roll_back(&mut cluster, &images);
+            nodes[3..].iter().for_each(|&node| cluster.restart(node));
+            let admin = LedgerClient::new(cluster.admin.env().clone(), seeds());
+            let is_kept = admin.ask(GetRetention).await.unwrap().holds.0.contains_key("case");
+            assert_eq!(is_kept, is_lasting);
+        });
+    }
+}
+
+#[test]
+fn a_hold_lasts_with_one_voter_and_with_two_of_three_unless_the_code_bears_two_old_disks() {
+    for_each_seed(3, async |world| assert!(hold(&Cluster::found(world, 1).await, "case").await));
+    for_each_seed(3, async |world| {
+        let mut cluster = Cluster::found(world, 3).await;
+        for parity in [1, 2] {
+            cluster.admin.submit(Command::SetCode(Code { data: 1, parity })).await.unwrap();
+            assert!(hold(&cluster, &format!("all{parity}")).await);
+            cluster.node(NodeId(3)).process.crash();
+            assert_eq!(hold(&cluster, &format!("two{parity}")).await, parity == 1);
+            assert_eq!(cluster.admin.ask(IsLasting).await.unwrap(), parity == 1);
+            cluster.restart(NodeId(3));
+            cluster.until_healthy().await;
+            assert!(cluster.admin.ask(IsLasting).await.unwrap());
+        }
+    });
 }

@@ -1,0 +1,51 @@
+//! A change that protects data counts as made only once it would outlast the old disks that the cluster promises to bear
+//! (rule 20). A bare majority of the voters commits it, and two old disks and one absence could then undo it unnoticed.
+
+use cairn_core::{ErrorKind, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::{Command, LedgerClient, leader_rpc};
+
+/// What to tell a person if [`LedgerClient::has_fragile_change`].
+pub const FRAGILE_CHANGE: &str = "the change is in force, but too few nodes have confirmed it, so it would be lost if some of \
+     them came back with old disks. Start the nodes that are down, or finish their upgrade; it is safe once `cairn status` says \
+     healthy";
+
+/// Asks whether all that has been committed would outlast the promised old disks. The leader waits for that while it can hope for it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct IsLasting;
+leader_rpc!(IsLasting, "ledger.is_lasting", Managers, bool);
+
+impl Command {
+    /// Whether data or its secrecy may be lost if this command is. Every change of rules counts, since few only shorten them.
+    pub fn protects(&self) -> bool {
+        self.revokes()
+            || matches!(
+                self,
+                Self::AddHold { .. }
+                    | Self::SetLock(_)
+                    | Self::Undelete(_)
+                    | Self::SetPolicy(_)
+                    | Self::SetRules { .. }
+                    | Self::RemoveHost(_)
+            )
+    }
+
+    /// Whether it does nothing but shut a credential out.
+    pub fn revokes(&self) -> bool {
+        matches!(self, Self::RevokeHost(_) | Self::RevokeOperator(_))
+    }
+}
+
+impl LedgerClient {
+    /// For a command that finds its protection already in place. An earlier run may have left that fragile.
+    pub async fn check_is_lasting(&self) -> Result<()> {
+        let is_lasting = match self.ask(IsLasting).await {
+            // A leader of the previous release can't tell.
+            Err(error) if error.is(ErrorKind::Newer) => false,
+            answer => answer?,
+        };
+        self.note_protection(is_lasting);
+        Ok(())
+    }
+}
