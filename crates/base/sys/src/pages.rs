@@ -3,29 +3,23 @@
 use std::{fs::File, ops::Range, os::fd::AsRawFd, ptr};
 
 use rustix::{
-    fs::{fstat, fstatfs, major},
     mm::{MapFlags, ProtFlags, mmap, munmap},
     param::page_size,
 };
 
-const BTRFS_MAGIC: u32 = 0x9123_683e;
-
 /// Whole pages. It is empty if the kernel won't say: for a file that can't be mapped, or that we may not write.
-pub fn uncached(file: &File, range: Range<u64>) -> Vec<Range<u64>> {
+///
+/// A file system that lies on another, such as an overlay, has none of its own pages cached. Saying that the file
+/// `has_own_pages` only saves time. Asking the file for that could wait for a server.
+pub fn uncached(file: &File, range: Range<u64>, has_own_pages: bool) -> Vec<Range<u64>> {
     let page = page_size() as u64;
     let start = range.start - range.start % page;
     let len = (range.end - start) as usize;
     let pages = (len as u64).div_ceil(page);
-    // Most files are cached whole or not at all, which takes no mapping to find out. A file system that lies on
-    // another, such as an overlay, has none of its own pages cached, and no real device. Nor has Btrfs a real one. Asking
-    // for the kind comes last, since ext4 then adds up its free blocks under one lock.
-    let has_own_pages = || {
-        fstat(file).is_ok_and(|found| major(found.st_dev) != 0)
-            || fstatfs(file).is_ok_and(|found| found.f_type as u32 == BTRFS_MAGIC)
-    };
+    // Most files are cached whole or not at all, which takes no mapping to find out.
     match count_pages(file, start, len as u64).filter(|_| len > 0) {
         Some((cached, _)) if cached == pages => return Vec::new(),
-        Some((0, _)) if has_own_pages() => return Vec::from_iter(Some(start..start + pages * page)),
+        Some((0, _)) if has_own_pages => return Vec::from_iter(Some(start..start + pages * page)),
         _ => {}
     }
     let mut states = vec![1u8; pages as usize];

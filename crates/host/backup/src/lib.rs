@@ -53,7 +53,7 @@ pub use cairn_source::{
 use cairn_source::{
     mounts::{self, Mounts, Role, Table},
     selection::Selection,
-    trust::Trust,
+    trust::{SettleTime, Trust},
     unchanged::Lists,
     watch,
 };
@@ -552,6 +552,7 @@ impl passes::Source for Reading<'_> {
         let uptime = earlier.and_then(|it| it.surroundings).map(|it| it.encode()).unwrap_or_default();
         let mut trust = Trust::new(self.request.trusted_devices.clone(), &uptime)
             .at_level(level)
+            .settling_for(SettleTime::from_environment()?)
             .sharing_closed_folders(self.request.shares_closed_folders);
         if let SourceKind::Files(files) = &source.kind {
             trust = trust.reading(&files.stand_ins);

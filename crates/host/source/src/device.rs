@@ -1,12 +1,10 @@
-//! Asks the kernel where things lie on a block device, and whether it is being written to.
+//! Asks the kernel where things lie on a block device, and who else may write to it.
 
 use std::{
     ffi::OsStr,
     fs,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
-    thread,
-    time::Duration,
 };
 
 pub use cairn_sys::extents;
@@ -16,16 +14,6 @@ pub fn name(device: u64) -> Option<String> {
     let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
     let link = fs::read_link(format!("/sys/dev/block/{major}:{minor}")).ok()?;
     link.file_name()?.to_str().map(String::from)
-}
-
-/// Waits for a moment at which no write to the device is under way, and says whether none came within a tenth of a second.
-pub fn stays_busy_writing(device: u64) -> bool {
-    let Some(name) = name(device) else { return false };
-    let is_busy = |counts: String| counts.split_whitespace().nth(1) != Some("0");
-    (0..100).all(|waits| {
-        thread::sleep(Duration::from_millis(waits.min(1)));
-        fs::read_to_string(format!("/sys/class/block/{name}/inflight")).is_ok_and(is_busy)
-    })
 }
 
 /// Parts of the paths in sysfs of disks that other machines may share: iSCSI, Fibre Channel, NVMe over fabrics, Ceph.

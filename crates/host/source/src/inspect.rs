@@ -196,13 +196,27 @@ fn extended(directory: BorrowedFd, name: &[u8], flags: AtFlags) -> Result<(Statu
     Ok((status, found.stx_attributes.contains(fs::StatxAttributes::MOUNT_ROOT)))
 }
 
+/// The kind of file system, as a number of `linux/magic.h`. A file server is asked for its free space by this.
+pub fn magic_number(file: BorrowedFd) -> Option<u32> {
+    timed(|| fs::fstatfs(file)).ok().map(|found| found.f_type as u32)
+}
+
+/// When `name` was created, if its file system says, and its mtime.
+pub fn birth_and_mtime(directory: BorrowedFd, name: &[u8]) -> Result<(Option<Time>, Time)> {
+    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT;
+    let found = ask(|| fs::statx(directory, name, flags, fs::StatxFlags::BTIME | fs::StatxFlags::MTIME))?;
+    let [born, mtime] = [found.stx_btime, found.stx_mtime]
+        .map(|time| Time { seconds: time.tv_sec, nanoseconds: time.tv_nsec });
+    Ok(((found.stx_mask & fs::StatxFlags::BTIME.bits() != 0).then_some(born), mtime))
+}
+
 /// Whether something is mounted on `name`. Kernels before 5.8 don't tell.
 pub fn is_mount_point(directory: BorrowedFd, name: &[u8]) -> bool {
     extended(directory, name, AtFlags::SYMLINK_NOFOLLOW).is_ok_and(|(_, is_root)| is_root)
 }
 
-/// The device and inode that a path leads to, without asking any server.
-pub fn remembered_identity(path: &std::path::Path) -> Option<(u64, u64)> {
+/// The device and inode that a link in `/proc/self/fd` leads to, without asking any server.
+fn remembered_identity(path: &std::path::Path) -> Option<(u64, u64)> {
     let found = fs::statx(fs::CWD, path, AtFlags::STATX_DONT_SYNC, fs::StatxFlags::INO).ok()?;
     Some((fs::makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino))
 }

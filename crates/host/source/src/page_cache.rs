@@ -34,6 +34,8 @@ const LEAST_ALIGNMENT: usize = 4096;
 pub struct Medium {
     file: Served,
     way: Way,
+    /// See [`uncached`].
+    pub has_own_pages: bool,
     /// The same file, opened for direct reads when the first is due.
     direct: OnceLock<Option<Served>>,
 }
@@ -59,7 +61,7 @@ impl Medium {
         } else {
             Way::Uncached
         };
-        Ok(Self { file: file.into(), way, direct: OnceLock::new() })
+        Ok(Self { file: file.into(), way, has_own_pages: false, direct: OnceLock::new() })
     }
 
     /// What the offset, the length and the memory of [`Self::read_direct`] must be multiples of.
@@ -76,7 +78,7 @@ impl Medium {
     pub fn missing(&self, range: &Range<u64>) -> Vec<Range<u64>> {
         // A longer range is a run of holes.
         let range = range.start..range.end.min(range.start + WINDOW_BYTES);
-        if self.shows_cache() { uncached(&self.file, range) } else { vec![range] }
+        if self.shows_cache() { uncached(&self.file, range, self.has_own_pages) } else { vec![range] }
     }
 
     /// Reads past the page cache, which saves the processor a copy and the making and freeing of each page. A file
@@ -98,7 +100,12 @@ impl Medium {
     /// The same file, with every read going to the disk. `None` if its file system has no direct reads or writes.
     pub fn past_cache(&self) -> Option<Self> {
         let way = Way::Direct { alignment: self.alignment() as usize };
-        Some(Self { file: self.reopen_direct()?.into(), way, direct: OnceLock::new() })
+        Some(Self {
+            file: self.reopen_direct()?.into(),
+            way,
+            has_own_pages: self.has_own_pages,
+            direct: OnceLock::new(),
+        })
     }
 
     fn reopen_direct(&self) -> Option<File> {
@@ -177,7 +184,7 @@ pub fn bytes_seen_by_cache(file: &File, size: u64) -> u64 {
         let cached = |start: u64| {
             let end = size.min(start + WINDOW_BYTES);
             let missing =
-                uncached(file, start..end).into_iter().map(|range| range.end.min(end) - range.start);
+                uncached(file, start..end, false).into_iter().map(|range| range.end.min(end) - range.start);
             end - start - missing.sum::<u64>()
         };
         windows.map(cached).sum()
@@ -185,5 +192,5 @@ pub fn bytes_seen_by_cache(file: &File, size: u64) -> u64 {
 }
 
 pub fn is_cached(file: &File, offset: u64) -> bool {
-    uncached(file, offset..offset.saturating_add(1)).is_empty()
+    uncached(file, offset..offset.saturating_add(1), false).is_empty()
 }

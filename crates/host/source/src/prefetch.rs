@@ -4,6 +4,8 @@ use std::{fs::File, num::NonZeroU64, ops::Range};
 
 use rustix::fs::{Advice, fadvise};
 
+use crate::page_cache::Medium;
+
 /// The kernel cuts each piece of advice to the device's window for reading ahead, which is at least this by default.
 const PIECE_BYTES: u64 = 128 << 10;
 /// Most disks take this much in one request, which leaves more of their queue for other places to choose from.
@@ -16,8 +18,11 @@ pub struct Prefetch {
 }
 
 impl Prefetch {
-    pub fn new(file: &File, size: u64) -> Option<Self> {
-        let prefetch = Self { uncached: cairn_sys::uncached(file, 0..size), file: file.try_clone().ok()? };
+    pub fn new(file: &Medium, size: u64) -> Option<Self> {
+        let prefetch = Self {
+            uncached: cairn_sys::uncached(file, 0..size, file.has_own_pages),
+            file: file.try_clone().ok()?,
+        };
         prefetch.uncached.iter().for_each(|range| request(file, range.clone()));
         Some(prefetch)
     }

@@ -10,6 +10,7 @@ use std::{
     },
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::Instant,
 };
 
 use bytes::Bytes;
@@ -85,6 +86,8 @@ pub struct Part {
     holes: Vec<Range<u64>>,
     /// It was read by a backup that was stopped.
     is_recalled: bool,
+    /// It was read while a direct write may have been on its way.
+    awaits_direct_write: bool,
     /// What was kept of the last version without being read.
     unread: Vec<Range<u64>>,
 }
@@ -99,7 +102,7 @@ impl<'a> OpenFile<'a> {
             return Err(io::Error::other("it was replaced by another kind of file"));
         }
         reader.report.observer.reading(&|| folder.path_of(&name));
-        let file = Medium::new(file.into(), &status)?;
+        let mut file = Medium::new(file.into(), &status)?;
         let (size, assurance) = match file_type {
             FileType::BlockDevice => (
                 seek(&*file, SeekFrom::End(0))?,
@@ -107,6 +110,7 @@ impl<'a> OpenFile<'a> {
             ),
             _ => (status.size, reader.trust.settle(&file, &status)),
         };
+        file.has_own_pages = assurance.has_own_pages;
         if assurance.is_generated && !status.is_readable_by_all() {
             // Reading `/proc/kmsg` takes its messages from the log's owner, and `/proc/kcore` is terabytes long.
             return Err(io::Error::other("it is a private file of the kernel; exclude it, or use -x"));
@@ -126,7 +130,7 @@ impl<'a> OpenFile<'a> {
         let cut = FileCut::new(reader.cutter, old, privacy).with_other_names(status.has_other_names);
         let watched = match file_type {
             FileType::BlockDevice => Some(status.represented_device),
-            _ => assurance.awaits_direct_write.then_some(status.device),
+            _ => assurance.direct_write_deadline.map(|_| status.device),
         };
         let writes = watched.and_then(|device| Some((device, Writes::to(device)?)));
         let version = assurance
@@ -138,7 +142,7 @@ impl<'a> OpenFile<'a> {
                 let naming = (is_public, reader.cutter.level);
                 Version::of(&(path, scope, status.stamp.inode, times, size, naming))
             });
-        let unchanged = Unchanged::of(reader, &file, &status, old);
+        let unchanged = assurance.is_local.then(|| Unchanged::of(reader, &file, &status, old)).flatten();
         let mut content = FileContent::new(reader, file, &status, size, assurance.is_local);
         // Under a limit, a wide sweep would take the whole disk for seconds at a time.
         content.is_read_whole =
@@ -215,10 +219,20 @@ impl<'a> OpenFile<'a> {
     }
 
     pub fn read(&self, outbox: &mut Outbox<'a>, buffer: &mut Vec<u8>, range: Range<u64>) -> io::Result<Part> {
+        let awaits_direct_write =
+            self.assurance.direct_write_deadline.is_some_and(|end| Instant::now() < end);
         let holes = if self.size <= INLINE_BYTES { Vec::new() } else { self.holes_in(&range) };
         if let Some((extent, checksum)) = self.recall(&range) {
             let content = Content::Extent(extent);
-            return Ok(Part { range, content, checksum, holes, unread: Vec::new(), is_recalled: true });
+            return Ok(Part {
+                range,
+                content,
+                checksum,
+                holes,
+                unread: Vec::new(),
+                is_recalled: true,
+                awaits_direct_write,
+            });
         }
         let mut sum = Digest::new(CrcAlgorithm::Crc64Nvme);
         let (content, unread) = match self.size {
@@ -231,7 +245,7 @@ impl<'a> OpenFile<'a> {
             let version = self.version.as_ref().filter(|_| self.assurance.writes_show && unread.is_empty());
             resumption.note(version, &range, content.extent(), checksum);
         }
-        Ok(Part { range, content, checksum, holes, unread, is_recalled: false })
+        Ok(Part { range, content, checksum, holes, unread, is_recalled: false, awaits_direct_write })
     }
 
     fn read_inline(&self, sum: &mut Digest) -> io::Result<Content> {
@@ -393,13 +407,14 @@ impl<'a> OpenFile<'a> {
         {
             return Ok((content, Verdict::Torn));
         }
+        let no_write_began = after.is_unchanged_since(&self.status) && self.assurance.later_writes_show;
         if after.is_unchanged_since(&self.status) {
             let is_idle_device = || {
                 self.writes.as_ref().is_some_and(|(device, then)| Writes::to(*device).as_ref() == Some(then))
             };
             // The last backup's read serves as the other one.
             let is_as_before = self.old.is_some() && self.old == content.extent();
-            if self.assurance.later_writes_show || is_as_before || is_idle_device() {
+            if is_as_before || is_idle_device() {
                 return Ok((content, Verdict::Consistent));
             }
         }
@@ -408,7 +423,7 @@ impl<'a> OpenFile<'a> {
         let is_overwritten = after.file_type == FileType::RegularFile
             && after.size == self.status.size
             && after.mtime() != self.status.mtime();
-        for part in parts {
+        for part in parts.iter().filter(|part| !no_write_began || part.awaits_direct_write) {
             let is_cold =
                 || !self.content.missing(&stretches(&part.range, &part.holes, &part.unread)).is_empty();
             let is_futile = is_overwritten && self.content.is_large && is_cold();
@@ -448,7 +463,7 @@ impl<'a> OpenFile<'a> {
                 .forget(&(range.start..range.end.next_multiple_of(self.content.file.alignment())));
         }
         let stretches = stretches(range, holes, unread);
-        match self.assurance.awaits_direct_write {
+        match part.awaits_direct_write {
             true => self.content.read_from_disk(&stretches, add_up),
             false => self.content.read(&stretches, || false, add_up),
         }?;

@@ -43,17 +43,6 @@ impl Drop for Page {
     }
 }
 
-/// Takes a file's clean pages out of the cache, just as a shortage of memory does.
-pub fn evict(file: &fs::File, len: usize) {
-    // SAFETY: it is a new mapping, which nothing reads, and it ends here.
-    unsafe {
-        let flags = MapFlags::SHARED | MapFlags::POPULATE;
-        let pages = mmap(std::ptr::null_mut(), len, ProtFlags::READ, flags, file, 0).unwrap();
-        rustix::mm::madvise(pages, len, rustix::mm::Advice::LinuxPageOut).unwrap();
-        munmap(pages, len).unwrap();
-    }
-}
-
 fn host_in(folder: &Path) -> Host {
     let host = Host { source: tempfile::tempdir_in(folder).unwrap(), ..Host::new() };
     host.write("file", [0; 4096]);

@@ -15,6 +15,7 @@ mod renaming;
 mod resuming;
 mod rig;
 mod selecting;
+mod settling;
 mod shapes;
 mod share;
 mod trusting;
@@ -158,6 +159,8 @@ struct Host {
     on_start: Option<Prelude>,
     /// For the next pass, in place of what the last one recorded.
     trust: Option<Trust>,
+    /// Zero, so that a file which was just made gets a stamp.
+    settle_time: SettleTime,
     uptime: Vec<u8>,
     /// Where the service that records writes would listen.
     socket: PathBuf,
@@ -185,6 +188,7 @@ impl Host {
             on_open: None,
             on_start: None,
             trust: None,
+            settle_time: SettleTime(Duration::ZERO),
             uptime: Vec::new(),
             socket: PathBuf::new(),
             level: Level::NEWEST,
@@ -239,7 +243,8 @@ impl Host {
         (setup.signatures, setup.days) = (signatures.as_ref(), self.days);
         (setup.destination, setup.parent, setup.cache) =
             (Some(&self.store as _), self.parent, cache.as_ref());
-        setup.trust = self.trust.take().unwrap_or_else(|| Trust::new(Vec::new(), &self.uptime));
+        let trust = self.trust.take().unwrap_or_else(|| Trust::new(Vec::new(), &self.uptime));
+        setup.trust = trust.settling_for(self.settle_time);
         (setup.level, setup.progress) = (self.level, self.store.progress.as_deref());
         setup.lists = Some(Lists::new(self.cache.path(), self.socket.clone(), SourceId(1), false));
         let (root, made_inventory) = setup.run(|stages| {

@@ -40,7 +40,8 @@ fn cold_files_of_any_shape_are_saved_exactly() {
 
 /// A disk that nothing else writes to, with a table that is open for direct writes. Also returns where that lies on it.
 fn database(len: usize) -> Option<(Rig, fs::File, u64)> {
-    let rig = Rig::with("mkfs.ext4 debugfs")?;
+    let mut rig = Rig::with("mkfs.ext4 debugfs")?;
+    rig.host.settle_time = SettleTime::default();
     rig.run("mkfs.ext4 -b 4096 -O ^has_journal -E lazy_itable_init=0 image 32M; mount image $M");
     rig.host.write("table", noise(1, len));
     make_cold(&rig.host.path("table"));
@@ -127,26 +128,6 @@ fn a_device_is_read_once_unless_it_or_its_image_was_written_to() {
     let times = [None, Some(&*device), Some(&*image)].map(&mut times_read);
     rig.run(&format!("losetup --detach {}", device.display()));
     assert_eq!(times, [1, 2, 2].map(Some));
-}
-
-#[test]
-fn a_fresh_file_that_the_kernel_has_evicted_gets_a_stamp() {
-    let mut host = Host::new();
-    host.write("file", noise(1, LEN));
-    let file = fs::File::open(host.path("file")).unwrap();
-    file.sync_all().unwrap();
-    if cairn_sys::cached_or_evicted_bytes(&file, 1).is_none_or(|bytes| bytes == 0) {
-        return eprintln!("skipped: it takes Linux 6.5, and no overlay");
-    }
-    super::mapping::evict(&file, LEN);
-    assert!(!cairn_sys::uncached(&file, 0..LEN as u64).is_empty());
-    host.back_up();
-    assert!(host.entry(&host.path("file")).stamp.is_some());
-    // A direct write takes away the kernel's note of that page.
-    let direct =
-        fs::File::options().write(true).custom_flags(libc::O_DIRECT).open(host.path("file")).unwrap();
-    direct.write_all_at(&memmap2::MmapMut::map_anon(4096).unwrap(), 8192).unwrap();
-    assert!(bytes_seen_by_cache(&file, LEN as u64) < LEN as u64);
 }
 
 #[test]

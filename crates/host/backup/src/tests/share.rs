@@ -7,7 +7,7 @@ use std::{
 
 use fuser::{
     BackgroundSession, Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo,
-    LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyEntry, ReplyOpen, Request,
+    LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyEntry, ReplyOpen, ReplyStatfs, Request,
 };
 
 use super::*;
@@ -21,6 +21,8 @@ pub struct Server {
     pub folders_second: Option<u64>,
     /// Reads of files and symlinks called `hung…` wait here, until they are dropped.
     pub unanswered: Arc<Mutex<Vec<ReplyData>>>,
+    /// How often it was asked for its free space.
+    pub space_requests: Arc<AtomicU64>,
     /// By their inode numbers, from 1.
     pub paths: Mutex<Vec<(PathBuf, FileType)>>,
     /// What each handle had when it was opened.
@@ -36,6 +38,7 @@ impl Server {
             has_ctimes: true,
             folders_second: None,
             unanswered: Arc::default(),
+            space_requests: Arc::default(),
             paths,
             files: Mutex::default(),
             listings: Mutex::default(),
@@ -108,6 +111,11 @@ impl Filesystem for Server {
         }
     }
 
+    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
+        self.space_requests.fetch_add(1, Relaxed);
+        reply.statfs(0, 0, 0, 0, 0, 512, 255, 0);
+    }
+
     fn readlink(&self, _: &Request, inode: INodeNo, reply: ReplyData) {
         if file_name(&self.path(inode)).starts_with("hung") {
             return self.unanswered.lock().push(reply);
@@ -164,6 +172,23 @@ impl Filesystem for Server {
         }
         reply.ok();
     }
+}
+
+#[test]
+fn a_server_is_not_asked_for_its_free_space_for_each_file() {
+    let requests = [1, 20].map(|files| {
+        let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
+        for number in 0..files {
+            fs::write(served.path().join(number.to_string()), noise(number, 600 << 10)).unwrap();
+        }
+        let server = Server::of(served.path(), Duration::ZERO);
+        let requests = server.space_requests.clone();
+        let _mounted = server.mount(host.source.path())?;
+        assert_eq!(host.back_up().read.len() as u64, files);
+        Some(requests.load(Relaxed))
+    });
+    // Each look at the folder may ask.
+    assert!(requests[1] <= requests[0].map(|one| one + 5), "{requests:?}");
 }
 
 #[test]

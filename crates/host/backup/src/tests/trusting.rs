@@ -212,21 +212,6 @@ fn the_page_cache_keeps_what_it_had_and_nothing_that_the_backup_read() {
 }
 
 #[test]
-fn a_cached_file_that_is_open_for_direct_writes_gets_no_stamp() {
-    let Some(mut rig) = Rig::with("mkfs.ext4 losetup") else { return };
-    rig.run("mkfs.ext4 -b 4096 image 16M; mount image $M");
-    ["guest", "plain", "table"].iter().for_each(|name| rig.host.write(name, [1; 64 << 10]));
-    let device = rig.run("losetup --direct-io=on --find --show $M/guest");
-    let _writer =
-        fs::File::options().write(true).custom_flags(libc::O_DIRECT).open(rig.host.path("table")).unwrap();
-    rig.run("cat $M/guest $M/table >/dev/null");
-    rig.host.back_up();
-    let read = rig.host.back_up().read;
-    rig.run(&format!("losetup --detach {device}"));
-    assert_eq!(read, ["guest", "table"]);
-}
-
-#[test]
 fn every_file_is_read_once_when_the_level_lets_flags_be_saved() {
     let mut host = Host::new();
     host.write("file", [1; 5000]);

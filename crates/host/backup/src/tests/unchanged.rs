@@ -151,7 +151,7 @@ fn a_cold_file_stays_cold_and_gives_up_little_more_than_its_changes() {
         disk.back_up();
         assert!((sectors_read(&disk) - before) * 512 < LEN / 8, "{kind}");
         let file = fs::File::open(disk.rig.host.path("file")).unwrap();
-        assert_eq!(cairn_sys::uncached(&file, 0..LEN).first(), Some(&(0..LEN)), "{kind}");
+        assert_eq!(cairn_sys::uncached(&file, 0..LEN, false).first(), Some(&(0..LEN)), "{kind}");
         assert!(disk.is_saved());
     }
 }

@@ -78,33 +78,6 @@ fn a_file_from_the_future_is_read_once() {
     assert!(rig.host.back_up().read.is_empty());
 }
 
-/// The writer is a process of its own. A descriptor of ours would live on in any process that another test is starting.
-#[test]
-fn a_file_that_is_open_for_direct_writes_gets_no_stamp_after_one() {
-    use std::{
-        io::Write,
-        process::{Command, Stdio},
-    };
-
-    let Some(mut rig) = rig_on("ext4") else { return };
-    let mut writer = Command::new("dd")
-        .args(["of=file", "oflag=direct", "conv=notrunc", "bs=4096", "iflag=fullblock"])
-        .current_dir(rig.host.source.path())
-        .stdin(Stdio::piped())
-        .spawn()
-        .unwrap();
-    writer.stdin.as_mut().unwrap().write_all(&[b'x'; 4096]).unwrap();
-    rig.run("timeout 60 sh -c \"until grep -q x $M/file; do sleep 0.01; done\"");
-    // In a container a new file that isn't cached would get no stamp anyway.
-    rig.run("warm");
-    rig.host.back_up();
-    assert_eq!(rig.host.entry(&rig.host.path("file")).stamp, None);
-    writer.kill().and_then(|()| writer.wait()).unwrap();
-    rig.run("warm");
-    rig.host.back_up();
-    assert!(rig.host.entry(&rig.host.path("file")).stamp.is_some());
-}
-
 #[test]
 fn a_device_is_read_past_its_page_cache() {
     let Some(mut rig) = Rig::with("losetup") else { return };
@@ -120,22 +93,6 @@ fn a_device_is_read_past_its_page_cache() {
     rig.run(&format!("losetup --detach {}", device.display()));
     assert!(outcome.unwrap().flaws.is_empty());
     assert!(rig.host.content(&rig.host.entry(&device)) == noise(2, 1_000_448));
-}
-
-/// The kernel tells such a user that every page is cached, which would rule a direct write out.
-#[test]
-fn a_user_who_may_only_read_a_new_file_gives_it_no_stamp() {
-    use std::os::unix::fs::PermissionsExt;
-
-    let Some(mut rig) = rig_on("ext4") else { return };
-    rig.run("unmount; mount image $M; chmod 644 $M/file; rmdir $M/lost+found");
-    fs::set_permissions(&rig.host.cache, fs::Permissions::from_mode(0o777)).unwrap();
-    let as_nobody = || {
-        rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(65534)).unwrap();
-        assert!(rig.host.back_up().flaws.is_empty());
-    };
-    thread::scope(|scope| drop(scope.spawn(as_nobody)));
-    assert_eq!(rig.host.entry(&rig.host.path("file")).stamp, None);
 }
 
 #[test]

@@ -4,24 +4,18 @@
 //! A file's forerunner only offers its chunks. The file is still read, because a rename moves the ctime and so
 //! hides any write. Renaming a folder touches nothing inside it, so those names are compared by stamp as usual.
 
-use std::{
-    os::fd::{AsFd, BorrowedFd},
-    sync::Arc,
-};
+use std::{os::fd::AsFd, sync::Arc};
 
 use cairn_format::{
     chunk::ChunkRef,
     tree::{Entry, Extent, Kind, Time},
 };
 use cairn_sys::{Mounts, open_beneath};
-use rustix::{
-    fs::{AtFlags, OFlags, StatxFlags, statx},
-    io::Errno,
-};
+use rustix::{fs::OFlags, io::Errno};
 
 use super::found::Found;
 use crate::{folder::Folder, series::undated, stages::Stages, store::Namesake};
-use cairn_source::inspect::Status;
+use cairn_source::inspect::{self, Status};
 
 pub fn listing_of(entry: &Entry) -> Option<ChunkRef> {
     if let Kind::Directory(listing) = entry.kind { Some(listing) } else { None }
@@ -89,7 +83,10 @@ impl Forerunners<'_> {
         }
         let mut namesakes = self.stages.inventory.namesakes(inode);
         if !namesakes.is_empty() {
-            let born = folder.descriptor().ok().and_then(|open| birth_of(open.as_fd(), name));
+            let born = folder
+                .descriptor()
+                .ok()
+                .and_then(|open| inspect::birth_and_mtime(open.as_fd(), name).ok()?.0);
             namesakes.retain(|old| is_same_file(&old.entry, status, born));
         }
         namesakes
@@ -134,10 +131,4 @@ fn stays_in_mount(from: &Arc<Folder>, mut path: &[u8]) -> bool {
         }
     }
     true
-}
-
-fn birth_of(directory: BorrowedFd, name: &[u8]) -> Option<Time> {
-    let found = statx(directory, name, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::BTIME).ok()?;
-    let born = Time { seconds: found.stx_btime.tv_sec, nanoseconds: found.stx_btime.tv_nsec };
-    (found.stx_mask & StatxFlags::BTIME.bits() != 0).then_some(born)
 }

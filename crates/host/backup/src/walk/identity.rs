@@ -4,7 +4,7 @@
 use std::os::fd::BorrowedFd;
 
 use cairn_format::tree::{Entry, Kind, Stamp, Time};
-use cairn_source::inspect::{Status, link_target};
+use cairn_source::inspect::{Status, link_target, magic_number};
 use rustix::fs::FileType;
 
 use super::moment::{Birth, Moment};
@@ -42,7 +42,7 @@ impl Identity {
 /// Whether a server's inode numbers are known to follow the files. Others may belong to the paths.
 pub fn numbers_by_file(folder: BorrowedFd) -> bool {
     const NFS_MAGIC: u32 = 0x6969;
-    rustix::fs::fstatfs(folder).is_ok_and(|found| found.f_type as u32 == NFS_MAGIC)
+    magic_number(folder) == Some(NFS_MAGIC)
 }
 
 /// A folder at which another device or mount begins.

@@ -3,12 +3,9 @@
 use std::os::fd::BorrowedFd;
 
 use cairn_format::tree::Time;
-use rustix::{
-    fs::{AtFlags, StatxFlags, fstatfs, statx},
-    time::{ClockId, clock_gettime},
-};
+use cairn_source::{inspect, trust::FileSystem};
+use rustix::time::{ClockId, clock_gettime};
 
-const OVERLAY_MAGIC: u32 = 0x794c_7630;
 /// A ctime this far ahead comes from another clock, or from before ours was set back.
 const FUTURE_SECONDS: i64 = 5;
 
@@ -46,16 +43,10 @@ impl Moment {
 
     /// When `name` was created, compared with this moment.
     pub fn birth_of(self, directory: BorrowedFd, name: &[u8]) -> Birth {
-        let wanted = StatxFlags::BTIME | StatxFlags::MTIME;
-        let Ok(found) = statx(directory, name, AtFlags::SYMLINK_NOFOLLOW, wanted) else {
-            return Birth::Before;
-        };
-        let [born, written] = [found.stx_btime, found.stx_mtime]
-            .map(|time| Time { seconds: time.tv_sec, nanoseconds: time.tv_nsec });
-        let born = (found.stx_mask & StatxFlags::BTIME.bits() != 0).then_some(born);
+        let Ok((born, written)) = inspect::birth_and_mtime(directory, name) else { return Birth::Before };
         let is_after = |time| time > self.exact && !Self::now().is_far_before(time);
         // Renaming a file of an overlay's lower layer copies it, with a new time of birth.
-        let is_overlay = || fstatfs(directory).is_ok_and(|found| found.f_type as u32 == OVERLAY_MAGIC);
+        let is_overlay = || FileSystem::of(directory) == FileSystem::Overlay;
         match born {
             Some(born) if !is_after(born) => Birth::Before,
             Some(_) if !is_overlay() => Birth::After,

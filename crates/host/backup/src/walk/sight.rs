@@ -232,6 +232,5 @@ fn hides_subvolume(site: &Site, name: &[u8], standing: Standing, status: &Status
 
 /// Each subvolume has a device number of its own, though it is part of its parent's file system.
 fn is_subvolume(above: BorrowedFd, status: &Status) -> bool {
-    SUBVOLUME_INODES.contains(&status.stamp.inode)
-        && rustix::fs::fstatfs(above).is_ok_and(|found| found.f_type as u32 == BTRFS_MAGIC)
+    SUBVOLUME_INODES.contains(&status.stamp.inode) && inspect::magic_number(above) == Some(BTRFS_MAGIC)
 }

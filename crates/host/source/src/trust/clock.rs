@@ -14,8 +14,8 @@ const SECOND: i128 = 1000 * MILLISECOND;
 const MOST_WAITS: usize = 25;
 /// Linux writes a page back after about 30 s, and after ten minutes in laptop mode.
 const LONGEST_DIRTY: i128 = 3600 * SECOND;
-/// A disk gives up on a request after 30 s.
-const LONGEST_WRITE: i128 = 30 * SECOND;
+/// A ctime that is further ahead than this wasn't set by the clock as it runs now.
+const FAR_AHEAD: i128 = 30 * SECOND;
 
 #[derive(Clone, Copy)]
 pub struct Clock {
@@ -62,15 +62,16 @@ impl Clock {
         nanoseconds(ctime) + LONGEST_DIRTY > self.start
     }
 
-    /// Whether a write that began at `ctime` may still be on its way to a healthy disk.
-    pub fn is_fresh(&self, ctime: Time) -> bool {
-        nanoseconds(ctime) + LONGEST_WRITE > self.start
+    /// How much of `period`, counted from `ctime`, was left when the clock was read.
+    pub fn rest_of(&self, period: Duration, ctime: Time) -> Duration {
+        let period = period.as_nanos() as i128;
+        Duration::from_nanos((nanoseconds(ctime) + period - self.start).clamp(0, period) as u64)
     }
 
     /// Whether `ctime` dates from before this clock was set back. A later write would have to hit its very
     /// nanosecond to stay hidden.
     pub fn is_far_behind(&self, ctime: Time) -> bool {
-        resolution(ctime) < MILLISECOND && nanoseconds(ctime) > now(ClockId::Realtime) + LONGEST_WRITE
+        resolution(ctime) < MILLISECOND && nanoseconds(ctime) > now(ClockId::Realtime) + FAR_AHEAD
     }
 }
 

@@ -23,18 +23,18 @@ pub enum FileSystem {
 impl FileSystem {
     /// The numbers are those of `linux/magic.h`, and ZFS's own.
     pub fn of(file: BorrowedFd) -> Self {
-        match rustix::fs::fstatfs(file).map(|found| found.f_type as u32) {
-            Ok(0xef53) => Self::Local("ext4"),
-            Ok(0x5846_5342) => Self::Local("xfs"),
-            Ok(0xf2f5_2010) => Self::Local("f2fs"),
-            Ok(0x9123_683e) => Self::Local("btrfs"),
-            Ok(0x2fc1_2fc1) => Self::Zfs,
-            Ok(0x794c_7630) => Self::Overlay,
+        match crate::inspect::magic_number(file) {
+            Some(0xef53) => Self::Local("ext4"),
+            Some(0x5846_5342) => Self::Local("xfs"),
+            Some(0xf2f5_2010) => Self::Local("f2fs"),
+            Some(0x9123_683e) => Self::Local("btrfs"),
+            Some(0x2fc1_2fc1) => Self::Zfs,
+            Some(0x794c_7630) => Self::Overlay,
             // tmpfs, ramfs and hugetlbfs.
-            Ok(0x0102_1994 | 0x8584_58f6 | 0x9584_58f6) => Self::Memory,
+            Some(0x0102_1994 | 0x8584_58f6 | 0x9584_58f6) => Self::Memory,
             // proc, sysfs, cgroup, cgroup2, debugfs, tracefs, securityfs and configfs.
-            Ok(0x9fa0 | 0x6265_6572 | 0x0027_e0eb | 0x6367_7270)
-            | Ok(0x6462_6720 | 0x7472_6163 | 0x7363_6673 | 0x6265_6570) => Self::Generated,
+            Some(0x9fa0 | 0x6265_6572 | 0x0027_e0eb | 0x6367_7270)
+            | Some(0x6462_6720 | 0x7472_6163 | 0x7363_6673 | 0x6265_6570) => Self::Generated,
             _ => Self::Unknown,
         }
     }

@@ -13,7 +13,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     os::fd::{AsFd, BorrowedFd},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use cairn_core::{Level, Timestamp};
@@ -25,12 +25,9 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use rustix::{fs::OFlags, thread::CapabilitySet};
 
+use self::server_clock::ServerClocks;
 pub(crate) use self::volume::btrfs_uuid;
-pub use self::{clock::Clock, file_system::FileSystem};
-use self::{
-    server_clock::ServerClocks,
-    settle::{DirectWrite, DirectWriters},
-};
+pub use self::{clock::Clock, file_system::FileSystem, settle::SettleTime};
 use super::{
     inspect::{self, Status},
     stand_ins::{Origin, StandIns},
@@ -41,21 +38,23 @@ const MOST_VOLUMES: usize = 2000;
 /// Any further files that await a check get no stamp.
 const MOST_UNCHECKED: usize = 2000;
 /// Raise this when a release has stamped files that it shouldn't have. Every host then reads everything once.
-const STAMP_RULES: u32 = 1;
+const STAMP_RULES: u32 = 2;
 
 /// What can be relied on while one open file is read.
 #[derive(Clone, Copy, Default)]
 pub struct Assurance {
     /// Every write from now on moves the ctime. Otherwise the file gets no stamp, and is read again next time.
     pub writes_show: bool,
-    /// An unmoved ctime shows that the file held still, even if it may get no stamp.
+    /// An unmoved ctime shows that no write has begun since, even if the file may get no stamp.
     pub later_writes_show: bool,
-    /// A direct write may be on its way already. No other can change the file without moving its ctime.
-    pub awaits_direct_write: bool,
+    /// Until then, a direct write that had already begun may land.
+    pub direct_write_deadline: Option<Instant>,
     /// A stamp that was taken under the same value counts. This is for what isn't in the parent snapshot.
     pub stamp_scope: Option<[u64; 2]>,
     /// It lies on a disk of this machine.
     pub is_local: bool,
+    /// Its pages are cached under its own inode, and not under that of a file beneath.
+    pub has_own_pages: bool,
     /// What `SEEK_DATA` passes over is zeros.
     pub holes: bool,
     /// Reading ends where its size says.
@@ -110,7 +109,7 @@ pub struct Trust {
     devices: RwLock<FxHashMap<u64, Known>>,
     volumes: Mutex<BTreeMap<u64, Volume>>,
     unchecked: Mutex<BTreeSet<u64>>,
-    direct_writers: DirectWriters,
+    settle_time: SettleTime,
     server_clocks: ServerClocks,
     /// As the folders show them. Anyone can set those times on some shares, so no file's stamp rests on them.
     folder_clocks: ServerClocks,
@@ -130,6 +129,12 @@ impl Trust {
     /// Below level 3 a snapshot has no `chattr` flags, so its stamps don't vouch for those of a later one.
     pub fn at_level(self, level: Level) -> Self {
         Self { privileges: self.privileges ^ (u64::from(level < Level::THIRD) << 1), ..self }
+    }
+
+    /// No stamp counts across a change of this time, since a shorter one may have let a write through.
+    pub fn settling_for(self, settle_time: SettleTime) -> Self {
+        let change = volume::hash(self.settle_time.0) ^ volume::hash(settle_time.0);
+        Self { settle_time, privileges: self.privileges ^ change, ..self }
     }
 
     /// For a fleet whose hosts trust each other. It saves each host its own copy of an application that lies in
@@ -250,48 +255,53 @@ impl Trust {
     /// Ask before the first read of a regular file. `status` is the file's.
     pub fn settle(&self, file: &File, status: &Status) -> Assurance {
         let known @ Known { kind, is_vouched_for, .. } = self.learn(status.device, file.as_fd());
-        let ctime = status.stamp.ctime;
+        let (ctime, has_own_pages) = (status.stamp.ctime, matches!(kind, FileSystem::Local(_)));
         if let Some(Origin { clock, .. }) = self.origins.get(&status.device) {
             // The file holds still, but its stamp will be compared with the origin's. There a write may have been under way
-            // when the snapshot was made. LVM and Btrfs first write back what is mapped, and ZFS doesn't. Only LVM waits for a
-            // buffered write to end.
-            let waits_for_writes = !matches!(kind, FileSystem::Zfs | FileSystem::Local("btrfs"));
+            // when the snapshot was made. LVM and Btrfs first write back what is mapped, and ZFS doesn't.
             let is_zfs = kind == FileSystem::Zfs;
-            let may_be_direct = status.size.is_multiple_of(settle::SECTOR_BYTES) && clock.is_fresh(ctime);
             return Assurance {
                 writes_show: clock.had_left(ctime)
-                    && !may_be_direct
-                    && (waits_for_writes || !clock.is_recent(ctime)),
+                    && self.settle_time.had_passed(ctime, clock)
+                    && !(is_zfs && clock.is_recent(ctime)),
                 later_writes_show: true,
                 stamp_scope: known.scope(status).map(|scope| [self.privileges, scope]),
                 is_local: !is_zfs,
+                has_own_pages,
                 holes: !is_zfs,
                 size: true,
                 ..Assurance::default()
             };
         }
         let tick_is_over = kind != FileSystem::Generated && self.clock.has_left(ctime);
+        // This comes first, so that a page fault which had ended by now is written back.
+        let now = Clock::default();
+        let has_settled = [&self.clock, &now].iter().any(|clock| self.settle_time.had_passed(ctime, clock));
         let is_local = matches!(kind, FileSystem::Local(_) | FileSystem::Overlay)
             && settle::write_back(file)
             && (kind != FileSystem::Overlay || settle::has_birth_time(file));
-        let direct = (is_local && tick_is_over).then(|| self.direct_writers.judge(file, status, &self.clock));
         let writes_show = match is_local {
-            true => direct == Some(DirectWrite::None) || self.clock.is_far_behind(ctime),
+            true => tick_is_over && has_settled || self.clock.is_far_behind(ctime),
             // Only seeming old proves nothing, since clocks jump.
             false => {
                 (is_vouched_for || kind == FileSystem::Zfs)
+                    && has_settled
                     && !self.clock.is_recent(ctime)
                     && (!known.has_server_clock() || self.server_clocks.wait_out(status))
                     && cairn_sys::start_write_back(file)
             }
         };
+        let is_settling = is_local && tick_is_over && !writes_show;
         let is_exact = is_local || kind == FileSystem::Memory;
         Assurance {
             writes_show,
-            later_writes_show: writes_show || direct == Some(DirectWrite::Unlikely),
-            awaits_direct_write: direct == Some(DirectWrite::Possible),
+            later_writes_show: writes_show || is_settling,
+            direct_write_deadline: is_settling
+                .then(|| self.settle_time.direct_write_deadline(file, status, &now))
+                .flatten(),
             stamp_scope: known.scope(status).map(|scope| [self.privileges, scope]),
             is_local,
+            has_own_pages,
             holes: is_exact,
             size: is_exact,
             is_generated: kind == FileSystem::Generated,

@@ -29,12 +29,14 @@ pub fn hash(value: impl serde::Serialize) -> u64 {
 
 /// `None` if its timestamps aren't trusted, or it can't be told from others.
 pub fn of(file: BorrowedFd) -> Option<Volume> {
-    let (kind, id) = (FileSystem::of(file), fstatvfs(file).ok()?.f_fsid);
     // Each subvolume of Btrfs, and each dataset of ZFS, has an id of its own.
-    let volume = |mount: u64| Volume { mount: hash((id, mount)), life: hash((id, mount)) };
-    match kind {
-        FileSystem::Local(_) => mount_of(file).or_else(|| one_mount(file)).map(volume),
-        FileSystem::Zfs => Some(volume(0)),
+    let volume = |mount: u64| {
+        let id = hash((fstatvfs(file).ok()?.f_fsid, mount));
+        Some(Volume { mount: id, life: id })
+    };
+    match FileSystem::of(file) {
+        FileSystem::Local(_) => mount_of(file).or_else(|| one_mount(file)).and_then(volume),
+        FileSystem::Zfs => volume(0),
         FileSystem::Overlay => {
             let (layers, mount) = (layers(file), one_mount(file));
             let life =
