@@ -7,6 +7,7 @@ mod context;
 mod exit;
 mod fleet;
 mod forecast;
+mod host_labels;
 mod logging;
 mod mirrors;
 mod node;

@@ -3,7 +3,6 @@
 use std::{ffi::OsStr, ops::RangeInclusive, sync::Arc};
 
 use cairn_core::{ErrorKind, Result, SnapshotId, Timestamp, ensure};
-use cairn_format::keys::HostKeys;
 use cairn_ledger::{MirrorLag, MirrorSchedule, Mirroring, queries::GetMirroring};
 use cairn_mirror::{
     Address, Buckets, Mirror, Site, SnapshotRow,
@@ -83,13 +82,17 @@ pub async fn snapshots(
     ids: RangeInclusive<SnapshotId>,
 ) -> Result<Vec<SnapshotRow>> {
     let credential = context.credential()?;
-    let host = host.or(credential.admin().is_err().then(|| credential.name()));
-    host.map_or(Ok(()), |host| credential.keys_of(host).map(drop))?;
-    let (hosts, reader) = (if host.is_some() { mirror.hosts().await } else { None }, credential.principal()?);
-    let is_wanted = |SnapshotRow { record, .. }: &SnapshotRow| {
-        host.is_none_or(|host| record.host == host)
-            && ids.contains(&record.id())
-            && hosts.is_none_or(|hosts| !hosts.is_of_former_host(record, reader))
+    credential.check_has_keys_of(host)?;
+    let (reader, is_admin) = (credential.principal()?, credential.admin().is_ok());
+    let name = host.or((!is_admin).then(|| credential.name()));
+    let hosts = if name.is_some() { mirror.hosts().await } else { None };
+    let is_wanted = |row: &SnapshotRow| {
+        let is_of = |name| match hosts {
+            Some(hosts) => hosts.host_meant(reader, name) == Some(hosts.owner_of(row.host, &row.record)),
+            None if is_admin => row.record.host == name,
+            None => row.host == reader.host(),
+        };
+        ids.contains(&row.record.id()) && name.is_none_or(is_of)
     };
     mirror.snapshots(is_wanted).await
 }
@@ -138,16 +141,15 @@ pub async fn find_latest(
     mirror: &Arc<Mirror>,
     wanted: &Wanted<'_>,
     host: Option<&str>,
-    keys: HostKeys,
 ) -> Result<Latest> {
-    let rows = snapshots(context, mirror, host, ANY_ID).await?;
+    let (credential, rows) = (context.credential()?, snapshots(context, mirror, host, ANY_ID).await?);
     let (listed, forgotten): (Vec<_>, _) = rows.into_iter().partition(|row| row.forgotten.is_none());
     let find = |rows: Vec<SnapshotRow>| {
         wanted.find_among(
             rows.into_iter().map(Into::into).collect(),
             mirror.reader(),
             host.map(Into::into),
-            keys,
+            |record| credential.keys_for(record),
         )
     };
     match find(listed).await {

@@ -53,17 +53,19 @@ impl Whose {
             Invalid,
             "say whose latest snapshot with --host"
         );
-        let keys = credential.keys_of(self.host.as_deref().unwrap_or(credential.name()))?;
+        credential.check_has_keys_of(self.host.as_deref())?;
         let mut wanted = Wanted { job: self.job.as_deref(), ..Wanted::default() };
         match purpose {
             Purpose::Browse(paths) | Purpose::Restore(paths) => wanted.paths = paths,
             Purpose::Compare(series) => wanted.series = self.job.is_none().then_some(series),
         }
         let Latest { chosen, is_older, others, rivals, fuller } = match mirror {
-            None => wanted.find(&context.cluster()?, self.host.clone(), keys).await?,
-            Some(mirror) => {
-                mirrors::find_latest(context, mirror, &wanted, self.host.as_deref(), keys).await?
+            None => {
+                wanted
+                    .find(&context.cluster()?, self.host.clone(), |record| credential.keys_for(record))
+                    .await?
             }
+            Some(mirror) => mirrors::find_latest(context, mirror, &wanted, self.host.as_deref()).await?,
         };
         let is_restore = matches!(purpose, Purpose::Restore(_));
         let is_for_all = wanted.paths.iter().all(|path| *path == SnapshotPath::root());
@@ -138,12 +140,12 @@ impl Whose {
             None => {
                 let cluster = context.cluster()?;
                 let id = choice.find(&cluster.ledger, host.map(Into::into)).await?;
-                Pinned::open(&cluster, id, |host| credential.keys_of(host)).await?
+                Pinned::open(&cluster, id, |record| credential.keys_for(record)).await?
             }
             Some(mirror) => {
                 let matching = mirrors::snapshots(context, &mirror, host, choice.ids()).await?;
                 let snapshot = choice.pick(matching.into_iter().map(Into::into).collect(), host)?;
-                let keys = credential.keys_of(&snapshot.record.host)?;
+                let keys = credential.keys_for(&snapshot.record)?;
                 Pinned::without_pin(snapshot, mirror.reader(), keys)?
             }
         };

@@ -11,7 +11,7 @@ use cairn_format::{
 
 libfuzzer_sys::fuzz_target!(|input: (&[u8], &[u8])| {
     let (clear, secret) = input;
-    let keys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
+    let keys = HostKeys::new(Key([1; 32]), Key([2; 32]));
     let reference = ChunkRef { kind: ChunkKind::Data, id: ChunkId([0; 32]), key: Key([3; 32]) };
 
     // The nonce, if there is one, ends the clear part. Zeros suit both cases.

@@ -21,7 +21,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u8, [u8; 2], &[u8], &[u8])| {
         assert!(apply_patch(patch, &bases, len).is_none_or(|content| content.len() as u64 == len));
     }
 
-    let keys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
+    let keys = HostKeys::new(Key([1; 32]), Key([2; 32]));
     let patch = chunk(ChunkKind::Data, patch);
     let mut node = chunk(ChunkKind::Tree, &[b"\x01P", rows].concat());
     node.children = vec![patch.reference; children.into()];

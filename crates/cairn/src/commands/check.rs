@@ -2,7 +2,7 @@ use cairn_check::{BadPack, DamagedSnapshot, Options, Plan, Report, check_in_step
 use cairn_client::Cluster;
 use cairn_core::{Context as _, Result, ensure};
 use cairn_env::OsDisk;
-use cairn_format::keys::HostKeys;
+use cairn_format::{keys::HostKeys, snapshot::SnapshotRecord};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -71,7 +71,7 @@ pub fn exit(report: &Report) -> Result<Exit> {
 
 pub async fn examine(args: &Args, context: &Context, cluster: &Cluster) -> Result<Report> {
     let (credential, cache) = (context.credential()?, context.cache_dir());
-    let keys_of = |host: &str| credential.keys_of(host);
+    let keys_of = |record: &_| credential.keys_for(record);
     let (options, _scratch) = prepare(args, context, &keys_of)?;
     let plan = Plan {
         share: args.extent.share.unwrap_or(1.0),
@@ -88,7 +88,7 @@ pub async fn examine(args: &Args, context: &Context, cluster: &Cluster) -> Resul
 pub fn prepare<'a>(
     args: &Args,
     context: &Context,
-    keys_of: &'a dyn Fn(&str) -> Result<HostKeys>,
+    keys_of: &'a dyn Fn(&SnapshotRecord) -> Result<HostKeys>,
 ) -> Result<(Options<'a>, TempDir)> {
     let credential = context.credential()?;
     let cache = context.cache_dir();

@@ -17,7 +17,7 @@ pub async fn run(address: &Address, args: check::Args, context: &Context) -> Res
     let (credential, mirror) = (context.credential()?, mirrors::open(context, address).await?);
     let snapshots =
         mirrors::snapshots(context, &mirror, None, ANY_ID).await?.into_iter().map(Into::into).collect();
-    let keys_of = |host: &str| credential.keys_of(host);
+    let keys_of = |record: &_| credential.keys_for(record);
     let (options, _scratch) = check::prepare(&args, context, &keys_of)?;
     let (report, bad) = check_mirror(&mirror, snapshots, options).await?;
     let [_, copy] = Manifest::names(mirror.manifest().number);

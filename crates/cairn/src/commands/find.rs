@@ -102,12 +102,17 @@ async fn search(
     listed.retain(|(snapshot, _)| args.since.is_none_or(|since| now.since(snapshot.record.time) <= since));
     let series_of = |(snapshot, _): &(Snapshot, Wholeness)| (snapshot.host, snapshot.record.source);
     listed.sort_by_key(series_of);
-    let series: Vec<_> = listed.chunk_by(|a, b| series_of(a) == series_of(b)).collect();
+    // Trees under different keys have nothing in common, so a rotation begins another search.
+    let key_of = |(snapshot, _): &(Snapshot, Wholeness)| {
+        credential.keys_for(&snapshot.record).ok().map(|keys| keys.host)
+    };
+    let series: Vec<_> =
+        listed.chunk_by(|a, b| series_of(a) == series_of(b) && key_of(a) == key_of(b)).collect();
     let reader = ChunkReader::for_a_command(&cluster, position);
     let search_batch = async |batch: &[&[(Snapshot, Wholeness)]]| {
         let (mut report, mut trees, mut searched) = (Report::default(), Vec::new(), Vec::new());
         for series in batch {
-            let (keys, source) = (credential.keys_of(&series[0].0.record.host)?, series[0].0.record.source);
+            let (keys, source) = (credential.keys_for(&series[0].0.record)?, series[0].0.record.source);
             let (mut name, mut roots, mut snapshots, mut flaws) = (None, Vec::new(), Vec::new(), Vec::new());
             for listed @ (snapshot, _) in *series {
                 match snapshot.record.open_all(&keys) {

@@ -14,7 +14,7 @@ use cairn_restore::read::Choice;
 use cairn_upkeep::retention::{self, Verdict};
 use serde_json::json;
 
-use crate::{context::Context, exit::Exit, output, rules::RuleArgs, units};
+use crate::{context::Context, exit::Exit, host_labels::HostLabels, output, rules::RuleArgs, units};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("which").required(true).multiple(true)
@@ -48,6 +48,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     // The level never falls, so what is forgotten after this goes to the trash.
     let has_trash = ledger.map().await?.level >= Level::THIRD;
     let for_good = if has_trash { "" } else { " for good: `cairn undelete` needs format level 3" };
+    let labels = HostLabels::of_cluster(context).await?;
     let verdicts = match (args.ids.is_empty(), args.dry_run) {
         (true, true) => by_rules(&args, context, &ledger).await?,
         (true, false) => retention::expire(&ledger, || by_rules(&args, context, &ledger)).await?,
@@ -57,11 +58,11 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         ledger.change(retention::forgetting(&verdicts)).await?;
     }
     let (dropped, kept): (Vec<_>, Vec<_>) = verdicts.iter().partition(|verdict| verdict.reasons.is_empty());
-    let list = |verdicts: &[&Verdict]| verdicts.iter().copied().map(to_json).collect::<Vec<_>>();
+    let list = |verdicts: &[&Verdict]| verdicts.iter().map(|it| to_json(it, &labels)).collect::<Vec<_>>();
     let report = json!({ "dry_run": args.dry_run, "forgotten": list(&dropped), "kept": list(&kept) });
     context.print(&report, || match args.dry_run {
         true => {
-            let table = output::table(["ID", "HOST", "TIME", "VERDICT"], verdicts.iter().map(to_row));
+            let table = output::table(["ID", "HOST", "TIME", "VERDICT"], verdicts.iter().map(|it| to_row(it, &labels)));
             format!("{table}would forget {} snapshots{for_good}", dropped.len())
         }
         false if !has_trash => format!("forgot {} snapshots{for_good}", dropped.len()),
@@ -117,7 +118,7 @@ async fn by_rules(args: &Args, context: &Context, ledger: &LedgerClient) -> Resu
                 return args.job.as_ref().is_some_and(|job| is_called(job, None, snapshot.record.source));
             }
             let opened =
-                credential.keys_of(&snapshot.record.host).and_then(|keys| snapshot.record.open_all(&keys));
+                credential.keys_for(&snapshot.record).and_then(|keys| snapshot.record.open_all(&keys));
             opened.is_ok_and(|(details, private)| {
                 let name = private.and_then(|private| private.job);
                 let covered = || details.paths.iter().map(|path| Path::new(OsStr::from_bytes(path)));
@@ -142,12 +143,12 @@ fn reasons(verdict: &Verdict) -> Vec<String> {
     verdict.reasons.iter().map(ToString::to_string).collect()
 }
 
-fn to_json(verdict: &Verdict) -> serde_json::Value {
+fn to_json(verdict: &Verdict, labels: &HostLabels) -> serde_json::Value {
     let (id, record) = (verdict.snapshot.id, &verdict.snapshot.record);
-    json!({ "id": id.to_string(), "host": record.host, "time": units::rfc3339(record.time), "reasons": reasons(verdict) })
+    json!({ "id": id.to_string(), "host": labels.of(&verdict.snapshot), "time": units::rfc3339(record.time), "reasons": reasons(verdict) })
 }
 
-fn to_row(verdict: &Verdict) -> [String; 4] {
+fn to_row(verdict: &Verdict, labels: &HostLabels) -> [String; 4] {
     let (id, record) = (verdict.snapshot.id, &verdict.snapshot.record);
     let fate = if verdict.reasons.is_empty() {
         "forget".into()
@@ -155,5 +156,10 @@ fn to_row(verdict: &Verdict) -> [String; 4] {
         format!("keep: {}", reasons(verdict).join(", "))
     };
     let damage = if verdict.wholeness == Wholeness::Damaged { " (damaged)" } else { "" };
-    [id.to_string(), output::escape(&record.host), units::local_time(record.time), fate + damage]
+    [
+        id.to_string(),
+        output::escape(labels.of(&verdict.snapshot)),
+        units::local_time(record.time),
+        fate + damage,
+    ]
 }

@@ -104,7 +104,7 @@ async fn add(Add { name, role, host, path, valid_for, out }: Add, context: &Cont
     let (nonce, mut folder, mut parts) = (ledger.env().random(), None, None);
     if let (Some(host), Some(path)) = (&host, path.filter(|path| *path != SnapshotPath::root())) {
         let keys = own.keys_of(host)?;
-        let found = excerpts(&cluster, host, keys, &path).await?;
+        let found = excerpts(&cluster, host, &keys.into(), &path).await?;
         ensure!(!found.records.is_empty(), NotFound, "no snapshot of {host} has {path}; see `cairn ls`");
         (folder, parts) = (Some(seal_note(&keys, nonce, &path.to_string())), Some(found));
     }

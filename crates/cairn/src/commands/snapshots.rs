@@ -1,4 +1,4 @@
-use std::collections::{HashMap, hash_map::Entry};
+use std::collections::HashMap;
 
 use cairn_backup::series::job_name;
 use cairn_core::{Result, Timestamp};
@@ -13,6 +13,7 @@ use serde::Serialize;
 use crate::{
     context::Context,
     exit::Exit,
+    host_labels::HostLabels,
     mirrors::{self, ANY_ID, FromMirror},
     output,
     snapshot_choice::path_parser,
@@ -61,6 +62,7 @@ struct Listed<'a> {
 
 /// `details` is `None` if the record doesn't decrypt. One host's bad record mustn't hide the fleet's.
 struct Found {
+    host: String,
     snapshot: Snapshot,
     details: Option<Details>,
     /// The credential has the key, and yet it doesn't.
@@ -71,15 +73,20 @@ struct Found {
 }
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
-    let all: Vec<_> = match args.from.open(context).await? {
+    let mirror = args.from.open(context).await?;
+    let all: Vec<_> = match &mirror {
         None => {
             let listed = context.ledger()?.snapshots(args.host.clone(), ANY_ID).await?;
             listed.into_iter().map(|(snapshot, wholeness)| (None, snapshot, wholeness)).collect()
         }
         Some(mirror) => {
-            let rows = mirrors::snapshots(context, &mirror, args.host.as_deref(), ANY_ID).await?;
+            let rows = mirrors::snapshots(context, mirror, args.host.as_deref(), ANY_ID).await?;
             rows.into_iter().map(|row| (row.forgotten, row.into(), Wholeness::Whole)).collect()
         }
+    };
+    let labels = match &mirror {
+        None => HostLabels::of_cluster(context).await?,
+        Some(mirror) => HostLabels::of_mirror(context, mirror).await?,
     };
     let has_keys = context.credential()?.has_keys();
     cairn_core::ensure!(
@@ -87,13 +94,10 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         Denied,
         "paths and tags are encrypted, and this credential has no key to them"
     );
-    let (mut keys, mut newer, mut found) = (HashMap::new(), HashMap::new(), Vec::new());
+    let (mut newer, mut found) = (HashMap::new(), Vec::new());
     for (forgotten, snapshot, wholeness) in all.into_iter().rev() {
-        let keys = match keys.entry(snapshot.host) {
-            Entry::Occupied(known) => *known.get(),
-            Entry::Vacant(place) => *place.insert(context.credential()?.keys_if_any(&snapshot.record.host)),
-        };
-        let (details, private) = snapshot.record.open_all(&keys).ok().unzip();
+        let keys = context.credential()?.keys_for(&snapshot.record);
+        let (details, private) = keys.and_then(|keys| snapshot.record.open_all(&keys)).ok().unzip();
         let is_unreadable = details.is_none() && has_keys;
         let Private { job, .. } = private.flatten().unwrap_or_default();
         if args.job.as_ref().is_some_and(|wanted| !is_called(wanted, job.as_deref(), snapshot.record.source))
@@ -103,7 +107,15 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         let newer: &mut usize = newer.entry((snapshot.host, snapshot.record.source)).or_default();
         if args.admits(details.as_ref()) && args.latest.is_none_or(|latest| *newer < latest) {
             *newer += 1;
-            found.push(Found { snapshot, is_unreadable, details, job, wholeness, forgotten });
+            found.push(Found {
+                host: labels.of(&snapshot).into(),
+                snapshot,
+                is_unreadable,
+                details,
+                job,
+                wholeness,
+                forgotten,
+            });
         }
     }
     found.reverse();
@@ -149,7 +161,7 @@ impl Found {
         let (paths, tags) = paths_and_tags(self.details.as_ref());
         Listed {
             id: self.snapshot.id.to_string(),
-            host: &self.snapshot.record.host,
+            host: &self.host,
             job: self.job(),
             time: units::rfc3339(self.snapshot.record.time),
             paths: paths.iter().map(cairn_core::exact_text).collect(),
@@ -175,7 +187,7 @@ impl Found {
         [
             self.snapshot.id.to_string(),
             units::local_time(self.snapshot.record.time),
-            output::escape(&self.snapshot.record.host),
+            output::escape(&self.host),
             output::escape(self.job()),
             units::bytes(self.snapshot.bytes),
             paths.iter().map(output::escape).collect::<Vec<_>>().join(" "),

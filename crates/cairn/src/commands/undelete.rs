@@ -11,7 +11,7 @@ use cairn_ledger::{
 };
 use serde_json::json;
 
-use crate::{context::Context, exit::Exit, output, units};
+use crate::{context::Context, exit::Exit, host_labels::HostLabels, output, units};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("which").required(true).multiple(true).args(["ids", "list", "host"]))]
@@ -31,7 +31,8 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     context.credential()?.require(if args.list { Access::Monitors } else { Access::Managers })?;
     let ledger = context.ledger_of_third_level().await?;
     let mut trash = ledger.ask(ListForgotten).await?;
-    trash.retain(|old| args.host.as_ref().is_none_or(|host| old.snapshot.record.host == *host));
+    let labels = HostLabels::of_cluster(context).await?;
+    trash.retain(|old| args.host.as_ref().is_none_or(|host| labels.of(&old.snapshot) == host));
     cairn_ledger::sort_by_age(&mut trash, |old| &old.snapshot.record);
     if args.list {
         let now = ledger.ask(GetLock).await?.1;
@@ -39,7 +40,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         let value = |old: &Forgotten| {
             json!({
                 "id": old.snapshot.id.to_string(),
-                "host": old.snapshot.record.host,
+                "host": labels.of(&old.snapshot),
                 "time": units::rfc3339(old.snapshot.record.time),
                 "forgotten": units::rfc3339(old.time),
                 "locked_for_seconds": locked_for(old).as_secs_f64(),
@@ -49,7 +50,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             let (id, record) = (old.snapshot.id.to_string(), &old.snapshot.record);
             let [time, forgotten] = [record.time, old.time].map(units::local_time);
             let lock = if locked_for(old).is_zero() { "-".into() } else { units::period(locked_for(old)) };
-            [id, time, output::escape(&record.host), forgotten, lock]
+            [id, time, output::escape(labels.of(&old.snapshot)), forgotten, lock]
         };
         context.print(&trash.iter().map(value).collect::<Vec<_>>(), || {
             output::table(["ID", "TIME", "HOST", "FORGOTTEN", "LOCKED FOR"], trash.iter().map(row))

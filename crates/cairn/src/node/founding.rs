@@ -62,9 +62,8 @@ impl Origin {
         let manifest = mirror.manifest();
         // Under another key the fill would run for days, and then nothing would restore.
         let some = mirror.site.rows::<SnapshotRow>(&manifest.snapshots).try_next().await?.unwrap_or_default();
-        let opens = |row: &SnapshotRow| {
-            admin.keys_of(&row.record.host).is_ok_and(|keys| row.record.open(&keys).is_ok())
-        };
+        let opens =
+            |row: &SnapshotRow| admin.keys_for(&row.record).is_ok_and(|keys| row.record.open(&keys).is_ok());
         ensure!(
             some.is_empty() || some.iter().any(opens),
             Denied,

@@ -199,7 +199,7 @@ async fn a_credential_for_a_folder_has_no_key_to_anything_else() -> Result<()> {
     let excerpts = key(&held["folder"]["excerpts"])?;
     assert_eq!(held["folder"].as_table().map(toml::Table::len), Some(2));
     let host_key = cairn_format::keys::Key(key(&own["host"]["own"])?[..].try_into()?);
-    let real = HostKeys { fleet: host_key, host: host_key };
+    let real = HostKeys::new(host_key, host_key);
     for (listed, _) in
         Caller::of(&customer)?.ledger()?.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?
     {

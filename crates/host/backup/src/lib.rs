@@ -307,7 +307,7 @@ impl Source {
     pub fn measure_bytes(&self) -> Option<u64> {
         let SourceKind::Files(files) = &self.kind else { return None };
         let counters = Counters::default();
-        let setup = Setup::new(HostKeys { fleet: Key([0; 32]), host: Key([0; 32]) }, 1 << 16, &counters);
+        let setup = Setup::new(HostKeys::new(Key([0; 32]), Key([0; 32])), 1 << 16, &counters);
         setup
             .run(|stages| walk::walk(stages, &files.scope(None), 2, &mut Survey::default(), |_, _| {}))
             .ok()?;

@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use cairn_client::{ChunkReader, Cluster};
-use cairn_core::{HostId, Result};
+use cairn_core::Result;
 use cairn_env::Disk;
-use cairn_format::{chunk::ChunkRef, keys::HostKeys};
+use cairn_format::{chunk::ChunkRef, keys::HostKeys, snapshot::SnapshotRecord};
 use cairn_ledger::{PackSet, Snapshot, View};
 
 use crate::scope::Scope;
@@ -15,15 +15,20 @@ pub struct Options<'a> {
     pub is_admin: bool,
     /// The share of the packs, from 0 to 1, whose bytes are all read and verified.
     pub read_share: f64,
-    /// Gives the keys of the host that it is passed the name of.
-    pub keys_of: &'a dyn Fn(&str) -> Result<HostKeys>,
+    /// Gives the keys that a record was sealed with.
+    pub keys_of: &'a dyn Fn(&SnapshotRecord) -> Result<HostKeys>,
     /// An empty folder.
     pub scratch: Arc<dyn Disk>,
 }
 
+/// Stands for one of the keys that the snapshots of a check were sealed with.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct KeyNumber(pub u32);
+
 /// A snapshot to check.
 pub struct Subject {
     pub snapshot: Snapshot,
+    pub key: KeyNumber,
     /// `None` if its record doesn't open.
     pub root: Option<ChunkRef>,
 }
@@ -44,7 +49,7 @@ pub struct Reading {
     pub reader: ChunkReader,
     pub read_share: f64,
     pub subjects: Vec<Subject>,
-    pub keys: Arc<BTreeMap<HostId, HostKeys>>,
+    pub keys: Arc<BTreeMap<KeyNumber, HostKeys>>,
 }
 
 impl std::ops::Deref for Check<'_> {
@@ -57,17 +62,20 @@ impl std::ops::Deref for Check<'_> {
 
 impl Reading {
     pub fn of(snapshots: Vec<Snapshot>, options: &Options<'_>, reader: ChunkReader) -> Result<Self> {
-        let (mut subjects, mut keys) = (Vec::new(), BTreeMap::new());
+        let (mut subjects, mut keys, mut numbers) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
         for snapshot in snapshots {
-            let own = (options.keys_of)(&snapshot.record.host)?;
-            keys.insert(snapshot.host, own);
+            let own = (options.keys_of)(&snapshot.record)?;
+            let next = KeyNumber(numbers.len() as u32);
+            let key = *numbers.entry((snapshot.host, own.host.0)).or_insert(next);
+            keys.insert(key, own);
             subjects.push(Subject {
                 root: snapshot.record.open(&own).ok().map(|details| details.root),
                 snapshot,
+                key,
             });
         }
         // Hosts share no trees, so this keeps the visits to any one tree chunk close together.
-        subjects.sort_by_key(|subject| subject.snapshot.host);
+        subjects.sort_by_key(|subject| (subject.snapshot.host, subject.key));
         Ok(Self { reader, read_share: options.read_share, subjects, keys: Arc::new(keys) })
     }
 }

@@ -158,7 +158,7 @@ impl Subject {
 }
 
 async fn name_paths(check: &Reading, subject: &Subject, hit: &Arc<Settled>) -> Result<DamagedSnapshot> {
-    let Subject { snapshot, root } = subject;
+    let Subject { key, root, .. } = subject;
     let mut damaged = subject.lacking(Vec::new());
     let mut note = |path| {
         if damaged.paths.last() != Some(&path) {
@@ -168,7 +168,7 @@ async fn name_paths(check: &Reading, subject: &Subject, hit: &Arc<Settled>) -> R
     };
     let root = root.expect("only a snapshot with a root is hit");
     let (env, reader) = (check.reader.env().clone(), check.reader.clone());
-    let tree = Tree { env, reader, keys: check.keys[&snapshot.host], root };
+    let tree = Tree { env, reader, keys: check.keys[key], root };
     let failure = Arc::new(OnceLock::new());
     let (filter, failed) = (hit.clone(), failure.clone());
     let is_hit = move |node: &ChunkRef| {

@@ -17,7 +17,7 @@ use futures::{StreamExt, future::try_join, stream};
 use parking_lot::Mutex;
 
 use super::{
-    context::Check,
+    context::{Check, KeyNumber},
     damage::{Gaps, Unkept},
     records::{Need, Sets, StoredCopy, fingerprint, pages},
     report::Report,
@@ -194,7 +194,7 @@ async fn add_index(check: &Check<'_>, copies: &Mutex<&mut Sorter<StoredCopy>>) -
 struct Exam {
     objects: Objects,
     reader: ChunkReader,
-    keys: Arc<BTreeMap<HostId, HostKeys>>,
+    keys: Arc<BTreeMap<KeyNumber, HostKeys>>,
     /// In the order of their places.
     copies: Vec<StoredCopy>,
     shards: Redundancy,

@@ -2,11 +2,15 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use cairn_core::{HostId, Result};
+use cairn_core::Result;
 use cairn_format::{chunk::ChunkRef, tree::Region};
 use futures::{StreamExt, stream};
 
-use super::{context::Reading, damage::Gaps, records::fingerprint};
+use super::{
+    context::{KeyNumber, Reading},
+    damage::Gaps,
+    records::fingerprint,
+};
 
 /// How many wait to be sorted by their bases: 20 MB.
 const WAITING_REGIONS: usize = 1 << 16;
@@ -18,13 +22,13 @@ const REMEMBERED_PATCHES: usize = 900_000;
 
 #[derive(Default)]
 pub struct Patches {
-    waiting: Vec<(HostId, Region)>,
+    waiting: Vec<(KeyNumber, Region)>,
     seen: HashSet<u64>,
 }
 
 impl Patches {
     /// Takes the check's share of these patched regions.
-    pub fn add(&mut self, check: &Reading, host: HostId, regions: Vec<Region>) {
+    pub fn add(&mut self, check: &Reading, key_number: KeyNumber, regions: Vec<Region>) {
         let share = check.read_share;
         if self.seen.len() > REMEMBERED_PATCHES {
             self.seen.clear();
@@ -36,7 +40,7 @@ impl Patches {
                 && (check.reader.env().random() as f64) < share * u64::MAX as f64
         };
         if share > 0.0 {
-            self.waiting.extend(regions.into_iter().filter(is_drawn).map(|region| (host, region)));
+            self.waiting.extend(regions.into_iter().filter(is_drawn).map(|region| (key_number, region)));
         }
     }
 
@@ -50,16 +54,17 @@ impl Patches {
         // once, and in its file's order.
         let mut first_places = BTreeMap::new();
         let mut placed: Vec<_> = (self.waiting.drain(..).enumerate())
-            .map(|(place, (host, region))| {
+            .map(|(place, (key_number, region))| {
                 let base = region.chunks().nth(1).map(|base| base.id);
-                (host, *first_places.entry(base).or_insert(place), region)
+                (key_number, *first_places.entry(base).or_insert(place), region)
             })
             .collect();
-        placed.sort_by_key(|&(host, place, _)| (host, place));
+        placed.sort_by_key(|&(key_number, place, _)| (key_number, place));
         let mut bytes = 0;
-        let batches = placed.chunk_by(|(host, ..), (next_host, _, region)| {
-            bytes =
-                Some(bytes + region.len).filter(|&sum| sum <= BATCH_BYTES && host == next_host).unwrap_or(0);
+        let batches = placed.chunk_by(|(key_number, ..), (next_key_number, _, region)| {
+            bytes = Some(bytes + region.len)
+                .filter(|&sum| sum <= BATCH_BYTES && key_number == next_key_number)
+                .unwrap_or(0);
             bytes > 0
         });
         let mut verified = stream::iter(batches)

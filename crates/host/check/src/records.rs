@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use cairn_core::{ChunkId, Entry, GroupId, HostId, ObjectId, ObjectRef, Place, Result};
+use cairn_core::{ChunkId, Entry, GroupId, ObjectId, ObjectRef, Place, Result};
 use cairn_env::{
     Disk,
     sorter::{Record, Sorter},
@@ -12,6 +12,8 @@ use cairn_format::{
     keys::{HostKeys, Key},
 };
 use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::context::KeyNumber;
 
 /// The memory of each set.
 const BUFFER_BYTES: usize = 16 << 20;
@@ -85,14 +87,15 @@ pub struct Need {
     /// Zero for an index entry, which has no key.
     kind: u32,
     /// Zero for a shared data chunk, which is the same for all hosts.
-    host: u32,
+    key_number: u32,
 }
 
 impl Need {
-    pub fn new(reference: &ChunkRef, host: HostId) -> Self {
+    pub fn new(reference: &ChunkRef, key_number: KeyNumber) -> Self {
         let kind = if reference.kind == ChunkKind::Data { 1 } else { 2 };
-        let host = if reference.kind == ChunkKind::Data && !reference.is_private() { 0 } else { host.0 };
-        Self { id: reference.id.0, key: reference.key.0, kind, host }
+        let key_number =
+            if reference.kind == ChunkKind::Data && !reference.is_private() { 0 } else { key_number.0 };
+        Self { id: reference.id.0, key: reference.key.0, kind, key_number }
     }
 
     pub fn id(&self) -> ChunkId {
@@ -105,8 +108,8 @@ impl Need {
     }
 
     /// Passes anything if there is no key.
-    pub fn verify(&self, keys: &BTreeMap<HostId, HostKeys>, stored: &[u8]) -> Result<()> {
-        let keys = keys.get(&HostId(self.host)).or(keys.values().next());
+    pub fn verify(&self, keys: &BTreeMap<KeyNumber, HostKeys>, stored: &[u8]) -> Result<()> {
+        let keys = keys.get(&KeyNumber(self.key_number)).or(keys.values().next());
         self.reference()
             .zip(keys)
             .map_or(Ok(()), |(reference, keys)| Chunk::open(keys, &reference, stored).map(drop))
@@ -137,7 +140,7 @@ impl StoredCopy {
     }
 
     pub fn of_entry(entry: &Entry) -> Self {
-        Self::new(Need { id: entry.chunk.0, key: [0; 32], kind: 0, host: 0 }, entry.place)
+        Self::new(Need { id: entry.chunk.0, key: [0; 32], kind: 0, key_number: 0 }, entry.place)
     }
 
     pub fn pack(&self) -> ObjectRef {

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use cairn_core::{HostId, Result};
+use cairn_core::Result;
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     tree::{Amendment, Region},
@@ -11,7 +11,7 @@ use cairn_restore::read::{Listed, Node, read_nodes};
 use futures::{StreamExt, stream::FuturesUnordered};
 
 use super::{
-    context::Reading,
+    context::{KeyNumber, Reading},
     damage::Gaps,
     patches::Patches,
     records::{Edge, Need, Sets, fingerprint},
@@ -27,8 +27,8 @@ pub async fn visit(check: &Reading, sets: &mut Sets, gaps: &mut Gaps) -> Result<
     let mut stack = Vec::new();
     for subject in &check.subjects {
         if let Some(reference) = subject.root {
-            sets.needs.add(&[Need::new(&reference, subject.snapshot.host)])?;
-            stack.push((subject.snapshot.host, Node::Listing(reference)));
+            sets.needs.add(&[Need::new(&reference, subject.key)])?;
+            stack.push((subject.key, Node::Listing(reference)));
         }
     }
     let (mut visited, mut reads) = (HashSet::new(), FuturesUnordered::new());
@@ -38,16 +38,16 @@ pub async fn visit(check: &Reading, sets: &mut Sets, gaps: &mut Gaps) -> Result<
             if visited.len() > REMEMBERED_NODES {
                 visited.clear();
             }
-            let is_new = |(host, node): &(HostId, Node)| {
+            let is_new = |(key_number, node): &(KeyNumber, Node)| {
                 let reference = node.reference();
                 visited.insert((
                     fingerprint(&reference),
                     reference.id.0.last_chunk::<4>().copied().unwrap_or_default(),
-                    *host,
+                    *key_number,
                 ))
             };
             let batch: Vec<_> = std::iter::from_fn(|| stack.pop()).filter(is_new).take(BATCH_NODES).collect();
-            let nodes = batch.iter().map(|&(host, node)| (check.keys[&host], node)).collect();
+            let nodes = batch.iter().map(|&(key_number, node)| (check.keys[&key_number], node)).collect();
             let reader = check.reader.clone();
             reads.push(
                 check
@@ -57,7 +57,7 @@ pub async fn visit(check: &Reading, sets: &mut Sets, gaps: &mut Gaps) -> Result<
             );
         }
         let Some((expanded, batch)) = reads.next().await else { return patches.verify(check, gaps).await };
-        for (&(host, node), expanded) in batch.iter().zip(expanded?).rev() {
+        for (&(key_number, node), expanded) in batch.iter().zip(expanded?).rev() {
             let parent = fingerprint(&node.reference());
             let (below, children, patched) = match expanded {
                 Ok(expanded) => expanded.expect("every node is wanted"),
@@ -66,10 +66,10 @@ pub async fn visit(check: &Reading, sets: &mut Sets, gaps: &mut Gaps) -> Result<
                     continue;
                 }
             };
-            stack.extend(below.into_iter().map(|node| (host, node)));
-            patches.add(check, host, patched);
+            stack.extend(below.into_iter().map(|node| (key_number, node)));
+            patches.add(check, key_number, patched);
             for child in &children {
-                sets.needs.add(&[Need::new(child, host)])?;
+                sets.needs.add(&[Need::new(child, key_number)])?;
                 sets.edges.add(&[Edge { child: fingerprint(child), parent }])?;
             }
         }

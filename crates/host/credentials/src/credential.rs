@@ -7,7 +7,8 @@ use cairn_core::{Context, Principal, Result, ensure, error, escape_path};
 use cairn_env::{Access, Endpoint, Env, OsRuntime};
 use cairn_format::{
     excerpt::Excerpts,
-    keys::{HostKeys, Key},
+    keys::{HostKeys, Key, Keyring},
+    snapshot::SnapshotRecord,
 };
 use cairn_ledger::Hosts;
 use cairn_net::{Authority, Identity, TcpNetwork};
@@ -154,12 +155,25 @@ impl Credential {
     pub fn keys_of(&self, host: &str) -> Result<HostKeys> {
         match &self.keys {
             Keys::Admin(secret) => Ok(HostKeys::derive(&Key(secret.0), host)),
-            Keys::Host { fleet, own } if host == self.name => {
-                Ok(HostKeys { fleet: Key(fleet.0), host: Key(own.0) })
-            }
+            Keys::Host { fleet, own } if host == self.name => Ok(HostKeys::new(Key(fleet.0), Key(own.0))),
             Keys::Folder { fleet, .. } if host == self.name => Ok(HostKeys::for_excerpts(Key(fleet.0))),
             _ => Err(error!(Denied, "{} has no key to the backups of {host:?}", self.owner())),
         }
+    }
+
+    /// The keys of this credential's own host.
+    pub fn keyring(&self) -> Result<Keyring> {
+        self.keys_of(&self.name).map(Keyring::from)
+    }
+
+    /// The keys that `record` was sealed with.
+    pub fn keys_for(&self, record: &SnapshotRecord) -> Result<HostKeys> {
+        self.keys_of(&record.host)
+    }
+
+    /// Refuses a credential that can't read the backups of `host`, or of its own host.
+    pub fn check_has_keys_of(&self, host: Option<&str>) -> Result<()> {
+        self.keys_of(host.unwrap_or(&self.name)).map(drop)
     }
 
     /// For listings, which show what is in the clear to an operator who has no keys. What this gives then opens nothing.
@@ -216,7 +230,7 @@ impl Credential {
 impl Admin {
     /// The credential of a host that the ledger has enrolled as `principal`.
     pub fn enrol(&self, name: &str, principal: Principal, nodes: Vec<Address>) -> Credential {
-        let HostKeys { fleet, host } = HostKeys::derive(&self.key, name);
+        let HostKeys { fleet, host, .. } = HostKeys::derive(&self.key, name);
         let keys = Keys::Host { fleet: Secret(fleet.0), own: Secret(host.0) };
         Credential::new(name, nodes, keys, self.authority.issue(principal))
     }

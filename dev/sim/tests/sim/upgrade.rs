@@ -71,7 +71,7 @@ impl Fixture {
         };
         Self {
             specs: (1..=NODES).map(spec).collect(),
-            keys: HostKeys { fleet: key("fleet"), host: key("own") },
+            keys: HostKeys::new(key("fleet"), key("own")),
             snapshots: expected.as_object().unwrap().values().map(snapshot).collect(),
             folder,
         }

@@ -211,7 +211,7 @@ mod tests {
     use super::*;
     use crate::{keys::Key, tree::FileBuilder};
 
-    const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
+    const KEYS: HostKeys = HostKeys::new(Key([1; 32]), Key([2; 32]));
     const NEW: &[u8] = b"0123x567 defgh!";
 
     fn bases(second: &'static [u8]) -> [Chunk; 2] {

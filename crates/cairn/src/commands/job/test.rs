@@ -42,7 +42,7 @@ pub async fn run(args: Args, mut jobs: Vec<Found>, host: Option<String>, context
 
     let mut tests = Vec::new();
     for (job, snapshot) in due.take(args.jobs as usize) {
-        let pinned = match Pinned::open(&cluster, snapshot, |host| credential.keys_of(host)).await {
+        let pinned = match Pinned::open(&cluster, snapshot, |record| credential.keys_for(record)).await {
             // It has expired since it was listed.
             Err(error) if error.is(ErrorKind::NotFound) => continue,
             pinned => pinned,

@@ -27,11 +27,7 @@ impl Rogue {
         let key = |name| -> Result<Key> {
             Ok(Key(hex::FromHex::from_hex(credential["keys"]["host"][name].as_str().unwrap_or_default())?))
         };
-        Ok(Self {
-            keys: HostKeys { fleet: key("fleet")?, host: key("own")? },
-            credential,
-            chunks: Vec::new(),
-        })
+        Ok(Self { keys: HostKeys::new(key("fleet")?, key("own")?), credential, chunks: Vec::new() })
     }
 
     /// A listing of the entries as given, valid or not.

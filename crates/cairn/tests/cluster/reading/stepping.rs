@@ -43,10 +43,10 @@ impl Store {
 
     /// Without a share, it is the check of a small store.
     async fn check(&self, share: Option<f64>, read_share: f64, resumes: bool) -> cairn_core::Result<Report> {
-        let keys_of = |host: &str| {
+        let keys_of = |record: &cairn_format::snapshot::SnapshotRecord| {
             self.keys_left
                 .set(self.keys_left.get().checked_sub(1).ok_or_else(|| error!(Invalid, "stopped"))?);
-            Ok(self.keys[host])
+            Ok(self.keys[record.host.as_str()])
         };
         let (scratch, folder) =
             (OsDisk::at(self.local.path("scratch"))?, OsDisk::at(self.local.path("notes"))?);

@@ -8,17 +8,30 @@ use cairn_format::snapshot::SnapshotRecord;
 use super::{Actor, Command, Event, Hosts, Ledger, Lineage, Remnant, Rules, Scope};
 
 impl Remnant {
-    /// Whether the snapshot is of an earlier host than the one that now has its name. `reader` may have got it after this.
-    pub fn is_of_former_host(&self, record: &SnapshotRecord, reader: Principal) -> bool {
-        let is_newcomer = |id| {
-            !self.hosts.knows(id) && Lineage::generation_of_host(id) == Lineage::generation_at(self.position)
-        };
-        self.fourth.former_host_of(record).is_some()
-            || is_newcomer(reader.host()) && self.hosts.named(&record.host).is_some()
+    /// Whose snapshot a mirror's row is. The row names its host, unless the name was reused below level 4, where a newcomer
+    /// took over the id too.
+    pub fn owner_of(&self, listed_under: HostId, record: &SnapshotRecord) -> HostId {
+        self.fourth.owner_of(listed_under, record)
+    }
+
+    /// The host whose snapshots `reader` means by `name`. A host means its own.
+    pub fn host_meant(&self, reader: Principal, name: &str) -> Option<HostId> {
+        if reader.sees_all_hosts() {
+            return self.hosts.id_of(name).ok();
+        }
+        // A recovery without a ledger may have given the host another id since the last push.
+        let is_later = Lineage::generation_of_host(reader.host()) > Lineage::generation_at(self.position);
+        if is_later { self.hosts.id_of(name).ok() } else { Some(reader.host()) }
     }
 }
 
 impl super::Fourth {
+    pub(super) fn owner_of(&self, listed_under: HostId, record: &SnapshotRecord) -> HostId {
+        let former =
+            self.former_host_of(record).filter(|&former| former == Lineage::spare_id_of(listed_under));
+        former.unwrap_or(listed_under)
+    }
+
     fn former_host_of(&self, record: &SnapshotRecord) -> Option<HostId> {
         self.former_hosts
             .get(&record.host)?

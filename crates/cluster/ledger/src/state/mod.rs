@@ -12,6 +12,8 @@ mod command;
 mod decision;
 mod departure;
 mod doubts;
+mod enrolments;
+mod filling;
 mod fourth;
 mod garbage;
 mod groups;
@@ -67,6 +69,8 @@ pub use self::{
     collection::Collection,
     command::{Command, Proposal},
     decision::{Decision, Layout, SlotMove},
+    enrolments::{Enrolment, Enrolments, NewHost},
+    filling::{FillAllowance, MirroredSnapshot},
     fourth::Fourth,
     garbage::Garbage,
     growth::Growth,

@@ -261,6 +261,6 @@ fn as_path(bytes: &[u8]) -> &Path {
 }
 
 fn hash(keys: &HostKeys, purpose: &str, value: &impl serde::Serialize) -> u64 {
-    let key = keys.host.derive(purpose, &envelope::encode(value));
+    let key = keys.naming.derive(purpose, &envelope::encode(value));
     u64::from_le_bytes(*key.0.first_chunk().expect("a key has 32 bytes"))
 }

@@ -39,7 +39,7 @@ use tempfile::TempDir;
 
 use super::{store::Destination, *};
 
-const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
+const KEYS: HostKeys = HostKeys::new(Key([1; 32]), Key([2; 32]));
 /// Which makes a section 512 KiB.
 const CHUNK_BYTES: u32 = 1024;
 

@@ -57,7 +57,7 @@ mod threads {
     }
 }
 
-const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
+const KEYS: HostKeys = HostKeys::new(Key([1; 32]), Key([2; 32]));
 /// How many runs a directory has at each depth. A run has a quick name, a slow one and a directory.
 const RUNS: [u64; 3] = [4, 1, 0];
 

@@ -4,7 +4,7 @@ use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{Context, Result, SnapshotId};
 use cairn_format::{
     excerpt::Excerpts,
-    keys::HostKeys,
+    keys::{HostKeys, Keyring},
     series::Contents,
     snapshot::{Details, Private, Public, SnapshotRecord},
     tree::{DirectoryBuilder, Entry, Kind},
@@ -20,12 +20,13 @@ const SNAPSHOTS_AT_ONCE: usize = 16;
 pub async fn excerpts(
     cluster: &Cluster,
     host: &str,
-    keys: HostKeys,
+    keys: &Keyring,
     folder: &SnapshotPath,
 ) -> Result<Excerpts> {
     let listed = cluster.ledger.snapshots(Some(host.into()), SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
     let reader = ChunkReader::for_a_command(cluster, cluster.ledger.ask(GetPosition).await?);
     let find = async |snapshot: &Snapshot| -> Result<_> {
+        let keys = keys.for_record(&snapshot.record);
         let root = snapshot.record.open(&keys)?.root;
         let tree = Tree { env: cluster.env.clone(), reader: reader.clone(), keys, root };
         if tree.kind_at(folder).await?.is_none() { Ok(Vec::new()) } else { tree.resolve(folder).await }
@@ -35,7 +36,7 @@ pub async fn excerpts(
     let ways: Vec<_> = ways.buffered(SNAPSHOTS_AT_ONCE).try_collect().await?;
     let mut excerpts = Excerpts::default();
     for ((snapshot, _), way) in listed.iter().zip(ways).filter(|(_, way)| !way.is_empty()) {
-        add(&mut excerpts, snapshot, keys, folder, way)?;
+        add(&mut excerpts, snapshot, keys.for_record(&snapshot.record), folder, way)?;
     }
     Ok(excerpts)
 }

@@ -164,7 +164,7 @@ mod tests {
     use super::*;
     use crate::read::node::Decoded;
 
-    const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
+    const KEYS: HostKeys = HostKeys::new(Key([1; 32]), Key([2; 32]));
 
     /// A folder with `width` folders, each with `width` folders, `depth` times over.
     fn bush(width: usize, depth: usize, nodes: &mut Vec<Chunk>) -> ChunkRef {

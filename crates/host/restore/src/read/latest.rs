@@ -12,7 +12,7 @@ use cairn_core::{ErrorKind, Result, SnapshotId, SourceId, error};
 use cairn_format::{
     keys::HostKeys,
     series::is_called,
-    snapshot::{Details, Private},
+    snapshot::{Details, Private, SnapshotRecord},
     surroundings::{Omissions, Surroundings},
     tree::{Entry, Kind},
 };
@@ -42,6 +42,7 @@ pub struct Candidate {
     /// Whether it holds a command's output. Level 1 didn't say, so there a single file is taken for one.
     pub is_stream: bool,
     surroundings: Surroundings,
+    keys: HostKeys,
 }
 
 /// A candidate's tree, with what tells the markers in it.
@@ -116,13 +117,19 @@ async fn fills_any(other: &Saved, own: &Saved, paths: Vec<SnapshotPath>) -> bool
 }
 
 impl Wanted<'_> {
-    pub async fn find(&self, cluster: &Cluster, host: Option<String>, keys: HostKeys) -> Result<Latest> {
+    pub async fn find(
+        &self,
+        cluster: &Cluster,
+        host: Option<String>,
+        keys_of: impl Fn(&SnapshotRecord) -> Result<HostKeys>,
+    ) -> Result<Latest> {
         let listed = cluster.ledger.snapshots(host.clone(), SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
         let reader = ChunkReader::for_a_command(
             cluster,
             cluster.ledger.ask(cairn_ledger::queries::GetPosition).await?,
         );
-        self.find_among(listed.into_iter().map(|(snapshot, _)| snapshot).collect(), reader, host, keys).await
+        self.find_among(listed.into_iter().map(|(snapshot, _)| snapshot).collect(), reader, host, keys_of)
+            .await
     }
 
     /// A snapshot that has files at the paths goes before a newer one that has empty folders. Then one that was given the
@@ -133,12 +140,13 @@ impl Wanted<'_> {
         listed: Vec<cairn_ledger::Snapshot>,
         reader: ChunkReader,
         host: Option<String>,
-        keys: HostKeys,
+        keys_of: impl Fn(&SnapshotRecord) -> Result<HostKeys>,
     ) -> Result<Latest> {
         // Decrypted one by one, since a record may be large, and the first is most often the one.
         let candidates = || {
             let listed = listed.iter().rev();
             let open = |snapshot: &cairn_ledger::Snapshot| -> Result<_> {
+                let keys = keys_of(&snapshot.record)?;
                 let (details, private) = snapshot.record.open_all(&keys)?;
                 let (source, time) = (snapshot.record.source, snapshot.record.time);
                 let is_single = details.files == 1 && details.paths.len() == 1;
@@ -147,7 +155,17 @@ impl Wanted<'_> {
                 let is_stream = is_piped || private.as_ref().map_or(is_single, |private| private.is_stream);
                 let (private, is_complete) = (private.unwrap_or_default(), snapshot.public().is_complete());
                 let (id, surroundings) = (snapshot.id, private.surroundings.clone().unwrap_or_default());
-                Ok(Candidate { id, source, time, details, private, is_complete, is_stream, surroundings })
+                Ok(Candidate {
+                    id,
+                    source,
+                    time,
+                    details,
+                    private,
+                    is_complete,
+                    is_stream,
+                    surroundings,
+                    keys,
+                })
             };
             listed.map(open).filter(|opened| opened.as_ref().map_or(true, |candidate| self.admits(candidate)))
         };
@@ -165,7 +183,7 @@ impl Wanted<'_> {
             let Omissions { skips_caches, markers, .. } =
                 candidate.surroundings.omissions.clone().unwrap_or_default();
             let markers = Filter { skip_caches: skips_caches, markers, ..Filter::default() };
-            Saved { tree: Tree { env, reader, keys, root }, markers }
+            Saved { tree: Tree { env, reader, keys: candidate.keys, root }, markers }
         };
         let (newest_id, mut best) = (newest.id, None::<(Fit, Candidate)>);
         for candidate in candidates().flatten() {

@@ -83,7 +83,7 @@ pub async fn read_nodes<T: Send + 'static>(
 ) -> Result<Vec<Result<Option<T>>>> {
     enum Read<T> {
         Done(Option<T>),
-        NeedsBase(HostKeys, Amendment),
+        NeedsBase(Box<HostKeys>, Amendment),
     }
     let ids: Vec<_> = nodes.iter().map(|(_, node)| node.reference().id).collect();
     let shared = Arc::new((wanted, take));
@@ -96,7 +96,7 @@ pub async fn read_nodes<T: Send + 'static>(
         let chunk = Chunk::open(&keys, &node.reference(), &stored)?;
         Ok(match node.decode(&chunk)? {
             Decoded::Listed(listed) => Read::Done(Some(take(&chunk, listed))),
-            Decoded::Amended(leaf) => Read::NeedsBase(keys, leaf),
+            Decoded::Amended(leaf) => Read::NeedsBase(Box::new(keys), leaf),
         })
     };
     let (mut answers, mut amended) = (Vec::new(), Vec::new());

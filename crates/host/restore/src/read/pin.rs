@@ -5,7 +5,10 @@ use std::{ops::RangeInclusive, str::FromStr, sync::Arc};
 use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{Error, ErrorKind, Result, SnapshotId, ensure, error};
 use cairn_env::Task;
-use cairn_format::{keys::HostKeys, snapshot::Details};
+use cairn_format::{
+    keys::HostKeys,
+    snapshot::{Details, SnapshotRecord},
+};
 use cairn_ledger::{Lease, LedgerClient, Role, Snapshot};
 use parking_lot::Mutex;
 
@@ -87,11 +90,11 @@ pub struct Pinned {
 }
 
 impl Pinned {
-    /// `keys_of` gives the keys of the host that it is passed the name of.
+    /// `keys_of` gives the keys that a record was sealed with.
     pub async fn open(
         cluster: &Cluster,
         id: SnapshotId,
-        keys_of: impl FnOnce(&str) -> Result<HostKeys>,
+        keys_of: impl FnOnce(&SnapshotRecord) -> Result<HostKeys>,
     ) -> Result<Self> {
         let lease = Lease::open(&cluster.ledger, Role::Reader { snapshot: Some(id) }).await?;
         let parent = lease.opened().parent.clone();
@@ -106,7 +109,7 @@ impl Pinned {
             );
             return lease.close().await.and(Err(refusal));
         };
-        let opened = keys_of(&snapshot.record.host).and_then(|keys| Ok((keys, snapshot.record.open(&keys)?)));
+        let opened = keys_of(&snapshot.record).and_then(|keys| Ok((keys, snapshot.record.open(&keys)?)));
         let (keys, details) = match opened {
             Ok(opened) => opened,
             Err(refusal) => return lease.close().await.and(Err(refusal)),

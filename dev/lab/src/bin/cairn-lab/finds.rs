@@ -110,7 +110,7 @@ async fn fill(config: PathBuf, snapshots: usize) -> Result<usize> {
         let text = credential["keys"]["host"][name].as_str().context("the credential has no key")?;
         anyhow::Ok(Key(*blake3::Hash::from_hex(text)?.as_bytes()))
     };
-    let keys = HostKeys { fleet: key("fleet")?, host: key("own")? };
+    let keys = HostKeys::new(key("fleet")?, key("own")?);
     let (roots, mut chunks) = trees(&keys);
     let (count, paths) = (chunks.len(), vec![b"/srv".to_vec()]);
     for night in 0..snapshots {

@@ -31,7 +31,7 @@ const CHILDREN_A_TREE: usize = 500;
 const PACKS_AT_ONCE: usize = 128;
 /// Nodes and clients both remember how far the ledger has come, so all go back together.
 const IMAGED: [&str; 2] = ["cluster", "cache"];
-pub const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
+pub const KEYS: HostKeys = HostKeys::new(Key([1; 32]), Key([2; 32]));
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -8,7 +8,7 @@ use proptest::{collection, prelude::*, sample::Index};
 use super::*;
 use crate::keys::Key;
 
-const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
+const KEYS: HostKeys = HostKeys::new(Key([1; 32]), Key([2; 32]));
 
 fn data(number: u64) -> Extent {
     Extent { len: 8, chunk: Some(Chunk::data(&KEYS, number.to_le_bytes().to_vec().into()).reference) }

@@ -400,7 +400,10 @@ fn a_mirror_tells_apart_the_holders_of_a_name_that_was_reused_at_level_3() {
         let (second, _) = bench.back_up(holder);
         let (records, mut remnant) = ([record(&first), record(&second)], bench.0.remnant());
         bench.0.add_former_hosts(&mut remnant, records.iter());
-        assert_eq!(records.each_ref().map(|it| remnant.is_of_former_host(it, ADMIN)), [!is_undeleted, false]);
+        assert_eq!(
+            records.each_ref().map(|it| remnant.owner_of(ALICE.host(), it) != ALICE.host()),
+            [!is_undeleted, false]
+        );
         let mut new = Bench::small().0.awaiting_fill(remnant, bench.0.last_writer).unwrap();
         assert_eq!(records.map(|it| new.recall_host(&it) == Some(holder.host())), [is_undeleted, true]);
     }

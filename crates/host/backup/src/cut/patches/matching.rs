@@ -240,7 +240,7 @@ pub mod tests {
 
     use super::*;
 
-    pub const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
+    pub const KEYS: HostKeys = HostKeys::new(Key([1; 32]), Key([2; 32]));
 
     pub fn base(signer: &Signer, content: &[u8], doublings: u8) -> Base {
         let reference = ChunkRef::of_data(&KEYS, content);

@@ -18,7 +18,7 @@ use cairn_upkeep::retention;
 
 use super::*;
 
-const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
+const KEYS: HostKeys = HostKeys::new(Key([1; 32]), Key([2; 32]));
 const DAY_MS: u64 = 86_400_000;
 /// 02:00 on 4 January 2027.
 const FIRST_NIGHT: Timestamp = Timestamp(20_822 * DAY_MS + 7_200_000);

@@ -28,7 +28,7 @@ use super::{
 };
 use crate::read::{Scope, SnapshotPath, Step};
 
-const KEYS: HostKeys = HostKeys { fleet: Key([1; 32]), host: Key([2; 32]) };
+const KEYS: HostKeys = HostKeys::new(Key([1; 32]), Key([2; 32]));
 const FOLDER_MODE: u16 = 0o751;
 
 fn entry(name: &[u8], kind: Kind) -> Entry {
