@@ -12,6 +12,7 @@ mod lock;
 mod names;
 mod pages;
 pub mod probe;
+mod project;
 pub mod xfs;
 
 use std::time::Duration;
@@ -24,6 +25,7 @@ pub use self::{
     lock::Lockable,
     names::load_no_name_services,
     pages::{cached_or_evicted_bytes, start_write_back, start_write_back_of, uncached},
+    project::project_of,
 };
 
 /// What this process has had the disks read.

@@ -207,3 +207,41 @@ fn a_dump_leaves_a_thin_volume_thin_and_clears_its_old_bytes() -> Result<()> {
         truncate -s 32M pool/volume; losetup -c $device; ! "$0" dump latest "$1/image" >$device"#;
     shell_as_root(&scene, script)?.map_or(Ok(()), |finished| finished.ok().map(drop))
 }
+
+#[test]
+fn no_symlink_of_another_user_is_followed_on_the_way_to_the_target() -> Result<()> {
+    super::script(
+        r#"put ann/site/page bob/site/page bob/site/orders; cairn backup ann
+        ln -s $W/bob/site ann/staging; ln -s $W/bob ann/up; ln -s $W/bob/site ann/roots; ln -s ann/up chain
+        chown -h 5001 ann ann/staging ann/up; before=$(find bob -printf '%p %s %C@\n')
+        for target in ann/staging $W/ann/staging/ ann/staging/. ann/up/site ann/up/new ann/roots chain/site; do
+            for mode in --delete --dry-run; do
+                fails cairn restore latest $target --strip-prefix $W/ann/site $mode 2>../said
+                grep 'another user can have put there' ../said
+            done
+        done
+        (cd ann; fails cairn restore latest roots --strip-prefix $W/ann/site)
+        fails timeout 60 "$0" mount latest ann/staging
+        [ "$before" = "$(find bob -printf '%p %s %C@\n')" ]
+
+        mkdir disk held; ln -s disk link; ln -s gone dangling; ln -s loop loop
+        cairn restore latest link/new/../copy --strip-prefix $W/ann/site; cmp disk/copy/page ann/site/page
+        cairn restore latest /dev/fd/7 --strip-prefix $W/ann/site 7<held; cmp held/page ann/site/page
+        for target in dangling loop ann/site/page; do fails cairn restore latest $target; done; [ ! -e gone ]"#,
+    )
+}
+
+#[test]
+fn an_old_write_error_of_another_program_does_not_fail_a_restore() -> Result<()> {
+    super::script(
+        r#"for number in $(seq 100); do put data/$number; done; cairn backup data
+        mkdir pool disk; mount -t tmpfs -o size=40M none pool; truncate -s 32M pool/image
+        mkfs.ext4 -q -b 4096 pool/image; fallocate -l 32M pool/image; mount -o loop pool/image disk
+        fallocate -l 1M disk/other; sync disk/other
+        block=$(filefrag -v disk/other | awk '$1 == "0:" { print $4 + 0 }')
+        fallocate -p -o $((block * 4096)) -l 1M pool/image; fails cat /dev/zero >pool/filler
+        fails dd if=/dev/urandom of=disk/other bs=1M count=1 conv=notrunc,fsync
+        rm pool/filler disk/other
+        cairn restore latest disk/out; diff -r data disk/out$W/data"#,
+    )
+}

@@ -37,6 +37,7 @@ use self::{
     listing::Listing,
 };
 use crate::read::{FirstNames, Identity, Tree};
+use crate::restore::approach::{Missing, reach};
 
 /// A snapshot never changes, so the kernel may keep what it has learnt.
 const VALID_FOR: Duration = Duration::from_secs(24 * 3600);
@@ -76,9 +77,10 @@ pub fn mount(tree: Tree, name: String, mountpoint: &Path) -> Result<Mounted> {
     let mut config = Config::default();
     config.mount_options =
         vec![MountOption::FSName(name), MountOption::RO, MountOption::NoSuid, MountOption::NoDev];
-    let mut session = Session::new(files, mountpoint, &config).context(|| {
-        format!("can't mount on {mountpoint:?}, which takes a folder, /dev/fuse, and root or fusermount3")
-    })?;
+    let cannot =
+        || format!("can't mount on {mountpoint:?}, which takes a folder, /dev/fuse, and root or fusermount3");
+    reach(mountpoint, Missing::Fail).context(cannot)?;
+    let mut session = Session::new(files, mountpoint, &config).context(cannot)?;
     Ok(Mounted { unmounter: session.unmount_callable(), serving: env.blocking(move || session.run()) })
 }
 

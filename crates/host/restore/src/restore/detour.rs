@@ -24,7 +24,7 @@ use super::target::path_of;
 use crate::read::SnapshotPath;
 
 /// The kernel's limit too.
-const MAX_LINKS: usize = 40;
+pub const MAX_LINKS: usize = 40;
 
 /// A folder that the path has passed through.
 struct Passed {
@@ -118,12 +118,12 @@ pub fn leads_elsewhere(
     end(named).is_some_and(|found| Some(found) != end(real))
 }
 
-fn is_ours(stat: &Stat) -> bool {
+pub fn is_ours(stat: &Stat) -> bool {
     stat.st_uid == 0 || stat.st_uid == geteuid().as_raw()
 }
 
 /// A user who restores has no rights to lend but their own, so only a link's owner matters then.
-fn is_guarded(folder: &Stat) -> bool {
+pub fn is_guarded(folder: &Stat) -> bool {
     let mode = Mode::from_raw_mode(folder.st_mode);
     !geteuid().is_root()
         || is_ours(folder) && (!mode.intersects(Mode::WGRP | Mode::WOTH) || mode.contains(Mode::SVTX))

@@ -18,6 +18,7 @@ use super::{
     filling::Filling,
     folder::{DraftName, Folder},
     plan::{Destination, Original},
+    quota::blame_quota,
 };
 
 /// A file that is written in several stretches, or that lacks some.
@@ -77,7 +78,9 @@ impl Ready {
     ) -> Result<Self> {
         let Destination { entry, original, .. } = to;
         let (adorned, is_durable) = match file {
-            Some(file) => (restorer.adorn_new(Made::Open(file.as_fd()), entry, folder), close(file, folder)?),
+            Some(file) => {
+                (restorer.adorn_new(Made::Open(file.as_fd()), entry, folder), close(file, &draft, folder)?)
+            }
             None => {
                 (restorer.adorn_new(Made::Handle(folder.handle(&draft.name())?.as_fd()), entry, folder), true)
             }
@@ -96,8 +99,8 @@ impl Ready {
 }
 
 /// Returns whether the file is durable.
-fn close(file: File, folder: &Folder) -> Result<bool> {
-    folder.entered().file_system.close(file).context(|| "not restored")
+fn close(file: File, draft: &DraftName, folder: &Folder) -> Result<bool> {
+    folder.entered().file_system.close(file, draft.is_covered).context(|| "not restored")
 }
 
 impl State {
@@ -121,13 +124,15 @@ impl Draft {
     pub fn write(&self, folder: Result<&Folder>, filling: Filling) -> Result<Option<Covered>> {
         let mut state = self.state.lock();
         if state.failure.is_none() {
-            let write = |folder| {
+            let mut write = |folder| {
                 let opened = state.take_file(folder, &self.destination.entry)?;
                 Ok(filling.write_to(&state.file.insert(opened).0)?)
             };
-            match folder.and_then(write) {
+            match folder.and_then(|folder| write(folder).map_err(|error| blame_quota(error, Some(folder)))) {
                 Err(error) if error.is(ErrorKind::Full) => return Err(error),
-                written => state.failure = written.err(),
+                // Its space may be what the next file needs.
+                Err(error) => (state.failure, state.file) = (Some(error), None),
+                Ok(()) => {}
             }
         }
         state.has_bytes |= filling.data_bytes() > 0;
@@ -153,7 +158,7 @@ impl Draft {
         }
         let (file, name) = state.take_file(folder, entry)?;
         if let Some((cause, missing_bytes)) = damage {
-            close(file, folder)?;
+            close(file, &name, folder)?;
             let name = name.publish_beside(folder, &entry.name, ".damaged")?;
             return Err(error!(
                 Corrupt,

@@ -9,7 +9,7 @@ use std::{
     io,
     os::fd::{AsFd, BorrowedFd, IntoRawFd, OwnedFd},
     sync::{
-        Arc,
+        Arc, Once,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
 };
@@ -25,6 +25,8 @@ const SINGLE_SYNCS: u64 = 32;
 pub trait Syncs: Send + Sync {
     fn sync_one(&self, file: BorrowedFd) -> io::Result<()>;
     fn sync_all(&self, file_system: BorrowedFd) -> io::Result<()>;
+    /// Keeps the next [`Self::sync_all`] from reporting any error that has happened so far.
+    fn drop_old_errors(&self, _file_system: BorrowedFd) {}
 }
 
 pub struct Kernel;
@@ -41,14 +43,21 @@ impl Syncs for Kernel {
     fn sync_all(&self, file_system: BorrowedFd) -> io::Result<()> {
         Ok(fs::syncfs(file_system)?)
     }
+
+    /// `syncfs` reports any write error of the file system that no `syncfs` has reported yet, however old it is.
+    fn drop_old_errors(&self, file_system: BorrowedFd) {
+        let _ = fs::syncfs(file_system);
+    }
 }
 
 /// One of the file systems beneath the target.
 pub struct FileSystem {
     /// `None` with `--no-sync`.
     syncs: Option<Arc<dyn Syncs>>,
-    /// `None` if only single syncs can be relied on. A sync of all reports the write errors since this was opened.
+    /// `None` if only single syncs can be relied on.
     whole: Option<OwnedFd>,
+    /// From then on, a sync of all reports the errors of just the writes that follow.
+    old_errors_dropped: Once,
     wanted: AtomicU64,
     begun: AtomicU64,
     /// The number of the last sync of all. The kernel reports an error only once, so it stays here.
@@ -63,6 +72,7 @@ impl FileSystem {
         Arc::new(Self {
             syncs,
             whole: whole.flatten(),
+            old_errors_dropped: Once::new(),
             wanted: 0.into(),
             begun: 0.into(),
             finished: Ok(0).into(),
@@ -77,14 +87,27 @@ impl FileSystem {
     /// So many files are about to be written. If they will need a sync of all anyway, none is synced singly.
     pub fn expect(&self, files: u64) {
         if files > SINGLE_SYNCS {
+            self.drop_old_errors();
             self.wanted.fetch_max(SINGLE_SYNCS, SeqCst);
         }
+    }
+
+    fn drop_old_errors(&self) {
+        if let (Some(syncs), Some(whole)) = (&self.syncs, &self.whole) {
+            self.old_errors_dropped.call_once(|| syncs.drop_old_errors(whole.as_fd()));
+        }
+    }
+
+    /// Whether a sync of all would report the errors of a file that is created from now on.
+    pub fn covers_new_files(&self) -> bool {
+        self.old_errors_dropped.is_completed()
     }
 
     /// Syncs a file or folder, or returns false if it must wait for a sync of all.
     pub fn sync_singly(&self, file: BorrowedFd) -> io::Result<bool> {
         let Some(syncs) = &self.syncs else { return Ok(true) };
         if self.whole.is_some() && self.wanted.fetch_add(1, SeqCst) >= SINGLE_SYNCS {
+            self.drop_old_errors();
             return Ok(false);
         }
         syncs.sync_one(file).map(|()| true)
@@ -96,9 +119,15 @@ impl FileSystem {
     }
 
     /// Like [`Self::sync_singly`], and closes the file. NFS and FUSE may report a failed write only then.
+    ///
+    /// `is_covered` is what [`Self::covers_new_files`] said before the file was created. If not, an error of its own may
+    /// have been dropped with the old ones, and only a sync of the file itself still reports that.
     #[allow(unsafe_code)]
-    pub fn close(&self, file: File) -> io::Result<bool> {
-        let is_synced = self.sync_singly(file.as_fd())?;
+    pub fn close(&self, file: File, is_covered: bool) -> io::Result<bool> {
+        let mut is_synced = self.sync_singly(file.as_fd())?;
+        if !is_synced && !is_covered {
+            is_synced = self.sync_now(file.as_fd()).map(|()| true)?;
+        }
         // SAFETY: the descriptor is ours, and isn't used again. Linux frees it also if the call fails.
         match unsafe { libc::close(file.into_raw_fd()) } {
             0 => Ok(is_synced),

@@ -213,11 +213,18 @@ impl Folder {
             ));
         }
         let number = self.target.unique_number();
+        let is_covered = self.entered().file_system.covers_new_files();
         let made = make(&draft_name(number))?;
         self.entered().is_changed.store(true, Relaxed);
         Ok((
             made,
-            DraftName { target: self.target.clone(), place: self.place.clone(), number, is_published: false },
+            DraftName {
+                target: self.target.clone(),
+                place: self.place.clone(),
+                number,
+                is_covered,
+                is_published: false,
+            },
         ))
     }
 
@@ -271,6 +278,8 @@ pub struct DraftName {
     target: Arc<Target>,
     pub place: Arc<Place>,
     number: u64,
+    /// See [`FileSystem::close`].
+    pub is_covered: bool,
     is_published: bool,
 }
 

@@ -6,10 +6,11 @@
 //! ```
 
 mod abandoned;
+pub(crate) mod approach;
 mod attributes;
 mod caseless;
 mod compare;
-mod detour;
+pub(crate) mod detour;
 mod draft;
 mod durable;
 mod filling;
@@ -24,6 +25,7 @@ mod plan;
 mod pool;
 mod progress;
 mod prune;
+mod quota;
 mod regroup;
 mod rounds;
 mod selection;

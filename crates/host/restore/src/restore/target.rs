@@ -20,7 +20,12 @@ use rustix::{
     io::Errno,
 };
 
-use super::{durable::Syncs, folder::Folder, place::Place};
+use super::{
+    approach::{Missing, Reached, reach},
+    durable::Syncs,
+    folder::Folder,
+    place::Place,
+};
 
 /// The longest path that the kernel takes in one call, without its terminator.
 const MAX_PATH_BYTES: usize = 4095;
@@ -46,20 +51,19 @@ impl AsFd for Target {
 impl Target {
     /// Creates the target if need be. `random` keeps this restore's drafts apart from any other's.
     pub fn open(path: &Path, random: u64, syncs: Option<Arc<dyn Syncs>>) -> io::Result<Arc<Self>> {
-        let is_new = !path.try_exists()?;
-        std::fs::create_dir_all(path)?;
-        let root = fs::open(path, FOLDER_FLAGS - OFlags::NOFOLLOW, Mode::empty())?;
+        let Reached { folder, is_new } = reach(path, Missing::Make)?;
+        let root = fs::openat(folder, ".", FOLDER_FLAGS, Mode::empty())?;
         Ok(Arc::new(Self { root, is_new, next_number: random.into(), syncs }))
     }
 
     /// For a dry run.
     pub fn find(path: &Path) -> io::Result<Arc<Self>> {
-        let is_new = !path.try_exists()?;
-        let root = fs::open(
-            if is_new { Path::new("/") } else { path },
-            FOLDER_FLAGS - OFlags::NOFOLLOW,
-            Mode::empty(),
-        )?;
+        let (root, is_new) = match reach(path, Missing::Fail) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                (fs::open("/", FOLDER_FLAGS, Mode::empty())?, true)
+            }
+            reached => (fs::openat(reached?.folder, ".", FOLDER_FLAGS, Mode::empty())?, false),
+        };
         Ok(Arc::new(Self { root, is_new, next_number: 0.into(), syncs: None }))
     }
 

@@ -28,6 +28,7 @@ use super::{
     place::Place,
     plan::{Closing, Destination, Folders, Link, Original, Piece, Write},
     progress::{Notice, Problem, Progress},
+    quota::blame_quota,
     target::Target,
 };
 use crate::read::{Change, Difference, SnapshotPath};
@@ -293,7 +294,7 @@ impl<'a> Worker<'a> {
     }
 
     pub fn note(&mut self, path: impl FnOnce() -> SnapshotPath, outcome: Result<()>) -> Result<()> {
-        match outcome {
+        match outcome.map_err(|error| blame_quota(error, self.last_folder.as_deref())) {
             Err(error) if !error.is(ErrorKind::Full) => {
                 self.done.notices.push(Notice::Problem(Problem { path: path(), error }));
                 Ok(())

@@ -185,7 +185,7 @@ fn an_error_that_only_closing_shows_is_not_lost() {
     };
     let opened = fs::File::options().write(true).open(file.path()).unwrap();
     let file_system = FileSystem::new(std::os::fd::AsFd::as_fd(&opened), None);
-    assert_eq!(file_system.close(opened).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+    assert_eq!(file_system.close(opened, true).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
 }
 
 #[tokio::test]
