@@ -300,7 +300,7 @@ impl DraftName {
         mut self,
         folder: &Folder,
         name: &[u8],
-        keeps: impl FnOnce(&Status) -> bool,
+        keeps: Option<&dyn Fn(&Status) -> bool>,
     ) -> io::Result<bool> {
         match folder.rename_to_free(&self.name(), checked(name)?) {
             Err(Errno::EXIST) => {
@@ -316,16 +316,51 @@ impl DraftName {
                     let kept = self.publish_beside(folder, name, ".twin")?;
                     return Err(io::Error::other(format!("{NAME_IS_TAKEN}, so it is saved as {kept}")));
                 }
-                match Status::at(folder.as_fd(), name, false) {
-                    Ok(old) if keeps(&old) => return Ok(false),
-                    Ok(_) | Err(Errno::NOENT) => folder.rename_over(&self.name(), name)?,
-                    Err(errno) => return Err(errno.into()),
+                match (Status::at(folder.as_fd(), name, false), keeps) {
+                    (Ok(old), Some(keeps)) if keeps(&old) => return Ok(false),
+                    (Ok(old), Some(keeps)) if !old.file_type.is_dir() => {
+                        return self.replace_unless_kept(folder, name, keeps);
+                    }
+                    (Ok(_) | Err(Errno::NOENT), _) => folder.rename_over(&self.name(), name)?,
+                    (Err(errno), _) => return Err(errno.into()),
                 }
             }
             renamed => renamed?,
         }
         self.is_published = true;
         Ok(true)
+    }
+
+    /// Linux has no conditional rename. So this swaps the two names, judges the file that it really displaced, and swaps
+    /// them back if that was saved a moment ago.
+    fn replace_unless_kept(
+        mut self,
+        folder: &Folder,
+        name: &[u8],
+        keeps: &dyn Fn(&Status) -> bool,
+    ) -> io::Result<bool> {
+        let draft = self.name();
+        let swap = || fs::renameat_with(folder, &draft[..], folder, name, RenameFlags::EXCHANGE);
+        let look = || Status::at(folder.as_fd(), &draft, false);
+        let identity = |found: Status| (found.stamp.inode, found.size, found.mtime());
+        let ours = identity(look()?);
+        if swap().is_err() {
+            // NFS and most FUSE file systems can't swap. Any other cause recurs here.
+            folder.rename_over(&draft, name)?;
+            self.is_published = true;
+            return Ok(true);
+        }
+        // Whatever has the draft's name is removed when this is dropped.
+        if look().is_ok_and(|displaced| !displaced.file_type.is_dir() && !keeps(&displaced)) {
+            return Ok(true);
+        }
+        if swap().is_ok() && look().map(identity) == Ok(ours) {
+            return Ok(false);
+        }
+        let kept = self.publish_beside(folder, name, ".twin")?;
+        Err(io::Error::other(format!(
+            "it was saved while it was being replaced; one version is kept as {kept}"
+        )))
     }
 
     /// Gives the draft a new name that begins like `name`, and returns that.

@@ -40,6 +40,10 @@ impl Overwrite {
         matches!(self, Self::Always | Self::IfChanged)
     }
 
+    pub fn may_spare(self) -> bool {
+        matches!(self, Self::IfNewer | Self::Never)
+    }
+
     pub fn spares(self, old: &Status, saved_mtime: Time) -> bool {
         self == Self::Never || self == Self::IfNewer && old.mtime() >= saved_mtime
     }

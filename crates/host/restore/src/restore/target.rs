@@ -137,7 +137,7 @@ fn no_path_leads_out_of_the_target() {
     let root = Folder::enter_root(&target, &Place::root()).unwrap();
     for name in ["link/new", "../new", "..", ""] {
         assert!(
-            root.create(Mode::RWXU, 0).unwrap().1.publish(&root, name.as_bytes(), |_| false).is_err(),
+            root.create(Mode::RWXU, 0).unwrap().1.publish(&root, name.as_bytes(), None).is_err(),
             "{name}"
         );
         assert!(root.enter(&root.place.child(name.as_bytes(), Role::Within), true).is_err(), "{name}");

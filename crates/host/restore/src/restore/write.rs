@@ -14,6 +14,7 @@ use cairn_format::{
     keys::HostKeys,
     tree::{Content, Entry, Kind, Region, Special, Time},
 };
+use cairn_source::inspect::Status;
 use parking_lot::Mutex;
 use rustix::fs::{self, AtFlags, FileType, Mode};
 
@@ -343,7 +344,8 @@ impl<'a> Worker<'a> {
     /// The file that has the name now may be another than the one that was compared, or may have been missed then.
     fn publish_one(&mut self, draft: DraftName, name: &[u8], mtime: Time) -> Result<bool> {
         let (folder, Tools { overwrite, progress, .. }) = (self.folder(&draft.place)?, self.tools);
-        let is_published = draft.publish(&folder, name, |old| overwrite.spares(old, mtime))?;
+        let spares = |old: &Status| overwrite.spares(old, mtime);
+        let is_published = draft.publish(&folder, name, overwrite.may_spare().then_some(&spares))?;
         if is_published { &progress.files } else { &progress.skipped }.fetch_add(1, Relaxed);
         Ok(is_published)
     }

@@ -201,3 +201,30 @@ async fn an_old_file_that_changes_after_it_was_compared_lends_no_wrong_bytes() {
     let problems = source.restore(target.path(), Scope::new(&[], &[]), Arc::new(Kernel)).await.unwrap();
     assert!(problems.is_empty() && fs::read(target.path().join("b")).unwrap() == content);
 }
+
+#[test]
+fn a_file_that_is_saved_after_the_last_look_is_not_overwritten() {
+    use crate::restore::{Place, folder::Folder, target::Target};
+
+    for saves in 0..3 {
+        let scene = tempfile::tempdir().unwrap();
+        let page = scene.path().join("page");
+        fs::write(&page, "old").unwrap();
+        let root = Folder::enter_root(&Target::open(scene.path(), 0, None).unwrap(), &Place::root()).unwrap();
+        let (mut file, draft) = root.create(rustix::fs::Mode::RWXU, 0).unwrap();
+        std::io::Write::write_all(&mut file, b"restored").unwrap();
+        let looks = std::cell::Cell::new(0);
+        let keeps = |found: &cairn_source::inspect::Status| {
+            let look = looks.replace(looks.get() + 1);
+            if look < saves {
+                fs::write(&page, format!("fresh {look}")).unwrap();
+            }
+            found.size != 3
+        };
+        let published = draft.publish(&root, b"page", Some(&keeps)).ok();
+        let left = Vec::from_iter(files_in(scene.path()).iter().map(|path| text(path)));
+        let expected: [(_, &[&str]); 3] =
+            [(Some(true), &["restored"]), (Some(false), &["fresh 0"]), (None, &["fresh 0", "fresh 1"])];
+        assert!(published == expected[saves].0 && left == expected[saves].1, "{published:?}, {left:?}");
+    }
+}
