@@ -16,6 +16,25 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
+/// [`checksum`], of bytes that come in pieces.
+pub struct Checksum(crc_fast::Digest);
+
+impl Default for Checksum {
+    fn default() -> Self {
+        Self(crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi))
+    }
+}
+
+impl Checksum {
+    pub fn update(&mut self, bytes: &[u8]) {
+        self.0.update(bytes);
+    }
+
+    pub fn finish(&self) -> u32 {
+        self.0.finalize() as u32
+    }
+}
+
 /// Encodes a value with postcard. That goes by position, and leaves out the added fields of a [`crate::numbered`] struct.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     in_form(ORIGINAL, || postcard::to_stdvec(value)).0.expect("our types always serialise")

@@ -177,21 +177,24 @@ impl Chunk {
         1 + listing_bytes + self.children.len() * (CHILD_BYTES + 32) + self.content.len() + TAG_BYTES
     }
 
-    /// Appends the stored form to `out`. Equal chunks give equal bytes.
+    /// Appends the stored form to `out`. Equal chunks give equal bytes. Before a backup stores it,
+    /// [`Guarded::verified`](crate::pack::Guarded::verified) must have opened it again.
     pub fn seal_into(&self, out: &mut Vec<u8>) -> Result<()> {
         self.seal_with(Effort::Quick, out)
     }
 
     pub fn seal_with(&self, effort: Effort, out: &mut Vec<u8>) -> Result<()> {
         if self.content.len() < MIN_COMPRESSED_BYTES {
-            return self.seal_as(None, out);
+            self.seal_as(None, out);
+            return Ok(());
         }
         with_room(zstd::zstd_safe::compress_bound(self.content.len()), |room| {
             let len = COMPRESSOR.with_borrow_mut(|zstd| {
                 effort.parameters().into_iter().try_for_each(|parameter| zstd.set_parameter(parameter))?;
                 zstd.compress_to_buffer(&self.content, room)
             })?;
-            self.seal_as((len + NONCE_LEN < self.content.len()).then_some(&room[..len]), out)
+            self.seal_as((len + NONCE_LEN < self.content.len()).then_some(&room[..len]), out);
+            Ok(())
         })
     }
 
@@ -200,7 +203,8 @@ impl Chunk {
     pub fn seal_to_length(&self, len: usize, likely: &mut Effort) -> Option<Vec<u8>> {
         let mut stored = Vec::with_capacity(self.most_stored_bytes());
         if len == self.most_stored_bytes() {
-            return self.seal_as(None, &mut stored).ok().map(|()| stored);
+            self.seal_as(None, &mut stored);
+            return Some(stored);
         }
         let other = if *likely == Effort::Quick { Effort::Thorough } else { Effort::Quick };
         *likely = [*likely, other].into_iter().find(|&effort| {
@@ -210,21 +214,8 @@ impl Chunk {
         Some(stored)
     }
 
-    fn seal_as(&self, compressed: Option<&[u8]>, out: &mut Vec<u8>) -> Result<()> {
-        let ChunkRef { kind, id, key } = self.reference;
-        if let Some(compressed) = compressed {
-            // Compressors and faulty RAM have both damaged backups unnoticed, and the whole fleet would
-            // reuse this copy.
-            let comes_back = |room: &mut [u8]| {
-                let len = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(compressed, room));
-                len.is_ok_and(|len| declared_len(compressed) == Some(len) && room[..len] == self.content)
-            };
-            ensure!(
-                with_room(self.content.len(), comes_back),
-                Corrupt,
-                "chunk {id} changed while it was compressed; test this machine's memory"
-            );
-        }
+    fn seal_as(&self, compressed: Option<&[u8]>, out: &mut Vec<u8>) {
+        let ChunkRef { kind, key, .. } = self.reference;
         let start = out.len();
         out.push(if compressed.is_some() { FLAG_COMPRESSED } else { 0 });
         if kind == ChunkKind::Tree {
@@ -247,7 +238,6 @@ impl Chunk {
             .seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::from(&*clear), secret)
             .expect("a chunk is far below GCM's limit");
         out.extend_from_slice(tag.as_ref());
-        Ok(())
     }
 
     /// Decrypts a stored chunk and verifies its content against its name. Anyone who knows a data chunk's
@@ -476,6 +466,8 @@ mod tests {
     fn a_compressor_that_damages_data_is_caught_before_upload() {
         let chunk = Chunk::data(&keys("a"), vec![1; 1000].into());
         let wrong = zstd::bulk::compress(&[2; 1000], 3).unwrap();
-        assert!(chunk.seal_as(Some(&wrong), &mut Vec::new()).is_err());
+        let mut stored = Vec::new();
+        chunk.seal_as(Some(&wrong), &mut stored);
+        assert!(crate::pack::Guarded::verified(&keys("a"), &chunk.reference, &stored).is_err());
     }
 }

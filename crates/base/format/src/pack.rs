@@ -12,12 +12,15 @@
 use bytes::Bytes;
 use cairn_core::{
     ChunkId, Entry, HostId, ObjectId, ObjectRef, Place, Result, Spares, ensure,
-    envelope::{Envelope, checksum},
+    envelope::{Checksum, Envelope, checksum},
     error,
 };
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, LE, U32};
 
-use crate::chunk::is_tree;
+use crate::{
+    chunk::{Chunk, ChunkRef, is_tree},
+    keys::HostKeys,
+};
 
 const HEADER: Envelope = Envelope { name: "pack header", magic: *b"CRNP", version: 2 };
 
@@ -27,6 +30,8 @@ pub const TARGET_BYTES: usize = 8 << 20;
 const MIN_APART_BYTES: usize = 96 << 10;
 /// The length of the field at a pack's end that [`header_len`] reads.
 pub const FOOTER_BYTES: usize = 4;
+/// What to do about bytes that changed in memory.
+pub const TEST_MEMORY: &str = "test this machine's memory";
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
@@ -34,6 +39,43 @@ struct Record {
     id: [u8; 32],
     len: U32<LE>,
     origin: U32<LE>,
+}
+
+impl Record {
+    /// Covers the record and its chunk. `chunk_sum` is the checksum of the stored bytes.
+    fn guard(&self, chunk_sum: u32) -> u32 {
+        chunk_sum ^ checksum(self.as_bytes())
+    }
+}
+
+/// A stored chunk on its way into a pack, with a checksum that [`Pack::check`] compares with the bytes that are sent.
+/// See `journal/verified-packs.md`.
+#[derive(Clone, Copy)]
+pub struct Guarded {
+    record: Record,
+    guard: u32,
+}
+
+impl Guarded {
+    fn new(id: ChunkId, stored: &[u8], origin: HostId) -> Self {
+        let record = Record { id: id.0, len: (stored.len() as u32).into(), origin: origin.0.into() };
+        Self { record, guard: record.guard(checksum(stored)) }
+    }
+
+    /// Opens a chunk that was just sealed, as a restore would. Compressors and faulty memory have both damaged backups
+    /// unnoticed, and the whole fleet would reuse this copy.
+    pub fn verified(keys: &HostKeys, reference: &ChunkRef, stored: &[u8]) -> Result<Self> {
+        // The checksum comes first, so that any change is either before the opening or after the checksum.
+        let guarded = Self::new(reference.id, stored, HostId(0));
+        Chunk::open(keys, reference, stored).map_err(|_| {
+            error!(Corrupt, "chunk {} changed while it was sealed; {TEST_MEMORY}", reference.id)
+        })?;
+        Ok(guarded)
+    }
+
+    pub fn stored_bytes(&self) -> usize {
+        self.record.len.get() as usize
+    }
 }
 
 /// One chunk of a pack.
@@ -50,17 +92,24 @@ pub struct PackBuilder {
     body: Vec<u8>,
     spares: Spares,
     records: Vec<Record>,
+    /// One for each record.
+    guards: Vec<u32>,
 }
 
 impl PackBuilder {
     /// Builds in a buffer of `spares`, with room for `len` bytes.
     pub fn within(spares: &Spares, len: usize) -> Self {
-        Self { body: spares.take(len), spares: spares.clone(), records: Vec::new() }
+        Self { body: spares.take(len), spares: spares.clone(), ..Self::default() }
     }
 
     pub fn push(&mut self, id: ChunkId, stored: &[u8], origin: HostId) {
+        self.push_guarded(Guarded::new(id, stored, origin), stored);
+    }
+
+    pub fn push_guarded(&mut self, Guarded { record, guard }: Guarded, stored: &[u8]) {
         self.body.extend_from_slice(stored);
-        self.records.push(Record { id: id.0, len: (stored.len() as u32).into(), origin: origin.0.into() });
+        self.records.push(record);
+        self.guards.push(guard);
     }
 
     /// Drops the empty ones, and joins neighbours of which one is too small to be worth a pack. The order stays.
@@ -78,6 +127,7 @@ impl PackBuilder {
     pub fn append(&mut self, mut other: Self) {
         self.body.append(&mut other.body);
         self.records.append(&mut other.records);
+        self.guards.append(&mut other.guards);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -90,7 +140,7 @@ impl PackBuilder {
     }
 
     pub fn finish(self) -> Pack {
-        Pack { body: self.spares.lend(self.body), records: self.records, body_sum: None }
+        Pack { body: self.spares.lend(self.body), records: self.records, guards: self.guards, body_sum: None }
     }
 }
 
@@ -99,6 +149,7 @@ impl PackBuilder {
 pub struct Pack {
     body: Bytes,
     records: Vec<Record>,
+    guards: Vec<u32>,
     body_sum: Option<u32>,
 }
 
@@ -110,13 +161,49 @@ impl Pack {
 
     /// The pack's bytes under the name `id`, in two parts.
     pub fn encode(&self, id: ObjectId) -> Vec<Bytes> {
+        vec![self.body.clone(), self.header(id).into()]
+    }
+
+    fn header(&self, id: ObjectId) -> Vec<u8> {
         let (version, start) = match self.body_sum {
             Some(sum) => (2, [id_sum(id), sum.to_le_bytes()].concat()),
             None => (1, id.0.to_le_bytes().to_vec()),
         };
         let mut header = HEADER.at(version).wrap(&[&start, self.records.as_bytes()].concat());
         header.extend((header.len() as u32).to_le_bytes());
-        vec![self.body.clone(), header.into()]
+        header
+    }
+
+    /// Fails unless `pieces` begin with this pack under the name `id`, and have each chunk as it was when it was guarded.
+    pub fn check<'a>(&self, id: ObjectId, mut pieces: impl Iterator<Item = &'a [u8]>) -> Result<()> {
+        let mut piece: &[u8] = &[];
+        let mut sum_of_next = |mut len: usize| {
+            let mut sum = Checksum::default();
+            while len > 0 {
+                piece = if piece.is_empty() { pieces.next()? } else { piece };
+                let taken = piece.split_off(..len.min(piece.len()))?;
+                sum.update(taken);
+                len -= taken.len();
+            }
+            Some(sum.finish())
+        };
+        for (record, &guard) in self.records.iter().zip(&self.guards) {
+            let is_sound =
+                sum_of_next(record.len.get() as usize).is_some_and(|sum| record.guard(sum) == guard);
+            ensure!(
+                is_sound,
+                Corrupt,
+                "chunk {} changed before it was sent; {TEST_MEMORY}",
+                ChunkId(record.id)
+            );
+        }
+        // In two parts, since all bytes that end in their own checksum have the same one.
+        let header = self.header(id);
+        let is_sound = header
+            .chunks(header.len().div_ceil(2))
+            .all(|part| sum_of_next(part.len()) == Some(checksum(part)));
+        ensure!(is_sound, Corrupt, "a pack's header changed before it was sent; {TEST_MEMORY}");
+        Ok(())
     }
 
     /// Where the tree chunks that the pack ends with begin, if it ends with any.
@@ -230,5 +317,34 @@ proptest::proptest! {
         let at = bytes.len() - 1 - at.index(header_len(pack, &bytes).unwrap() as usize);
         bytes[at] ^= flip;
         assert!(decode_header(pack, &bytes).is_err());
+    }
+}
+
+#[test]
+fn a_chunk_that_changes_after_it_was_named_gets_into_no_pack() {
+    let keys = HostKeys::derive(&crate::keys::Key([7; 32]), "web");
+    let data = Chunk::data(&keys, b"some text ".repeat(50).into());
+    for chunk in [Chunk::tree(&keys, vec![data.reference], data.content.clone()), data] {
+        let sealed = |chunk: &Chunk| {
+            let mut stored = Vec::new();
+            chunk.seal_into(&mut stored).map(|()| stored).unwrap()
+        };
+        let mut changed = chunk.content.to_vec();
+        changed[9] ^= 1;
+        let changed = sealed(&Chunk { content: changed.into(), ..chunk.clone() });
+        assert!(Guarded::verified(&keys, &chunk.reference, &changed).is_err());
+
+        let mut stored = sealed(&chunk);
+        let guarded = Guarded::verified(&keys, &chunk.reference, &stored).unwrap();
+        let is_sent = |guarded, stored: &[u8]| {
+            let mut builder = PackBuilder::default();
+            builder.push_guarded(guarded, stored);
+            let pack = builder.finish();
+            pack.check(ObjectId(7), pack.encode(ObjectId(7)).iter().map(|part| &part[..])).is_ok()
+        };
+        assert!(is_sent(guarded, &stored));
+        assert!(!is_sent(Guarded { record: Record { id: [0; 32], ..guarded.record }, ..guarded }, &stored));
+        stored[20] ^= 1;
+        assert!(!is_sent(guarded, &stored));
     }
 }

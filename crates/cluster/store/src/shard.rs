@@ -222,11 +222,37 @@ pub fn decode(header: ShardHeader, bodies: &[Bytes], len: usize) -> Result<Bytes
     let mut object = Vec::with_capacity(header.object.len as usize);
     for (slot, body) in (0..header.code.data).zip(bodies) {
         ShardHeader { slot, ..header }.verify(body)?;
-        body.chunks(FRAME_BYTES)
-            .for_each(|frame| object.extend_from_slice(&frame[..frame.len() - SUM_BYTES]));
+        blocks(body).for_each(|block| object.extend_from_slice(block));
     }
     object.truncate(len);
     Ok(object.into())
+}
+
+fn blocks(body: &[u8]) -> impl Iterator<Item = &[u8]> {
+    body.chunks(FRAME_BYTES).map(|frame| &frame[..frame.len() - SUM_BYTES])
+}
+
+/// The object that [`encode`] made these bodies of, piece by piece, and then its padding.
+pub fn pieces(code: Code, bodies: &[Bytes]) -> impl Iterator<Item = &[u8]> {
+    bodies[..code.data.into()].iter().flat_map(|body| blocks(body))
+}
+
+/// Whether the parity in these bodies is that of their data.
+pub fn has_right_parity(code: Code, bodies: &[Bytes]) -> bool {
+    if code.data == 1 {
+        return true;
+    }
+    let (parity, mut room) = (Parity::new(code), vec![0; usize::from(code.parity) * BLOCK_BYTES]);
+    let mut shards = Vec::from_iter(bodies.iter().map(|body| blocks(body)));
+    while let Some(row) = shards.iter_mut().map(Iterator::next).collect::<Option<Vec<_>>>() {
+        let (data, sent) = row.split_at(code.data.into());
+        let mut right = Vec::from_iter(room.chunks_mut(BLOCK_BYTES).map(|block| &mut block[..row[0].len()]));
+        parity.encode(data, &mut right);
+        if right != sent {
+            return false;
+        }
+    }
+    true
 }
 
 /// Appends up to `len` bytes from `offset` of the concatenation of `parts`.

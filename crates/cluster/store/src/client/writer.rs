@@ -13,7 +13,7 @@ use cairn_core::{
     Context, Error, ErrorKind, Level, NodeId, ObjectId, ObjectKind, ObjectRef, Result, Spares, ensure, error,
 };
 use cairn_env::Env;
-use cairn_format::pack::{Pack, PackBuilder};
+use cairn_format::pack::{Pack, PackBuilder, TEST_MEMORY};
 use cairn_ledger::{ClusterMap, Group, Lease};
 use tokio::{
     sync::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard},
@@ -63,6 +63,14 @@ pub type OnItsWay<'a> = Option<RwLockReadGuard<'a, ()>>;
 struct Advice {
     trees_from: Option<u32>,
     patience: Duration,
+}
+
+/// What is known of an object besides its bytes.
+struct Contents {
+    kind: ObjectKind,
+    advice: Advice,
+    /// For a pack, what its shards are checked against.
+    pack: Option<Arc<Pack>>,
 }
 
 struct Shared {
@@ -122,7 +130,8 @@ impl ObjectWriter {
         len: usize,
         content: impl FnMut(ObjectId) -> Vec<Bytes>,
     ) -> Result<ObjectRef> {
-        self.put_after((kind, Advice::default()), len, Bytes::new(), content).await.map(|(stored, _)| stored)
+        let contents = Contents { kind, advice: Advice::default(), pack: None };
+        self.put_after(contents, len, Bytes::new(), content).await.map(|(stored, _)| stored)
     }
 
     /// Stores a pack, and returns what is left of it to list its entries.
@@ -147,16 +156,17 @@ impl ObjectWriter {
             pack.add_checksum();
         }
         let (advice, body) = (Advice { trees_from: pack.trees_from(), patience }, pack.take_body());
-        let (stored, on_its_way) =
-            self.put_after((ObjectKind::Pack, advice), len, body, |id| pack.encode(id)).await?;
-        Ok((stored, pack, on_its_way))
+        let pack = Arc::new(pack);
+        let contents = Contents { kind: ObjectKind::Pack, advice, pack: Some(pack.clone()) };
+        let (stored, on_its_way) = self.put_after(contents, len, body, |id| pack.encode(id)).await?;
+        Ok((stored, Arc::unwrap_or_clone(pack), on_its_way))
     }
 
     /// Like [`Self::put`], for an object that begins with `start` whatever its id. That is freed as soon as the
     /// shards are made, which nearly halves the memory of an upload.
     async fn put_after(
         &self,
-        (kind, advice): (ObjectKind, Advice),
+        contents: Contents,
         len: usize,
         mut start: Bytes,
         mut rest: impl FnMut(ObjectId) -> Vec<Bytes>,
@@ -166,7 +176,7 @@ impl ObjectWriter {
             Invalid,
             "an object of {len} bytes is over the limit of {MAX_OBJECT_BYTES}"
         );
-        let this = &*self.0;
+        let (this, kind) = (&*self.0, contents.kind);
         let _turn = match this.pace {
             Some(_) if kind == ObjectKind::Pack => Some(this.pack_turn.lock().await),
             _ => None,
@@ -175,7 +185,7 @@ impl ObjectWriter {
         loop {
             let on_its_way = if kind == ObjectKind::Pack { Some(this.packs_gate.read().await) } else { None };
             this.lease.epoch()?;
-            let outcome = this.attempt((kind, advice), len, &mut start, &mut rest, attempt).await;
+            let outcome = this.attempt(&contents, len, &mut start, &mut rest, attempt).await;
             let on_its_way = on_its_way.filter(|_| outcome.is_ok());
             let error = match outcome {
                 Err(error) if error.is(ErrorKind::Unavailable) => error,
@@ -206,11 +216,18 @@ impl ObjectWriter {
     }
 }
 
+/// Checks the very buffers that are sent. They have their checksums by now, so the nodes see any later change.
+fn check(header: ShardHeader, bodies: &[Bytes], pack: Option<&Pack>) -> Result<()> {
+    let is_right = shard::has_right_parity(header.code, bodies);
+    ensure!(is_right, Corrupt, "a shard changed while its parity was made; {TEST_MEMORY}");
+    pack.map_or(Ok(()), |pack| pack.check(header.object.id, shard::pieces(header.code, bodies)))
+}
+
 impl Shared {
     /// Fails as `Unavailable` if another attempt may succeed, and as `Stale` while room is being made.
     async fn attempt(
         &self,
-        (kind, advice): (ObjectKind, Advice),
+        &Contents { kind, advice, ref pack }: &Contents,
         len: usize,
         start: &mut Bytes,
         rest: &mut impl FnMut(ObjectId) -> Vec<Bytes>,
@@ -238,10 +255,14 @@ impl Shared {
             len,
             "an object's length is known beforehand"
         );
-        let spares = self.spares.clone();
-        let encode = move || shard::encode(&spares, header, &parts);
+        let (spares, pack) = (self.spares.clone(), pack.clone());
+        let encode = move || {
+            let bodies = shard::encode(&spares, header, &parts);
+            drop(parts);
+            check(header, &bodies, pack.as_deref()).map(|()| bodies)
+        };
         // It waits for no core: queued behind sealing, whole packs would pile up in memory.
-        let bodies = if len <= INLINE_BYTES { encode() } else { self.env.blocking(encode).await };
+        let bodies = if len <= INLINE_BYTES { encode() } else { self.env.blocking(encode).await }?;
 
         let failures = self.send(&map, &group, (header, advice), &bodies, attempt).await;
         let Some((node, cause)) = failures.first().cloned() else {
@@ -256,7 +277,7 @@ impl Shared {
         self.retries.fetch_add(1, Relaxed);
         self.abandoned_bytes.fetch_add(len as u64, Relaxed);
         *start = shard::decode(header, &bodies, start_len)
-            .context(|| "a shard changed before it was stored; test this machine's memory")?;
+            .context(|| format!("a shard changed before it was stored; {TEST_MEMORY}"))?;
         // When many nodes go silent at once, the fault is likelier our own link or a restart, and it would be
         // a pity to store with little redundancy for that.
         let silent = failures.iter().filter(|(_, cause)| cause.is(ErrorKind::Unavailable)).count();
@@ -341,5 +362,33 @@ impl Shared {
             "it has lost a shard that it had just stored"
         );
         Ok(())
+    }
+}
+
+#[test]
+fn a_bit_that_flips_in_any_shard_is_seen_by_the_writer_even_under_a_sound_checksum() {
+    use cairn_core::{ChunkId, HostId};
+
+    let mut builder = PackBuilder::default();
+    let content = shard::tests::content(70_001);
+    content.chunks(9_000).for_each(|chunk| builder.push(ChunkId([7; 32]), chunk, HostId(0)));
+    let (len, pack) = (builder.len(), builder.finish());
+    for (data, parity) in [(1, 0), (2, 0), (4, 2)] {
+        let header = shard::tests::header(data, parity, len);
+        let bodies = shard::encode(&Spares::default(), header, &pack.encode(header.object.id));
+        assert_eq!(check(header, &bodies, Some(&pack)), Ok(()));
+        // A flip before the encoding gives shards that agree with each other.
+        for at in (0..len).step_by(997).chain(len - 40..len) {
+            let mut object = pack.encode(header.object.id).concat();
+            object[at] ^= 4;
+            let bodies = shard::encode(&Spares::default(), header, &[object.into()]);
+            assert!(check(header, &bodies, Some(&pack)).is_err(), "{data}+{parity}, byte {at}");
+        }
+        for slot in usize::from(data)..bodies.len() {
+            let (mut bodies, mut body) = (bodies.clone(), bodies[slot].to_vec());
+            body[17_000] ^= 1;
+            bodies[slot] = body.into();
+            assert!(check(header, &bodies, Some(&pack)).is_err(), "slot {slot}");
+        }
     }
 }

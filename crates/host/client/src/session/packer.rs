@@ -2,10 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{Code, HostId, Result, Spares};
+use cairn_core::{Code, Result, Spares};
 use cairn_format::{
     chunk::{Chunk, ChunkKind, Effort},
-    pack::{PackBuilder, TARGET_BYTES},
+    keys::HostKeys,
+    pack::{Guarded, PackBuilder, TARGET_BYTES},
     snapshot::Uploaded,
 };
 use parking_lot::Mutex;
@@ -99,31 +100,36 @@ impl Packer {
     }
 
     /// Adds chunks to the open packs, and returns those that this fills, and what the chunks came to.
-    fn add(&self, chunks: &[(Chunk, Nature)], effort: Effort) -> Result<(Vec<PackBuilder>, Uploaded)> {
+    fn add(
+        &self,
+        keys: &HostKeys,
+        chunks: &[(Chunk, Nature)],
+        effort: Effort,
+    ) -> Result<(Vec<PackBuilder>, Uploaded)> {
         let bytes: usize = chunks.iter().map(|(chunk, _)| chunk.most_stored_bytes()).sum();
         // Full batches differ a little in size, and any buffer should fit the next.
         let room = if bytes > INLINE_BYTES { bytes.next_multiple_of(512 << 10) } else { bytes };
         let mut sealed = self.batch_spares.take(room);
-        let (mut lengths, mut last_shrank) = (Vec::with_capacity(chunks.len()), false);
+        let (mut guards, mut last_shrank) = (Vec::with_capacity(chunks.len()), false);
         let mut uploaded = Uploaded::default();
         for (chunk, nature) in chunks {
             let start = sealed.len();
             // Effort is wasted on media, and neighbours tend to be alike.
             chunk.seal_with(if last_shrank { effort } else { Effort::Quick }, &mut sealed)?;
-            lengths.push(sealed.len() - start);
+            guards.push(Guarded::verified(keys, &chunk.reference, &sealed[start..])?);
             last_shrank = sealed.len() - start < chunk.content.len();
             *account(&mut uploaded, chunk, *nature, last_shrank) += (sealed.len() - start) as u64;
         }
         // All at once. Mixed with other threads' chunks, each would cost a restore a read of its own.
         let (mut sealed, mut full) = (self.batch_spares.lend(sealed), Vec::new());
         let open = &mut *self.open.lock();
-        for ((chunk, nature), len) in chunks.iter().zip(lengths) {
+        for ((chunk, nature), guarded) in chunks.iter().zip(guards) {
             let is_tree = chunk.reference.kind == ChunkKind::Tree;
             let pack = &mut open.0[if is_tree { TREES } else { nature.life as usize }];
             if pack.is_empty() {
                 *pack = PackBuilder::within(&self.spares, self.target_bytes);
             }
-            pack.push(chunk.id(), &sealed.split_to(len), HostId(0));
+            pack.push_guarded(guarded, &sealed.split_to(guarded.stored_bytes()));
             if pack.len() >= self.target_bytes {
                 full.push(std::mem::take(pack));
             }
@@ -164,7 +170,7 @@ impl Shared {
         let is_small =
             chunks.iter().map(|(chunk, _)| chunk.most_stored_bytes()).sum::<usize>() <= INLINE_BYTES;
         let shared = self.clone();
-        let add = move || shared.packer.add(&chunks, effort);
+        let add = move || shared.packer.add(&shared.keys, &chunks, effort);
         let (full, uploaded) = if is_small { add()? } else { self.cluster.env.compute(add).await? };
         self.totals.lock().uploaded += uploaded;
         for pack in full {
