@@ -1,6 +1,7 @@
 //! How users name a series of snapshots, and what a snapshot of level 3 records so that expiry can't lose data unseen.
 
 use cairn_core::{Numbered, SnapshotId, SourceId, Timestamp, WriterId};
+use serde::{Deserialize, Serialize};
 
 /// The id tells apart the series of one name, such as those of cloned machines.
 pub fn is_called(wanted: &str, name: Option<&str>, source: SourceId) -> bool {
@@ -29,6 +30,33 @@ impl Totals {
         let is_steep = |now: u64, before: u64| now.saturating_mul(STEEP_FALL) < before;
         is_steep(self.bytes, earlier.bytes)
             || is_steep(self.files, earlier.files) && (self.files == 0 || earlier.files >= FEW_FILES)
+    }
+}
+
+/// Why a snapshot is no proof that the earlier ones of its series are outdated. Such a snapshot expires nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Doubt {
+    /// It holds a command's output or a pipe, and no name says what that is a backup of.
+    Unnamed,
+    /// It holds what came through a pipe, whose writer may have failed halfway.
+    Pipe,
+    /// Its job's name covers dumps that 0.4.0 kept apart, and nobody has confirmed that they are one thing.
+    Mixed,
+}
+
+impl Doubt {
+    /// Whether a series is [mixed](Self::Mixed), unless that has been confirmed. Give each snapshot's doubt and
+    /// [feeder](Comparison::feeder), newest first.
+    ///
+    /// A host that records no feeders has looked at the earlier ones, and says in its own snapshot what it found.
+    pub fn is_mixed(mut snapshots: impl Iterator<Item = (Option<Self>, Option<u64>)>) -> bool {
+        match snapshots.next() {
+            Some((_, Some(newest))) => snapshots.any(|(doubt, feeder)| {
+                doubt == Some(Self::Mixed) || feeder.is_some_and(|feeder| feeder != newest)
+            }),
+            Some((doubt, None)) => doubt == Some(Self::Mixed),
+            None => false,
+        }
     }
 }
 

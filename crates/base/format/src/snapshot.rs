@@ -21,7 +21,7 @@ use cairn_core::{
 use crate::{
     chunk::ChunkRef,
     keys::{HostKeys, Key},
-    series::{Comparison, Contents},
+    series::{Comparison, Contents, Doubt},
     surroundings::Surroundings,
 };
 
@@ -62,6 +62,9 @@ pub struct Public {
     /// Makes this a record of level 3 at least, which stores it after the original fields.
     #[n(5)]
     pub comparison: Option<Comparison>,
+    /// Why it outdates no earlier snapshot of its series.
+    #[n(6)]
+    pub expires_nothing: Option<Doubt>,
     /// Makes this a record of level 5. Any other lacks the fields that level 5 added, here and in [`Private`].
     #[serde(skip)]
     pub is_numbered: bool,

@@ -66,6 +66,7 @@ impl Command {
             Self::SetPolicy(_)
                 | Self::SetRules { .. }
                 | Self::SetLock(_)
+                | Self::SetDailyFloor(_)
                 | Self::AddHold { .. }
                 | Self::ReleaseHold(_)
                 | Self::Forget(_)

@@ -25,7 +25,7 @@ impl Command {
             | Self::Finish { .. }
             | Self::Release { .. } => Access::Writers,
 
-            Self::DismissJob { .. } => Access::ManagersAndHosts,
+            Self::ConfirmJob { .. } | Self::DismissJob { .. } => Access::ManagersAndHosts,
 
             Self::SetPolicy(_)
             | Self::SetLock(_)
@@ -46,8 +46,8 @@ impl Command {
 
             Self::Forget(_) | Self::Discard { .. } | Self::RaiseLevel { .. } => Access::ManagersAndLeader,
 
-            // A hold must outlast a leak of an operator's credential.
-            Self::ReleaseHold(_) => Access::Admin,
+            // A hold and the floor must outlast a leak of an operator's credential.
+            Self::SetDailyFloor(_) | Self::ReleaseHold(_) => Access::Admin,
 
             // These go with a certificate, or with a check of every host's data, and so need the admin key.
             Self::Init { .. }
@@ -59,6 +59,7 @@ impl Command {
             | Self::Fill { .. }
             | Self::Inherit(_)
             | Self::Adopt { .. }
+            | Self::DeclareGone(_)
             | Self::EndRecovery => Access::Admin,
 
             Self::SetNodeHealth { .. }
@@ -77,6 +78,7 @@ impl Command {
             | Self::Assess { .. }
             | Self::HandOnGrace { .. }
             | Self::MoveRecord { .. }
+            | Self::CountAgain(_)
             | Self::Distrust(_) => Access::Leader,
 
             Self::Open { role: Role::Maintenance, .. }

@@ -325,6 +325,17 @@ pub enum Command {
         snapshot: SnapshotId,
         object: ObjectRef,
     },
+    /// From level 5. Says that the dumps of one job are one thing, so that they may expire each other.
+    ConfirmJob {
+        host: HostId,
+        source: SourceId,
+    },
+    /// From level 5. Sets for how many days expiry keeps each day's first snapshot, whatever the rules.
+    SetDailyFloor(u32),
+    /// From level 5. The admin's word that these nodes are off, so that the others may confirm without them.
+    DeclareGone(Vec<NodeId>),
+    /// From level 5. A node that was declared gone has returned.
+    CountAgain(NodeId),
 }
 
 impl Command {

@@ -38,6 +38,9 @@ pub struct Job {
     pub name: Option<SourceId>,
     #[serde(default)]
     pub test: Option<TestRestore>,
+    /// Its user has said that the dumps which 0.4.0 kept apart under this job are one thing.
+    #[n(8)]
+    pub is_confirmed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Numbered)]
@@ -293,6 +296,17 @@ impl Ledger {
             Some(_) => {}
             None => job.push(Run { writer, time, ending: Ending::Failed, reason, figures: None }, level),
         }
+    }
+
+    pub(super) fn confirm_job(&mut self, by: Principal, host: HostId, source: SourceId) -> Result<()> {
+        ensure!(by.sees_all_hosts() || by.host() == host, Denied, "a host may confirm only its own jobs");
+        let is_known =
+            self.hosts.jobs.get(host, source).is_some() || self.snapshots.newest(host, source).is_some();
+        ensure!(is_known, NotFound, "there is no such job; see `cairn job list`");
+        if let Some(job) = self.job_mut(host, source) {
+            job.is_confirmed = true;
+        }
+        Ok(())
     }
 
     pub(super) fn dismiss_job(&mut self, by: Principal, host: HostId, source: SourceId) -> Result<()> {

@@ -58,8 +58,8 @@ mod writers;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{
-    Epoch, LedgerId, Level, Numbered, ObjectId, ObjectKind, Position, Principal, Result, Timestamp, WriterId,
-    ensure,
+    Epoch, LedgerId, Level, NodeId, Numbered, ObjectId, ObjectKind, Position, Principal, Result, Timestamp,
+    WriterId, ensure,
 };
 
 pub use self::{
@@ -151,6 +151,9 @@ pub struct Ledger {
     /// Level 4 stores this after the rest.
     #[n(28)]
     fourth: Fourth,
+    /// The members that the admin has declared gone. They don't count towards "most of the members" until they return.
+    #[n(29)]
+    declared_gone: BTreeSet<NodeId>,
 }
 
 impl Ledger {
@@ -316,6 +319,10 @@ impl Ledger {
             Command::MoveRecord { snapshot, object } => self.move_record(by, snapshot, object)?,
             Command::MarkFound(packs) => self.mark_found(&packs),
             Command::Assess { loss, damaged } => self.snapshots.assess(loss, damaged)?,
+            Command::ConfirmJob { host, source } => self.confirm_job(by, host, source)?,
+            Command::SetDailyFloor(days) => self.keeping.daily_floor = Some(days),
+            Command::DeclareGone(nodes) => self.declared_gone.extend(nodes),
+            Command::CountAgain(node) => _ = self.declared_gone.remove(&node),
         }
         Ok(Outcome::Done)
     }

@@ -230,6 +230,7 @@ impl Ledger {
             recovery: _,
             growth: _,
             stopped: _,
+            declared_gone: _,
         } = self;
         let mut fourth = fourth.clone();
         fourth.drop_first_hand_knowledge();

@@ -138,6 +138,9 @@ pub struct Keeping {
     #[serde(with = "super::cautious")]
     pub(super) rules: OrdMap<Scope, Rules>,
     pub(super) holds: Holds,
+    /// For how many days expiry keeps each day's first snapshot, whatever the rules. `None` stands for the default.
+    #[n(3)]
+    pub(super) daily_floor: Option<u32>,
 }
 
 impl Ledger {

@@ -136,6 +136,9 @@ impl Command {
             | Self::NoteLevelHold(_)
             | Self::HandOnGrace { .. }
             | Self::MoveRecord { .. } => Level::FOURTH,
+            Self::ConfirmJob { .. } | Self::SetDailyFloor(_) | Self::DeclareGone(_) | Self::CountAgain(_) => {
+                Level::FIFTH
+            }
             _ => Level::THIRD,
         }
     }

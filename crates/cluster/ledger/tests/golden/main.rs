@@ -13,11 +13,14 @@ use cairn_ledger::{Command, Intent, Ledger, Link, NodeState, Proposal, SlotMove,
 use cairn_world::Dice;
 use serde::{Deserialize, Deserializer, de};
 
+fn name_of(command: &Command) -> String {
+    command.summary().chars().take_while(|c| c.is_alphanumeric()).collect()
+}
+
 /// Applies an entry, and returns its line.
 fn apply(ledger: &mut Ledger, entry: &[u8]) -> String {
     let proposal = Proposal::decode(entry).unwrap();
-    let name: String =
-        format!("{:?}", proposal.command).chars().take_while(|c| c.is_alphanumeric()).collect();
+    let name = name_of(&proposal.command);
     let outcome = ledger.apply(Position(ledger.position().0 + 1), proposal);
     let verdict = outcome.map_or_else(|error| format!("{:?}", error.kind), |_| "Ok".into());
     let state = ledger.encode();
@@ -64,17 +67,33 @@ fn the_fourth_releases_log_gives_the_states_that_it_gave_then() {
 
 #[test]
 fn the_log_of_the_newest_level_gives_the_states_that_it_gave_when_it_was_written() {
-    let path = format!("{}/tests/golden/level{}.log", env!("CARGO_MANIFEST_DIR"), Level::NEWEST);
-    let fresh = write_newest_level();
-    replay(&fresh, Level::NEWEST);
+    let path = newest_log();
     if std::env::var_os("CAIRN_REWRITE_GOLDEN").is_some() {
-        std::fs::write(&path, fresh).unwrap();
+        std::fs::write(&path, write_newest_level()).unwrap();
     }
     let log =
         std::fs::read_to_string(path).expect("the newest level has a log; CAIRN_REWRITE_GOLDEN=1 writes it");
     let accepted = replay(&log, Level::NEWEST);
     let missing: Vec<_> = command_names().iter().filter(|name| !accepted.contains(*name)).collect();
     assert!(missing.is_empty(), "the log lacks {missing:?}; add them to `added_since_level_1`");
+}
+
+#[test]
+fn level_4_refuses_the_commands_that_it_lacks() {
+    let known = BTreeSet::from_iter(include_str!("level4.log").lines().flat_map(|it| it.split(' ').next()));
+    let log = std::fs::read_to_string(newest_log()).unwrap();
+    for line in log.lines().filter(|line| !known.contains(line.split(' ').next().unwrap())) {
+        let proposal = Proposal::decode(&hex::decode(line.rsplit(' ').next().unwrap()).unwrap()).unwrap();
+        assert!(
+            proposal.encode(Level::FOURTH).is_err(),
+            "add {} to `first_level`",
+            name_of(&proposal.command)
+        );
+    }
+}
+
+fn newest_log() -> String {
+    format!("{}/tests/golden/level{}.log", env!("CARGO_MANIFEST_DIR"), Level::NEWEST)
 }
 
 /// Serde tells a deserializer the names of an enum's variants.
@@ -111,11 +130,15 @@ fn command_names() -> &'static [&'static str] {
 }
 
 fn write_newest_level() -> String {
-    let (dice, mut lines) = (Dice::new(1), Vec::new());
+    let (dice, mut lines, mut accepted) = (Dice::new(1), Vec::new(), BTreeSet::new());
     let mut run = |mut ledger: Ledger, count: usize| {
         lines.push(format!("state {}", hex::encode(ledger.encode())));
         for left in (0..count).rev() {
-            let drawn = added_since_level_1(&ledger, &dice).unwrap_or_else(|| script::next(&ledger, &dice));
+            let draw = || added_since_level_1(&ledger, &dice).unwrap_or_else(|| script::next(&ledger, &dice));
+            // Now and then it looks for a command that has yet to succeed, so that the log has them all.
+            let tries = if dice.chance(0.2) { 100 } else { 0 };
+            let mut drawn = std::iter::repeat_with(draw).take(tries);
+            let drawn = drawn.find(|(_, it)| !accepted.contains(&name_of(it))).unwrap_or_else(draw);
             let (by, command) = if left == 0 { (Principal::Admin, Command::Halt) } else { drawn };
             let command = match command {
                 // It takes no roll of the dice, which would change all that follows.
@@ -149,7 +172,9 @@ fn write_newest_level() -> String {
                 link,
                 age: cairn_ledger::Age(ledger.position().0),
             };
-            lines.push(apply(&mut ledger, &proposal.encode(Level::NEWEST).unwrap()));
+            let line = apply(&mut ledger, &proposal.encode(Level::NEWEST).unwrap());
+            accepted.extend(line.split_once(" Ok ").map(|(name, _)| name.to_owned()));
+            lines.push(line);
         }
         ledger
     };
@@ -167,7 +192,11 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Comma
     let own = dice.pick(ledger.writers())?;
     let url = format!("file:///{}", dice.below(2));
     let period = std::time::Duration::from_millis(dice.below(3) as u64 * 30);
-    let command = match dice.below(57) {
+    let command = match dice.below(61) {
+        60 => Command::CountAgain(dice.pick(map.members())?.id),
+        59 => Command::DeclareGone(vec![dice.pick(map.members())?.id]),
+        58 => Command::SetDailyFloor(dice.below(9) as u32),
+        57 => Command::ConfirmJob { host: own.owner.host(), source },
         // The script comes to it too seldom.
         56 => Command::Init { id: LedgerId(1), settings: Default::default(), nodes: Vec::new() },
         54 => {

@@ -75,6 +75,7 @@ impl Job {
                 is_import: self.is_import,
                 feeder: self.feeder,
             }),
+            expires_nothing: None,
             is_numbered: series.level >= Level::FIFTH,
         };
         let emptied = losses.iter().filter(|loss| loss.unmounted.is_some() || survey.is_empty(&loss.path));
