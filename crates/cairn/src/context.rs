@@ -20,7 +20,7 @@ pub struct Options {
     cache_dir: Option<PathBuf>,
     /// Print one JSON value on standard output
     #[arg(long, global = true)]
-    json: bool,
+    pub json: bool,
 }
 
 pub struct Context {

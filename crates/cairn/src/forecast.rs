@@ -43,7 +43,7 @@ impl Consent {
             }
             is_usual
         };
-        ensure!(is_agreed, Invalid, "{loss}; nothing has changed; to agree to that, add --yes");
+        ensure!(is_agreed, NotConfirmed, "{loss}; nothing has changed; to agree to that, add --yes");
         Ok(())
     }
 }

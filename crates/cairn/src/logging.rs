@@ -1,12 +1,16 @@
 //! Logs, and a command's one failure message. Both go to standard error.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use cairn_core::Error;
+use cairn_core::{Error, ErrorCode};
+use serde_json::json;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
 use crate::output;
+
+/// Whether `--json` was given.
+static PRINTS_CODES: AtomicBool = AtomicBool::new(false);
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -27,7 +31,8 @@ enum Format {
 }
 
 impl Options {
-    pub fn start(&self, is_server: bool) {
+    pub fn start(&self, is_server: bool, prints_json: bool) {
+        PRINTS_CODES.store(prints_json, Relaxed);
         let level = self.log_level.unwrap_or(if is_server { LevelFilter::INFO } else { LevelFilter::WARN });
         // What libraries log may hold a request to S3, or its refusal, and so a secret.
         let own = Targets::new().with_target("cairn", level);
@@ -46,11 +51,22 @@ impl Options {
 }
 
 pub fn report_failure(error: &Error) {
-    if output::NOTES_ARE_JSON.load(Relaxed) && tracing::enabled!(tracing::Level::ERROR) {
-        tracing::error!(kind = ?error.kind, "{error}");
+    let text = format!("error: {}", output::escape(&error.message));
+    if !output::NOTES_ARE_JSON.load(Relaxed) {
+        output::note(&text);
+        if PRINTS_CODES.load(Relaxed) {
+            note_code(error.code, &error.message);
+        }
+    } else if tracing::enabled!(tracing::Level::ERROR) {
+        tracing::error!(kind = ?error.kind, code = error.code.name(), "{error}");
     } else {
-        output::note(&format!("error: {}", output::escape(&error.message)));
+        output::note_in_json("ERROR", Some(error.code), &text);
     }
+}
+
+/// It goes to standard error, as standard output may hold a result or a file's content already.
+fn note_code(code: ErrorCode, message: &str) {
+    output::note(&json!({ "error": { "code": code, "message": message } }).to_string());
 }
 
 /// Exits as clap does, but keeps to JSON if that was asked for. A command line that doesn't parse is searched by hand.
@@ -62,12 +78,14 @@ pub fn refuse_usage(error: clap::Error) -> ! {
             rest => rest.strip_prefix('=').map(Into::into),
         }
     });
-    if !error.use_stderr()
-        || given.or(std::env::var_os("CAIRN_LOG_FORMAT")).is_none_or(|format| format != "json")
-    {
-        error.exit();
+    let logs_json = given.or(std::env::var_os("CAIRN_LOG_FORMAT")).is_some_and(|format| format == "json");
+    if error.use_stderr() && logs_json {
+        output::note_in_json("ERROR", Some(ErrorCode::Usage), error.to_string().trim_end());
+    } else {
+        let _ = error.print();
+        if error.use_stderr() && words.iter().any(|word| word == "--json") {
+            note_code(ErrorCode::Usage, error.to_string().trim_end());
+        }
     }
-    output::NOTES_ARE_JSON.store(true, Relaxed);
-    output::note_as("ERROR", error.to_string().trim_end());
     std::process::exit(error.exit_code())
 }

@@ -46,7 +46,7 @@ struct Cli {
 fn main() -> ExitCode {
     cairn_sys::load_no_name_services();
     let cli = Cli::try_parse().unwrap_or_else(|error| logging::refuse_usage(error));
-    cli.logging.start(cli.command.is_server());
+    cli.logging.start(cli.command.is_server(), cli.options.json);
     let exit = run(cli).unwrap_or_else(|error| {
         logging::report_failure(&error);
         Exit::Failed

@@ -65,7 +65,7 @@ pub async fn open(context: &Context, address: &Address) -> Result<Arc<Mirror>> {
     {
         ensure!(
             !remnant.has_revoked(credential.principal()?),
-            Denied,
+            Revoked,
             "this credential was revoked; use its successor, or the admin's"
         );
     }

@@ -6,7 +6,7 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use cairn_core::{Context, Result};
+use cairn_core::{Context, ErrorCode, Result};
 pub use cairn_core::{escape, escape_path as path};
 use cairn_restore::read::close_copy_of;
 use rustix::fs::{FileType, fstat};
@@ -62,13 +62,21 @@ pub fn note(text: &str) {
 
 /// Only JSON shows the level.
 pub fn note_as(level: &str, text: &str) {
-    let _ = if NOTES_ARE_JSON.load(Relaxed) {
-        let line =
-            json!({ "timestamp": jiff::Timestamp::now().to_string(), "level": level, "message": text });
-        writeln!(io::stderr(), "{line}")
+    if NOTES_ARE_JSON.load(Relaxed) {
+        note_in_json(level, None, text);
     } else {
-        writeln!(io::stderr(), "{text}")
-    };
+        let _ = writeln!(io::stderr(), "{text}");
+    }
+}
+
+/// A line of standard error that looks like a log entry.
+pub fn note_in_json(level: &str, code: Option<ErrorCode>, text: &str) {
+    let mut line =
+        json!({ "timestamp": jiff::Timestamp::now().to_string(), "level": level, "message": text });
+    if let Some(code) = code {
+        line["code"] = code.name().into();
+    }
+    let _ = writeln!(io::stderr(), "{line}");
 }
 
 /// Lines up cells, which must be escaped already, under their headings.

@@ -83,7 +83,7 @@ async fn check_level(ledger: &LedgerClient) -> Result<()> {
     let level = ledger.map().await?.level;
     ensure!(
         level >= Level::THIRD,
-        Invalid,
+        LevelTooLow,
         "this needs format level {}, and the cluster is at {level}; see `cairn level`",
         Level::THIRD
     );

@@ -3,10 +3,10 @@
 
 #[path = "../../../crates/base/net/src/budget.rs"]
 mod budget;
+#[path = "../../../crates/base/net/src/failure.rs"]
+mod failure;
 #[path = "../../../crates/base/net/src/frame.rs"]
 mod frame;
-
-use cairn_core::{Error, envelope};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let mut stream = bytes;
@@ -15,7 +15,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             && let Ok((_, payload)) = frame::read_body(&mut stream, header, || {}).await
         {
             assert_eq!(payload.head.len() + payload.bulk.len(), header.payload_bytes());
-            let _ = envelope::decode::<Error>(&payload.head, "a failure");
+            let error = failure::decode(&payload);
+            assert_eq!(failure::decode(&failure::encode(&error)), error);
         }
     });
 });

@@ -1,16 +1,14 @@
-//! One error type for the whole product. It crosses the wire unchanged.
+//! One error type for the whole product. It crosses the wire with its kind, its message and its code.
 
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Level;
+use crate::{ErrorCode, Level};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 const FIRST_RELEASE: &str = "still runs Cairn 0.1.0, and must be upgraded";
-const CROWDED: &str =
-    "has as many connections as it may have open files; raise its limit, such as LimitNOFILE";
 
 /// Kinds are split by what the caller should do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,15 +38,43 @@ pub enum ErrorKind {
     Removed,
 }
 
+/// Decide by `kind` or `code`. The message is for people.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Received")]
 pub struct Error {
     pub kind: ErrorKind,
     pub message: String,
+    pub code: ErrorCode,
+}
+
+/// An error inside a peer's reply. Release 0.4.0 sends no code, and skips ours.
+#[derive(Deserialize)]
+struct Received {
+    kind: ErrorKind,
+    message: String,
+    #[serde(default)]
+    code: String,
+}
+
+impl From<Received> for Error {
+    fn from(Received { kind, message, code }: Received) -> Self {
+        Self::received(kind, message, &code)
+    }
 }
 
 impl Error {
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into() }
+        Self { kind, message: message.into(), code: ErrorCode::of_kind(kind) }
+    }
+
+    /// Names the cause more exactly. The kind stays as it is.
+    pub fn with_code(self, code: ErrorCode) -> Self {
+        Self { code, ..self }
+    }
+
+    /// An error as a peer sent it, with the name of its code, which may be empty.
+    pub fn received(kind: ErrorKind, message: String, code: &str) -> Self {
+        Self { kind, code: ErrorCode::received(code, kind, &message), message }
     }
 
     pub fn is(&self, kind: ErrorKind) -> bool {
@@ -85,11 +111,10 @@ impl Error {
 
     /// Says that a node is well, but that this host must wait for its turn.
     pub fn crowded() -> Self {
-        Self::new(ErrorKind::Unavailable, format!("a node {CROWDED}"))
-    }
-
-    pub fn is_crowded(&self) -> bool {
-        self.message.contains(CROWDED)
+        crate::error!(
+            Crowded,
+            "a node has as many connections as it may have open files; raise its limit, such as LimitNOFILE"
+        )
     }
 
     pub fn is_from_first_release(&self) -> bool {
@@ -97,11 +122,11 @@ impl Error {
     }
 }
 
-/// Builds an [`Error`]: `error!(Corrupt, "pack {id} is cut short")`.
+/// Builds an [`Error`] from an [`ErrorCode`], of which each kind has a general one: `error!(Corrupt, "pack {id} is cut short")`.
 #[macro_export]
 macro_rules! error {
-    ($kind:ident, $($message:tt)+) => {
-        $crate::Error::new($crate::ErrorKind::$kind, format!($($message)+))
+    ($code:ident, $($message:tt)+) => {
+        $crate::Error::new($crate::ErrorCode::$code.kind(), format!($($message)+)).with_code($crate::ErrorCode::$code)
     };
 }
 
@@ -125,16 +150,16 @@ impl std::error::Error for Error {}
 
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
-        let kind = match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ErrorKind::Full,
-            io::ErrorKind::NotFound => ErrorKind::NotFound,
-            _ => ErrorKind::Io,
-        };
-        Self::new(kind, error.to_string())
+        match error.kind() {
+            io::ErrorKind::StorageFull => error!(Full, "{error}"),
+            io::ErrorKind::QuotaExceeded => error!(DiskQuota, "{error}"),
+            io::ErrorKind::NotFound => error!(NoSuchFile, "{error}"),
+            _ => error!(Io, "{error}"),
+        }
     }
 }
 
-/// Says what was being done when an error arose, and keeps its kind.
+/// Says what was being done when an error arose, and keeps its kind and its code.
 pub trait Context<T> {
     fn context<D: fmt::Display>(self, doing: impl FnOnce() -> D) -> Result<T>;
 }
@@ -143,7 +168,7 @@ impl<T, E: Into<Error>> Context<T> for Result<T, E> {
     fn context<D: fmt::Display>(self, doing: impl FnOnce() -> D) -> Result<T> {
         self.map_err(|error| {
             let error = error.into();
-            Error::new(error.kind, format!("{}: {}", doing(), error.message))
+            Error { message: format!("{}: {}", doing(), error.message), ..error }
         })
     }
 }

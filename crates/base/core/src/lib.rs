@@ -5,6 +5,7 @@ extern crate self as cairn_core;
 
 pub mod envelope;
 mod error;
+mod error_code;
 mod ids;
 mod level;
 pub mod numbered;
@@ -16,6 +17,7 @@ mod time;
 
 pub use cairn_derive::Numbered;
 pub use error::{Context, Error, ErrorKind, Result};
+pub use error_code::ErrorCode;
 pub use ids::{
     ChunkId, Epoch, GroupId, HostId, IdRange, LedgerId, NodeId, ObjectId, Position, SnapshotId, SourceId,
     WriterId,

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Error, NodeId, Principal, Result, envelope, error};
+use cairn_core::{Error, NodeId, Principal, Result, error};
 use cairn_env::Payload;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -64,7 +64,10 @@ impl Ending {
             // The ledger gave us this address, so our credential is good and someone else has the port.
             (Self::Distrusted, Some(node)) => error!(Unavailable, "{address} is no longer node {node}"),
             (Self::Distrusted, None) => {
-                error!(Denied, "{address} belongs to another cluster than this credential; check the file")
+                error!(
+                    WrongCluster,
+                    "{address} belongs to another cluster than this credential; check the file"
+                )
             }
         }
     }
@@ -235,7 +238,7 @@ impl Connection {
                     continue;
                 }
                 Kind::Reply => Ok(payload),
-                Kind::Failure => Err(decode_failure(&payload.head)),
+                Kind::Failure => Err(crate::failure::decode(&payload)),
                 Kind::Request | Kind::Cancel => return Err(frame::malformed("a request to a caller")),
             };
             self.finish(header.call, reply);
@@ -322,16 +325,6 @@ impl Connection {
             }
         }
     }
-}
-
-/// A kind of error that a later build has added keeps its text.
-fn decode_failure(head: &[u8]) -> Error {
-    envelope::decode(head, "an error").unwrap_or_else(|_| {
-        match envelope::decode::<(u32, &str)>(head, "an error") {
-            Ok((_, message)) => error!(Newer, "{message}"),
-            Err(_) => error!(Newer, "a node sent an error that this build can't read; upgrade Cairn"),
-        }
-    })
 }
 
 struct AbandonOnDrop {

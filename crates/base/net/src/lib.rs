@@ -7,6 +7,7 @@ mod connection;
 mod crypto;
 mod delays;
 mod drivers;
+mod failure;
 mod first_release;
 mod frame;
 mod identity;

@@ -2,9 +2,7 @@
 
 use std::{convert::Infallible, io, time::Duration};
 
-use bytes::Bytes;
-use cairn_core::{Error, envelope};
-use cairn_env::Payload;
+use cairn_core::Error;
 use tokio::{io::AsyncWriteExt, time::timeout};
 
 use crate::{
@@ -20,8 +18,7 @@ pub(crate) async fn refuse(mut stream: Stream, reason: &Error) -> io::Result<Inf
     let refusing = async {
         let call = frame::read_header(&mut stream).await?.call;
         let mut writer = FrameWriter::new(&mut stream, LIMIT);
-        let failure = Payload { head: envelope::encode(reason).into(), bulk: Bytes::new() };
-        writer.write(Kind::Failure, call, "", failure).await?;
+        writer.write(Kind::Failure, call, "", crate::failure::encode(reason)).await?;
         writer.flush().await?;
         stream.shutdown().await?;
         // Closing with bytes unread would reset the connection, and the caller might never see the reason.

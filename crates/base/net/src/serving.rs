@@ -9,7 +9,7 @@ use std::{
     },
 };
 
-use cairn_core::{Principal, Result, envelope, error};
+use cairn_core::{Principal, Result, error};
 use cairn_env::{Handler, Intake, Payload, serving};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -66,8 +66,7 @@ struct Outbox {
 
 impl Outbox {
     fn reply(&self, call: u64, reply: Result<Payload>, exchange: Arc<Exchange>) {
-        let failure =
-            |error| (Kind::Failure, Payload { head: envelope::encode(&error).into(), bulk: "".into() });
+        let failure = |error| (Kind::Failure, crate::failure::encode(&error));
         let (kind, payload) = match reply {
             Ok(payload) if payload.size() <= Payload::MAX_BYTES => (Kind::Reply, payload),
             Ok(payload) => failure(error!(Invalid, "a reply of {} bytes is too large", payload.size())),

@@ -164,7 +164,7 @@ async fn search(
     }
     cairn_core::ensure!(
         has_searched || args.job.is_none(),
-        NotFound,
+        NoSuchSnapshot,
         "that job has no snapshot to search; see `cairn job list`"
     );
     Ok(all)

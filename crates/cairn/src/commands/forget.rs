@@ -77,7 +77,8 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
 async fn by_id(ids: &[String], ledger: &LedgerClient) -> Result<Vec<Verdict>> {
     let mut verdicts = BTreeMap::new();
     for text in ids {
-        let unknown = || error!(NotFound, "there is no snapshot {text:?}; give an id from `cairn snapshots`");
+        let unknown =
+            || error!(NoSuchSnapshot, "there is no snapshot {text:?}; give an id from `cairn snapshots`");
         let choice: Choice =
             text.parse().ok().filter(|choice| *choice != Choice::Latest).ok_or_else(unknown)?;
         let id = choice.find(ledger, None).await?;
@@ -131,7 +132,7 @@ async fn by_rules(args: &Args, context: &Context, ledger: &LedgerClient) -> Resu
         });
         ensure!(
             !verdicts.is_empty(),
-            NotFound,
+            NoSuchSnapshot,
             "no snapshot is of that job or has those paths; see `cairn snapshots`"
         );
         retention::judge_alone(ledger, &rules, &mut verdicts).await?;

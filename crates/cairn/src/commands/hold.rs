@@ -41,7 +41,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         }
         Args::Release { name } => {
             let is_known = ledger.ask(GetRetention).await?.holds.0.contains_key(&name);
-            ensure!(is_known, NotFound, "no hold is called {name:?}; see `cairn hold list`");
+            ensure!(is_known, NoSuchHold, "no hold is called {name:?}; see `cairn hold list`");
             ledger.submit(Command::ReleaseHold(name)).await?;
         }
         Args::List => {}

@@ -250,7 +250,11 @@ async fn confirm_handover(context: &Context, Host { name, revoked, .. }: &Host) 
 async fn remove(context: &Context, name: String, yes: bool) -> Result<()> {
     let ledger = context.ledger_of_third_level().await?;
     let count = ledger.snapshots(Some(name.clone()), ANY_ID).await?.len();
-    ensure!(yes, Invalid, "this would revoke {name} and forget its {count} snapshots; pass --yes to do so");
+    ensure!(
+        yes,
+        NotConfirmed,
+        "this would revoke {name} and forget its {count} snapshots; pass --yes to do so"
+    );
     ledger.submit(Command::RemoveHost(name.clone())).await?;
     context.print(&json!({ "removed": name, "forgotten": count }), || {
         format!(

@@ -184,7 +184,7 @@ async fn named(context: &Context, name: &str) -> Result<(LedgerClient, NodeId)> 
     context.credential()?.require(cairn_env::Access::Managers)?;
     let ledger = context.ledger()?;
     let node = ledger.map().await?.named(name).map(|node| node.id);
-    let node = node.ok_or_else(|| error!(NotFound, "no node is called {name:?}; see `cairn node list`"))?;
+    let node = node.ok_or_else(|| error!(NoSuchNode, "no node is called {name:?}; see `cairn node list`"))?;
     Ok((ledger, node))
 }
 

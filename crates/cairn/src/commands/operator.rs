@@ -96,7 +96,7 @@ async fn add(Add { name, role, host, path, valid_for, out }: Add, context: &Cont
             let name = name.as_deref().unwrap_or_default();
             OperatorRole::Restore(
                 known
-                    .ok_or_else(|| error!(NotFound, "no host is called {name:?}; see `cairn host list`"))?
+                    .ok_or_else(|| error!(NoSuchHost, "no host is called {name:?}; see `cairn host list`"))?
                     .id,
             )
         }
@@ -105,7 +105,7 @@ async fn add(Add { name, role, host, path, valid_for, out }: Add, context: &Cont
     if let (Some(host), Some(path)) = (&host, path.filter(|path| *path != SnapshotPath::root())) {
         let keys = own.keys_of(host)?;
         let found = excerpts(&cluster, host, &keys.into(), &path).await?;
-        ensure!(!found.records.is_empty(), NotFound, "no snapshot of {host} has {path}; see `cairn ls`");
+        ensure!(!found.records.is_empty(), NoSuchPath, "no snapshot of {host} has {path}; see `cairn ls`");
         (folder, parts) = (Some(seal_note(&keys, nonce, &path.to_string())), Some(found));
     }
     let spec = OperatorSpec { nonce, name: name.clone(), role, folder, valid_for };

@@ -97,7 +97,7 @@ impl Whose {
         let host = hosts.iter().find(|host| host.name == name && !host.is_removed).map(|host| host.id);
         let host = host.or((name == Hosts::ADMIN).then(Default::default));
         let host =
-            host.ok_or_else(|| error!(NotFound, "no host is called {name:?}; see `cairn host list`"))?;
+            host.ok_or_else(|| error!(NoSuchHost, "no host is called {name:?}; see `cairn host list`"))?;
         let Some(job) = &self.job else { return Ok(vec![(Scope::Host(host), Scope::Host(host))]) };
         let (series, name) = super::job::series_called(context, name, job).await?;
         // The ledger may not know yet that these series have that name, which their successors will go by.

@@ -50,7 +50,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         if !args.yes {
             let silent = plan.map(|plan| names(plan, false)).unwrap_or_default();
             context.print(&json!({ "ok": false, "silent_nodes": silent }), || text)?;
-            return Err(error!(Invalid, "nothing has changed; to go ahead, add --yes"));
+            return Err(error!(NotConfirmed, "nothing has changed; to go ahead, add --yes"));
         }
         output::note(&text);
         Ok(())

@@ -143,7 +143,7 @@ impl Args {
         let file: Option<Entry> = if is_there { pinned.tree.resolve(&path).await?.pop() } else { None };
         let file = file.ok_or_else(|| {
             error!(
-                NotFound,
+                NoSuchPath,
                 "this snapshot has no {path} to find the old owners in; give numbers, or pass --old-names"
             )
         })?;

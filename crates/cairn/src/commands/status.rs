@@ -121,7 +121,7 @@ fn no_leader(silent: Option<Vec<Node>>) -> Error {
         ),
     };
     error!(
-        Unavailable,
+        NoCluster,
         "the cluster has no leader; {advice}; or see \"Disaster recovery\" in the operations guide"
     )
 }

@@ -63,7 +63,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         let found: Vec<_> = trash.iter().filter(matches).map(|old| old.snapshot.id).collect();
         ensure!(
             !found.is_empty() && !text.is_empty(),
-            NotFound,
+            NoSuchSnapshot,
             "no forgotten snapshot {text:?} can be brought back; `cairn undelete --list` shows those that can"
         );
         ensure!(found.len() == 1, Invalid, "{} snapshots begin with {text}; give more digits", found.len());
@@ -74,7 +74,11 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         if let Some(host) = args.host.filter(|_| ids.is_empty()) {
             ids.extend(listed_though_removed(&ledger, host).await?);
         }
-        ensure!(!ids.is_empty(), NotFound, "that host has no forgotten snapshot that can be brought back");
+        ensure!(
+            !ids.is_empty(),
+            NoSuchSnapshot,
+            "that host has no forgotten snapshot that can be brought back"
+        );
     }
     ledger.submit(Command::Undelete(ids.iter().copied().collect())).await?;
     context.print(

@@ -140,3 +140,47 @@ fn a_port_that_is_taken_is_named() -> Result<()> {
     expect_failure(admin.run(&["node", "--dir", text(&dir)])?, &["can't listen on", &address]);
     Ok(())
 }
+
+#[test]
+fn a_script_tells_failures_apart_by_their_codes() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host) = (cluster.admin(), cluster.host("web")?);
+    let code = |client: &Client, words: &str| -> Result<String> {
+        let finished = client.run(&Vec::from_iter(words.split(' ').chain(["--json"])))?;
+        assert!(finished.code != Some(0) && finished.stdout.is_empty(), "{finished:?}");
+        let line: serde_json::Value =
+            serde_json::from_str(finished.stderr.lines().last().unwrap_or_default())?;
+        let error = line.get("error").unwrap_or(&line);
+        assert!(error["message"].is_string(), "{finished:?}");
+        Ok(error["code"].as_str().unwrap_or_default().into())
+    };
+    assert_eq!(code(&host, "ls latest")?, "no_such_snapshot");
+    let folder = cluster.path("site");
+    fs::create_dir(&folder)?;
+    let saved = host.json(&["backup", text(&folder)])?;
+    let id = saved["snapshot"].as_str().expect("a backup names its snapshot");
+    admin.json(&["hold", "add", "case", id])?;
+    let missing = Client { config: cluster.path("absent.toml"), ..host.clone() };
+    for (client, words, wanted) in [
+        (&host, "ls 00000000", "no_such_snapshot"),
+        (&host, "ls 00000000 --log-format json", "no_such_snapshot"),
+        (&host, &format!("ls {id} /absent"), "no_such_path"),
+        (&host, &format!("restore {id} {} --path /absent", text(&cluster.path("back"))), "no_such_path"),
+        (&host, &format!("backup {}", text(&cluster.path("absent"))), "no_such_file"),
+        (&host, "job show absent", "no_such_job"),
+        (&host, "gc", "denied"),
+        (&host, "bakup", "usage"),
+        (&missing, "status", "bad_credential"),
+        (admin, "host remove web", "not_confirmed"),
+        // The leader makes these errors, so their codes have crossed the network.
+        (admin, &format!("forget {id}"), "held"),
+        (admin, "operator revoke absent", "no_such_operator"),
+    ] {
+        assert_eq!(code(client, words)?, wanted, "{words}");
+    }
+    admin.json(&["host", "revoke", "web"])?;
+    assert_eq!(code(&host, "snapshots")?, "revoked");
+    cluster.freeze(0);
+    assert_eq!(code(admin, "snapshots")?, "no_cluster");
+    Ok(())
+}

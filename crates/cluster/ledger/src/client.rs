@@ -2,7 +2,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use cairn_core::{Build, ErrorKind, Position, Result, SnapshotId, ensure, error};
+use cairn_core::{Build, ErrorCode, ErrorKind, Position, Result, SnapshotId, ensure, error};
 use cairn_env::{Endpoint, Env};
 use cairn_format::excerpt::Excerpts;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -328,7 +328,7 @@ impl LedgerClient {
                     (leader, "it has no leader, so too few of its voters are up".to_owned())
                 }
                 // It is the leader that makes a crowd of hosts take turns, so they don't go round it.
-                Err(error) if error.is_crowded() => {
+                Err(error) if error.code == ErrorCode::Crowded => {
                     self.note_answer(None);
                     sleep(CROWDED_PAUSE).await;
                     (None, error.message)
@@ -361,7 +361,7 @@ impl LedgerClient {
                 if self.known.lock().has_answered { OUTAGE_PATIENCE } else { FIRST_CONTACT_PATIENCE };
             if waited >= patience {
                 return Err(error!(
-                    Unavailable,
+                    NoCluster,
                     "can't reach the cluster: {cause}; check that its nodes are running and that the addresses \
                      in the credential file are right"
                 ));

@@ -65,7 +65,7 @@ impl Lease {
 
     /// The answer to a request whose nonce has had its writer, which its owner has ended.
     pub fn spent_nonce() -> cairn_core::Error {
-        cairn_core::error!(Fenced, "this request was answered long ago; run the command again")
+        cairn_core::error!(SpentNonce, "this request was answered long ago; run the command again")
     }
 
     /// `nonce` must be random. It fails as `Stale` if the backup can wait, and no place is free.

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{Context, Error, ErrorKind, ObjectId, ObjectRef, Result, ensure, error};
+use cairn_core::{Context, Error, ErrorCode, ErrorKind, ObjectId, ObjectRef, Result, ensure, error};
 use cairn_env::Env;
 use cairn_format::pack::{self, Listed};
 use cairn_store::Pace;
@@ -13,7 +13,6 @@ use tokio::time::timeout;
 use crate::{Access, Address, Bucket, Buckets, Kind, Name, patience::Patience};
 
 /// Marks the error of a write, also when it comes from another node, or an earlier release.
-const TO_THE_MIRROR: &str = "to the mirror";
 const HASH_BYTES: u32 = 16;
 /// Twice the largest that is written.
 const MAX_BODY_BYTES: u32 = 64 << 20;
@@ -101,12 +100,16 @@ impl Site {
                 outcome = attempt().await;
             }
         }
-        outcome.context(|| format!("can't write {name} {TO_THE_MIRROR}"))
+        let told_apart = |error: Error| {
+            if error.is(ErrorKind::Full) { error.with_code(ErrorCode::MirrorFull) } else { error }
+        };
+        // A leader of release 0.4.0 knows a full mirror by the words "to the mirror".
+        outcome.map_err(told_apart).context(|| format!("can't write {name} to the mirror"))
     }
 
     /// Whether the mirror had no room, and not some disk of a node.
     pub(crate) fn was_full(error: &Error) -> bool {
-        error.is(ErrorKind::Full) && error.message.contains(TO_THE_MIRROR)
+        error.code == ErrorCode::MirrorFull
     }
 
     /// `None` if there is no such object.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cairn_core::{Result, SnapshotId, SourceId};
+use cairn_core::{ErrorCode, Result, SnapshotId, SourceId};
 use cairn_env::Task;
 use cairn_ledger::{
     admission::{AskTurn, Turn},
@@ -70,7 +70,11 @@ impl Cluster {
             let end = Instant::now() + LONGEST_KEPT;
             while Instant::now() + pause < end {
                 sleep(pause).await;
-                if ledger.ask(ticket.request(source, None)).await == Err(stopped()) {
+                if ledger
+                    .ask(ticket.request(source, None))
+                    .await
+                    .is_err_and(|error| error.code == ErrorCode::Stopped)
+                {
                     return Err(stopped());
                 }
             }

@@ -5,7 +5,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{Error, ErrorKind, Level, Result, SnapshotId, SourceId, WriterId, error};
+use cairn_core::{Error, ErrorCode, ErrorKind, Level, Result, SnapshotId, SourceId, WriterId, error};
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     keys::HostKeys,
@@ -128,7 +128,8 @@ pub async fn back_up(
 ) -> Result<Summary> {
     let mut writer = None;
     let saved = make_passes(cluster, keys, options.clone(), source, interrupt, &mut writer).await;
-    let saved = saved.map_err(|cause| if cause == interrupted() { source.interruption() } else { cause });
+    let saved = saved
+        .map_err(|cause| if cause.code == ErrorCode::Interrupted { source.interruption() } else { cause });
     if let (Err(cause), false, None) = (&saved, options.dry_run, options.intent.date) {
         note_failure(&cluster.ledger, &keys, options.source, options.intent.label, writer, cause).await;
     }
@@ -169,7 +170,7 @@ pub async fn note_figures(
 
 pub fn cause_of(error: &Error) -> Cause {
     match error.kind {
-        _ if *error == stopped() || *error == interrupted() => Cause::Stopped,
+        _ if matches!(error.code, ErrorCode::Stopped | ErrorCode::Interrupted) => Cause::Stopped,
         ErrorKind::Io | ErrorKind::Invalid | ErrorKind::NotFound => Cause::Host,
         ErrorKind::Denied | ErrorKind::Newer => Cause::Refused,
         ErrorKind::Full => Cause::Full,
@@ -228,7 +229,7 @@ async fn make_passes(
         // A node may have refused the writer before the ledger could say why it was closed.
         let heartbeat = cluster.ledger.ask(Heartbeat(attempt.session.lease().writer()));
         let answer = unless(&mut interrupt, heartbeat.map(Ok)).await?;
-        if answer.map_or_else(|error| error == stopped(), |pulse| pulse.is_stopped) {
+        if answer.map_or_else(|error| error.code == ErrorCode::Stopped, |pulse| pulse.is_stopped) {
             return Err(stopped());
         }
         totals.retries += 1;
@@ -237,7 +238,7 @@ async fn make_passes(
 }
 
 pub fn interrupted() -> Error {
-    error!(Io, "interrupted; the next backup reuses what was uploaded")
+    error!(Interrupted, "interrupted; the next backup reuses what was uploaded")
 }
 
 async fn unless<T>(interrupt: impl Future<Output = ()>, work: impl Future<Output = Result<T>>) -> Result<T> {

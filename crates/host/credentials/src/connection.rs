@@ -2,7 +2,7 @@
 
 use std::{env, path::PathBuf, sync::OnceLock};
 
-use cairn_core::{Level, Result, ensure, error};
+use cairn_core::{ErrorCode, Level, Result, ensure, error};
 use cairn_env::Access;
 use cairn_ledger::LedgerClient;
 use cairn_reader::Cluster;
@@ -46,12 +46,15 @@ impl Connection {
         let load = || match &self.config {
             Some(path) => Credential::load(path),
             None if std::fs::exists(SYSTEM_CREDENTIAL).is_ok_and(|exists| !exists) => Err(error!(
-                Invalid,
+                BadCredential,
                 "no credential: set CAIRN_CONFIG, pass --config, or put one at {SYSTEM_CREDENTIAL}"
             )),
             None => Credential::load(SYSTEM_CREDENTIAL.as_ref()),
         };
-        self.credential.get_or_init(load).as_ref().map_err(Clone::clone)
+        self.credential
+            .get_or_init(load)
+            .as_ref()
+            .map_err(|error| error.clone().with_code(ErrorCode::BadCredential))
     }
 
     /// The folder may not exist yet.
@@ -100,7 +103,7 @@ impl Connection {
         let level = ledger.map().await?.level;
         ensure!(
             level >= Level::THIRD,
-            Invalid,
+            LevelTooLow,
             "this needs format level 3, and the cluster is at {level}; see `cairn level`"
         );
         Ok(ledger)

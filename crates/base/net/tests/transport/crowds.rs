@@ -37,7 +37,7 @@ async fn when_open_files_are_short_the_hosts_enrolled_first_get_them_and_nodes_s
     service.held.subscribe().wait_for(|&held| held == 12).await.unwrap();
 
     let error = host(30).call(&to, "echo", bulk(1)).await.unwrap_err();
-    assert!(error.is_crowded(), "{error}");
+    assert!(error.code == cairn_core::ErrorCode::Crowded, "{error}");
     network(NODE).call(&to, "echo", bulk(1)).await.unwrap();
     host(1).call(&to, "echo", bulk(1)).await.unwrap();
     held.pop().unwrap().await.unwrap_err();

@@ -21,7 +21,7 @@ use cairn_backup::{
     Counters, Filter, Observer, Patterns, Request, Source, StandIns, Streams, Summary, series::job_name,
 };
 use cairn_client::Options;
-use cairn_core::{Error, Result, ensure};
+use cairn_core::{Error, ErrorCode, Result, ensure};
 use cairn_format::{keys::HostKeys, snapshot::Uploaded};
 use serde::Serialize;
 
@@ -30,7 +30,7 @@ pub use self::{
     child::Child,
     job::{note_failure, wait_for_place},
     leash::Leash,
-    stop::{StopTime, out_of_time, signal_or_time, signalled, time_of_day},
+    stop::{StopTime, signal_or_time, signalled, time_of_day},
     systemd::report_step,
 };
 use crate::{context::Context, exit::Exit, output, units};
@@ -242,7 +242,7 @@ pub async fn save(
         found = job.find_series(&ledger, &keys) => found?,
         cause = &mut stop => {
             // Whoever pressed Ctrl-C shouldn't wait again for a cluster that doesn't answer.
-            if cause == out_of_time() {
+            if cause.code == ErrorCode::OutOfTime {
                 note_failure(args, context, &cause).await;
             }
             return Err(cause);

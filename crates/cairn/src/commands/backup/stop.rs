@@ -73,7 +73,7 @@ pub async fn signal_or_time(signal: impl Future<Output = Error>, end: Option<Tim
 }
 
 pub fn out_of_time() -> Error {
-    error!(Io, "stopped, as its time was up; the next backup carries on from here")
+    error!(OutOfTime, "stopped, as its time was up; the next backup carries on from here")
 }
 
 async fn wait_until(end: Option<Timestamp>) {

@@ -162,6 +162,6 @@ pub async fn series_called(
 /// The series of that name, or the one with that id.
 fn called(mut jobs: Vec<Found>, wanted: &str) -> Result<Vec<Found>> {
     jobs.retain(|job| job.is_called(wanted));
-    ensure!(!jobs.is_empty(), NotFound, "there is no job {wanted:?}; see `cairn job list`");
+    ensure!(!jobs.is_empty(), NoSuchJob, "there is no job {wanted:?}; see `cairn job list`");
     Ok(jobs)
 }

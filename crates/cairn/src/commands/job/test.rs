@@ -64,7 +64,7 @@ pub async fn run(args: Args, mut jobs: Vec<Found>, host: Option<String>, context
         ledger.submit(Command::NoteTest(test.clone())).await?;
         tests.push((job, test));
     }
-    ensure!(!tests.is_empty(), NotFound, "there is no snapshot to test; see `cairn job list`");
+    ensure!(!tests.is_empty(), NoSuchSnapshot, "there is no snapshot to test; see `cairn job list`");
     let value = |(job, test): &(&Found, _)| serde_json::json!({ "host": job.host, "job": job.name(), "test": job.test_to_json(test) });
     let line = |(job, test): &(&Found, _)| {
         format!("{} {}: {}\n", escape(&job.host), escape(job.name()), test_result(job, test))

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ffi::OsString, os::unix::ffi::OsStringExt, path::Path};
 
 use cairn_backup::Streams;
-use cairn_core::{Error, Result, ensure};
+use cairn_core::{Error, ErrorCode, Result, ensure};
 use cairn_volumes::{Plan, Snapshots};
 use futures::future::{LocalBoxFuture, Shared};
 use serde::Serialize;
@@ -58,7 +58,7 @@ impl Runner<'_> {
             // No service should be down, and no volume's snapshot fill up, while the job waits for other hosts.
             if job.before.is_some() || job.snapshot.is_some() {
                 job.backup.cluster = match backup::wait_for_place(&job.backup, self.context).await {
-                    Err(cause) if cause == cairn_ledger::stopped() => return Err(cause),
+                    Err(cause) if cause.code == ErrorCode::Stopped => return Err(cause),
                     // `before` may be what opens the way to the cluster.
                     kept => kept.ok(),
                 };
@@ -73,7 +73,7 @@ impl Runner<'_> {
             _ if !failures.is_empty() => Ending::Failed,
             Ok((_, Exit::Complete)) => Ending::Saved,
             Ok(_) => Ending::Incomplete,
-            Err(cause) if *cause == backup::out_of_time() => Ending::OutOfTime,
+            Err(cause) if cause.code == ErrorCode::OutOfTime => Ending::OutOfTime,
             Err(_) => Ending::Failed,
         };
         let mut causes = saved.as_ref().err().into_iter().chain(&failures);

@@ -177,10 +177,9 @@ impl Pages {
                     keys => asked.max_keys = Some(keys / 2),
                 },
                 Err(cause) => {
-                    let error = self.errors.convert(cause);
                     failures += 1;
-                    if failures == PAGE_ATTEMPTS || !error.message.contains("body") {
-                        return Err(error);
+                    if failures == PAGE_ATTEMPTS || !broke_off_in_body(&cause) {
+                        return Err(self.errors.convert(cause));
                     }
                 }
             }
@@ -217,6 +216,12 @@ fn element<'a>(xml: &'a str, name: &str) -> Option<&'a str> {
 
 fn causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
     std::iter::successors(Some(error as &dyn std::error::Error), |cause| cause.source())
+}
+
+/// The library repeats a request until the reply begins, and not if the reply's body then breaks off.
+fn broke_off_in_body(error: &object_store::Error) -> bool {
+    causes(error).any(|cause| cause.is::<object_store::client::HttpError>())
+        && !causes(error).any(|cause| cause.is::<RetryError>())
 }
 
 fn got_no_answer(error: &object_store::Error) -> bool {

@@ -156,7 +156,7 @@ impl Placer<'_> {
         let lacks_parity = width < with_room && width + away <= self.parity();
         ensure!(
             !lacks_parity,
-            Full,
+            StoreFull,
             "the store is full; add a node, or forget snapshots and run `cairn gc --grace 0s`"
         );
         let needed = if self.parity() == 0 { 1 } else { 2 };

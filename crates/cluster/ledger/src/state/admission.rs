@@ -11,7 +11,7 @@ const STOPS_REMEMBERED: usize = 4096;
 /// Unlike a fence, this makes no host try again.
 pub fn stopped() -> Error {
     error!(
-        Denied,
+        Stopped,
         "the admin stopped this backup with `cairn host stop`; the next one reuses what was uploaded"
     )
 }
@@ -41,5 +41,19 @@ impl Ledger {
         }
         let settled: Vec<_> = self.stopped.iter().copied().filter(|&id| self.is_settled(id)).collect();
         settled.iter().rev().skip(STOPS_REMEMBERED).for_each(|id| _ = self.stopped.remove(id));
+    }
+}
+
+#[test]
+fn the_errors_that_the_last_release_knows_by_their_text_keep_it_and_are_known_when_it_sends_them() {
+    let released = [
+        (
+            stopped(),
+            "the admin stopped this backup with `cairn host stop`; the next one reuses what was uploaded",
+        ),
+        (crate::Lease::spent_nonce(), "this request was answered long ago; run the command again"),
+    ];
+    for (error, text) in released {
+        assert_eq!(Error::received(error.kind, text.into(), ""), error);
     }
 }

@@ -123,7 +123,11 @@ impl Hosts {
             Denied,
             "this host's enrolment was lost with the old ledger; ask the admin to run `cairn host add` again"
         );
-        ensure!(!revoked, Denied, "this credential was revoked; ask the admin to run `cairn host add` again");
+        ensure!(
+            !revoked,
+            Revoked,
+            "this credential was revoked; ask the admin to run `cairn host add` again"
+        );
         Ok(())
     }
 
@@ -260,5 +264,5 @@ impl Hosts {
 }
 
 fn unknown(name: &str) -> cairn_core::Error {
-    error!(NotFound, "no host is called {name:?}; see `cairn host list`")
+    error!(NoSuchHost, "no host is called {name:?}; see `cairn host list`")
 }

@@ -313,7 +313,7 @@ impl Ledger {
         ensure!(by.sees_all_hosts() || by.host() == host, Denied, "a host may dismiss only its own jobs");
         let is_known =
             self.hosts.jobs.get(host, source).is_some() || self.snapshots.newest(host, source).is_some();
-        ensure!(is_known, NotFound, "there is no such job; see `cairn job list`");
+        ensure!(is_known, NoSuchJob, "there is no such job; see `cairn job list`");
         if let Some(job) = self.job_mut(host, source) {
             job.is_dismissed = true;
         }

@@ -26,7 +26,11 @@ impl ClusterMap {
         let needed = if parity == 0 { 1 } else { 2 };
         if chosen.len() < needed {
             let full = !use_reserve && self.members().any(|node| node.up && node.full);
-            ensure!(!full, Full, "the store is full; add a node, or forget snapshots and run `cairn gc`");
+            ensure!(
+                !full,
+                StoreFull,
+                "the store is full; add a node, or forget snapshots and run `cairn gc`"
+            );
             return Err(error!(Unavailable, "fewer than {needed} nodes can take writes; see `cairn status`"));
         }
         // A narrower code gives up data shards first, so it bears as many failures for as long as it can.

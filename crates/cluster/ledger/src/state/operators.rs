@@ -105,7 +105,11 @@ impl Operators {
     pub(super) fn revoke(&mut self, name: &str) -> Result<()> {
         let named: Vec<_> =
             self.iter().filter(|known| known.spec.name == name).map(|known| known.id).collect();
-        ensure!(!named.is_empty(), NotFound, "no operator is called {name:?}; see `cairn operator list`");
+        ensure!(
+            !named.is_empty(),
+            NoSuchOperator,
+            "no operator is called {name:?}; see `cairn operator list`"
+        );
         named.iter().for_each(|id| self.all[id].revoked = true);
         Ok(())
     }
@@ -132,7 +136,7 @@ impl Ledger {
             Some(operator) if operator.has_expired(now, self.age) => "has expired",
             _ => return Ok(()),
         };
-        Err(error!(Denied, "this credential {why}; ask the admin to run `cairn operator add` again"))
+        Err(error!(Revoked, "this credential {why}; ask the admin to run `cairn operator add` again"))
     }
 
     pub(super) fn add_operator(&mut self, time: Timestamp, spec: OperatorSpec) -> Result<Principal> {

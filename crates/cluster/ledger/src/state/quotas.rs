@@ -106,7 +106,7 @@ impl Ledger {
         let used = self.charges.of(peer.host());
         ensure!(
             used.saturating_add(bytes) <= quota,
-            Denied,
+            OverQuota,
             "this backup would pass the host's quota of {}; the admin can raise it with `cairn host set`, or free space \
              with `cairn forget` and `cairn gc --grace 0s`",
             bytesize::ByteSize(quota).display().iec()

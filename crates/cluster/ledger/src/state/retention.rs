@@ -94,7 +94,7 @@ impl Holds {
     pub fn check(&self, snapshot: &Snapshot) -> Result<()> {
         let (Some(name), id) = (self.on(snapshot), snapshot.id) else { return Ok(()) };
         Err(error!(
-            Invalid,
+            Held,
             "snapshot {id} is under the hold {name}; the admin can end that with `cairn hold release`"
         ))
     }
@@ -235,7 +235,7 @@ impl Ledger {
             Scope::Job(host, _) if self.level() >= Level::FOURTH => self.hosts.knows(host),
             Scope::Job(host, source) => self.sources(host).contains(&source),
         };
-        ensure!(is_known, NotFound, "there is no such host or job; see `cairn job list`");
+        ensure!(is_known, NoSuchJob, "there is no such host or job; see `cairn job list`");
         if scope == Scope::Fleet {
             let rules = rules.clone().unwrap_or_default();
             self.map.change_settings(|settings| settings.policy = rules.put_counts_in(settings.policy));
@@ -263,7 +263,11 @@ impl Ledger {
         let host = host.map(|host| self.hosts.id_of(&host)).transpose()?;
         for &id in &snapshots {
             let is_listed = self.snapshots.get(id).is_some();
-            ensure!(is_listed, NotFound, "there is no snapshot {id}; if it was forgotten, undelete it first");
+            ensure!(
+                is_listed,
+                NoSuchSnapshot,
+                "there is no snapshot {id}; if it was forgotten, undelete it first"
+            );
         }
         let holds = &mut self.keeping.holds.0;
         ensure!(

@@ -86,7 +86,7 @@ impl Proposal {
         self.try_encode(level).ok_or_else(|| {
             let needed = self.level();
             error!(
-                Invalid,
+                LevelTooLow,
                 "this needs format level {needed}, and the cluster is at {level}; see `cairn level`"
             )
         })

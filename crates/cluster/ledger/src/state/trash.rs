@@ -129,7 +129,7 @@ impl Ledger {
         for id in ids {
             ensure!(
                 self.snapshots.trash.contains_key(id) || self.snapshots.get(*id).is_some(),
-                NotFound,
+                NoSuchSnapshot,
                 "snapshot {id} can't be brought back; `cairn undelete --list` shows those that can"
             );
         }

@@ -206,7 +206,7 @@ impl Ledger {
                 let in_trash = || parent.and(self.snapshots.trash.get(&id)).map(|old| &old.snapshot);
                 let visible =
                     self.snapshots.get(id).or_else(in_trash).is_some_and(|it| it.is_visible_to(owner));
-                ensure!(visible, NotFound, "there is no snapshot {id}; see `cairn snapshots`");
+                ensure!(visible, NoSuchSnapshot, "there is no snapshot {id}; see `cairn snapshots`");
                 Some(id)
             }
             Role::Reader { snapshot: None } | Role::Maintenance => None,

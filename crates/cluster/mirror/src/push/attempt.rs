@@ -356,7 +356,11 @@ impl Attempt<'_> {
         let address = &self.site.address;
         ledger.check_not_adopting()?;
         ledger.check_not_halted()?;
-        ensure!(ledger.level() >= Level::THIRD, Invalid, "a mirror needs format level 3; see `cairn level`");
+        ensure!(
+            ledger.level() >= Level::THIRD,
+            LevelTooLow,
+            "a mirror needs format level 3; see `cairn level`"
+        );
         // Following another cluster would forget all of the mirror's snapshots.
         ensure!(
             old.number == 0

@@ -1,6 +1,6 @@
 //! Opening a session's writer, once it is the backup's turn (rule 32).
 
-use cairn_core::{ErrorKind, Level, Result, SourceId};
+use cairn_core::{ErrorCode, ErrorKind, Level, Result, SourceId};
 use cairn_ledger::{Intent, Lease, Role};
 use cairn_reader::Ticket;
 
@@ -24,7 +24,7 @@ async fn open_in_turn(cluster: &Cluster, source: SourceId, mut intent: Intent) -
         match Lease::open_backup(ledger, ticket.nonce, source, intent.clone()).await {
             Err(error) if error.is(ErrorKind::Stale) && intent.can_wait => {}
             // This machine has gone back to an image of itself.
-            Err(error) if error == Lease::spent_nonce() => ticket.nonce = cluster.env.random(),
+            Err(error) if error.code == ErrorCode::SpentNonce => ticket.nonce = cluster.env.random(),
             opened => return opened,
         }
     }

@@ -173,9 +173,9 @@ impl Wanted<'_> {
             let host = host.as_deref().unwrap_or("this host");
             match self.job {
                 Some(job) => {
-                    error!(NotFound, "{host} has no snapshot of a job {job:?}; see `cairn job list`")
+                    error!(NoSuchSnapshot, "{host} has no snapshot of a job {job:?}; see `cairn job list`")
                 }
-                None => error!(NotFound, "{host} has no snapshot yet"),
+                None => error!(NoSuchSnapshot, "{host} has no snapshot yet"),
             }
         })??;
         let tree_of = |candidate: &Candidate| {

@@ -102,16 +102,16 @@ impl Tree {
                 Some(kind) => {
                     ensure!(
                         !matches!(kind, Kind::Symlink(_)),
-                        NotFound,
+                        NoSuchPath,
                         "{reached} is a symlink in this snapshot; give the path that it points to"
                     );
-                    return Err(error!(NotFound, "{reached} is not a folder in this snapshot"));
+                    return Err(error!(NoSuchPath, "{reached} is not a folder in this snapshot"));
                 }
             };
             reached.push(name);
             let found = find(node, name, |node| self.listing(node)).await?;
             entries.push(
-                found.ok_or_else(|| error!(NotFound, "this snapshot has no {reached}; see `cairn ls`"))?,
+                found.ok_or_else(|| error!(NoSuchPath, "this snapshot has no {reached}; see `cairn ls`"))?,
             );
         }
         Ok(entries)

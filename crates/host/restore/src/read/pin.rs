@@ -38,7 +38,10 @@ impl FromStr for Choice {
             (1..=ID_DIGITS).contains(&text.len()) && text.bytes().all(|digit| digit.is_ascii_hexdigit());
         let first = u64::from_str_radix(&format!("{text:0<ID_DIGITS$}"), 16).ok().filter(|_| is_hex);
         let first = first.ok_or_else(|| {
-            error!(NotFound, "there is no snapshot {text:?}; give `latest` or an id from `cairn snapshots`")
+            error!(
+                NoSuchSnapshot,
+                "there is no snapshot {text:?}; give `latest` or an id from `cairn snapshots`"
+            )
         })?;
         Ok(Self::Prefix { first: SnapshotId(first), digits: text.len() })
     }
@@ -64,12 +67,12 @@ impl Choice {
     /// `matching` are the snapshots that have one of [`Choice::ids`], oldest first.
     pub fn pick(self, mut matching: Vec<Snapshot>, host: Option<&str>) -> Result<Snapshot> {
         let Self::Prefix { first, digits } = self else {
-            return matching
-                .pop()
-                .ok_or_else(|| error!(NotFound, "{} has no snapshot yet", host.unwrap_or("this host")));
+            return matching.pop().ok_or_else(|| {
+                error!(NoSuchSnapshot, "{} has no snapshot yet", host.unwrap_or("this host"))
+            });
         };
         let prefix = &first.to_string()[..digits];
-        ensure!(!matching.is_empty(), NotFound, "there is no snapshot {prefix}; see `cairn snapshots`");
+        ensure!(!matching.is_empty(), NoSuchSnapshot, "there is no snapshot {prefix}; see `cairn snapshots`");
         ensure!(
             matching.len() == 1,
             Invalid,

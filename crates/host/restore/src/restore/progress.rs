@@ -33,7 +33,7 @@ impl Progress {
     }
 
     pub fn ensure_wanted(&self) -> Result<()> {
-        ensure!(!*self.is_interrupted.borrow(), Io, "interrupted; the restore is incomplete");
+        ensure!(!*self.is_interrupted.borrow(), Interrupted, "interrupted; the restore is incomplete");
         Ok(())
     }
 }

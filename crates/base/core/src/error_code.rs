@@ -1,0 +1,174 @@
+//! The stable names of errors, for programs. `docs/errors.md` lists them, and a test keeps that list whole.
+
+use std::fmt;
+
+use serde::{Serialize, Serializer};
+
+use crate::ErrorKind;
+
+macro_rules! codes {
+    ($($(#[$doc:meta])* $code:ident = $name:literal, $kind:ident;)+) => {
+        /// Why something failed. A code's name never changes, and is never given another meaning.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+        pub enum ErrorCode {
+            $($(#[$doc])* $code,)+
+        }
+
+        impl ErrorCode {
+            pub const ALL: &[Self] = &[$(Self::$code),+];
+
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$code => $name,)+
+                }
+            }
+
+            /// The kind that [`error!`](crate::error) gives an error of this code.
+            pub fn kind(self) -> ErrorKind {
+                match self {
+                    $(Self::$code => ErrorKind::$kind,)+
+                }
+            }
+        }
+    };
+}
+
+codes! {
+    /// No node answered, or too few voters are up to elect a leader.
+    NoCluster = "no_cluster", Unavailable;
+    /// A node has as many connections as it may have open files.
+    Crowded = "crowded", Unavailable;
+    /// A node or a mirror is down, silent, overloaded or catching up.
+    Unavailable = "unavailable", Unavailable;
+    /// No snapshot has that id, or none fits the host, job or paths.
+    NoSuchSnapshot = "no_such_snapshot", NotFound;
+    /// The snapshot doesn't hold that path.
+    NoSuchPath = "no_such_path", NotFound;
+    /// A file or folder on this machine doesn't exist.
+    NoSuchFile = "no_such_file", NotFound;
+    /// No host has that name.
+    NoSuchHost = "no_such_host", NotFound;
+    /// No job has that name or id.
+    NoSuchJob = "no_such_job", NotFound;
+    /// No hold has that name.
+    NoSuchHold = "no_such_hold", NotFound;
+    /// No node has that name.
+    NoSuchNode = "no_such_node", NotFound;
+    /// No operator has that name.
+    NoSuchOperator = "no_such_operator", NotFound;
+    /// Something else is missing, such as a lost pack or an object of a mirror.
+    NotFound = "not_found", NotFound;
+    /// The credential file is missing, unreadable or damaged.
+    BadCredential = "bad_credential", Invalid;
+    /// The node at that address belongs to another cluster than the credential.
+    WrongCluster = "wrong_cluster", Denied;
+    /// The credential was revoked, or has expired.
+    Revoked = "revoked", Denied;
+    /// The backup would pass its host's quota.
+    OverQuota = "over_quota", Denied;
+    /// An operator stopped the backup with `cairn host stop`.
+    Stopped = "stopped", Denied;
+    /// The credential, or the keys of a bucket, don't allow this.
+    Denied = "denied", Denied;
+    /// The cluster has no room for new data.
+    StoreFull = "store_full", Full;
+    /// The mirror has no room.
+    MirrorFull = "mirror_full", Full;
+    /// A file system's quota for a user, group or project is used up.
+    DiskQuota = "disk_quota", Full;
+    /// A disk has no room.
+    Full = "full", Full;
+    /// A hold keeps the snapshot from being forgotten.
+    Held = "held", Invalid;
+    /// This needs a higher format level than the cluster has.
+    LevelTooLow = "level_too_low", Invalid;
+    /// The change can't be taken back or lowers redundancy, and nobody confirmed it.
+    NotConfirmed = "not_confirmed", Invalid;
+    /// The command line is wrong. The exit code is 2.
+    Usage = "usage", Invalid;
+    /// A request or a setting is wrong.
+    Invalid = "invalid", Invalid;
+    /// A signal stopped the command.
+    Interrupted = "interrupted", Io;
+    /// The backup reached the time at which it had to stop.
+    OutOfTime = "out_of_time", Io;
+    /// A system call failed.
+    Io = "io", Io;
+    /// Stored bytes failed their checks.
+    Corrupt = "corrupt", Corrupt;
+    /// A later release of Cairn wrote or sent this.
+    Newer = "newer", Newer;
+    /// The cluster changed while the command ran.
+    Stale = "stale", Stale;
+    /// The request was answered long ago, as when a virtual machine has gone back to an image of itself.
+    SpentNonce = "spent_nonce", Fenced;
+    /// The cluster closed this backup or restore, which had been silent for too long.
+    Fenced = "fenced", Fenced;
+    /// This node was removed from the cluster.
+    Removed = "removed", Removed;
+}
+
+/// Release 0.4.0 sends no codes, so these errors of its nodes are known by their text. It decides by the first four texts
+/// itself, so they must stay as they are for as long as it may run beside this release.
+const SENT_BY_0_4: [(ErrorCode, &str); 9] = [
+    (ErrorCode::Crowded, "has as many connections as it may have open files"),
+    (ErrorCode::Stopped, "the admin stopped this backup with `cairn host stop`"),
+    (ErrorCode::SpentNonce, "this request was answered long ago"),
+    (ErrorCode::MirrorFull, "to the mirror"),
+    (ErrorCode::NoSuchSnapshot, "there is no snapshot "),
+    (ErrorCode::NoSuchHost, "no host is called "),
+    (ErrorCode::Revoked, "this credential was revoked"),
+    (ErrorCode::OverQuota, "would pass the host's quota"),
+    (ErrorCode::Held, "is under the hold "),
+];
+
+impl ErrorCode {
+    /// The code of an error about which only its kind is known.
+    pub fn of_kind(kind: ErrorKind) -> Self {
+        match kind {
+            ErrorKind::Unavailable => Self::Unavailable,
+            ErrorKind::NotFound => Self::NotFound,
+            ErrorKind::Denied => Self::Denied,
+            ErrorKind::Full => Self::Full,
+            ErrorKind::Invalid => Self::Invalid,
+            ErrorKind::Io => Self::Io,
+            ErrorKind::Corrupt => Self::Corrupt,
+            ErrorKind::Newer => Self::Newer,
+            ErrorKind::Stale => Self::Stale,
+            ErrorKind::Fenced => Self::Fenced,
+            ErrorKind::Removed => Self::Removed,
+        }
+    }
+
+    /// The code of an error that a peer sent under the name `name`. A later release may send a name that is new.
+    pub(crate) fn received(name: &str, kind: ErrorKind, message: &str) -> Self {
+        let code = match name {
+            "" => SENT_BY_0_4
+                .iter()
+                .find(|(code, text)| code.kind() == kind && message.contains(text))
+                .map(|known| known.0),
+            _ => Self::ALL.iter().copied().find(|code| code.name() == name),
+        };
+        code.unwrap_or(Self::of_kind(kind))
+    }
+}
+
+impl fmt::Display for ErrorCode {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+impl Serialize for ErrorCode {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.name())
+    }
+}
+
+#[test]
+fn the_manual_lists_every_code_and_no_other() {
+    let rows = include_str!("../../../../docs/errors.md").lines().filter_map(|row| row.strip_prefix("| `"));
+    let listed = Vec::from_iter(rows.filter_map(|row| row.split('`').next()));
+    assert_eq!(listed, Vec::from_iter(ErrorCode::ALL.iter().map(|code| code.name())));
+    assert_eq!(std::collections::BTreeSet::from_iter(&listed).len(), listed.len(), "two codes share a name");
+}
