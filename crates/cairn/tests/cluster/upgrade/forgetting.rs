@@ -29,7 +29,7 @@ fn an_earlier_release_forgets_nothing() -> Result<()> {
         assert!(error.contains("upgrade it on this machine"), "{error}");
     }
     assert_eq!(admin.json(&["snapshots"])?.as_array().map(Vec::len), Some(1));
-    forget_as(Build { version: "0.4.0".into(), level: Level::FOURTH }, admin)?;
+    forget_as(Build { version: Build::VERSION.into(), level: Level::NEWEST }, admin)?;
     assert_eq!(admin.json(&["snapshots"])?.as_array().map(Vec::len), Some(0));
     Ok(())
 }

@@ -106,16 +106,16 @@ impl Ledger {
         );
         let mut retired = &self.packs.condemn(PackSet::new()) - &marked.spared;
         // A victim may have been rejected since it was chosen.
-        for pack in self.fourth.rejections.clone().keys() {
+        for pack in self.kept_locks.rejections.clone().keys() {
             if self.is_rejected_under_lock(*pack) {
                 retired.remove(pack);
             } else if retired.contains(pack) || !self.packs.is_live(*pack) {
-                self.fourth.rejections.remove(pack);
+                self.kept_locks.rejections.remove(pack);
             }
         }
         self.give_up_lost(&Vec::from_iter(self.packs.lost().intersection(&retired).copied()));
         if survivors.is_none() && !retired.is_empty() {
-            self.fourth.bounds_of_hosts.clear();
+            self.snapshots.bounds_of_hosts.clear();
         }
         // Every commit waits for this step, and a night's victims are millions. So each writer is looked up once.
         for packs in Vec::from_iter(retired.iter().copied()).chunk_by(|a, b| a.writer() == b.writer()) {

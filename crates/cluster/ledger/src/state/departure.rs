@@ -11,7 +11,7 @@ impl Remnant {
     /// Whose snapshot a mirror's row is. The row names its host, unless the name was reused below level 4, where a newcomer
     /// took over the id too.
     pub fn owner_of(&self, listed_under: HostId, record: &SnapshotRecord) -> HostId {
-        self.fourth.owner_of(listed_under, record)
+        self.hosts.owner_of(listed_under, record)
     }
 
     /// The host whose snapshots `reader` means by `name`. A host means its own.
@@ -25,7 +25,7 @@ impl Remnant {
     }
 }
 
-impl super::Fourth {
+impl Hosts {
     pub(super) fn owner_of(&self, listed_under: HostId, record: &SnapshotRecord) -> HostId {
         let former =
             self.former_host_of(record).filter(|&former| former == Lineage::spare_id_of(listed_under));
@@ -81,7 +81,7 @@ impl Ledger {
                 self.hosts.free_name(name);
                 self.operators.revoke_restorers_of(id);
                 self.drop_rules_of(id);
-                self.fourth.former_hosts.entry(name.clone()).or_default().insert(id, self.last_writer);
+                self.hosts.former_hosts.entry(name.clone()).or_default().insert(id, self.last_writer);
                 // A hold was put on the name.
                 let newcomer = self.hosts.enrol(name.clone()).0;
                 let holds =
@@ -96,7 +96,7 @@ impl Ledger {
 
     /// The host of a snapshot from before a recovery or a fill. Its name may have gone to another host since.
     pub(super) fn recall_host(&mut self, record: &SnapshotRecord) -> Option<HostId> {
-        self.fourth.former_host_of(record).or_else(|| self.hosts.recall(record))
+        self.hosts.former_host_of(record).or_else(|| self.hosts.recall(record))
     }
 
     /// Below level 4 a newcomer took over the id of a removed host, and only the audit record shows that. These are the
@@ -117,7 +117,7 @@ impl Ledger {
                 _ => {}
             }
         }
-        replaced.retain(|&name, _| !self.fourth.former_hosts.contains_key(name));
+        replaced.retain(|&name, _| !self.hosts.former_hosts.contains_key(name));
         replaced
     }
 
@@ -143,7 +143,7 @@ impl Ledger {
             let Some(holder) = self.hosts.named(name) else { continue };
             let own = self.snapshots.kept_of_host(holder.id).map(|kept| WriterId(kept.record.writer.0 - 1));
             if let Some(id) = remnant.hosts.add_former(holder, Lineage::spare_id_of(holder.id)) {
-                remnant.fourth.former_hosts.insert(name.into(), [(id, own.fold(last, WriterId::min))].into());
+                remnant.hosts.former_hosts.insert(name.into(), [(id, own.fold(last, WriterId::min))].into());
             }
         }
     }

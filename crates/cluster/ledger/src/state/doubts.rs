@@ -22,12 +22,12 @@ impl Ledger {
             && snapshots.assessed_loss() == snapshots.last_loss()
             && snapshots.damaged().is_empty()
         {
-            self.fourth.doubts.get_or_insert_default();
+            self.snapshots.doubts.get_or_insert_default();
         }
     }
 
     pub(super) fn distrust(&mut self, by: Principal, snapshots: Vec<SnapshotId>) {
-        if let Some(Doubts(doubted)) = &mut self.fourth.doubts {
+        if let Some(Doubts(mut doubted)) = self.snapshots.doubts.take() {
             for &id in &snapshots {
                 // Only an assessment distrusts for a loss. The admin has seen wrong bytes.
                 if !matches!(by, Principal::Node(_)) {
@@ -36,6 +36,7 @@ impl Ledger {
                     doubted.insert(id);
                 }
             }
+            self.snapshots.doubts = Some(Doubts(doubted));
         }
         self.snapshots.distrust(snapshots);
         // The assessment may have looked before the last pack came back.
@@ -54,17 +55,18 @@ impl Ledger {
     pub(super) fn give_up_lost(&mut self, packs: &[ObjectId]) {
         let lost = Vec::from_iter(packs.iter().copied().filter(|pack| self.packs.lost().contains(pack)));
         if !lost.is_empty() {
-            self.fourth.doubts = None;
+            self.snapshots.doubts = None;
             self.drop_bounds_of_hosts(&lost);
         }
     }
 
     pub(super) fn end_doubts_if_all_is_back(&mut self) {
-        if let Some(Doubts(doubted)) = &mut self.fourth.doubts
+        if let Some(Doubts(doubted)) = &mut self.snapshots.doubts
             && self.packs.lost().is_empty()
             && self.packs.omitted().next().is_none()
         {
-            self.snapshots.trust(&std::mem::take(doubted));
+            let doubted = std::mem::take(doubted);
+            self.snapshots.trust(&doubted);
         }
     }
 }

@@ -85,7 +85,7 @@ impl Ledger {
 
     /// Oldest first. What nodes note of themselves is no deed, since they do that at every start.
     pub fn lone_deeds(&self) -> impl DoubleEndedIterator<Item = Deed> {
-        self.fourth.lone_deeds.iter().copied()
+        self.lone_deeds.iter().copied()
     }
 
     pub(super) fn note_lone_deed(&mut self, by: Principal, time: Timestamp, command: &Command) {
@@ -93,9 +93,9 @@ impl Ledger {
             || command.is_change()
             || matches!(command, Command::Open { .. });
         if is_deed && self.level() >= Level::FOURTH && !self.has_several_voters() {
-            self.fourth.lone_deeds.push_back(Deed(self.position, time));
-            if self.fourth.lone_deeds.len() > LONE_DEEDS_KEPT {
-                self.fourth.lone_deeds.pop_front();
+            self.lone_deeds.push_back(Deed(self.position, time));
+            if self.lone_deeds.len() > LONE_DEEDS_KEPT {
+                self.lone_deeds.pop_front();
             }
         }
     }

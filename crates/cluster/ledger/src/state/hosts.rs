@@ -39,6 +39,9 @@ pub struct Hosts {
     by_name: BTreeMap<String, HostId>,
     #[serde(default)]
     pub(super) jobs: Jobs,
+    /// For a name that was given away: each earlier holder, and the last writer that can have been theirs.
+    #[n(5)]
+    pub(super) former_hosts: BTreeMap<String, BTreeMap<HostId, cairn_core::WriterId>>,
 }
 
 impl Hosts {
@@ -101,6 +104,7 @@ impl Hosts {
             floor: self.floor,
             by_name: self.by_name.clone(),
             jobs: Jobs::default(),
+            former_hosts: self.former_hosts.clone(),
         }
     }
 

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 use cairn_core::{HostId, Level, Result, Timestamp, ensure};
 
 use super::{
-    Forgotten, Fourth, Inventory, Keeping, Ledger, Lineage, NamedHold, Policy, Remnant, Rules, Scope,
-    Snapshot, Wholeness,
+    Forgotten, Inventory, Keeping, KeptLocks, KnownMirrors, Ledger, Lineage, NamedHold, Policy, Remnant,
+    Rules, Scope, Snapshot, Wholeness,
 };
 
 /// Stands in for the holds, the lock and the rules that a recovery may have lost, until the admin releases it.
@@ -18,7 +18,7 @@ impl Ledger {
     pub fn inherit(&mut self, other: &Remnant, inventory: &Inventory) {
         let hosts = self.hosts.include(&other.hosts);
         if self.level() >= Level::FOURTH {
-            self.inherit_fourth(other, &hosts);
+            self.inherit_what_level_4_added(other, &hosts);
         }
         // Rules are found by the jobs' names.
         for jobs in [&inventory.jobs, &other.hosts.jobs] {
@@ -40,33 +40,24 @@ impl Ledger {
         }
     }
 
-    fn inherit_fourth(&mut self, other: &Remnant, hosts: &BTreeMap<HostId, HostId>) {
+    fn inherit_what_level_4_added(&mut self, other: &Remnant, hosts: &BTreeMap<HostId, HostId>) {
         // Every field is named, so that whoever adds one must decide how it is merged.
-        let Fourth {
-            inherited,
-            former_hosts,
-            mirrors,
-            undeleted_locks,
-            rejections,
-            // All of a successor's snapshots wait for its first push.
-            undeleted: _,
-            last_repacked,
-            doubts: _,
-            bounds_of_hosts: _,
-            lone_deeds: _,
-        } = &other.fourth;
-        self.fourth.drop_first_hand_knowledge();
-        self.fourth.last_repacked = self.fourth.last_repacked.max(*last_repacked);
+        // All of a successor's snapshots wait for its first push, so it needs no list of the undeleted ones.
+        let KnownMirrors { by_address: mirrors, last_repacked, undeleted: _ } = &other.known_mirrors;
+        let KeptLocks { undeleted: undeleted_locks, rejections } = &other.kept_locks;
+        let (inherited, former_hosts) = (&other.inherited, &other.hosts.former_hosts);
+        self.drop_first_hand_knowledge();
+        self.known_mirrors.last_repacked = self.known_mirrors.last_repacked.max(*last_repacked);
         for (&ledger, &position) in inherited.iter().chain([(&other.map.ledger, &other.position)]) {
-            let known = self.fourth.inherited.entry(ledger).or_default();
+            let known = self.inherited.entry(ledger).or_default();
             *known = position.max(*known);
         }
         for (name, former) in former_hosts {
             let former = former.iter().filter_map(|(id, &last)| Some((*hosts.get(id)?, last)));
-            self.fourth.former_hosts.entry(name.clone()).or_default().extend(former);
+            self.hosts.former_hosts.entry(name.clone()).or_default().extend(former);
         }
         for (url, theirs) in mirrors {
-            let own = self.fourth.mirror_mut(url);
+            let own = self.known_mirrors.mirror_mut(url);
             (own.manifest, own.delay) = (own.manifest.max(theirs.manifest), own.delay.max(theirs.delay));
         }
         for (&id, &until) in undeleted_locks {

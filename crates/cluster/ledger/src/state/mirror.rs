@@ -12,8 +12,8 @@ use cairn_core::{
 use roaring::RoaringBitmap;
 
 use super::{
-    Actor, Adoption, Command, Fourth, Host, Inventory, Ledger, Lock, MirrorSchedule, NamedHold, Operator,
-    Pushed, Recovery, Remnant, Retention, Rules, Scope, Snapshot,
+    Actor, Adoption, Command, Host, Inventory, Ledger, Lock, MirrorSchedule, NamedHold, Operator, Pushed,
+    Recovery, Remnant, Retention, Rules, Scope, Snapshot,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
@@ -40,21 +40,32 @@ pub struct KnownMirror {
     pub delay: Option<Duration>,
 }
 
-impl Fourth {
+/// What the next push to each mirror must know. Below level 4 this is empty.
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
+pub struct KnownMirrors {
+    pub(super) by_address: BTreeMap<String, KnownMirror>,
+    /// The snapshots that were undeleted since the last push began, and when.
+    #[serde(with = "super::cautious")]
+    pub(super) undeleted: imbl::OrdMap<SnapshotId, Position>,
+    /// The latest writer of a host of which a pack has been retired.
+    pub(super) last_repacked: WriterId,
+}
+
+impl KnownMirrors {
     pub(super) fn mirror_mut(&mut self, url: &str) -> &mut KnownMirror {
-        if self.mirrors.len() >= MAX_KNOWN_MIRRORS && !self.mirrors.contains_key(url) {
-            let least_used =
-                self.mirrors.iter().min_by_key(|(_, known)| known.manifest).map(|(url, _)| url.clone());
-            self.mirrors.retain(|url, _| Some(url) != least_used.as_ref());
+        let all = &mut self.by_address;
+        if all.len() >= MAX_KNOWN_MIRRORS && !all.contains_key(url) {
+            let least_used = all.iter().min_by_key(|(_, known)| known.manifest).map(|(url, _)| url.clone());
+            all.retain(|url, _| Some(url) != least_used.as_ref());
         }
-        self.mirrors.entry(url.into()).or_default()
+        all.entry(url.into()).or_default()
     }
 }
 
 impl Remnant {
     /// For the remnant that goes into this very manifest, which the ledger hears of only afterwards.
     pub fn note_manifest(&mut self, url: &str, manifest: u32) {
-        *self.fourth.mirror_mut(url) = KnownMirror { manifest, delay: None };
+        *self.known_mirrors.mirror_mut(url) = KnownMirror { manifest, delay: None };
     }
 
     /// What this protects, and a ledger with these hosts, operators, lock and rules doesn't. `series` are those of its snapshots.
@@ -168,7 +179,7 @@ impl Ledger {
     }
 
     pub fn known_mirror(&self, url: &str) -> KnownMirror {
-        let known = self.fourth.mirrors.get(url).copied().unwrap_or_default();
+        let known = self.known_mirrors.by_address.get(url).copied().unwrap_or_default();
         // Below level 4 there is only this.
         let last = self.mirroring.last_push.as_ref().filter(|_| self.mirroring.url.as_deref() == Some(url));
         KnownMirror { manifest: last.map_or(known.manifest, |pushed| pushed.manifest), ..known }
@@ -177,7 +188,7 @@ impl Ledger {
     /// Call it before the ledger may turn to another mirror. The last push may be from before level 4.
     fn remember_mirror(&mut self) {
         if let (Some(url), Some(pushed)) = (&self.mirroring.url, &self.mirroring.last_push) {
-            self.fourth.mirror_mut(url).manifest = pushed.manifest;
+            self.known_mirrors.mirror_mut(url).manifest = pushed.manifest;
         }
     }
 
@@ -185,7 +196,7 @@ impl Ledger {
         if self.level() >= Level::FOURTH {
             self.remember_mirror();
             if let Some(MirrorSchedule { url, delay: Some(delay), .. }) = &self.mirroring.schedule {
-                self.fourth.mirror_mut(url).delay = Some(*delay);
+                self.known_mirrors.mirror_mut(url).delay = Some(*delay);
             }
         }
         self.mirroring.set_schedule(schedule);
@@ -196,12 +207,12 @@ impl Ledger {
             && let Ok(pushed) = &outcome
         {
             self.remember_mirror();
-            *self.fourth.mirror_mut(&url) = KnownMirror { manifest: pushed.manifest, delay: None };
+            *self.known_mirrors.mirror_mut(&url) = KnownMirror { manifest: pushed.manifest, delay: None };
         }
         self.mirroring.note_push(time, url, outcome);
         let pushed = self.mirroring.last_push.as_ref().map_or(self.position, |pushed| pushed.position);
-        self.fourth.undeleted =
-            self.fourth.undeleted.clone().into_iter().filter(|&(_, at)| at > pushed).collect();
+        self.known_mirrors.undeleted =
+            self.known_mirrors.undeleted.clone().into_iter().filter(|&(_, at)| at > pushed).collect();
     }
 
     /// A mirror's first push may be under way, and is such a job.
@@ -209,7 +220,7 @@ impl Ledger {
         if self.level() >= Level::FOURTH
             && (self.mirroring.url.is_some() || self.views_of_jobs().next().is_some())
         {
-            self.fourth.undeleted.insert(id, self.position);
+            self.known_mirrors.undeleted.insert(id, self.position);
         }
     }
 
@@ -244,7 +255,7 @@ impl Ledger {
 
     /// The first writer whose copies may be all that is left of an upload which the push at `horizon` didn't see.
     pub fn first_to_copy_unseen(&self, horizon: Horizon) -> Option<WriterId> {
-        let is_repacked = horizon.uploads.is_none_or(|first| first <= self.fourth.last_repacked);
+        let is_repacked = horizon.uploads.is_none_or(|first| first <= self.known_mirrors.last_repacked);
         (is_repacked || !self.packs.lost().is_empty()).then_some(horizon.copies)
     }
 
@@ -252,7 +263,7 @@ impl Ledger {
         if self.level() >= Level::FOURTH
             && self.packs.of_writer(writer).is_some_and(|packs| packs.host.is_some())
         {
-            self.fourth.last_repacked = self.fourth.last_repacked.max(writer);
+            self.known_mirrors.last_repacked = self.known_mirrors.last_repacked.max(writer);
         }
     }
 
@@ -267,7 +278,7 @@ impl Ledger {
 
     /// The addresses of the mirrors that have been pushed to, by this ledger or a predecessor.
     pub fn known_mirrors(&self) -> BTreeSet<String> {
-        let urls = self.fourth.mirrors.keys().chain(&self.mirroring.url);
+        let urls = self.known_mirrors.by_address.keys().chain(&self.mirroring.url);
         urls.filter(|url| self.known_mirror(url).manifest > 0).cloned().collect()
     }
 
@@ -295,7 +306,7 @@ impl Ledger {
         let (position, began, left_out) = (self.mirroring.last_push.as_ref())
             .map_or_else(Default::default, |pushed| (pushed.position, pushed.began, pushed.left_out));
         let is_waiting = |snapshot: &&Snapshot| {
-            snapshot.committed > position || self.fourth.undeleted.contains_key(&snapshot.id)
+            snapshot.committed > position || self.known_mirrors.undeleted.contains_key(&snapshot.id)
         };
         let waiting = || self.snapshots.iter().filter(is_waiting);
         // An imported snapshot is dated long before it came.
@@ -323,8 +334,7 @@ impl Ledger {
 
     /// The mirror may have been pushed to since this cluster was made for it.
     pub(super) fn inherit_from_mirror(&mut self, remnant: &Remnant) {
-        let is_news =
-            self.fourth.inherited.get(&remnant.map.ledger).is_none_or(|&known| known < remnant.position);
+        let is_news = self.inherited.get(&remnant.map.ledger).is_none_or(|&known| known < remnant.position);
         let is_filling = self.mirroring.awaits_fill || self.recovery == Some(Recovery::AwaitingCheck);
         if is_filling && self.lineage.predecessors.contains(&remnant.map.ledger) && is_news {
             self.inherit(remnant, &Inventory::default());

@@ -14,7 +14,6 @@ mod departure;
 mod doubts;
 mod enrolments;
 mod filling;
-mod fourth;
 mod garbage;
 mod groups;
 mod growth;
@@ -25,6 +24,7 @@ mod imports;
 mod inheritance;
 mod jobs;
 mod level1_policy;
+mod level4;
 mod limits;
 mod map;
 mod mirror;
@@ -71,7 +71,6 @@ pub use self::{
     decision::{Decision, Layout, SlotMove},
     enrolments::{Enrolment, Enrolments, NewHost},
     filling::{FillAllowance, MirroredSnapshot},
-    fourth::Fourth,
     garbage::Garbage,
     growth::Growth,
     halt::{Deed, Milestone},
@@ -81,7 +80,7 @@ pub use self::{
     inheritance::LOST_LEDGER_HOLD,
     jobs::{Ending, Intent, Job, Jobs, Run},
     map::{ClusterMap, Group, Node, NodeSpec, NodeState, Slot},
-    mirror::{Horizon, KnownMirror, MirrorLag, Mirroring, Uploaders},
+    mirror::{Horizon, KnownMirror, KnownMirrors, MirrorLag, Mirroring, Uploaders},
     operators::{Operator, OperatorSpec, Operators},
     outcome::{Grant, Opened, Outcome, Parent, View},
     packs::{LivePacks, PackSet, Packs, WriterPacks},
@@ -97,7 +96,7 @@ pub use self::{
     snapshot::{Snapshot, Wholeness},
     snapshots::Snapshots,
     tombstones::Tombstones,
-    trash::{Forgotten, Lock},
+    trash::{Forgotten, KeptLocks, Lock},
     view::Applied,
     work::{Acknowledgement, Adoption, Batch, Reliance, Role},
     writers::Writer,
@@ -148,12 +147,20 @@ pub struct Ledger {
     keeping: Keeping,
     #[serde(default)]
     charges: Charges,
-    /// Level 4 stores this after the rest.
+    /// How far this ledger knows each predecessor. A copy that goes no further has nothing to add.
     #[n(28)]
-    fourth: Fourth,
+    inherited: BTreeMap<LedgerId, Position>,
     /// The members that the admin has declared gone. They don't count towards "most of the members" until they return.
     #[n(29)]
     declared_gone: BTreeSet<NodeId>,
+    #[n(30)]
+    known_mirrors: KnownMirrors,
+    #[n(31)]
+    kept_locks: KeptLocks,
+    /// The last commits from the time when the ledger had only one voter.
+    #[n(32)]
+    #[serde(with = "cautious")]
+    lone_deeds: imbl::Vector<Deed>,
 }
 
 impl Ledger {

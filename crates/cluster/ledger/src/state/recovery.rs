@@ -7,7 +7,10 @@
 //! Two ledgers may get one generation: a drill and a later fill from the same mirror, or two halves of a cluster. So within it,
 //! the numbers of writers, hosts and operators begin at a point that the ledger's random id chooses.
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use cairn_core::{
     Epoch, HostId, LedgerId, Level, NodeId, Numbered, ObjectId, ObjectRef, Position, Principal, Result,
@@ -17,8 +20,9 @@ use cairn_format::snapshot::SnapshotRecord;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Adoption, Age, Audit, Batch, ClusterMap, Command, Forgotten, Fourth, Garbage, Hosts, Jobs, Ledger, Lock,
-    Mirroring, NodeState, Operators, Packs, Proposal, Snapshot, Tombstones, WriterPacks, trash::Forgetting,
+    Adoption, Age, Audit, Batch, ClusterMap, Command, Forgotten, Garbage, Hosts, Jobs, KeptLocks,
+    KnownMirrors, Ledger, Lock, Mirroring, NodeState, Operators, Packs, Proposal, Snapshot, Tombstones,
+    WriterPacks, trash::Forgetting,
 };
 
 const WRITER_BITS: u32 = 32;
@@ -79,7 +83,8 @@ impl Lineage {
 }
 
 /// What is worth keeping of a lost ledger's last known state.
-#[derive(Clone, Debug, Default, PartialEq, Numbered)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "super::level4::StoredRemnant", into = "super::level4::StoredRemnant")]
 pub struct Remnant {
     pub position: Position,
     pub map: ClusterMap,
@@ -87,26 +92,20 @@ pub struct Remnant {
     pub hosts: Hosts,
     pub predecessors: BTreeSet<LedgerId>,
     pub tombstones: Tombstones,
-    #[serde(default)]
     pub mirroring: Mirroring,
-    #[serde(default)]
     pub age: Age,
-    #[serde(default)]
     pub lock: Lock,
-    #[serde(default)]
     pub operators: Operators,
-    #[serde(default)]
     pub keeping: super::Keeping,
-    #[serde(default)]
-    pub fourth: Fourth,
-    /// A node of an earlier release doesn't say.
-    #[serde(default)]
+    pub kept_locks: KeptLocks,
+    pub known_mirrors: KnownMirrors,
+    /// How far it knows each predecessor.
+    pub inherited: BTreeMap<LedgerId, Position>,
+    /// A mirror that 0.3.0 wrote doesn't say.
     pub last_writer: Option<WriterId>,
     /// The highest number of a node that was removed. A mirror has this in place of the map's nodes.
-    #[serde(default)]
     pub last_removed_node: u32,
     /// Only in a mirror.
-    #[serde(default)]
     pub horizon: Option<super::Horizon>,
 }
 
@@ -165,7 +164,7 @@ impl Inventory {
 impl Remnant {
     /// Call it before the map is changed into a successor's.
     pub fn note_inherited(&mut self) {
-        self.fourth.inherited.insert(self.map.ledger, self.position);
+        self.inherited.insert(self.map.ledger, self.position);
     }
 
     /// Whether `other` may know something that this doesn't.
@@ -176,7 +175,7 @@ impl Remnant {
     /// Whether this surely has the commits of `ledger` up to `position`.
     pub fn knows(&self, ledger: LedgerId, position: Position) -> bool {
         let known =
-            if self.map.ledger == ledger { Some(&self.position) } else { self.fourth.inherited.get(&ledger) };
+            if self.map.ledger == ledger { Some(&self.position) } else { self.inherited.get(&ledger) };
         known.is_some_and(|&known| position <= known)
     }
 
@@ -210,7 +209,9 @@ impl Ledger {
             lock,
             operators,
             keeping,
-            fourth,
+            kept_locks,
+            known_mirrors,
+            inherited,
             last_writer,
             // The inventory has these.
             charges: _,
@@ -230,10 +231,9 @@ impl Ledger {
             recovery: _,
             growth: _,
             stopped: _,
+            lone_deeds: _,
             declared_gone: _,
         } = self;
-        let mut fourth = fourth.clone();
-        fourth.drop_first_hand_knowledge();
         Remnant {
             position: *position,
             map: map.clone(),
@@ -245,7 +245,9 @@ impl Ledger {
             keeping: keeping.clone(),
             operators: operators.clone(),
             mirroring: mirroring.clone(),
-            fourth,
+            kept_locks: kept_locks.clone(),
+            known_mirrors: known_mirrors.clone(),
+            inherited: inherited.clone(),
             last_writer: Some(*last_writer),
             last_removed_node: map
                 .nodes
@@ -350,7 +352,9 @@ impl Ledger {
             lock,
             mut operators,
             keeping,
-            fourth,
+            kept_locks,
+            known_mirrors,
+            inherited,
             last_writer: _,
             last_removed_node: _,
             horizon: _,
@@ -406,9 +410,17 @@ impl Ledger {
             ledger.operators = operators;
         }
         if ledger.level() >= Level::FOURTH {
-            ledger.fourth = fourth;
+            (ledger.kept_locks, ledger.known_mirrors, ledger.inherited) =
+                (kept_locks, known_mirrors, inherited);
+        } else {
+            ledger.hosts.former_hosts.clear();
         }
         Ok(ledger)
+    }
+
+    /// Drops what holds only for the commits, packs and snapshots that one ledger has seen come.
+    pub(super) fn drop_first_hand_knowledge(&mut self) {
+        (self.snapshots.doubts, self.snapshots.bounds_of_hosts, self.lone_deeds) = Default::default();
     }
 
     /// `None` unless a recovery is needed or under way.
@@ -500,7 +512,7 @@ impl Ledger {
 
     pub(super) fn advance_adoption(&mut self, next: Option<ObjectId>) {
         self.recovery = Some(next.map_or(Recovery::AwaitingCheck, |next| Recovery::Adopting { next }));
-        self.fourth.drop_first_hand_knowledge();
+        self.drop_first_hand_knowledge();
         if next.is_none() {
             // A pack that is gone has left no list of its chunks, so any snapshot may now rest on a forged copy of one.
             if self.packs.give_up_awaited() {

@@ -73,9 +73,9 @@ impl Ledger {
             // A repeat prolongs nothing. A pack that the index has omitted must be found again to be read at all.
             packs.retain(|&pack| self.packs.may_be_found(pack) && !self.packs.is_omitted(pack));
             let of_listed = self.age.after(self.lock.in_force(self.age)).max(self.last_unlocking);
-            let locked_until = self.fourth.undeleted_locks.values().copied().fold(of_listed, Age::max);
+            let locked_until = self.kept_locks.undeleted.values().copied().fold(of_listed, Age::max);
             let rejection = Rejection { since: self.age, locked_until };
-            self.fourth.rejections.extend(packs.iter().map(|&pack| (pack, rejection)));
+            self.kept_locks.rejections.extend(packs.iter().map(|&pack| (pack, rejection)));
         }
         self.packs.reject(&packs);
     }
@@ -84,7 +84,7 @@ impl Ledger {
     pub(super) fn inherit_rejection(&mut self, pack: ObjectId, theirs: Rejection, other_age: Age) {
         let since = Age(self.age.0.saturating_sub(other_age.0.saturating_sub(theirs.since.0)));
         let locked_until = self.age.after(other_age.until(theirs.locked_until));
-        let own = self.fourth.rejections.entry(pack).or_insert(Rejection { since, locked_until });
+        let own = self.kept_locks.rejections.entry(pack).or_insert(Rejection { since, locked_until });
         *own = Rejection { since: since.max(own.since), locked_until: locked_until.max(own.locked_until) };
     }
 
@@ -95,7 +95,7 @@ impl Ledger {
 
     /// A longer lock also covers what was rejected before it.
     pub(super) fn is_rejected_under_lock(&self, pack: ObjectId) -> bool {
-        self.fourth.rejections.get(&pack).is_some_and(|rejection| {
+        self.kept_locks.rejections.get(&pack).is_some_and(|rejection| {
             self.age < rejection.locked_until.max(rejection.since.after(self.lock.in_force(self.age)))
         })
     }

@@ -96,7 +96,7 @@ impl Ledger {
     /// Whether a snapshot of the host may rely on this pack. A loss doesn't change the answer, so it also holds for
     /// what lies below a tree that can't be read: each such chunk has a copy in one of these packs, if only a lost one.
     pub fn may_host_rely_on(&self, host: HostId, pack: ObjectId) -> bool {
-        self.fourth.bounds_of_hosts.get(&host).is_none_or(|bound| bound.covers(pack.writer()))
+        self.snapshots.bounds_of_hosts.get(&host).is_none_or(|bound| bound.covers(pack.writer()))
             || self.snapshots.bounds.all_cover(&self.packs, pack)
     }
 
@@ -104,12 +104,12 @@ impl Ledger {
     pub(super) fn drop_bounds_of_hosts(&mut self, packs: &[ObjectId]) {
         let is_untouched =
             |&(host, _): &(HostId, _)| !packs.iter().any(|&pack| self.may_host_rely_on(host, pack));
-        self.fourth.bounds_of_hosts =
-            self.fourth.bounds_of_hosts.clone().into_iter().filter(is_untouched).collect();
+        self.snapshots.bounds_of_hosts =
+            self.snapshots.bounds_of_hosts.clone().into_iter().filter(is_untouched).collect();
     }
 
     fn extend_bound_of_host(&mut self, host: HostId, reliance: Option<&Reliance>) {
-        let earlier = self.fourth.bounds_of_hosts.remove(&host).map(Arc::unwrap_or_clone);
+        let earlier = self.snapshots.bounds_of_hosts.remove(&host).map(Arc::unwrap_or_clone);
         let Some(reliance) = reliance else { return };
         let earlier = earlier.unwrap_or_else(|| {
             let mut forgotten = self.snapshots.forgotten().map(|old| &old.snapshot);
@@ -118,7 +118,7 @@ impl Ledger {
             Bound { up_to: if has_snapshots { self.last_writer } else { WriterId(0) }, ..Bound::default() }
         });
         let bound = earlier.with(reliance.writers.iter().copied(), &self.packs);
-        self.fourth.bounds_of_hosts.insert(host, Arc::new(bound));
+        self.snapshots.bounds_of_hosts.insert(host, Arc::new(bound));
     }
 
     /// Whether a restore of the snapshot may need a pack or a segment in one of these groups.

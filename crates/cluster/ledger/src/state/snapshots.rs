@@ -31,6 +31,13 @@ pub struct Snapshots {
     pub(super) bounds: Bounds,
     #[serde(default, with = "super::cautious")]
     pub(super) trash: Trash,
+    /// `None` if a pack has been given up since the store was last known to be whole.
+    #[n(11)]
+    pub(super) doubts: Option<super::doubts::Doubts>,
+    /// What any snapshot of each host may rely on, lost packs included. Nothing is known of a host that has none.
+    #[n(12)]
+    #[serde(with = "super::cautious")]
+    pub(super) bounds_of_hosts: OrdMap<HostId, std::sync::Arc<super::reliance::Bound>>,
 }
 
 impl Snapshots {

@@ -3,7 +3,7 @@
 //! Entries of level 1 are only read. Its state is still encoded, for a node that replays or follows such a log.
 //!
 //! At level 2 both are written in that level's frozen types, so that the release that wrote them can still read them. Level 3 has the
-//! original fields of the types in memory. Level 4 adds commands at the end, and its state is level 3's followed by a [`Fourth`].
+//! original fields of the types in memory. Level 4 adds commands at the end, and its state is level 3's followed by its [`Additions`].
 //! Level 5 has every field, under its number.
 
 use cairn_core::{
@@ -14,7 +14,7 @@ use cairn_core::{
 use cairn_format::ledger::{convert, level1, level2};
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{Command, Fourth, Ledger, Proposal};
+use super::{Command, Ledger, Proposal, level4::Additions};
 
 /// An entry above level 1 begins with this byte and its level. One of level 1 begins with a byte from 0 to 3.
 const LEVEL_MARK: u8 = 0x7f;
@@ -45,7 +45,7 @@ impl Ledger {
             Level::FIRST => format.encode(&convert::<_, level1::Ledger>(self).expect(FITS)),
             Level::SECOND => format.encode(&convert::<_, level2::Ledger>(self).expect(FITS)),
             Level::THIRD => format.encode(self),
-            Level::FOURTH => format.encode(&(self, &self.fourth)),
+            Level::FOURTH => format.encode(&(self, Additions::of(self))),
             _ => format.wrap(&numbered::encode(self)),
         }
     }
@@ -56,8 +56,8 @@ impl Ledger {
             Level::SECOND => convert(&state_format(Level::SECOND).decode::<level2::Ledger>(bytes)?),
             Level::THIRD => state_format(Level::THIRD).decode(bytes),
             Level::FOURTH => {
-                let (ledger, fourth): (Self, Fourth) = state_format(Level::FOURTH).decode(bytes)?;
-                Ok(Self { fourth, ..ledger })
+                let (ledger, additions): (Self, Additions) = state_format(Level::FOURTH).decode(bytes)?;
+                Ok(additions.add_to(ledger))
             }
             _ => {
                 let format = state_format(Level::NEWEST);

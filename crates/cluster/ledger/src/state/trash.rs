@@ -42,6 +42,17 @@ pub struct Lock {
     earlier: Option<(Duration, Age)>,
 }
 
+/// What the lock keeps besides the trash. Below level 4 this is empty.
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
+pub struct KeptLocks {
+    /// Until when each undeleted snapshot was locked. Forgetting it again mustn't cut that short.
+    #[serde(with = "super::cautious")]
+    pub(super) undeleted: OrdMap<SnapshotId, Age>,
+    /// The packs that the admin rejected under a lock, until they are retired.
+    #[serde(with = "super::cautious")]
+    pub(super) rejections: OrdMap<cairn_core::ObjectId, super::rejection::Rejection>,
+}
+
 impl Lock {
     /// The period that a snapshot gets if it is forgotten at `now`.
     pub fn in_force(&self, now: Age) -> Duration {
@@ -113,7 +124,7 @@ impl Ledger {
         for &id in ids {
             if let Some(snapshot) = self.snapshots.unlist(id) {
                 let locked_until =
-                    locked_until.max(self.fourth.undeleted_locks.remove(&id).unwrap_or_default());
+                    locked_until.max(self.kept_locks.undeleted.remove(&id).unwrap_or_default());
                 self.put_in_trash(Forgotten { snapshot, time, since, unlisted: self.position, locked_until });
             }
         }
@@ -155,7 +166,7 @@ impl Ledger {
 
     pub(super) fn keep_lock_of_listed(&mut self, id: SnapshotId, locked_until: Age) {
         if self.level() >= Level::FOURTH && self.age < locked_until {
-            let kept = self.fourth.undeleted_locks.entry(id).or_default();
+            let kept = self.kept_locks.undeleted.entry(id).or_default();
             *kept = locked_until.max(*kept);
         }
     }

@@ -333,7 +333,7 @@ fn a_made_up_length_is_refused_wherever_it_stands() {
     bench.back_up(ALICE);
     bench.appoint("ann");
     let (state, remnant) = (
-        cairn_core::envelope::encode(&(&bench.0, &bench.0.fourth)),
+        cairn_core::envelope::encode(&(&bench.0, level4::Additions::of(&bench.0))),
         cairn_env::wire::encode(&bench.0.remnant()),
     );
     let huge = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x3f];
@@ -341,8 +341,9 @@ fn a_made_up_length_is_refused_wherever_it_stands() {
     let forged = |bytes: &[u8], at: usize, over: usize| {
         [&bytes[..at], &huge, bytes.get(at + over..).unwrap_or_default()].concat()
     };
-    let of_state = (0..state.len())
-        .filter(|&at| cairn_core::envelope::decode::<(Ledger, Fourth)>(&forged(&state, at, 1), "").is_err());
+    let of_state = (0..state.len()).filter(|&at| {
+        cairn_core::envelope::decode::<(Ledger, level4::Additions)>(&forged(&state, at, 1), "").is_err()
+    });
     let of_remnant = (0..remnant.len())
         .filter(|&at| cairn_env::wire::decode::<Remnant>(&forged(&remnant, at, huge.len()), "").is_err());
     assert!(of_state.count() > 0 && of_remnant.count() > 0);
