@@ -69,8 +69,8 @@ pub struct Comparison {
     pub holds: Vec<Hold>,
     /// Its host chose its date. It is compared with no other snapshot, and none with it.
     pub is_import: bool,
-    /// A keyed hash of all that the host could see of what fed it, if it holds a pipe or a command's output. Snapshots that differ in
-    /// this may hold different things.
+    /// Only 0.4.0 wrote this: a keyed hash of the environment and the callers of a pipe or a command. Snapshots that differ in it
+    /// may hold different things.
     #[n(4)]
     pub feeder: Option<u64>,
 }

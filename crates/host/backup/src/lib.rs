@@ -14,6 +14,7 @@ mod read;
 mod report;
 mod resume;
 pub mod series;
+mod similar_names;
 mod stages;
 mod store;
 #[cfg(test)]
@@ -436,9 +437,6 @@ pub async fn backup(
     };
     if let (Err(error), false) = (&summary, request.dry_run) {
         reading.note_failed_run(error).await;
-    }
-    if summary.as_ref().is_ok_and(|summary| summary.snapshot.is_some()) {
-        request.series.drop_note(&request.keys, &request.job, &reading.cache_folder);
     }
     reading.progress.inspect(|progress| if summary.is_ok() { progress.discard() } else { progress.save() });
     summary

@@ -10,18 +10,20 @@ use std::{
 
 use cairn_backup::{
     Source, names_a_descriptor,
-    series::{Job, Turn, callers, this_machine},
+    series::{Command, Job, Series, this_machine},
 };
 use cairn_client::{Cluster, passes};
 use cairn_core::{Context as _, Error, Result, ensure, error};
 use cairn_env::Env;
-use cairn_format::keys::HostKeys;
+use cairn_format::{keys::HostKeys, series::Doubt};
+use cairn_ledger::LedgerClient;
+use parking_lot::Mutex;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     fs::FileType,
 };
 
-use super::{Args, environment, systemd, watcher::Watcher};
+use super::{Args, systemd, watcher::Watcher};
 use crate::{context::Context, output};
 
 /// Tags are kept in the ledger, which every node holds in memory.
@@ -33,94 +35,86 @@ const PATIENCE_OF_A_JOB: Duration = Duration::from_secs(20);
 /// Cron gives every command a pipe, and closes its end within this.
 const CRON_CLOSES: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
-/// The job of a backup that is about to read `source`. Hold the turn until the backup ends.
-pub fn of_source(
-    args: &Args,
-    context: &Context,
-    keys: &HostKeys,
-    source: &Source,
-) -> Result<(Job, Option<Turn>)> {
-    let ledger = context.ledger()?;
-    let mut job = describe(args, ledger.env(), keys, source.paths())?;
-    if args.is_of_jobs || job.name.is_some() && job.is_import {
-        return Ok((job, None));
-    }
-    let variables = environment::deciding(std::env::vars_os());
-    if !reads_a_pipe(&job, source) {
-        if job.is_stream && job.name.is_some() {
-            job.note_feeder(keys, &[&variables]);
+/// A run's series, with the paths that it was found for. The queue, the backup and the report of a failure all use this one.
+#[derive(Default)]
+pub struct KnownSeries(Mutex<Option<(Vec<Vec<u8>>, Series)>>);
+
+impl KnownSeries {
+    async fn find(&self, job: &Job, ledger: &LedgerClient, keys: &HostKeys) -> Result<Series> {
+        let known = self.0.lock().clone().filter(|(paths, _)| *paths == job.paths);
+        match known {
+            Some((_, series)) => Ok(series),
+            None => job.find_series(ledger, keys).await.inspect(|series| self.set(job, series)),
         }
-        return Ok((job, None));
     }
-    let once = ledger.env().random();
-    if job.name.is_none() {
-        stand_alone(&mut job, once, "name its job with --job");
-        return Ok((job, None));
+
+    fn set(&self, job: &Job, series: &Series) {
+        *self.0.lock() = Some((job.paths.clone(), series.clone()));
     }
-    let (callers, has_own_series) = (callers(), !goes_by_its_name(args, &job));
-    if has_own_series {
-        job.origin.extend(&callers);
-    }
-    if args.dry_run {
-        return Ok((job, None));
-    }
-    let reads_input =
-        job.is_stream || job.paths.iter().any(|path| path == b"/dev/stdin" || path.ends_with(b"/fd/0"));
-    let is_unseen = callers.is_empty() || reads_input && Turn::input_is_remote();
-    let turn = job.take_turn(keys, &context.cache_dir(), is_unseen);
-    match &turn {
-        Ok(turn) if !is_unseen => {
-            let folder = std::env::current_dir().unwrap_or_default();
-            let signs = [&callers, &variables, folder.as_os_str().as_bytes(), &turn.number.to_le_bytes()];
-            job.note_feeder(keys, &signs);
-        }
-        _ => job.feeder = Some(once),
-    }
-    match &turn {
-        Ok(Turn { number: number @ 2.., .. }) if has_own_series => {
-            job.tags.push(format!("pipe-{number}"));
-            output::note(&format!(
-                "warning: this job has just been fed another pipe, so this one gets the tag pipe-{number}, and expires \
-                 apart; give each pipe a --job or --tag of its own"
-            ));
-        }
-        Err(cause) if has_own_series => {
-            stand_alone(&mut job, once, &format!("they are counted in the cache, so mend that ({cause})"));
-        }
-        _ => {}
-    }
-    Ok((job, turn.ok()))
 }
 
-/// Makes a series of this one run.
-fn stand_alone(job: &mut Job, once: u64, advice: &str) {
-    job.options.push([&b"once "[..], &once.to_le_bytes()].concat());
-    // The options of a named job's files don't tell it from another.
-    if job.name.is_some() {
-        job.origin.extend(job.options.concat());
+/// The job of a backup that is about to read `source`.
+pub fn of_source(args: &Args, env: &Env, keys: &HostKeys, source: &Source) -> Result<Job> {
+    let mut job = describe(args, env, keys, source.paths())?;
+    let is_descriptor = |path: &Vec<u8>| names_a_descriptor(Path::new(OsStr::from_bytes(path)));
+    let has_pipe = || job.paths.iter().any(is_descriptor) || source.has_pipe();
+    let is_fed = || if job.is_stream { job.command.is_some() && may_have_input() } else { has_pipe() };
+    job.doubt = match job.name {
+        None => (job.is_stream || has_pipe()).then_some(Doubt::Unnamed),
+        Some(_) => (!args.trust_pipe && is_fed()).then_some(Doubt::Pipe),
+    };
+    Ok(job)
+}
+
+/// The series that the job's snapshot will belong to.
+pub async fn series_of(args: &Args, job: &Job, ledger: &LedgerClient, keys: &HostKeys) -> Result<Series> {
+    let mut series = args.series.find(job, ledger, keys).await?;
+    series.admit(job, ledger.env().random());
+    args.series.set(job, &series);
+    Ok(series)
+}
+
+/// What the user should know of the series before the backup begins.
+pub fn warnings(job: &Job, series: &Series) -> Vec<String> {
+    let name = job.name.as_deref().unwrap_or_default();
+    let why = series.doubt(job).map(|doubt| match doubt {
+        Doubt::Unnamed if job.is_stream => "its command has no job name; add --job NAME".into(),
+        Doubt::Unnamed => "it reads a pipe and has no job name; run the dump with --job NAME --stdin-from-command".into(),
+        Doubt::Pipe if job.is_stream => "its command may read a pipe or a file that Cairn can't check; add </dev/null \
+            if it reads nothing, or --trust-pipe if that input is always whole"
+            .into(),
+        Doubt::Pipe => "Cairn can't see whether the writer of its pipe succeeded; run the dump with \
+            --stdin-from-command, or add --trust-pipe if it is always whole"
+            .into(),
+        Doubt::Mixed => format!(
+            "the job {name} has held dumps that may differ; give each a --job of its own, or if they are one thing, run \
+             `cairn job confirm {name}`"
+        ),
+    });
+    let mut warnings = Vec::from_iter(why.map(|why| format!("this snapshot will expire no other, as {why}")));
+    if let Some(other) = series.other_machine(job) {
+        warnings.push(format!(
+            "this host's last backup of these paths came from the machine {0}, and this is {1}. Each keeps its own \
+             series. Give a clone its own credential; if this is the same machine, pass --machine {0}",
+            output::escape(other),
+            job.machine,
+        ));
     }
-    output::note(&format!(
-        "warning: all pipes look alike, so this snapshot won't expire by any rule; {advice}"
-    ));
+    warnings
 }
 
-/// Whether its name settles its series, whoever feeds it. Folders beside a pipe must stay in one, or their losses would go unseen.
-pub fn goes_by_its_name(args: &Args, job: &Job) -> bool {
-    let has_other_paths = job.paths.len() > 1 && !job.paths.iter().all(|path| is_descriptor(path));
-    args.is_of_jobs || job.name.is_some() && (job.is_import || has_other_paths)
-}
-
-fn is_descriptor(path: &[u8]) -> bool {
-    names_a_descriptor(Path::new(OsStr::from_bytes(path)))
-}
-
-fn has_descriptor(job: &Job) -> bool {
-    job.paths.iter().any(|path| is_descriptor(path))
-}
-
-/// Whether it saves whatever someone else feeds it. Nothing but a name then says what it is a backup of.
-fn reads_a_pipe(job: &Job, source: &Source) -> bool {
-    if job.is_stream { may_have_input() } else { has_descriptor(job) || source.has_pipe() }
+/// A job whose words change with each run begins a series each time, and so never expires anything.
+pub fn note_on_new_series(job: &Job, series: &Series) -> Option<String> {
+    let is_new = !series.has_snapshots() && series.follows_namesake(job) && !job.is_import;
+    (is_new && series.doubt(job).is_none() && series.other_machine(job).is_none()).then(|| match &job.name {
+        Some(name) => format!(
+            "this begins another series of the job {name}, as its tags, its command or its command's folder are new. \
+             Series don't expire each other: use --label for a tag that changes, and a script for a command that does"
+        ),
+        None => "this begins a new series, as its paths, options or tags differ from the last backup's. Series don't \
+            expire each other: if it is the same job, name it with --job"
+            .into(),
+    })
 }
 
 /// Whether a command may get anything from the standard input that it inherits, a terminal apart.
@@ -143,9 +137,6 @@ fn describe(args: &Args, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> Res
     ensure!(tags <= MAX_TAGS, Invalid, "a snapshot may have {MAX_TAGS} tags at most, not {tags}");
     let word = |option: &str, value: &[u8]| [option.as_bytes(), value].concat();
     let mut options = Vec::new();
-    if args.stdin_from_command {
-        options.extend(args.paths.iter().map(|word| word.as_bytes().to_vec()));
-    }
     options.extend(args.exclude.iter().map(|pattern| word("exclude ", pattern.as_bytes())));
     // By name, so that the file can be edited.
     options.extend(args.exclude_file.iter().map(|file| word("exclude-file ", file.as_os_str().as_bytes())));
@@ -153,15 +144,11 @@ fn describe(args: &Args, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> Res
     options.extend(args.exclude_if_present.iter().map(|name| word("exclude-if-present ", name.as_bytes())));
     options.extend(args.exclude_larger_than.map(|bytes| word("exclude-larger-than ", &bytes.to_le_bytes())));
     options.extend(args.one_file_system.then(|| word("one-file-system", b"")));
-    // The same command gives other output in another folder. One that has been deleted has no path.
-    let origin = (args.stdin_from_command && !args.is_of_jobs)
-        .then(std::env::current_dir)
-        .and_then(Result::ok)
-        .unwrap_or_default();
-    let mut origin = origin.into_os_string().into_vec();
-    if args.stdin_from_command && args.job.is_none() {
-        origin.extend(environment::deciding(std::env::vars_os()));
-    }
+    let command = (args.stdin_from_command && !args.is_of_jobs).then(|| Command {
+        words: args.paths.iter().map(|word| word.as_bytes().to_vec()).collect(),
+        // A folder that has been deleted has no path.
+        folder: std::env::current_dir().unwrap_or_default().into_os_string().into_vec(),
+    });
     let list =
         |file: &std::path::PathBuf| std::path::absolute(file).unwrap_or_default().into_os_string().into_vec();
     let accepted = args
@@ -178,8 +165,8 @@ fn describe(args: &Args, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> Res
         options,
         is_stream: args.stdin_from_command,
         labels: args.label.clone(),
-        origin,
-        feeder: None,
+        command,
+        doubt: None,
         accepted: accepted.chain(everything).collect::<Result<_>>()?,
         time: args.time.unwrap_or_else(|| env.wall_clock()),
         is_import: args.time.is_some(),
@@ -193,8 +180,7 @@ pub async fn wait_for_place(args: &Args, context: &Context) -> Result<Cluster> {
     let map = tokio::time::timeout(PATIENCE_OF_A_JOB, cluster.ledger.refresh_map()).await;
     if map.map_err(|_| error!(Unavailable, "no node answers"))??.settings.policy.max_backups > 0 {
         let _reporting = systemd::report_progress(&cluster, Arc::new(Watcher::new(false, true)));
-        // The paths may be listed only later, and the series decides only the order in the queue.
-        let series = as_given(args, &cluster.env, &keys)?.find_failed_series(&cluster.ledger, &keys).await?;
+        let series = args.series.find(&as_given(args, &cluster.env, &keys)?, &cluster.ledger, &keys).await?;
         let _explaining = (!args.quiet).then(|| crate::running::explain_wait(&cluster));
         cluster.keep_place(series.source).await?;
     }
@@ -204,12 +190,7 @@ pub async fn wait_for_place(args: &Args, context: &Context) -> Result<Cluster> {
 /// The job as far as it can be told without a look at the disk.
 fn as_given(args: &Args, env: &Env, keys: &HostKeys) -> Result<Job> {
     let paths = args.paths().iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect();
-    let mut job = describe(args, env, keys, paths)?;
-    let is_fed = |job: &Job| if job.is_stream { may_have_input() } else { has_descriptor(job) };
-    if job.name.is_some() && !goes_by_its_name(args, &job) && is_fed(&job) {
-        job.origin.extend(callers());
-    }
-    Ok(job)
+    describe(args, env, keys, paths)
 }
 
 /// Tells the cluster of a failure outside a job's passes, as when its disk is gone. A command that has no name and has never
@@ -217,20 +198,14 @@ fn as_given(args: &Args, env: &Env, keys: &HostKeys) -> Result<Job> {
 pub async fn note_failure(args: &Args, context: &Context, cause: &Error) {
     let (Ok(keys), Ok(ledger)) = (&super::keys(context), &context.ledger()) else { return };
     let note = async {
-        let mut job = as_given(args, ledger.env(), keys).ok()?;
-        let mut series = job.find_failed_series(ledger, keys).await.ok()?;
-        // A path that is missing tonight may be a FIFO on other nights.
-        if job.name.is_some() && !series.has_snapshots() && !goes_by_its_name(args, &job) {
-            let fed = Job { origin: [&job.origin[..], &callers()].concat(), ..job.clone() };
-            let of_fed = fed.find_failed_series(ledger, keys).await.ok()?;
-            if of_fed.has_snapshots() {
-                (job, series) = (fed, of_fed);
-            }
-        }
+        let (job, known) = (as_given(args, ledger.env(), keys).ok()?, args.series.0.lock().clone());
+        let series = match known {
+            Some((_, series)) => series,
+            None => job.find_failed_series(ledger, keys).await.ok()?,
+        };
         if job.name.is_none() && !series.has_snapshots() {
             return Some(());
         }
-        series.carry_on(keys, &job, &context.cache_dir());
         let intent = job.intent(keys, &series).ok()?;
         passes::note_failure(ledger, keys, series.source, intent.label, None, cause).await.then_some(())
     };

@@ -1,7 +1,6 @@
 //! `cairn backup`.
 
 mod child;
-mod environment;
 mod job;
 mod leash;
 mod path_list;
@@ -85,7 +84,7 @@ pub struct Args {
     /// Accept every such loss
     #[arg(long)]
     allow_empty: bool,
-    /// Tag the snapshot; repeat it, or separate tags with commas. Other tags make another series, dates apart
+    /// Tag the snapshot; repeat it, or separate tags with commas. Other tags make another series
     #[arg(long, value_delimiter = ',', value_parser = parse_tag)]
     tag: Vec<String>,
     /// A tag that may differ within a series, such as a version
@@ -118,6 +117,9 @@ pub struct Args {
         "one_file_system", "read_from",
     ])]
     stdin_from_command: bool,
+    /// Take a pipe's data to be whole, so that it expires earlier snapshots. Cairn can't see whether its writer failed
+    #[arg(long, requires = "job")]
+    trust_pipe: bool,
     /// What to call the command's output in the snapshot [default: stdin]
     #[arg(long, value_name = "NAME", requires = "stdin_from_command")]
     stdin_filename: Option<PathBuf>,
@@ -133,6 +135,8 @@ pub struct Args {
     /// Room in the cache for the signatures by which large files are patched; 0 makes no patches [default: a tenth of the free space]
     #[arg(long, value_name = "BYTES", env = "CAIRN_BASE_CACHE", value_parser = units::parse_bytes)]
     base_cache: Option<u64>,
+    #[arg(skip)]
+    series: job::KnownSeries,
     /// Those of `files_from` whose paths have been added.
     #[arg(skip)]
     lists_read: Vec<PathBuf>,
@@ -236,10 +240,9 @@ pub async fn save(
             return Err(cause);
         }
     };
-    let (job, turn) = job::of_source(args, context, &keys, &source)?;
-    let is_unnamed_command = job.is_stream && job.name.is_none();
-    let mut series = tokio::select! {
-        found = job.find_series(&ledger, &keys) => found?,
+    let job = job::of_source(args, ledger.env(), &keys, &source)?;
+    let series = tokio::select! {
+        found = job::series_of(args, &job, &ledger, &keys) => found?,
         cause = &mut stop => {
             // Whoever pressed Ctrl-C shouldn't wait again for a cluster that doesn't answer.
             if cause.code == ErrorCode::OutOfTime {
@@ -248,31 +251,9 @@ pub async fn save(
             return Err(cause);
         }
     };
-    if !args.dry_run {
-        series.carry_on(&keys, &job, &context.cache_dir());
-    }
-    if is_unnamed_command && !series.has_snapshots() && !args.quiet {
-        output::note(
-            "this command begins a new series; if its environment changes each night, name its job with --job",
-        );
-    }
-    if turn.as_ref().is_some_and(|turn| turn.number == 1)
-        && !series.has_snapshots()
-        && series.follows_namesake(&job)
-        && !job::goes_by_its_name(args, &job)
-    {
-        output::note(
-            "warning: this pipe begins a new series, as other commands feed it than before. If theirs change each night, \
-             no snapshot expires: run the dump with --stdin-from-command, and with </dev/null",
-        );
-    }
-    if let Some(other) = series.other_machine(&job) {
-        output::note(&format!(
-            "warning: this host's last backup of these paths came from the machine {0}, and this is {1}. Each \
-             keeps its own series. Give a clone its own credential; if this is the same machine, pass --machine {0}",
-            output::escape(other),
-            job.machine,
-        ));
+    job::warnings(&job, &series).iter().for_each(|warning| output::note(&format!("warning: {warning}")));
+    if let Some(note) = job::note_on_new_series(&job, &series).filter(|_| !args.quiet) {
+        output::note(&format!("note: {note}"));
     }
     let trusted_devices = trusted_devices(&source, &args.trust_timestamps);
     let request = Request {

@@ -1,73 +1,47 @@
 //! Which series a backup belongs to, and which snapshot is its parent.
 //!
-//! Snapshots of one series expire each other, so a doubt always starts a new series. That costs little, since the
-//! parent may come from any series of the host.
+//! A job is what its user said: the machine, the name, the tags, and a command that was given on the command line. Without a
+//! name it is the exact paths and options. Nothing else decides a series. The parent only saves work, so it may come from any
+//! series of the host.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    os::unix::ffi::OsStrExt,
-    path::Path,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_core::{Level, Result, SnapshotId, SourceId, Timestamp};
-use cairn_format::keys::HostKeys;
+use cairn_core::{Level, Result, SnapshotId, SourceId};
+use cairn_format::{keys::HostKeys, series::Doubt};
 use cairn_ledger::{LedgerClient, fleet::GetSeries};
-use cairn_source::mounts::{self, Mounts};
 use futures::future::try_join_all;
 
-use super::{Job, Past, Series, as_path, dates::undated, hash, survey::is_within, without_digits};
+use super::{Job, Past, Series, as_path, hash, inherited, survey::is_within};
+use crate::similar_names::{undated, without_digits};
 
-/// What makes a name a shell's wildcard.
-const WILD: &[u8] = b"*?[]";
-/// A command line has few. A wildcard may match any number of names that look like one.
-const MOST_PATTERNS: usize = 64;
+/// The snapshots of one series, oldest first. There is at least one.
+type History<'a> = Vec<&'a Past>;
 
-/// Those of an earlier run, and its time.
-type Paths<'a> = (&'a [Vec<u8>], Timestamp);
-
-impl Past {
-    fn paths(&self) -> Paths<'_> {
-        (&self.details.paths, self.time)
-    }
+fn last<'a>(history: &History<'a>) -> &'a Past {
+    history[history.len() - 1]
 }
 
 impl Job {
     pub async fn find_series(&self, ledger: &LedgerClient, keys: &HostKeys) -> Result<Series> {
-        let (level, former) = (ledger.level_to_write().await?, self.former_source(keys));
-        // A host may have thousands of other jobs. One that runs as it did last time is most likely in one of these.
-        let unnamed =
-            SourceId(hash(keys, "job", &(&self.machine, self.former_recipe(keys), &self.paths, 0u32)));
-        for found in
-            try_join_all([self.source(keys, 0), former, unnamed].map(|it| ledger.ask(GetSeries(it)))).await?
-        {
+        let level = ledger.level_to_write().await?;
+        // A host may have thousands of other jobs. One that runs as it did last time needs no look at them.
+        let likely = [self.source(keys), inherited::source(self, keys)];
+        for found in try_join_all(likely.map(|source| ledger.ask(GetSeries(source)))).await? {
             let past: Vec<_> = found.iter().filter_map(|snapshot| Past::open(snapshot, keys)).collect();
-            let is_settled = |last: &Past| {
-                last.private.recipe == self.recipe(keys) && last.private.contents.losses.is_empty()
-            };
-            // An import needs the whole series, to find its place.
-            if !self.is_import
-                && past.last().is_some_and(|last| {
-                    is_settled(last) && self.is_like(keys, last) && self.has_paths_of(keys, last)
-                })
-            {
-                return Ok(self.choose(keys, level, &past, &|_| false));
+            if past.last().is_some_and(|last| self.repeats(keys, last)) {
+                return Ok(self.choose(keys, level, &past));
             }
         }
-        self.among_all(ledger, keys, move |job, keys, past| job.choose(keys, level, past, &is_gone_here()))
-            .await
+        self.among_all(ledger, keys, move |job, keys, past| job.choose(keys, level, past)).await
     }
 
-    /// The series of a run that couldn't begin, and whose paths may be unknown.
+    /// The series of a run that couldn't begin, and may not have read its lists of paths.
     pub async fn find_failed_series(&self, ledger: &LedgerClient, keys: &HostKeys) -> Result<Series> {
-        if self.is_stream {
+        if self.lists.is_empty() {
             return self.find_series(ledger, keys).await;
         }
         let level = ledger.level_to_write().await?;
-        self.among_all(ledger, keys, move |job, keys, past| {
-            let mounts = Mounts::read(mounts::PATIENCE);
-            job.choose_failed(keys, level, past, &|path| mounts.find(path).is_err())
-        })
-        .await
+        self.among_all(ledger, keys, move |job, keys, past| job.choose_failed(keys, level, past)).await
     }
 
     async fn among_all(
@@ -86,191 +60,125 @@ impl Job {
         Ok(ledger.env().blocking(choose).await)
     }
 
-    /// A job with lists goes by those. An earlier release didn't record them, so there the job's name must do.
-    pub(super) fn choose_failed(
-        &self,
-        keys: &HostKeys,
-        level: Level,
-        past: &[Past],
-        is_gone: &dyn Fn(&Path) -> bool,
-    ) -> Series {
-        let (series, lists) = (self.choose(keys, level, past, is_gone), self.lists(keys));
-        let alike = past.iter().filter(|past| lists.is_some() && self.is_like(keys, past));
-        let alike = alike.filter(|past| past.surroundings.lists == lists || self.name.is_some());
-        let is_chosen = |past: &Past| past.source == series.source;
-        match alike.max_by_key(|past| (past.surroundings.lists == lists, is_chosen(past), past.precedence)) {
+    /// Whether `last` settles the choice by itself. An import needs the whole series to find its place, and a loss needs it to
+    /// see whether the held snapshot has been forgotten.
+    fn repeats(&self, keys: &HostKeys, last: &Past) -> bool {
+        !self.is_import
+            && last.private.recipe == self.recipe(keys)
+            && self.is_like(keys, last)
+            && last.details.paths == self.paths
+            && last.private.contents.losses.is_empty()
+            && last.doubt != Some(Doubt::Mixed)
+    }
+
+    /// It goes to the series that last had these lists, if any did.
+    pub(super) fn choose_failed(&self, keys: &HostKeys, level: Level, past: &[Past]) -> Series {
+        let (series, lists) = (self.choose(keys, level, past), self.lists(keys));
+        let alike = past.iter().filter(|past| past.surroundings.lists == lists && self.is_like(keys, past));
+        match alike.filter(|_| lists.is_some()).max_by_key(|past| past.precedence) {
             Some(last) => Series { source: last.source, parent: Some(last.clone()), ..series },
             None => series,
         }
     }
 
-    /// `past` has the host's snapshots, oldest first.
-    pub(super) fn choose(
-        &self,
-        keys: &HostKeys,
-        level: Level,
-        past: &[Past],
-        is_gone: &dyn Fn(&Path) -> bool,
-    ) -> Series {
-        let mut all: BTreeMap<SourceId, Vec<&Past>> = BTreeMap::new();
-        past.iter().for_each(|past| all.entry(past.source).or_default().push(past));
-        all.values_mut().for_each(|series| series.sort_by_key(|past| past.precedence));
-        let mut by_age: Vec<_> = all.values().map(|series| (series[series.len() - 1], series)).collect();
-        by_age.sort_by_key(|(last, _)| last.precedence);
-        // Earlier releases put some jobs together that are now apart. None of them may expire such a series.
-        let is_own = |last: &Past, series: &[&Past]| {
-            let is_fellow = |past: &&Past| self.is_like(keys, past) && self.overlap(past.paths()) > 0;
-            self.is_like(keys, last)
-                && (last.private.recipe == self.recipe(keys) || series.iter().all(is_fellow))
-        };
-        let alike = by_age.iter().rev().filter(|(last, series)| is_own(last, series));
-        let own = (alike.clone().find(|(last, _)| self.has_paths_of(keys, last)))
-            .or_else(|| alike.clone().find(|(last, _)| self.has_drifted_from(last.paths(), is_gone)));
-        let likeness = |last: &Past| {
-            let overlap = self.overlap(last.paths());
-            // Yesterday's dump, under yesterday's number, has the bases for today's patches.
-            let is_numbered = matches!((&last.details.paths[..], &self.paths[..]), ([old], [new]) if without_digits(old).eq(without_digits(new)));
-            (overlap > 0 || is_numbered).then_some((
-                overlap > 0,
-                last.private.machine == self.machine,
-                overlap,
-            ))
-        };
-        let nearest = || {
-            by_age.iter().filter(|(last, _)| likeness(last).is_some()).max_by_key(|(last, _)| likeness(last))
-        };
-        // A record below level 3 can't pass its losses on, so they are found again from the last snapshot without any.
-        let parent = own.or_else(nearest).map(|(last, series)| {
-            if self.is_import {
-                let nearest = series.iter().min_by_key(|past| past.time.0.abs_diff(self.time.0));
-                return (*nearest.unwrap_or(last)).clone();
-            }
-            let full = series.iter().rfind(|past| !past.hides_losses);
-            (*full.filter(|_| last.hides_losses).unwrap_or(last)).clone()
-        });
+    /// `past` has the host's snapshots.
+    pub(super) fn choose(&self, keys: &HostKeys, level: Level, past: &[Past]) -> Series {
+        let mut by_source: BTreeMap<SourceId, History> = BTreeMap::new();
+        past.iter().for_each(|past| by_source.entry(past.source).or_default().push(past));
+        let mut all = Vec::from_iter(by_source.into_values());
+        all.iter_mut().for_each(|history| history.sort_by_key(|past| past.precedence));
+        all.sort_by_key(|history| last(history).precedence);
+
+        let (own, is_mixed) = self.own_series(keys, &all).unzip();
+        let source = own.map_or_else(|| self.source(keys), |history| last(history).source);
+        let nearest = self.nearest(keys, &all).map(|history| self.parent_in(history));
+        let parent = own.map(|history| self.parent_in(history)).or_else(|| nearest.clone());
         let losses = parent.iter().flat_map(|parent| &parent.private.contents.losses);
         let listed: BTreeSet<_> = past.iter().map(|past| past.id).collect();
         let forgotten = losses.map(|loss| loss.hold.snapshot).filter(|id| !listed.contains(id)).collect();
-        // The same job may have begun a series before, which has since drifted to other paths.
-        let fresh = (0..).map(|attempt| self.source(keys, attempt)).find(|source| !all.contains_key(source));
-        let source = own.map(|(last, _)| last.source).or(fresh).expect("a host has only so many series");
-        Series { source, parent, level, forgotten, taken: all.keys().copied().collect() }
+        Series {
+            source,
+            parent,
+            nearest,
+            level,
+            forgotten,
+            is_mixed: is_mixed == Some(true),
+            is_apart: false,
+        }
+    }
+
+    /// Also says whether the job is [mixed](Doubt::Mixed).
+    ///
+    /// A job has one series, unless 0.4.0 began several for it. Those go on side by side for as long as their paths tell which
+    /// one a run belongs to. If they don't, the run goes to the newest.
+    fn own_series<'a>(&self, keys: &HostKeys, all: &'a [History<'a>]) -> Option<(&'a History<'a>, bool)> {
+        let is_own = |past: &Past| {
+            self.is_like(keys, past) && (self.name.is_some() || past.details.paths == self.paths)
+        };
+        let fit = |past: &Past| (past.details.paths == self.paths, overlap(&past.details.paths, &self.paths));
+        let own = all.iter().filter(|history| is_own(last(history)));
+        let own = Vec::from_iter(own.map(|history| (fit(last(history)), history)));
+        let &(best, history) = own.iter().max_by_key(|(fit, _)| *fit)?;
+        let has_rival = own.iter().filter(|(fit, _)| *fit == best).count() > 1;
+        let is_mixed =
+            has_rival || Doubt::is_mixed(history.iter().rev().map(|past| (past.doubt, past.feeder)));
+        Some((history, is_mixed && self.name.is_some()))
+    }
+
+    /// The series whose data is most likely to resemble this backup's.
+    fn nearest<'a>(&self, keys: &HostKeys, all: &'a [History<'a>]) -> Option<&'a History<'a>> {
+        let dateless = |paths: &[Vec<u8>]| Vec::from_iter(paths.iter().map(|path| undated(path)));
+        let (paths, recipes) = (dateless(&self.paths), [self.recipe(keys), self.recipe_apart(keys)]);
+        let likeness = |Past { details, private, .. }: &Past| {
+            let shared = overlap(&dateless(&details.paths), &paths);
+            // Yesterday's dump, under yesterday's number, has the bases for today's patches.
+            let is_numbered = matches!((&details.paths[..], &self.paths[..]), ([old], [new]) if without_digits(old).eq(without_digits(new)));
+            let (is_here, is_namesake) = (private.machine == self.machine, private.job == self.name);
+            let is_same = recipes.contains(&private.recipe);
+            (shared > 0 || is_numbered).then_some((shared > 0, is_here, shared, is_namesake, is_same))
+        };
+        let alike = all.iter().filter_map(|history| Some((likeness(last(history))?, history)));
+        alike.max_by_key(|(likeness, _)| *likeness).map(|(_, history)| history)
+    }
+
+    fn parent_in(&self, history: &History) -> Past {
+        let chosen = if self.is_import {
+            history.iter().min_by_key(|past| past.time.0.abs_diff(self.time.0))
+        } else {
+            // A record below level 3 can't pass its losses on, so they are found again from the last snapshot without any.
+            history.iter().rfind(|past| !past.hides_losses)
+        };
+        chosen.copied().unwrap_or(last(history)).clone()
     }
 
     /// Whether `past` was made by a job that differs from this one in its paths at most.
     fn is_like(&self, keys: &HostKeys, past: &Past) -> bool {
-        let (private, tags) = (&past.private, &past.details.tags);
-        let has_tags = || dateless(tags, past.time) == dateless(&self.tags, self.time);
-        if past.is_of_level_1 {
-            return past.source == self.former_source(keys) && has_tags();
-        }
-        let is_free =
-            self.name.is_some() && !self.is_stream && !private.is_stream && private.contents.parts.is_empty();
-        private.machine == self.machine
-            && private.job == self.name
-            && (private.recipe == self.recipe(keys)
-                || (is_free || private.recipe == self.former_recipe(keys)) && has_tags())
-    }
-
-    fn has_paths_of(&self, keys: &HostKeys, past: &Past) -> bool {
-        let paths = &past.details.paths;
-        // A run that waited for its turn is dated later than the time of day in its names.
-        let began_alike = || {
-            let any_date =
-                |paths: &[Vec<u8>]| BTreeSet::from_iter(paths.iter().map(|path| undated(path, None)));
-            past.source == self.source(keys, 0) && any_date(paths) == any_date(&self.paths)
-        };
-        *paths == self.paths
-            || dateless(paths, past.time) == dateless(&self.paths, self.time)
-            || began_alike()
-    }
-
-    /// Whether the paths differ as a wildcard's do from night to night: each that came or went differs in one name from
-    /// one that stayed. A named job may gain any path. A job that leaves out a path which is still there is another job.
-    /// A shell passes on a wildcard that matches nothing as it is, and that stands for what it would match.
-    pub(super) fn has_drifted_from(&self, past: Paths, is_gone: &dyn Fn(&Path) -> bool) -> bool {
-        let [old, new] =
-            [past.0, &self.paths].map(|paths| BTreeSet::from_iter(paths.iter().map(|path| as_path(path))));
-        let known: BTreeSet<_> = old.intersection(&new).flat_map(|path| wildcards(path)).collect();
-        let changed = || old.symmetric_difference(&new).copied();
-        let is_pattern = |path: &&Path| {
-            path.as_os_str().as_bytes().iter().any(|byte| WILD.contains(byte)) && is_gone(path)
-        };
-        let mut unmatched = BTreeSet::new();
-        for pattern in changed().filter(is_pattern).take(MOST_PATTERNS) {
-            let others = if old.contains(pattern) { &new } else { &old };
-            unmatched.extend(
-                others
-                    .iter()
-                    .filter(|path| may_match(pattern, path) && !is_pattern(path))
-                    .flat_map(|&path| [pattern, path]),
-            );
-        }
-        let is_sibling = |path: &Path| {
-            unmatched.contains(path) || wildcards(path).any(|wildcard| known.contains(&wildcard))
-        };
-        (self.name.is_some() && self.overlap(past) > 0 || changed().all(is_sibling))
-            && old.iter().all(|path| is_within(path, &new) || is_gone(path))
-    }
-
-    /// How many paths of this job and of `past` lie within the other's.
-    fn overlap(&self, (paths, time): Paths) -> usize {
-        let [old, new] = [dateless(paths, time), dateless(&self.paths, self.time)];
-        let [old, new] =
-            [&old, &new].map(|paths| BTreeSet::from_iter(paths.iter().map(|path| as_path(path))));
-        old.iter().filter(|path| is_within(path, &new)).count()
-            + new.iter().filter(|path| is_within(path, &old)).count()
+        past.private.machine == self.machine
+            && past.private.job == self.name
+            && (past.private.recipe == self.recipe(keys) || inherited::has_recipe(self, keys, past))
     }
 
     /// Everything but the machine, the name and the paths that tells one job from another.
     pub(super) fn recipe(&self, keys: &HostKeys) -> u64 {
-        let options = self.options.iter().filter(|_| self.name.is_none() || self.is_stream);
-        let options: Vec<_> =
-            options.chain([&self.origin]).map(|word| undated(word, Some(self.time))).collect();
-        hash(keys, "recipe 3", &(self.is_stream, options, dateless(&self.tags, self.time)))
+        let options = self.name.is_none().then_some(&self.options);
+        let command = self.command.as_ref().map(|command| (&command.words, &command.folder));
+        hash(keys, "recipe 5", &(BTreeSet::from_iter(&self.tags), command, options))
     }
 
-    fn source(&self, keys: &HostKeys, attempt: u32) -> SourceId {
-        let paths = dateless(&self.paths, self.time);
-        SourceId(hash(keys, "series", &(&self.machine, &self.name, self.recipe(keys), paths, attempt)))
+    /// That of a snapshot which was [set apart](Series::admit). No job has it, so no backup joins such a series.
+    pub(super) fn recipe_apart(&self, keys: &HostKeys) -> u64 {
+        hash(keys, "recipe apart", &self.recipe(keys))
     }
 
-    /// Version 0.2 passed over every tag with a digit.
-    fn former_recipe(&self, keys: &HostKeys) -> u64 {
-        let tags = self.tags.iter().filter(|tag| !tag.contains(|c: char| c.is_ascii_digit()));
-        hash(keys, "recipe", &(self.is_stream, &self.options, BTreeSet::from_iter(tags)))
-    }
-
-    /// A series of level 1 is all backups of one name, or else of one set of paths.
-    fn former_source(&self, keys: &HostKeys) -> SourceId {
-        let named = |name| SourceId(hash(keys, "named job", &(&self.machine, name, 0u32)));
-        self.name.as_ref().map_or_else(|| keys.source(&self.paths), named)
+    fn source(&self, keys: &HostKeys) -> SourceId {
+        let paths = self.name.is_none().then_some(&self.paths);
+        SourceId(hash(keys, "series 5", &(&self.machine, &self.name, self.recipe(keys), paths)))
     }
 }
 
-fn dateless(words: &[impl AsRef<[u8]>], time: Timestamp) -> BTreeSet<Vec<u8>> {
-    words.iter().map(|word| undated(word.as_ref(), Some(time))).collect()
-}
-
-/// What comes before and after each of the path's names.
-fn wildcards(path: &Path) -> impl Iterator<Item = (&Path, &Path)> {
-    path.ancestors().filter_map(move |name| Some((name.parent()?, path.strip_prefix(name).ok()?)))
-}
-
-pub(super) fn is_gone_here() -> impl Fn(&Path) -> bool {
-    let mounts = std::cell::LazyCell::new(|| Mounts::read(mounts::PATIENCE));
-    move |path| mounts.find(path).is_err_and(|cause| cause.kind() == std::io::ErrorKind::NotFound)
-}
-
-/// Goes by what each name of the pattern has before and after its wildcards.
-fn may_match(pattern: &Path, path: &Path) -> bool {
-    let matches = |(pattern, name): (&[u8], &[u8])| {
-        let mut fixed = pattern.split(|byte| WILD.contains(byte));
-        match (fixed.next(), fixed.next_back()) {
-            (Some(start), Some(end)) => name.starts_with(start) && name.ends_with(end),
-            _ => pattern == name,
-        }
-    };
-    pattern.iter().count() == path.iter().count()
-        && pattern.iter().map(OsStrExt::as_bytes).zip(path.iter().map(OsStrExt::as_bytes)).all(matches)
+/// How many paths of each list lie within the other's.
+fn overlap(one: &[Vec<u8>], other: &[Vec<u8>]) -> usize {
+    let [one, other] = [one, other].map(|paths| BTreeSet::from_iter(paths.iter().map(|path| as_path(path))));
+    one.iter().filter(|path| is_within(path, &other)).count()
+        + other.iter().filter(|path| is_within(path, &one)).count()
 }

@@ -73,7 +73,7 @@ impl Job {
                 with,
                 holds,
                 is_import: self.is_import,
-                feeder: self.feeder,
+                feeder: None,
             }),
             expires_nothing: None,
             is_numbered: series.level >= Level::FIFTH,
@@ -85,7 +85,7 @@ impl Job {
         let mounts = survey.mounts.iter().map(|point| point.as_os_str().as_bytes().into()).collect();
         let surroundings =
             Some(Surroundings { peaks, broken_links, covers, lists: self.lists(keys), ..surroundings });
-        let mut private = Private { mounts, emptied, contents, surroundings, ..self.private(keys) };
+        let mut private = Private { mounts, emptied, contents, surroundings, ..self.private(keys, series) };
         self.make_room(keys, details, &public, &mut private);
         (public, private)
     }

@@ -15,7 +15,6 @@ use cairn_format::{
 
 use super::{
     Past, Survey, as_path,
-    dates::{has_recent_date, undated},
     survey::{Surveyed, is_within},
 };
 
@@ -85,16 +84,12 @@ struct Judge<'a> {
     now: Timestamp,
     /// Each part's own totals, before and now, so that a large disk can't hide the loss of what it is mounted on.
     own: BTreeMap<&'a Path, [Totals; 2]>,
-    /// Tonight's parts whose names differ only in a date: the last of them, and what they have together.
-    dated: BTreeMap<Vec<u8>, (&'a Path, Totals)>,
     /// The named paths that lead through a symlink tonight.
     links: BTreeSet<&'a Path>,
     were_mounted: BTreeSet<&'a Path>,
     /// Those that the last snapshot recorded.
     covers: BTreeSet<(&'a Path, SnapshotId)>,
     mounted: BTreeSet<&'a Path>,
-    /// The last of the mounts that are new tonight, by their names without dates.
-    newly_mounted: BTreeMap<Vec<u8>, &'a Path>,
 }
 
 impl Survey {
@@ -172,36 +167,16 @@ impl Survey {
 
 impl<'a> Judge<'a> {
     fn new(survey: &'a Survey, before: &'a Past, now: Timestamp) -> Self {
-        let (own, mut dated) = (survey.own_totals(), BTreeMap::<_, (&Path, Totals)>::new());
-        for (path, _) in survey.parts.iter().filter(|(_, part)| part.is_passing.is_some()) {
-            let (last, sum) = dated.entry(name(path)).or_insert((path, Totals::default()));
-            (*last, *sum) = (path, combine(*sum, own[path.as_path()][1], u64::saturating_add));
-        }
-        dated.retain(|_, (last, _)| has_recent_date(last.as_os_str().as_bytes(), now));
+        let own = survey.own_totals();
         let links = survey.layout.links.iter().map(|(named, _)| &**named).collect();
         let were_mounted = BTreeSet::from_iter(before.private.mounts.iter().map(|point| as_path(point)));
         let passing =
             survey.parts.iter().filter(|(_, part)| part.is_passing == Some(true)).map(|(path, _)| path);
         let mounted: BTreeSet<_> =
             survey.mounts.difference(&survey.unmounted).chain(passing).map(|it| &**it).collect();
-        let new = mounted
-            .difference(&were_mounted)
-            .filter(|point| has_recent_date(point.as_os_str().as_bytes(), now));
-        let newly_mounted = new.map(|&point| (name(point), point)).collect();
         let covers =
             before.surroundings.covers.iter().map(|cover| (as_path(&cover.point), cover.held)).collect();
-        Self { survey, now, own, dated, links, were_mounted, covers, mounted, newly_mounted }
-    }
-
-    /// What there is tonight of `path`, and under which name. A path that is no longer named may have made way for one with
-    /// a later date, as last week's dump does.
-    fn tonight<'p>(&'p self, path: &'p Path) -> (&'p Path, Totals) {
-        let own = |path| (path, self.own.get(path).map(|own| own[1]).unwrap_or_default());
-        if self.is_there(path) {
-            return own(path);
-        }
-        let later = self.dated.get(&name(path)).filter(|(last, _)| *last > path).copied();
-        later.unwrap_or_else(|| own(path))
+        Self { survey, now, own, links, were_mounted, covers, mounted }
     }
 
     fn is_there(&self, path: &Path) -> bool {
@@ -217,12 +192,6 @@ impl<'a> Judge<'a> {
         (has_left && (is_target || has.bytes > 0)).then_some((place, has))
     }
 
-    /// A volume's snapshot may be mounted under each night's date.
-    fn is_mounted(&self, point: &Path) -> bool {
-        self.mounted.contains(point)
-            || self.newly_mounted.get(&name(point)).is_some_and(|later| *later > point)
-    }
-
     /// Brings a loss up to date, and says whether it is one.
     fn still_lacks(&self, loss: &mut Loss) -> bool {
         let path = as_path(&loss.path).to_owned();
@@ -235,13 +204,9 @@ impl<'a> Judge<'a> {
                 && !self.covers.contains(&(*point, loss.hold.snapshot))
         };
         let point = loss.unmounted.take().or_else(|| path.ancestors().find(is_mount).map(bytes));
-        loss.unmounted = point.filter(|point| !self.is_mounted(as_path(point)));
-        let (shown, has) = match loss.unmounted {
-            Some(_) => (&*path, self.own.get(&*path).map(|own| own[1]).unwrap_or_default()),
-            None => self.tonight(&path),
-        };
-        (loss.path, loss.has) = (bytes(shown), has);
-        loss.unmounted.is_some() || self.survey.has_fallen(has, loss.had)
+        loss.unmounted = point.filter(|point| !self.mounted.contains(as_path(point)));
+        loss.has = self.own.get(&*path).map(|own| own[1]).unwrap_or_default();
+        loss.unmounted.is_some() || self.survey.has_fallen(loss.has, loss.had)
     }
 
     /// The mounts over tonight's `losses` that came after their held snapshots. One that comes back is no such mount.
@@ -314,10 +279,6 @@ pub(super) fn unnamed(hold: Hold) -> Loss {
 
 fn combine(one: Totals, other: Totals, how: fn(u64, u64) -> u64) -> Totals {
     Totals { files: how(one.files, other.files), bytes: how(one.bytes, other.bytes) }
-}
-
-fn name(path: &Path) -> Vec<u8> {
-    undated(path.as_os_str().as_bytes(), None)
 }
 
 fn bytes(path: &Path) -> Vec<u8> {

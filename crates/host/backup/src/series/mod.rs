@@ -2,19 +2,16 @@
 //! [`losses`] that they show, and the record that tells of those ([`ending`]).
 
 mod choice;
-mod dates;
 mod ending;
+mod inherited;
 mod losses;
 mod machine;
-mod pipes;
 mod survey;
 #[cfg(test)]
 mod tests;
 mod totals;
-mod unfinished;
 
 use std::{
-    collections::BTreeSet,
     ffi::OsStr,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
@@ -25,16 +22,14 @@ use cairn_core::{Level, Result, SnapshotId, SourceId, Timestamp, WriterId, ensur
 use cairn_format::{
     chunk::Chunk,
     keys::HostKeys,
-    series::short_id,
+    series::{Doubt, short_id},
     snapshot::{Details, Private, Public, SnapshotRecord, open_note, seal_note},
     surroundings::Surroundings,
 };
 use cairn_ledger::{Intent, LedgerClient, Snapshot, Wholeness};
 
-pub(crate) use self::dates::undated;
 pub use self::{
     machine::this_machine,
-    pipes::{Turn, callers},
     survey::{Layout, Survey},
 };
 
@@ -48,25 +43,33 @@ const PART_BYTES: u64 = 10;
 pub struct Job {
     pub name: Option<String>,
     pub machine: String,
-    /// Absolute.
+    /// Absolute, and sorted.
     pub paths: Vec<Vec<u8>>,
     /// The files that list more of them.
     pub lists: Vec<Vec<u8>>,
     pub tags: Vec<String>,
     /// More tags for the snapshot, which don't tell one job from another.
     pub labels: Vec<String>,
-    /// The options that decide what is saved of the paths: the command, or what to leave out.
+    /// The options that decide what is left out of the paths.
     pub options: Vec<Vec<u8>>,
     pub is_stream: bool,
-    /// The folder that a command runs in, and the commands that feed a pipe.
-    pub origin: Vec<u8>,
-    /// See [`cairn_format::series::Comparison::feeder`].
-    pub feeder: Option<u64>,
+    /// A command of the file of jobs isn't here, so that it can be edited.
+    pub command: Option<Command>,
+    /// Why its source makes a snapshot that expires nothing.
+    pub doubt: Option<Doubt>,
     /// What has been lost at or below these paths is meant to be gone.
     pub accepted: Vec<PathBuf>,
-    /// By the host's clock, where it only serves to recognise tonight's date in a name. An import's snapshot gets this date.
+    /// The date of an import's snapshot.
     pub time: Timestamp,
     pub is_import: bool,
+}
+
+/// A command that was given on the command line.
+#[derive(Clone, Default)]
+pub struct Command {
+    pub words: Vec<Vec<u8>>,
+    /// Where it runs. The same words give other output in another folder.
+    pub folder: Vec<u8>,
 }
 
 /// An earlier snapshot of the host, decrypted.
@@ -81,20 +84,28 @@ pub struct Past {
     is_of_level_1: bool,
     /// It has lost something, and its record is too old a kind to say which snapshot had that.
     hides_losses: bool,
+    doubt: Option<Doubt>,
+    /// See [`cairn_format::series::Comparison::feeder`].
+    feeder: Option<u64>,
     details: Details,
     private: Private,
     surroundings: Surroundings,
 }
 
+#[derive(Clone)]
 pub struct Series {
     pub source: SourceId,
     parent: Option<Past>,
+    /// The parent to take if the run is set apart.
+    nearest: Option<Past>,
     /// The format level that hosts may write.
     pub level: Level,
     /// The snapshots that were held for the parent's losses, and are no longer listed. Those losses are over.
     forgotten: Vec<SnapshotId>,
-    /// The host's series that have snapshots. All are here if this one has none.
-    taken: BTreeSet<SourceId>,
+    /// See [`Doubt::Mixed`].
+    is_mixed: bool,
+    /// It was made for this one run.
+    is_apart: bool,
 }
 
 /// What the ledger keeps of a job for people to know it by.
@@ -112,14 +123,14 @@ impl Job {
     }
 
     fn lists(&self, keys: &HostKeys) -> Option<u64> {
-        let names = Vec::from_iter(self.lists.iter().map(|name| dates::undated(name, None)));
-        (!names.is_empty()).then(|| hash(keys, "lists", &names))
+        (!self.lists.is_empty()).then(|| hash(keys, "lists", &self.lists))
     }
 
     /// The part of its record that is known before the pass.
-    fn private(&self, keys: &HostKeys) -> Private {
+    fn private(&self, keys: &HostKeys, series: &Series) -> Private {
         let (job, machine, is_stream) = (self.name.clone(), self.machine.clone(), self.is_stream);
-        Private { job, machine, recipe: self.recipe(keys), is_stream, ..Private::default() }
+        let recipe = if series.is_apart { self.recipe_apart(keys) } else { self.recipe(keys) };
+        Private { job, machine, recipe, is_stream, ..Private::default() }
     }
 
     /// It fails if the snapshot's record would be too large.
@@ -133,7 +144,7 @@ impl Job {
         let (paths, tags) = (self.paths.clone(), self.all_tags());
         let details = Details { root, paths, tags, files: u64::MAX, bytes: u64::MAX, flawed_files: u64::MAX };
         let record = SnapshotRecord::seal(keys, WriterId(0), String::new(), Timestamp(0), &details);
-        let record = record.with_additions(keys, &details, &Public::default(), &self.private(keys));
+        let record = record.with_additions(keys, &details, &Public::default(), &self.private(keys, series));
         let record_bytes = record.sealed.len() as u64 + RECORD_GROWTH_BYTES;
         SnapshotRecord::check_size(record.version(), record_bytes)?;
         // The paths' totals are left out where they don't fit.
@@ -161,7 +172,21 @@ impl Series {
         self.parent.as_ref().is_some_and(|parent| parent.source == self.source)
     }
 
-    /// Whether its parent was made by a job of the same name.
+    /// Why the snapshot of `job` will expire nothing.
+    pub fn doubt(&self, job: &Job) -> Option<Doubt> {
+        self.is_mixed.then_some(Doubt::Mixed).or(job.doubt)
+    }
+
+    /// Call this before `job` runs. Below level 5 a record can't say that it expires nothing, and a node of 0.4.0 may apply the
+    /// rules. Such a run then gets a series of its own, which no release can expire anything else by.
+    pub fn admit(&mut self, job: &Job, random: u64) {
+        if self.doubt(job).is_some() {
+            (self.source, self.is_apart) = (SourceId(random), true);
+            self.parent = self.nearest.take().or(self.parent.take());
+        }
+    }
+
+    /// Whether its parent was made by a job of the same name, or like `job` had none.
     pub fn follows_namesake(&self, job: &Job) -> bool {
         self.parent.as_ref().is_some_and(|parent| parent.private.job == job.name)
     }
@@ -210,6 +235,8 @@ impl Past {
             precedence: snapshot.record.precedence(),
             is_of_level_1,
             hides_losses,
+            doubt: None,
+            feeder: public.comparison.and_then(|comparison| comparison.feeder),
             surroundings: private.surroundings.clone().unwrap_or_default(),
             details,
             private,
@@ -249,11 +276,6 @@ pub fn name_id(keys: &HostKeys, name: &str) -> SourceId {
 /// What users call a job: the name that they gave it, or else the start of its series' id.
 pub fn job_name(name: Option<&str>, source: SourceId) -> String {
     name.map_or_else(|| short_id(source), str::to_owned)
-}
-
-/// What stays the same in a name that holds a date or a number.
-pub(crate) fn without_digits(name: &[u8]) -> impl Iterator<Item = &u8> {
-    name.iter().filter(|byte| !byte.is_ascii_digit())
 }
 
 fn as_path(bytes: &[u8]) -> &Path {

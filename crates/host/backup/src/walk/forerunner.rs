@@ -14,7 +14,7 @@ use cairn_sys::{Mounts, open_beneath};
 use rustix::{fs::OFlags, io::Errno};
 
 use super::found::Found;
-use crate::{folder::Folder, series::undated, stages::Stages, store::Namesake};
+use crate::{folder::Folder, similar_names::undated, stages::Stages, store::Namesake};
 use cairn_source::inspect::{self, Status};
 
 pub fn listing_of(entry: &Entry) -> Option<ChunkRef> {
@@ -67,7 +67,7 @@ impl Forerunners<'_> {
                     .is_err_and(|cause| cause == Errno::NOENT)
             };
             // Two numbered accounts may well have one owner, such as root or the web server.
-            let is_successor = || undated(&similar.name, None) == undated(&found.name, None) || is_gone();
+            let is_successor = || undated(&similar.name) == undated(&found.name) || is_gone();
             listing_of(similar).filter(|_| {
                 is_owners(similar, status) && stays_in_mount(above, &similar.name) && is_successor()
             })

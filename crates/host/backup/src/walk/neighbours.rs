@@ -7,7 +7,7 @@ use cairn_format::{
     tree::{Entry, Kind},
 };
 
-use crate::series::without_digits;
+use crate::similar_names::without_digits;
 
 /// A smaller file is found by the ids of its chunks.
 const LARGE_BYTES: u64 = 256 << 10;

@@ -22,7 +22,7 @@ fn pairs(paths: &[(&str, &str)]) -> Vec<(PathBuf, PathBuf)> {
 }
 
 #[test]
-fn folders_and_mounts_with_old_dates_in_their_names_are_judged_apart() {
+fn folders_and_mounts_with_dates_in_their_names_are_judged_apart() {
     let (old, new) = (("/p/2019-07-14/a", 100), ("/p/2020-08-02/a", 100));
     let (mut host, named) = (Host::at(Level::THIRD), job("/p/2019-07-14 /p/2020-08-02"));
     host.night(&named, &found(&[old, new]));
@@ -39,13 +39,16 @@ fn folders_and_mounts_with_old_dates_in_their_names_are_judged_apart() {
 }
 
 #[test]
-fn a_volume_that_is_mounted_under_each_nights_date_is_no_loss() {
-    let mut host = Host::at(Level::THIRD);
-    for day in 5..8 {
-        let point = format!("/snap/2027-01-0{day}");
-        let found =
-            Found { mounts: vec![((&point).into(), false)], ..found(&[(&format!("{point}/a"), 100)]) };
-        assert_eq!(host.night(&job("/snap"), &found), []);
+fn a_path_that_leaves_a_job_is_a_loss_whatever_takes_its_place() {
+    for (accepted, expected) in
+        [(Vec::new(), lost("/logs/2027-01-05", 1)), (vec!["/logs".into()], Vec::new())]
+    {
+        let mut host = Host::at(Level::THIRD);
+        let nights = ["/logs/2027-01-05", "/logs/2027-01-06"].map(|folder| {
+            let job = Job { accepted: accepted.clone(), ..named(job(folder)) };
+            host.night(&job, &found(&[(&format!("{folder}/a"), 100)]))
+        });
+        assert_eq!(nights, [Vec::new(), expected]);
     }
 }
 
@@ -130,22 +133,13 @@ fn a_dump_that_has_halved_is_a_loss() {
 }
 
 #[test]
-fn a_path_that_was_emptied_at_level_1_is_still_missed() {
-    let (mut host, job) = (Host::at(Level::FIRST), job("/srv"));
-    host.night(&job, &found(&[("/srv/a", 100)]));
-    host.night(&job, &found(&[]));
-    host.level = Level::THIRD;
-    assert_eq!(host.night(&job, &found(&[])), lost("/srv", 1));
-}
-
-#[test]
 fn a_record_that_fits_with_its_paths_fits_with_their_totals_and_misses_none() {
     let mut rng = fastrand::Rng::with_seed(1);
     let mut name = || format!("/{}", String::from_iter((0..400).map(|_| rng.alphanumeric())));
     let paths = Vec::from_iter(std::collections::BTreeSet::from_iter((0..6000).map(|_| name())));
     let (mut host, job) = (Host::at(Level::THIRD), job(&paths.join(" ")));
     let all = Vec::from_iter(paths.iter().map(|path| (path.as_str(), 100)));
-    job.intent(&KEYS, &job.choose(&KEYS, Level::THIRD, &[], &|_| false)).unwrap();
+    job.intent(&KEYS, &job.choose(&KEYS, Level::THIRD, &[])).unwrap();
     host.night(&job, &found(&all));
     SnapshotRecord::check_size(3, host.listed[0].0.record.sealed.len() as u64).unwrap();
     assert_eq!(host.night(&job, &found(&all[..5999])), lost(&paths[5999], 1));

@@ -1,6 +1,7 @@
 //! A host without I/O: its trees, records and expiry are the real ones.
 
 mod choosing;
+mod inheriting;
 mod losing;
 mod months;
 
@@ -41,11 +42,11 @@ struct Host {
     writers: u64,
     listed: Vec<(Snapshot, Past)>,
     nodes: HashMap<ChunkId, Chunk>,
-    /// Every other path exists.
-    gone: Vec<PathBuf>,
     /// Changes each record before it is sealed.
-    tamper: fn(&mut Public, &mut Private),
+    tamper: Tamper,
 }
+
+type Tamper = Box<dyn Fn(&mut Public, &mut Private)>;
 
 struct Saved {
     id: SnapshotId,
@@ -57,18 +58,19 @@ struct Saved {
 
 impl Host {
     fn at(level: Level) -> Self {
-        let (listed, nodes, gone) = Default::default();
-        Self { level, now: FIRST_NIGHT, writers: 0, listed, nodes, gone, tamper: |_, _| {} }
+        let (listed, nodes) = Default::default();
+        Self { level, now: FIRST_NIGHT, writers: 0, listed, nodes, tamper: Box::new(|_, _| {}) }
     }
 
     fn back_up(&mut self, job: &Job, found: &Found) -> Saved {
         let job = Job { time: self.now, ..job.clone() };
         let past: Vec<_> = self.listed.iter().map(|(_, past)| past.clone()).collect();
-        let mut series =
-            job.choose(&KEYS, self.level, &past, &|path| self.gone.iter().any(|gone| gone == path));
-        if self.level == Level::FIRST {
-            series.source = KEYS.source(&job.paths);
-        }
+        let mut series = job.choose(&KEYS, self.level, &past);
+        series.admit(&job, u64::MAX - self.writers);
+        self.save(&job, series, found)
+    }
+
+    fn save(&mut self, job: &Job, series: Series, found: &Found) -> Saved {
         let root = self.tree(&Vec::from_iter(&found.files), 1);
         let (files, bytes) = (found.files.len() as u64, found.files.values().sum());
         let (paths, tags, flawed_files) = (job.paths.clone(), job.all_tags(), found.flawed_files);
@@ -80,7 +82,7 @@ impl Host {
             links: found.links.clone(),
             ..Layout::default()
         };
-        let mut survey = series.survey(&KEYS, &job, layout, parent);
+        let mut survey = series.survey(&KEYS, job, layout, parent);
         let unreadable = found.unreadable.iter().map(PathBuf::as_path).collect();
         survey.count(&|node| self.nodes.get(&node.id).cloned(), root, &unreadable);
         let own = self.listed.iter().filter(|(_, past)| past.source == series.source);
@@ -95,10 +97,8 @@ impl Host {
         let (mut public, mut private) =
             job.additions(&KEYS, &series, (writer, self.now), &details, found, Vec::new());
         (self.tamper)(&mut public, &mut private);
-        let mut record = SnapshotRecord::seal_in(&KEYS, source, writer, "host".into(), self.now, &details);
-        if self.level > Level::FIRST {
-            record = record.with_additions(&KEYS, &details, &public, &private);
-        }
+        let record = SnapshotRecord::seal_in(&KEYS, source, writer, "host".into(), self.now, &details);
+        let record = record.with_additions(&KEYS, &details, &public, &private);
         let (id, object) = (record.id(), ObjectRef { id: ObjectId(0), group: GroupId(0), len: 0 });
         let (host, committed, checked_loss) = (HostId(1), Position(writer.0), Epoch(0));
         let snapshot = Snapshot { id, host, record, object, committed, checked_loss, bytes };
@@ -134,6 +134,18 @@ impl Host {
         top
     }
 
+    /// The series and the parent of a backup that finds nothing.
+    fn series(&mut self, job: &Job) -> (SourceId, Option<u64>) {
+        let Saved { source, parent, .. } = self.back_up(job, &Found::default());
+        (source, parent)
+    }
+
+    /// The numbers of the backups that are left once each series has been cut to its last.
+    fn left_by_keep_last(&mut self) -> Vec<u64> {
+        self.expire(&Retention::of(Rules { keep_last: 1, ..Rules::default() }));
+        self.listed.iter().map(|(_, past)| past.writer.0).collect()
+    }
+
     fn get(&self, id: SnapshotId) -> Option<&Snapshot> {
         self.listed.iter().map(|(snapshot, _)| snapshot).find(|snapshot| snapshot.id == id)
     }
@@ -152,6 +164,15 @@ fn job(paths: &str) -> Job {
     Job { paths: paths.split(' ').map(Into::into).collect(), ..Job::default() }
 }
 
+fn named(job: Job) -> Job {
+    Job { name: Some("a".into()), ..job }
+}
+
+fn dump(file: &str, command: &str) -> Job {
+    let command = Command { words: command.split(' ').map(Into::into).collect(), folder: "/".into() };
+    Job { is_stream: true, command: Some(command), ..job(file) }
+}
+
 fn found(files: &[(&str, u64)]) -> Found {
     Found { files: files.iter().map(|&(path, size)| (path.into(), size)).collect(), ..Found::default() }
 }
@@ -160,7 +181,7 @@ fn found(files: &[(&str, u64)]) -> Found {
 fn a_loss_is_seen_at_every_level_and_across_each_rise() {
     let (both, job) = (found(&[("/etc/a", 9000), ("/srv/a", 900)]), job("/etc /srv"));
     let shrunk = found(&[("/etc/a", 9000), ("/srv/a", 20)]);
-    for levels in [[1, 2, 2, 2], [1, 3, 3, 3], [2, 2, 3, 3], [2, 3, 3, 3], [3, 3, 3, 3]] {
+    for levels in [[2, 2, 3, 3], [2, 3, 3, 3], [3, 3, 3, 3]] {
         let mut host = Host::at(Level(levels[0]));
         let good = host.back_up(&job, &both);
         for level in &levels[1..] {

@@ -36,13 +36,13 @@ enum Bug {
 enum Shape {
     /// Names `/`. Its other places are mounts.
     WholeHost,
-    /// `/home/*`
+    /// `--job homes /home/*`
     Wildcard,
-    /// One of a loop under one `--job`, into a file with a date in its name.
+    /// One of a loop under one `--job`, each with its own command.
     Dump(u32),
-    /// One of a loop that mounts each guest at one place, under a dated tag.
+    /// One of a loop that mounts each guest at one place, under its tag and a dated label.
     Guest(u32),
-    /// Logs that rotate, and the last few dated dumps through a wildcard. It never loses anything.
+    /// Logs that rotate, and a folder with the last few dated dumps. It never loses anything.
     Churn,
 }
 
@@ -103,7 +103,7 @@ impl Played {
     }
 
     /// Also returns the bytes in each place.
-    fn tonight(&self, host: &mut Host, rng: &mut Rng) -> (Job, Found, [u64; PLACES]) {
+    fn tonight(&self, host: &Host, rng: &mut Rng) -> (Job, Found, [u64; PLACES]) {
         let (mut found, mut bytes, today) = (Found::default(), [0; PLACES], date(host.now, "%F"));
         let mut fill = |place: usize, folder: &str, names: Vec<String>| {
             let sizes = match self.states[place] {
@@ -137,28 +137,26 @@ impl Played {
             }
             Shape::Wildcard => {
                 let homes = (0..PLACES).map(|place| (place, format!("/home/customer{place}")));
-                let (here, gone): (Vec<_>, Vec<_>) =
-                    homes.partition(|(place, _)| self.states[*place] != State::Gone);
+                let here = Vec::from_iter(homes.filter(|(place, _)| self.states[*place] != State::Gone));
                 here.iter().for_each(|(place, home)| fill(*place, home, three()));
-                host.gone = gone.into_iter().map(|(_, home)| home.into()).collect();
-                Job { paths: here.into_iter().map(|(_, home)| home.into()).collect(), ..Job::default() }
+                named(Job {
+                    paths: here.into_iter().map(|(_, home)| home.into()).collect(),
+                    ..Job::default()
+                })
             }
             Shape::Dump(number) => {
-                let file = format!("db{number}-{today}.sql");
-                fill(0, "/", vec![file.clone()]);
-                Job { name: Some("dumps".into()), is_stream: true, ..job(&format!("/{file}")) }
+                fill(0, "/", vec!["stdin".into()]);
+                named(dump("/stdin", &format!("dump db{number}")))
             }
             Shape::Guest(number) => {
                 fill(0, "/snap", three());
-                Job { tags: vec![format!("vm{number}"), today], ..job("/snap") }
+                Job { tags: vec![format!("vm{number}")], labels: vec![today], ..job("/snap") }
             }
             Shape::Churn => {
                 let day = |ago| date(Timestamp(host.now.0 - ago * DAY_MS), "%Y%m%d");
                 fill(0, "/log", (0..4).map(|ago| format!("syslog-{}", day(ago))).collect());
                 fill(1, "/dumps", (0..6).map(day).collect());
-                let dump = |ago| format!("/dumps/{}", day(ago));
-                host.gone = vec![dump(6).into()];
-                job(&format!("{} /log", Vec::from_iter((0..6).rev().map(dump)).join(" ")))
+                job("/dumps /log")
             }
         };
         (job, found, bytes)
@@ -255,8 +253,12 @@ fn play(seed: u64, bug: Option<Bug>) -> Result<(), String> {
         Played::new(shape, if has_own_rules && rng.u32(..4) > 0 { own_rules(rng) } else { fleet.clone() })
     };
     match bug {
-        Some(Bug::NoHolds) => host.tamper = |public, _| public.comparison = Some(Default::default()),
-        Some(Bug::LossesAreNotPassedOn) => host.tamper = |_, private| private.contents.losses.clear(),
+        Some(Bug::NoHolds) => {
+            host.tamper = Box::new(|public, _| public.comparison = Some(Default::default()))
+        }
+        Some(Bug::LossesAreNotPassedOn) => {
+            host.tamper = Box::new(|_, private| private.contents.losses.clear())
+        }
         _ => {}
     }
     let shapes = [
@@ -287,7 +289,7 @@ fn play(seed: u64, bug: Option<Bug>) -> Result<(), String> {
             } else if let Some(hung) = played.states.iter_mut().find(|state| **state == State::Hung) {
                 *hung = State::Gone;
             }
-            let (mut job, mut found, bytes) = played.tonight(&mut host, &mut rng);
+            let (mut job, mut found, bytes) = played.tonight(&host, &mut rng);
             job.machine = machine.to_string();
             match bug {
                 Some(Bug::MountsAreNotParts) => found.mounts.retain(|&(_, is_passing)| is_passing),

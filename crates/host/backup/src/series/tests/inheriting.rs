@@ -1,0 +1,70 @@
+//! What becomes of the series that 0.4.0 began. The program's own tests do this with the released program.
+
+use super::*;
+
+impl Host {
+    /// Saves `job` as 0.4.0 did, in the series `source`. A pipe's recipe had its callers, so it is none that a job has now.
+    fn back_up_as_0_4(&mut self, job: &Job, source: u64, feeder: Option<u64>) {
+        let recipe = if feeder.is_some() && !job.is_stream { source } else { inherited::recipe(job, &KEYS) };
+        self.tamper = Box::new(move |public, private| {
+            private.recipe = recipe;
+            public.comparison.as_mut().unwrap().feeder = feeder;
+        });
+        let series = Series { source: SourceId(source), ..job.choose(&KEYS, self.level, &[]) };
+        self.save(job, series, &Found::default());
+        self.tamper = Box::new(|_, _| {});
+    }
+}
+
+#[test]
+fn each_kind_of_job_carries_on_in_its_series() {
+    let jobs = [
+        (Job { options: vec!["media".into()], tags: vec!["v".into()], ..job("/srv") }, None),
+        (named(job("/srv")), None),
+        (named(dump("/stdin", "dump shop")), Some(7)),
+        (named(dump("/stdin", "dump wiki")), Some(7)),
+        (Job { name: Some("file".into()), is_stream: true, ..job("/shop.sql") }, None),
+        (Job { name: Some("pipe".into()), ..job("/dev/stdin") }, Some(8)),
+    ];
+    let mut host = Host::at(Level::FOURTH);
+    (1..).zip(&jobs).for_each(|(source, (job, feeder))| host.back_up_as_0_4(job, source, *feeder));
+    for earlier in [0, 6] {
+        for (source, (job, _)) in (1..).zip(&jobs) {
+            assert_eq!(host.series(job), (SourceId(source), Some(earlier + source)));
+        }
+    }
+}
+
+#[test]
+fn series_of_one_name_go_on_side_by_side_while_their_paths_tell_them_apart() {
+    let mut host = Host::at(Level::FOURTH);
+    host.back_up_as_0_4(&named(job("/etc /shop")), 1, None);
+    host.back_up_as_0_4(&named(job("/etc /wiki")), 2, None);
+    let sources =
+        ["/etc /shop", "/etc /wiki", "/etc /opt /shop"].map(|paths| host.series(&named(job(paths))).0.0);
+    assert_eq!(sources, [1, 2, 1]);
+}
+
+#[test]
+fn dumps_that_were_kept_apart_do_not_begin_to_expire_each_other() {
+    let (command, pipe) = (named(dump("/stdin", "dump")), named(job("/dev/stdin")));
+    let second_pipe = Job { tags: vec!["pipe-2".into()], ..pipe.clone() };
+    let dated = |name: &str| named(job(&format!("/{name}.sql")));
+    for level in [Level::FOURTH, Level::NEWEST] {
+        for (earlier, now) in [
+            ([(&command, 1, Some(7)), (&command, 1, Some(8))], &command),
+            ([(&pipe, 1, Some(7)), (&pipe, 2, Some(8))], &pipe),
+            ([(&pipe, 1, Some(7)), (&second_pipe, 2, Some(8))], &pipe),
+            (
+                [(&dated("shop-20270103"), 1, None), (&dated("wiki-20270103"), 2, None)],
+                &dated("shop-20270104"),
+            ),
+        ] {
+            let mut host = Host::at(Level::FOURTH);
+            earlier.into_iter().for_each(|(job, source, feeder)| host.back_up_as_0_4(job, source, feeder));
+            host.level = level;
+            (0..3).for_each(|_| assert!(host.series(now).1.is_some()));
+            assert_eq!(host.left_by_keep_last(), [1, 2, 3, 4, 5]);
+        }
+    }
+}
