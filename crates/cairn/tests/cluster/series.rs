@@ -57,8 +57,8 @@ fn jobs_and_clones_expire_only_their_own_snapshots() -> Result<()> {
         &[source, "--machine", "clone"],
         &[source, "--job", "nightly"],
         &[source, "--job", "nightly", "--machine", "clone"],
-        &[dump, "--", "echo", "shop"],
-        &[dump, "--", "echo", "wiki"],
+        &["--job", "db", dump, "--", "echo", "shop"],
+        &["--job", "db", dump, "--", "echo", "wiki"],
     ];
     let night = || jobs.iter().map(|args| back_up(&host, 0, args)).collect::<Result<Vec<_>>>();
     let (_, second) = (night()?, night()?);
@@ -78,14 +78,13 @@ fn a_wildcard_over_ten_thousand_customers_keeps_its_parent_and_expires() -> Resu
     }
     let night = || -> Result<Value> {
         let names = fs::read_dir(&home)?.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>>>()?;
-        Process::run(host.command(&["backup", "--json"]).args(names).current_dir(&home))?.ok()?.json()
+        Process::run(host.command(&["backup", "--json", "--job", "homes"]).args(names).current_dir(&home))?.ok()?.json()
     };
-    let first = night()?;
+    night()?;
     write(&home.join("newcomer"), b"new")?;
     let second = night()?;
     fs::remove_file(home.join("customer-7"))?;
     let third = night()?;
-    assert!(second["job"] == first["job"] && third["job"] == first["job"]);
     assert!(third["bytes_read"].as_u64() <= Some(3), "{third}");
     assert_eq!(keep_last(&cluster, "1")?, [second["snapshot"].clone(), third["snapshot"].clone()]);
     // Forgetting the last snapshot of the customer who left accepts that loss.
@@ -242,67 +241,13 @@ fn a_command_in_two_folders_and_unnamed_pipes_expire_nothing_of_each_other() -> 
     for name in ["shop", "wiki"] {
         let folder = cluster.path(name);
         fill(&folder)?;
-        Process::run(host.command(&["backup", "--stdin-from-command", "--", "pwd"]).current_dir(&folder))?
+        Process::run(host.command(&["backup", "--job", "db", "--stdin-from-command", "--", "pwd"]).current_dir(&folder))?
             .ok()?;
         let mut piped = host.command(&["backup", "/dev/stdin"]);
         let output = piped.stdin(fs::File::open(folder.join("sub/file"))?).output()?;
         assert!(output.status.success() && String::from_utf8(output.stderr)?.contains("--job"));
     }
     assert_eq!(keep_last(&cluster, "1")?.len(), 4);
-    Ok(())
-}
-
-/// Runs each line on each night, in a session of its own as cron does, with a backup of the job `dumps` as `"$@"`.
-/// The lines dump `shop` and `blog`, and find the night in `$NIGHT`.
-fn expire_nightly_dumps(lines: &[&str], path: &str, nights: &[&str]) -> Result<()> {
-    // systemd's variable is known to change with each run. Any other may name the database, so it keeps the day before.
-    for (variable, nights_kept) in [("INVOCATION_ID", &nights[nights.len() - 1..]), ("NIGHT", nights)] {
-        let (cluster, host) = one_host()?;
-        let backup = host.command(&["backup", "--job", "dumps"]);
-        for (night, line) in nights.iter().flat_map(|night| lines.iter().map(move |line| (night, line))) {
-            let (mut cron, line) = (Command::new("setsid"), line.replace("NIGHT", variable));
-            cron.args(["--wait", "sh", "-ec", &line, "sh"]).arg(backup.get_program()).args(backup.get_args());
-            cron.envs(backup.get_envs().filter_map(|(name, value)| Some((name, value?))));
-            Process::run(cron.env(variable, night))?.ok()?;
-        }
-        let runs =
-            field(&host.json(&["job", "list"])?, "runs").into_iter().map(|runs| field(&runs, "result").len());
-        assert_eq!(Vec::from_iter(runs), [nights.len(); 2], "{variable}: {lines:?}");
-        let dump = |id: &Value| Ok(host.run(&["dump", id.as_str().unwrap_or_default(), path])?.ok()?.stdout);
-        let kept: Vec<_> = keep_last(&cluster, "1")?.iter().map(dump).collect::<Result<_>>()?;
-        let dumps =
-            nights_kept.iter().flat_map(|night| ["shop", "blog"].map(|name| format!("{name} {night}\n")));
-        assert_eq!(kept, Vec::from_iter(dumps), "{variable}: {lines:?}");
-    }
-    Ok(())
-}
-
-#[test]
-fn pipes_that_one_script_feeds_to_one_job_expire_only_their_own_earlier_nights() -> Result<()> {
-    let line =
-        r#"for db in shop blog; do echo $db $NIGHT | "$@" /dev/stdin --tag $(date +%FT%T); sleep 1; done"#;
-    expire_nightly_dumps(&[line], "/dev/stdin", &["monday", "tuesday"])
-}
-
-#[test]
-fn pipes_of_two_cron_lines_through_a_filter_or_over_ssh_expire_only_their_own_earlier_nights() -> Result<()> {
-    let filter = r#"for db in shop blog; do echo $db $NIGHT | timeout 1h "$@" --label $NIGHT --stdin-from-command -- cat; done"#;
-    let lines = [r#"echo shop $NIGHT | "$@" /dev/stdin"#, r#"echo blog $NIGHT | "$@" /dev/stdin"#];
-    let remote = r#"for db in shop blog; do echo $db $NIGHT | setsid --wait "$@" /dev/stdin; done"#;
-    expire_nightly_dumps(&[filter], "/stdin", &["monday", "tuesday"])?;
-    expire_nightly_dumps(&lines, "/dev/stdin", &["monday", "tuesday"])?;
-    expire_nightly_dumps(&[remote], "/dev/stdin", &["tuesday"])
-}
-
-#[test]
-fn commands_that_differ_in_their_environment_expire_only_their_own_dumps() -> Result<()> {
-    let (cluster, host) = one_host()?;
-    for (night, database) in [("1", "shop"), ("1", "wiki"), ("2", "shop"), ("2", "wiki")] {
-        let mut dump = host.command(&["backup", "--stdin-from-command", "--", "printenv", "PGDATABASE"]);
-        dump.envs([("PGDATABASE", database), ("INVOCATION_ID", night), ("PGPASSWORD", night)]);
-        Process::run(&mut dump)?.ok()?;
-    }
-    assert_eq!(keep_last(&cluster, "1")?.len(), 2);
     Ok(())
 }
 
@@ -429,45 +374,36 @@ fn a_job_whose_fifo_was_missing_for_a_night_is_cleared_by_its_next_run() -> Resu
 }
 
 #[test]
-fn pipes_in_a_row_whose_callers_are_out_of_sight_are_kept_apart() -> Result<()> {
-    let (cluster, host) = one_host()?;
-    for line in [r#"exec "$@" <(echo shop)"#, r#"exec "$@" <(echo blog)"#] {
-        as_cron(&cluster, &host, line)?.ok()?;
-    }
-    assert_eq!(keep_last(&cluster, "1")?.len(), 2);
-    Ok(())
-}
-
-#[test]
-fn dumps_that_share_a_series_expire_only_those_of_the_same_feeder() -> Result<()> {
-    for (line, path) in [
-        (r#"echo $DATABASE | "$@" /dev/stdin"#, "/dev/stdin"),
-        (r#"echo $DATABASE | "$@" srv /dev/stdin"#, "/dev/stdin"),
-        (r#""$@" --stdin-from-command -- printenv DATABASE </dev/null"#, "/stdin"),
+fn a_pipe_expires_nothing_until_it_is_trusted() -> Result<()> {
+    for line in [
+        r#"echo $RANDOM | "$@" /dev/stdin"#,
+        r#"echo $RANDOM | "$@" srv /dev/stdin"#,
+        r#"echo $RANDOM | "$@" --stdin-from-command -- cat"#,
+        r#""$@" <(echo $RANDOM)"#,
     ] {
         let (cluster, host) = one_host()?;
         write(&cluster.path("srv/rows"), b"rows")?;
-        for database in ["shop", "blog", "shop", "blog"] {
-            Process::run(cron(&cluster, &host, line).env("DATABASE", database))?.ok()?;
+        for _ in 0..2 {
+            let said = as_cron(&cluster, &host, line)?.ok()?.stderr;
+            assert!(said.contains("will expire no other") && said.contains("--trust-pipe"), "{line}: {said}");
         }
-        let dump = |id: &Value| Ok(host.run(&["dump", id.as_str().unwrap_or_default(), path])?.ok()?.stdout);
-        let kept: Vec<_> = keep_last(&cluster, "1")?.iter().map(dump).collect::<Result<_>>()?;
-        assert_eq!(kept, ["shop\n", "blog\n"], "{line}");
+        assert_eq!(keep_last(&cluster, "1")?.len(), 2, "{line}");
+        let trusted = as_cron(&cluster, &host, &line.replace(r#""$@""#, r#""$@" --trust-pipe"#))?.ok()?;
+        assert_eq!(keep_last(&cluster, "1")?, [trusted.json()?["snapshot"].clone()], "{line}");
     }
     Ok(())
 }
 
 #[test]
-fn pipes_beside_folders_are_kept_apart_in_a_loop_and_with_no_caller_in_sight() -> Result<()> {
-    let in_a_loop = r#"for name in shop blog; do echo $name | "$@" srv /dev/stdin; done"#;
-    let unseen = r#"exec "$@" srv <(echo $RANDOM)"#;
-    for lines in [&[in_a_loop][..], &[unseen; 2]] {
-        let (cluster, host) = one_host()?;
-        write(&cluster.path("srv/rows"), b"rows")?;
-        for line in lines {
-            as_cron(&cluster, &host, line)?.ok()?;
+fn a_command_expires_its_earlier_dumps_only_under_a_name_and_whoever_calls_it() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    for (name, kept) in [(&[][..], 2), (&["--job", "db"], 3)] {
+        for night in ["1", "2"] {
+            let args = [&["backup"], name, &["--stdin-from-command", "--", "echo", "rows"]].concat();
+            let said = Process::run(host.command(&args).env("BUILD_ID", night))?.ok()?.stderr;
+            assert_eq!(said.contains("add --job NAME"), name.is_empty(), "{said}");
         }
-        assert_eq!(keep_last(&cluster, "1")?.len(), 2, "{lines:?}");
+        assert_eq!(keep_last(&cluster, "1")?.len(), kept);
     }
     Ok(())
 }

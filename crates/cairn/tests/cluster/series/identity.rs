@@ -40,13 +40,13 @@ fn a_first_run_without_its_list_is_mended_by_the_next() -> Result<()> {
 }
 
 #[test]
-fn unnamed_dumps_through_a_named_pipe_or_into_one_command_expire_nothing_of_each_other() -> Result<()> {
+fn dumps_through_a_named_pipe_or_into_one_command_expire_nothing_of_each_other() -> Result<()> {
     let (cluster, host) = one_host()?;
     let pipe = cluster.path("pipe");
     Process::run(Command::new("mkfifo").arg(&pipe))?.ok()?;
-    // The two nights without input are as cron runs them, and share a series.
-    for input in ["shop", "wiki", "", ""] {
-        let mut command = host.command(&["backup", "--stdin-from-command", "--", "cat"]);
+    // The two nights without input are as cron runs them, and only those expire anything.
+    for input in ["", "", "shop", "wiki"] {
+        let mut command = host.command(&["backup", "--job", "db", "--stdin-from-command", "--", "cat"]);
         let mut backup = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
         backup.stdin.take().expect("it is piped").write_all(input.as_bytes())?;
         assert!(backup.wait()?.success());

@@ -58,8 +58,9 @@ fn days_left(retention: &Retention, verdict: &Verdict, now: Timestamp) -> u64 {
         Reason::Yearly => u64::from(policy.keep_yearly) * 365,
         Reason::Within => policy.keep_within.as_secs() / DAY.as_secs(),
         Reason::Parent => 0,
-        Reason::OnHold | Reason::NoRule => u64::MAX,
-        Reason::Loss | Reason::Fullest | Reason::Held | Reason::Feeder => 30,
+        Reason::Floor => retention.daily_floor.into(),
+        Reason::OnHold | Reason::NoRule | Reason::Mixed | Reason::Unproven => u64::MAX,
+        Reason::Loss | Reason::Fullest | Reason::Held => 30,
     });
     days_kept
         .max()

@@ -9,10 +9,7 @@ use cairn_core::{SnapshotId, Timestamp};
 use cairn_format::series::STEEP_FALL;
 use cairn_ledger::Rules;
 
-use super::{
-    feeders,
-    rules::{self, Dated, Reason},
-};
+use super::rules::{self, Dated, Reason};
 
 /// The snapshots to keep, out of one series' `history`, oldest first.
 ///
@@ -77,7 +74,6 @@ fn keep_among(policy: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Sna
             reasons.extend((!reasons.contains(&Reason::Held)).then_some(Reason::Held));
         }
     }
-    feeders::keep_others(history, &mut kept);
     kept
 }
 

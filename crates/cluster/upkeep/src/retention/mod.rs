@@ -1,8 +1,9 @@
 //! Expiry of snapshots by policy. Each job's series is judged apart.
 
-mod feeders;
+mod floor;
 mod holds;
 mod rules;
+mod unproven;
 
 use cairn_core::{Level, Result, SnapshotId, Timestamp};
 use cairn_format::snapshot::Public;
@@ -11,7 +12,7 @@ use cairn_ledger::{
 };
 
 pub use self::rules::{Reason, counts, time_zone};
-use self::{holds::keep, rules::Dated};
+use self::rules::Dated;
 use crate::clock::agreed_time;
 
 /// Keeps one ledger command small.
@@ -70,21 +71,26 @@ pub fn plan(
         let mut history = history.to_vec();
         sort_by_age(&mut history, |(snapshot, _)| &snapshot.record);
         let dated = history.iter().map(|(snapshot, wholeness)| {
-            let Public { is_flawed, emptied_paths, comparison, .. } = snapshot.public();
+            let Public { is_flawed, emptied_paths, comparison, expires_nothing: doubt, .. } = snapshot.public();
             // A record of level 1 doesn't say what it lacks, but its size shows.
             let emptied_paths =
                 emptied_paths.max(u32::from(snapshot.record.version() == 1 && snapshot.bytes == 0));
             let (id, time, is_damaged) =
                 (snapshot.id, snapshot.record.time, *wholeness == Wholeness::Damaged);
             let (writer, bytes) = (snapshot.record.writer, snapshot.bytes);
-            Dated { id, writer, time, is_damaged, is_flawed, emptied_paths, bytes, comparison }
+            Dated { id, writer, time, is_damaged, is_flawed, emptied_paths, bytes, comparison, doubt }
         });
+        let dated = Vec::from_iter(dated);
         let (host, source) = history_of(&history[0].0);
         let rules = retention.rules_for(Scope::Job(host, source));
         // The dates must agree, since the series may have run again after the ledger was asked.
         let has_ended = retention.silent.contains(&(host, source))
             && history.last().is_some_and(|(newest, _)| now.since(newest.record.time) >= rules.end_after);
-        let mut kept = if has_ended { Default::default() } else { keep(rules, &Vec::from_iter(dated), now) };
+        let is_confirmed = retention.confirmed.contains(&(host, source));
+        let mut kept = if has_ended { Default::default() } else { unproven::keep(rules, &dated, is_confirmed, now) };
+        for id in floor::keep(retention.daily_floor, rules, &dated, now) {
+            kept.entry(id).or_insert_with(|| vec![Reason::Floor]);
+        }
         // Until a loss is assessed, any of the newer snapshots may turn out to be damaged.
         let is_in_doubt = history.iter().any(|(_, wholeness)| *wholeness == Wholeness::Unassessed);
         for (snapshot, wholeness) in history {

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use cairn_core::{SnapshotId, Timestamp, WriterId};
-use cairn_format::series::Comparison;
+use cairn_format::series::{Comparison, Doubt};
 use cairn_ledger::Rules;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,8 @@ pub struct Dated {
     pub bytes: u64,
     /// `None` below level 3.
     pub comparison: Option<Comparison>,
+    /// Why it expires nothing.
+    pub doubt: Option<Doubt>,
 }
 
 impl Dated {
@@ -75,13 +77,17 @@ pub enum Reason {
     Parent,
     /// Only a burst of later snapshots has pushed it out of the last ones.
     Pace,
-    /// A snapshot of the next day or less is kept, but was fed by something else.
-    Feeder,
+    /// Its job has held dumps that may differ.
+    Mixed,
+    /// Only snapshots that expire nothing have taken its place.
+    Unproven,
+    /// It is the first of one of the last days.
+    Floor,
 }
 
 impl Reason {
     /// Snapshots that share a period compete for one place. Weeks start on Monday.
-    fn period(self, snapshot: &Dated, zone: &TimeZone) -> i64 {
+    pub(super) fn period(self, snapshot: &Dated, zone: &TimeZone) -> i64 {
         let time =
             i64::try_from(snapshot.time.0).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
         let time = time.unwrap_or(jiff::Timestamp::MAX);
@@ -129,7 +135,9 @@ impl fmt::Display for Reason {
             Self::NoRule => "no rule applies",
             Self::Parent => "a running backup follows it",
             Self::Pace => "the later ones came faster than the job used to run",
-            Self::Feeder => "a later one that is kept may hold another dump",
+            Self::Mixed => "its job has held dumps that may differ",
+            Self::Unproven => "the later ones expire nothing",
+            Self::Floor => "first of its day",
             Self::Daily => "daily",
             Self::Weekly => "weekly",
             Self::Monthly => "monthly",
