@@ -42,7 +42,7 @@ pub struct Cover {
     pub held: SnapshotId,
 }
 
-/// A part that had more not long ago. It shows a loss that comes a little each night.
+/// A part that has had more. It shows a loss that comes a little each night.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Peak {
     pub path: Vec<u8>,

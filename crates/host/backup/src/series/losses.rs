@@ -4,7 +4,6 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     os::unix::ffi::OsStrExt,
     path::Path,
-    time::Duration,
 };
 
 use cairn_core::{SnapshotId, Timestamp};
@@ -18,15 +17,13 @@ use super::{
     survey::{Surveyed, is_within},
 };
 
-/// A part is compared with the most that it had within this time.
-const PEAK_LASTS: Duration = Duration::from_secs(31 * 86_400);
 /// A smaller output of a command may well halve from night to night.
 const LARGE_DUMP_BYTES: u64 = 64 << 10;
 
 /// Amounts that differ by less than one part in this many are as good as each other.
 const NEAR: u64 = 16;
 
-/// A part's bytes and its files each have their peaks.
+/// A part's bytes and its files each have their peak.
 #[derive(Clone, Copy)]
 enum Measure {
     Bytes,
@@ -52,20 +49,6 @@ impl Measure {
     fn comes_near(self, totals: Totals, most: Totals) -> bool {
         self.of(totals) >= self.of(most) - self.of(most) / NEAR
     }
-
-    /// The highest of `known`, which has the oldest first, then the highest after that, and so on. Each takes over when the
-    /// one before is too old. Lower steps that are near each other are joined, which errs towards a loss.
-    fn stairs(self, known: &[(Totals, Timestamp)]) -> Vec<(Totals, Timestamp)> {
-        let mut stairs = Vec::<(Totals, Timestamp)>::new();
-        for &(totals, time) in known {
-            while stairs.pop_if(|(last, _)| self.of(*last) <= self.of(totals)).is_some() {}
-            match &mut stairs[..] {
-                [_, .., last] if self.comes_near(totals, last.0) => *last = (self.take(totals, last.0), time),
-                _ => stairs.push((totals, time)),
-            }
-        }
-        stairs
-    }
 }
 
 /// What a snapshot's record says of its losses, and passes on to the next.
@@ -73,7 +56,7 @@ impl Measure {
 pub(super) struct Judgement {
     /// The earlier ones that aren't mended, and then tonight's.
     pub losses: Vec<Loss>,
-    /// Each part's highest come before any part's lower ones, and among those the deepest fall comes first.
+    /// The deepest fall comes first.
     pub peaks: Vec<Peak>,
     pub covers: BTreeSet<Cover>,
     has_declined: bool,
@@ -81,7 +64,6 @@ pub(super) struct Judgement {
 
 struct Judge<'a> {
     survey: &'a Survey,
-    now: Timestamp,
     /// Each part's own totals, before and now, so that a large disk can't hide the loss of what it is mounted on.
     own: BTreeMap<&'a Path, [Totals; 2]>,
     /// The named paths that lead through a symlink tonight.
@@ -96,7 +78,7 @@ impl Survey {
     /// `saved` is the whole of the new snapshot.
     pub(super) fn judge(&self, saved: Totals, now: Timestamp) -> Judgement {
         let Some(before) = &self.before else { return Judgement::default() };
-        let (judge, hold) = (Judge::new(self, before, now), Hold { snapshot: before.id, since: now });
+        let (judge, hold) = (Judge::new(self, before), Hold { snapshot: before.id, since: now });
         let mut losses = before.private.contents.losses.clone();
         losses.retain_mut(|loss| loss.had == Loss::UNNAMED || judge.still_lacks(loss));
         let mut judgement = Judgement { losses, ..Judgement::default() };
@@ -104,7 +86,6 @@ impl Survey {
         for peak in &before.surroundings.peaks {
             peaks.entry(as_path(&peak.path)).or_default().push(peak);
         }
-        let mut ranked = Vec::new();
         for (&path, &[had, has]) in &judge.own {
             let earlier = peaks.remove(path).unwrap_or_default();
             if had.files == 0 && earlier.is_empty() {
@@ -114,7 +95,7 @@ impl Survey {
             if judge.still_lacks(&mut night) && had.files > 0 {
                 judgement.losses.push(night.clone());
             }
-            ranked.extend(judge.follow_decline(before, night, earlier, &mut judgement));
+            judge.follow_decline(before, night, earlier, &mut judgement);
         }
         let whole = Totals { files: before.details.files, bytes: before.details.bytes };
         if self.parts.values().any(|part| part.totals[0].is_none()) && self.has_fallen(saved, whole) {
@@ -124,9 +105,8 @@ impl Survey {
         let depth = |peak: &Peak| {
             share(peak.left.bytes, peak.most.bytes).min(share(peak.left.files, peak.most.files))
         };
-        ranked.sort_by_key(|(rank, peak)| (*rank, depth(peak)));
+        judgement.peaks.sort_by_key(depth);
         judgement.covers = judge.covers(before, &judgement.losses);
-        judgement.peaks = ranked.into_iter().map(|(_, peak)| peak).collect();
         judgement
     }
 
@@ -166,7 +146,7 @@ impl Survey {
 }
 
 impl<'a> Judge<'a> {
-    fn new(survey: &'a Survey, before: &'a Past, now: Timestamp) -> Self {
+    fn new(survey: &'a Survey, before: &'a Past) -> Self {
         let own = survey.own_totals();
         let links = survey.layout.links.iter().map(|(named, _)| &**named).collect();
         let were_mounted = BTreeSet::from_iter(before.private.mounts.iter().map(|point| as_path(point)));
@@ -176,7 +156,7 @@ impl<'a> Judge<'a> {
             survey.mounts.difference(&survey.unmounted).chain(passing).map(|it| &**it).collect();
         let covers =
             before.surroundings.covers.iter().map(|cover| (as_path(&cover.point), cover.held)).collect();
-        Self { survey, now, own, links, were_mounted, covers, mounted }
+        Self { survey, own, links, were_mounted, covers, mounted }
     }
 
     fn is_there(&self, path: &Path) -> bool {
@@ -229,34 +209,25 @@ impl<'a> Judge<'a> {
             .collect()
     }
 
-    /// Compares a part with its peaks, also if it has a loss already: the snapshot that is held for that may be a remnant.
-    /// Returns the peaks to pass on, each with how many are higher.
-    fn follow_decline(
-        &self,
-        before: &Past,
-        night: Loss,
-        earlier: Vec<&Peak>,
-        judgement: &mut Judgement,
-    ) -> Vec<(usize, Peak)> {
+    /// Compares a part with the most that it has had since a loss of it was last accepted, however long ago that was. It does so
+    /// also if the part has a loss already: the snapshot that is held for that may be a remnant.
+    fn follow_decline(&self, before: &Past, night: Loss, earlier: Vec<&Peak>, judgement: &mut Judgement) {
         let Loss { ref path, had, has, hold, .. } = night;
         // Other totals than were left mean that a part has come or gone within this one.
-        let earlier =
-            earlier.iter().filter(|peak| peak.left == had && self.now.since(peak.time) <= PEAK_LASTS);
-        let mut known = Vec::from_iter(earlier.map(|peak| (peak.most, peak.time)));
-        known.sort_by_key(|&(_, time)| time);
-        known.push((had, before.time));
-        let mut peaks = Vec::new();
+        let earlier = earlier.iter().filter(|peak| peak.left == had);
+        let known = earlier.map(|peak| (peak.most, peak.time)).chain([(had, before.time)]);
         for measure in [Measure::Bytes, Measure::Files] {
-            let mut stairs = measure.stairs(&known);
-            stairs.retain(|&(most, _)| measure.of(has) < measure.of(most));
-            for (rank, &(most, time)) in stairs.iter().enumerate() {
-                let peak = Peak { path: path.clone(), most, time, left: has };
-                if peaks.iter().all(|(_, other)| *other != peak) {
-                    peaks.push((rank, peak));
-                }
+            let highest = known.clone().max_by_key(|&(most, time)| (measure.of(most), time));
+            let Some((most, time)) = highest.filter(|&(most, _)| measure.of(has) < measure.of(most)) else {
+                continue;
+            };
+            let peak = Peak { path: path.clone(), most, time, left: has };
+            if judgement.peaks.last() != Some(&peak) {
+                judgement.peaks.push(peak);
             }
-            let has_fallen = |most| self.survey.has_fallen(measure.take(most, has), most);
-            let Some(&(most, time)) = stairs.first().filter(|(most, _)| has_fallen(*most)) else { continue };
+            if !self.survey.has_fallen(measure.take(most, has), most) {
+                continue;
+            }
             let losses = &mut judgement.losses;
             if losses.iter().any(|loss| loss.path == *path && measure.comes_near(loss.had, most)) {
                 continue;
@@ -269,7 +240,6 @@ impl<'a> Judge<'a> {
             }
             judgement.has_declined = true;
         }
-        peaks
     }
 }
 

@@ -206,7 +206,7 @@ fn a_loss_in_two_steps_holds_the_whole_as_well_as_the_remnant() {
 }
 
 #[test]
-fn a_part_is_lost_whenever_it_is_under_a_quarter_of_its_most_in_31_days() {
+fn a_part_is_lost_whenever_it_is_under_a_quarter_of_the_most_that_it_ever_had() {
     let month = |first| [first].into_iter().chain([100; 29]);
     let mut rng = fastrand::Rng::with_seed(1);
     let mut wander = || {
@@ -215,13 +215,15 @@ fn a_part_is_lost_whenever_it_is_under_a_quarter_of_its_most_in_31_days() {
         Vec::from_iter((0..90).scan(1 << 30, step))
     };
     let mut courses = vec![Vec::from_iter(month(101).chain([45, 20, 12])), vec![100, 0, 26, 7]];
+    // One percent a night takes 138 nights.
+    courses.push(Vec::from_iter(std::iter::successors(Some(1 << 30), |bytes| Some(bytes / 100 * 99)).take(150)));
     courses.extend((0..20).map(|_| wander()));
     for course in courses {
         let (mut host, job) = (Host::at(Level::THIRD), job("/www"));
         for (day, &bytes) in course.iter().enumerate() {
-            let most = course[day.saturating_sub(31)..=day].iter().max().unwrap();
+            let most = course[..=day].iter().max().unwrap();
             let losses = host.night(&job, &found(&[("/www/a", bytes)]));
-            assert!(bytes * 4 >= *most || !losses.is_empty(), "day {day} of {course:?}");
+            assert_eq!(bytes * 4 < *most, !losses.is_empty(), "day {day} of {course:?}");
         }
     }
 }
