@@ -46,7 +46,7 @@ pub enum Doubt {
 
 impl Doubt {
     /// Whether a series is [mixed](Self::Mixed), unless that has been confirmed. Give each snapshot's doubt and
-    /// [feeder](Comparison::feeder), newest first.
+    /// [feeder](Comparison::feeder), the newest backup's first.
     ///
     /// A host that records no feeders has looked at the earlier ones, and says in its own snapshot what it found.
     pub fn is_mixed(mut snapshots: impl Iterator<Item = (Option<Self>, Option<u64>)>) -> bool {

@@ -100,6 +100,7 @@ async fn by_rules(args: &Args, context: &Context, ledger: &LedgerClient) -> Resu
             *rules = args.rules.over(Rules { time_zone: rules.time_zone.take(), ..Rules::default() });
         }
         rules.silent.clear();
+        rules.daily_floor = 0;
         ensure!(
             rules.can_expire(),
             Invalid,

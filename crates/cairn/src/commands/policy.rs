@@ -37,7 +37,7 @@ enum Action {
     /// Change the settings named, and keep the others. A count of 0 removes its rule
     #[command(arg_required_else_help = true)]
     Set(Box<Settings>),
-    /// Stop expiring and collecting. The lock and a longer grace period stay. With --host, only drop that host's or job's own rules
+    /// Stop expiring and collecting. The lock, the daily floor and a longer grace period stay. With --host, only drop that host's or job's own rules
     Clear(Whose),
 }
 
@@ -48,6 +48,9 @@ struct Settings {
     /// Expire all snapshots of a job that hasn't run for this long, such as 180d. 0s is never [default: 0s]
     #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
     end_after: Option<Duration>,
+    /// Whatever the rules, keep each job's first snapshot of each of the last N days. Only the admin may set it [default: 7]
+    #[arg(long, value_name = "N", conflicts_with = "host")]
+    daily_floor: Option<u32>,
     #[command(flatten)]
     whose: Whose,
     /// How often to expire and collect [default: 24h, once there is a rule]
@@ -169,8 +172,17 @@ async fn set(
     before: &Retention,
     context: &Context,
 ) -> Result<Vec<Command>> {
-    let &Settings { ref rules, end_after, ref whose, collect_every, collect_at, grace, lock, max_backups } =
-        settings;
+    let &Settings {
+        ref rules,
+        end_after,
+        daily_floor,
+        ref whose,
+        collect_every,
+        collect_at,
+        grace,
+        lock,
+        max_backups,
+    } = settings;
     ensure!(
         collect_every.is_none_or(|every| every >= SHORTEST_INTERVAL),
         Invalid,
@@ -210,11 +222,16 @@ async fn set(
         ..policy
     };
     let mut commands = Vec::from_iter(lock.map(Command::SetLock));
+    if daily_floor.is_some() {
+        context.ledger_of_level(Level::FIFTH).await?;
+    }
+    commands.extend(daily_floor.filter(|&days| days >= before.daily_floor).map(Command::SetDailyFloor));
     if !new_rules.is_empty() && policy.grace() > stored.grace() {
         commands.push(Command::SetPolicy(Policy { grace, ..stored }));
     }
     commands.extend(new_rules);
     commands.extend((policy != stored).then_some(Command::SetPolicy(policy)));
+    commands.extend(daily_floor.filter(|&days| days < before.daily_floor).map(Command::SetDailyFloor));
     Ok(commands)
 }
 
@@ -240,6 +257,7 @@ fn show(
     let grace = units::duration(policy.grace());
     let mut report = json!({
         "own_rules": Vec::from_iter(own_json),
+        "daily_floor": retention.daily_floor,
         "collect_every": every,
         "collect_at": policy.collect_at.map(hours::describe),
         "grace": grace,
@@ -258,6 +276,9 @@ fn show(
         for (host, job, rules) in own {
             let job = job.map_or(String::new(), |job| format!(", job {job}"));
             keep += &format!("\n         host {host}{job}: {}", rules::describe(rules));
+        }
+        if retention.can_expire() && retention.daily_floor > 0 {
+            keep += &format!("\n         and the first of each of the last {} days", retention.daily_floor);
         }
         let collect = every.map_or("only by `cairn gc`".into(), |every| {
             let zone = retention.fleet.time_zone.as_deref().unwrap_or("UTC");

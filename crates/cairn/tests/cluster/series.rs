@@ -78,7 +78,9 @@ fn a_wildcard_over_ten_thousand_customers_keeps_its_parent_and_expires() -> Resu
     }
     let night = || -> Result<Value> {
         let names = fs::read_dir(&home)?.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>>>()?;
-        Process::run(host.command(&["backup", "--json", "--job", "homes"]).args(names).current_dir(&home))?.ok()?.json()
+        Process::run(host.command(&["backup", "--json", "--job", "homes"]).args(names).current_dir(&home))?
+            .ok()?
+            .json()
     };
     night()?;
     write(&home.join("newcomer"), b"new")?;
@@ -241,8 +243,11 @@ fn a_command_in_two_folders_and_unnamed_pipes_expire_nothing_of_each_other() -> 
     for name in ["shop", "wiki"] {
         let folder = cluster.path(name);
         fill(&folder)?;
-        Process::run(host.command(&["backup", "--job", "db", "--stdin-from-command", "--", "pwd"]).current_dir(&folder))?
-            .ok()?;
+        Process::run(
+            host.command(&["backup", "--job", "db", "--stdin-from-command", "--", "pwd"])
+                .current_dir(&folder),
+        )?
+        .ok()?;
         let mut piped = host.command(&["backup", "/dev/stdin"]);
         let output = piped.stdin(fs::File::open(folder.join("sub/file"))?).output()?;
         assert!(output.status.success() && String::from_utf8(output.stderr)?.contains("--job"));

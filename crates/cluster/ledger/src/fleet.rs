@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cairn_core::{HostId, Principal, Result, SourceId, Timestamp};
-use cairn_format::snapshot::Uploaded;
+use cairn_format::{series::Doubt, snapshot::Uploaded};
 use serde::{Deserialize, Serialize};
 
 use crate::{Host, Job, Ledger, Snapshot, Wholeness, leader_rpc, queries::Query};
@@ -13,10 +13,13 @@ use crate::{Host, Job, Ledger, Snapshot, Wholeness, leader_rpc, queries::Query};
 pub struct Trouble {
     /// When its last run failed.
     pub failed: Option<Timestamp>,
-    /// Its last snapshot lacks files, or is damaged.
+    /// Its last snapshot lacks files or is damaged, or it is mixed.
     pub is_incomplete: bool,
     /// It has made no snapshot for too long.
     pub is_old: bool,
+    /// It expires nothing, as it has held [dumps that may differ](Doubt::Mixed).
+    #[serde(default)]
+    pub is_mixed: bool,
 }
 
 /// When a backup counts as old.
@@ -32,7 +35,7 @@ impl Ledger {
     pub fn fleet(&self, age: Age) -> Vec<(Host, Trouble, Uploaded)> {
         let of_host = |host: &Host| {
             let is_old = host.last_success.is_some_and(|time| age.now.since(time) > age.old_after);
-            let mut sum = Trouble { failed: host.last_failure, is_incomplete: false, is_old };
+            let mut sum = Trouble { failed: host.last_failure, is_old, ..Trouble::default() };
             let mut uploaded = Uploaded::default();
             for source in self.sources(host.id) {
                 uploaded += self.last_uploaded(host.id, source);
@@ -40,6 +43,7 @@ impl Ledger {
                 sum.failed = sum.failed.max(trouble.failed);
                 sum.is_incomplete |= trouble.is_incomplete;
                 sum.is_old |= trouble.is_old;
+                sum.is_mixed |= trouble.is_mixed;
             }
             (host.clone(), sum, uploaded)
         };
@@ -77,9 +81,16 @@ impl Ledger {
             });
             has_loss || public.is_flawed || self.snapshots().wholeness(snapshot) == Wholeness::Damaged
         };
+        let signs = |snapshot: &Snapshot| {
+            let public = snapshot.public();
+            (public.expires_nothing, public.comparison.and_then(|comparison| comparison.feeder))
+        };
+        let is_mixed = !job.is_some_and(|job| job.is_confirmed)
+            && Doubt::is_mixed(newest.into_iter().chain(self.snapshots().series(host, source)).map(signs));
         Trouble {
             failed: job.and_then(Job::failure),
-            is_incomplete: newest.is_some_and(lacks_something),
+            is_mixed,
+            is_incomplete: is_mixed || newest.is_some_and(lacks_something),
             is_old: newest.is_some() && job.is_some_and(|job| job.is_overdue(age.now, age.old_after)),
         }
     }

@@ -99,12 +99,16 @@ impl Connection {
 
     /// For questions that a leader of an earlier release doesn't know.
     pub async fn ledger_of_third_level(&self) -> Result<LedgerClient> {
+        self.ledger_of_level(Level::THIRD).await
+    }
+
+    pub async fn ledger_of_level(&self, needed: Level) -> Result<LedgerClient> {
         let ledger = self.ledger()?;
         let level = ledger.map().await?.level;
         ensure!(
-            level >= Level::THIRD,
+            level >= needed,
             LevelTooLow,
-            "this needs format level 3, and the cluster is at {level}; see `cairn level`"
+            "this needs format level {needed}, and the cluster is at {level}; see `cairn level`"
         );
         Ok(ledger)
     }

@@ -168,6 +168,7 @@ impl Found {
             "paths": self.label.paths,
             "failed": trouble.failed.is_some(),
             "incomplete": trouble.is_incomplete,
+            "mixed": trouble.is_mixed,
             "old": trouble.is_old,
             "dismissed": job.is_dismissed,
             "runs": job.runs.iter().map(|run| self.run_to_json(run)).collect::<Vec<_>>(),

@@ -7,7 +7,7 @@ mod window;
 
 use std::time::Duration;
 
-use cairn_core::{Result, SourceId, Timestamp, ensure};
+use cairn_core::{Level, Result, SourceId, Timestamp, ensure};
 use cairn_ledger::{Command, fleet::ListedJob};
 use serde_json::json;
 
@@ -43,6 +43,14 @@ enum Action {
     },
     /// Restore a sample of some jobs' newest snapshots, without writing it, and record the result
     Test(test::Args),
+    /// Say that all dumps of a mixed job are one thing, so that they expire each other again
+    ///
+    /// A job is mixed if release 0.4.0 was fed different dumps under its name, or couldn't tell. If they do differ, give each a
+    /// --job of its own instead, and dismiss this one.
+    Confirm {
+        /// Its name, or its id from `cairn job list`
+        job: String,
+    },
     /// Stop a job that won't run again from showing in `cairn status`. Its snapshots stay
     Dismiss {
         /// Its name, or its id from `cairn job list`
@@ -56,7 +64,7 @@ struct Filter {
     /// Only jobs whose last run or test restore failed
     #[arg(long)]
     failed: bool,
-    /// Only jobs that are failed, incomplete or late, or whose test restore failed
+    /// Only jobs that are failed, incomplete, mixed or late, or whose test restore failed
     #[arg(long)]
     troubled: bool,
     /// Only jobs of this name or id
@@ -84,7 +92,8 @@ impl Filter {
 
 pub async fn run(Args { action, host }: Args, context: &Context) -> Result<Exit> {
     let (is_fleet, now) = (means_fleet(context, host.as_deref())?, context.ledger()?.env().wall_clock());
-    let is_about_one = matches!(action, Action::Show { .. } | Action::Dismiss { .. });
+    let is_about_one =
+        matches!(action, Action::Show { .. } | Action::Confirm { .. } | Action::Dismiss { .. });
     ensure!(!(is_fleet && is_about_one), Invalid, "say whose jobs with --host");
     let since = Timestamp(match action {
         Action::Window { within, .. } => {
@@ -122,6 +131,15 @@ pub async fn run(Args { action, host }: Args, context: &Context) -> Result<Exit>
                 jobs = called(jobs, job)?;
             }
             return test::run(args, jobs, host, context).await;
+        }
+        Action::Confirm { job } => {
+            let called = called(jobs, &job)?;
+            let confirm =
+                |job: &Found| Command::ConfirmJob { host: job.listed.host, source: job.listed.source };
+            context.ledger_of_level(Level::FIFTH).await?.change(called.iter().map(confirm).collect()).await?;
+            context.print(&json!({ "confirmed": job }), || {
+                format!("confirmed {job}: its dumps will expire each other")
+            })?
         }
         Action::Dismiss { job } => {
             let called = called(jobs, &job)?;

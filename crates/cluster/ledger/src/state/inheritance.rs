@@ -84,6 +84,7 @@ impl Ledger {
         let merged = own.rules.keys().chain(theirs.rules.keys()).map(|&scope| (scope, longer(scope)));
         let (merged, fleet) = (merged.collect(), longer(Scope::Fleet));
         self.keeping.rules = merged;
+        self.keeping.take_longer_floor(&theirs);
         let grace =
             if their_policy.grace() > own_policy.grace() { their_policy.grace } else { own_policy.grace };
         let policy = Policy { grace, ..fleet.put_counts_in(own_policy) };

@@ -17,6 +17,8 @@ use super::{Job, Ledger, Policy, Remnant, Snapshot};
 /// Every check of a snapshot looks at each hold.
 pub(super) const MAX_HOLDS: usize = 256;
 const MAX_ZONE_BYTES: usize = 64;
+/// Long enough for a break-in on a Friday to be noticed.
+const DEFAULT_DAILY_FLOOR: u32 = 7;
 
 /// A snapshot stays if any rule keeps it. Zero turns a rule off, and with none, every snapshot stays.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
@@ -112,6 +114,12 @@ pub struct Retention {
     /// The snapshots that running backups compare themselves with, and may ask to hold.
     #[serde(default)]
     pub parents: BTreeSet<SnapshotId>,
+    /// The first snapshot of each of this many days stays, whatever the rules.
+    #[n(6)]
+    pub daily_floor: u32,
+    /// The series whose users have said that all their dumps are one thing.
+    #[n(7)]
+    pub confirmed: BTreeSet<(HostId, SourceId)>,
 }
 
 impl Retention {
@@ -143,6 +151,19 @@ pub struct Keeping {
     pub(super) daily_floor: Option<u32>,
 }
 
+impl Keeping {
+    fn daily_floor(&self) -> u32 {
+        self.daily_floor.unwrap_or(DEFAULT_DAILY_FLOOR)
+    }
+
+    /// For a merge of ledgers.
+    pub(super) fn take_longer_floor(&mut self, other: &Self) {
+        if other.daily_floor() > self.daily_floor() {
+            self.daily_floor = other.daily_floor;
+        }
+    }
+}
+
 impl Ledger {
     pub fn holds(&self) -> &Holds {
         &self.keeping.holds
@@ -157,7 +178,7 @@ impl Ledger {
         let stored = &self.keeping.rules;
         let fleet = stored.get(&Scope::Fleet).cloned().unwrap_or_default();
         let mut retention = Retention::of(fleet.with_counts_of(&self.settings().policy));
-        retention.holds = self.holds().clone();
+        (retention.holds, retention.daily_floor) = (self.holds().clone(), self.keeping.daily_floor());
         let open = || self.writers().filter(|writer| writer.closed.is_none());
         let running = BTreeSet::from_iter(open().filter_map(|writer| writer.series()));
         let parents =
@@ -171,6 +192,8 @@ impl Ledger {
             };
             let last_stray =
                 self.hosts.jobs.of_host(host).filter(is_stray).map(|(_, job)| job.last_tried).max();
+            let confirmed = self.hosts.jobs.of_host(host).filter(|(_, job)| job.is_confirmed);
+            retention.confirmed.extend(confirmed.map(|(source, _)| (host, source)));
             retention.own.extend(stored.get(&Scope::Host(host)).map(|own| (Scope::Host(host), own.clone())));
             for source in self.sources(host) {
                 let scope = Scope::Job(host, source);

@@ -11,7 +11,9 @@ use super::rules::{self, Dated, Reason};
 /// Out of one series' `history`, oldest first. Today is one of the `days`. If a day's first is incomplete or in doubt, its first
 /// sound one stays too. A host chooses its imports' dates, so those don't count.
 pub fn keep(days: u32, rules: &Rules, history: &[Dated], now: Timestamp) -> Vec<SnapshotId> {
-    let Some(zone) = rules::time_zone(rules.time_zone.as_deref()).filter(|_| days > 0) else { return Vec::new() };
+    let Some(zone) = rules::time_zone(rules.time_zone.as_deref()).filter(|_| days > 0) else {
+        return Vec::new();
+    };
     let day = |snapshot: &Dated| Reason::Daily.period(snapshot, &zone);
     let today = day(&Dated { time: now, ..Dated::default() });
     let backups = Vec::from_iter(history.iter().filter(|snapshot| !snapshot.is_import()).cloned());

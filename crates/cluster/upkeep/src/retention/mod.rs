@@ -11,8 +11,8 @@ use cairn_ledger::{
     Command, LedgerClient, Retention, Rules, Scope, Snapshot, Wholeness, keeping::GetRetention, sort_by_age,
 };
 
-pub use self::rules::{Reason, counts, time_zone};
 use self::rules::Dated;
+pub use self::rules::{Reason, counts, time_zone};
 use crate::clock::agreed_time;
 
 /// Keeps one ledger command small.
@@ -71,7 +71,8 @@ pub fn plan(
         let mut history = history.to_vec();
         sort_by_age(&mut history, |(snapshot, _)| &snapshot.record);
         let dated = history.iter().map(|(snapshot, wholeness)| {
-            let Public { is_flawed, emptied_paths, comparison, expires_nothing: doubt, .. } = snapshot.public();
+            let Public { is_flawed, emptied_paths, comparison, expires_nothing: doubt, .. } =
+                snapshot.public();
             // A record of level 1 doesn't say what it lacks, but its size shows.
             let emptied_paths =
                 emptied_paths.max(u32::from(snapshot.record.version() == 1 && snapshot.bytes == 0));
@@ -87,7 +88,8 @@ pub fn plan(
         let has_ended = retention.silent.contains(&(host, source))
             && history.last().is_some_and(|(newest, _)| now.since(newest.record.time) >= rules.end_after);
         let is_confirmed = retention.confirmed.contains(&(host, source));
-        let mut kept = if has_ended { Default::default() } else { unproven::keep(rules, &dated, is_confirmed, now) };
+        let mut kept =
+            if has_ended { Default::default() } else { unproven::keep(rules, &dated, is_confirmed, now) };
         for id in floor::keep(retention.daily_floor, rules, &dated, now) {
             kept.entry(id).or_insert_with(|| vec![Reason::Floor]);
         }

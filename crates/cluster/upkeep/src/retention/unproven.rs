@@ -26,7 +26,9 @@ pub fn keep(
     let mut backups = Vec::from_iter(history.iter().filter(|snapshot| !snapshot.is_import()));
     backups.sort_by_key(|snapshot| snapshot.writer);
     let feeder = |snapshot: &Dated| snapshot.comparison.as_ref()?.feeder;
-    if !is_confirmed && Doubt::is_mixed(backups.iter().rev().map(|snapshot| (snapshot.doubt, feeder(snapshot)))) {
+    if !is_confirmed
+        && Doubt::is_mixed(backups.iter().rev().map(|snapshot| (snapshot.doubt, feeder(snapshot))))
+    {
         history.iter().for_each(|snapshot| spare(snapshot.id, Reason::Mixed));
     } else if history.iter().any(|snapshot| snapshot.doubt.is_some()) {
         let proofs = Vec::from_iter(history.iter().filter(|snapshot| snapshot.doubt.is_none()).cloned());
@@ -39,7 +41,8 @@ pub fn keep(
 /// The snapshots in doubt that some rule would keep, if each were the only such one in its series.
 fn not_outdated(rules: &Rules, history: &[Dated], now: Timestamp) -> Vec<SnapshotId> {
     let Some(zone) = rules::time_zone(rules.time_zone.as_deref()) else { return Vec::new() };
-    let is_proof = |snapshot: &Dated| snapshot.doubt.is_none() && !snapshot.is_incomplete() && !snapshot.is_import();
+    let is_proof =
+        |snapshot: &Dated| snapshot.doubt.is_none() && !snapshot.is_incomplete() && !snapshot.is_import();
     let mut proofs = rules::trustworthy(history, now).into_iter().filter(is_proof).rev().peekable();
     // For each rule, the periods of the proofs that come after the snapshot in hand, newest first.
     let mut later = rules::counts(rules).map(|(reason, count, _)| (reason, count as usize, Vec::new()));
@@ -93,7 +96,10 @@ mod tests {
         let mut history = vec![at(1, None, Some(7)), at(200, None, Some(7))];
         assert_eq!(kept(&last, &history, false), [200]);
         history.push(at(400, None, Some(8)));
-        assert_eq!((kept(&last, &history, false), kept(&last, &history, true)), (vec![1, 200, 400], vec![400]));
+        assert_eq!(
+            (kept(&last, &history, false), kept(&last, &history, true)),
+            (vec![1, 200, 400], vec![400])
+        );
         history.push(at(600, Some(Doubt::Mixed), None));
         assert_eq!(kept(&last, &history, false), [1, 200, 400, 600]);
         history.push(at(800, None, None));

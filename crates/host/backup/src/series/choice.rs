@@ -8,7 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{Level, Result, SnapshotId, SourceId};
 use cairn_format::{keys::HostKeys, series::Doubt};
-use cairn_ledger::{LedgerClient, fleet::GetSeries};
+use cairn_ledger::{
+    LedgerClient,
+    fleet::{Age, GetSeries, ListJobs},
+};
 use futures::future::try_join_all;
 
 use super::{Job, Past, Series, as_path, hash, inherited, survey::is_within};
@@ -32,7 +35,10 @@ impl Job {
                 return Ok(self.choose(keys, level, &past));
             }
         }
-        self.among_all(ledger, keys, move |job, keys, past| job.choose(keys, level, past)).await
+        let mut series =
+            self.among_all(ledger, keys, move |job, keys, past| job.choose(keys, level, past)).await?;
+        series.is_mixed = series.is_mixed && !is_confirmed(ledger, series.source).await?;
+        Ok(series)
     }
 
     /// The series of a run that couldn't begin, and may not have read its lists of paths.
@@ -174,6 +180,12 @@ impl Job {
         let paths = self.name.is_none().then_some(&self.paths);
         SourceId(hash(keys, "series 5", &(&self.machine, &self.name, self.recipe(keys), paths)))
     }
+}
+
+async fn is_confirmed(ledger: &LedgerClient, source: SourceId) -> Result<bool> {
+    let age = Age { now: ledger.env().wall_clock(), old_after: Default::default() };
+    let page = ledger.ask(ListJobs { host: None, first: source, age }).await?;
+    Ok(page.first().is_some_and(|listed| listed.source == source && listed.job.is_confirmed))
 }
 
 /// How many paths of each list lie within the other's.

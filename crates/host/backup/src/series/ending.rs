@@ -75,7 +75,7 @@ impl Job {
                 is_import: self.is_import,
                 feeder: None,
             }),
-            expires_nothing: None,
+            expires_nothing: series.doubt(self).filter(|_| series.level >= Level::FIFTH),
             is_numbered: series.level >= Level::FIFTH,
         };
         let emptied = losses.iter().filter(|loss| loss.unmounted.is_some() || survey.is_empty(&loss.path));

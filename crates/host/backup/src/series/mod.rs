@@ -180,7 +180,7 @@ impl Series {
     /// Call this before `job` runs. Below level 5 a record can't say that it expires nothing, and a node of 0.4.0 may apply the
     /// rules. Such a run then gets a series of its own, which no release can expire anything else by.
     pub fn admit(&mut self, job: &Job, random: u64) {
-        if self.doubt(job).is_some() {
+        if self.doubt(job).is_some() && self.level < Level::FIFTH {
             (self.source, self.is_apart) = (SourceId(random), true);
             self.parent = self.nearest.take().or(self.parent.take());
         }
@@ -235,7 +235,7 @@ impl Past {
             precedence: snapshot.record.precedence(),
             is_of_level_1,
             hides_losses,
-            doubt: None,
+            doubt: public.expires_nothing,
             feeder: public.comparison.and_then(|comparison| comparison.feeder),
             surroundings: private.surroundings.clone().unwrap_or_default(),
             details,

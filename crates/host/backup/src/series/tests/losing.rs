@@ -216,7 +216,8 @@ fn a_part_is_lost_whenever_it_is_under_a_quarter_of_the_most_that_it_ever_had() 
     };
     let mut courses = vec![Vec::from_iter(month(101).chain([45, 20, 12])), vec![100, 0, 26, 7]];
     // One percent a night takes 138 nights.
-    courses.push(Vec::from_iter(std::iter::successors(Some(1 << 30), |bytes| Some(bytes / 100 * 99)).take(150)));
+    courses
+        .push(Vec::from_iter(std::iter::successors(Some(1 << 30), |bytes| Some(bytes / 100 * 99)).take(150)));
     courses.extend((0..20).map(|_| wander()));
     for course in courses {
         let (mut host, job) = (Host::at(Level::THIRD), job("/www"));
