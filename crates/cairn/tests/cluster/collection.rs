@@ -273,7 +273,7 @@ fn rules_apply_to_each_host_and_path_by_hand_or_on_a_schedule() -> Result<()> {
     assert_eq!(snapshots(admin)?, ids[1..]);
 
     let chunks = index(admin)?.len();
-    admin.json(&["policy", "set", "--keep-last", "1", "--grace", "0s"])?;
+    admin.json(&["policy", "set", "--keep-last", "1", "--grace", "0s", "--daily-floor", "0"])?;
     wait_for("the scheduled collection", || Ok((index(admin)?.len() < chunks / 2).then_some(())))?;
     assert_eq!(snapshots(admin)?, [2, 5, 8].map(|n| ids[n].clone()));
     admin.run(&["check"])?.ok().map(drop)

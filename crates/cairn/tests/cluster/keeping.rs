@@ -45,7 +45,7 @@ fn each_series_expires_by_its_narrowest_rules_and_never_under_a_hold() -> Result
     ask(admin, &format!("hold add case-1 {}", &of_db[0][..9]))?;
     ask(admin, "policy set --host web --job dumps --keep-last 3")?;
     ask(admin, "policy set --host web --keep-last 2")?;
-    let policy = ask(admin, "policy set --keep-yearly 1 --time-zone europe/berlin")?;
+    let policy = ask(admin, "policy set --keep-yearly 1 --time-zone europe/berlin --daily-floor 0")?;
     assert_eq!(
         (&policy["time_zone"], column(&policy["own_rules"], "host").len()),
         (&json!("Europe/Berlin"), 2)
@@ -54,7 +54,13 @@ fn each_series_expires_by_its_narrowest_rules_and_never_under_a_hold() -> Result
     expect_refusal(admin, "policy set --keep-within 6m", "minutes or months")?;
     expect_refusal(admin, "policy set --host web --grace 1h", "without --host")?;
     // Another series of a job that has rules already.
-    let later = nights(&web, "dumps", &two)?;
+    let tagged = || {
+        Ok(web.json(&["backup", "--job", "dumps", "--tag", "b", text(&two)])?["snapshot"]
+            .as_str()
+            .expect("an id")
+            .to_owned())
+    };
+    let later = (0..4).map(|_| tagged()).collect::<Result<Vec<_>>>()?;
     expect_refusal(admin, &format!("forget {} {}", files[3], of_db[0]), "hold case-1")?;
     ask(admin, "forget --policy")?;
     let listed = || anyhow::Ok(column(&ask(admin, "snapshots")?, "id"));

@@ -271,7 +271,7 @@ fn scheduled_expiry_waits_for_its_hours() -> Result<()> {
     };
     // By UTC's clock, these hours would be now.
     set_hours(-10)?;
-    admin.json(&["policy", "set", "--keep-last", "1", "--collect-every", "1s"])?;
+    admin.json(&["policy", "set", "--keep-last", "1", "--collect-every", "1s", "--daily-floor", "0"])?;
     write(&home.join("file"), b"text")?;
     scene.back_up(&[])?;
     scene.back_up(&[])?;

@@ -32,6 +32,7 @@ fn a_stopped_series_ends_no_sooner_for_wrong_clocks_and_all_of_it_survives_a_rec
         for command in [
             Command::SetRules { scope: Scope::Host(WEB), rules: Some(rules.clone()) },
             Command::AddHold { name: "case".into(), host: None, snapshots: vec![held] },
+            Command::SetDailyFloor(0),
             Command::SetQuota { host: "web".into(), bytes: Some(1 << 30) },
             Command::RemoveHost("gone".into()),
         ] {

@@ -87,6 +87,7 @@ fn whatever_the_admin_and_the_clocks_do_a_snapshot_outlasts_its_lock_and_then_go
 fn expiry_waits_for_the_grace_period_and_a_longer_lock_covers_what_has_expired() {
     scenario(Blueprint::new(3), async |cluster, host| {
         let (old, _) = (host.back_up(&Tree::of(0..8)).await?, host.back_up(&Tree::of(8..16)).await?);
+        submit(cluster, Command::SetDailyFloor(0)).await;
         let policy = Policy { keep_last: 1, collect_every: Some(LOCK / 10), ..Policy::default() };
         submit(cluster, Command::SetPolicy(policy)).await;
         sleep(LOCK / 5).await;

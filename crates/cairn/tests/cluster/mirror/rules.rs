@@ -17,7 +17,7 @@ fn a_filled_cluster_keeps_what_the_rules_and_holds_kept() -> Result<()> {
     // A schedule would expire snapshots during the test, so these hours are never now.
     let later = (jiff::Timestamp::now() + jiff::SignedDuration::from_hours(12)).strftime("%H:%M").to_string();
     for command in [
-        &format!("policy set --keep-last 2 --keep-yearly 1 --collect-at {later}"),
+        &format!("policy set --keep-last 2 --keep-yearly 1 --daily-floor 0 --collect-at {later}"),
         "hold add lawsuit --host held",
         "policy set --host own --keep-last 3",
         "policy set --host job --job files --keep-last 3",

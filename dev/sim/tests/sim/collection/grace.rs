@@ -133,6 +133,7 @@ fn collecting_by_hand_does_not_put_off_expiry() {
     scenario(Blueprint::new(3), async |cluster, host| {
         let (old, _) = (host.back_up(&Tree::of(0..4)).await?, host.back_up(&Tree::of(4..8)).await?);
         cluster.collect().await?;
+        cluster.admin.ledger.submit(Command::SetDailyFloor(0)).await?;
         let policy = Policy { keep_last: 1, collect_every: Some(SECOND * 60), ..Policy::default() };
         cluster.admin.ledger.submit(Command::SetPolicy(policy)).await?;
         for _ in 0..6 {

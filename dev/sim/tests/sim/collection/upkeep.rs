@@ -14,6 +14,7 @@ const DAY_MS: i64 = 86_400_000;
 const NIGHT: Duration = Duration::from_secs(60);
 
 async fn set_policy(cluster: &TestCluster, policy: Policy) -> Result<()> {
+    cluster.admin.ledger.submit(Command::SetDailyFloor(0)).await?;
     cluster
         .admin
         .ledger
