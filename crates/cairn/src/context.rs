@@ -1,8 +1,8 @@
 //! What every command shares: the global options, and the connection to the cluster.
 
-use std::{ops::Deref, path::PathBuf};
+use std::{ops::Deref, path::PathBuf, sync::Arc};
 
-use cairn_api::Connection;
+use cairn_api::{Call, Connection};
 use cairn_core::Result;
 use serde::Serialize;
 
@@ -24,14 +24,15 @@ pub struct Options {
 }
 
 pub struct Context {
-    connection: Connection,
+    call: Call,
     json: bool,
 }
 
 impl Context {
     pub fn new(Options { config, cache_dir, json }: Options) -> Self {
         let warn = |warning: &str| output::note(&format!("warning: {warning}"));
-        Self { connection: Connection::new(config, cache_dir, warn), json }
+        let connection = Arc::new(Connection::new(config, cache_dir, warn));
+        Self { call: Call::new(connection, |notice| output::note(&notice.to_string())), json }
     }
 
     pub fn json(&self) -> bool {
@@ -45,9 +46,9 @@ impl Context {
 }
 
 impl Deref for Context {
-    type Target = Connection;
+    type Target = Call;
 
-    fn deref(&self) -> &Connection {
-        &self.connection
+    fn deref(&self) -> &Call {
+        &self.call
     }
 }

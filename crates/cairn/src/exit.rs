@@ -14,3 +14,9 @@ pub enum Exit {
     /// A job is unsaved, and it is too late to try again tonight.
     OutOfTime = 4,
 }
+
+impl Exit {
+    pub fn complete_if(is_complete: bool) -> Self {
+        if is_complete { Self::Complete } else { Self::Incomplete }
+    }
+}

@@ -7,7 +7,6 @@ mod context;
 mod exit;
 mod fleet;
 mod forecast;
-mod host_labels;
 mod logging;
 mod mirrors;
 mod node;
@@ -22,8 +21,9 @@ mod snapshot_choice;
 
 use std::process::ExitCode;
 
+use cairn_api::host_labels;
 use cairn_buckets as buckets;
-use cairn_core::Result;
+use cairn_core::{ErrorCode, Result};
 use cairn_credentials::{credential, known_nodes, settings_file};
 use cairn_units as units;
 use clap::{CommandFactory, Parser};
@@ -48,6 +48,9 @@ fn main() -> ExitCode {
     let cli = Cli::try_parse().unwrap_or_else(|error| logging::refuse_usage(error));
     cli.logging.start(cli.command.is_server(), cli.options.json);
     let exit = run(cli).unwrap_or_else(|error| {
+        if error.code == ErrorCode::Usage {
+            wrong_usage(&error.message);
+        }
         logging::report_failure(&error);
         Exit::Failed
     });

@@ -1,18 +1,15 @@
-//! What the commands share of mirrors: naming one, opening it, and saying how far it is behind.
+//! What the commands share of mirrors: naming one, and saying how far it is behind.
 
-use std::{ffi::OsStr, ops::RangeInclusive, sync::Arc};
+use std::ffi::OsStr;
 
-use cairn_core::{ErrorKind, Result, SnapshotId, Timestamp, ensure};
-use cairn_ledger::{MirrorLag, MirrorSchedule, Mirroring, queries::GetMirroring};
-use cairn_mirror::{
-    Address, Buckets, Mirror, Site, SnapshotRow,
-    push::{Untold, tell_mirrors},
-};
-use cairn_restore::read::{Latest, Wanted};
+pub use cairn_api::mirrors::{ANY_ID, open, snapshots};
+use cairn_core::{Result, Timestamp};
+use cairn_ledger::{MirrorLag, MirrorSchedule, Mirroring};
+use cairn_mirror::Address;
 use humantime::format_duration;
 use serde_json::{Value, json};
 
-use crate::{buckets::RealBuckets, context::Context, exit::Exit, output, units};
+use crate::{context::Context, exit::Exit, output, units};
 
 /// Unlike clap's own parsers, it doesn't repeat what it refuses, which may hold a secret.
 #[derive(Clone)]
@@ -40,129 +37,8 @@ pub struct FromMirror {
     pub mirror: Option<Address>,
 }
 
-impl FromMirror {
-    pub async fn open(&self, context: &Context) -> Result<Option<Arc<Mirror>>> {
-        match &self.mirror {
-            Some(address) => open(context, address).await.map(Some),
-            None => Ok(None),
-        }
-    }
-}
-
-pub async fn open(context: &Context, address: &Address) -> Result<Arc<Mirror>> {
-    ensure!(
-        context.credential()?.excerpts()?.is_none(),
-        Denied,
-        "a credential for one folder can't read a mirror; use the host's or the admin's"
-    );
-    let access = if matches!(address, Address::S3 { .. }) { RealBuckets.own_access()? } else { None };
-    let credential = context.credential()?;
-    let site = Site::open(&credential.env()?, Arc::new(RealBuckets), address, access, false).await?;
-    let mirror = Mirror::open(site.for_a_command()).await?;
-    // This is no barrier: the credential has its keys, and only the bucket can keep another program out.
-    if credential.admin().is_err()
-        && let Some(remnant) = mirror.hosts().await
-    {
-        ensure!(
-            !remnant.has_revoked(credential.principal()?),
-            Revoked,
-            "this credential was revoked; use its successor, or the admin's"
-        );
-    }
-    Ok(mirror)
-}
-
-pub const ANY_ID: RangeInclusive<SnapshotId> = SnapshotId(0)..=SnapshotId(u64::MAX);
-
-/// The snapshots that the credential may see, of one host or all, oldest first.
-pub async fn snapshots(
-    context: &Context,
-    mirror: &Mirror,
-    host: Option<&str>,
-    ids: RangeInclusive<SnapshotId>,
-) -> Result<Vec<SnapshotRow>> {
-    let credential = context.credential()?;
-    credential.check_has_keys_of(host)?;
-    let (reader, is_admin) = (credential.principal()?, credential.admin().is_ok());
-    let name = host.or((!is_admin).then(|| credential.name()));
-    let hosts = if name.is_some() { mirror.hosts().await } else { None };
-    let is_wanted = |row: &SnapshotRow| {
-        let is_of = |name| match hosts {
-            Some(hosts) => hosts.host_meant(reader, name) == Some(hosts.owner_of(row.host, &row.record)),
-            None if is_admin => row.record.host == name,
-            None => row.host == reader.host(),
-        };
-        ids.contains(&row.record.id()) && name.is_none_or(is_of)
-    };
-    mirror.snapshots(is_wanted).await
-}
-
-/// Ends a revocation. It is incomplete while the cluster's mirror lacks it, or a recovery may drop it.
 pub async fn pass_on_revocation(context: &Context) -> Result<Exit> {
-    let ledger = context.ledger()?;
-    let is_halted = ledger.ask(cairn_ledger::messages::GetStatus).await?.summary.halted;
-    if is_halted {
-        output::note(
-            "warning: the ledger has halted, and a recovery that is under way may not see this; revoke the credential \
-             again once `cairn recover` has ended",
-        );
-    }
-    let lent = context.credential()?.admin().ok().and_then(|_| RealBuckets.own_access().ok()?);
-    let untold = match tell_mirrors(&ledger, lent).await {
-        Ok(untold) => untold,
-        // As from a leader of an earlier release, or of one that has no mirrors.
-        Err(cause) => match ledger.ask(GetMirroring).await {
-            Err(error) if error.is(ErrorKind::Newer) => Vec::new(),
-            answer => Vec::from_iter(answer?.0.url.map(|url| Untold {
-                url,
-                is_watched: true,
-                reason: cause.message,
-            })),
-        },
-    };
-    for Untold { url, reason, .. } in &untold {
-        output::note(&format!(
-            "warning: the mirror {} wasn't told ({}). A cluster that is filled from it would let the credential in, until \
-             the admin runs `cairn mirror push`",
-            output::escape(url),
-            output::escape(reason)
-        ));
-    }
-    Ok(if is_halted || untold.iter().any(|untold| untold.is_watched) {
-        Exit::Incomplete
-    } else {
-        Exit::Complete
-    })
-}
-
-/// What `latest` means. A forgotten snapshot counts only if no listed one is of the host or job that was asked for.
-pub async fn find_latest(
-    context: &Context,
-    mirror: &Arc<Mirror>,
-    wanted: &Wanted<'_>,
-    host: Option<&str>,
-) -> Result<Latest> {
-    let (credential, rows) = (context.credential()?, snapshots(context, mirror, host, ANY_ID).await?);
-    let (listed, forgotten): (Vec<_>, _) = rows.into_iter().partition(|row| row.forgotten.is_none());
-    let find = |rows: Vec<SnapshotRow>| {
-        wanted.find_among(
-            rows.into_iter().map(Into::into).collect(),
-            mirror.reader(),
-            host.map(Into::into),
-            |record| credential.keys_for(record),
-        )
-    };
-    match find(listed).await {
-        Err(error) if error.is(ErrorKind::NotFound) => {
-            let latest = find(forgotten).await?;
-            let id = latest.chosen.id;
-            output::note(&format!(
-                "warning: using snapshot {id}, which the cluster had forgotten, since no other fits"
-            ));
-            Ok(latest)
-        }
-        found => found,
-    }
+    cairn_api::mirrors::pass_on_revocation(context).await.map(Exit::complete_if)
 }
 
 pub fn schedule_value(schedule: &MirrorSchedule) -> Value {

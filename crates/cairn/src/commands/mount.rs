@@ -1,5 +1,8 @@
-use std::path::PathBuf;
+//! `cairn mount`
 
+use std::path::{Path, PathBuf};
+
+use cairn_api::snapshot_choice::Purpose;
 use cairn_core::{Context as _, Result};
 use cairn_restore::{
     mount::{Mounted, mount},
@@ -7,13 +10,7 @@ use cairn_restore::{
 };
 use serde_json::json;
 
-use crate::{
-    context::Context,
-    exit::Exit,
-    node::process::stop_signal,
-    output,
-    snapshot_choice::{Purpose, Whose},
-};
+use crate::{context::Context, exit::Exit, node::process::stop_signal, output, snapshot_choice::Whose};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,21 +22,18 @@ pub struct Args {
     whose: Whose,
 }
 
-pub async fn run(args: Args, context: &Context) -> Result<Exit> {
-    args.whose
-        .read(context, &args.snapshot, Purpose::Browse(&[]), async |pinned| {
-            serve(&args, context, pinned).await
-        })
-        .await?;
-    Ok(Exit::Complete)
+pub async fn run(Args { snapshot, mountpoint, whose }: Args, context: &Context) -> Result<Exit> {
+    let pinned = whose.which(snapshot).open(context, Purpose::Browse(&[])).await?;
+    let served = serve(&mountpoint, context, &pinned).await;
+    pinned.release().await;
+    served.map(|()| Exit::Complete)
 }
 
-async fn serve(args: &Args, context: &Context, pinned: &Pinned) -> Result<()> {
+async fn serve(mountpoint: &Path, context: &Context, pinned: &Pinned) -> Result<()> {
     let stop = stop_signal()?;
-    let (id, place) = (pinned.snapshot.id, output::path(&args.mountpoint));
-    let Mounted { mut unmounter, serving } =
-        mount(pinned.tree.clone(), format!("cairn:{id}"), &args.mountpoint)?;
-    let value = json!({ "snapshot": id.to_string(), "mountpoint": args.mountpoint.to_string_lossy() });
+    let (id, place) = (pinned.snapshot.id, output::path(mountpoint));
+    let Mounted { mut unmounter, serving } = mount(pinned.tree.clone(), format!("cairn:{id}"), mountpoint)?;
+    let value = json!({ "snapshot": id.to_string(), "mountpoint": mountpoint.to_string_lossy() });
     context.print(&value, || {
         format!("snapshot {id} is mounted on {place}; press Ctrl-C or unmount it to end")
     })?;

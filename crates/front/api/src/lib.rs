@@ -1,3 +1,24 @@
 //! Each operation on a cluster, as a typed request and reply. The commands parse and render, and call this.
+//!
+//! - An operation takes a [`Call`]: a [`Connection`], which many calls may share, and a listener for its [`Notice`]s.
+//! - A reply serialises to the JSON that `--json` prints. Fields that are skipped there serve other renderings.
+//! - A change that needs a person's consent has two steps: one makes a plan and changes nothing, and one carries it out.
+//! - Long operations report their progress to a callback, and long replies are read piece by piece.
+//! - Nothing here knows of a terminal, of arguments or of signals, and nothing ends the process.
+
+mod call;
+pub mod diff;
+pub mod dump;
+pub mod find;
+pub mod host_labels;
+mod json;
+pub mod ls;
+pub mod mirrors;
+mod notice;
+pub mod restore;
+pub mod snapshot_choice;
+pub mod snapshots;
 
 pub use cairn_credentials::Connection;
+pub use call::Call;
+pub use notice::{Notice, Severity, Topic};

@@ -1,0 +1,67 @@
+//! Reading one file of a snapshot, or a folder as a tar archive.
+
+use std::io::Write;
+
+use cairn_core::{Result, error};
+use cairn_format::tree::{Entry, Kind};
+use cairn_restore::read::{Pinned, SnapshotPath, write_file, write_tar};
+
+use crate::{
+    Call,
+    snapshot_choice::{Purpose, Which},
+};
+
+#[derive(Clone)]
+pub struct Request {
+    pub which: Which,
+    pub path: SnapshotPath,
+}
+
+/// A file or folder that has been found, and of which nothing is written yet.
+pub struct Dump {
+    pinned: Pinned,
+    path: SnapshotPath,
+    /// `None` for a folder.
+    file: Option<Entry>,
+}
+
+impl Dump {
+    pub async fn open(call: &Call, Request { which, path }: &Request) -> Result<Self> {
+        let pinned = which.open(call, Purpose::Browse(std::slice::from_ref(path))).await?;
+        let path = path.behind(&pinned.links()).unwrap_or_else(|| path.clone());
+        let refusal = match pinned.tree.resolve(&path).await.map(|mut entries| entries.pop()) {
+            Ok(file @ Some(Entry { kind: Kind::File(_), .. })) => return Ok(Self { pinned, path, file }),
+            Ok(None | Some(Entry { kind: Kind::Directory(_), .. })) => {
+                return Ok(Self { pinned, path, file: None });
+            }
+            Ok(Some(_)) => error!(Invalid, "{path} is neither a file nor a folder; see `cairn ls --long`"),
+            Err(error) => error,
+        };
+        pinned.release().await;
+        Err(refusal)
+    }
+
+    /// Where it lies in the snapshot, behind any symlink that the backup was given.
+    pub fn path(&self) -> &SnapshotPath {
+        &self.path
+    }
+
+    /// `None` for a folder, as the size of its archive isn't known beforehand.
+    pub fn file_size(&self) -> Option<u64> {
+        self.file.as_ref().map(Entry::size)
+    }
+
+    /// It blocks whenever `out` does, so a server gives it a thread of its own.
+    pub async fn write_to(&self, out: &mut impl Write) -> Result<()> {
+        let tree = &self.pinned.tree;
+        match self.file.clone() {
+            Some(file) => write_file(tree, self.path.parent(), file, out).await,
+            None => write_tar(tree, &self.pinned.covered_paths().await?, self.path.clone(), out).await,
+        }
+    }
+
+    /// Releases the snapshot at once. If a dump is only dropped, that takes until its lease ends.
+    pub async fn close(self) {
+        self.pinned.release().await;
+    }
+}

@@ -1,0 +1,197 @@
+//! Finding which snapshots hold a file, and when it changed.
+
+use std::{collections::HashSet, pin::pin, sync::Arc, time::Duration};
+
+use cairn_backup::series::job_name;
+use cairn_core::{Result, SnapshotId, Timestamp, ensure, error};
+use cairn_format::{series::is_called, snapshot::Private};
+use cairn_ledger::{Lease, Role, Snapshot, Wholeness, queries::GetPosition};
+use cairn_reader::ChunkReader;
+use cairn_restore::read::{self, SnapshotPath, Version};
+use cairn_source::patterns::Patterns;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+
+use crate::{
+    Call,
+    json::as_text,
+    ls::{FileType, mtime_of},
+    mirrors::ANY_ID,
+};
+
+/// Series are searched in batches that stay in memory. These share their round trips.
+const SERIES_AT_ONCE: usize = 32;
+const BATCHES_AT_ONCE: usize = 4;
+
+#[derive(Clone, Default)]
+pub struct Request {
+    /// A name or a path, as a backup's excludes are written.
+    pub pattern: String,
+    pub host: Option<String>,
+    pub job: Option<String>,
+    /// Only in the snapshots that were made in this long before now.
+    pub since: Option<Duration>,
+}
+
+#[derive(Default)]
+pub struct Report {
+    pub found: Vec<Found>,
+    /// What couldn't be searched, in words.
+    pub problems: Vec<String>,
+}
+
+/// One version of a file.
+#[derive(Serialize)]
+pub struct Found {
+    #[serde(serialize_with = "as_text")]
+    pub path: SnapshotPath,
+    pub host: String,
+    pub job: String,
+    pub r#type: FileType,
+    pub size: u64,
+    #[serde(serialize_with = "as_text")]
+    pub mtime: jiff::Timestamp,
+    #[serde(serialize_with = "as_text")]
+    pub first: Timestamp,
+    #[serde(serialize_with = "as_text")]
+    pub last: Timestamp,
+    /// The newest that has it, of those that aren't damaged if there are any.
+    #[serde(serialize_with = "as_text")]
+    pub snapshot: SnapshotId,
+    #[serde(serialize_with = "as_text")]
+    pub snapshots: Vec<SnapshotId>,
+    pub gone: bool,
+    /// The next snapshot may have it too: it couldn't be read there.
+    pub unknown: bool,
+    /// The time of the series' next snapshot. `None` if this version is the current one.
+    #[serde(skip)]
+    pub next: Option<Timestamp>,
+    /// All snapshots that have it are damaged.
+    #[serde(skip)]
+    pub is_damaged: bool,
+}
+
+pub async fn find(call: &Call, request: &Request) -> Result<Report> {
+    let patterns = Patterns::new(std::slice::from_ref(&request.pattern), &[] as &[&str])?;
+    let patterns = patterns.filter(|_| !request.pattern.starts_with('!'));
+    let patterns = patterns.ok_or_else(|| error!(Invalid, "write \\! for a name that begins with !"))?;
+    let (patterns, ledger) = (Arc::new(patterns), call.ledger()?);
+    // This puts the search in the audit record.
+    Lease::open(&ledger, Role::Reader { snapshot: None }).await?.close().await?;
+    let list = || ledger.snapshots(request.host.clone(), ANY_ID);
+    // Pinning would cost more than a small search does. Instead a search that collection has disturbed is made again.
+    loop {
+        let listed = list().await?;
+        let mut gone = HashSet::<_>::from_iter(listed.iter().map(|(snapshot, _)| snapshot.id));
+        let report = search(request, &patterns, call, listed).await?;
+        if report.problems.is_empty() {
+            return Ok(report);
+        }
+        list().await?.iter().for_each(|(snapshot, _)| _ = gone.remove(&snapshot.id));
+        if gone.is_empty() {
+            return Ok(report);
+        }
+    }
+}
+
+async fn search(
+    request: &Request,
+    patterns: &Arc<Patterns>,
+    call: &Call,
+    mut listed: Vec<(Snapshot, Wholeness)>,
+) -> Result<Report> {
+    let (cluster, credential) = (call.cluster()?, call.credential()?);
+    let (position, now) = (cluster.ledger.ask(GetPosition).await?, cluster.env.wall_clock());
+    listed.retain(|(snapshot, _)| request.since.is_none_or(|since| now.since(snapshot.record.time) <= since));
+    let series_of = |(snapshot, _): &(Snapshot, Wholeness)| (snapshot.host, snapshot.record.source);
+    listed.sort_by_key(series_of);
+    // Trees under different keys have nothing in common, so a rotation begins another search.
+    let key_of = |(snapshot, _): &(Snapshot, Wholeness)| {
+        credential.keys_for(&snapshot.record).ok().map(|keys| keys.host)
+    };
+    let series: Vec<_> =
+        listed.chunk_by(|a, b| series_of(a) == series_of(b) && key_of(a) == key_of(b)).collect();
+    let reader = ChunkReader::for_a_command(&cluster, position);
+    let search_batch = async |batch: &[&[(Snapshot, Wholeness)]]| {
+        let (mut report, mut trees, mut searched) = (Report::default(), Vec::new(), Vec::new());
+        for series in batch {
+            let (keys, source) = (credential.keys_for(&series[0].0.record)?, series[0].0.record.source);
+            let (mut name, mut roots, mut snapshots, mut flaws) = (None, Vec::new(), Vec::new(), Vec::new());
+            for listed @ (snapshot, _) in *series {
+                match snapshot.record.open_all(&keys) {
+                    Ok((details, private)) => {
+                        let Private { job, contents, .. } = private.unwrap_or_default();
+                        let flawed =
+                            contents.flaws.iter().filter_map(|flaw| SnapshotPath::parse(&flaw.path).ok());
+                        flaws.push(Vec::from_iter(flawed));
+                        name = job.or(name);
+                        roots.push(details.root);
+                        snapshots.push(listed);
+                    }
+                    Err(cause) => {
+                        report.problems.push(format!("can't search snapshot {}: {cause}", snapshot.id))
+                    }
+                }
+            }
+            if request.job.as_ref().is_none_or(|job| is_called(job, name.as_deref(), source)) {
+                trees.push((keys, roots));
+                searched.push((job_name(name.as_deref(), source), snapshots, flaws));
+            }
+        }
+        let (reader, patterns) = (reader.clone(), patterns.clone());
+        let histories =
+            cluster.env.spawn(async move { read::search(&reader, &patterns, &trees).await }).await?;
+        for ((job, snapshots, flaws), history) in searched.iter().zip(histories) {
+            for version in &history.versions {
+                let next = version.snapshots.end;
+                let damaged =
+                    history.unreadable.iter().filter(|(at, ..)| *at == next).map(|(_, folder, _)| folder);
+                let mut unread = damaged.chain(flaws.get(next).into_iter().flatten());
+                let is_unknown = version.is_gone && unread.any(|unread| unread.contains(&version.path));
+                report.found.push(Found::of(version, is_unknown, job, snapshots));
+            }
+            report.problems.extend(history.unreadable.iter().map(|(at, folder, cause)| {
+                format!("can't search all of {folder} from snapshot {} on: {cause}", snapshots[*at].0.id)
+            }));
+        }
+        Result::<_>::Ok((report, !searched.is_empty()))
+    };
+    let mut reports =
+        pin!(stream::iter(series.chunks(SERIES_AT_ONCE)).map(search_batch).buffered(BATCHES_AT_ONCE));
+    let (mut all, mut has_searched) = (Report::default(), false);
+    while let Some((report, is_wanted)) = reports.try_next().await? {
+        has_searched |= is_wanted;
+        all.found.extend(report.found);
+        all.problems.extend(report.problems);
+    }
+    ensure!(
+        has_searched || request.job.is_none(),
+        NoSuchSnapshot,
+        "that job has no snapshot to search; see `cairn job list`"
+    );
+    Ok(all)
+}
+
+impl Found {
+    fn of(version: &Version, is_unknown: bool, job: &str, series: &[&(Snapshot, Wholeness)]) -> Self {
+        let (Version { path, entry, is_gone, .. }, run) = (version, &series[version.snapshots.clone()]);
+        let (first, last) = (&run[0].0.record, &run[run.len() - 1].0.record);
+        let best = run.iter().rfind(|(_, wholeness)| *wholeness != Wholeness::Damaged);
+        Self {
+            path: path.clone(),
+            host: last.host.clone(),
+            job: job.into(),
+            r#type: FileType::of(entry),
+            size: entry.size(),
+            mtime: mtime_of(entry),
+            first: first.time,
+            last: last.time,
+            snapshot: best.unwrap_or(&run[run.len() - 1]).0.id,
+            snapshots: run.iter().map(|(snapshot, _)| snapshot.id).collect(),
+            gone: *is_gone && !is_unknown,
+            unknown: is_unknown,
+            next: series.get(version.snapshots.end).map(|(next, _)| next.record.time),
+            is_damaged: best.is_none(),
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! What an operation tells its caller beside its reply.
+
+use std::fmt;
+
+use serde::Serialize;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Notice {
+    pub severity: Severity,
+    pub topic: Topic,
+    /// For people. Control characters in other people's names are escaped already.
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// A step of the work, or a detail of the result.
+    Info,
+    /// The operation made a choice that the caller may not expect.
+    Note,
+    /// Data or a protection may be missing.
+    Warning,
+}
+
+/// What a notice is about, for programs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Topic {
+    /// `latest` means an older snapshot, because the newer ones lack the path.
+    OlderSnapshot,
+    /// A restore of `latest` leaves out what the host's other jobs saved.
+    OtherJobs,
+    /// The path is empty in this snapshot, and not in an earlier one.
+    EmptyPath,
+    /// Another series saved the same paths.
+    OtherSeries,
+    /// A mirror has only a forgotten snapshot that fits.
+    ForgottenSnapshot,
+    /// The snapshot's backup left out files, or they changed while it read them.
+    IncompleteSnapshot,
+    /// The snapshot lacks much of what an earlier one had.
+    LostData,
+    /// A part of a snapshot couldn't be read or restored.
+    Unreadable,
+    /// A path is a symlink, or lies behind one.
+    Symlink,
+    /// A restore leaves a path as it is, or empty.
+    LeftAlone,
+    /// A mirror or a recovery may not learn of a revocation.
+    RevocationMayBeLost,
+}
+
+impl fmt::Display for Notice {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.severity {
+            Severity::Info => f.write_str(&self.message),
+            Severity::Note => write!(f, "note: {}", self.message),
+            Severity::Warning => write!(f, "warning: {}", self.message),
+        }
+    }
+}

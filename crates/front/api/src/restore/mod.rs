@@ -1,0 +1,216 @@
+//! Recreating a snapshot's files beneath a folder of this machine.
+
+mod links;
+mod owners;
+
+use std::{
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use cairn_core::{Error, Result, SnapshotId, error, escape};
+use cairn_env::OsDisk;
+use cairn_format::series::FlawedFile;
+pub use cairn_restore::restore::{Overwrite, Progress};
+use cairn_restore::{
+    read::{Pinned, SnapshotPath, View},
+    restore::{self as engine, Notice, Unsaved},
+};
+use cairn_source::patterns::Patterns;
+use serde::Serialize;
+
+use self::links::behind_links;
+pub use self::owners::Ownership;
+use crate::{
+    Call, Topic,
+    diff::Difference,
+    json::as_text,
+    snapshot_choice::{Purpose, Which, shortcomings},
+};
+
+/// Bounds the reply. There is a notice for every problem.
+const LISTED_PROBLEMS: usize = 1000;
+/// How long an interrupted restore may take to remove its drafts.
+const WIND_DOWN: Duration = Duration::from_secs(3);
+
+#[derive(Clone)]
+pub struct Request {
+    pub which: Which,
+    /// `/a/b` is recreated as `a/b` in this folder.
+    pub target: PathBuf,
+    /// None means all that lies in `strip_prefix`.
+    pub paths: Vec<SnapshotPath>,
+    /// The folder of the snapshot that the target stands for. `None` is `/`.
+    pub strip_prefix: Option<SnapshotPath>,
+    /// Patterns of what to leave out, and files of such patterns.
+    pub excludes: Vec<String>,
+    pub exclude_files: Vec<PathBuf>,
+    pub overwrite: Overwrite,
+    pub ownership: Ownership,
+    /// Removes from the restored folders what the snapshot lacks.
+    pub delete: bool,
+    /// Changes nothing, and lists what would change.
+    pub dry_run: bool,
+    /// Doesn't wait for the disk.
+    pub no_sync: bool,
+}
+
+/// The restore is whole only if `failed` is 0.
+#[derive(Serialize)]
+pub struct Restored {
+    #[serde(serialize_with = "as_text")]
+    pub snapshot: SnapshotId,
+    pub files: u64,
+    pub bytes: u64,
+    pub unchanged: u64,
+    pub skipped: u64,
+    pub deleted: u64,
+    pub failed: u64,
+    /// The first thousand of the `failed`.
+    pub problems: Vec<Problem>,
+    /// The files that the snapshot's backup couldn't read in full.
+    pub flaws: Vec<Flaw>,
+    /// Only from a dry run.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub changes: Option<Vec<Difference>>,
+}
+
+#[derive(Serialize)]
+pub struct Problem {
+    #[serde(serialize_with = "as_text")]
+    pub path: SnapshotPath,
+    #[serde(serialize_with = "as_text")]
+    pub error: Error,
+}
+
+#[derive(Serialize)]
+pub struct Flaw {
+    #[serde(serialize_with = "as_text")]
+    pub path: Vec<u8>,
+    pub problem: String,
+}
+
+/// Follows one restore, and may stop it.
+pub trait Watcher {
+    /// The snapshot is found, and `progress` counts from now on. `total_bytes` is known only if all of it is restored.
+    fn begin(&mut self, progress: Arc<Progress>, total_bytes: Option<u64>) -> Result<()>;
+
+    /// Once this ends, the restore removes its drafts and fails as interrupted. It is called just before the first write.
+    fn until_cancelled(&mut self) -> Result<impl Future<Output = ()> + Send>;
+}
+
+/// It reads and writes with the rights of this process, and carries on past the files that it can't restore.
+pub async fn restore(call: &Call, request: &Request, watcher: impl Watcher) -> Result<Restored> {
+    let (chosen, excluded) = (request.chosen()?, Patterns::new(&request.excludes, &request.exclude_files)?);
+    let pinned = request.which.open(call, Purpose::Restore(&chosen)).await?;
+    let restored = restore_pinned(call, request, &pinned, &chosen, excluded, watcher).await;
+    pinned.release().await;
+    restored
+}
+
+impl Request {
+    fn prefix(&self) -> SnapshotPath {
+        self.strip_prefix.clone().unwrap_or_else(SnapshotPath::root)
+    }
+
+    /// The paths at or beneath the prefix that are restored. None means the whole snapshot.
+    fn chosen(&self) -> Result<Vec<SnapshotPath>> {
+        let prefix = self.prefix();
+        if let Some(outside) = self.paths.iter().find(|path| !prefix.contains(path)) {
+            return Err(error!(
+                Usage,
+                "--path {outside} lies outside --strip-prefix {prefix}; give its full path"
+            ));
+        }
+        let is_whole = self.paths.is_empty() && prefix != SnapshotPath::root();
+        Ok(if is_whole { vec![prefix] } else { self.paths.clone() })
+    }
+}
+
+async fn restore_pinned(
+    call: &Call,
+    request: &Request,
+    pinned: &Pinned,
+    chosen: &[SnapshotPath],
+    excluded: Option<Patterns>,
+    mut watcher: impl Watcher,
+) -> Result<Restored> {
+    let (prefix, progress) = (request.prefix(), Arc::new(Progress::default()));
+    let chosen = behind_links(call, pinned, &request.target, &prefix, chosen).await?;
+    let views = &pinned.spare_views(&chosen, excluded.as_ref()).await;
+    for View { path, origin } in views {
+        let message =
+            format!("{path} is left empty: {origin} was mounted there, and is restored under that name");
+        call.inform(Topic::LeftAlone, message);
+    }
+    let is_whole = chosen.is_empty() && excluded.is_none() && views.is_empty();
+    watcher.begin(progress.clone(), is_whole.then_some(pinned.details.bytes))?;
+    let work = engine::Request {
+        backed_up: &pinned.covered_paths().await?,
+        chosen: &chosen,
+        prefix,
+        excluded,
+        links: pinned.links(),
+        views,
+        all_views: pinned.views(),
+        gaps: &pinned.gaps(),
+        owners: request.ownership.owners(pinned).await?,
+        target: &request.target,
+        overwrite: request.overwrite,
+        delete_except: request.delete.then(|| unsaved(call, pinned, &chosen)).transpose()?,
+        is_dry: request.dry_run,
+        syncs: !request.no_sync,
+        scratch: OsDisk::at(call.cache_dir()).unwrap_or_else(|_| OsDisk::named(call.cache_dir())),
+    };
+    let (mut problems, mut failed, mut changes) = (Vec::new(), 0u64, Vec::<Difference>::new());
+    let report = |notice| match notice {
+        Notice::Planned(difference) => changes.push(difference.into()),
+        Notice::TwinOfExcluded(View { path, origin }) => call.inform(
+            Topic::LeftAlone,
+            format!("{path} is left as it is: in the target it is the same as {origin}, which is excluded"),
+        ),
+        Notice::Problem(engine::Problem { path, error }) => {
+            call.inform(Topic::Unreadable, format!("{path}: {}", escape(&error.message)));
+            failed += 1;
+            if problems.len() < LISTED_PROBLEMS {
+                problems.push(Problem { path, error });
+            }
+        }
+    };
+    let cancelled = watcher.until_cancelled()?;
+    let wind_down = async {
+        cancelled.await;
+        progress.interrupt();
+        tokio::time::sleep(WIND_DOWN).await;
+    };
+    tokio::select! {
+        restored = engine::restore(&pinned.tree, work, progress.clone(), report) => restored?,
+        () = wind_down => progress.ensure_wanted()?,
+    }
+    changes.sort_by(|a, b| a.path.cmp(&b.path));
+    let flaws = shortcomings(pinned, &chosen).flaws.into_iter();
+    Ok(Restored {
+        snapshot: pinned.snapshot.id,
+        files: progress.files.load(Relaxed),
+        bytes: progress.bytes.load(Relaxed),
+        unchanged: progress.unchanged.load(Relaxed),
+        skipped: progress.skipped.load(Relaxed),
+        deleted: progress.deleted.load(Relaxed),
+        failed,
+        problems,
+        flaws: flaws.map(|FlawedFile { path, problem }| Flaw { path, problem }).collect(),
+        changes: request.dry_run.then_some(changes),
+    })
+}
+
+fn unsaved(call: &Call, pinned: &Pinned, chosen: &[SnapshotPath]) -> Result<Unsaved> {
+    let unsaved = Unsaved::of(pinned, &shortcomings(pinned, &[]))?;
+    for loss in shortcomings(pinned, chosen).losses {
+        call.inform(
+            Topic::LeftAlone,
+            format!("nothing is deleted in {}, as the snapshot lacks much of it", escape(&loss.path)),
+        );
+    }
+    Ok(unsaved)
+}

@@ -1,0 +1,205 @@
+//! How the operations that read a snapshot are told which.
+
+use std::sync::Arc;
+
+use cairn_backup::series::{job_name, summary};
+use cairn_core::{Result, SnapshotId, SourceId, ensure, escape};
+use cairn_format::series::{Contents, FlawedFile, short_id};
+use cairn_mirror::{Address, Mirror};
+use cairn_restore::read::{Candidate, Choice, Latest, Pinned, SnapshotPath, Wanted};
+use cairn_units as units;
+
+use crate::{Call, Topic, mirrors};
+
+/// How many other jobs a note names.
+const JOBS_SHOWN: usize = 5;
+
+/// A snapshot, as a user names it.
+#[derive(Clone, Default)]
+pub struct Which {
+    /// An id, the start of one, or `latest`.
+    pub snapshot: String,
+    /// For the admin: whose snapshot `latest` means.
+    pub host: Option<String>,
+    /// Which job's snapshot `latest` means.
+    pub job: Option<String>,
+    /// Read this mirror instead of the cluster.
+    pub mirror: Option<Address>,
+}
+
+/// What an operation wants of the snapshot, which decides what `latest` means.
+#[derive(Clone, Copy)]
+pub enum Purpose<'a> {
+    /// No paths means all of it.
+    Browse(&'a [SnapshotPath]),
+    Restore(&'a [SnapshotPath]),
+    /// To compare it with a snapshot of this series.
+    Compare(SourceId),
+}
+
+impl Which {
+    async fn find_latest(
+        &self,
+        call: &Call,
+        mirror: Option<&Arc<Mirror>>,
+        purpose: Purpose<'_>,
+    ) -> Result<SnapshotId> {
+        let credential = call.credential()?;
+        ensure!(
+            self.host.is_some() || credential.admin().is_err(),
+            Invalid,
+            "say whose latest snapshot with --host"
+        );
+        credential.check_has_keys_of(self.host.as_deref())?;
+        let mut wanted = Wanted { job: self.job.as_deref(), ..Wanted::default() };
+        match purpose {
+            Purpose::Browse(paths) | Purpose::Restore(paths) => wanted.paths = paths,
+            Purpose::Compare(series) => wanted.series = self.job.is_none().then_some(series),
+        }
+        let Latest { chosen, is_older, others, rivals, fuller } = match mirror {
+            None => {
+                wanted.find(&call.cluster()?, self.host.clone(), |record| credential.keys_for(record)).await?
+            }
+            Some(mirror) => mirrors::find_latest(call, mirror, &wanted, self.host.as_deref()).await?,
+        };
+        let is_restore = matches!(purpose, Purpose::Restore(_));
+        let is_for_all = wanted.paths.iter().all(|path| *path == SnapshotPath::root());
+        // Whoever rebuilds a host this way would get a database dump and nothing else.
+        let has_all = |candidate: &Candidate| candidate.covers(&SnapshotPath::root());
+        let is_main =
+            |other: &Candidate| chosen.is_stream && !other.is_stream || has_all(other) && !has_all(&chosen);
+        ensure!(
+            !(is_restore && is_for_all && others.iter().any(is_main)),
+            Invalid,
+            "the newest snapshot holds only {}, and the host has other jobs: {}; say which with --job or --path",
+            summary(&chosen.details.paths),
+            describe(&others)
+        );
+        if is_older {
+            let (id, time) = (chosen.id, units::local_time(chosen.time));
+            call.note(
+                Topic::OlderSnapshot,
+                format!("using snapshot {id} of {time}, since the newer ones lack what you asked for"),
+            );
+        }
+        if is_restore && !others.is_empty() {
+            call.note(
+                Topic::OtherJobs,
+                format!("this leaves out what other jobs saved: {}", describe(&others)),
+            );
+        }
+        for (path, id) in fuller {
+            call.note(
+                Topic::EmptyPath,
+                format!("{path} is empty in snapshot {}; snapshot {id} has files there", chosen.id),
+            );
+        }
+        for rival in rivals.iter().take(JOBS_SHOWN) {
+            let describe = |Candidate { id, time, details, private, .. }: &Candidate| {
+                let (time, machine) = (units::local_time(*time), escape(&private.machine));
+                format!(
+                    "snapshot {id} of {time} from {machine}, with {} files ({})",
+                    details.files,
+                    units::bytes(details.bytes)
+                )
+            };
+            call.note(
+                Topic::OtherSeries,
+                format!(
+                    "`latest` is {}. Another series saved the same paths: {}; for that, pass --job {}",
+                    describe(&chosen),
+                    describe(rival),
+                    short_id(rival.source)
+                ),
+            );
+        }
+        if !chosen.is_complete {
+            let job = job_name(chosen.private.job.as_deref(), chosen.source);
+            call.warn(
+                Topic::IncompleteSnapshot,
+                format!("snapshot {} is incomplete; see `cairn job show {}`", chosen.id, escape(job)),
+            );
+        }
+        Ok(chosen.id)
+    }
+
+    /// Pins the snapshot, and warns of what it lacks. Until [`Pinned::release`] is called, or for a lease after it is
+    /// dropped, nothing that it needs is collected.
+    pub async fn open(&self, call: &Call, purpose: Purpose<'_>) -> Result<Pinned> {
+        let (credential, mut choice) = (call.credential()?, self.snapshot.parse::<Choice>()?);
+        let (mirror, mut host) =
+            (mirrors::open_if_named(call, self.mirror.as_ref()).await?, self.host.as_deref());
+        if choice == Choice::Latest {
+            let id = self.find_latest(call, mirror.as_ref(), purpose).await?;
+            (choice, host) = (id.to_string().parse()?, None);
+        }
+        let pinned = match mirror {
+            None => {
+                let cluster = call.cluster()?;
+                let id = choice.find(&cluster.ledger, host.map(Into::into)).await?;
+                Pinned::open(&cluster, id, |record| credential.keys_for(record)).await?
+            }
+            Some(mirror) => {
+                let matching = mirrors::snapshots(call, &mirror, host, choice.ids()).await?;
+                let snapshot = choice.pick(matching.into_iter().map(Into::into).collect(), host)?;
+                let keys = credential.keys_for(&snapshot.record)?;
+                Pinned::without_pin(snapshot, mirror.reader(), keys)?
+            }
+        };
+        match purpose {
+            Purpose::Browse(paths) | Purpose::Restore(paths) => warn_of_flaws(call, &pinned, paths),
+            Purpose::Compare(_) => warn_of_flaws(call, &pinned, &[]),
+        }
+        Ok(pinned)
+    }
+}
+
+/// The flaws and losses that the snapshot records at, above or below `paths`. No paths means all of it.
+pub(crate) fn shortcomings(pinned: &Pinned, paths: &[SnapshotPath]) -> Contents {
+    let private = pinned.snapshot.record.open_all(&pinned.tree.keys).ok().and_then(|(_, private)| private);
+    let mut contents = private.unwrap_or_default().contents;
+    let links = pinned.links();
+    let behind = paths.iter().filter_map(|path| path.behind(&links));
+    let paths = Vec::from_iter(paths.iter().cloned().chain(behind));
+    let is_asked = |path: &[u8]| {
+        let touches =
+            |path: SnapshotPath| paths.iter().any(|asked| asked.contains(&path) || path.contains(asked));
+        paths.is_empty() || SnapshotPath::parse(path).is_ok_and(touches)
+    };
+    contents.flaws.retain(|flaw| is_asked(&flaw.path));
+    contents.losses.retain(|loss| is_asked(&loss.path));
+    contents
+}
+
+/// Whoever reads a snapshot may never have seen what its backup printed.
+fn warn_of_flaws(call: &Call, pinned: &Pinned, paths: &[SnapshotPath]) {
+    let Contents { flaws, losses, .. } = shortcomings(pinned, paths);
+    for FlawedFile { path, problem } in flaws {
+        call.warn(
+            Topic::IncompleteSnapshot,
+            format!("on the night of this snapshot, {}: {}", escape(path), escape(problem)),
+        );
+    }
+    let unnamed = pinned.details.flawed_files.saturating_sub(shortcomings(pinned, &[]).flaws.len() as u64);
+    if unnamed > 0 {
+        call.warn(
+            Topic::IncompleteSnapshot,
+            format!("{unnamed} files that this snapshot doesn't name were unreadable, or changed while read"),
+        );
+    }
+    for loss in losses {
+        call.warn(
+            Topic::LostData,
+            format!("in this snapshot {loss}; snapshot {} was the last to have it", loss.hold.snapshot),
+        );
+    }
+}
+
+fn describe(jobs: &[Candidate]) -> String {
+    let describe = |job: &Candidate| {
+        let name = escape(job_name(job.private.job.as_deref(), job.source));
+        format!("{name} ({})", summary(&job.details.paths))
+    };
+    let shown: Vec<_> = jobs.iter().take(JOBS_SHOWN).map(describe).collect();
+    shown.join(", ") + if jobs.len() > JOBS_SHOWN { ", and more in `cairn job list`" } else { "" }
+}
