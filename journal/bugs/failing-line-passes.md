@@ -1,6 +1,6 @@
 # A command went on after a line that had failed
 
-Scripts: `failing-line-in-loop-passes` and `check-cuts-list-short`, which are open, and `failing-line-passes`, `and-before-semicolon-passes`, `check-spoils-pipestatus`, `checks-fail-sound-commands`, `brackets-in-sql-turn-checks-off`. **Found by** an independent test of the file of jobs, by a model.
+Scripts: `failing-line-in-loop-passes`, `check-cuts-list-short`, `failing-line-left-of-and-passes`, `failing-line-passes`, `and-before-semicolon-passes`, `check-spoils-pipestatus`, `checks-fail-sound-commands`, `brackets-in-sql-turn-checks-off`. **Found by** an independent test of the file of jobs, by a model.
 
 **How it showed.** `cd missing && cat dump` before another line gave a dump without that part, and exit 0.
 
@@ -30,8 +30,9 @@ given the checks, then ran alike.
 **That rewrite was undone.** The next test found that a check ends only the subshell that it is in. So `for db in $(for d in a b; do grep -q $d f && echo $d; done)` lost databases with exit 0 and no fault
 at all, which is worse than the bug. Its last form is in the commit "Judge a job's outermost lists without a search for bodies". Our random scripts had no substitution whose status is dropped.
 
-**Open.** Bodies keep bash's rules. And the checks that stay cut a plain `$([ -f x ] && a; b)` short in the same way, where 0.3.0 didn't. Untried: a check that leaves a mark for Cairn to read, so that it fails the whole job.
+**The end of it.** Bodies kept bash's rules, and the checks that stayed cut a plain `$([ -f x ] && a; b)` short. An independent test then showed that no check can work left of `&&`. Now
+[nothing is put into the text](../commands-run-as-written.md).
 
-**Test.** `commands::run::shell`.
+**Test.** `script::tests` in the crate `jobs`, and `jobs::commands` among the cluster's tests.
 
 **Not chosen.** A `DEBUG` trap, which can't tell a failed condition from a failed line.

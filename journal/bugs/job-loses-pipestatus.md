@@ -10,6 +10,6 @@ failed, and half a dump was saved.
 **Fix.** The check follows only a command with `&&` or `!`, since `bash -e` stops at any other. It is a `case`, which
 runs nothing after a success.
 
-**Test.** `the_next_line_sees_the_status_of_each_part_of_a_pipeline`.
+Since then, [no check is put in at all](../commands-run-as-written.md).
 
-Under `set +e`, after a line with `&&` or `!` that has failed, `PIPESTATUS` holds only that line's status.
+**Test.** `sound_scripts_are_not_doubted_and_print_what_bash_prints`.

@@ -123,7 +123,7 @@ fn emptied_and_flawed_snapshots_displace_no_good_one_and_show_also_after_a_recov
     let night = || Ok::<_, anyhow::Error>([back_up(&host, 3, &pair)?, back_up(&host, 0, &disk)?]);
     let (_, last) = (night()?, night()?);
     let ready = cluster.path("ready");
-    let dump = ["--job", "db", "--stdin-from-command", "--", "test", "-e", text(&ready)];
+    let dump = ["--job", "db", "--stdin-from-command", "--", "ls", text(&ready)];
     back_up(&host, 1, &dump)?;
     let other = back_up(&host, 0, &[pair[0], "--job", "other"])?;
 
@@ -138,7 +138,7 @@ fn emptied_and_flawed_snapshots_displace_no_good_one_and_show_also_after_a_recov
         );
         assert_eq!(cluster.admin().json(&["host", "list"])?[0]["incomplete"], true);
         let jobs = cluster.admin().run(&["job", "list", "--host", "web"])?.ok()?.stdout;
-        assert!(jobs.contains("disk has lost all its data") && jobs.contains("exit status: 1"), "{jobs}");
+        assert!(jobs.contains("disk has lost all its data") && jobs.contains("exit status: 2"), "{jobs}");
         assert_eq!(host.json(&["ls", "latest", disk[0], "-r"])?.as_array().map(Vec::len), Some(2));
     }
 
@@ -262,8 +262,18 @@ fn a_run_that_overran_is_neither_the_latest_nor_the_parent() -> Result<()> {
     let (rows, began) = (cluster.path("rows"), cluster.path("began"));
     // The first run reads its rows, and ends only once the pipe has been written to.
     let script = r#"cat "$0"; if mkfifo "$1" 2>/dev/null; then cat "$1"; fi"#;
-    let dump =
-        ["backup", "--json", "--stdin-from-command", "--", "sh", "-c", script, text(&rows), text(&began)];
+    let dump = [
+        "backup",
+        "--json",
+        "--allow-empty-dump",
+        "--stdin-from-command",
+        "--",
+        "sh",
+        "-c",
+        script,
+        text(&rows),
+        text(&began),
+    ];
     write(&rows, b"tuesday")?;
     let slow = Process::start(&mut host.command(&dump))?;
     while !began.exists() {

@@ -1,5 +1,6 @@
 //! `cairn run` and its file of jobs.
 
+mod commands;
 mod databases;
 mod endings;
 mod subvolumes;

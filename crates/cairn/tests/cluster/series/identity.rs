@@ -46,7 +46,15 @@ fn dumps_through_a_named_pipe_or_into_one_command_expire_nothing_of_each_other()
     Process::run(Command::new("mkfifo").arg(&pipe))?.ok()?;
     // The two nights without input are as cron runs them, and only those expire anything.
     for input in ["", "", "shop", "wiki"] {
-        let mut command = host.command(&["backup", "--job", "db", "--stdin-from-command", "--", "cat"]);
+        let mut command = host.command(&[
+            "backup",
+            "--job",
+            "db",
+            "--allow-empty-dump",
+            "--stdin-from-command",
+            "--",
+            "cat",
+        ]);
         let mut backup = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
         backup.stdin.take().expect("it is piped").write_all(input.as_bytes())?;
         assert!(backup.wait()?.success());

@@ -2,11 +2,11 @@
 //! outlive the backup, however that ends, and its failure comes with its last lines.
 
 use std::{
+    ffi::OsStr,
     fs::File,
-    io::{self, IsTerminal, Read},
+    io::{self, Read},
     os::unix::{fs::FileExt, process::CommandExt},
     process::{self, Command, ExitStatus, Stdio},
-    sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
@@ -18,7 +18,7 @@ use rustix::{
 };
 
 use super::Leash;
-use crate::output;
+use crate::{Notice, Script, script::Marks};
 
 /// Of what the command wrote to its standard error, the last so much.
 const LOGGED_BYTES: u64 = 1 << 20;
@@ -42,23 +42,40 @@ pub struct Child {
     guard: Option<process::Child>,
     /// Takes its standard error. A pipe would break under whatever it leaves running.
     messages: Option<File>,
+    /// Whether it is a script whose `ERR` trap leaves marks.
+    has_trap: bool,
+    marks: Option<Marks>,
     leash: Leash,
 }
 
 impl Child {
-    pub fn new(name: &str, command: Command) -> Self {
+    pub fn new(name: &str, command: Command, leash: &Leash) -> Self {
+        let (process, guard, messages, marks) = Default::default();
         Self {
             name: name.into(),
             command,
-            process: None,
-            guard: None,
-            messages: None,
-            leash: Leash::default(),
+            process,
+            guard,
+            messages,
+            has_trap: false,
+            marks,
+            leash: leash.clone(),
         }
     }
 
-    pub fn on(mut self, leash: &Leash) -> Self {
-        self.leash = leash.clone();
+    pub fn of_script(script: &Script, job: &str, leash: &Leash) -> Self {
+        let mut child = Self::new(&script.name, script.command(job), leash);
+        child.has_trap = !script.is_plain;
+        child
+    }
+
+    pub fn with_argument(mut self, argument: Option<&OsStr>) -> Self {
+        self.command.args(argument);
+        self
+    }
+
+    pub fn with_variable(mut self, name: &str, value: &str) -> Self {
+        self.command.env(name, value);
         self
     }
 
@@ -105,8 +122,11 @@ impl Child {
 
     #[allow(unsafe_code)]
     fn spawn(&mut self, stdout: Option<Stdio>) -> io::Result<process::Child> {
-        if io::stdin().is_terminal() || io::stderr().is_terminal() {
-            // Only the terminal's own process group can ask for a password there. Ctrl-C reaches all of it.
+        if self.has_trap {
+            self.marks = Some(Marks::attach(&mut self.command)?);
+        }
+        if self.leash.attendance.shares_process_group {
+            // Ctrl-C reaches all of that group.
             let die_with_us = || Ok(set_parent_process_death_signal(Some(Signal::TERM))?);
             // SAFETY: that is one system call, which neither allocates nor locks.
             unsafe { self.command.pre_exec(die_with_us) };
@@ -116,9 +136,8 @@ impl Child {
             let guard = guard.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
             self.command.process_group(self.guard.insert(guard).id() as i32);
         }
-        // Someone at a terminal reads the messages as they come. Otherwise they lie in memory, as a command that
-        // can't print to a full disk would fail.
-        if output::NOTES_ARE_JSON.load(Relaxed) || !io::stderr().is_terminal() {
+        // The messages lie in memory, as a command that can't print to a full disk would fail.
+        if !self.leash.attendance.shares_standard_error {
             self.messages = Some(memfd_create("messages", MemfdFlags::CLOEXEC)?.into());
         }
         let messages = || -> io::Result<Stdio> {
@@ -131,20 +150,26 @@ impl Child {
     fn log_messages(&mut self) -> String {
         let bytes = self.messages.take().and_then(|file| last_bytes(&file, LOGGED_BYTES).ok());
         let text = String::from_utf8_lossy(&bytes.unwrap_or_default()).into_owned();
-        text.lines().for_each(output::note);
+        text.lines().for_each(|line| self.leash.listener.hear(Notice::CommandSaid(line.into())));
         text
     }
 
     fn finish(&mut self, status: ExitStatus) -> io::Result<()> {
         let messages = self.log_messages();
-        // What a command that succeeded has left running, such as a database that it restarted, stays.
+        let mark = self.marks.take().map(|marks| marks.first()).transpose()?.flatten();
+        let failure = match (status.success(), mark) {
+            (true, None) => None,
+            (true, Some(mark)) => Some(format!("failed, as a command on its {mark}")),
+            (false, _) => Some(format!("failed ({status})")),
+        };
+        // What a command that exited with 0 has left running, such as a database that it restarted, stays.
         let spared = self.guard.take_if(|_| status.success());
         let spared = spared.map_or(Ok(()), |mut guard| guard.kill().and_then(|()| guard.wait()).map(drop));
         self.let_go();
-        if !status.success() {
-            return Err(self.failed(format!("failed ({status})\n{}", last_lines(&messages)).trim_end()));
+        match failure {
+            Some(failure) => Err(self.failed(format!("{failure}\n{}", last_lines(&messages)).trim_end())),
+            None => spared,
         }
-        spared
     }
 
     /// Its guard, if it still has one, then ends its process group.

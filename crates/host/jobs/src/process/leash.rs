@@ -9,11 +9,19 @@ use std::{
 use parking_lot::{Mutex, MutexGuard};
 use rustix::process::{Pid, Signal, kill_process};
 
+use super::Attendance;
+use crate::Listener;
+
 const POLL: Duration = Duration::from_millis(20);
 
 /// For commands that run one after another.
-#[derive(Clone, Default)]
-pub struct Leash(Arc<Mutex<State>>);
+#[derive(Clone)]
+pub struct Leash {
+    state: Arc<Mutex<State>>,
+    pub(super) attendance: Attendance,
+    /// Hears the commands' messages.
+    pub(super) listener: Arc<dyn Listener>,
+}
 
 #[derive(Default)]
 pub struct State {
@@ -29,8 +37,12 @@ impl Leash {
     /// A little more than a command gets between SIGTERM and SIGKILL.
     pub(super) const PATIENCE: Duration = Duration::from_secs(6);
 
-    pub fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock()
+    pub fn new(attendance: Attendance, listener: Arc<dyn Listener>) -> Self {
+        Self { state: Arc::default(), attendance, listener }
+    }
+
+    pub(super) fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock()
     }
 
     /// Ends the command that runs, waits for that, and lets no other start.

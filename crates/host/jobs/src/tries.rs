@@ -6,10 +6,11 @@ use std::{
     path::Path,
 };
 
+use cairn_credentials::settings_file;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{output, settings_file};
+use crate::{Listener, Notice};
 
 /// The timer can't start the next night's run until this one has given up.
 const PATIENCE: SignedDuration = SignedDuration::from_hours(18);
@@ -33,9 +34,7 @@ impl Tries {
     pub fn read(path: Option<&Path>) -> Self {
         let earlier: Option<Self> =
             path.and_then(|path| serde_json::from_slice(&std::fs::read(path).ok()?).ok());
-        let tries = earlier.unwrap_or_default().continued_at(Timestamp::now().as_second());
-        tries.write(path);
-        tries
+        earlier.unwrap_or_default().continued_at(Timestamp::now().as_second())
     }
 
     fn continued_at(self, second: i64) -> Self {
@@ -49,16 +48,15 @@ impl Tries {
         }
     }
 
-    pub fn write(&self, path: Option<&Path>) {
+    pub fn write(&self, path: Option<&Path>, listener: &dyn Listener) {
         let text = serde_json::to_string(self).expect("it is plain data");
         if let Some(Err(cause)) = path.map(|path| settings_file::write_private(path, &text)) {
-            output::note(&format!("warning: {cause}"));
+            listener.hear(Notice::Trouble(cause));
         }
     }
 
-    pub fn end(&mut self, path: Option<&Path>) {
+    pub fn end(&mut self) {
         self.ended_second = Some(Timestamp::now().as_second());
-        self.write(path);
     }
 
     pub fn began(&self) -> Timestamp {

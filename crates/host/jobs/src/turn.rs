@@ -14,7 +14,7 @@ use rustix::{
     process::{Pid, test_kill_process},
 };
 
-use crate::output;
+use crate::{Listener, Notice};
 
 const POLL: Duration = Duration::from_millis(100);
 
@@ -29,21 +29,18 @@ impl Drop for Turn {
 
 /// Waits until no other run has the job. Its lock lies in the first of the folders that can be written, and a full
 /// disk is no reason not to back up.
-pub async fn wait(job: &str, folders: [PathBuf; 2]) -> Option<Turn> {
+pub async fn wait(job: &str, folders: [PathBuf; 2], listener: &dyn Listener) -> Option<Turn> {
     let mut has_waited = false;
     loop {
         let Some(turn) = folders.iter().find_map(|folder| try_for(job, &folder.join("locks")).ok()) else {
-            output::note(&format!(
-                "warning: {job}: can't write to {:?}, so another run of it isn't noticed",
-                folders[0]
-            ));
+            listener.hear(Notice::Unlocked { job: job.into(), folder: folders[0].clone() });
             return None;
         };
         if turn.is_some() {
             return turn;
         }
         if !std::mem::replace(&mut has_waited, true) {
-            output::note(&format!("{job}: waiting for another run of this job to end"));
+            listener.hear(Notice::WaitsForOtherRun { job: job.into() });
         }
         tokio::time::sleep(POLL).await;
     }

@@ -1,4 +1,4 @@
-//! The job that a backup's arguments describe.
+//! Which series a run belongs to, and what the cluster hears of the run outside its passes.
 
 use std::{
     ffi::OsStr,
@@ -9,7 +9,7 @@ use std::{
 };
 
 use cairn_backup::{
-    Source, names_a_descriptor,
+    Counters, Source, names_a_descriptor,
     series::{Command, Job, Series, this_machine},
 };
 use cairn_client::{Cluster, passes};
@@ -23,8 +23,7 @@ use rustix::{
     fs::FileType,
 };
 
-use super::{Args, systemd, watcher::Watcher};
-use crate::{context::Context, output};
+use crate::{Files, Input, Notice, Progress, save::Run};
 
 /// Tags are kept in the ledger, which every node holds in memory.
 const MAX_TAGS: usize = 256;
@@ -54,23 +53,23 @@ impl KnownSeries {
 }
 
 /// The job of a backup that is about to read `source`.
-pub fn of_source(args: &Args, env: &Env, keys: &HostKeys, source: &Source) -> Result<Job> {
-    let mut job = describe(args, env, keys, source.paths())?;
+pub fn of_source(run: &Run<'_>, env: &Env, keys: &HostKeys, source: &Source) -> Result<Job> {
+    let mut job = describe(run, env, keys, source.paths())?;
     let is_descriptor = |path: &Vec<u8>| names_a_descriptor(Path::new(OsStr::from_bytes(path)));
     let has_pipe = || job.paths.iter().any(is_descriptor) || source.has_pipe();
     let is_fed = || if job.is_stream { job.command.is_some() && may_have_input() } else { has_pipe() };
     job.doubt = match job.name {
         None => (job.is_stream || has_pipe()).then_some(Doubt::Unnamed),
-        Some(_) => (!args.trust_pipe && is_fed()).then_some(Doubt::Pipe),
+        Some(_) => (!run.job.options.trust_pipe && is_fed()).then_some(Doubt::Pipe),
     };
     Ok(job)
 }
 
 /// The series that the job's snapshot will belong to.
-pub async fn series_of(args: &Args, job: &Job, ledger: &LedgerClient, keys: &HostKeys) -> Result<Series> {
-    let mut series = args.series.find(job, ledger, keys).await?;
+pub async fn series_of(run: &Run<'_>, job: &Job, ledger: &LedgerClient, keys: &HostKeys) -> Result<Series> {
+    let mut series = run.series.find(job, ledger, keys).await?;
     series.admit(job, ledger.env().random());
-    args.series.set(job, &series);
+    run.series.set(job, &series);
     Ok(series)
 }
 
@@ -96,7 +95,7 @@ pub fn warnings(job: &Job, series: &Series) -> Vec<String> {
         warnings.push(format!(
             "this host's last backup of these paths came from the machine {0}, and this is {1}. Each keeps its own \
              series. Give a clone its own credential; if this is the same machine, pass --machine {0}",
-            output::escape(other),
+            cairn_core::escape(other),
             job.machine,
         ));
     }
@@ -132,73 +131,77 @@ fn may_have_input() -> bool {
 }
 
 /// `paths` are absolute and sorted.
-fn describe(args: &Args, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> Result<Job> {
-    let tags = args.tag.len() + args.label.len();
+fn describe(run: &Run<'_>, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> Result<Job> {
+    let (given, none) = (&run.job.options, Files::default());
+    let files = run.job.files().unwrap_or(&none);
+    let tags = given.tags.len() + given.labels.len();
     ensure!(tags <= MAX_TAGS, Invalid, "a snapshot may have {MAX_TAGS} tags at most, not {tags}");
     let word = |option: &str, value: &[u8]| [option.as_bytes(), value].concat();
     let mut options = Vec::new();
-    options.extend(args.exclude.iter().map(|pattern| word("exclude ", pattern.as_bytes())));
+    options.extend(files.exclude.iter().map(|pattern| word("exclude ", pattern.as_bytes())));
     // By name, so that the file can be edited.
-    options.extend(args.exclude_file.iter().map(|file| word("exclude-file ", file.as_os_str().as_bytes())));
-    options.extend(args.exclude_caches.then(|| word("exclude-caches", b"")));
-    options.extend(args.exclude_if_present.iter().map(|name| word("exclude-if-present ", name.as_bytes())));
-    options.extend(args.exclude_larger_than.map(|bytes| word("exclude-larger-than ", &bytes.to_le_bytes())));
-    options.extend(args.one_file_system.then(|| word("one-file-system", b"")));
-    let command = (args.stdin_from_command && !args.is_of_jobs).then(|| Command {
-        words: args.paths.iter().map(|word| word.as_bytes().to_vec()).collect(),
+    options.extend(files.exclude_files.iter().map(|file| word("exclude-file ", file.as_os_str().as_bytes())));
+    options.extend(files.exclude_caches.then(|| word("exclude-caches", b"")));
+    options.extend(files.exclude_if_present.iter().map(|name| word("exclude-if-present ", name.as_bytes())));
+    options.extend(files.exclude_larger_than.map(|bytes| word("exclude-larger-than ", &bytes.to_le_bytes())));
+    options.extend(files.one_file_system.then(|| word("one-file-system", b"")));
+    let words = if let Input::Command { words, .. } = &run.job.input { Some(words) } else { None };
+    let command = words.map(|words| Command {
+        words: words.iter().map(|word| word.as_bytes().to_vec()).collect(),
         // A folder that has been deleted has no path.
         folder: std::env::current_dir().unwrap_or_default().into_os_string().into_vec(),
     });
     let list =
         |file: &std::path::PathBuf| std::path::absolute(file).unwrap_or_default().into_os_string().into_vec();
-    let accepted = args
+    let accepted = given
         .accept_loss
         .iter()
         .map(|path| std::path::absolute(path).context(|| format!("can't find {path:?}")));
-    let everything = args.allow_empty.then(|| Ok("/".into()));
+    let everything = given.allow_empty.then(|| Ok("/".into()));
     Ok(Job {
-        name: args.job.clone(),
-        machine: args.machine.clone().unwrap_or_else(|| this_machine(keys)),
+        name: run.job.name.clone(),
+        machine: given.machine.clone().unwrap_or_else(|| this_machine(keys)),
         paths,
-        lists: args.lists_read.iter().chain(&args.files_from).map(list).collect(),
-        tags: args.tag.clone(),
+        lists: files.files_from.iter().map(list).collect(),
+        tags: given.tags.clone(),
         options,
-        is_stream: args.stdin_from_command,
-        labels: args.label.clone(),
+        is_stream: run.job.files().is_none(),
+        labels: given.labels.clone(),
         command,
         doubt: None,
         accepted: accepted.chain(everything).collect::<Result<_>>()?,
-        time: args.time.unwrap_or_else(|| env.wall_clock()),
-        is_import: args.time.is_some(),
+        time: given.time.unwrap_or_else(|| env.wall_clock()),
+        is_import: given.time.is_some(),
     })
 }
 
 /// Waits until the cluster has a place for the job's backup, which then finds it kept in what this returns.
-pub async fn wait_for_place(args: &Args, context: &Context) -> Result<Cluster> {
-    let (keys, cluster) = (super::keys(context)?, context.cluster()?);
+pub async fn wait_for_place(run: &Run<'_>) -> Result<Cluster> {
+    let (keys, cluster) = (run.runner.keys()?, run.runner.connection.cluster()?);
     // The job's `before` may be what opens the way to the cluster.
     let map = tokio::time::timeout(PATIENCE_OF_A_JOB, cluster.ledger.refresh_map()).await;
     if map.map_err(|_| error!(Unavailable, "no node answers"))??.settings.policy.max_backups > 0 {
-        let _reporting = systemd::report_progress(&cluster, Arc::new(Watcher::new(false, true)));
-        let series = args.series.find(&as_given(args, &cluster.env, &keys)?, &cluster.ledger, &keys).await?;
-        let _explaining = (!args.quiet).then(|| crate::running::explain_wait(&cluster));
+        let (observer, verbosity) = (Arc::new(Counters::default()), run.job.options.verbosity);
+        let _following =
+            run.runner.listener.follow(Progress { cluster: &cluster, observer, source: None, verbosity });
+        let series = run.series.find(&as_given(run, &cluster.env, &keys)?, &cluster.ledger, &keys).await?;
         cluster.keep_place(series.source).await?;
     }
     Ok(cluster)
 }
 
 /// The job as far as it can be told without a look at the disk.
-fn as_given(args: &Args, env: &Env, keys: &HostKeys) -> Result<Job> {
-    let paths = args.paths().iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect();
-    describe(args, env, keys, paths)
+fn as_given(run: &Run<'_>, env: &Env, keys: &HostKeys) -> Result<Job> {
+    let paths = run.paths().iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect();
+    describe(run, env, keys, paths)
 }
 
 /// Tells the cluster of a failure outside a job's passes, as when its disk is gone. A command that has no name and has never
 /// worked is more likely a slip of the hand, and isn't recorded.
-pub async fn note_failure(args: &Args, context: &Context, cause: &Error) {
-    let (Ok(keys), Ok(ledger)) = (&super::keys(context), &context.ledger()) else { return };
+pub async fn note_failure(run: &Run<'_>, cause: &Error) {
+    let (Ok(keys), Ok(ledger)) = (&run.runner.keys(), &run.runner.connection.ledger()) else { return };
     let note = async {
-        let (job, known) = (as_given(args, ledger.env(), keys).ok()?, args.series.0.lock().clone());
+        let (job, known) = (as_given(run, ledger.env(), keys).ok()?, run.series.0.lock().clone());
         let series = match known {
             Some((_, series)) => series,
             None => job.find_failed_series(ledger, keys).await.ok()?,
@@ -209,13 +212,11 @@ pub async fn note_failure(args: &Args, context: &Context, cause: &Error) {
         let intent = job.intent(keys, &series).ok()?;
         passes::note_failure(ledger, keys, series.source, intent.label, None, cause).await.then_some(())
     };
-    if args.dry_run || args.time.is_some() {
+    if run.job.options.dry_run || run.job.options.time.is_some() {
         return;
     }
-    let patience = if args.job.is_some() { PATIENCE_OF_A_JOB } else { PATIENCE };
-    if tokio::time::timeout(patience, note).await.ok().flatten().is_none() && args.job.is_some() {
-        output::note(
-            "warning: the cluster couldn't be told of this failure, so `cairn status` won't show it",
-        );
+    let patience = if run.job.name.is_some() { PATIENCE_OF_A_JOB } else { PATIENCE };
+    if tokio::time::timeout(patience, note).await.ok().flatten().is_none() && run.job.name.is_some() {
+        run.tell(Notice::FailureUnreported);
     }
 }

@@ -1,10 +1,9 @@
-//! When a backup must stop.
+//! The times at which a job may run, and must stop.
 
 use std::{str::FromStr, time::Duration};
 
 use cairn_core::{Error, error};
 use jiff::{Timestamp, ToSpan, Zoned, civil, tz::TimeZone};
-use tokio::signal::unix::{SignalKind, signal};
 
 /// The clock is read this often, since it can be set, and a timer doesn't count the time that a machine sleeps.
 const GLANCE: Duration = Duration::from_secs(10);
@@ -28,7 +27,7 @@ impl FromStr for StopTime {
     }
 }
 
-pub fn time_of_day(text: &str) -> Result<civil::Time, String> {
+fn time_of_day(text: &str) -> Result<civil::Time, String> {
     let parse = |format| civil::Time::strptime(format, text.trim());
     parse("%H:%M").or_else(|_| parse("%H:%M:%S")).map_err(|_| "write a time of day such as 06:30".into())
 }
@@ -51,28 +50,41 @@ impl StopTime {
     }
 }
 
-/// From its first poll on, Ctrl-C, SIGTERM and a hang-up end this instead of the process.
-pub async fn signalled() -> Error {
-    let arrival = async |kind| match signal(kind) {
-        Ok(mut listener) => _ = listener.recv().await,
-        Err(_) => std::future::pending().await,
-    };
-    tokio::select! {
-        () = arrival(SignalKind::interrupt()) => {}
-        () = arrival(SignalKind::terminate()) => {}
-        () = arrival(SignalKind::hangup()), if !cairn_sys::ignores_hangups() => {}
-    }
-    cairn_client::passes::interrupted()
+/// The part of each day in which a job may run.
+#[derive(Clone, Copy, Debug)]
+pub struct Hours {
+    pub start: civil::Time,
+    pub end: civil::Time,
 }
 
-pub async fn signal_or_time(signal: impl Future<Output = Error>, end: Option<Timestamp>) -> Error {
+impl FromStr for Hours {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse =
+            |(start, end)| Some(Self { start: time_of_day(start).ok()?, end: time_of_day(end).ok()? });
+        let hours =
+            text.split_once(['-', '\u{2013}']).and_then(parse).filter(|hours| hours.start != hours.end);
+        hours.ok_or_else(|| "write two different times of day, such as 22:00-06:00".into())
+    }
+}
+
+impl Hours {
+    pub fn contain(self, time: civil::Time) -> bool {
+        let Self { start, end } = self;
+        if start < end { (start..end).contains(&time) } else { !(end..start).contains(&time) }
+    }
+}
+
+/// Gives the reason to stop, once `signal` does or the `end` has come.
+pub async fn stop_at(signal: impl Future<Output = Error>, end: Option<Timestamp>) -> Error {
     tokio::select! {
         cause = signal => cause,
         () = wait_until(end) => out_of_time(),
     }
 }
 
-pub fn out_of_time() -> Error {
+fn out_of_time() -> Error {
     error!(OutOfTime, "stopped, as its time was up; the next backup carries on from here")
 }
 
@@ -98,4 +110,14 @@ fn a_time_of_day_is_its_next_occurrence_also_when_the_clocks_change() {
         "2027-10-31T01:30:00Z"
     );
     assert!(after("6pm").is_err() && after("25:00").is_err());
+}
+
+#[test]
+fn hours_may_cross_midnight() {
+    let open = |text: &str| {
+        [0, 6, 12, 22]
+            .map(|hour| text.parse::<Hours>().unwrap().contain(civil::Time::constant(hour, 0, 0, 0)))
+    };
+    assert_eq!(open("22:00-06:00"), [true, false, false, true]);
+    assert_eq!(open("6:00 - 22:00"), [false, true, true, false]);
 }

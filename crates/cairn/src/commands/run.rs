@@ -1,0 +1,104 @@
+//! `cairn run`: the jobs of a file, one after another.
+
+use std::{
+    io::{self, IsTerminal},
+    path::PathBuf,
+};
+
+use cairn_core::{Result, ensure};
+use cairn_jobs::{Job, Listener, Night, NightReport, Notice, Verdict, file};
+
+use super::backup::{Console, HostOptions, signalled};
+use crate::{context::Context, exit::Exit, logging};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The jobs to run [default: all, in the file's order]
+    #[arg(value_name = "JOB")]
+    names: Vec<String>,
+    /// The file of jobs
+    #[arg(long, value_name = "FILE", default_value = "/etc/cairn/jobs.toml")]
+    jobs: PathBuf,
+    /// Look for mistakes in the file, and for commands whose failure could hide, and run nothing
+    #[arg(long)]
+    check: bool,
+    /// Pay no heed to the jobs' `hours` and `stop_at`
+    #[arg(long)]
+    now: bool,
+    /// Only remove the snapshots of volumes that a killed run has left. Every run begins with that
+    #[arg(long, conflicts_with_all = ["names", "check"])]
+    clean: bool,
+    /// Note there which jobs are saved, and pass over those when run again
+    #[arg(long, value_name = "FILE")]
+    tries: Option<PathBuf>,
+    /// Where snapshots of volumes are noted and mounted
+    #[arg(long, value_name = "DIR", env = "CAIRN_STATE_DIR", default_value = "/var/lib/cairn-jobs")]
+    state_dir: PathBuf,
+    #[command(flatten)]
+    host: HostOptions,
+}
+
+pub async fn run(args: Args, context: &Context) -> Result<Exit> {
+    let console = Console::new(context);
+    if !args.check {
+        let removed = cairn_volumes::remove_leftovers(&args.state_dir);
+        let are_removed = removed.map_err(|cause| console.hear(Notice::Trouble(cause))).is_ok();
+        if args.clean {
+            return Ok(if are_removed { Exit::Complete } else { Exit::Failed });
+        }
+    }
+    let Ok(jobs) = chosen_jobs(&args).inspect_err(logging::report_failure) else {
+        return Ok(Exit::WrongUsage);
+    };
+    if args.check {
+        return report_check(&jobs, &console, context);
+    }
+    let night = Night {
+        jobs,
+        state_dir: &args.state_dir,
+        tries: args.tries.as_deref(),
+        ignores_hours: args.now,
+        // Whoever sits at a terminal sees what wasn't run.
+        reports_skipped_jobs: !io::stdin().is_terminal(),
+    };
+    let NightReport { outcomes, verdict } = night.run(&console.runner(context), signalled()).await?;
+    let printed = console.printed().and(context.print(&outcomes, String::new));
+    match verdict {
+        Verdict::Saved => printed.map(|()| Exit::Complete),
+        Verdict::Incomplete => printed.map(|()| Exit::Incomplete),
+        Verdict::TryAgain => Ok(Exit::Failed),
+        Verdict::GivenUp => Ok(Exit::OutOfTime),
+    }
+}
+
+fn chosen_jobs(args: &Args) -> Result<Vec<Job>> {
+    let mut jobs = if args.check { file::check(&args.jobs) } else { file::read(&args.jobs) }?;
+    let known = Vec::from_iter(jobs.iter().map(Job::label));
+    for name in &args.names {
+        ensure!(
+            known.contains(&&**name),
+            Invalid,
+            "{:?} has no job {name:?}, only {}",
+            args.jobs,
+            known.join(", ")
+        );
+    }
+    jobs.retain(|job| args.names.is_empty() || args.names.iter().any(|name| name == job.label()));
+    jobs.iter_mut().for_each(|job| args.host.fill_in(&mut job.options));
+    Ok(jobs)
+}
+
+/// It exits as the night's run would at best.
+fn report_check(jobs: &[Job], console: &Console, context: &Context) -> Result<Exit> {
+    let mut sound = Vec::new();
+    for job in jobs {
+        let doubts = job.doubts();
+        sound.extend(doubts.is_empty().then(|| job.label()));
+        doubts.into_iter().for_each(|line| console.hear(Notice::Doubt { job: job.label().into(), line }));
+    }
+    let text = || {
+        if sound.is_empty() { String::new() } else { format!("no mistake found in: {}", sound.join(", ")) }
+    };
+    context.print(&Vec::from_iter(jobs.iter().map(Job::label)), text)?;
+    Ok(if sound.len() == jobs.len() { Exit::Complete } else { Exit::Incomplete })
+}

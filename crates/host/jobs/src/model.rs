@@ -1,0 +1,135 @@
+//! What a job is. It is plain data, whether it comes from a command line or from the file of jobs.
+
+use std::{ffi::OsString, path::PathBuf, time::Duration};
+
+use cairn_core::Timestamp;
+
+use crate::{Hours, Names, Script, StopTime};
+
+/// One run of it saves one snapshot.
+#[derive(Clone, Debug)]
+pub struct Job {
+    /// Only a backup from the command line may lack one.
+    pub name: Option<String>,
+    pub input: Input,
+    pub options: Options,
+    /// The commands of each list run one after another, until one fails.
+    pub before: Vec<Script>,
+    pub after: Vec<Script>,
+    pub hours: Option<Hours>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Input {
+    Files(Files),
+    /// What a program prints. It has this process's folder and standard input.
+    Command {
+        words: Vec<OsString>,
+        save_as: PathBuf,
+    },
+    Dump(Dump),
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Files {
+    pub paths: Vec<PathBuf>,
+    /// Files that list more paths.
+    pub files_from: Vec<PathBuf>,
+    /// Each path, with the folder that is read in its place.
+    pub read_from: Vec<(PathBuf, PathBuf)>,
+    pub exclude: Vec<String>,
+    pub exclude_files: Vec<PathBuf>,
+    pub exclude_caches: bool,
+    pub exclude_if_present: Vec<String>,
+    pub exclude_larger_than: Option<u64>,
+    pub one_file_system: bool,
+    pub snapshot: Option<Snapshot>,
+}
+
+/// The files are read from snapshots of their volumes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Snapshot {
+    /// The room for changes in a snapshot of LVM that isn't thin.
+    pub size_bytes: Option<u64>,
+    pub after: Vec<Script>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Dump {
+    /// What they print is joined into one file.
+    pub scripts: Vec<Script>,
+    pub names: Names,
+    pub items: Vec<String>,
+    /// Commands that print more items.
+    pub listers: Vec<Script>,
+}
+
+/// `cairn backup --help` describes each of these.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    pub machine: Option<String>,
+    pub stop_at: Option<StopTime>,
+    /// The date of an import.
+    pub time: Option<Timestamp>,
+    pub accept_loss: Vec<PathBuf>,
+    pub allow_empty: bool,
+    pub allow_empty_dump: bool,
+    pub tags: Vec<String>,
+    pub labels: Vec<String>,
+    pub dry_run: bool,
+    pub force: bool,
+    pub trust_timestamps: Vec<PathBuf>,
+    pub trust_pipe: bool,
+    pub no_verify_reuse: bool,
+    pub share_closed_folders: bool,
+    pub verbosity: Verbosity,
+    pub checkpoint_interval: Option<Duration>,
+    pub limit_upload: Option<u64>,
+    pub limit_read: Option<u64>,
+    pub base_cache: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Verbosity {
+    /// Only warnings and errors.
+    Quiet,
+    #[default]
+    Normal,
+    /// Also each file that is read.
+    Verbose,
+}
+
+impl Job {
+    /// A job that runs no commands around its backup, and at any hour.
+    pub fn new(name: Option<String>, input: Input, options: Options) -> Self {
+        Self { name, input, options, before: Vec::new(), after: Vec::new(), hours: None }
+    }
+
+    /// The lines of its commands in which a failure could hide. Each makes its snapshots incomplete.
+    pub fn doubts(&self) -> Vec<String> {
+        self.scripts().flat_map(Script::doubts).collect()
+    }
+
+    /// Its name, or an empty text.
+    pub fn label(&self) -> &str {
+        self.name.as_deref().unwrap_or_default()
+    }
+
+    pub(crate) fn files(&self) -> Option<&Files> {
+        if let Input::Files(files) = &self.input { Some(files) } else { None }
+    }
+
+    pub(crate) fn snapshot(&self) -> Option<&Snapshot> {
+        self.files()?.snapshot.as_ref()
+    }
+
+    /// The commands that prepare for the backup, or clean up after it.
+    pub(crate) fn hooks(&self) -> impl Iterator<Item = &Script> {
+        self.before.iter().chain(self.snapshot().into_iter().flat_map(|its| &its.after)).chain(&self.after)
+    }
+
+    pub(crate) fn scripts(&self) -> impl Iterator<Item = &Script> {
+        let dump = if let Input::Dump(dump) = &self.input { Some(dump) } else { None };
+        self.hooks().chain(dump.into_iter().flat_map(|dump| dump.listers.iter().chain(&dump.scripts)))
+    }
+}

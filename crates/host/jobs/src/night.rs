@@ -1,0 +1,129 @@
+//! Runs some jobs, one after another. One that fails doesn't keep the others from running.
+
+use std::{path::Path, time::Duration};
+
+use cairn_core::{Error, Result, error};
+use futures::FutureExt;
+use jiff::{Timestamp, Zoned, tz::TimeZone};
+
+use crate::{Ending, Job, Notice, Outcome, Runner, StopTime, save::Run, stop_at, tries::Tries};
+
+/// How long a run that was told to stop goes on telling the cluster of the jobs that it leaves undone.
+const LAST_WORDS: Duration = Duration::from_secs(5);
+
+pub struct Night<'a> {
+    pub jobs: Vec<Job>,
+    /// Where jobs are locked, and snapshots of volumes are noted and mounted.
+    pub state_dir: &'a Path,
+    /// A file that notes which jobs are saved, so that another try passes over them.
+    pub tries: Option<&'a Path>,
+    pub ignores_hours: bool,
+    /// Whether the cluster hears of a job that isn't started. A person who started the run may only have come at the wrong hour.
+    pub reports_skipped_jobs: bool,
+}
+
+pub struct NightReport {
+    pub outcomes: Vec<Outcome>,
+    pub verdict: Verdict,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Saved,
+    Incomplete,
+    /// A job has failed, and another try may save it.
+    TryAgain,
+    /// A job has failed or wasn't run, and another try tonight wouldn't help.
+    GivenUp,
+}
+
+impl Night<'_> {
+    /// `signal` gives the reason, if the run must end early.
+    pub async fn run(
+        mut self,
+        runner: &Runner<'_>,
+        signal: impl Future<Output = Error> + Send + 'static,
+    ) -> Result<NightReport> {
+        // Without a credential no command should stop a service.
+        runner.keys()?;
+        let (listener, mut tries) = (&*runner.listener, Tries::read(self.tries));
+        tries.write(self.tries, listener);
+        self.jobs.sort_by_key(|job| tries.unfinished.contains(job.label()));
+        let signal = signal.boxed().shared();
+        let is_signalled = || signal.clone().now_or_never().is_some();
+        let last_words = signal.clone().then(|_| tokio::time::sleep(LAST_WORDS)).boxed().shared();
+        let skip = async |job: &Job, result, cause: Error| {
+            if self.reports_skipped_jobs {
+                let run = Run::new(runner, job);
+                tokio::select! {
+                    biased;
+                    () = last_words.clone() => {}
+                    _ = run.note(cause.clone()) => {}
+                }
+            }
+            Outcome { job: job.label().into(), result, reason: Some(cause.message), backup: None }
+        };
+        let (mut outcomes, mut may_mend) = (Vec::new(), false);
+        for job in &self.jobs {
+            let name = job.label().to_owned();
+            listener.job_begins(&name);
+            let end = if self.ignores_hours { Some(Timestamp::MAX) } else { end_of(job, tries.began()) };
+            let outcome = match (tries.saved.get(&name), end) {
+                (Some(None), _) => {
+                    listener.hear(Notice::SavedByEarlierTry { job: name });
+                    continue;
+                }
+                // A late `after` might clear away what has come since the snapshot.
+                (Some(Some(failure)), _) => {
+                    let reason = Some(format!("an earlier try saved it, but then {failure}"));
+                    Outcome { job: name, result: Ending::Failed, reason, backup: None }
+                }
+                (None, _) if is_signalled() => {
+                    may_mend = true;
+                    skip(job, Ending::Failed, error!(Io, "not run, as the run was stopped before its turn"))
+                        .await
+                }
+                (None, None) => {
+                    let cause =
+                        error!(OutOfTime, "not run, as this is outside its hours; --now runs it anyway");
+                    skip(job, Ending::OutOfTime, cause).await
+                }
+                (None, Some(end)) => {
+                    tries.unfinished.insert(name.clone());
+                    tries.write(self.tries, listener);
+                    let outcome = runner.run(job, self.state_dir, stop_at(signal.clone(), Some(end))).await;
+                    may_mend |= outcome.result == Ending::Failed;
+                    if !is_signalled() {
+                        tries.unfinished.remove(&name);
+                    }
+                    tries.saved.extend(outcome.backup.as_ref().map(|_| (name, outcome.reason.clone())));
+                    tries.write(self.tries, listener);
+                    outcome
+                }
+            };
+            listener.job_ended(&outcome);
+            outcomes.push(outcome);
+        }
+        tries.end();
+        tries.write(self.tries, listener);
+        let verdict = match outcomes.iter().map(|outcome| outcome.result).max().unwrap_or(Ending::Saved) {
+            Ending::Saved => Verdict::Saved,
+            Ending::Incomplete => Verdict::Incomplete,
+            Ending::Failed if may_mend && (self.tries.is_none() || !tries.are_over()) => Verdict::TryAgain,
+            Ending::Failed | Ending::OutOfTime => Verdict::GivenUp,
+        };
+        Ok(NightReport { outcomes, verdict })
+    }
+}
+
+/// When the job must stop, or `None` if it may not start. `stop_at` counts from when the run `began`, so that a job whose
+/// turn comes late doesn't get another day.
+fn end_of(job: &Job, began: Timestamp) -> Option<Timestamp> {
+    let now = Zoned::now();
+    let ends = [
+        job.options.stop_at.map(|time| time.after(&began.to_zoned(TimeZone::system()))),
+        job.hours.map(|hours| StopTime::Daily(hours.end).after(&now)),
+    ];
+    let end = ends.into_iter().flatten().min().unwrap_or(Timestamp::MAX);
+    (end > now.timestamp() && job.hours.is_none_or(|hours| hours.contain(now.time()))).then_some(end)
+}

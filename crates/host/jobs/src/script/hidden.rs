@@ -1,0 +1,383 @@
+//! Finds the commands of a script whose failure nothing would see.
+//!
+//! Bash applies neither `-e` nor the `ERR` trap to a command that is tested: one left of `&&` or `||`, after `!`, or in the
+//! condition of an `if` or a loop. That holds for all the commands inside it too, down through groups and functions. Such a
+//! command's failure is seen only if its status is the one that is tested, or becomes the status of the script.
+//!
+//! The parser only looks. What it misreads can cost a warning, but never changes what runs.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+
+use brush_parser::{
+    Parser, ParserOptions,
+    ast::{
+        AndOr, AndOrList, Command, CommandPrefixOrSuffixItem as Item, CompoundCommand, CompoundList,
+        CompoundListItem, ExtendedTestExpr, FunctionBody, IoFileRedirectTarget, IoRedirect, Pipeline,
+        ProcessSubstitutionKind, RedirectList, SeparatorOperator, SimpleCommand, SourceLocation, Word,
+    },
+    word::{self, WordPiece, WordPieceWithSource},
+};
+
+/// Without a substitution or a redirection, these do no work that could fail.
+const INFALLIBLE: [&str; 6] = [":", "true", "local", "break", "continue", "return"];
+
+/// Why a command's failure goes unseen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Place {
+    LeftOfAnd,
+    Tested,
+    Negated,
+    Background,
+    /// An `exit` or an `exec` ends its subshell without running the trap.
+    DroppedExit,
+    TrapReplaced,
+    Unparsed,
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::LeftOfAnd => "as bash goes on after a failure left of `&&`; give each command a line of its own, or write `if`",
+            Self::Tested => "as bash sees only the last status of what `if`, `while` or `||` tests; run it before the test",
+            Self::Negated => "as bash goes on after a command with `!`; write `if`",
+            Self::Background => "as bash doesn't look at how a command in the background ends; run it in the foreground",
+            Self::DroppedExit => "as bash drops the status of this substitution; assign it to a variable first",
+            Self::TrapReplaced => "as the script has an ERR trap of its own; use an EXIT trap",
+            Self::Unparsed => "as Cairn can't follow its syntax; put it in a file, and run that",
+        })
+    }
+}
+
+/// What would become of a failure at some point of a script.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Scope {
+    /// Why `-e` and the trap don't apply here, if they don't.
+    unguarded: Option<Place>,
+    /// Whether this command's status is tested, or is passed on to something that is checked.
+    status_is_seen: bool,
+    /// The same for the status of the shell or subshell that it runs in.
+    exit_is_seen: bool,
+}
+
+impl Scope {
+    const OUTERMOST: Self = Self { unguarded: None, status_is_seen: true, exit_is_seen: true };
+
+    fn sees_failure(self) -> bool {
+        self.unguarded.is_none() || self.status_is_seen
+    }
+
+    fn with_status_seen(self, status_is_seen: bool) -> Self {
+        Self { status_is_seen, ..self }
+    }
+
+    fn tested(self, place: Place, status_is_seen: bool) -> Self {
+        Self { unguarded: self.unguarded.or(Some(place)), status_is_seen, ..self }
+    }
+
+    fn subshell(self, is_seen: bool) -> Self {
+        Self { status_is_seen: is_seen, exit_is_seen: is_seen, ..self }
+    }
+}
+
+/// The doubtful lines, counted from one.
+pub fn find(text: &str) -> BTreeMap<usize, Place> {
+    let mut search = Search { line: 1, ..Search::default() };
+    // The first pass learns the functions, since one may call another that is defined after it.
+    for _ in 0..2 {
+        search = Search { functions: search.functions, line: 1, ..Search::default() };
+        search.program(text, Scope::OUTERMOST);
+    }
+    if let (true, Some(line)) = (search.replaces_trap, search.relies_on_trap) {
+        search.found.entry(line).or_insert(Place::TrapReplaced);
+    }
+    search.found
+}
+
+#[derive(Default)]
+struct Search {
+    found: BTreeMap<usize, Place>,
+    /// Each body has the number of lines that precede the text which it was parsed from.
+    functions: BTreeMap<String, Vec<(usize, FunctionBody)>>,
+    /// The functions that have been searched, and in which scopes.
+    called: BTreeSet<(String, Scope)>,
+    /// The line of the command at hand.
+    line: usize,
+    /// The lines that precede the text at hand. The text of a substitution is parsed apart.
+    lines_before: usize,
+    replaces_trap: bool,
+    /// The first line with a substitution whose failure only the trap would see.
+    relies_on_trap: Option<usize>,
+}
+
+impl Search {
+    fn note(&mut self, place: Place) {
+        self.found.entry(self.line).or_insert(place);
+    }
+
+    fn may_fail(&mut self, scope: Scope) {
+        if let Some(place) = scope.unguarded.filter(|_| !scope.status_is_seen) {
+            self.note(place);
+        }
+    }
+
+    fn move_to(&mut self, node: &impl SourceLocation) {
+        self.line = node.location().map_or(self.line, |span| self.lines_before + span.start.line.max(1));
+    }
+
+    /// `text` begins on the line at hand.
+    fn program(&mut self, text: &str, scope: Scope) {
+        let outer = (self.line, self.lines_before);
+        self.lines_before = self.line - 1;
+        match Parser::new(text.as_bytes(), &ParserOptions::default()).parse_program() {
+            Ok(program) => {
+                self.list(
+                    &CompoundList(program.complete_commands.into_iter().flat_map(|list| list.0).collect()),
+                    scope,
+                );
+            }
+            Err(_) => self.note(Place::Unparsed),
+        }
+        (self.line, self.lines_before) = outer;
+    }
+
+    fn list(&mut self, CompoundList(items): &CompoundList, scope: Scope) {
+        for (at, CompoundListItem(chain, separator)) in items.iter().enumerate() {
+            if matches!(separator, SeparatorOperator::Async) {
+                self.move_to(chain);
+                self.note(Place::Background);
+            }
+            self.chain(chain, scope.with_status_seen(scope.status_is_seen && at + 1 == items.len()));
+        }
+    }
+
+    /// A failure skips to the next `||`, which handles it. Without one it is the status of the whole chain.
+    fn chain(&mut self, chain: &AndOrList, scope: Scope) {
+        let mut pipeline = &chain.first;
+        for (at, next) in chain.additional.iter().enumerate() {
+            let is_handled = chain.additional[at..].iter().any(|later| matches!(later, AndOr::Or(_)));
+            let (place, following) = match next {
+                AndOr::And(following) => (Place::LeftOfAnd, following),
+                AndOr::Or(following) => (Place::Tested, following),
+            };
+            self.pipeline(pipeline, scope.tested(place, is_handled || scope.status_is_seen));
+            pipeline = following;
+        }
+        self.pipeline(pipeline, scope);
+    }
+
+    fn pipeline(&mut self, pipeline: &Pipeline, scope: Scope) {
+        let scope = if pipeline.bang { scope.tested(Place::Negated, scope.status_is_seen) } else { scope };
+        // With `pipefail` the status of each part counts.
+        let scope = if pipeline.seq.len() > 1 { scope.subshell(scope.sees_failure()) } else { scope };
+        pipeline.seq.iter().for_each(|command| self.command(command, scope));
+    }
+
+    fn command(&mut self, command: &Command, scope: Scope) {
+        self.move_to(command);
+        match command {
+            Command::Simple(simple) => self.simple(simple, scope),
+            Command::Compound(compound, redirects) => self.compound(compound, redirects, scope),
+            Command::Function(function) => {
+                let name = &function.fname.value;
+                self.functions
+                    .entry(name.clone())
+                    .or_default()
+                    .push((self.lines_before, function.body.clone()));
+                // A trap or another program may call it.
+                self.call(name, Scope::OUTERMOST);
+            }
+        }
+    }
+
+    fn call(&mut self, name: &str, scope: Scope) {
+        let Some(bodies) = self.functions.get(name).cloned() else { return };
+        if self.called.insert((name.into(), scope)) {
+            let outer = (self.line, self.lines_before);
+            for (lines_before, FunctionBody(body, redirects)) in bodies {
+                self.lines_before = lines_before;
+                self.compound(&body, &redirects, scope.with_status_seen(scope.sees_failure()));
+            }
+            (self.line, self.lines_before) = outer;
+        }
+    }
+
+    fn compound(&mut self, compound: &CompoundCommand, redirects: &Option<RedirectList>, scope: Scope) {
+        // The next round of a loop overwrites the status of this one.
+        let (in_loop, condition) = (scope.with_status_seen(false), scope.tested(Place::Tested, true));
+        match compound {
+            CompoundCommand::BraceGroup(group) => self.list(&group.list, scope),
+            CompoundCommand::Subshell(group) => self.list(&group.list, scope.subshell(scope.sees_failure())),
+            CompoundCommand::ForClause(clause) => {
+                clause.values.iter().flatten().for_each(|word| self.word(word, scope, false));
+                self.list(&clause.body.list, in_loop);
+            }
+            CompoundCommand::ArithmeticForClause(clause) => {
+                let parts = [&clause.initializer, &clause.condition, &clause.updater];
+                parts.into_iter().flatten().for_each(|part| self.quoted_text(&part.value, scope));
+                self.list(&clause.body.list, in_loop);
+            }
+            CompoundCommand::WhileClause(clause) | CompoundCommand::UntilClause(clause) => {
+                self.list(&clause.0, condition);
+                self.list(&clause.1.list, in_loop);
+            }
+            CompoundCommand::IfClause(clause) => {
+                self.list(&clause.condition, condition);
+                self.list(&clause.then, scope);
+                for branch in clause.elses.iter().flatten() {
+                    branch.condition.iter().for_each(|list| self.list(list, condition));
+                    self.list(&branch.body, scope);
+                }
+            }
+            CompoundCommand::CaseClause(clause) => {
+                self.word(&clause.value, scope, false);
+                for case in &clause.cases {
+                    let is_last = matches!(case.post_action, brush_parser::ast::CaseItemPostAction::ExitCase);
+                    case.patterns.iter().for_each(|word| self.word(word, scope, false));
+                    case.cmd.iter().for_each(|list| self.list(list, if is_last { scope } else { in_loop }));
+                }
+            }
+            CompoundCommand::Arithmetic(command) => {
+                self.quoted_text(&command.expr.value, scope);
+                self.may_fail(scope);
+            }
+            CompoundCommand::ExtendedTest(command) => {
+                self.test(&command.expr, scope);
+                self.may_fail(scope);
+            }
+            CompoundCommand::Coprocess(_) => self.note(Place::Background),
+        }
+        redirects.iter().flat_map(|list| &list.0).for_each(|redirect| self.redirect(redirect, scope));
+    }
+
+    fn test(&mut self, test: &ExtendedTestExpr, scope: Scope) {
+        match test {
+            ExtendedTestExpr::And(left, right) | ExtendedTestExpr::Or(left, right) => {
+                [left, right].into_iter().for_each(|side| self.test(side, scope));
+            }
+            ExtendedTestExpr::Not(inner) | ExtendedTestExpr::Parenthesized(inner) => self.test(inner, scope),
+            ExtendedTestExpr::UnaryTest(_, word) => self.word(word, scope, false),
+            ExtendedTestExpr::BinaryTest(_, left, right) => {
+                [left, right].into_iter().for_each(|word| self.word(word, scope, false));
+            }
+        }
+    }
+
+    fn simple(&mut self, command: &SimpleCommand, scope: Scope) {
+        let prefix = command.prefix.iter().flat_map(|prefix| &prefix.0);
+        let items = Vec::from_iter(prefix.chain(command.suffix.iter().flat_map(|suffix| &suffix.0)));
+        let name = command.word_or_name.as_ref().map(|word| &*word.value);
+        let has_word =
+            |wanted| items.iter().any(|item| matches!(item, Item::Word(word) if word.value == wanted));
+        let is_redirected = items.iter().any(|item| matches!(item, Item::IoRedirect(_)));
+        if is_redirected || name.is_some_and(|name| !INFALLIBLE.contains(&name)) {
+            self.may_fail(scope);
+        }
+        match name {
+            Some("exit" | "exec") if !scope.exit_is_seen && !has_word("0") => self.note(Place::DroppedExit),
+            Some("trap") if has_word("ERR") => self.replaces_trap = true,
+            // Such a name may turn out to be that of any function.
+            Some(name) if name == "eval" || name.contains(['$', '`', '"', '\'', '\\']) => {
+                Vec::from_iter(self.functions.keys().cloned()).iter().for_each(|name| self.call(name, scope));
+            }
+            Some(name) => self.call(name, scope),
+            None => {}
+        }
+        command.word_or_name.iter().for_each(|word| self.word(word, scope, false));
+        for (at, item) in items.iter().enumerate() {
+            match item {
+                Item::Word(word) => self.word(word, scope, false),
+                // Assignments that stand alone have the status of their last substitution.
+                Item::AssignmentWord(_, word) => {
+                    self.word(word, scope, name.is_none() && at + 1 == items.len())
+                }
+                Item::IoRedirect(redirect) => self.redirect(redirect, scope),
+                Item::ProcessSubstitution(kind, group) => self.process(kind, &group.list, scope),
+            }
+        }
+    }
+
+    fn redirect(&mut self, redirect: &IoRedirect, scope: Scope) {
+        match redirect {
+            IoRedirect::File(
+                _,
+                _,
+                IoFileRedirectTarget::Filename(word) | IoFileRedirectTarget::Duplicate(word),
+            )
+            | IoRedirect::HereString(_, word)
+            | IoRedirect::OutputAndError(word, _) => self.word(word, scope, false),
+            IoRedirect::File(_, _, IoFileRedirectTarget::ProcessSubstitution(kind, group)) => {
+                self.process(kind, &group.list, scope);
+            }
+            IoRedirect::HereDocument(_, document) if document.requires_expansion => {
+                self.quoted_text(&document.doc.value, scope);
+            }
+            IoRedirect::HereDocument(..) | IoRedirect::File(_, _, IoFileRedirectTarget::Fd(_)) => {}
+        }
+    }
+
+    /// Whoever reads `<( )` to its end has waited for it. Nothing waits for `>( )`.
+    fn process(&mut self, kind: &ProcessSubstitutionKind, list: &CompoundList, scope: Scope) {
+        if matches!(kind, ProcessSubstitutionKind::Write) {
+            self.note(Place::Background);
+        }
+        self.relies_on_trap.get_or_insert(self.line);
+        self.list(list, scope.subshell(false));
+    }
+
+    fn word(&mut self, word: &Word, scope: Scope, gives_status: bool) {
+        if has_substitution(&word.value) {
+            self.move_to(word);
+            self.substitutions(
+                word::parse(&word.value, &ParserOptions::default()).ok(),
+                &word.value,
+                scope,
+                gives_status,
+            );
+        }
+    }
+
+    /// For text in which quotes are plain characters.
+    fn quoted_text(&mut self, text: &str, scope: Scope) {
+        if has_substitution(text) {
+            self.substitutions(word::parse_heredoc(text, &ParserOptions::default()).ok(), text, scope, false);
+        }
+    }
+
+    fn substitutions(
+        &mut self,
+        pieces: Option<Vec<WordPieceWithSource>>,
+        text: &str,
+        scope: Scope,
+        gives_status: bool,
+    ) {
+        let Some(mut pieces) = pieces else { return self.note(Place::Unparsed) };
+        let mut is_seen = gives_status && scope.sees_failure();
+        while let Some(WordPieceWithSource { piece, start_index, end_index }) = pieces.pop() {
+            match piece {
+                WordPiece::DoubleQuotedSequence(inner) | WordPiece::GettextDoubleQuotedSequence(inner) => {
+                    pieces.extend(inner)
+                }
+                WordPiece::CommandSubstitution(inner) | WordPiece::BackquotedCommandSubstitution(inner) => {
+                    if !is_seen {
+                        self.relies_on_trap.get_or_insert(self.line);
+                    }
+                    self.program(&inner, scope.subshell(std::mem::take(&mut is_seen)));
+                }
+                WordPiece::ArithmeticExpression(inner) => self.quoted_text(&inner.value, scope),
+                // Without its `$`, what is left of `${name:-$(command)}` is plain text around the substitution.
+                WordPiece::ParameterExpansion(_) => match text.get(start_index + 1..end_index) {
+                    Some(inner) => self.quoted_text(inner, scope),
+                    None => self.note(Place::Unparsed),
+                },
+                _ => {}
+            }
+        }
+    }
+}
+
+fn has_substitution(text: &str) -> bool {
+    text.contains("$(") || text.contains('`')
+}

@@ -1,0 +1,100 @@
+//! A job's shell commands. Bash gets each one as it was written.
+//!
+//! Three things keep a failure from passing unseen. Bash's own options end the script at a command that fails. An `ERR` trap
+//! leaves a [mark](Marks) for a failure in a subshell whose status bash drops, such as `$( )`. And [`hidden`] finds the
+//! text in which neither applies, so that the job can say that it doesn't know.
+
+mod hidden;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    process::{Command, Stdio},
+};
+
+use rustix::fs::{MemfdFlags, OFlags, fcntl_setfl, memfd_create};
+
+/// This stands before the script on its first line, so that the numbers of the lines stay right. The file for the marks
+/// arrives as standard input, and bash moves it to a descriptor that is free. After `set +e` a failure is the script's own affair.
+const TRAP: &str = "exec {CAIRN_MARKS}>&0 </dev/null; \
+    trap 'case $- in *e*) echo \"line $LINENO ended with status $?\" >&\"$CAIRN_MARKS\" ;; esac' ERR; ";
+/// Linux takes no longer argument than 128 KiB.
+const MOST_BYTES: usize = 100_000;
+/// Of a line that a message quotes.
+const QUOTED_CHARS: usize = 80;
+
+/// One command of a job, which may have many lines.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Script {
+    /// What messages call it, such as "`before`".
+    pub name: String,
+    pub text: String,
+    /// Whether bash's exit status alone counts, since the job has opted out of the other checks.
+    pub is_plain: bool,
+}
+
+impl Script {
+    /// Bash judges that, and runs nothing.
+    pub fn check_syntax(&self) -> Result<(), String> {
+        let Self { name, text, .. } = self;
+        if text.len() > MOST_BYTES || text.contains('\0') {
+            return Err(format!(
+                "{name} has a zero byte, or over {MOST_BYTES} bytes; put it in a file, and run that"
+            ));
+        }
+        // A script may turn `extglob` on as it runs.
+        let parsed = Command::new("bash").args(["-n", "-O", "extglob", "-c", "--", text]).output();
+        let parsed = parsed.map_err(|cause| format!("{name} needs bash, which didn't start: {cause}"))?;
+        let said = String::from_utf8_lossy(&parsed.stderr);
+        let said = Vec::from_iter(said.lines().map(|line| line.trim_start_matches("bash: -c: "))).join("; ");
+        if parsed.status.success() { Ok(()) } else { Err(format!("bash can't parse {name}: {said}")) }
+    }
+
+    /// A message for each line in which a command could fail without failing the script.
+    pub(crate) fn doubts(&self) -> Vec<String> {
+        let found = if self.is_plain { Default::default() } else { hidden::find(&self.text) };
+        let describe = |(line, place): (usize, hidden::Place)| {
+            let text = self.text.lines().nth(line - 1).unwrap_or_default().trim();
+            let quoted = String::from_iter(text.chars().take(QUOTED_CHARS));
+            format!("line {line} of {} (`{quoted}`) could fail unseen, {place}", self.name)
+        };
+        found.into_iter().map(describe).collect()
+    }
+
+    /// Unless the script is plain, [`Marks::attach`] must be given the result before it is started.
+    pub(crate) fn command(&self, job: &str) -> Command {
+        let mut command = Command::new("bash");
+        // A pipeline fails if any part of it does, so that a filter can't hide a dump that broke off.
+        command.args(["-e", "-o", "pipefail", "-O", "inherit_errexit"]);
+        match self.is_plain {
+            true => command.args(["-c", "--", &self.text, job]),
+            false => command.args(["-E", "-c", &[TRAP, &self.text].concat(), job]),
+        };
+        // LVM's tools would complain of the descriptor for the marks.
+        command.env("CAIRN_JOB", job).env("LVM_SUPPRESS_FD_WARNINGS", "1").env_remove("NOTIFY_SOCKET");
+        command.current_dir("/").stdin(Stdio::null());
+        command
+    }
+}
+
+/// What a script's `ERR` trap has seen. It lies in memory, so that a full disk can't hide a failure.
+pub struct Marks(File);
+
+impl Marks {
+    pub fn attach(command: &mut Command) -> io::Result<Self> {
+        let file = File::from(memfd_create("marks", MemfdFlags::CLOEXEC)?);
+        fcntl_setfl(&file, OFlags::APPEND)?;
+        command.stdin(file.try_clone()?);
+        Ok(Self(file))
+    }
+
+    /// The first failure, such as "line 2 ended with status 1".
+    pub fn first(&self) -> io::Result<Option<String>> {
+        let mut start = [0; 128];
+        let len = self.0.read_at(&mut start, 0)?;
+        Ok(String::from_utf8_lossy(&start[..len]).lines().next().map(Into::into))
+    }
+}

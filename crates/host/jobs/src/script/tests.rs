@@ -1,0 +1,111 @@
+//! Bash itself is the judge of what the search finds.
+
+use super::{Marks, Script};
+
+fn script(text: &str) -> Script {
+    Script { name: "`dump`".into(), text: text.into(), is_plain: false }
+}
+
+/// What it printed, unless it failed.
+fn run(script: &Script) -> Option<String> {
+    let mut command = script.command("job");
+    let marks = (!script.is_plain).then(|| Marks::attach(&mut command).unwrap());
+    let ended = command.output().unwrap();
+    let is_marked = marks.is_some_and(|marks| marks.first().unwrap().is_some());
+    (ended.status.success() && !is_marked).then(|| String::from_utf8(ended.stdout).unwrap())
+}
+
+/// Each has a hole for a list of commands, and none handles a failure there.
+const FORMS: [&str; 27] = [
+    "@",
+    "@\necho on",
+    "{ @\n} && echo on",
+    "{ @\n} && echo on\necho on",
+    "( @\n)\necho on",
+    "{ @\n} | cat\necho on",
+    "for x in a b; do [ $x = b ] || { @\n}; done",
+    "for x in a b; do if [ $x = a ]; then @\nfi; done && echo on",
+    "if true; then @\nfi\necho on",
+    "case a in a) @\n;; esac",
+    "case a in a) @\n;& b) echo on;; esac",
+    "fN() { @\n}\nfN\necho on",
+    "gN() { fN; }\nfN() { @\necho on; }\ngN && echo on",
+    "fN() { @\necho on; }\nname=fN\n$name && echo on",
+    "x=$( @\n)\necho on",
+    "x=$( @\n)$(echo on)",
+    "export x=\"$( @\n)\"",
+    "echo ${none:-$( @\n)}",
+    "cat <( @\n)",
+    "while read -r x; do :; done < <( @\n)",
+    "cat <<ENDN\n$( @\n)\nENDN",
+    "if { @\necho on; }; then :; fi",
+    "if [[ -n $( @\n) ]]; then :; fi",
+    "{ @\n} &\nwait",
+    "! { @\n}\necho on",
+    "echo $({ @\n} || exit 1)",
+    "trap : ERR\necho $( @\n)",
+];
+
+#[test]
+fn in_any_two_forms_a_failure_fails_the_script_or_its_line_is_doubted() {
+    for (outer, inner) in FORMS.iter().flat_map(|outer| FORMS.map(|inner| (outer, inner))) {
+        for failing in ["cat /none", "cat /none && echo on"] {
+            let text = outer.replace('N', "1").replace('@', &inner.replace('N', "2").replace('@', failing));
+            let script = script(&text);
+            assert!(!script.doubts().is_empty() || run(&script).is_none(), "{text}");
+        }
+    }
+}
+
+#[test]
+fn sound_scripts_are_not_doubted_and_print_what_bash_prints() {
+    for (text, expected) in [
+        ("cd /etc && echo a && echo b", "a\nb\n"),
+        ("echo $LINENO\n\necho $LINENO $0 $CAIRN_JOB; cat", "1\n3 job job\n"),
+        (
+            "echo 'a && b; c &' \\& # d && e\ncat <<'END'\n$(a && b)\nEND\necho f",
+            "a && b; c & &\n$(a && b)\nf\n",
+        ),
+        ("false || true\nfalse && echo a || echo b\necho c", "b\nc\n"),
+        ("if ! grep -q x /dev/null && true; then echo a; fi\necho b", "a\nb\n"),
+        ("x=$(false) || x=a\nif y=$(false); then :; fi\necho $x $(false || echo b)", "a b\n"),
+        ("x=$(cd /etc && pwd)\n(cd / && echo $x)\n{ true && echo a; } | cat\necho b", "/etc\na\nb\n"),
+        ("f() { local x=$1; [ $x = a ]; }\nf b || echo no\nf a\necho on", "no\non\n"),
+        ("seq 2 | while read -r x; do echo $x 2>&1; done\n[[ a && b ]]\necho $((1 && 2))", "1\n2\n1\n"),
+        ("set +e\ntrue | (exit 3) | cat\necho $? ${PIPESTATUS[@]} $(false)", "3 0 3 0\n"),
+        ("set -u\nexec 3>&1 9</dev/null\ntrap 'echo end' EXIT\necho a >&3", "a\nend\n"),
+        ("shopt -s extglob\ncase a in @(a|b)) echo a;; esac", "a\n"),
+        ("x=(a $(echo b))\necho ${x[1]} \"é${y:-$(echo c)}\"", "b éc\n"),
+        ("# nothing", ""),
+    ] {
+        let script = script(text);
+        assert_eq!((script.check_syntax(), script.doubts()), (Ok(()), vec![]), "{text}");
+        assert_eq!(run(&script).as_deref(), Some(expected), "{text}");
+    }
+}
+
+#[test]
+fn a_doubted_script_runs_as_written_and_its_line_is_named() {
+    let mut list = script("echo one\necho $([ -e /none ] && echo a; echo b)\necho c");
+    assert_eq!(run(&list).as_deref(), Some("one\nb\nc\n"));
+    let [doubt] = &list.doubts()[..] else { panic!("{:?}", list.doubts()) };
+    assert!(doubt.starts_with("line 2 of `dump` (`echo $([ -e /none ]"), "{doubt}");
+    list.is_plain = true;
+    assert!(list.doubts().is_empty());
+    let function = script("f() {\n  cat a\n  cat b\n}\nf >tmp && mv tmp good").doubts();
+    assert!(function.len() == 1 && function[0].starts_with("line 2 "), "{function:?}");
+}
+
+#[test]
+fn only_a_plain_script_passes_over_a_failed_substitution() {
+    let checked = script("echo a$(false)");
+    assert_eq!((run(&checked), checked.doubts()), (None, vec![]));
+    assert_eq!(run(&Script { is_plain: true, ..checked }).as_deref(), Some("a\n"));
+}
+
+#[test]
+fn a_syntax_error_is_found_without_running_anything() {
+    let found = script("kill -9 $$\nif true; then\n  echo a\n").check_syntax().unwrap_err();
+    assert!(found.contains("`dump`") && found.contains("syntax error"), "{found}");
+    assert!(script("a\0b").check_syntax().is_err() && script(&":\n".repeat(60_000)).check_syntax().is_err());
+}
