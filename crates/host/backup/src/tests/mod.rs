@@ -26,18 +26,45 @@ mod volumes;
 use std::{
     collections::{BTreeMap, HashMap},
     fs,
-    sync::atomic::AtomicU64,
+    io::Read,
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use cairn_client::{Offer, passes::Parent};
-use cairn_core::{ChunkId, Error, ErrorKind, Level, ObjectId, SourceId};
+use cairn_core::{ChunkId, Error, ErrorKind, Level, ObjectId, Result, SourceId, ensure};
 use cairn_format::{
-    chunk::{Chunk, ChunkKind},
+    chunk::{Chunk, ChunkKind, ChunkRef},
+    keys::{HostKeys, Key},
     tree::{Content, DirectoryNode, Entry, Kind, Region},
 };
+use cairn_source::{
+    mounts::Mounts,
+    trust::{SettleTime, Trust},
+    unchanged::Lists,
+};
+use parking_lot::Mutex;
 use tempfile::TempDir;
 
-use super::{store::Destination, *};
+use super::{
+    cut::{
+        Days,
+        signatures::{self, Signatures},
+    },
+    resume::Progress,
+    series::Survey,
+    stages::Setup,
+    store::{
+        Destination,
+        cache::{self, FileCache},
+    },
+    *,
+};
 
 const KEYS: HostKeys = HostKeys::new(Key([1; 32]), Key([2; 32]));
 /// Which makes a section 512 KiB.

@@ -135,7 +135,7 @@ fn a_mount_that_falls_silent_after_it_was_entered_is_found_and_then_named() {
     let mounts = Mounts::read(Duration::from_secs(1));
     let source =
         Source::files_among(mounts, StandIns::default(), &[host.path("")], Filter::default()).unwrap();
-    let SourceKind::Files(files) = &source.kind else { unreachable!() };
+    let files = source.as_files().unwrap();
     host.try_back_up(&source).unwrap();
     assert_eq!(files.mounts.find_fallen_silent(), None);
     drop(share);
@@ -150,7 +150,7 @@ fn a_silent_mount_that_came_after_the_backup_began_is_found_and_named() {
     let (mut host, mounts) = (Host::new(), Mounts::read(Duration::from_millis(500)));
     let paths = [host.path("")];
     let source = Source::files_among(mounts, StandIns::default(), &paths, Filter::default()).unwrap();
-    let SourceKind::Files(files) = &source.kind else { unreachable!() };
+    let files = source.as_files().unwrap();
     let Some(share) = Share::in_source_of(&host) else { return };
     files.mounts.look_again(|point| files.leads_into(point));
     assert_eq!(files.mounts.find_fallen_silent().as_ref(), Some(&share.0));
@@ -164,7 +164,7 @@ fn a_silent_mount_that_came_after_the_backup_began_is_not_asked_if_it_is_left_ou
     for filter in [Filter { patterns, ..Filter::default() }, one_file_system()] {
         let (host, mounts) = (Host::new(), Mounts::read(Duration::from_millis(500)));
         let source = Source::files_among(mounts, StandIns::default(), &[host.path("")], filter).unwrap();
-        let SourceKind::Files(files) = &source.kind else { unreachable!() };
+        let files = source.as_files().unwrap();
         let Some(_share) = Share::in_source_of(&host) else { return };
         files.mounts.look_again(|point| files.leads_into(point));
         assert_eq!(files.mounts.find_fallen_silent(), None);
@@ -226,7 +226,7 @@ fn files_whose_reads_hang_are_named_and_after_three_passes_their_mount_is() {
     let unanswered = server.unanswered.clone();
     let Some(_share) = server.mount(&host.path("share")) else { return };
     let source = Arc::new(Source::files(&[host.path("")], Filter::default()).unwrap());
-    let SourceKind::Files(files) = &source.kind else { unreachable!() };
+    let files = source.as_files().unwrap();
     let mut stuck = Vec::new();
     for number in 0..4 {
         let (name, stuck_source) = (format!("hung-{number}"), source.clone());

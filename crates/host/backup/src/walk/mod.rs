@@ -49,7 +49,10 @@ use std::{
 };
 
 use cairn_core::{Context, Result, error};
-use cairn_format::{chunk::ChunkRef, tree::Entry};
+use cairn_format::{
+    chunk::{Chunk, ChunkRef},
+    tree::Entry,
+};
 
 use self::{
     assembly::Target,
@@ -70,7 +73,6 @@ pub use self::{
 };
 use crate::{
     report::{Counters, Flaw},
-    series::Survey,
     stages::Stages,
 };
 
@@ -79,15 +81,25 @@ const MOST_THREADS: usize = 16;
 /// As many requests as a SATA disk sorts. The scout's threads hold no buffers while they wait.
 const DISK_QUEUE: usize = 32;
 
-/// Returns the listing of `/`. Every chunk that it needs has been given to the pass's destination, and
-/// `survey` has its totals. `look_back` runs after the last look, before they are counted, and is told whether the tree held still.
-pub fn walk<'a>(
-    stages: &'a Stages<'a>,
-    scope: &'a Scope<'a>,
-    cores: usize,
-    survey: &mut Survey,
-    look_back: impl FnOnce(&mut Survey, bool),
-) -> Result<ChunkRef> {
+/// The tree that a walk built, and what it met on the way.
+pub struct Walked<'a> {
+    /// The listing of `/`. Every chunk that it needs has been given to the pass's destination.
+    pub root: ChunkRef,
+    /// No folder changed while the walk ran.
+    pub held_still: bool,
+    /// The files of several streams, each of which can be lost by itself. Those that failed are here too.
+    pub dumps: Vec<PathBuf>,
+    trees: OldTrees<'a>,
+}
+
+impl Walked<'_> {
+    /// A node of the new tree or of its parent. `None` if it can't be read.
+    pub fn node(&self, node: ChunkRef) -> Option<Chunk> {
+        self.trees.chunk(node)
+    }
+}
+
+pub fn walk<'a>(stages: &'a Stages<'a>, scope: &'a Scope<'a>, cores: usize) -> Result<Walked<'a>> {
     let moves = Moves::new();
     let mut walk = Walk {
         stages,
@@ -100,7 +112,7 @@ pub fn walk<'a>(
     };
     let mut root = walk.look(stages.parent.parent.map(|parent| parent.root))?;
     if stages.only_counts() {
-        return Ok(root);
+        return Ok(Walked { root, held_still: false, dumps: Vec::new(), trees: walk.old_trees });
     }
     let (mut schedule, mut look, mut last_sweeps_trouble) = (Schedule::default(), Look::First, Vec::new());
     let mut unsettled = loop {
@@ -124,11 +136,8 @@ pub fn walk<'a>(
     unsettled.sort();
     unsettled.dedup();
     unsettled.iter().for_each(|path| stages.report.flaw(path, Flaw::KeptMoving));
-    look_back(survey, look == Look::First);
     walk.old_trees.begin_later_look();
-    survey.conclude(&|node| walk.old_trees.chunk(node), root, stages.report);
-    stages.report.verdict()?;
-    Ok(root)
+    Ok(Walked { root, held_still: look == Look::First, dumps: Vec::new(), trees: walk.old_trees })
 }
 
 /// A doubt must be named even if it has no place.

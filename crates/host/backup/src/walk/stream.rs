@@ -12,8 +12,11 @@ use cairn_format::{
 };
 use rustix::process::{getegid, geteuid};
 
-use super::old::{OldListing, OldTrees};
-use crate::{series::Survey, stages::Stages, store::Outbox};
+use super::{
+    Walked,
+    old::{OldListing, OldTrees},
+};
+use crate::{stages::Stages, store::Outbox};
 
 pub enum Streams {
     One(Box<dyn Read + Send>),
@@ -21,14 +24,9 @@ pub enum Streams {
     Many(BTreeMap<Vec<u8>, Box<dyn Read + Send>>),
 }
 
-/// Returns the listing of `/`, below which the absolute `path` holds what the `streams` gave. `survey` has
-/// the totals of each.
-pub fn save_streams<'a>(
-    stages: &'a Stages<'a>,
-    path: &Path,
-    streams: &mut Streams,
-    survey: &mut Survey,
-) -> Result<ChunkRef> {
+/// Builds a tree in which the absolute `path` holds what the `streams` gave.
+pub fn save_streams<'a>(stages: &'a Stages<'a>, path: &Path, streams: &mut Streams) -> Result<Walked<'a>> {
+    let mut dumps = Vec::new();
     let names: Vec<&[u8]> = path.iter().skip(1).map(OsStrExt::as_bytes).collect();
     let (mut outbox, mut trees) = (stages.outboxes.open(), OldTrees::new(stages));
     let old = old_kind(stages, &trees, &names);
@@ -45,7 +43,7 @@ pub fn save_streams<'a>(
             // Each is dropped as soon as it is read, with its command's descriptors.
             while let Some((name, mut stream)) = streams.pop_first() {
                 let (file, bytes_before) = (path.join(OsStr::from_bytes(&name)), bytes.load(Relaxed));
-                survey.add_part(file.clone());
+                dumps.push(file.clone());
                 let saved = read(&mut outbox, old.take(&trees, &name).map(|old| old.kind), &mut stream);
                 stages.report.verdict()?;
                 match saved {
@@ -69,9 +67,7 @@ pub fn save_streams<'a>(
     drop(outbox);
     let root = root.expect("the path has a name");
     trees.begin_later_look();
-    survey.conclude(&|node| trees.chunk(node), root, stages.report);
-    stages.report.verdict()?;
-    Ok(root)
+    Ok(Walked { root, held_still: true, dumps, trees })
 }
 
 /// `entries` are sorted by name.

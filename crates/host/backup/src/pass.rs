@@ -1,0 +1,237 @@
+//! Sets up each pass over the source that [`passes`] asks for, and makes the record's additions from the last.
+
+use std::{
+    path::PathBuf,
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use cairn_client::{
+    Cluster, Totals,
+    passes::{self, Attempt},
+};
+use cairn_core::{Error, Level, Result, SourceId, Timestamp, WriterId};
+use cairn_format::{
+    snapshot::{Details, Private, Public},
+    surroundings::Surroundings,
+};
+use cairn_ledger::{Figures, Profile, Snapshot};
+use cairn_source::{
+    trust::{SettleTime, Trust},
+    unchanged::Lists,
+    watch,
+};
+use parking_lot::Mutex;
+
+use crate::{
+    cut::{
+        Days,
+        signatures::{self, Signatures},
+    },
+    profile::Stopwatch,
+    read::{Limits, Pipes},
+    report::{Counters, Observer},
+    resume::Progress,
+    run::Request,
+    series::Survey,
+    stages::Setup,
+    store::{Remote, cache::FileCache},
+};
+
+/// Imports have their own part of the cache, so that they neither wait for the job's next backup nor slow it down.
+pub fn cached_as(source: SourceId, is_import: bool) -> SourceId {
+    SourceId(source.0 ^ u64::from(is_import))
+}
+
+/// What stays the same from one pass to the next.
+pub struct Reading<'a> {
+    cluster: &'a Cluster,
+    request: &'a Request,
+    observer: Arc<dyn Observer>,
+    pub stopwatch: Stopwatch<'a>,
+    last_pass: Mutex<Option<LastPass>>,
+    /// What the last pass learnt of the machine and of its own tree, for the snapshot's record.
+    findings: Mutex<(Surroundings, Survey)>,
+    cache_folder: PathBuf,
+    pipes: Arc<Pipes>,
+    progress: Option<Arc<Progress>>,
+}
+
+/// What is noted of a backup that fails. It mustn't keep the session alive, since another pass may follow.
+struct LastPass {
+    attempt: Weak<Attempt>,
+    writer: WriterId,
+    totals: Totals,
+}
+
+impl<'a> Reading<'a> {
+    pub fn new(
+        cluster: &'a Cluster,
+        request: &'a Request,
+        observer: &'a Arc<dyn Observer>,
+        cache_folder: PathBuf,
+        progress: Option<Arc<Progress>>,
+    ) -> Self {
+        let stopwatch = Stopwatch::start(&observer.counters().gauges);
+        let (observer, (last_pass, findings, pipes)) = (observer.clone(), Default::default());
+        Self { cluster, request, observer, stopwatch, last_pass, findings, cache_folder, pipes, progress }
+    }
+
+    /// Which of the `parent`'s stamps show that a file is unchanged.
+    fn trust(&self, parent: Option<&Snapshot>, level: Level) -> Result<Trust> {
+        let request = self.request;
+        let earlier = parent.and_then(|parent| parent.record.open_all(&request.keys).ok()?.1?.surroundings);
+        let trust =
+            Trust::new(request.trusted_devices.clone(), &earlier.map(|it| it.encode()).unwrap_or_default())
+                .at_level(level)
+                .settling_for(SettleTime::from_environment()?)
+                .sharing_closed_folders(request.shares_closed_folders);
+        Ok(request.source.inform(trust))
+    }
+
+    fn days(&self, parent: Option<&Snapshot>) -> Days {
+        let day = |time: Timestamp| (time.0 / 86_400_000) as u32;
+        let today = day(self.cluster.env.wall_clock());
+        // Imports are made one after another, however far apart their dates lie.
+        let follows_import =
+            self.request.job.is_import && parent.is_some_and(|parent| parent.record.is_import());
+        let taken = parent.map_or(0, |parent| day(parent.record.time));
+        Days { today, of_parent: if follows_import { today } else { taken } }
+    }
+
+    /// `false` until a pass has begun.
+    pub fn follow_pass(&self) -> bool {
+        let Some(pass) = &mut *self.last_pass.lock() else { return false };
+        pass.totals = pass.attempt.upgrade().map_or(pass.totals, |attempt| attempt.session.totals());
+        true
+    }
+
+    pub async fn note_failed_run(&self, error: &Error) {
+        let (writer, totals) = self.last_pass.lock().take().map(|pass| (pass.writer, pass.totals)).unzip();
+        let Some(figures) = passes::Source::figures(self, totals.unwrap_or_default()) else { return };
+        let figures = Figures { cause: Some(passes::cause_of(error)), ..figures };
+        passes::note_figures(&self.cluster.ledger, self.request.series.source, writer, figures).await;
+    }
+}
+
+impl passes::Source for Reading<'_> {
+    fn can_be_read_again(&self) -> bool {
+        self.request.source.can_be_read_again()
+    }
+
+    fn interruption(&self) -> Error {
+        self.observer.interruption()
+    }
+
+    fn figures(&self, totals: Totals) -> Option<Figures> {
+        let (request, counters) = (self.request, self.observer.counters());
+        let paced = request.limit_bytes_per_second.map_or(0, |limit| totals.bytes_sent * 1000 / limit.max(1));
+        let mut read = *counters.gauges.read.lock();
+        if request.reread {
+            read.forced = std::mem::take(&mut read.new);
+        }
+        let (spent, bytes_read) =
+            (self.stopwatch.spent(Duration::from_millis(paced)), counters.bytes_read.load(Relaxed));
+        // An import is no run of its job.
+        (!request.job.is_import).then(|| Figures {
+            millis: self.stopwatch.began.elapsed().as_millis() as u64,
+            bytes: counters.bytes.load(Relaxed),
+            bytes_uploaded: totals.uploaded.sum(),
+            cause: None,
+            profile: Some(Box::new(Profile { spent, bytes_read, read })),
+        })
+    }
+
+    async fn additions(&self, attempt: &Attempt, details: &Details) -> Result<(Public, Private)> {
+        let Request { keys, ref job, ref series, .. } = *self.request;
+        let (opened, flaws) = (attempt.session.lease().opened(), self.observer.first_flaws());
+        let (surroundings, mut survey) = std::mem::take(&mut *self.findings.lock());
+        if survey.has_declined(opened.time) {
+            survey.listed = series.backups(&self.cluster.ledger).await?;
+        }
+        let found = (&survey, surroundings);
+        let (public, private) =
+            job.additions(&keys, series, (opened.writer, opened.time), details, found, flaws);
+        self.observer.losses(&private.contents.losses);
+        Ok((public, private))
+    }
+
+    async fn read(&self, attempt: &Arc<Attempt>) -> Result<Details> {
+        let Request { keys, dry_run, reread, base_cache_bytes, read_bytes_per_second, .. } = *self.request;
+        let (writer, totals) = (attempt.session.lease().writer(), Totals::default());
+        *self.last_pass.lock() = Some(LastPass { attempt: Arc::downgrade(attempt), writer, totals });
+        let remote = Arc::new(Remote::new(attempt.clone(), self.observer.clone()));
+        let parent = attempt.parent().filter(|_| !reread);
+        let map = self.cluster.ledger.map().await?;
+        self.cluster.env.step("backup.pass_begins").await;
+        let (chunk_bytes, level) = (map.settings.chunk_bytes, map.client_level);
+        let (source, observer, destination) =
+            (self.request.source.clone(), self.observer.clone(), remote.clone());
+        let (folder, source_id, cores) = (
+            self.cache_folder.clone(),
+            cached_as(self.request.series.source, self.request.job.is_import),
+            self.cluster.env.cores(),
+        );
+        let (pipes, progress) = (self.pipes.clone(), self.progress.clone());
+        let pinned = attempt.session.parent().map(|parent| &parent.snapshot);
+        let mut survey = self.request.series.survey(&keys, &self.request.job, source.layout(), pinned);
+        let (trust, days) = (self.trust(pinned, level)?, self.days(pinned));
+        let is_import = self.request.job.is_import;
+        let has_patches = base_cache_bytes != Some(0);
+        let parent_source = pinned.map(|parent| cached_as(parent.record.source, parent.record.is_import()));
+        // Counting the totals brings the parent's listings into the cache, even if nothing is taken from them.
+        let must_clean = reread || (parent.is_some() && days.is_cleaning_due());
+        let pass = move || -> Result<_> {
+            let _reading = observer.counters().gauges.for_source.join();
+            let cache = FileCache::of(&folder, source_id).ok();
+            let options = signatures::Options {
+                cache_folder: &folder,
+                source: source_id,
+                parent_source,
+                limit_bytes: base_cache_bytes,
+                chunk_bytes,
+                is_read_only: dry_run,
+            };
+            let signatures = has_patches.then(|| Signatures::open(&keys, options)).and_then(|opened| {
+                opened.inspect_err(|error| tracing::debug!(%error, "no patches are made")).ok()
+            });
+            if base_cache_bytes == Some(0) && !dry_run {
+                signatures::erase(&folder).ok();
+            }
+            let mut setup = Setup::new(keys, chunk_bytes, &*observer);
+            (setup.destination, setup.parent, setup.cache) =
+                (Some(&*destination as _), parent, cache.as_ref());
+            (setup.trust, setup.pipes) = (trust, pipes);
+            // This takes up what an earlier pass of this run had read.
+            setup.progress = progress.as_deref().inspect(|progress| progress.save());
+            (setup.level, setup.limits) = (level, Limits { cores, bytes_per_second: read_bytes_per_second });
+            (setup.signatures, setup.days) = (signatures.as_ref(), days);
+            let lists = setup.lists.insert(Lists::new(&folder, watch::socket(), source_id, dry_run));
+            if must_clean {
+                lists.remove_abandoned();
+            }
+            let root = setup.run(|stages| source.read(stages, Some(&folder), cores, &mut survey))?;
+            if let Some(Err(error)) =
+                cache.as_ref().filter(|_| !dry_run).map(|cache| cache.tidy(root, must_clean))
+            {
+                tracing::debug!(%error, "the file cache wasn't compacted");
+            }
+            Ok((root, source.complete(setup.trust.record(), is_import), survey))
+        };
+        let (root, surroundings, survey) = tokio::select! {
+            read = self.cluster.env.blocking(pass) => read?,
+            error = self.request.source.stall(&self.cluster.env, self.observer.counters()) => return Err(error),
+        };
+        *self.findings.lock() = (surroundings, survey);
+        remote.store_last_batch().await?;
+        let Counters { files, bytes, flawed_files, .. } = self.observer.counters();
+        Ok(Details {
+            root,
+            paths: self.request.job.paths.clone(),
+            tags: self.request.job.all_tags(),
+            files: files.load(Relaxed),
+            bytes: bytes.load(Relaxed),
+            flawed_files: flawed_files.load(Relaxed),
+        })
+    }
+}

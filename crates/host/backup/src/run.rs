@@ -1,0 +1,96 @@
+//! One backup, from its request to its snapshot.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use cairn_client::{
+    Cluster, Options,
+    passes::{self, Summary},
+};
+use cairn_core::Result;
+use cairn_env::OsDisk;
+use cairn_format::keys::HostKeys;
+
+use crate::{
+    cut::signatures,
+    pass::{Reading, cached_as},
+    report::Observer,
+    resume::Progress,
+    series::{Job, Series},
+    source::Source,
+    store::cache,
+};
+
+pub struct Request {
+    pub source: Arc<Source>,
+    pub keys: HostKeys,
+    pub job: Job,
+    pub series: Series,
+    pub cache_dir: PathBuf,
+    /// The most that the signatures of large files may take there. `None` is a share of the free space.
+    pub base_cache_bytes: Option<u64>,
+    pub checkpoint_interval: Duration,
+    pub limit_bytes_per_second: Option<u64>,
+    /// Counts all that is read of the source, whether it is cached or not.
+    pub read_bytes_per_second: Option<u64>,
+    /// Reads the source and asks the index, but writes nothing to the cluster.
+    pub dry_run: bool,
+    /// See [`Options::verify_reuse`].
+    pub verify_reuse: bool,
+    /// Reads every file, whatever its timestamps say, and keeps nothing of earlier snapshots in the cache.
+    pub reread: bool,
+    /// The devices of file systems whose timestamps the user vouches for.
+    pub trusted_devices: Vec<u64>,
+    /// See [`cairn_source::trust::Trust::sharing_closed_folders`].
+    pub shares_closed_folders: bool,
+}
+
+/// `interrupt` ends the backup early, with a checkpoint. From then on `observer` must say so too.
+pub async fn backup(
+    cluster: &Cluster,
+    request: &Request,
+    observer: Arc<dyn Observer>,
+    interrupt: impl Future<Output = ()>,
+) -> Result<Summary> {
+    let intent = request.job.intent(&request.keys, &request.series)?;
+    let cache_folder = cache::folder_in(&request.cache_dir);
+    if request.reread
+        && !request.dry_run
+        && let Err(error) = cache::erase(&cache_folder).and(signatures::erase(&cache_folder))
+    {
+        tracing::warn!(%error, folder = ?cache_folder, "the cache may still hold deleted files; remove it");
+    }
+    let cache_disk = OsDisk::at(&cache_folder)
+        .inspect_err(|error| tracing::warn!(%error, folder = ?cache_folder, "going on without a cache"))
+        .ok();
+    let progress = (!request.dry_run && request.source.can_be_read_again()).then(|| {
+        Arc::new(Progress::new(
+            &cache_folder,
+            cached_as(request.series.source, request.job.is_import),
+            &request.keys,
+        ))
+    });
+    let options = Options {
+        receipts: progress
+            .clone()
+            .map(|progress| Arc::new(move |copies: &[_]| progress.add_receipts(copies)) as _),
+        checkpoint_interval: request.checkpoint_interval,
+        limit_bytes_per_second: request.limit_bytes_per_second,
+        cache: cache_disk.map(|disk| disk as _),
+        dry_run: request.dry_run,
+        verify_reuse: request.verify_reuse,
+        intent,
+        ..Options::new(request.series.source)
+    };
+    let reading = Reading::new(cluster, request, &observer, cache_folder, progress.clone());
+    let queue = cluster.queued_behind.subscribe();
+    let is_queued = || !reading.follow_pass() && queue.has_changed().unwrap_or(false);
+    let summary = tokio::select! {
+        summary = passes::back_up(cluster, request.keys, options, &reading, interrupt) => summary,
+        never = reading.stopwatch.run(is_queued) => match never {},
+    };
+    if let (Err(error), false) = (&summary, request.dry_run) {
+        reading.note_failed_run(error).await;
+    }
+    progress.inspect(|progress| if summary.is_ok() { progress.discard() } else { progress.save() });
+    summary
+}

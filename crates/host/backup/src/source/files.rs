@@ -1,0 +1,242 @@
+//! Files and folders as a source, with the mounts that they lie on.
+
+use std::{
+    collections::BTreeSet,
+    fs::Metadata,
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{FileTypeExt, MetadataExt},
+    },
+    path::{Path, PathBuf},
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use cairn_core::{Error, Result};
+use cairn_env::{Env, limits::Limits};
+use cairn_format::{
+    chunk::ChunkRef,
+    keys::{HostKeys, Key},
+    surroundings::{Link, Surroundings, View},
+};
+use cairn_source::{
+    filter::Filter,
+    mounts::{Mounts, Role, Table},
+    selection::Selection,
+    stand_ins::StandIns,
+};
+
+use crate::{
+    coverage::Met,
+    mount_points::Ways,
+    report::{Counters, Report},
+    series::{Layout, Survey},
+    stages::{Setup, Stages},
+    walk::{self, Scope},
+};
+
+/// Every node keeps a snapshot's record in memory. Any further views are restored as copies.
+const MOST_VIEWS_BYTES: usize = 512 << 10;
+/// More than a walk's threads, their deputies and their helpers take.
+const MOST_TASKS: u64 = 128;
+
+pub struct Files {
+    selection: Selection,
+    filter: Filter,
+    pub stand_ins: StandIns,
+    pub mounts: Arc<Mounts>,
+    ways: Ways,
+    met: Met,
+    /// The local mounts that had nothing to save when the backup began. Once one has gone, that can't be told.
+    bare_mounts: BTreeSet<PathBuf>,
+}
+
+impl Files {
+    /// Also returns the paths that the snapshot names, absolute and sorted.
+    pub fn new(
+        mounts: Mounts,
+        stand_ins: StandIns,
+        paths: &[PathBuf],
+        mut filter: Filter,
+    ) -> Result<(Self, Vec<PathBuf>)> {
+        let (selection, paths) = Selection::of(paths, &stand_ins, &mut filter, &mounts)?;
+        if let Some(patterns) = &mut filter.patterns {
+            for (named, real) in &selection.links {
+                let [named, real] = [named, real].map(|path| path.iter().skip(1).map(OsStrExt::as_bytes));
+                patterns.add_link(named, real);
+            }
+        }
+        let ways = Ways::of(&mounts, &selection, &paths, &stand_ins);
+        let (met, bare_mounts) = Default::default();
+        let mut files = Self { selection, filter, stand_ins, mounts: mounts.into(), ways, met, bare_mounts };
+        files.bare_mounts = files.find_bare_mounts();
+        Ok((files, paths))
+    }
+
+    /// Returns the snapshot's root. `survey` then has its totals.
+    pub fn read(
+        &self,
+        stages: &Stages,
+        cache_folder: Option<&Path>,
+        cores: usize,
+        survey: &mut Survey,
+    ) -> Result<ChunkRef> {
+        self.mounts.look_again(|_| false);
+        // What an earlier pass has missed, this one may find.
+        self.met.take_away();
+        if self.mounts.has_servers() && Limits::read(MOST_TASKS).spare_threads < MOST_TASKS {
+            self.mounts.ask_ahead(|point| self.leads_into(point));
+        }
+        let own_cache =
+            cache_folder.and_then(|folder| folder.metadata().ok()).map(|own| (own.dev(), own.ino()));
+        let scope = self.scope(own_cache);
+        let walked = walk::walk(stages, &scope, cores)?;
+        if !stages.only_counts() {
+            self.look_back(survey, walked.held_still, stages.report);
+            super::conclude(&walked, stages, survey)?;
+        }
+        Ok(walked.root)
+    }
+
+    /// Adds up the files' sizes without reading them.
+    pub fn measure_bytes(&self) -> Option<u64> {
+        let counters = Counters::default();
+        let setup = Setup::new(HostKeys::new(Key([0; 32]), Key([0; 32])), 1 << 16, &counters);
+        setup.run(|stages| walk::walk(stages, &self.scope(None), 2).map(|walked| walked.root)).ok()?;
+        Some(counters.bytes.load(Relaxed))
+    }
+
+    /// Returns if a pass is stuck in a mount that has fallen silent.
+    pub async fn stall(&self, env: &Env, counters: &Counters) -> Error {
+        let progress = || [&counters.files, &counters.bytes_read].map(|counter| counter.load(Relaxed));
+        self.mounts.stall(env, |point| self.leads_into(point), progress).await
+    }
+
+    /// Whether one of the named `paths` is a pipe or a socket.
+    pub fn has_pipe(&self, paths: &[PathBuf]) -> bool {
+        let local = || paths.iter().filter(|path| !self.mounts.is_on_a_server(path));
+        let is_pipe = |found: Metadata| found.file_type().is_fifo() || found.file_type().is_socket();
+        self.mounts.ensure_all_answer(local()).is_ok()
+            && local().any(|path| path.metadata().is_ok_and(is_pipe))
+    }
+
+    /// Adds what the walk has covered of the named `paths`. An import can't know what the program before it left out.
+    pub fn complete(&self, paths: &[PathBuf], found: Surroundings, is_import: bool) -> Surroundings {
+        let bytes = |path: &Path| path.as_os_str().as_bytes().to_vec();
+        let links =
+            self.selection.links.iter().map(|(named, real)| Link { named: bytes(named), real: bytes(real) });
+        Surroundings {
+            views: self.views(paths),
+            omissions: self.filter.record().filter(|_| !is_import),
+            coverage: self.met.coverage().filter(|_| !is_import),
+            links: links.collect(),
+            ..found
+        }
+    }
+
+    fn views(&self, paths: &[PathBuf]) -> Vec<View> {
+        let views = self.roles(paths).into_iter().filter_map(|(point, role)| {
+            let Role::View(origin) = role else { return None };
+            let [path, origin] = [point, origin].map(|path| path.as_os_str().as_bytes().to_vec());
+            Some(View { path, origin })
+        });
+        let mut bytes = 0;
+        let fits = |view: &View| {
+            bytes += view.path.len() + view.origin.len();
+            bytes <= MOST_VIEWS_BYTES
+        };
+        views.take_while(fits).collect()
+    }
+
+    fn roles(&self, paths: &[PathBuf]) -> Vec<(PathBuf, Role)> {
+        let mut roles = self.mounts.roles(paths);
+        // A foreign folder has other content than a view of the folder that it stands for.
+        let is_live = |path: &Path| !self.stand_ins.is_foreign(path);
+        roles.retain(|(point, role)| {
+            is_live(point) && !matches!(role, Role::View(origin) if !is_live(origin))
+        });
+        roles
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.layout_in(self.mounts.table())
+    }
+
+    fn layout_in(&self, table: &Table) -> Layout {
+        Layout {
+            exact: self.filter.exact.clone(),
+            met: self.met.mount_points().collect(),
+            ..self.ways.layout(table, &self.selection, &self.stand_ins)
+        }
+    }
+
+    /// Whether the paths and the options let the walk into this mount.
+    pub fn leads_into(&self, point: &Path) -> bool {
+        let is_excluded = |folder: &Path| {
+            self.filter.patterns.as_ref().zip(folder.parent().zip(folder.file_name())).is_some_and(
+                |(patterns, (above, name))| {
+                    let above = patterns.reach(above.iter().skip(1).map(OsStrExt::as_bytes));
+                    patterns.rules(&above, name.as_bytes()).exclude(true)
+                },
+            )
+        };
+        self.ways.paths().any(|path| {
+            let mut way = point.ancestors().take_while(|above| *above != path);
+            path.starts_with(point)
+                || point.starts_with(path) && !self.filter.one_file_system && !way.any(is_excluded)
+        })
+    }
+
+    fn find_bare_mounts(&self) -> BTreeSet<PathBuf> {
+        let named = BTreeSet::from_iter(self.ways.paths().map(PathBuf::as_path));
+        let is_bare = |point: &Path| {
+            let holds_named = named.range(point..).next().is_some_and(|path| path.starts_with(point));
+            let nearest = point.ancestors().find(|above| named.contains(above));
+            !holds_named
+                && !self.mounts.is_on_a_server(point)
+                && !self.stand_ins.is_foreign(point)
+                && nearest.is_some_and(|named| {
+                    !self.filter.one_file_system
+                        && !self.filter.excludes_folder(named, point)
+                        && self.filter.finds_nothing_in(named, point)
+                })
+        };
+        let rows = self.mounts.table().visible().filter(|row| row.role() == Role::Data);
+        rows.map(|row| &row.point).filter(|point| is_bare(point)).cloned().collect()
+    }
+
+    /// Takes in what has come and gone while the walk ran. Unless the tree `held_still`, a file may have moved to a mount
+    /// that was empty at the start.
+    fn look_back(&self, survey: &mut Survey, held_still: bool, report: &Report) {
+        let (table, away) = (Table::read(), self.met.take_away());
+        survey.look_again(
+            &self.layout_in(&table),
+            |point| table.is_automounted(point),
+            |point| self.leads_into(point) && !(held_still && self.bare_mounts.contains(point)),
+            &away,
+        );
+        let flaws = report.observer.first_flaws();
+        for path in BTreeSet::from_iter(
+            self.stand_ins
+                .removed(&self.mounts)
+                .chain(self.ways.unmounted_stand_ins(&table, &away).filter(|path| self.leads_into(path))),
+        ) {
+            if !flaws.iter().any(|flaw| flaw.path == path.as_os_str().as_bytes()) {
+                report.flaw(
+                    path,
+                    std::io::Error::other("the snapshot that it is read from was removed or unmounted")
+                        .into(),
+                );
+            }
+        }
+    }
+
+    fn scope(&self, own_cache: Option<(u64, u64)>) -> Scope<'_> {
+        Scope {
+            selection: &self.selection,
+            filter: &self.filter,
+            mounts: &self.mounts,
+            met: &self.met,
+            own_cache,
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! What a backup reads. Each kind of source builds a tree in its own way, and the rest of a pass is the same for all.
+
+mod files;
+
+use std::{
+    io::Read,
+    os::unix::ffi::OsStrExt,
+    path::{Component, Path, PathBuf},
+};
+
+use cairn_core::{Error, Result, ensure};
+use cairn_env::Env;
+use cairn_format::{chunk::ChunkRef, surroundings::Surroundings};
+use cairn_source::{
+    filter::Filter,
+    mounts::{self, Mounts},
+    stand_ins::StandIns,
+    trust::Trust,
+};
+use parking_lot::Mutex;
+
+use self::files::Files;
+use crate::{
+    report::Counters,
+    series::{Layout, Survey},
+    stages::Stages,
+    walk::{self, Streams, Walked},
+};
+
+/// What to back up.
+pub struct Source {
+    pub(crate) paths: Vec<PathBuf>,
+    kind: Kind,
+}
+
+enum Kind {
+    Files(Box<Files>),
+    Stream(Mutex<Streams>),
+}
+
+impl Source {
+    pub fn files(paths: &[PathBuf], filter: Filter) -> Result<Self> {
+        Self::files_from(StandIns::default(), paths, filter)
+    }
+
+    pub fn files_from(stand_ins: StandIns, paths: &[PathBuf], filter: Filter) -> Result<Self> {
+        Self::files_among(Mounts::read(mounts::PATIENCE), stand_ins, paths, filter)
+    }
+
+    pub(crate) fn files_among(
+        mounts: Mounts,
+        stand_ins: StandIns,
+        paths: &[PathBuf],
+        filter: Filter,
+    ) -> Result<Self> {
+        let (files, paths) = Files::new(mounts, stand_ins, paths, filter)?;
+        Ok(Self { kind: Kind::Files(files.into()), paths })
+    }
+
+    /// A file at `path`, counted from `/`, with what `stream` gives. If that fails, no snapshot is saved.
+    pub fn stream(path: &Path, stream: Box<dyn Read + Send>) -> Result<Self> {
+        Self::streams(path, Streams::One(stream))
+    }
+
+    /// The same, or a folder of such files.
+    pub fn streams(path: &Path, streams: Streams) -> Result<Self> {
+        let absolute: PathBuf = Path::new("/").join(path).components().collect();
+        let is_plain = |part| matches!(part, Component::Normal(_));
+        ensure!(
+            absolute.file_name().is_some() && absolute.components().skip(1).all(is_plain),
+            Invalid,
+            "{path:?} can't name a file in a snapshot; use a name such as dump.sql"
+        );
+        Ok(Self { paths: vec![absolute], kind: Kind::Stream(Mutex::new(streams)) })
+    }
+
+    /// Absolute, and sorted.
+    pub fn paths(&self) -> Vec<Vec<u8>> {
+        self.paths.iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect()
+    }
+
+    /// Whether a named path is a pipe or a socket, which may bring anything.
+    pub fn has_pipe(&self) -> bool {
+        self.as_files().is_some_and(|files| files.has_pipe(&self.paths))
+    }
+
+    /// The device of the file system that holds `path`. It fails rather than wait long for a server.
+    pub fn device_of(&self, path: &Path) -> std::io::Result<u64> {
+        self.as_files().map_or(Ok(0), |files| files.mounts.device_of(path))
+    }
+
+    /// Its size, without reading it. A stream has no size yet.
+    pub fn measure_bytes(&self) -> Option<u64> {
+        match &self.kind {
+            Kind::Files(files) => files.measure_bytes(),
+            Kind::Stream(_) => None,
+        }
+    }
+
+    /// Whether another pass, or a later run that resumes this one, would find the same data.
+    pub(crate) fn can_be_read_again(&self) -> bool {
+        match self.kind {
+            Kind::Files(_) => true,
+            Kind::Stream(_) => false,
+        }
+    }
+
+    /// Returns the snapshot's root. `survey` then has its totals.
+    pub(crate) fn read(
+        &self,
+        stages: &Stages,
+        cache_folder: Option<&Path>,
+        cores: usize,
+        survey: &mut Survey,
+    ) -> Result<ChunkRef> {
+        match &self.kind {
+            Kind::Files(files) => files.read(stages, cache_folder, cores, survey),
+            Kind::Stream(streams) => {
+                let walked = walk::save_streams(stages, &self.paths[0], &mut streams.lock())?;
+                conclude(&walked, stages, survey).map(|()| walked.root)
+            }
+        }
+    }
+
+    /// `None` for a source that lies in no file system, and so has no mounts, links or timestamps.
+    pub(crate) fn as_files(&self) -> Option<&Files> {
+        if let Kind::Files(files) = &self.kind { Some(files) } else { None }
+    }
+
+    pub(crate) fn layout(&self) -> Layout {
+        self.as_files().map(Files::layout).unwrap_or_default()
+    }
+
+    /// Tells `trust` which folders are read in place of others.
+    pub(crate) fn inform(&self, trust: Trust) -> Trust {
+        match self.as_files() {
+            Some(files) => trust.reading(&files.stand_ins),
+            None => trust,
+        }
+    }
+
+    /// Adds what the pass has covered to what it `found` on the machine.
+    pub(crate) fn complete(&self, found: Surroundings, is_import: bool) -> Surroundings {
+        match self.as_files() {
+            Some(files) => files.complete(&self.paths, found, is_import),
+            None => found,
+        }
+    }
+
+    /// Returns if a pass is stuck in a source that has fallen silent.
+    pub(crate) async fn stall(&self, env: &Env, counters: &Counters) -> Error {
+        match self.as_files() {
+            Some(files) => files.stall(env, counters).await,
+            None => std::future::pending().await,
+        }
+    }
+}
+
+/// Counts the tree that was saved, and reports the named paths that it lacks.
+fn conclude(walked: &Walked, stages: &Stages, survey: &mut Survey) -> Result<()> {
+    walked.dumps.iter().for_each(|path| survey.add_part(path.clone()));
+    survey.conclude(&|node| walked.node(node), walked.root, stages.report);
+    stages.report.verdict()
+}
