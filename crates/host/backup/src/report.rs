@@ -33,6 +33,8 @@ pub enum Flaw {
     WentAway,
     /// It is saved whole, but the record of changed ranges was wrong about it. That isn't used while this file exists.
     ChangeMissed(PathBuf),
+    /// The snapshot of its volume couldn't be made, or broke while it was read.
+    VolumeSnapshot(Error),
 }
 
 impl<E: Into<io::Error>> From<E> for Flaw {
@@ -54,6 +56,7 @@ impl fmt::Display for Flaw {
                 "part of it changed without the file system showing that, so recent snapshots of large files may hold old \
                  bytes; back up with --force, and check the disk. Large files are read whole until you remove {note:?}"
             ),
+            Self::VolumeSnapshot(cause) => cause.fmt(f),
             Self::ChangedWhileRead => f.write_str("changed while it was read"),
             Self::XattrsUnreadable(cause) => write!(f, "its extended attributes can't be read: {cause}"),
         }

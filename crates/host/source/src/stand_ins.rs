@@ -37,7 +37,11 @@ pub struct StandIns {
     pub(crate) origins: BTreeMap<u64, Origin>,
     /// For an import: the date of the old backup that they show.
     pub date: Option<Timestamp>,
+    /// Asked once all is read. Each path that it gives is a flaw of the backup, as its snapshot was missing or broke.
+    pub doubts: Option<Arc<Doubts>>,
 }
+
+pub type Doubts = dyn Fn() -> Vec<(PathBuf, cairn_core::Error)> + Send + Sync;
 
 #[derive(Clone)]
 pub struct StandIn {

@@ -1,215 +1,188 @@
-//! Makes the snapshots of LVM, Btrfs and ZFS that a job reads, by a [`plan`] and with [`btrfs`] or the others' [`tools`].
-//!
-//! A snapshot is noted in a file, durably, before it is made. Its maker keeps that file locked. So a note that is
-//! unlocked tells of a snapshot that a crash has left, and nothing is ever removed that Cairn didn't make.
+//! Makes the snapshots that a job reads. A [`plan`] finds the volumes, [`notes`] records each snapshot, and [`lvm`],
+//! [`btrfs`] and [`zfs`] make and remove them. [`mapper`] watches those of LVM meanwhile.
 
 #![forbid(unsafe_code)]
 
 mod btrfs;
+mod lvm;
+mod mapper;
+mod notes;
 mod plan;
 mod tools;
+mod zfs;
 
 use std::{
     collections::{BTreeMap, HashMap},
-    fs::{self, DirBuilder, File},
-    io::{self, Write},
-    os::{
-        fd::{AsFd, OwnedFd},
-        unix::fs::DirBuilderExt,
-    },
+    io,
+    os::fd::{AsFd, OwnedFd},
     path::{Path, PathBuf},
     sync::Arc,
-    thread,
-    time::Duration,
 };
 
-use cairn_core::{Context, Result};
+use cairn_core::{Context, Error, Result, error};
 use cairn_source::{
-    filter::{SNAPSHOT_ID_BYTES, SNAPSHOT_PREFIX},
     stand_ins::{Held, StandIns},
     trust::Clock,
 };
-use cairn_sys::{Lockable, btrfs::file_system_id};
-use rustix::fs::{FlockOperation, flock};
+use cairn_sys::btrfs::file_system_id;
 
-pub use self::plan::Plan;
 use self::{
     btrfs::Shelf,
+    mapper::{Device, Health, Watch},
+    notes::{Note, Volume},
     plan::{Part, Within},
-    tools::{Snapshot, Volume},
 };
-
-/// A backup that was stopped takes a moment to close its files.
-const REMOVAL_TRIES: u32 = 10;
-const REMOVAL_PAUSE: Duration = Duration::from_millis(500);
+pub use self::{notes::remove_leftovers, plan::Plan};
 
 /// The snapshots of one job.
 pub struct Snapshots {
     state_folder: PathBuf,
+    /// The snapshot of each volume or subvolume, or why it has none.
+    made: HashMap<(Volume, PathBuf), Result<Made>>,
     notes: Vec<Note>,
-    tops: HashMap<(Volume, PathBuf), Arc<OwnedFd>>,
 }
 
-struct Note {
-    snapshot: Snapshot,
-    /// Only its maker has this.
-    shelf: Option<Shelf>,
-    path: PathBuf,
-    _lock: Lockable,
+struct Made {
+    watch: Option<Watch>,
+    top: Arc<OwnedFd>,
+    /// Where its files are saved.
+    paths: Vec<PathBuf>,
 }
 
 impl Snapshots {
     /// The notes lie in `state_folder`, and snapshots are mounted there.
     pub fn new(state_folder: &Path) -> Self {
-        Self { state_folder: state_folder.into(), notes: Vec::new(), tops: HashMap::new() }
+        Self { state_folder: state_folder.into(), made: HashMap::new(), notes: Vec::new() }
     }
 
     /// Makes the plan's snapshots. Call [`Self::remove`] even if it fails, and drop the stand-ins before that.
+    ///
+    /// What can't have a snapshot is read live. If it was named, that is a flaw of the backup. This fails only if
+    /// there is no snapshot at all.
     pub fn make(&mut self, Plan { named, inner }: Plan, size_bytes: Option<u64>) -> Result<StandIns> {
         let (mut stand_ins, before) = (StandIns::default(), Clock::default());
-        let mut in_snapshot = |stand_ins: &mut StandIns, real: &Path, within: &Within| -> Result<Held> {
-            let folder = Held::beneath(self.top_of(within, size_bytes)?, &within.rest);
+        let mut in_snapshot = |stand_ins: &mut StandIns, path: &Path, real: &Path, within: Within| {
+            let made = self.snapshot_of(&within, size_bytes)?;
+            let folder = Held::beneath(made.top.clone(), &within.rest);
             let folder = folder.context(|| format!("the snapshot of {real:?} lacks it"))?;
-            stand_ins.count_as_origin(&folder.path(), real, before).map(|()| folder)
+            stand_ins.count_as_origin(&folder.path(), real, before)?;
+            made.paths.push(path.into());
+            Result::<Held>::Ok(folder)
         };
         // Whether each part is read from a snapshot. Inside one that is read live, the walk finds the mounts by itself.
-        let mut is_frozen = BTreeMap::new();
-        for (path, Part { real, within, .. }) in &named {
-            let folder =
-                in_snapshot(&mut stand_ins, real, within.as_ref().expect("a named path has a volume"))?;
-            stand_ins.add_own(path, folder, path != real)?;
-            is_frozen.insert(path.clone(), true);
+        let mut is_frozen = BTreeMap::<PathBuf, bool>::new();
+        let lies_in_snapshot = |is_frozen: &BTreeMap<PathBuf, bool>, path: &Path| {
+            path.ancestors().skip(1).find_map(|above| is_frozen.get(above)) == Some(&true)
+        };
+        let mut named_but_live = Vec::new();
+        for (path, (real, within)) in named {
+            let frozen = within.and_then(|within| in_snapshot(&mut stand_ins, &path, &real, within));
+            is_frozen.insert(path.clone(), frozen.is_ok());
+            match frozen {
+                Ok(folder) => stand_ins.add_own(&path, folder, path != real)?,
+                Err(cause) => {
+                    if path.ancestors().any(|above| is_frozen.get(above) == Some(&true)) {
+                        stand_ins.add_own(&path, live(&real)?, path != real)?;
+                    }
+                    named_but_live.push((path, cause));
+                }
+            }
         }
         for (path, Part { real, within, mount }) in inner {
-            let frozen = match within.map(|within| in_snapshot(&mut stand_ins, &real, &within)).transpose() {
-                // One user's subvolume mustn't cost the others their backup.
-                Err(cause) if mount.is_none() => {
-                    plan::warn_of_live(&real, &cause);
-                    None
-                }
-                frozen => frozen?,
-            };
-            let lies_in_snapshot =
-                path.ancestors().skip(1).find_map(|above| is_frozen.get(above)) == Some(&true);
+            let frozen = within.and_then(|within| {
+                let frozen = in_snapshot(&mut stand_ins, &path, &real, within);
+                frozen.inspect_err(|cause| plan::warn_of_live(&real, cause)).ok()
+            });
+            let needs_stand_in = lies_in_snapshot(&is_frozen, &path);
             is_frozen.entry(path.clone()).or_insert(frozen.is_some());
-            let live = || {
-                let (folder, name) = real.parent().zip(real.file_name()).expect("it lies below a named path");
-                btrfs::open_real(folder).map(|folder| Held::named(folder, name))
-            };
-            match frozen.map(Ok).or_else(|| lies_in_snapshot.then(live)) {
+            match frozen.map(Ok).or_else(|| needs_stand_in.then(|| live(&real))) {
                 Some(Ok(folder)) => stand_ins.add_inner(path, folder, mount),
-                Some(Err(cause)) if mount.is_some() => {
-                    return Err(cause).context(|| format!("can't find {real:?}"));
-                }
+                Some(Err(cause)) if mount.is_some() => return Err(cause),
                 // The walk names a subvolume that has nothing in its place.
                 Some(Err(_)) | None => {}
             }
         }
+        if let Some((path, cause)) = named_but_live.first().filter(|_| !is_frozen.values().any(|&is| is)) {
+            return Err(cause.clone()).context(|| format!("can't make a snapshot of {path:?}"));
+        }
+        let watched = self.made.values().flatten();
+        let watched =
+            watched.filter_map(|made| Some((made.watch.as_ref()?.health.clone(), made.paths.clone())));
+        let watched = Vec::from_iter(watched);
+        stand_ins.doubts = Some(Arc::new(move || doubts(&named_but_live, &watched)));
         Ok(stand_ins)
     }
 
-    /// The top of the volume's snapshot, which is made at the first call.
-    fn top_of(
-        &mut self,
-        Within { volume, top, home, .. }: &Within,
-        size_bytes: Option<u64>,
-    ) -> Result<Arc<OwnedFd>> {
-        let key = (volume.clone(), top.clone());
-        if let Some(made) = self.tops.get(&key) {
-            return Ok(made.clone());
+    /// The volume's snapshot, which is tried only at the first call.
+    fn snapshot_of(&mut self, within: &Within, size_bytes: Option<u64>) -> Result<&mut Made> {
+        let key = (within.volume.clone(), within.top.clone());
+        if !self.made.contains_key(&key) {
+            let made = self.note_and_make(within, size_bytes);
+            self.made.insert(key.clone(), made);
         }
-        let cannot = || format!("can't make a snapshot of {top:?}");
-        let is_btrfs = matches!(volume, Volume::Btrfs(_));
-        let shelf_home = is_btrfs.then(|| btrfs::open_real(home)).transpose().context(cannot)?;
+        self.made.get_mut(&key).expect("it was just put there").as_mut().map_err(|cause| cause.clone())
+    }
+
+    fn note_and_make(&mut self, within: &Within, size_bytes: Option<u64>) -> Result<Made> {
+        let Within { volume, top, home, .. } = within;
+        let shelf_home = matches!(volume, Volume::Btrfs(_)).then(|| btrfs::open_real(home)).transpose()?;
         let id = shelf_home.as_ref().map(|home| file_system_id(home.as_fd()).map_err(io::Error::from));
-        let note = Note::write(&self.state_folder, volume.clone(), home, id.transpose().context(cannot)?);
-        let note = self
-            .notes
-            .push_mut(note.context(|| format!("can't note a snapshot in {:?}", self.state_folder))?);
-        let made = match shelf_home {
-            Some(home) => Shelf::make(home, &note.snapshot.name)
-                .and_then(|shelf| note.shelf.insert(shelf).put_snapshot_of(top))
-                .context(cannot)?,
-            None => {
-                note.snapshot.make(size_bytes, &tools::run)?;
-                btrfs::open_real(note.snapshot.folder.as_ref())?
-            }
+        let mut note = Note::write(&self.state_folder, volume.clone(), home, id.transpose()?)
+            .context(|| format!("can't note a snapshot in {:?}", self.state_folder))?;
+        let make = || -> Result<Made> {
+            let (name, folder) = (&note.snapshot.name, &note.snapshot.folder);
+            let top = match volume {
+                Volume::Btrfs(_) => {
+                    let shelf = Shelf::make(shelf_home.expect("it was opened above"), name)?;
+                    note.shelf.insert(shelf).put_snapshot_of(top)?
+                }
+                Volume::Lvm(volume) => {
+                    volume.make_snapshot(name, folder, size_bytes)?;
+                    btrfs::open_real(folder.as_ref())?
+                }
+                Volume::Zfs(dataset) => {
+                    zfs::make(dataset, name, folder)?;
+                    btrfs::open_real(folder.as_ref())?
+                }
+            };
+            let watch = || Watch::begin(Device::of(rustix::fs::fstat(&top).map_err(io::Error::from)?.st_dev));
+            let watch = matches!(volume, Volume::Lvm(_)).then(watch).transpose()?;
+            Ok(Made { watch, top: top.into(), paths: Vec::new() })
         };
-        Ok(self.tops.entry(key).or_insert(made.into()).clone())
+        let made = make();
+        // Nothing watches what a failure has left, so that goes at once.
+        if made.is_ok() || note.remove().is_err() {
+            self.notes.push(note);
+        }
+        made
     }
 
     /// What can't be removed stays noted, for [`remove_leftovers`].
     pub fn remove(self) -> Result<()> {
-        drop(self.tops);
+        drop(self.made);
         Vec::from_iter(self.notes.iter().rev().map(Note::remove)).into_iter().collect()
     }
 }
 
-impl Note {
-    fn write(
-        state_folder: &Path,
-        of: Volume,
-        home: &Path,
-        file_system: Option<[u8; 16]>,
-    ) -> io::Result<Self> {
-        DirBuilder::new().recursive(true).mode(0o700).create(state_folder)?;
-        let state_folder = state_folder.canonicalize()?;
-        let mut draft = tempfile::Builder::new()
-            .prefix(SNAPSHOT_PREFIX)
-            .rand_bytes(SNAPSHOT_ID_BYTES)
-            .tempfile_in(&state_folder)?;
-        let name = draft.path().file_name().unwrap_or_default().to_string_lossy().into_owned();
-        let folder = match &of {
-            Volume::Btrfs(_) => home.join(&name),
-            _ => state_folder.join(&name),
-        };
-        let path = state_folder.join(format!("{name}.json"));
-        let snapshot = Snapshot { of, name, folder: folder.to_string_lossy().into(), file_system };
-        flock(draft.as_file(), FlockOperation::LockExclusive)?;
-        draft.write_all(&serde_json::to_vec(&snapshot)?)?;
-        draft.as_file().sync_all()?;
-        let _lock = draft.persist(&path)?.into();
-        state_folder.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())?;
-        Ok(Self { snapshot, shelf: None, path, _lock })
-    }
-
-    /// `None` while its maker runs.
-    fn abandoned(path: &Path) -> Option<Result<Self>> {
-        let file = Lockable::from(File::open(path).ok()?);
-        flock(&*file, FlockOperation::NonBlockingLockExclusive).ok()?;
-        let snapshot = serde_json::from_reader(&*file)
-            .map_err(io::Error::from)
-            .context(|| format!("can't read {path:?}"));
-        Some(snapshot.map(|snapshot| Self { snapshot, shelf: None, path: path.into(), _lock: file }))
-    }
-
-    fn remove(&self) -> Result<()> {
-        let remove = || match &self.shelf {
-            Some(shelf) => Ok(shelf.remove()?),
-            None => self.snapshot.remove(&tools::run),
-        };
-        // Open files don't keep a subvolume from being removed.
-        let tries = if matches!(self.snapshot.of, Volume::Btrfs(_)) { 1 } else { REMOVAL_TRIES };
-        let removed = (1..tries).fold(remove(), |last, _| {
-            last.or_else(|_| {
-                thread::sleep(REMOVAL_PAUSE);
-                remove()
-            })
-        });
-        removed.context(|| format!("the snapshot that {:?} describes is still there", self.path))?;
-        // A note that stays does no harm.
-        let _ = fs::remove_file(&self.path);
-        Ok(())
-    }
+/// This machine's own folder or file, for a place in a snapshot that shows only what lies beneath it.
+fn live(real: &Path) -> Result<Held> {
+    let (folder, name) = real.parent().zip(real.file_name()).unwrap_or((real, ".".as_ref()));
+    btrfs::open_real(folder)
+        .map(|folder| Held::named(folder, name))
+        .context(|| format!("can't find {real:?}"))
 }
 
-/// Removes the snapshots of runs that were killed, or cut off by a power failure.
-pub fn remove_leftovers(state_folder: &Path) -> Result<()> {
-    let paths = fs::read_dir(state_folder).into_iter().flatten().flatten().map(|entry| entry.path());
-    let is_note = |path: &PathBuf| {
-        let name = path.file_name().unwrap_or_default().to_string_lossy();
-        name.starts_with(SNAPSHOT_PREFIX) && name.ends_with(".json")
+/// The paths that weren't read from a sound snapshot. The errors of reads would not do: they name no cause, and a file
+/// system may take a folder whose blocks it can't read for an empty one.
+fn doubts(named_but_live: &[(PathBuf, Error)], watched: &[(Health, Vec<PathBuf>)]) -> Vec<(PathBuf, Error)> {
+    let live = |(path, cause): &(PathBuf, Error)| {
+        (path.clone(), error!(Io, "it was read live, as it can't have a snapshot: {cause}"))
     };
-    let notes = paths.filter(is_note).filter_map(|path| Note::abandoned(&path));
-    Vec::from_iter(notes.map(|note| note?.remove())).into_iter().collect()
+    let mut doubts = Vec::from_iter(named_but_live.iter().map(live));
+    for (health, paths) in watched {
+        if let Err(cause) = health.check() {
+            doubts.extend(paths.iter().map(|path| (path.clone(), cause.clone())));
+        }
+    }
+    doubts
 }

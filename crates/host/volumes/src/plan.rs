@@ -4,7 +4,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Bound,
-    os::unix::fs::MetadataExt,
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Path, PathBuf},
     ptr,
 };
@@ -15,19 +15,20 @@ use cairn_source::{
     mounts::{self, Mount, Mounts, Role, Row, Table},
     selection::{follows, real_paths},
 };
-use rustix::{fs::Access, io::Errno};
-
-use crate::{
-    btrfs,
-    tools::{Run, Volume},
+use rustix::{
+    fs::{Access, CWD},
+    io::Errno,
 };
+
+use crate::{btrfs, lvm, mapper::Device, notes::Volume};
 
 const SUBVOLUME_INODE: u64 = 256;
 
 /// Where a job's files lie.
 pub struct Plan {
-    /// Each named path, or the folder of a named file, by the path that it is saved under.
-    pub(crate) named: BTreeMap<PathBuf, Part>,
+    /// Each named path, or the folder of a named file, by the path that it is saved under. It has its path without
+    /// symlinks, and its volume or the reason why it can't have a snapshot.
+    pub(crate) named: BTreeMap<PathBuf, (PathBuf, Result<Within>)>,
     /// Likewise each mount and subvolume below a named folder.
     pub(crate) inner: BTreeMap<PathBuf, Part>,
 }
@@ -52,19 +53,17 @@ pub(crate) struct Within {
 }
 
 impl Plan {
-    /// `paths` are absolute and sorted. It changes nothing, but a server that is silent can keep it waiting.
+    /// `paths` are absolute and sorted. It only wakes automounters, but a server that is silent can keep it waiting.
     pub fn draw(paths: &[PathBuf], filter: &Filter) -> Result<Self> {
         let mounts = Mounts::read(mounts::PATIENCE);
-        Self::among(&real_paths(paths, filter, &mounts)?, filter, &Table::read(), &crate::tools::run)
+        let paths = real_paths(paths, filter, &mounts)?;
+        wake_automounters(&paths, filter, &mounts);
+        Self::among(&paths, filter, &Table::read())
     }
 
-    fn among(paths: &[PathBuf], filter: &Filter, table: &Table, run: Run) -> Result<Self> {
+    fn among(paths: &[PathBuf], filter: &Filter, table: &Table) -> Result<Self> {
         let (mut named, mut inner) = (BTreeMap::new(), BTreeMap::new());
-        // A list of paths may be long, and LVM is slow to answer.
-        let answers = std::cell::RefCell::new(BTreeMap::new());
-        let run = &|words: &[&str]| {
-            answers.borrow_mut().entry(words.join("\0")).or_insert_with(|| run(words)).clone()
-        };
+        let mut logical = LogicalVolumes::new();
         let mut candidates = Candidates::new(table);
         for path in paths {
             // The backup names a path that is missing, or saves a symlink that it doesn't follow.
@@ -75,12 +74,8 @@ impl Plan {
             let folder = path.parent().filter(|_| !is_folder && !is_mounted && !path.is_symlink());
             let real =
                 folder.map_or(Ok(real), Path::canonicalize).context(|| format!("can't find {path:?}"))?;
-            let within =
-                volume_of(&real, table, run).context(|| format!("can't make a snapshot of {path:?}"))?;
-            named.insert(
-                folder.unwrap_or(path).into(),
-                Part { real: real.clone(), within: Some(within), mount: None },
-            );
+            named
+                .insert(folder.unwrap_or(path).into(), (real.clone(), volume_of(&real, table, &mut logical)));
             if !is_folder {
                 continue;
             }
@@ -102,7 +97,7 @@ impl Plan {
                 }
                 // The rest are devices and sockets, which hold nothing.
                 let has_files = !is_skipped && (row.has_server() || found.is_dir() || found.is_file());
-                let within = has_files.then(|| volume_of(&found, table, run)).and_then(|within| {
+                let within = has_files.then(|| volume_of(&found, table, &mut logical)).and_then(|within| {
                     within
                         .inspect_err(|cause| {
                             if row.role() == Role::Data {
@@ -121,6 +116,26 @@ impl Plan {
             }
         }
         Ok(Self { named, inner })
+    }
+}
+
+/// Until somebody enters it, the table doesn't show what an automounter would mount. So this enters those that the
+/// backup will.
+fn wake_automounters(paths: &[PathBuf], filter: &Filter, mounts: &Mounts) {
+    let idle =
+        Vec::from_iter(mounts.table().visible().filter(|row| row.kind == "autofs").map(|row| &row.point));
+    // The walk names one that doesn't answer.
+    let wake = |point: &Path| _ = mounts.ensure_answers(CWD, point.as_os_str().as_bytes(), point);
+    for path in paths.iter().filter(|path| !idle.is_empty() && follows(path, filter)) {
+        let Ok(real) = path.canonicalize() else { continue };
+        if idle.iter().any(|point| real.starts_with(point)) {
+            wake(&real);
+        }
+        for point in idle.iter().filter(|_| !filter.one_file_system) {
+            if point.strip_prefix(&real).is_ok_and(|rest| !filter.excludes_folder(path, &path.join(rest))) {
+                wake(point);
+            }
+        }
     }
 }
 
@@ -174,7 +189,10 @@ impl<'t> Candidates<'t> {
     }
 }
 
-fn volume_of(real: &Path, table: &Table, run: Run) -> Result<Within> {
+/// A list of paths may be long, and LVM is slow to answer.
+type LogicalVolumes = BTreeMap<Device, Result<lvm::Volume>>;
+
+fn volume_of(real: &Path, table: &Table, logical: &mut LogicalVolumes) -> Result<Within> {
     let row = table.holding(real).ok_or_else(|| error!(Invalid, "the table of mounts doesn't list it"))?;
     let source = String::from_utf8_lossy(&row.source);
     let below = |top: &Path| real.iter().skip(top.iter().count()).collect::<PathBuf>();
@@ -194,8 +212,9 @@ fn volume_of(real: &Path, table: &Table, run: Run) -> Result<Within> {
             ensure!(!source.contains('@'), Invalid, "it is a snapshot already");
             Volume::Zfs(source.into())
         }
-        kind @ ("ext2" | "ext3" | "ext4" | "f2fs" | "xfs") => {
-            Volume::of_device(&source, kind, run).context(|| "it is on none of LVM, Btrfs and ZFS")?
+        "ext2" | "ext3" | "ext4" | "f2fs" | "xfs" => {
+            let device = Device::of(real.metadata()?.dev());
+            Volume::Lvm(logical.entry(device).or_insert_with(|| lvm::Volume::of_device(device, row)).clone()?)
         }
         kind => return Err(error!(Invalid, "it is on {kind}, which is none of LVM, Btrfs and ZFS")),
     };
@@ -218,7 +237,7 @@ fn each_dataset_gets_a_snapshot_and_other_mounts_are_read_live_unless_excluded()
     }
     let patterns = cairn_source::patterns::Patterns::new(&["junk".into()], &[""; 0]).unwrap();
     let (table, filter) = (Table::parse(table.as_bytes()), Filter { patterns, ..Filter::default() });
-    let found = Plan::among(std::slice::from_ref(&top), &filter, &table, &|_| unreachable!()).unwrap();
+    let found = Plan::among(std::slice::from_ref(&top), &filter, &table).unwrap();
     let zfs = |dataset: &str, within: PathBuf| Some((Volume::Zfs(dataset.into()), within));
     let expected = [
         (top.clone(), zfs("tank", Path::new("sub").join(top.strip_prefix("/").unwrap()))),
@@ -227,9 +246,10 @@ fn each_dataset_gets_a_snapshot_and_other_mounts_are_read_live_unless_excluded()
         (top.join("junk"), None),
         (top.join("proc"), None),
     ];
-    let parts = found.named.into_iter().chain(found.inner);
+    let named = found.named.into_iter().map(|(path, (_, within))| (path, within.ok()));
+    let parts = named.chain(found.inner.into_iter().map(|(path, part)| (path, part.within)));
     assert!(
-        parts.map(|(path, part)| (path, part.within.map(|within| (within.volume, within.rest)))).eq(expected)
+        parts.map(|(path, within)| (path, within.map(|within| (within.volume, within.rest)))).eq(expected)
     );
-    assert!(Plan::among(&[top.join("efi")], &filter, &table, &|_| unreachable!()).is_err());
+    assert!(Plan::among(&[top.join("efi")], &filter, &table).unwrap().named[&top.join("efi")].1.is_err());
 }

@@ -1,177 +1,91 @@
-//! The commands that make and remove snapshots of LVM and ZFS.
+//! Runs the programs of LVM, device-mapper and ZFS, and mounts what they have made.
 
 use std::{
-    fs,
+    fs::File,
+    io::{self, Read, Seek},
     os::unix::process::CommandExt,
     path::Path,
     process::{Command, Stdio},
 };
 
-use cairn_core::{Context, Result, ensure, error};
-use serde::{Deserialize, Serialize};
-
-use crate::btrfs;
+use cairn_core::{Context, Result, ensure};
+use cairn_source::mounts::Table;
+use rustix::fs::{MemfdFlags, memfd_create};
 
 /// Runs a program with its arguments, and returns what it printed.
-pub type Run<'a> = &'a dyn Fn(&[&str]) -> Result<String>;
-
 pub fn run(words: &[&str]) -> Result<String> {
-    let mut command = Command::new(words[0]);
-    // Ctrl-C must not leave a volume half frozen.
-    command.args(&words[1..]).env("LC_ALL", "C").stdin(Stdio::null()).process_group(0);
-    let ended = command.output().context(|| format!("can't run {}", words[0]))?;
-    let message = String::from_utf8_lossy(&ended.stderr);
-    ensure!(
-        ended.status.success(),
-        Io,
-        "`{}` failed ({})\n{}",
-        words.join(" "),
-        ended.status,
-        message.trim()
-    );
-    Ok(String::from_utf8_lossy(&ended.stdout).into())
+    run_under(&[], words, Stdio::null())
 }
 
-/// What a snapshot is made of.
-#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Volume {
-    /// The folder at the top of a subvolume.
-    Btrfs(String),
-    Lvm {
-        group: String,
-        name: String,
-        is_thin: bool,
-        file_system: String,
-    },
-    /// A dataset.
-    Zfs(String),
+/// Runs a program that freezes a volume for a moment, so that nothing that ends Cairn ends it too.
+///
+/// systemd kills all that is left of a unit once its main process has died, so the program gets a scope of its own.
+/// Until it ends it holds a lock on `folder`, through its standard input, for [`wait_for_survivor`].
+pub fn run_to_its_end(words: &[&str], folder: &Path) -> Result<String> {
+    // Without the default dependencies, a scope can also begin while the machine shuts down.
+    const SCOPE: &[&str] =
+        &["systemd-run", "--scope", "--quiet", "--collect", "--property=DefaultDependencies=no", "--"];
+    // This is the test that sd_booted(3) describes.
+    let has_systemd = Path::new("/run/systemd/system").exists();
+    run_under(if has_systemd { SCOPE } else { &[] }, words, lock(folder)?.map_or(Stdio::null(), Stdio::from))
 }
 
-/// One snapshot. It is noted before it is made, so it may not exist.
-#[derive(Serialize, Deserialize)]
-pub struct Snapshot {
-    pub of: Volume,
-    pub name: String,
-    /// Where its files show.
-    pub folder: String,
-    /// The id of its Btrfs.
-    #[serde(default)]
-    pub file_system: Option<[u8; 16]>,
+/// Waits for a program that a killed run has begun with [`run_to_its_end`].
+pub fn wait_for_survivor(folder: &Path) -> Result<()> {
+    lock(folder).map(drop)
 }
 
-impl Volume {
-    pub fn of_device(device: &str, file_system: &str, run: Run) -> Result<Self> {
-        let line =
-            run(&["lvs", "--noheadings", "--separator=/", "--options=vg_name,lv_name,segtype", device])?;
-        // A volume that has grown may have a line for each of its segments.
-        match Vec::from_iter(line.trim().lines().next().unwrap_or_default().split('/'))[..] {
-            [group, name, kind] => Ok(Self::Lvm {
-                group: group.into(),
-                name: name.into(),
-                is_thin: kind == "thin",
-                file_system: file_system.into(),
-            }),
-            _ => Err(error!(Invalid, "{device} is no logical volume")),
-        }
+/// The folder may be missing, since 0.4.0 made it after the snapshot. It isn't made here, as its volume may be frozen.
+fn lock(folder: &Path) -> Result<Option<File>> {
+    match File::open(folder).and_then(|open| open.lock().map(|()| open)) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        locked => locked.map(Some).context(|| format!("can't lock {folder:?}")),
     }
 }
 
-impl Snapshot {
-    /// LVM freezes the file system by itself. `size_bytes` is the room for changes, where it needs some set aside.
-    pub fn make(&self, size_bytes: Option<u64>, run: Run) -> Result<()> {
-        let Self { of, name, folder, .. } = self;
-        let mount = |kind: &str, options: &str, source: &str| {
-            fs::create_dir(folder).context(|| format!("can't make {folder}"))?;
-            run(&["mount", "-t", kind, "-o", options, source, folder])
-        };
-        match of {
-            Volume::Btrfs(_) => unreachable!("a shelf makes those"),
-            Volume::Zfs(dataset) => {
-                run(&["zfs", "snapshot", &format!("{dataset}@{name}")])?;
-                mount("zfs", "ro", &format!("{dataset}@{name}"))?
-            }
-            Volume::Lvm { group, name: origin, is_thin, file_system } => {
-                let room = match (is_thin, size_bytes) {
-                    // A thin snapshot takes its room from the pool, and isn't activated unless that is asked for.
-                    (true, _) => "--setactivationskip=n".into(),
-                    (false, Some(bytes)) => format!("--size={}m", bytes.div_ceil(1 << 20)),
-                    (false, None) => "--extents=10%ORIGIN".into(),
-                };
-                run(&["lvcreate", "--snapshot", &room, "--name", name, &format!("{group}/{origin}")])?;
-                let device = run(&["lvs", "--noheadings", "--options=lv_path", &format!("{group}/{name}")])?;
-                // XFS refuses a second file system with the same id.
-                mount(file_system, if file_system == "xfs" { "ro,nouuid" } else { "ro" }, device.trim())?
-            }
-        };
-        Ok(())
-    }
-
-    /// Removes as much of it as there is.
-    pub fn remove(&self, run: Run) -> Result<()> {
-        let Self { of, name, folder, file_system } = self;
-        let exists = Path::new(folder).try_exists().context(|| format!("can't look at {folder}"))?;
-        let unmount = || {
-            // A folder that is mounted on can't be removed.
-            if exists && fs::remove_dir(folder).is_err() {
-                run(&["umount", folder])?;
-                fs::remove_dir(folder).context(|| format!("can't remove {folder}"))?;
-            }
-            Result::<()>::Ok(())
-        };
-        let remove_if_listed = |list: &[&str], wanted: &str, remove: &[&str]| {
-            unmount()?;
-            if run(list)?.lines().any(|line| line.trim() == wanted) { run(remove).map(drop) } else { Ok(()) }
-        };
-        match of {
-            Volume::Btrfs(_) => {
-                Ok(btrfs::remove_lost(name, *file_system).map(|()| _ = fs::remove_dir(folder))?)
-            }
-            Volume::Zfs(dataset) => {
-                let name = format!("{dataset}@{name}");
-                let list = ["zfs", "list", "-H", "-o", "name", "-t", "snapshot", "-d", "1", dataset];
-                remove_if_listed(&list, &name, &["zfs", "destroy", &name])
-            }
-            Volume::Lvm { group, .. } => {
-                let list = ["lvs", "--noheadings", "--options=lv_name", group];
-                remove_if_listed(&list, name, &["lvremove", "--yes", &format!("{group}/{name}")])
-            }
-        }
-    }
-}
-
-/// These are the commands that lvcreate(8), lvmthin(7), zfs-snapshot(8) and zfs-destroy(8) describe.
-#[test]
-fn each_kind_is_made_and_removed_by_its_documented_commands() {
-    let scratch = tempfile::tempdir().unwrap();
-    let folder = scratch.path().join("s").to_str().unwrap().to_owned();
-    let commands = |of: Volume, size_bytes, listed: &str| {
-        let log = std::cell::RefCell::new(Vec::new());
-        let run = |words: &[&str]| {
-            match words[0] {
-                "mount" => fs::write(format!("{folder}/file"), "").unwrap(),
-                "umount" => fs::remove_file(format!("{folder}/file")).unwrap(),
-                _ => {}
-            }
-            let is_query = words[0] == "lvs" || words[1] == "list";
-            log.borrow_mut().extend((!is_query).then(|| words.join(" ").replace(&folder, "M")));
-            Ok(if words.contains(&"--options=lv_path") { "  /dev/vg/s\n" } else { listed }.to_owned())
-        };
-        let snapshot = Snapshot { of, name: "s".into(), folder: folder.clone(), file_system: None };
-        snapshot.make(size_bytes, &run).and_then(|()| snapshot.remove(&run)).unwrap();
-        log.into_inner().join("; ")
+fn run_under(wrapper: &[&str], words: &[&str], input: Stdio) -> Result<String> {
+    let all = [wrapper, words].concat();
+    let run = || -> io::Result<_> {
+        // With pipes, the program would get SIGPIPE if Cairn died.
+        let capture = || memfd_create("output", MemfdFlags::CLOEXEC).map(File::from);
+        let (output, errors) = (capture()?, capture()?);
+        let mut command = Command::new(all[0]);
+        command.args(&all[1..]).env("LC_ALL", "C").env("LVM_SUPPRESS_FD_WARNINGS", "1");
+        command.stdin(input).stdout(output.try_clone()?).stderr(errors.try_clone()?);
+        // In a group of its own, it doesn't get the terminal's Ctrl-C.
+        let status = command.process_group(0).status()?;
+        Ok((status, text_of(output)?, text_of(errors)?))
     };
-    let lvm = |line: &str, kind| Volume::of_device("/dev/dm-0", kind, &|_| Ok(line.into())).unwrap();
-    assert_eq!(
-        commands(Volume::Zfs("tank/db".into()), None, "tank/db@other\ntank/db@s\n"),
-        "zfs snapshot tank/db@s; mount -t zfs -o ro tank/db@s M; umount M; zfs destroy tank/db@s"
-    );
-    assert_eq!(
-        commands(lvm("  vg/db/thin\n", "xfs"), Some(1), "  db\n  s\n"),
-        "lvcreate --snapshot --setactivationskip=n --name s vg/db; mount -t xfs -o ro,nouuid /dev/vg/s M; umount M; lvremove --yes vg/s"
-    );
-    // Someone else has removed this one.
-    assert_eq!(
-        commands(lvm("  vg/db/linear\n  vg/db/linear\n", "ext4"), Some(5 << 20), "  db\n"),
-        "lvcreate --snapshot --size=5m --name s vg/db; mount -t ext4 -o ro /dev/vg/s M; umount M"
-    );
+    let (status, output, errors) = run().context(|| format!("can't run {}", all[0]))?;
+    // The reason stays on the first line, which is all that a summary shows.
+    let reason = Vec::from_iter(errors.split_whitespace()).join(" ");
+    ensure!(status.success(), Io, "`{}` failed ({status}): {reason}", words.join(" "));
+    Ok(output)
+}
+
+fn text_of(mut file: File) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    file.rewind()?;
+    file.read_to_end(&mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).into())
+}
+
+pub fn mount(kind: &str, options: &str, source: &str, folder: &str) -> Result<()> {
+    run(&["mount", "-t", kind, "-o", options, "--source", source, "--target", folder]).map(drop)
+}
+
+/// Returns whether anything was mounted there. The folder itself isn't touched, as a broken snapshot fails every call.
+pub fn unmount(folder: &str) -> Result<bool> {
+    let is_mounted = Table::read().holding(folder.as_ref()).is_some_and(|row| row.point == Path::new(folder));
+    if is_mounted {
+        run(&["umount", folder])?;
+    }
+    Ok(is_mounted)
+}
+
+#[test]
+fn a_failure_has_the_programs_reason_on_its_first_line() {
+    let script = "echo '  No room' >&2; echo '  in the group.' >&2; exit 5";
+    let message = run(&["sh", "-c", script]).unwrap_err().message;
+    assert!(message.ends_with("(exit status: 5): No room in the group."), "{message}");
 }

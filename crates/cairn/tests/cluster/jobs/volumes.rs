@@ -1,4 +1,4 @@
-//! Jobs that read a snapshot of a volume.
+//! Jobs that read a snapshot of Btrfs. Those of LVM and ZFS are tested in a guest, in `tests/guest`.
 
 use anyhow::Result;
 
@@ -13,26 +13,6 @@ const JOB: &str = r#"[[job]]
         cd $W; date +%N | tee disk/late >disk/sub/late
         [ ! -e hang ] || { touch started; sleep 600; }'''
 "#;
-
-/// The tools of LVM, as their manuals describe them, for one volume `vg/data` that is really an image.
-const LVM: &str = r#"mkdir -p bin lvm; cat >bin/lvs <<'END'
-#!/bin/bash -e
-cd $W/lvm
-case "${0##*/} $*" in
-    "lvs --noheadings --separator=/ --options=vg_name,lv_name,segtype $(findmnt -no SOURCE $W/disk)") echo "  vg/data/linear" ;;
-    "lvs --noheadings --options=lv_name vg") printf '  %s\n' data * ;;
-    "lvs --noheadings --options=lv_path vg/"*) echo "  $PWD/${3#vg/}" ;;
-    "lvcreate --snapshot --extents=10%ORIGIN --name "*" vg/data")
-        fsfreeze -f $W/disk; cp --sparse=always $W/image $W/replayed || true; fsfreeze -u $W/disk
-        # A snapshot is writable, and a mount replays its log. A read-only loop device would refuse that.
-        mount -o $(findmnt -no FSTYPE $W/disk | sed 's/xfs/nouuid/; s/ext4/rw/') $W/replayed $W/spare; umount $W/spare
-        # Any process may keep that loop device for a moment, and `mount` would refuse the file a read-only one meanwhile.
-        cp --sparse=always $W/replayed $4; rm $W/replayed ;;
-    "lvremove --yes vg/"*) ! findmnt -rno TARGET | grep "/${2#vg/}$" && rm ${2#vg/} ;;
-    *) echo "Failed to find logical volume" >&2; exit 5 ;;
-esac
-END
-chmod +x bin/lvs; ln -s lvs bin/lvcreate; ln -s lvs bin/lvremove; mkdir spare"#;
 
 const FILES: &str = "seq 100000 >large; echo old | tee late >small";
 
@@ -54,17 +34,10 @@ impl Host {
     }
 }
 
-fn back_up_nights(kind: &str) -> Result<()> {
-    let Some(host) = Host::as_root_with(&format!("mkfs.{kind} mkfs.ext4 debugfs fsfreeze"))? else {
-        return Ok(());
-    };
-    if kind == "btrfs" {
-        host.sh(&format!("mkdir old; (cd old; {FILES}); {OLD_BTRFS}"))?;
-    } else {
-        host.mount(kind)?;
-        host.sh(&format!("cd disk; {FILES}; mkdir sub; cd sub; {FILES}"))?;
-    }
-    host.sh(LVM)?;
+#[test]
+fn a_snapshot_of_btrfs_is_saved_as_its_origin_and_removed_even_after_a_crash() -> Result<()> {
+    let Some(host) = Host::as_root_with("mkfs.btrfs mkfs.ext4 debugfs")? else { return Ok(()) };
+    host.sh(&format!("mkdir old; (cd old; {FILES}); {OLD_BTRFS}"))?;
     host.sh("mkdir disk/memory; mount -t tmpfs tmpfs disk/memory; echo live >disk/memory/file")?;
     host.sh("echo bound >source; touch disk/bound; mount --bind source disk/bound")?;
     host.sh("sleep .1")?;
@@ -93,32 +66,9 @@ fn back_up_nights(kind: &str) -> Result<()> {
 
     host.sh("seq 100000 >disk/fresh; sleep .1")?;
     assert!(bytes_read()? > 500_000);
-    assert!(if kind == "btrfs" { bytes_read()? > 500_000 } else { bytes_read()? < 100 });
+    assert!(bytes_read()? > 500_000);
 
     host.write_jobs(&JOB.replace("$W/disk\"", "$W/disk/memory\""))?;
     assert!(host.run(&[], 1)?[0]["reason"].to_string().contains("none of LVM, Btrfs and ZFS"));
-    Ok(())
-}
-
-#[test]
-fn a_snapshot_of_btrfs_is_saved_as_its_origin_and_removed_even_after_a_crash() -> Result<()> {
-    back_up_nights("btrfs")
-}
-
-#[test]
-fn so_is_one_of_lvm() -> Result<()> {
-    back_up_nights("ext4").and_then(|()| back_up_nights("xfs"))
-}
-
-/// LVM unmounts a snapshot that has filled up.
-#[test]
-fn a_snapshot_that_is_unmounted_is_not_taken_for_empty() -> Result<()> {
-    let Some(host) = Host::as_root_with("mkfs.ext4 fsfreeze")? else { return Ok(()) };
-    host.mount("ext4")?;
-    host.sh(&format!("{LVM}; echo rows >disk/data"))?;
-    let hook = "after_snapshot = 'umount --lazy $W/state/cairn-snapshot-*/'";
-    host.write_jobs(&format!("[[job]]\nname = 'a'\npaths = ['$W/disk']\nsnapshot = true\n{hook}"))?;
-    host.run(&[], 0)?;
-    assert_eq!(host.saved("disk/data")?, "rows\n");
     Ok(())
 }

@@ -214,6 +214,9 @@ impl Files {
             |point| self.leads_into(point) && !(held_still && self.bare_mounts.contains(point)),
             &away,
         );
+        for (path, cause) in self.stand_ins.doubts.iter().flat_map(|doubts| doubts()) {
+            report.flaw(&path, crate::report::Flaw::VolumeSnapshot(cause));
+        }
         let flaws = report.observer.first_flaws();
         for path in BTreeSet::from_iter(
             self.stand_ins

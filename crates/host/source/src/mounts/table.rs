@@ -86,6 +86,11 @@ impl Row {
             || !(self.is_any(KERNEL_TYPES) || self.is_any(DISK_TYPES) || self.is_any(OTHER_LOCAL_TYPES))
     }
 
+    /// Those options of the file system that are text, still escaped.
+    pub fn options(&self) -> impl Iterator<Item = &str> {
+        self.options.split(|&byte| byte == b',').filter_map(|option| str::from_utf8(option).ok())
+    }
+
     /// The folders of an overlay, as whoever mounted it named them.
     pub fn layers(&self) -> Vec<Vec<u8>> {
         let keys: [&[u8]; 4] = [b"lowerdir=", b"lowerdir+=", b"datadir+=", b"upperdir="];

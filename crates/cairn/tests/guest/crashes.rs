@@ -1,0 +1,163 @@
+//! Whenever a job dies, its snapshot neither takes its origin's place nor leaves that frozen.
+
+use anyhow::{Result, bail};
+use cairn_guest::Host;
+
+use crate::{format, host_with_group, left_over, start_stuck_job, write_job};
+
+/// The device that udev gives for the UUID of the volume's file system.
+fn owner_of_uuid(host: &Host, volume: &str) -> Result<String> {
+    host.sh(&format!(
+        "udevadm settle; lsblk --nodeps --noheadings -o NAME /dev/disk/by-uuid/$(blkid -p -o value -s UUID {volume})"
+    ))
+}
+
+#[test]
+fn a_snapshot_does_not_take_its_origins_place_during_a_job_or_after_a_power_cut() -> Result<()> {
+    let Some(host) = host_with_group()? else { return Ok(()) };
+    host.sh("lvcreate --size 200m --thin vg/pool --virtualsize 64m --name thin; lvcreate --yes --size 64m --name thick vg")?;
+    for name in ["thin", "thick"] {
+        format(&host, "ext4", &format!("/dev/vg/{name}"), &format!("/{name}"))?;
+        host.sh(&format!(
+            "echo UUID=$(blkid -p -o value -s UUID /dev/vg/{name}) /{name} ext4 defaults 0 2 >>/etc/fstab"
+        ))?;
+    }
+    start_stuck_job(&host, &["/thick", "/thin"])?;
+    // Whichever device udev has looked at last would get the link.
+    host.sh("udevadm trigger --settle /dev/mapper/vg-cairn--snapshot--*")?;
+    assert_eq!(owner_of_uuid(&host, "/dev/vg/thin")?, "vg-thin");
+    assert_eq!(owner_of_uuid(&host, "/dev/vg/thick")?, "vg-thick");
+    assert_eq!(host.sh("for device in /dev/vg/cairn-*; do blockdev --getro $device; done")?, "1\n1");
+
+    // The package has these rules. Without them only the thin snapshot is sure to stay out of the way.
+    host.sh("cp /run/udev/rules.d/12-cairn-snapshots.rules /usr/lib/udev/rules.d; echo synced | tee /thin/file >/thick/file; sync")?;
+    host.cut_power()?;
+    assert_eq!(host.sh("lvs --noheadings -o origin --select 'lv_name=~cairn && lv_active=active'")?, "thick");
+    assert_eq!(
+        host.sh("findmnt -no SOURCE /thin; findmnt -no SOURCE /thick")?,
+        "/dev/mapper/vg-thin\n/dev/mapper/vg-thick"
+    );
+    host.sh("umount /thin /thick; vgrename vg renamed; udevadm settle; mount /thin; mount /thick")?;
+    host.run_jobs(0)?;
+    assert_eq!([host.saved("/thin/file")?, host.saved("/thick/file")?], ["synced\n", "synced\n"]);
+    assert_eq!(left_over(&host)?, "");
+    Ok(())
+}
+
+#[test]
+fn a_snapshot_that_0_4_0_left_is_kept_once_the_host_may_have_written_to_it() -> Result<()> {
+    let Some(host) = host_with_group()? else { return Ok(()) };
+    host.sh("lvcreate --size 200m --thin vg/pool --virtualsize 64m --name data")?;
+    format(&host, "ext4", "/dev/vg/data", "/data")?;
+    // This is how 0.4.0 noted and made a snapshot.
+    let leave = |name: &str| {
+        let folder = format!("/var/lib/cairn-jobs/{name}");
+        let volume = r#"{"Lvm":{"group":"vg","name":"data","is_thin":true,"file_system":"ext4"}}"#;
+        let note = format!(r#"{{"of":{volume},"name":"{name}","folder":"{folder}","file_system":null}}"#);
+        host.write(&format!("{folder}.json"), &note)?;
+        host.sh(&format!(
+            "lvcreate --snapshot --setactivationskip=n --name {name} vg/data; mount --mkdir -o ro /dev/vg/{name} {folder}"
+        ))
+    };
+    leave("cairn-snapshot-killed")?;
+    host.sh("cairn run --clean")?;
+    assert_eq!(left_over(&host)?, "");
+
+    leave("cairn-snapshot-booted")?;
+    host.sh("umount /data /var/lib/cairn-jobs/*/; mount /dev/vg/cairn-snapshot-booted /data; echo order >/data/file")?;
+    let clean = || {
+        let ended = host.run("cairn run --clean")?;
+        assert!(ended.code == 1 && ended.stderr.contains("vg/cairn-snapshot-booted"), "{ended:?}");
+        anyhow::Ok(())
+    };
+    clean()?;
+    host.sh("umount /data")?;
+    clean()?;
+    host.restart()?;
+    assert_eq!(owner_of_uuid(&host, "/dev/vg/data")?, "vg-data");
+    assert_eq!(host.sh("ls /dev/vg")?, "data");
+    clean()?;
+
+    // Its owner adopts it, as the manual describes.
+    host.sh("lvrename vg data old; lvrename vg cairn-snapshot-booted data; cairn run --clean
+        lvchange --setactivationskip=n vg/data; lvchange --activate=y vg/data; mount /dev/vg/data /data")?;
+    assert_eq!((&*host.sh("cat /data/file")?, &*left_over(&host)?), ("order", ""));
+    Ok(())
+}
+
+/// Starts the packaged unit, and stops `lvcreate` while it has the volume frozen. Returns its process.
+fn catch_lvcreate(host: &Host) -> Result<String> {
+    // The moment lasts for seconds, but a guest may sleep through even that.
+    for _ in 0..5 {
+        let caught = host.sh(r#"is_frozen() { read -r is <$suspended; [ $is = 1 ]; }
+            suspended=/sys/block/$(basename $(readlink -f /dev/vg/data))/dm/suspended
+            rm -f /run/made; systemctl start --no-block cairn-backup
+            until is_frozen || [ -e /run/made ]; do sleep 0.02; done
+            if pid=$(pgrep -x lvcreate) && kill -STOP $pid; then
+                until [ $(cut -d' ' -f3 /proc/$pid/stat) = T ]; do sleep 0.1; done
+                if is_frozen; then echo $pid; else kill -CONT $pid; fi
+            fi"#)?;
+        if !caught.is_empty() {
+            return Ok(caught);
+        }
+        host.sh("systemctl stop cairn-backup")?;
+    }
+    bail!("lvcreate was never caught with the volume frozen")
+}
+
+/// `/data` holds what LVM and Cairn write to, as a root does, and each write of LVM's metadata takes a second.
+fn host_with_slow_metadata(bound: &str) -> Result<Option<Host>> {
+    let Some(host) = host_with_group()? else { return Ok(None) };
+    let table = |delay: u32| {
+        format!("printf '0 2048 delay /dev/vdb 0 0 /dev/vdb 0 {delay}\n2048 8386560 linear /dev/vdb 2048\n'")
+    };
+    host.sh(&format!(
+        "vgremove vg; pvremove /dev/vdb; {} | dmsetup create disk
+        vgcreate vg /dev/mapper/disk; lvcreate --yes --size 200m --name data vg",
+        table(0)
+    ))?;
+    format(&host, "ext4", "/dev/vg/data", "/data")?;
+    host.sh(&format!(
+        "for folder in {bound}; do mkdir -p $folder; cp -a --parents $folder /data; mount --bind /data$folder $folder; done
+        {} | dmsetup load disk; dmsetup resume disk",
+        table(1000)
+    ))?;
+    let unit = include_str!("../../../../packaging/systemd/cairn-backup.service");
+    host.write("/etc/systemd/system/cairn-backup.service", unit)?;
+    host.write("/etc/systemd/system/cairn-backup.service.d/test.conf", "[Service]\nRestart=no\n")?;
+    host.sh("systemctl daemon-reload")?;
+    write_job(&host, &["/data"], "after_snapshot = 'touch /run/made'")?;
+    Ok(Some(host))
+}
+
+fn expect_thawed_and_clean(host: &Host) -> Result<()> {
+    host.wait_until("[[ $(systemctl show -P ActiveState cairn-backup) =~ failed|inactive ]]")?;
+    assert_eq!(host.sh("dmsetup info -c --noheadings -o suspended | sort -u")?, "Active");
+    assert_eq!(left_over(host)?, "");
+    assert_eq!(host.sh("echo later >/data/file; sync; cat /sys/fs/ext4/dm-*/errors_count")?, "0");
+    host.run_jobs(0)?;
+    assert_eq!(host.saved("/data/file")?, "later\n");
+    Ok(())
+}
+
+#[test]
+fn lvcreate_outlives_a_unit_that_is_killed_while_the_root_is_frozen() -> Result<()> {
+    let Some(host) = host_with_slow_metadata("/etc/lvm /var/lib/cairn-jobs /var/cache")? else {
+        return Ok(());
+    };
+    let lvcreate = catch_lvcreate(&host)?;
+    host.sh("kill -KILL $(systemctl show -P MainPID cairn-backup)")?;
+    // systemd has now killed what was left of the unit. It can't even start the clean-up while /var/cache is frozen.
+    host.wait_until("[ $(systemctl show -P SubState cairn-backup) != start ]")?;
+    host.wait_until("[[ $(systemctl show -P SubState cairn-backup) != stop-sig* ]]")?;
+    host.sh(&format!("[ $(cut -d' ' -f3 /proc/{lvcreate}/stat) = T ]; kill -CONT {lvcreate}"))?;
+    expect_thawed_and_clean(&host)
+}
+
+#[test]
+fn a_volume_is_thawed_after_lvcreate_itself_is_killed() -> Result<()> {
+    let Some(host) = host_with_slow_metadata("/etc/lvm /var/lib/cairn-jobs")? else { return Ok(()) };
+    let lvcreate = catch_lvcreate(&host)?;
+    host.sh(&format!("kill -KILL {lvcreate}"))?;
+    expect_thawed_and_clean(&host)
+}

@@ -1,0 +1,59 @@
+//! A snapshot that runs out of room costs the host no write, and the backup says what happened.
+
+use anyhow::Result;
+
+use crate::{flaws, format, host_with_group, left_over, write_job};
+
+#[test]
+fn a_thin_snapshot_is_given_up_before_it_fails_the_hosts_writes() -> Result<()> {
+    let Some(host) = host_with_group()? else { return Ok(()) };
+    // By itself, this volume can never fill the pool.
+    host.sh("lvcreate --size 60m --thin vg/pool --virtualsize 56m --name data")?;
+    format(&host, "ext4", "/dev/vg/data", "/data")?;
+    host.sh("head -c 36M /dev/urandom >/run/table; cp /run/table /data; sync")?;
+    let rewrite =
+        "dd if=/run/table of=/data/table bs=1M conv=notrunc,fdatasync oflag=direct && touch /run/rewritten";
+    write_job(&host, &["/data"], &format!("after_snapshot = '{rewrite}'"))?;
+    let named = flaws(&host.run_jobs(3)?);
+    assert!(named.contains("given up") && named.contains("thin pool"), "{named}");
+    host.sh("rm /run/rewritten; echo 3 >/proc/sys/vm/drop_caches; cmp /run/table /data/table")?;
+    assert_eq!(left_over(&host)?, "");
+
+    // LVM and the pool still agree.
+    host.sh("umount /data; vgchange --activate n vg; vgchange --activate y vg; mount /dev/vg/data /data
+        rm /data/table; echo rows >/data/file; sync; fstrim /data")?;
+    write_job(&host, &["/data"], "")?;
+    host.run_jobs(0)?;
+    assert_eq!(host.saved("/data/file")?, "rows\n");
+
+    host.sh("lvcreate --virtualsize 100m --thin vg/pool --name other
+        for at in {0..99}; do
+            dd if=/dev/zero of=/dev/vg/other bs=1M count=1 seek=$at oflag=direct
+            used=$(dmsetup status vg-pool-tpool | cut -d' ' -f6); ((100 * $used < 95)) || break
+        done")?;
+    assert!(host.run_jobs(1)?["reason"].to_string().contains("a snapshot could fill it"));
+    assert_eq!(left_over(&host)?, "");
+    Ok(())
+}
+
+#[test]
+fn a_thick_snapshot_that_overflows_is_named_and_one_that_is_unmounted_is_not_taken_for_empty() -> Result<()> {
+    let Some(host) = host_with_group()? else { return Ok(()) };
+    for kind in ["ext4", "xfs"] {
+        host.sh(&format!("lvcreate --yes --size 320m --name {kind} vg"))?;
+        let top = format!("/{kind}");
+        format(&host, kind, &format!("/dev/vg/{kind}"), &top)?;
+        host.sh(&format!("echo rows >{top}/file"))?;
+        let flood = format!("dd if=/dev/zero of={top}/log bs=1M count=6 oflag=direct");
+        write_job(&host, &[&top], &format!("snapshot_size = '4MiB'\nafter_snapshot = '{flood}'"))?;
+        let outcome = host.run_jobs(3)?;
+        assert!(flaws(&outcome).contains("snapshot_size"), "{outcome}");
+        assert_eq!(left_over(&host)?, "");
+    }
+    // LVM unmounts a snapshot that is about to fill up.
+    write_job(&host, &["/ext4"], "after_snapshot = 'umount --lazy /var/lib/cairn-jobs/cairn-snapshot-*/'")?;
+    host.run_jobs(0)?;
+    assert_eq!(host.saved("/ext4/file")?, "rows\n");
+    assert_eq!(left_over(&host)?, "");
+    Ok(())
+}

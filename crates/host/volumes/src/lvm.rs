@@ -1,0 +1,226 @@
+//! Snapshots of LVM.
+//!
+//! A snapshot has its origin's UUID, so whatever mounts by UUID could take the one for the other. Three things prevent
+//! that, or a loss by it: udev makes no links to it, a thin one isn't activated at boot, and it is read-only from the
+//! start. A snapshot that is writable is therefore not as this code made it, and may hold data that nothing else does.
+
+use std::{fs, path::Path};
+
+use cairn_core::{Context, Result, ensure, error};
+use cairn_source::mounts::Row;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    mapper::Device,
+    tools::{self, run, run_to_its_end},
+};
+
+const UDEV_RULES: &str = include_str!("../12-cairn-snapshots.rules");
+
+/// A logical volume. Its names are those that it had when it was found, and either may have passed to another since.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Volume {
+    group: String,
+    name: String,
+    is_thin: bool,
+    file_system: String,
+    /// The notes of 0.4.0 have none.
+    #[serde(default)]
+    ids: Option<Ids>,
+    /// What its snapshot is mounted with.
+    #[serde(skip)]
+    mount_options: String,
+}
+
+/// A group that was cloned has a new id, but its volumes keep theirs.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Ids {
+    group: String,
+    volume: String,
+}
+
+/// A line of lvs(8).
+#[derive(Deserialize)]
+struct Listed {
+    vg_name: String,
+    vg_uuid: String,
+    lv_name: String,
+    lv_uuid: String,
+    lv_layout: String,
+    lv_permissions: String,
+    lv_device_open: String,
+    lv_dm_path: String,
+    origin: String,
+    origin_uuid: String,
+}
+
+impl Listed {
+    const FIELDS: &str = "--options=vg_name,vg_uuid,lv_name,lv_uuid,lv_layout,lv_permissions,lv_device_open,\
+                          lv_dm_path,origin,origin_uuid";
+
+    /// `selection` is in the language of lvmreport(7).
+    fn select(selection: &str) -> Result<Vec<Self>> {
+        #[derive(Deserialize)]
+        struct Output {
+            report: Vec<Report>,
+        }
+        #[derive(Deserialize)]
+        struct Report {
+            lv: Vec<Listed>,
+        }
+        let text = run(&["lvs", "--reportformat=json", "--binary", Self::FIELDS, "--select", selection])?;
+        let output: Output = serde_json::from_str(&text)
+            .map_err(|cause| error!(Io, "can't read what `lvs` printed: {cause}"))?;
+        Ok(output.report.into_iter().flat_map(|report| report.lv).collect())
+    }
+
+    fn full_name(&self) -> String {
+        format!("{}/{}", self.vg_name, self.lv_name)
+    }
+
+    fn is_thin(&self) -> bool {
+        self.lv_layout.split(',').any(|word| word == "thin")
+    }
+
+    /// While `lvcreate` makes a thick snapshot, that is at first a writable volume with no origin and no content.
+    fn may_have_been_written(&self) -> bool {
+        self.lv_permissions != "read-only" && (self.is_thin() || !self.origin.is_empty())
+    }
+}
+
+impl Volume {
+    /// The volume that is mounted as `mount`. The table's name for it would not do, as a rename doesn't change that.
+    pub fn of_device(device: Device, mount: &Row) -> Result<Self> {
+        let kind = device.kind();
+        ensure!(
+            kind.as_deref() != Some("CRYPT"),
+            Invalid,
+            "it is on dm-crypt, and a snapshot of what lies beneath can't be read without the key. \
+             Encryption below LVM is no obstacle"
+        );
+        ensure!(kind.as_deref() == Some("LVM"), Invalid, "it is on none of LVM, Btrfs and ZFS");
+        let Device { major, minor } = device;
+        let found = Listed::select(&format!("lv_kernel_major={major} && lv_kernel_minor={minor}"))?.pop();
+        let found = found.ok_or_else(|| error!(Invalid, "`lvs` lists no volume with the device {device}"))?;
+        Ok(Self {
+            is_thin: found.is_thin(),
+            group: found.vg_name,
+            name: found.lv_name,
+            file_system: mount.kind.clone(),
+            ids: Some(Ids { group: found.vg_uuid, volume: found.lv_uuid }),
+            mount_options: mount_options(mount),
+        })
+    }
+
+    /// LVM freezes the file system by itself. `size_bytes` is the room for changes, where it needs some set aside.
+    pub fn make_snapshot(&self, name: &str, folder: &str, size_bytes: Option<u64>) -> Result<()> {
+        hide_snapshots_from_udev()?;
+        let size = size_bytes
+            .map_or("--extents=10%ORIGIN".into(), |bytes| format!("--size={}m", bytes.div_ceil(1 << 20)));
+        // A thin snapshot takes its room from the pool. It is activated now, and never again.
+        let kind: &[&str] =
+            if self.is_thin { &["--setactivationskip=y", "--ignoreactivationskip"] } else { &[&size] };
+        let origin = format!("{}/{}", self.group, self.name);
+        let words = [&["lvcreate", "--snapshot", "--permission=r"], kind, &["--name", name, &origin]];
+        run_to_its_end(&words.concat(), folder.as_ref())?;
+        let is_ours = |made: &Listed| {
+            self.ids.as_ref().is_some_and(|ids| ids.group == made.vg_uuid && ids.volume == made.origin_uuid)
+        };
+        let made = find(name)?.filter(is_ours);
+        let made = made.ok_or_else(|| error!(Io, "{origin} was renamed while its snapshot was made"))?;
+        tools::mount(&self.file_system, &self.mount_options, &made.lv_dm_path, folder)
+    }
+
+    /// Removes as much of it as there is.
+    pub fn remove_snapshot(&self, name: &str, folder: &str) -> Result<()> {
+        // One that was still mounted there was made to the end, and the machine hasn't restarted since.
+        let was_mounted = tools::unmount(folder)?;
+        tools::wait_for_survivor(folder.as_ref())?;
+        let Some(snapshot) = find(name)? else { return self.ensure_group_is_there() };
+        let change = |words: &[&str]| run_to_its_end(words, folder.as_ref()).map(drop);
+        if !was_mounted {
+            // If `lvcreate` itself was killed, the origin may still be frozen. `lvremove` would wait for that, or thaw
+            // its devices in the wrong order, which fails the host's writes.
+            for origin in self.find_again()? {
+                change(&["lvchange", "--refresh", &origin.full_name()])?;
+            }
+            if snapshot.may_have_been_written() {
+                return self.keep(&snapshot, &change);
+            }
+        }
+        change(&["lvremove", "--yes", &snapshot.full_name()])
+    }
+
+    fn keep(&self, snapshot: &Listed, change: &dyn Fn(&[&str]) -> Result<()>) -> Result<()> {
+        let (name, is_in_use) = (snapshot.full_name(), snapshot.lv_device_open == "1");
+        if snapshot.is_thin() && !is_in_use {
+            change(&["lvchange", "--setactivationskip=y", &name])?;
+            change(&["lvchange", "--activate=n", &name])?;
+        }
+        let danger = if is_in_use { "is in use, perhaps" } else { "is writable, and may have been used" };
+        Err(error!(
+            Invalid,
+            "{name} {danger} in place of {}/{}, so it may hold data that nothing else does. Cairn will never remove \
+             it. Compare the two as volumes.md describes, and then remove or rename it",
+            self.group,
+            self.name
+        ))
+    }
+
+    fn find_again(&self) -> Result<Vec<Listed>> {
+        Listed::select(&match &self.ids {
+            Some(Ids { group, volume }) => format!("vg_uuid='{group}' && lv_uuid='{volume}'"),
+            None => format!("vg_name='{}' && lv_name='{}'", self.group, self.name),
+        })
+    }
+
+    /// A snapshot that isn't listed is gone only if its group's disks are there.
+    fn ensure_group_is_there(&self) -> Result<()> {
+        let selection = match &self.ids {
+            Some(ids) => format!("vg_uuid='{}'", ids.group),
+            None => format!("vg_name='{}'", self.group),
+        };
+        let listed = run(&["vgs", "--noheadings", "--options=vg_name", "--select", &selection])?;
+        ensure!(
+            !listed.trim().is_empty(),
+            Invalid,
+            "its volume group {} isn't there; attach its disks, or remove the note if they are gone for good",
+            self.group
+        );
+        Ok(())
+    }
+}
+
+/// A snapshot's name is random, so it is found also if its group has been renamed.
+fn find(name: &str) -> Result<Option<Listed>> {
+    Ok(Listed::select(&format!("lv_name='{name}'"))?.pop())
+}
+
+fn mount_options(origin: &Row) -> String {
+    let mut options = vec!["ro"];
+    if origin.kind == "xfs" {
+        // XFS refuses a second file system with the same UUID. A freeze writes all of the log to its place, but
+        // leaves it marked as dirty, and a read-only device can't replay it.
+        options.extend(["nouuid", "norecovery"]);
+        // Nor can such a device turn the quotas off, which a mount without these options would do.
+        options.extend(origin.options().filter(|it| it.ends_with("quota") || it.ends_with("qnoenforce")));
+    }
+    options.join(",")
+}
+
+/// The package installs the same rules, for the time after a power cut. This copy serves hosts without the package.
+fn hide_snapshots_from_udev() -> Result<()> {
+    if !Path::new("/run/udev/control").exists() {
+        return Ok(());
+    }
+    let folder = Path::new("/run/udev/rules.d");
+    let write = || -> std::io::Result<()> {
+        fs::create_dir_all(folder)?;
+        // Another job's snapshot may be coming up, so the rules are never missing or cut short.
+        let draft = tempfile::NamedTempFile::new_in(folder)?;
+        fs::write(&draft, UDEV_RULES)?;
+        Ok(draft.persist(folder.join("12-cairn-snapshots.rules")).map(drop)?)
+    };
+    write().context(|| format!("can't write to {folder:?}"))?;
+    run(&["udevadm", "control", "--reload"]).map(drop)
+}

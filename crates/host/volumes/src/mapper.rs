@@ -1,0 +1,191 @@
+//! Asks device-mapper about a snapshot of LVM, and gives up a thin one before it fills its pool.
+//!
+//! Nothing here goes through LVM's own programs. They wait for locks and write to `/etc`, which may lie in that very pool.
+
+use std::{
+    fmt, fs,
+    sync::{Arc, Mutex, mpsc},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use cairn_core::{Context, Error, Result, ensure, error};
+
+use crate::tools::run;
+
+/// How much of a thin pool's data or metadata may be in use while Cairn has a snapshot there. A writer that takes the
+/// rest between two looks only waits, since the kernel holds writes to a full pool for a minute.
+const POOL_LIMIT_PERCENT: u64 = 95;
+const POOL_LOOK_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Device {
+    pub major: u32,
+    pub minor: u32,
+}
+
+impl Device {
+    pub fn of(number: u64) -> Self {
+        Self { major: rustix::fs::major(number), minor: rustix::fs::minor(number) }
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let (major, minor) = text.split_once(':')?;
+        Some(Self { major: major.parse().ok()?, minor: minor.parse().ok()? })
+    }
+
+    /// Which program made it, such as `LVM` or `CRYPT`, unless it isn't device-mapper's.
+    pub fn kind(self) -> Option<String> {
+        let id = fs::read_to_string(format!("/sys/dev/block/{self}/dm/uuid")).ok()?;
+        Some(id.split_once('-')?.0.into())
+    }
+
+    fn dmsetup(self, command: &str, arguments: &[&str]) -> Result<String> {
+        let (major, minor) = (format!("--major={}", self.major), format!("--minor={}", self.minor));
+        run(&[&["dmsetup", command, &major, &minor], arguments].concat())
+    }
+
+    /// Without the option, a pool would commit its metadata for each look.
+    fn status(self) -> Result<String> {
+        self.dmsetup("status", &["--noflush"])
+    }
+}
+
+impl fmt::Display for Device {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.major, self.minor)
+    }
+}
+
+/// Knows whether a snapshot still shows its origin's old content.
+#[derive(Clone)]
+pub enum Health {
+    Thick(Device),
+    /// Holds the reason once the snapshot was given up.
+    Thin(Arc<Mutex<Option<Error>>>),
+}
+
+impl Health {
+    pub fn check(&self) -> Result<()> {
+        match self {
+            Self::Thin(given_up) => {
+                given_up.lock().expect("its holder doesn't panic").clone().map_or(Ok(()), Err)
+            }
+            Self::Thick(device) => {
+                let status = device.status().context(|| "can't tell whether its snapshot held")?;
+                ensure!(
+                    thick_snapshot_is_valid(&status),
+                    Io,
+                    "its snapshot filled up with the changes to the volume, or lost its disk; raise `snapshot_size`"
+                );
+                Ok(())
+            }
+        }
+    }
+}
+
+/// Watches a snapshot until it is dropped. That must come before the snapshot's removal, which frees its numbers.
+pub struct Watch {
+    pub health: Health,
+    watcher: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Watch {
+    /// Fails if the snapshot's pool is too full already.
+    pub fn begin(snapshot: Device) -> Result<Self> {
+        let Some(thin) = Thin::parse(snapshot, &snapshot.dmsetup("table", &[])?) else {
+            return Ok(Self { health: Health::Thick(snapshot), watcher: None });
+        };
+        if let Some(shortage) = pool_shortage(&thin.pool.status()?) {
+            return Err(error!(Full, "{shortage}, and a snapshot could fill it; extend the pool"));
+        }
+        let (given_up, (stop, stopped)) = (Arc::new(Mutex::new(None)), mpsc::channel());
+        let health = Health::Thin(given_up.clone());
+        let watch = move || {
+            while stopped.recv_timeout(POOL_LOOK_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+                // A look or a step that fails, as for lack of memory, is tried again.
+                let Some(shortage) = thin.pool.status().ok().as_deref().and_then(pool_shortage) else {
+                    continue;
+                };
+                // The reason is noted before any read can fail.
+                given_up.lock().expect("its holder doesn't panic").get_or_insert(error!(
+                    Full,
+                    "its snapshot was given up to keep room for the host's writes, as {shortage}; extend the pool"
+                ));
+                match thin.give_up() {
+                    Ok(()) => return,
+                    Err(cause) => {
+                        tracing::warn!("can't give up a snapshot yet: {}", cairn_core::escape(&cause.message))
+                    }
+                }
+            }
+        };
+        let watcher = thread::Builder::new().spawn(watch).context(|| "can't watch its thin pool")?;
+        Ok(Self { health, watcher: Some((stop, watcher)) })
+    }
+}
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        if let Some((stop, watcher)) = self.watcher.take() {
+            drop(stop);
+            let _ = watcher.join();
+        }
+    }
+}
+
+struct Thin {
+    device: Device,
+    sectors: u64,
+    pool: Device,
+    /// Its number in the pool.
+    id: u32,
+}
+
+impl Thin {
+    fn parse(device: Device, table: &str) -> Option<Self> {
+        let [_, sectors, "thin", pool, id, ..] = Vec::from_iter(table.split_whitespace())[..] else {
+            return None;
+        };
+        Some(Self {
+            device,
+            sectors: sectors.parse().ok()?,
+            pool: Device::parse(pool)?,
+            id: id.parse().ok()?,
+        })
+    }
+
+    /// Frees the snapshot's blocks at once, though the backup has its files open. Every later read of it fails.
+    /// LVM still lists it, so its number isn't given to another, and `lvremove` accepts that the pool has lost it.
+    fn give_up(&self) -> Result<()> {
+        self.device.dmsetup("load", &["--readonly", "--table", &format!("0 {} error", self.sectors)])?;
+        self.device.dmsetup("resume", &["--nolockfs", "--noflush", "--noudevsync"])?;
+        self.pool.dmsetup("message", &["0", &format!("delete {}", self.id)]).map(drop)
+    }
+}
+
+/// Says what a pool is short of. The kernel's thin-provisioning.rst describes its `status`.
+fn pool_shortage(status: &str) -> Option<String> {
+    let [_, _, "thin-pool", _, metadata, data, ..] = Vec::from_iter(status.split_whitespace())[..] else {
+        return None;
+    };
+    [("thin pool", data), ("thin pool's metadata", metadata)].into_iter().find_map(|(what, blocks)| {
+        let (used, all) = blocks.split_once('/')?;
+        let percent = (used.parse::<u64>().ok()? * 100).checked_div(all.parse().ok()?)?;
+        (percent >= POOL_LIMIT_PERCENT).then(|| format!("its {what} is {percent}% full"))
+    })
+}
+
+/// A sound one gives its used and total sectors, where another has a word such as `Invalid`.
+fn thick_snapshot_is_valid(status: &str) -> bool {
+    matches!(Vec::from_iter(status.split_whitespace())[..], [_, _, "snapshot", sectors, ..] if sectors.contains('/'))
+}
+
+#[test]
+fn a_pool_is_short_when_either_its_data_or_its_metadata_is() {
+    let shortage =
+        |blocks: &str| pool_shortage(&format!("0 204800 thin-pool 2 {blocks} - rw discard_passdown"));
+    assert_eq!(shortage("949/1000 1519/1600"), None);
+    assert_eq!(shortage("100/1000 1520/1600").unwrap(), "its thin pool is 95% full");
+    assert_eq!(shortage("990/1000 16/1600").unwrap(), "its thin pool's metadata is 99% full");
+}

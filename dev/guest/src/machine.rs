@@ -1,0 +1,109 @@
+//! A guest with its disks, which outlast its restarts.
+
+use std::{
+    cell::RefCell,
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use anyhow::{Context, Result, ensure};
+use cairn_lab::harness::Process;
+use tempfile::TempDir;
+
+use crate::{Image, qemu::Qemu};
+
+const DISK_BYTES: u64 = 4 << 30;
+const CONSOLE_LINES_SHOWN: usize = 40;
+
+/// Its root is `/dev/vda`, and its empty disks begin at `/dev/vdb`. Dropping it removes everything.
+pub struct Machine {
+    qemu: RefCell<Qemu>,
+    image: Image,
+    disks: usize,
+    ports: Vec<u16>,
+    folder: TempDir,
+}
+
+#[derive(Debug)]
+pub struct Ended {
+    pub code: i32,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Machine {
+    /// In the guest, these `ports` of 127.0.0.1 lead to the same ones outside.
+    pub fn boot(image: Image, disks: usize, ports: &[u16]) -> Result<Self> {
+        let folder = tempfile::Builder::new().prefix("cairn-guest-").tempdir()?;
+        let (path, share) = (folder.path(), folder.path().join("share"));
+        fs::create_dir(&share)?;
+        fs::write(share.join("agent"), include_str!("../agent"))?;
+        fs::write(share.join("ports"), String::from_iter(ports.iter().map(|port| format!("{port}\n"))))?;
+        let mut overlay = Command::new("qemu-img");
+        overlay
+            .args(["create", "-f", "qcow2", "-F", "raw", "-b"])
+            .arg(image.0.join("root"))
+            .arg(path.join("root"));
+        Process::run(&mut overlay)?.ok()?;
+        for disk in 0..disks {
+            File::create(path.join(format!("disk{disk}")))?.set_len(DISK_BYTES)?;
+        }
+        let qemu = Qemu::boot(&image, path, disks, ports).with_context(|| console(path))?.into();
+        Ok(Self { qemu, image, disks, ports: ports.into(), folder })
+    }
+
+    /// The folder that the guest can read as `/share`.
+    pub fn share(&self) -> PathBuf {
+        self.folder.path().join("share")
+    }
+
+    /// Runs a script as root under `bash -euo pipefail`, whatever its exit code. What it starts with `&` goes on.
+    pub fn run(&self, script: &str) -> Result<Ended> {
+        let mut qemu = self.qemu.borrow_mut();
+        let ended = qemu.send(script).and_then(|()| qemu.answer());
+        ended.with_context(|| format!("{script}\n{}", console(self.folder.path())))
+    }
+
+    /// Runs a script that must succeed, and returns its output, trimmed.
+    pub fn sh(&self, script: &str) -> Result<String> {
+        let Ended { code, stdout, stderr } = self.run(script)?;
+        ensure!(code == 0, "{script}\nexited with {code}:\n{stdout}{stderr}{}", console(self.folder.path()));
+        Ok(stdout.trim().into())
+    }
+
+    pub fn wait_until(&self, condition: &str) -> Result<()> {
+        self.sh(&format!("until {condition}; do sleep 0.2; done")).map(drop)
+    }
+
+    /// Writes a file and its folder durably.
+    pub fn write(&self, path: &str, text: &str) -> Result<()> {
+        let quoted = text.replace('\'', r"'\''");
+        self.sh(&format!("printf %s '{quoted}' | install -D -m 600 /dev/stdin '{path}'; sync -f '{path}'"))
+            .map(drop)
+    }
+
+    /// Loses the guest's memory, and boots it again. The empty disks keep every write that reached them, so this
+    /// doesn't test flushes or their order.
+    pub fn cut_power(&self) -> Result<()> {
+        let (mut qemu, folder) = (self.qemu.borrow_mut(), self.folder.path());
+        qemu.kill();
+        *qemu = Qemu::boot(&self.image, folder, self.disks, &self.ports).with_context(|| console(folder))?;
+        Ok(())
+    }
+
+    /// Has systemd shut the guest down, and boots it again.
+    pub fn restart(&self) -> Result<()> {
+        self.qemu.borrow_mut().send("systemctl poweroff")?;
+        self.qemu.borrow().wait_for_end().with_context(|| console(self.folder.path()))?;
+        self.cut_power()
+    }
+}
+
+/// The last of what the kernel and QEMU have said.
+fn console(folder: &Path) -> String {
+    let bytes = fs::read(folder.join("console")).unwrap_or_default();
+    let text = String::from_utf8_lossy(&bytes);
+    let lines = Vec::from_iter(text.lines());
+    format!("The console ends with:\n{}", lines[lines.len().saturating_sub(CONSOLE_LINES_SHOWN)..].join("\n"))
+}

@@ -1,0 +1,46 @@
+# Snapshots that can't harm their origins
+
+Release 0.4.0 tested LVM with scripts in place of its tools. An independent test on real volumes, by a model, then found that a snapshot could take its origin's place, leave it frozen or
+fill its pool, and that a job could save the wrong volume. Each came from something that the scripts didn't model: udev, the boot, systemd's kills, and names. The rule now is that
+a snapshot costs the host nothing, and that the backup pays instead. [The guest](guest.md) tests it.
+
+## Taking the origin's place
+
+A snapshot has its origin's UUID. These were the options:
+
+| Option | Verdict |
+|---|---|
+| Keep LVM's flag that skips a thin snapshot at boot | Taken, but not enough: udev's link still led to the snapshot during a job |
+| A udev rule that sets `DM_UDEV_DISABLE_DISK_RULES_FLAG` | Taken. A job writes it to `/run`, so it needs no package. The package has it too, for thick snapshots at boot, which LVM can't skip |
+| A lower `link_priority` | The link would still go to the snapshot whenever that came up first |
+| A new UUID, by `tune2fs` or `xfs_admin` | Both need a checked or replayed file system, and the old UUID shows until they end |
+| A read-only snapshot | Taken. Whatever else fails, nothing can be written there and then be deleted |
+
+A read-only device can't replay a log. LVM freezes the file system for the snapshot, which leaves ext4 with nothing to replay. If it had something, the mount would fail, and not show old data.
+XFS writes all of its log back at a freeze, but marks it dirty so that the next mount frees unlinked files, and so it needs `norecovery`. It also refuses to change its quotas' state on a read-only device, so the origin's options for those are passed on.
+
+**Leftovers of 0.4.0** are writable, and nothing records whether they were written to. ext4 has the time of its last mount, but that rests on the clock, and XFS has nothing of the kind. A search for late ctimes misses an overwrite before a power cut.
+So the permission is the record: a writable snapshot is kept, unless it is still mounted where the job put it, which shows that no boot came between. That keeps some that were never used. They are few, since 0.4.0's next run removed those.
+
+## A frozen origin
+
+`KillMode=mixed` kills `lvcreate` once Cairn has died, perhaps with the origin suspended. `lvchange --refresh` before `lvremove` thaws it, and is kept for the case that `lvcreate` itself is killed. It is not enough for a root volume,
+where the clean-up must first be read from the suspended disk, and systemd must make the unit's folders there. So under systemd each command that suspends a volume runs in a scope of its own. It holds a lock through its standard input,
+the one descriptor that LVM doesn't close, and the clean-up waits for that.
+
+## A full pool
+
+Stopping the backup and then calling `lvremove` would be the plain way. But the backup may be waiting for the cluster or a hook with the snapshot open, and `lvremove` writes to `/etc/lvm`, which may lie in the full pool.
+So a thread reads `dmsetup status` four times a second. At 95% it swaps the snapshot's table for one that fails every read, and tells the pool to delete it. LVM still lists the snapshot, so its number isn't reused, and `lvremove` accepts that it is gone.
+A limit by the rate of filling was not chosen: one burst would cost a backup in a pool that is half empty. Where a writer outruns the looks, the kernel holds its writes for a minute, and lets them go on once blocks are free.
+
+The backup asks about each snapshot after its walk, and records a flaw. The errors of its reads would not do, as they name no cause.
+
+Btrfs and ZFS free a snapshot's room only once its files are closed, so this way doesn't carry over to them.
+
+## A volume without a snapshot
+
+A mount below a named path was already promised no more than a warning. A named path was promised a snapshot, so reading it live is a flaw: the backup exits with 3, and expires nothing that is whole.
+A job that gets no snapshot at all still fails, since its setting is then most likely wrong.
+
+dm-crypt on top of a logical volume stays without one. Its snapshot would need a second mapping with the same key, and LUKS2 keeps that in the kernel, where it can't be read back.
