@@ -12,6 +12,7 @@ mod patience;
 pub mod push;
 mod reader;
 mod site;
+mod unindexed;
 
 pub use self::{
     bucket::{Access, Address, Bucket, Buckets, ObjectLock, Secret},

@@ -17,7 +17,10 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{Kind, Manifest, Name, PackRow, Site, SnapshotRow, index::Index, site::SHORT_TAIL_BYTES};
+use crate::{
+    Kind, Manifest, Name, PackRow, Site, SnapshotRow, index::Index, site::SHORT_TAIL_BYTES,
+    unindexed::Unindexed,
+};
 
 /// Twice this many places are remembered: 7 MB, or half of that on one core.
 const PLACES_KEPT: usize = 50_000;
@@ -42,6 +45,7 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Mirror {
     pub site: Site,
     index: Index,
+    unindexed: Unindexed,
     manifest: Mutex<Arc<Manifest>>,
     refreshed: tokio::sync::Mutex<Option<Instant>>,
     /// What the latest headers said, and the ones before them.
@@ -71,6 +75,7 @@ impl Mirror {
         Ok(Arc::new(Self {
             site,
             index,
+            unindexed: Unindexed::default(),
             manifest,
             refreshed: None.into(),
             known: Mutex::default(),
@@ -104,12 +109,21 @@ impl Mirror {
         Ok(found)
     }
 
-    /// The copies of each chunk that the index knows, newest first. Some may be in packs that the mirror no longer has.
+    /// The copies of each chunk, newest first. Some may be in packs that the mirror no longer has.
     pub async fn look_up(&self, ids: &[ChunkId]) -> Result<Vec<Vec<Place>>> {
+        self.search(ids, false).await
+    }
+
+    /// The packs that the index may lack are searched only if it lacks a chunk, or if the copies that it gave `have_failed`.
+    async fn search(&self, ids: &[ChunkId], have_failed: bool) -> Result<Vec<Vec<Place>>> {
         let mut sorted = ids.to_vec();
         sorted.sort_unstable();
         sorted.dedup();
-        let mut entries = self.index.look_up(&self.manifest().index, &sorted).await?;
+        let manifest = self.manifest();
+        let mut entries = self.index.look_up(&manifest.index, &sorted).await?;
+        if have_failed || FxHashSet::from_iter(entries.iter().map(|entry| entry.chunk)).len() < sorted.len() {
+            entries.extend(self.unindexed.look_up(&self.site, &manifest, &sorted).await?);
+        }
         entries.iter_mut().for_each(|entry| entry.place.pack.group = GroupId(0));
         entries.sort_unstable();
         entries.dedup();
@@ -222,7 +236,7 @@ impl ChunkSource for Mirror {
     fn locate_all<'a>(&'a self, ids: &'a [ChunkId]) -> BoxFuture<'a, Result<Vec<Vec<Place>>>> {
         Box::pin(async move {
             self.refresh().await?;
-            self.look_up(ids).await
+            self.search(ids, true).await
         })
     }
 

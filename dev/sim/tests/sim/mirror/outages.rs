@@ -385,8 +385,10 @@ fn every_push_fails_while_the_index_lacks_a_pack_that_only_failed_to_be_read() {
             if is_lost_for_good {
                 remove(&packs).await;
             }
+            let is_missed = async || scene.read_root(&scene.open().await.unwrap(), root).await.is_err();
+            assert_eq!(is_missed().await, is_lost_for_good, "a reader needs no push to find the packs again");
             scene.push().await.unwrap();
-            assert_eq!(scene.read_root(&scene.open().await.unwrap(), root).await.is_err(), is_lost_for_good);
+            assert_eq!(is_missed().await, is_lost_for_good);
             assert!(!scene.server.memory.0.lock().objects.keys().any(|name| name.starts_with("suspects")));
         });
     }
