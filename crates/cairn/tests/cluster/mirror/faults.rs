@@ -232,6 +232,26 @@ fn what_was_sent_while_the_buckets_retention_was_off_is_locked_once_that_is_back
 }
 
 #[test]
+fn a_lock_is_renewed_in_its_own_mode_after_the_buckets_has_changed() -> Result<()> {
+    for is_governance in [true, false] {
+        let s3 = S3::start()?;
+        let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
+        let (admin, front) = (cluster.admin(), &s3.front);
+        cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+        let mut until = String::new();
+        for (days, is_governance) in [(2, is_governance), (30, !is_governance)] {
+            *front.lock_days.lock() = Some(days);
+            front.is_governance.store(is_governance, Relaxed);
+            until = push(admin, URL, &[])?["locked_until"].as_str().unwrap().into();
+        }
+        let locks = front.locks.lock();
+        let packs = Vec::from_iter(locks.iter().filter(|(key, _)| key.contains("/packs/")));
+        assert!(!packs.is_empty() && packs.iter().all(|(_, end)| **end == until), "{packs:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn keys_that_may_not_see_the_buckets_retention_do_not_take_it_for_off() -> Result<()> {
     let s3 = S3::start()?;
     let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;

@@ -39,7 +39,7 @@ pub enum Quirk {
     Archives,
     /// It takes no pack that would bring it to more bytes.
     HasQuota(u64),
-    /// It takes no object of any kind that would.
+    /// It takes no object of any kind that would. As Garage does, it says why only in the message.
     HasHardQuota(u64),
 }
 
@@ -56,6 +56,10 @@ pub struct Front {
     pub lock_days: Mutex<Option<u32>>,
     /// Until when each object was locked by request, by its path.
     pub locks: Mutex<BTreeMap<String, String>>,
+    /// The mode of the default retention, if not compliance.
+    pub is_governance: AtomicBool,
+    /// The mode of each of those locks, which can't be changed.
+    modes: Mutex<BTreeMap<String, String>>,
     pub forbids_locking: AtomicBool,
     pub hides_lock: AtomicBool,
     pub lists_nothing: AtomicBool,
@@ -154,22 +158,22 @@ impl Front {
         if path == "/offsite" && self.hides_lock.load(Relaxed) {
             return refusal(403, "AccessDenied", "");
         }
+        let default_mode = if self.is_governance.load(Relaxed) { "GOVERNANCE" } else { "COMPLIANCE" };
         if path == "/offsite" {
             return reply(format!(
-                "<DefaultRetention><Mode>COMPLIANCE</Mode><Days>{days}</Days></DefaultRetention>"
+                "<DefaultRetention><Mode>{default_mode}</Mode><Days>{days}</Days></DefaultRetention>"
             ));
         }
         let present = locks.get(&path).cloned().unwrap_or_default();
+        let mode = self.modes.lock().entry(path.clone()).or_insert(default_mode.into()).clone();
         if !is_write {
-            return reply(format!("<Retention><RetainUntilDate>{present}</RetainUntilDate></Retention>"));
+            return reply(format!(
+                "<Retention><Mode>{mode}</Mode><RetainUntilDate>{present}</RetainUntilDate></Retention>"
+            ));
         }
         let body = String::from_utf8_lossy(&body);
         let until = body.split(['<', '>']).skip_while(|&part| part != "RetainUntilDate").nth(1).unwrap();
-        if self.forbids_locking.load(Relaxed)
-            || !is_checked
-            || !body.contains("COMPLIANCE")
-            || *until < *present
-        {
+        if self.forbids_locking.load(Relaxed) || !is_checked || !body.contains(&mode) || *until < *present {
             return refusal(403, "AccessDenied", "");
         }
         locks.insert(path, until.into());
@@ -225,7 +229,14 @@ impl Front {
             {
                 // A reply before the body has been read would look like a broken connection.
                 let _ = Body::from(request.into_body()).store_all_limited(usize::MAX).await;
-                return Ok(refusal(403, "QuotaExceeded", ""));
+                return Ok(match quota {
+                    Quirk::HasQuota(_) => refusal(403, "QuotaExceeded", ""),
+                    _ => refusal(
+                        403,
+                        "AccessDenied",
+                        "<Message>Forbidden: Bucket size quota is reached</Message>",
+                    ),
+                });
             }
             _ => {}
         }

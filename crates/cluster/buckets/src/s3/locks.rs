@@ -63,27 +63,34 @@ impl Locks {
 
     pub async fn extend(&self, key: &str, lock: ObjectLock, until: Timestamp) -> Result<()> {
         let path = format!("/{}?retention", utf8_percent_encode(key, RESERVED));
-        let body = format!(
-            "<Retention xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"><Mode>{}</Mode><RetainUntilDate>{}</RetainUntilDate></Retention>",
-            if lock.is_compliance { "COMPLIANCE" } else { "GOVERNANCE" },
-            cairn_units::rfc3339(until)
-        );
-        let (status, refusal) = self.send(Method::PUT, &path, body).await?;
-        // An object that was removed is a delete marker, which allows no such method.
-        if status.is_success() || matches!(status, StatusCode::NOT_FOUND | StatusCode::METHOD_NOT_ALLOWED) {
-            return Ok(());
-        }
+        let mode = if lock.is_compliance { "COMPLIANCE" } else { "GOVERNANCE" };
+        let Some(mut refusal) = self.set_retention(&path, mode, until).await? else { return Ok(()) };
         // No lock may be shortened.
         let (_, present) = self.send(Method::GET, &path, String::new()).await?;
         let end = element(&present, "RetainUntilDate").and_then(|date| date.parse::<jiff::Timestamp>().ok());
         if end.is_some_and(|end| end.as_millisecond() >= until.0 as i64) {
             return Ok(());
         }
-        Err(error!(
-            Denied,
-            "{status} {}; allow s3:PutObjectRetention and s3:GetObjectRetention",
-            self.errors.without_secrets(&refusal)
-        ))
+        // A running lock may have to keep the mode that the bucket had when it began.
+        let other_mode = if lock.is_compliance { "GOVERNANCE" } else { "COMPLIANCE" };
+        if element(&present, "Mode") == Some(other_mode) {
+            let Some(again) = self.set_retention(&path, other_mode, until).await? else { return Ok(()) };
+            refusal = again;
+        }
+        Err(error!(Denied, "{refusal}; allow s3:PutObjectRetention and s3:GetObjectRetention"))
+    }
+
+    /// Returns the server's refusal, if it refuses.
+    async fn set_retention(&self, path: &str, mode: &str, until: Timestamp) -> Result<Option<String>> {
+        let body = format!(
+            "<Retention xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"><Mode>{mode}</Mode><RetainUntilDate>{}</RetainUntilDate></Retention>",
+            cairn_units::rfc3339(until)
+        );
+        let (status, refusal) = self.send(Method::PUT, path, body).await?;
+        // An object that was removed is a delete marker, which allows no such method.
+        let is_done =
+            status.is_success() || matches!(status, StatusCode::NOT_FOUND | StatusCode::METHOD_NOT_ALLOWED);
+        Ok((!is_done).then(|| format!("{status} {}", self.errors.without_secrets(&refusal))))
     }
 
     /// Only what may pass is an error.

@@ -59,6 +59,8 @@ const PAGE_ATTEMPTS: u32 = 3;
 const MAX_FAILED_REMOVALS: u32 = 40;
 /// How a server says that the bucket or its disk is full.
 const NO_ROOM: [&str; 3] = ["QuotaExceeded", "StorageFull", "507 Insufficient Storage"];
+/// Garage's code for a full bucket is `AccessDenied`. This is in its message, whether the quota is of bytes or of objects.
+const NO_ROOM_IN_MESSAGE: &str = "quota is reached";
 
 /// Each takes a connection, which keeps a buffer of up to 400 KB for as long as it stays open. A client may take 64 MiB on one
 /// core, and 128 MiB on two.
@@ -247,7 +249,11 @@ impl Errors {
         if !text.contains(&root) {
             text = format!("{text}: {root}");
         }
+        let is_over_quota = element(&text, "Message").is_some_and(|said| said.contains(NO_ROOM_IN_MESSAGE));
         let text = self.without_secrets(&text);
+        if is_over_quota {
+            return error!(Full, "{text}; the bucket's {NO_ROOM_IN_MESSAGE}");
+        }
         if text.contains("InvalidObjectState") {
             return error!(
                 Denied,
