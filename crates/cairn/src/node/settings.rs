@@ -101,13 +101,7 @@ impl NodeSettings {
     }
 
     pub fn scrub_period(&self) -> Result<Option<Duration>> {
-        let parse = |text: &String| {
-            let period = humantime::parse_duration(text).ok().filter(|it| SCRUB_PERIODS.contains(it));
-            period.ok_or_else(|| {
-                error!(Invalid, "`scrub_every` must be from \"1s\" to \"365d\", such as \"14d\"")
-            })
-        };
-        self.scrub_every.as_ref().map(parse).transpose()
+        self.scrub_every.as_deref().map(parse_scrub_period).transpose()
     }
 
     pub fn render(&self) -> String {
@@ -124,6 +118,16 @@ impl NodeSettings {
     pub fn spec(&self) -> NodeSpec {
         NodeSpec { name: self.name.clone(), address: self.address.0.clone(), domain: self.domain.clone() }
     }
+}
+
+fn parse_scrub_period(text: &str) -> Result<Duration> {
+    let period = crate::units::parse_duration(text).map_err(|why| error!(Invalid, "`scrub_every`: {why}"))?;
+    ensure!(
+        SCRUB_PERIODS.contains(&period),
+        Invalid,
+        "`scrub_every` must be from \"1s\" to \"365d\", such as \"14d\""
+    );
+    Ok(period)
 }
 
 /// Makes the folder for a new node, and refuses one that holds a node or its data.
@@ -156,4 +160,14 @@ pub fn data_disk(dir: &Path) -> Result<Arc<OsDisk>> {
     let data = dir.join("data");
     let open = || OsDisk::at(&data).and_then(|disk| fs::File::open(dir)?.sync_all().map(|()| disk));
     open().context(|| format!("can't open {}", output::path(&data)))
+}
+
+#[test]
+fn the_scrubs_period_is_read_as_durations_on_the_command_line_are() {
+    for text in ["1m", "2d 1m", "0s", "366d", "14"] {
+        assert!(parse_scrub_period(text).is_err(), "{text}");
+    }
+    for text in ["1s", "10min", "14d", "1month"] {
+        assert_eq!(parse_scrub_period(text).ok(), crate::units::parse_duration(text).ok(), "{text}");
+    }
 }
