@@ -22,7 +22,9 @@ fn format(host: &Host, kind: &str, device: &str, folder: &str) -> Result<()> {
 
 /// One job that saves the paths from snapshots, with further lines.
 fn write_job(host: &Host, paths: &[&str], more: &str) -> Result<()> {
-    let job = format!("[[job]]\nname = 'volumes'\npaths = {paths:?}\nsnapshot = true\n{more}\n");
+    // Under one name, a path that leaves the job would be a loss.
+    let name = format!("job{}", paths.concat().replace('/', "-"));
+    let job = format!("[[job]]\nname = '{name}'\npaths = {paths:?}\nsnapshot = true\n{more}\n");
     host.write("/etc/cairn/jobs.toml", &job)
 }
 

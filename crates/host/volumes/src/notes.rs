@@ -15,7 +15,6 @@ use std::{
 use cairn_core::{Context, ErrorKind, Result};
 use cairn_source::filter::{SNAPSHOT_ID_BYTES, SNAPSHOT_PREFIX};
 use cairn_sys::Lockable;
-use rustix::fs::{FlockOperation, flock};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -75,10 +74,11 @@ impl Note {
         let folder = if is_btrfs { home } else { &state_folder }.join(&name);
         let path = state_folder.join(format!("{name}.json"));
         let snapshot = Snapshot { of, name, folder: folder.to_string_lossy().into(), file_system };
-        flock(draft.as_file(), FlockOperation::LockExclusive)?;
+        let _lock = Lockable::from(draft.reopen()?);
+        _lock.try_lock()?;
         draft.write_all(&serde_json::to_vec(&snapshot)?)?;
         draft.as_file().sync_all()?;
-        let _lock = draft.persist(&path)?.into();
+        draft.persist(&path)?;
         if !is_btrfs {
             fs::create_dir(folder)?;
         }
@@ -89,7 +89,7 @@ impl Note {
     /// `None` while its maker runs.
     fn abandoned(path: &Path) -> Option<Result<Self>> {
         let file = Lockable::from(File::open(path).ok()?);
-        flock(&*file, FlockOperation::NonBlockingLockExclusive).ok()?;
+        file.try_lock().ok()?;
         let snapshot = serde_json::from_reader(&*file)
             .map_err(io::Error::from)
             .context(|| format!("can't read {path:?}"));

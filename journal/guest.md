@@ -1,0 +1,17 @@
+# A guest for tests on real volumes
+
+The machines that run the tests may have no device-mapper, no ZFS, no KVM and no systemd of their own. So LVM was tested with scripts in place of its tools, and
+[eight bugs](volume-snapshots.md) got past them. `dev/guest` boots Debian under QEMU instead.
+
+| Choice | Why | Not chosen |
+|---|---|---|
+| Emulation alone | It behaves the same on every machine | KVM where there is one: tests would pass there on timing that CI doesn't have |
+| Debian's kernel, initramfs, udev and systemd | The worst bug lay in the boot, and another in how a unit is killed | A small init of our own, which boots sooner and shows neither |
+| Tests in Rust, outside, that send scripts over a serial port | A test reads from top to bottom across a power cut | One script inside that runs again at each boot, and must find its place |
+| The cluster outside | It runs at full speed, and outlives the guest | A node in the guest |
+| A power cut kills QEMU | Nothing in the guest gets a say, and it works while every disk is frozen | The kernel's SysRq |
+| An image named by its recipe's hash | A stale one is never used. The agent is fetched at each boot, so it can change without a build | A version to raise by hand |
+
+The image's build took 175 s on eight busy cores, with 600 s of CPU time. Its root holds 687 MB.
+
+No test there waits for a fixed time or asserts a speed. To kill `lvcreate` in its narrow moment, a test delays the writes of LVM's metadata, stops the process once the volume is suspended, and checks that it still is.
