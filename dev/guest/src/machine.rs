@@ -5,6 +5,7 @@ use std::{
     fs::{self, File},
     path::{Path, PathBuf},
     process::Command,
+    time::Instant,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -60,8 +61,11 @@ impl Machine {
 
     /// Runs a script as root under `bash -euo pipefail`, whatever its exit code. What it starts with `&` goes on.
     pub fn run(&self, script: &str) -> Result<Ended> {
-        let mut qemu = self.qemu.borrow_mut();
+        let (mut qemu, began) = (self.qemu.borrow_mut(), Instant::now());
         let ended = qemu.send(script).and_then(|()| qemu.answer());
+        if std::env::var_os("CAIRN_GUEST_TRACE").is_some() {
+            eprintln!("{:.1?} {script}\n{ended:?}", began.elapsed());
+        }
         ended.with_context(|| format!("{script}\n{}", console(self.folder.path())))
     }
 

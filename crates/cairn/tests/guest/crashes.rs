@@ -108,12 +108,14 @@ fn catch_lvcreate(host: &Host) -> Result<String> {
 /// `/data` holds what LVM and Cairn write to, as a root does, and each write of LVM's metadata takes a second.
 fn host_with_slow_metadata(bound: &str) -> Result<Option<Host>> {
     let Some(host) = host_with_group()? else { return Ok(None) };
+    // The metadata is in the first MiB. Without the offset, LVM would also find it on the disk beneath.
     let table = |delay: u32| {
-        format!("printf '0 2048 delay /dev/vdb 0 0 /dev/vdb 0 {delay}\n2048 8386560 linear /dev/vdb 2048\n'")
+        format!(
+            "printf '0 2048 delay /dev/vdc 8192 0 /dev/vdc 8192 {delay}\n2048 1000000 linear /dev/vdc 10240\n'"
+        )
     };
     host.sh(&format!(
-        "vgremove vg; pvremove /dev/vdb; {} | dmsetup create disk
-        vgcreate vg /dev/mapper/disk; lvcreate --yes --size 200m --name data vg",
+        "vgremove vg; {} | dmsetup create disk; vgcreate vg /dev/mapper/disk; lvcreate --yes --size 200m --name data vg",
         table(0)
     ))?;
     format(&host, "ext4", "/dev/vg/data", "/data")?;
