@@ -1,15 +1,11 @@
 //! Which hosts need a look.
 
-use std::time::Duration;
-
+pub use cairn_api::jobs::OLD_AFTER;
 use cairn_format::snapshot::Uploaded;
 use cairn_ledger::{Host, fleet::Trouble};
 use serde::Serialize;
 
 use crate::units;
-
-/// A nightly backup, with two hours of slack.
-pub const OLD_AFTER: Duration = Duration::from_secs(26 * 3600);
 
 /// Names of hosts. A host whose backups have been failing for long is in two lists.
 #[derive(Default, Serialize)]

@@ -21,7 +21,6 @@ mod snapshot_choice;
 
 use std::process::ExitCode;
 
-use cairn_api::host_labels;
 use cairn_buckets as buckets;
 use cairn_core::{ErrorCode, Result};
 use cairn_credentials::{credential, known_nodes, settings_file};

@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 
-pub use cairn_api::mirrors::{ANY_ID, open, snapshots};
+pub use cairn_api::mirrors::{ANY_ID, open};
 use cairn_core::{Result, Timestamp};
 use cairn_ledger::{MirrorLag, MirrorSchedule, Mirroring};
 use cairn_mirror::Address;

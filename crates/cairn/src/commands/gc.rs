@@ -1,14 +1,12 @@
 //! `cairn gc`
 
 use std::{
-    collections::BTreeSet,
     io::IsTerminal,
     time::{Duration, Instant},
 };
 
-use cairn_collect::{Options, Phase, Progress, Update};
+use cairn_api::gc::{self, Collected, Phase, Progress, Request};
 use cairn_core::Result;
-use serde_json::json;
 
 use crate::{context::Context, exit::Exit, output, units};
 
@@ -32,39 +30,18 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
-    context.credential()?.require(cairn_env::Access::Managers)?;
     let shows_progress = args.progress || std::io::stderr().is_terminal();
     let mut shown = (Phase::Waiting, Instant::now());
-    let mut told = BTreeSet::new();
-    let show = |Update { progress, waits, notices }: &Update| {
-        for notice in notices.iter().filter(|notice| told.insert(notice.to_string())) {
-            output::note(&output::escape(notice).to_string());
-        }
+    let show = |progress: &Progress, waits: &[String]| {
         if shows_progress && (progress.phase != shown.0 || shown.1.elapsed() >= REMINDER_INTERVAL) {
             shown = (progress.phase, Instant::now());
             output::note(&describe(progress, waits));
         }
     };
-    let grace = args.grace.or(args.purge.then_some(Duration::ZERO));
-    let (options, ledger) = (Options { grace, dry_run: args.dry_run, purge: args.purge }, context.ledger()?);
-    let done = cairn_collect::collect(&ledger, options, show).await?;
-    let report = json!({
-        "dry_run": args.dry_run,
-        "epoch": done.epoch,
-        "packs_retired": done.packs_retired,
-        "packs_pinned": done.packs_pinned,
-        "packs_unreadable": done.packs_unreadable,
-        "packs_deferred": done.packs_deferred,
-        "snapshots_pinned": done.snapshots_pinned,
-        "bytes_freed": done.bytes_freed,
-        "bytes_copied": done.bytes_copied,
-        "bytes_live": done.bytes_live,
-        "trees_marked": done.trees_marked,
-        "references_marked": done.references_marked,
-        "backups_evicted": done.backups_evicted,
-    });
-    context.print(&report, || summarise(&done, args.dry_run))?;
-    Ok(if args.purge && !args.dry_run && !done.is_thorough() { Exit::Incomplete } else { Exit::Complete })
+    let request = Request { grace: args.grace, purge: args.purge, dry_run: args.dry_run };
+    let done = gc::collect(context, request, show).await?;
+    context.print(&done, || summarise(&done))?;
+    Ok(Exit::complete_if(done.is_complete))
 }
 
 fn describe(progress: &Progress, waits: &[String]) -> String {
@@ -80,8 +57,8 @@ fn describe(progress: &Progress, waits: &[String]) -> String {
     )
 }
 
-fn summarise(done: &Progress, dry_run: bool) -> String {
-    let (retired, copied) = if dry_run { ("would retire", "copy") } else { ("retired", "copied") };
+fn summarise(done: &Collected) -> String {
+    let (retired, copied) = if done.dry_run { ("would retire", "copy") } else { ("retired", "copied") };
     let mut text = format!(
         "{retired} {} packs of {} and {copied} {} forward; snapshots need {}\n",
         done.packs_retired,

@@ -1,9 +1,7 @@
 //! `cairn hold`
 
-use cairn_core::{Result, ensure};
-use cairn_ledger::{Command, Hosts, NamedHold, keeping::GetRetention, queries::ListHosts};
-use cairn_restore::read::Choice;
-use serde_json::json;
+use cairn_api::holds::{self, Add, Hold};
+use cairn_core::Result;
 
 use crate::{context::Context, exit::Exit, output, units};
 
@@ -28,34 +26,16 @@ pub enum Args {
 }
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
-    let ledger = context.ledger_of_third_level().await?;
-    match args {
-        Args::Add { name, ids, host } => {
-            let mut snapshots = Vec::new();
-            for id in ids {
-                let choice: Choice = id.parse()?;
-                ensure!(choice != Choice::Latest, Invalid, "give an id from `cairn snapshots`");
-                snapshots.push(choice.find(&ledger, None).await?);
-            }
-            ledger.submit(Command::AddHold { name, host, snapshots }).await?;
-        }
-        Args::Release { name } => {
-            let is_known = ledger.ask(GetRetention).await?.holds.0.contains_key(&name);
-            ensure!(is_known, NoSuchHold, "no hold is called {name:?}; see `cairn hold list`");
-            ledger.submit(Command::ReleaseHold(name)).await?;
-        }
-        Args::List => {}
-    }
-    let (holds, hosts) = (ledger.ask(GetRetention).await?.holds.0, ledger.ask(ListHosts).await?);
-    let name_of = |id| hosts.iter().find(|host| host.id == id).map_or(Hosts::ADMIN, |host| &host.name);
-    let hosts_of = |hold: &NamedHold| Vec::from_iter(hold.hosts.iter().copied().map(name_of));
-    let ids_of = |hold: &NamedHold| Vec::from_iter(hold.snapshots.iter().map(ToString::to_string));
-    let value = |(name, hold): (&String, &NamedHold)| json!({ "name": name, "since": units::rfc3339(hold.since), "hosts": hosts_of(hold), "snapshots": ids_of(hold) });
-    let row = |(name, hold): (&String, &NamedHold)| {
-        [name.clone(), units::local_time(hold.since), hosts_of(hold).join(" "), ids_of(hold).join(" ")]
+    let holds = match args {
+        Args::Add { name, ids, host } => holds::add(context, Add { name, ids, host }).await?,
+        Args::Release { name } => holds::release(context, name).await?,
+        Args::List => holds::list(context).await?,
     };
-    context.print(&Vec::from_iter(holds.iter().map(value)), || {
-        output::table(["HOLD", "SINCE", "HOSTS", "SNAPSHOTS"], holds.iter().map(row))
-    })?;
+    let row = |Hold { name, since, hosts, snapshots }: &Hold| {
+        let ids = Vec::from_iter(snapshots.iter().map(ToString::to_string));
+        [name.clone(), units::local_time(*since), hosts.join(" "), ids.join(" ")]
+    };
+    context
+        .print(&holds, || output::table(["HOLD", "SINCE", "HOSTS", "SNAPSHOTS"], holds.iter().map(row)))?;
     Ok(Exit::Complete)
 }

@@ -1,21 +1,12 @@
-//! `cairn index dump`.
+//! `cairn index dump`
 
-use std::{
-    io::{BufWriter, Write},
-    time::Duration,
-};
+use std::io::{BufWriter, Write};
 
-use cairn_client::Cluster;
-use cairn_core::{ChunkId, Context as _, ErrorKind, IdRange, Result};
-use cairn_index::Union;
-use cairn_ledger::{Lease, Role};
-use tokio::time::sleep;
+use cairn_core::{Context as _, Result};
 
 use crate::{context::Context, exit::Exit, output::Stdout};
 
-/// Together these outlast a node's restart, and the rebuilding of a damaged delta.
-const ATTEMPTS: u32 = 10;
-const PAUSE: Duration = Duration::from_secs(1);
+const CANNOT_WRITE: &str = "can't write to standard output";
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -24,62 +15,15 @@ pub enum Args {
 }
 
 pub async fn run(Args::Dump: Args, context: &Context) -> Result<Exit> {
-    context.credential()?.admin()?;
-    let cluster = context.cluster()?;
-    let mut listing = Listing { out: BufWriter::new(Stdout), is_json: context.json(), last: None };
-    for attempt in 1.. {
-        let lease = Lease::open(&cluster.ledger, Role::Reader { snapshot: None }).await?;
-        let dumped = dump(&cluster, &lease, &mut listing).await;
-        lease.close().await?;
-        match dumped {
-            Ok(()) => break,
-            Err(error)
-                if attempt == ATTEMPTS
-                    || matches!(error.kind, ErrorKind::Denied | ErrorKind::Io | ErrorKind::Full) =>
-            {
-                return Err(error);
-            }
-            Err(_) => sleep(PAUSE).await,
-        }
+    let (mut out, mut is_empty) = (BufWriter::new(Stdout), true);
+    let print = |id| {
+        let separator = if std::mem::take(&mut is_empty) { '[' } else { ',' };
+        if context.json() { write!(out, "{separator}\"{id}\"") } else { writeln!(out, "{id}") }
+            .context(|| CANNOT_WRITE)
+    };
+    cairn_api::index::dump(context, print).await?;
+    if context.json() {
+        writeln!(out, "{}", if is_empty { "[]" } else { "]" }).context(|| CANNOT_WRITE)?;
     }
-    listing.finish().context(|| "can't write to standard output")?;
-    Ok(Exit::Complete)
-}
-
-async fn dump(cluster: &Cluster, lease: &Lease, listing: &mut Listing) -> Result<()> {
-    let view = lease.pin(false).await?;
-    let mut union = Union::new(&cluster.ledger, &cluster.objects, &view.segments, IdRange::ALL);
-    while let Some(entries) = union.next().await? {
-        for entry in entries {
-            let pack = entry.place.pack.id;
-            if view.packs.is_live(pack) && !view.packs.lost().contains(&pack) {
-                listing.add(entry.chunk).context(|| "can't write to standard output")?;
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Ids in ascending order. One that was printed already, by an earlier attempt too, is passed over.
-struct Listing {
-    out: BufWriter<Stdout>,
-    is_json: bool,
-    last: Option<ChunkId>,
-}
-
-impl Listing {
-    fn add(&mut self, id: ChunkId) -> std::io::Result<()> {
-        if self.last >= Some(id) {
-            return Ok(());
-        }
-        let separator = if self.last.replace(id).is_some() { ',' } else { '[' };
-        if self.is_json { write!(self.out, "{separator}\"{id}\"") } else { writeln!(self.out, "{id}") }
-    }
-
-    fn finish(mut self) -> std::io::Result<()> {
-        if self.is_json {
-            writeln!(self.out, "{}", if self.last.is_some() { "]" } else { "[]" })?;
-        }
-        self.out.flush()
-    }
+    out.flush().context(|| CANNOT_WRITE).map(|()| Exit::Complete)
 }

@@ -198,14 +198,14 @@ async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result
         output::note(&format!("copied {} and {snapshots} snapshots", units::bytes(bytes)))
     };
     let Filled { mut bytes, mut damaged_packs, .. } = cairn_mirror::fill(&cluster, &mirror, show).await?;
-    let mut report = check::examine(how, context, &cluster).await?;
+    let mut report = cairn_api::check::examine(context, &cluster, how.request()).await?;
     // Since an earlier run a damaged snapshot may have gone to the trash, and the mirror may be another, or have had a push.
-    if report.has_damage() || bytes == 0 {
+    if report.has_damage || bytes == 0 {
         output::note("looking in the mirror for what the cluster lacks");
         let more = cairn_mirror::top_up(&cluster, &mirror, show).await?;
         (bytes, damaged_packs) = (bytes + more.bytes, more.damaged_packs);
         if more.bytes + more.snapshots > 0 {
-            report = check::examine(how, context, &cluster).await?;
+            report = cairn_api::check::examine(context, &cluster, how.request()).await?;
         }
     }
     let missed = cairn_mirror::missed_protections(&cluster, &mirror).await?;
@@ -224,18 +224,17 @@ async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result
              kept; raise that with `cairn host set {host} --quota`, until you have forgotten and collected those again"
         ));
     }
-    let verdict = if report.is_clean() && !missed.is_empty() {
+    let verdict = if report.ok && !missed.is_empty() {
         "Backups and restores work, but nothing is deleted yet. Below format level 4 a fill can't take over what \
          is named above. Set that by hand, or let the level rise, and run `cairn mirror fill` again before any push."
-    } else if report.is_clean() {
+    } else if report.ok {
         cluster.ledger.submit(Command::EndRecovery).await?;
         "Filled. Put the new nodes' addresses in the hosts' credentials, and set the policy and the mirror's schedule \
          again. If a revocation warned that this mirror wasn't told, and no push followed, revoke again."
     } else {
         "Backups, restores and pushes work, but nothing is deleted yet. Mend or forget what is damaged, and run `cairn mirror fill` again."
     };
-    let value = json!({ "ok": report.is_clean() && missed.is_empty(), "missed": missed, "over_quota": over_quota, "bytes_copied": bytes, "damaged_packs": damaged_packs, "check": check::value(&report) });
+    let value = json!({ "ok": report.ok && missed.is_empty(), "missed": missed, "over_quota": over_quota, "bytes_copied": bytes, "damaged_packs": damaged_packs, "check": report });
     context.print(&value, || format!("{}\n{verdict}", check::text(&report)))?;
-    check::exit(&report)
-        .map(|exit| if report.is_clean() && !missed.is_empty() { Exit::Incomplete } else { exit })
+    check::exit(&report).map(|exit| if report.ok && !missed.is_empty() { Exit::Incomplete } else { exit })
 }

@@ -70,9 +70,13 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let map = cluster.ledger.map().await?;
 
     // Only from level 3 can a ledger mark the snapshots that it can't vouch for.
-    let how = if map.level < Level::THIRD { &check::Args::READING_ALL } else { &args.check };
-    let report = check::examine(how, context, &cluster).await?;
-    let verdict = if report.is_clean() {
+    let how = if map.level < Level::THIRD {
+        cairn_api::check::Request { read_share: 1.0, ..Default::default() }
+    } else {
+        args.check.request()
+    };
+    let report = cairn_api::check::examine(context, &cluster, how).await?;
+    let verdict = if report.ok {
         cluster.ledger.submit(Command::EndRecovery).await?;
         "Recovered. Drain the nodes that are gone, and revoke again any host that was revoked lately."
     } else {
@@ -94,7 +98,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
              and then run `cairn hold release {LOST_LEDGER_HOLD}`. Snapshots that were forgotten may be listed again."
         ));
     }
-    let value = json!({ "ok": report.is_clean(), "on_hold": is_on_hold, "ledger": map.ledger.to_string(), "unverified_snapshots": unverified, "check": check::value(&report) });
+    let value = json!({ "ok": report.ok, "on_hold": is_on_hold, "ledger": map.ledger.to_string(), "unverified_snapshots": unverified, "check": report });
     context.print(&value, || format!("{}\n{verdict}", check::text(&report)))?;
     check::exit(&report)
 }

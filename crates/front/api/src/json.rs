@@ -1,11 +1,22 @@
 //! The values that JSON shows as text. A reply marks such a field with `#[serde(serialize_with = "as_text")]`.
 
+use std::time::Duration;
+
 use cairn_core::{Code, Error, ObjectId, SnapshotId, Timestamp, exact_text};
 use cairn_restore::read::SnapshotPath;
 use serde::{Serialize, Serializer};
 
 pub(crate) fn as_text<S: Serializer>(value: &impl Text, serializer: S) -> Result<S::Ok, S::Error> {
     value.text().serialize(serializer)
+}
+
+pub(crate) fn as_seconds<S: Serializer>(span: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_f64(span.as_secs_f64())
+}
+
+/// Such as `90d`, in whole days and seconds.
+pub(crate) fn as_period<S: Serializer>(span: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&cairn_units::period(*span))
 }
 
 pub(crate) trait Text {
@@ -30,6 +41,9 @@ text! {
     Error: ToString::to_string;
     SnapshotPath: SnapshotPath::to_json;
     Vec<u8>: exact_text;
+    Duration: |&span| cairn_units::duration(span);
+    cairn_ledger::Hours: |&hours| cairn_upkeep::hours::describe(hours);
+    cairn_mirror::Name: ToString::to_string;
     Timestamp: |&time| cairn_units::rfc3339(time);
 }
 

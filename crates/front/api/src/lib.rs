@@ -6,18 +6,28 @@
 //! - Long operations report their progress to a callback, and long replies are read piece by piece.
 //! - Nothing here knows of a terminal, of arguments or of signals, and nothing ends the process.
 
+pub mod audit;
 mod call;
+pub mod check;
 pub mod diff;
 pub mod dump;
 pub mod find;
+pub mod forget;
+pub mod gc;
+pub mod holds;
 pub mod host_labels;
+pub mod index;
+pub mod jobs;
 mod json;
 pub mod ls;
 pub mod mirrors;
 mod notice;
+pub mod policy;
 pub mod restore;
+pub mod rules;
 pub mod snapshot_choice;
 pub mod snapshots;
+pub mod undelete;
 
 pub use cairn_credentials::Connection;
 pub use call::Call;

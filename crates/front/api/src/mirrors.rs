@@ -1,17 +1,52 @@
 //! What operations share of mirrors: opening one, and finding snapshots in it.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{fmt, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use cairn_buckets::RealBuckets;
 use cairn_core::{ErrorKind, Result, SnapshotId, ensure, escape};
-use cairn_ledger::queries::GetMirroring;
+use cairn_ledger::{MirrorSchedule, queries::GetMirroring};
 use cairn_mirror::{
     Address, Buckets, Mirror, Site, SnapshotRow,
     push::{Untold, tell_mirrors},
 };
 use cairn_restore::read::{Latest, Wanted};
+use humantime::format_duration;
+use serde::{Serialize, Serializer};
 
 use crate::{Call, Topic};
+
+/// How the cluster pushes by itself. It displays as "to URL every 1day".
+#[derive(Clone, Serialize)]
+pub struct Schedule {
+    pub url: String,
+    #[serde(serialize_with = "in_words")]
+    pub every: Duration,
+    /// How long the mirror keeps a snapshot that the cluster has forgotten, if that was set.
+    #[serde(serialize_with = "in_words")]
+    pub delay: Option<Duration>,
+    /// In bytes a second.
+    pub limit_upload: Option<u64>,
+}
+
+fn in_words<S: Serializer>(
+    span: &(impl Into<Option<Duration>> + Copy),
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    (*span).into().map(|span| format_duration(span).to_string()).serialize(serializer)
+}
+
+impl From<MirrorSchedule> for Schedule {
+    fn from(MirrorSchedule { url, every, delay, bytes_per_second }: MirrorSchedule) -> Self {
+        Self { url, every, delay, limit_upload: bytes_per_second }
+    }
+}
+
+impl fmt::Display for Schedule {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "to {} every {}", escape(&self.url), format_duration(self.every))?;
+        self.limit_upload.map_or(Ok(()), |rate| write!(f, ", at up to {}/s", cairn_units::bytes(rate)))
+    }
+}
 
 /// `None` stands for the cluster.
 pub(crate) async fn open_if_named(call: &Call, address: Option<&Address>) -> Result<Option<Arc<Mirror>>> {

@@ -49,6 +49,14 @@ pub enum Topic {
     LeftAlone,
     /// A mirror or a recovery may not learn of a revocation.
     RevocationMayBeLost,
+    /// The audit record has dropped its oldest events.
+    AuditRecordFull,
+    /// A collection goes on without a node, or awaits one that is down.
+    CollectionHindered,
+    /// A mirror's manifest has no spare.
+    ManifestLacksCopy,
+    /// The credential can't read jobs' names.
+    NamesEncrypted,
 }
 
 impl fmt::Display for Notice {

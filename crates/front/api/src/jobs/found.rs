@@ -5,19 +5,15 @@ use std::collections::HashMap;
 use cairn_backup::series::{Label, job_name, name_id};
 use cairn_core::{Result, SnapshotId, SourceId, Timestamp};
 use cairn_env::Access;
-use cairn_format::{
-    keys::HostKeys,
-    series::{is_called, short_id},
-    snapshot::open_note,
-};
+use cairn_format::{keys::HostKeys, series::is_called, snapshot::open_note};
 use cairn_ledger::{
     Cause, Ending, Run, TestRestore,
     fleet::{Age, ListJobs, ListedJob},
     report::ListFleetJobs,
 };
-use serde_json::{Value, json};
 
-use crate::{context::Context, fleet::OLD_AFTER, units};
+use super::OLD_AFTER;
+use crate::Call;
 
 pub struct Found {
     pub host: String,
@@ -26,17 +22,17 @@ pub struct Found {
     pub keys: HostKeys,
 }
 
-pub fn means_fleet(context: &Context, host: Option<&str>) -> Result<bool> {
-    Ok(host.is_none() && context.credential()?.may(Access::Monitors))
+pub fn means_fleet(call: &Call, host: Option<&str>) -> Result<bool> {
+    Ok(host.is_none() && call.credential()?.may(Access::Monitors))
 }
 
 /// By host, and then by the time of their last runs. A fleet's jobs come with only their last run and those after `since`.
-pub async fn fetch(context: &Context, host: Option<String>, since: Timestamp) -> Result<Vec<Found>> {
-    let (credential, ledger) = (context.credential()?, context.ledger()?);
+pub async fn fetch(call: &Call, host: Option<String>, since: Timestamp) -> Result<Vec<Found>> {
+    let (credential, ledger) = (call.credential()?, call.ledger()?);
     let age = Age { now: ledger.env().wall_clock(), old_after: OLD_AFTER };
     let mut listed: Vec<(String, ListedJob)> = Vec::new();
-    if means_fleet(context, host.as_deref())? {
-        let ledger = context.ledger_of_third_level().await?;
+    if means_fleet(call, host.as_deref())? {
+        let ledger = call.ledger_of_third_level().await?;
         loop {
             let after = listed.last().map(|(_, last)| (last.host, last.source));
             let page = ledger.ask(ListFleetJobs { after, since, age }).await?;
@@ -72,18 +68,6 @@ pub async fn fetch(context: &Context, host: Option<String>, since: Timestamp) ->
     let mut jobs: Vec<_> = listed.into_iter().map(open).collect();
     jobs.sort_by_cached_key(|job| (job.host.clone(), job.last_run().map(|run| run.time)));
     Ok(jobs)
-}
-
-pub fn words(ending: Ending) -> (&'static str, Option<SnapshotId>) {
-    match ending {
-        Ending::Complete(snapshot) => ("complete", Some(snapshot)),
-        Ending::Incomplete(snapshot) => ("incomplete", Some(snapshot)),
-        Ending::Failed => ("failed", None),
-    }
-}
-
-pub fn seconds(millis: u64) -> f64 {
-    millis as f64 / 1000.0
 }
 
 impl Found {
@@ -122,57 +106,5 @@ impl Found {
 
     pub fn why_test_failed(&self, test: &TestRestore) -> Option<String> {
         Some(open_note(&self.keys, test.failure.as_ref()?).unwrap_or("a sample couldn't be restored".into()))
-    }
-
-    pub fn run_to_json(&self, run: &Run) -> Value {
-        let ((result, snapshot), figures) = (words(run.ending), run.figures.as_ref());
-        let profile = figures.and_then(|figures| figures.profile.as_deref());
-        let spent = profile.map(|profile| {
-            let cairn_ledger::Spent { disk, processor, limit, nodes, turn } = profile.spent;
-            let [disk, processor, limit, nodes, turn] = [disk, processor, limit, nodes, turn].map(seconds);
-            json!({ "disk": disk, "processor": processor, "limit": limit, "nodes": nodes, "turn": turn })
-        });
-        json!({
-            "time": units::rfc3339(run.time),
-            "result": result,
-            "snapshot": snapshot.map(|id| id.to_string()),
-            "reason": self.reason(run),
-            "cause": figures.and_then(|figures| figures.cause),
-            "seconds": figures.map(|figures| seconds(figures.millis)),
-            "bytes": figures.map(|figures| figures.bytes),
-            "bytes_uploaded": figures.map(|figures| figures.bytes_uploaded),
-            "bytes_read": profile.map(|profile| profile.bytes_read),
-            "spent_seconds": spent,
-            "opened": profile.map(|profile| profile.read),
-        })
-    }
-
-    pub fn test_to_json(&self, test: &TestRestore) -> Value {
-        json!({
-            "time": units::rfc3339(test.time),
-            "result": if test.failure.is_some() { "failed" } else { "passed" },
-            "snapshot": test.snapshot.to_string(),
-            "files": test.restored.files,
-            "bytes": test.restored.bytes,
-            "reason": self.why_test_failed(test),
-        })
-    }
-
-    pub fn to_json(&self) -> Value {
-        let ListedJob { source, job, trouble, .. } = &self.listed;
-        json!({
-            "host": self.host,
-            "job": self.name(),
-            "id": short_id(*source),
-            "machine": self.label.machine,
-            "paths": self.label.paths,
-            "failed": trouble.failed.is_some(),
-            "incomplete": trouble.is_incomplete,
-            "mixed": trouble.is_mixed,
-            "old": trouble.is_old,
-            "dismissed": job.is_dismissed,
-            "runs": job.runs.iter().map(|run| self.run_to_json(run)).collect::<Vec<_>>(),
-            "test": job.test.as_ref().map(|test| self.test_to_json(test)),
-        })
     }
 }

@@ -1,0 +1,166 @@
+//! Who enrolled, revoked, forgot, read or changed what, and when.
+
+use std::time::Duration;
+
+use cairn_core::{HostId, OperatorRole, Result, Timestamp, escape};
+use cairn_ledger::{Actor, ClusterMap, Command, Event, Role, queries::ListHosts, team::GetAudit};
+use cairn_units as units;
+use serde::Serialize;
+
+use crate::{Call, Topic, json::as_text};
+
+/// An event must pass all that are given.
+#[derive(Clone, Default)]
+pub struct Request {
+    /// An operator or a host. `admin` and `cluster` are names too.
+    pub by: Option<String>,
+    /// Only what was done with this host or its snapshots.
+    pub host: Option<String>,
+    /// Only what was done in this long before now.
+    pub since: Option<Duration>,
+}
+
+#[derive(Serialize)]
+pub struct Listed {
+    #[serde(serialize_with = "as_text")]
+    pub time: Timestamp,
+    pub by: String,
+    pub kind: ActorKind,
+    /// Named after the command that does it, such as `hold add`.
+    pub action: String,
+    pub host: Option<String>,
+    pub details: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ActorKind {
+    Admin,
+    Cluster,
+    Host,
+    Operator,
+}
+
+/// Oldest first.
+pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
+    let ledger = call.ledger_of_third_level().await?;
+    let (audit, map, now) = (ledger.ask(GetAudit).await?, ledger.map().await?, ledger.env().wall_clock());
+    let hosts = if request.host.is_some() { ledger.ask(ListHosts).await? } else { Vec::new() };
+    let host_id = hosts.iter().find(|host| Some(&host.name) == request.host.as_ref()).map(|host| host.id);
+    let mut events = Vec::new();
+    for (actor, trail) in &audit.trails {
+        let (kind, name) = match actor {
+            Actor::Admin => (ActorKind::Admin, "admin"),
+            Actor::Cluster => (ActorKind::Cluster, "cluster"),
+            Actor::Host(name) => (ActorKind::Host, name.as_str()),
+            Actor::Operator(name) => (ActorKind::Operator, name.as_str()),
+        };
+        if request.by.as_ref().is_some_and(|by| by != name) {
+            continue;
+        }
+        if trail.dropped > 0 {
+            let name = escape(name);
+            call.note(
+                Topic::AuditRecordFull,
+                format!("the record is full, and lacks the {} oldest events of {name}", trail.dropped),
+            );
+        }
+        let is_wanted = |event: &&Event| {
+            request.since.is_none_or(|since| now.since(event.time) <= since)
+                && request.host.as_ref().is_none_or(|wanted| concerns(event, wanted, host_id))
+        };
+        events.extend(trail.events.iter().filter(is_wanted).map(|event| (kind, name, event)));
+    }
+    events.sort_by_key(|(.., event)| event.position);
+    let listed = |(kind, name, event): (ActorKind, &str, &Event)| {
+        let (action, details) = describe(event, &map);
+        Listed { time: event.time, by: name.into(), kind, action, host: host_of(event).cloned(), details }
+    };
+    Ok(events.into_iter().map(listed).collect())
+}
+
+fn host_of(event: &Event) -> Option<&String> {
+    match &event.command {
+        Command::SetQuota { host, .. } | Command::AllowImports { host, .. } | Command::RevokeHost(host) => {
+            Some(host)
+        }
+        Command::AddHold { host, .. } => host.as_ref(),
+        _ => event.snapshots.as_ref().map(|(host, _)| host),
+    }
+}
+
+fn concerns(event: &Event, host: &String, id: Option<HostId>) -> bool {
+    match &event.command {
+        Command::AddHosts(names) => names.contains(host),
+        Command::AddOperator(spec) => id.is_some_and(|id| spec.role == OperatorRole::Restore(id)),
+        // The admin's search or check names no host, and may have read any.
+        command => host_of(event).map_or(matches!(command, Command::Open { .. }), |named| named == host),
+    }
+}
+
+/// The action is named after the command line's.
+fn describe(event: &Event, map: &ClusterMap) -> (String, Vec<String>) {
+    let ids = || event.snapshots.iter().flat_map(|(_, ids)| ids).map(ToString::to_string).collect();
+    let node = |&id| vec![map.node(id).map_or(format!("{id}"), |node| node.spec.name.clone())];
+    let (action, details) = match &event.command {
+        Command::Forget(_) => ("forget", ids()),
+        Command::Undelete(_) => ("undelete", ids()),
+        Command::Discard { grace } if event.snapshots.is_none() => {
+            ("gc", vec![format!("--grace {}", units::period(*grace))])
+        }
+        Command::Discard { .. } => ("destroy", ids()),
+        Command::Open { role: Role::Reader { snapshot: None }, .. } => ("read", vec!["any".into()]),
+        Command::Open { .. } => ("read", ids()),
+        Command::DismissJob { source, .. } => ("job dismiss", vec![cairn_format::series::short_id(*source)]),
+        Command::ConfirmJob { source, .. } => ("job confirm", vec![cairn_format::series::short_id(*source)]),
+        Command::SetDailyFloor(days) => ("policy set", vec![format!("--daily-floor {days}")]),
+        Command::DeclareGone(nodes) => ("declare nodes gone", nodes.iter().flat_map(node).collect()),
+        Command::AddHosts(names) => ("host add", names.clone()),
+        Command::RevokeHost(name) => ("host revoke", vec![name.clone()]),
+        Command::RemoveHost(_) => ("host remove", ids()),
+        Command::SetQuota { host, bytes } => {
+            ("host set", vec![host.clone(), format!("--quota {}", bytes.map_or("none".into(), units::bytes))])
+        }
+        Command::AddHold { name, host, snapshots } => {
+            let what = host
+                .iter()
+                .map(|host| format!("--host {host}"))
+                .chain(snapshots.iter().map(ToString::to_string));
+            ("hold add", [name.clone()].into_iter().chain(what).collect())
+        }
+        Command::AllowImports { host, is_allowed } => (
+            "host set",
+            vec![host.clone(), format!("--imports {}", if *is_allowed { "allow" } else { "deny" })],
+        ),
+        Command::ReleaseHold(name) => ("hold release", vec![name.clone()]),
+        Command::SetRules { scope, rules } => {
+            let job = if let cairn_ledger::Scope::Job(_, job) = *scope {
+                Some(format!("--job {}", cairn_format::series::short_id(job)))
+            } else {
+                None
+            };
+            (
+                if rules.is_some() { "policy set" } else { "policy clear" },
+                job.into_iter().chain(rules.as_ref().map(crate::rules::describe)).collect(),
+            )
+        }
+        Command::AddOperator(spec) => ("operator add", vec![spec.name.clone(), spec.role.name().into()]),
+        Command::RevokeOperator(name) => ("operator revoke", vec![name.clone()]),
+        Command::SetLock(period) => ("policy set", vec![format!("--lock {}", units::period(*period))]),
+        Command::SetPolicy(policy) => ("policy set", vec![format!("{policy:?}")]),
+        Command::SetCode(code) => ("code set", vec![code.to_string()]),
+        Command::InviteNode(spec) => ("node invite", vec![spec.name.clone(), spec.address.to_string()]),
+        Command::Drain(id) => ("node drain", node(id)),
+        Command::CancelDrain(id) => ("node drain --cancel", node(id)),
+        Command::GiveUp(id) => ("node gone", node(id)),
+        Command::Stop(writers) => ("host stop", vec![format!("{} backups", writers.len())]),
+        Command::RaiseLevel { level, .. } => ("level raise", vec![level.to_string()]),
+        Command::NoteLevelHold(is_held) => {
+            (if *is_held { "level hold" } else { "level release" }, Vec::new())
+        }
+        Command::EndRecovery => ("recover", Vec::new()),
+        Command::Init { .. } => ("init", Vec::new()),
+        other => ("change", vec![format!("{other:?}")]),
+    };
+    (action.into(), details)
+}

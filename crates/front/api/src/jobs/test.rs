@@ -1,0 +1,80 @@
+//! Test restores. Nodes have no keys, so a host tests its own jobs, or the admin anyone's.
+
+use std::collections::HashMap;
+
+use cairn_core::{ErrorKind, Result, SnapshotId, ensure};
+use cairn_env::Access;
+use cairn_format::{series::Totals, snapshot::seal_note};
+use cairn_ledger::{Command, TestRestore};
+use cairn_restore::read::{Pinned, restore_sample};
+use serde::Serialize;
+
+use super::{LAST_RUN_ONLY, Test, called, found};
+use crate::Call;
+
+#[derive(Clone)]
+pub struct TestRequest {
+    /// Only this job, by its name or id.
+    pub job: Option<String>,
+    /// How many jobs to test, of those that were tested longest ago.
+    pub jobs: u32,
+    /// How many files of each.
+    pub files: u32,
+    /// The most bytes to read of those files.
+    pub size: u64,
+}
+
+#[derive(Serialize)]
+pub struct Tested {
+    pub host: String,
+    pub job: String,
+    pub test: Test,
+}
+
+/// Restores a sample of some jobs' newest snapshots without writing it, and records each result, also a failure.
+pub async fn test(call: &Call, host: Option<String>, request: &TestRequest) -> Result<Vec<Tested>> {
+    let mut jobs = found::fetch(call, host.clone(), LAST_RUN_ONLY).await?;
+    if let Some(job) = &request.job {
+        jobs = called(jobs, job)?;
+    }
+    let credential = call.credential()?;
+    ensure!(credential.may(Access::Writers), Denied, "only a host or the admin may record a test restore");
+    ensure!(request.size > 0, Invalid, "a test of 0 bytes would show nothing; raise --size");
+    ensure!(request.files > 0, Invalid, "a test of no files would show nothing");
+    let (ledger, cluster) = (call.ledger_of_third_level().await?, call.cluster()?);
+    let mut snapshots = ledger.snapshots(host, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
+    snapshots.sort_by_key(|(snapshot, _)| snapshot.record.time);
+    let newest: HashMap<_, _> =
+        snapshots.iter().map(|(its, _)| ((its.host, its.record.source), its.id)).collect();
+    jobs.retain(|job| request.job.is_some() || !job.listed.job.is_dismissed);
+    jobs.sort_by_key(|job| job.listed.job.test.as_ref().map(|test| test.time));
+    let due = jobs.iter().filter_map(|job| Some((job, *newest.get(&(job.listed.host, job.listed.source))?)));
+
+    let mut tests = Vec::new();
+    for (job, snapshot) in due.take(request.jobs as usize) {
+        let pinned = match Pinned::open(&cluster, snapshot, |record| credential.keys_for(record)).await {
+            // It has expired since it was listed.
+            Err(error) if error.is(ErrorKind::NotFound) => continue,
+            pinned => pinned,
+        };
+        let sample = async {
+            let pinned = pinned?;
+            let restored =
+                restore_sample(&pinned.tree, Totals { files: request.files.into(), bytes: request.size })
+                    .await;
+            pinned.release().await;
+            restored
+        };
+        let (restored, failure) = match sample.await {
+            Ok(restored) => (restored, None),
+            Err(error) => {
+                (Totals::default(), Some(seal_note(&job.keys, ledger.env().random(), &error.message)))
+            }
+        };
+        let test = TestRestore { time: ledger.env().wall_clock(), snapshot, restored, failure };
+        ledger.submit(Command::NoteTest(test.clone())).await?;
+        tests.push(Tested { host: job.host.clone(), job: job.name(), test: Test::of(job, &test) });
+    }
+    ensure!(!tests.is_empty(), NoSuchSnapshot, "there is no snapshot to test; see `cairn job list`");
+    Ok(tests)
+}
