@@ -273,11 +273,32 @@ impl TestCluster {
         self.until("the cluster is healthy", async || self.is_healthy().await).await;
     }
 
+    /// Makes a credential as `cairn host add` does, also for a host that is known.
     pub async fn enrol(&self, name: &str) -> Host {
-        let enrolled = self.admin.ledger.submit(Command::AddHosts(vec![name.to_owned()])).await;
-        let Ok(Outcome::Hosts(hosts)) = enrolled else { panic!("can't enrol {name}: {enrolled:?}") };
-        let (id, credential) = hosts[0];
-        Host::new(self, name, Principal::Host { id, credential })
+        self.make_credential(name, false).await
+    }
+
+    /// As `cairn host rotate`.
+    pub async fn rotate(&self, name: &str) -> Host {
+        self.make_credential(name, true).await
+    }
+
+    async fn make_credential(&self, name: &str, rotate: bool) -> Host {
+        let ledger = &self.admin.ledger;
+        let map = ledger.refresh_map().await.expect("the ledger answers");
+        let command = if map.level >= cairn_core::Level::FIFTH {
+            let key = cairn_format::keys::KeyId::new(u128::from(self.admin.env.random()).to_le_bytes());
+            Command::EnrolHosts(vec![cairn_ledger::NewHost { name: name.into(), key, rotate }])
+        } else {
+            Command::AddHosts(vec![name.into()])
+        };
+        match ledger.submit(command).await {
+            Ok(Outcome::Enrolled(hosts)) => Host::enrolled(self, &hosts[0]),
+            Ok(Outcome::Hosts(hosts)) => {
+                Host::new(self, name, Principal::Host { id: hosts[0].0, credential: hosts[0].1 })
+            }
+            refused => panic!("can't enrol {name}: {refused:?}"),
+        }
     }
 
     /// Takes them out of the trash too, so that they may vanish in the middle of a round.

@@ -73,7 +73,7 @@ pub struct Host {
     pub keys: HostKeys,
     /// Holds the cached index.
     pub drive: Drive,
-    principal: Principal,
+    pub principal: Principal,
     cluster: TestCluster,
     record: Arc<Mutex<Record>>,
 }
@@ -86,8 +86,9 @@ impl Reread for Unchanging {
     }
 }
 
-pub(crate) fn keys_of(host: &str) -> HostKeys {
-    HostKeys::derive(&ADMIN_KEY, host)
+/// The keys with which the admin opens `record`.
+pub fn keys_for(record: &cairn_format::snapshot::SnapshotRecord) -> HostKeys {
+    HostKeys::derive_for(&ADMIN_KEY, &record.host, record.owner())
 }
 
 fn paths() -> Vec<Vec<u8>> {
@@ -96,7 +97,7 @@ fn paths() -> Vec<Vec<u8>> {
 
 impl Host {
     pub(crate) fn new(cluster: &TestCluster, name: &str, principal: Principal) -> Self {
-        let (keys, drive) = (keys_of(name), cluster.world.drive());
+        let (keys, drive) = (HostKeys::derive(&ADMIN_KEY, name), cluster.world.drive());
         Self {
             name: name.to_owned(),
             keys,
@@ -104,6 +105,15 @@ impl Host {
             principal,
             cluster: cluster.clone(),
             record: Arc::default(),
+        }
+    }
+
+    /// With the newest of its keys.
+    pub(crate) fn enrolled(cluster: &TestCluster, host: &cairn_ledger::Host) -> Self {
+        let keys = HostKeys::derive_for(&ADMIN_KEY, host.name_in_records(), host.owners().last());
+        Self {
+            keys,
+            ..Self::new(cluster, &host.name, Principal::Host { id: host.id, credential: host.credential })
         }
     }
 

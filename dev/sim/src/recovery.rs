@@ -6,7 +6,7 @@ use cairn_ledger::{Command, Lease, Role, Snapshot};
 use cairn_recovery::{adopt, take_over};
 use cairn_world::Process;
 
-use crate::{TestCluster, host::keys_of};
+use crate::{TestCluster, host::keys_for};
 
 impl TestCluster {
     /// Starts a recovery. Its outcome is the damaged snapshots, and it has ended the recovery if there are none.
@@ -19,7 +19,7 @@ impl TestCluster {
         let (env, seeds) = (process.env(), self.seeds());
         let outcome = async move {
             let cluster = take_over(&env, seeds, anew, Clone::clone, |_| Ok(())).await?;
-            adopt(&cluster, |_| 0, drop).await?;
+            adopt(&cluster, |_| Some(0), drop).await?;
             let mut damaged = Vec::new();
             for (snapshot, _) in cluster.ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await? {
                 if !can_be_read(&cluster, &snapshot).await? {
@@ -54,7 +54,7 @@ impl TestCluster {
 /// Stands in for `cairn check`, which needs real files.
 async fn can_be_read(cluster: &Cluster, snapshot: &Snapshot) -> Result<bool> {
     let lease = Lease::open(&cluster.ledger, Role::Reader { snapshot: Some(snapshot.id) }).await?;
-    let (reader, keys) = (ChunkReader::new(cluster, lease.opened().position), keys_of(&snapshot.record.host));
+    let (reader, keys) = (ChunkReader::new(cluster, lease.opened().position), keys_for(&snapshot.record));
     let (mut level, mut is_whole) = (vec![snapshot.record.open(&keys)?.root], true);
     while !level.is_empty() {
         let chunks = reader.read(&keys, &level).await?;

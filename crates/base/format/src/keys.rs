@@ -146,8 +146,9 @@ impl Keyring {
     }
 
     /// The keys that `record` was sealed with. If the ring lacks those, the record refuses the ones that this returns.
-    pub fn for_record(&self, _record: &SnapshotRecord) -> HostKeys {
-        **self
+    pub fn for_record(&self, record: &SnapshotRecord) -> HostKeys {
+        let wanted = record.owner().and_then(|owner| owner.key);
+        self.0.iter().copied().find(|keys| keys.key_id() == wanted).unwrap_or(**self)
     }
 
     /// A note doesn't name its key, so each is tried.

@@ -20,7 +20,7 @@ use cairn_core::{
 
 use crate::{
     chunk::ChunkRef,
-    keys::{HostKeys, Key},
+    keys::{HostKeys, Key, Owner},
     series::{Comparison, Contents, Doubt},
     surroundings::Surroundings,
 };
@@ -65,6 +65,9 @@ pub struct Public {
     /// Why it outdates no earlier snapshot of its series.
     #[n(6)]
     pub expires_nothing: Option<Doubt>,
+    /// Whose snapshot it is, and which key opens it. Sealing takes this from the keys.
+    #[n(7)]
+    pub owner: Option<Owner>,
     /// Makes this a record of level 5. Any other lacks the fields that level 5 added, here and in [`Private`].
     #[serde(skip)]
     pub is_numbered: bool,
@@ -176,7 +179,7 @@ impl SnapshotRecord {
         Self::seal_in(keys, keys.source(&details.paths), writer, host, time, details)
     }
 
-    /// Makes a record of level 1 in the series `source`, whatever its paths.
+    /// Makes a record of level 1 in the series `source`, whatever its paths. A key with an id needs one of level 5.
     pub fn seal_in(
         keys: &HostKeys,
         source: SourceId,
@@ -187,6 +190,9 @@ impl SnapshotRecord {
     ) -> Self {
         let root = details.root.id;
         let record = Self { writer, host, source, time, root, sealed: Bytes::new() };
+        if keys.key_id().is_some() {
+            return record.with_additions(keys, details, &Public::default(), &Private::default());
+        }
         record.sealing(keys, &[], envelope::encode(details))
     }
 
@@ -200,7 +206,11 @@ impl SnapshotRecord {
     ) -> Self {
         let surroundings = || private.surroundings.as_ref().map(Surroundings::encode).unwrap_or_default();
         let (version, public, secret) = match &public.comparison {
-            _ if public.is_numbered => (5, numbered::encode(public), numbered::encode(&(details, private))),
+            // Only level 5 can say which key this is, and only a cluster at that level issues such a key.
+            _ if public.is_numbered || keys.key_id().is_some() => {
+                let public = Public { owner: keys.owner, ..public.clone() };
+                (5, numbered::encode(&public), numbered::encode(&(details, private)))
+            }
             None => (2, envelope::encode(public), envelope::encode(&(details, private, surroundings()))),
             Some(comparison) => (
                 3,
@@ -247,6 +257,11 @@ impl SnapshotRecord {
             }
             _ => Public { is_numbered: true, ..numbered::decode(public, RECORD.name)? },
         }))
+    }
+
+    /// `None` for a record from below level 5, which only names its host, and was sealed with the key of that name.
+    pub fn owner(&self) -> Option<Owner> {
+        (self.version() >= 5).then(|| self.public().ok()??.owner)?
     }
 
     pub fn is_import(&self) -> bool {

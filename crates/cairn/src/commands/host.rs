@@ -8,13 +8,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use cairn_core::{Context as _, Principal, Result, check_name, ensure, error};
-use cairn_format::snapshot::Uploaded;
+use cairn_core::{Context as _, Level, Result, check_name, ensure, error};
+use cairn_format::{keys::KeyId, snapshot::Uploaded};
 use cairn_ledger::{
-    Command, Host, Outcome,
+    Command, Host, LedgerClient, NewHost, Outcome,
     fleet::{Age, GetFleet, Trouble},
     keeping::{GetUsage, HostUsage},
     queries::ListHosts,
+    team::ListOperators,
 };
 use serde_json::json;
 
@@ -38,6 +39,13 @@ enum Action {
     /// Write a host's credential. For a known name, write another one to the same backups
     Add {
         #[arg(value_parser = units::parse_name)]
+        name: String,
+        /// Where to write the credential
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Give a host a new key for its later snapshots, and revoke its credentials. The new credential opens the earlier ones too
+    Rotate {
         name: String,
         /// Where to write the credential
         #[arg(long, value_name = "FILE")]
@@ -94,10 +102,31 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     match args.action {
         Action::Add { name, out } => {
             let known = context.ledger()?.ask(ListHosts).await?.into_iter().find(|host| host.name == name);
-            if let Some(host) = &known {
+            if let Some(host) = known.as_ref().filter(|host| !host.is_removed) {
                 confirm_handover(context, host).await?;
             }
-            enrol(context, vec![(name, out)], known.is_some_and(|host| host.revoked)).await?
+            let purpose =
+                if known.as_ref().is_some_and(|host| host.revoked) { Purpose::Readmit } else { Purpose::Add };
+            let (ledger, is_reused) = (context.ledger()?, known.is_some_and(|host| host.is_removed));
+            ensure!(
+                !is_reused || ledger.refresh_map().await?.level >= Level::FIFTH,
+                Invalid,
+                "host {name} was removed, and below format level 5 its credential would open the next {name}'s backups; \
+                 choose another name, or see `cairn level`. If it is the same host, run `cairn undelete --host {name}` first"
+            );
+            enrol(context, vec![(name.clone(), out)], purpose).await?;
+            if is_reused {
+                output::note(&format!(
+                    "note: this is a new host, which reads nothing of the {name} that was removed; lists call that one \
+                     \"{name} (former)\""
+                ));
+            }
+        }
+        Action::Rotate { name, out } => {
+            let host = find(&context.ledger()?, &name).await?;
+            enrol(context, vec![(name, out)], Purpose::Rotate).await?;
+            warn_of_restorers(context, &host).await?;
+            return crate::mirrors::pass_on_revocation(context).await;
         }
         Action::Import { names, out_dir } => {
             let mut names = read_names(&names).context(|| output::path(&names))?;
@@ -127,7 +156,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(&out_dir);
             made.context(|| format!("can't create {}", output::path(&out_dir)))?;
             let with_file = |name: String| (name.clone(), out_dir.join(name + ".toml"));
-            enrol(context, names.into_iter().map(with_file).collect(), false).await?;
+            enrol(context, names.into_iter().map(with_file).collect(), Purpose::Add).await?;
             return Ok(if revoked.is_empty() { Exit::Complete } else { Exit::Incomplete });
         }
         Action::List => list(context).await?,
@@ -168,8 +197,46 @@ fn read_names(path: &Path) -> Result<Vec<String>> {
     Ok(names)
 }
 
-/// Enrolling lifts a revocation. If a file can't be written, `were_revoked` puts that back.
-async fn enrol(context: &Context, hosts: Vec<(String, PathBuf)>, were_revoked: bool) -> Result<()> {
+pub async fn find(ledger: &LedgerClient, name: &str) -> Result<Host> {
+    let known = ledger.ask(ListHosts).await?.into_iter().find(|host| host.name == name);
+    known.ok_or_else(|| error!(NotFound, "no host is called {name:?}; see `cairn host list`"))
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Add,
+    /// It lifts a revocation, which is put back if the file can't be written.
+    Readmit,
+    Rotate,
+}
+
+/// Returns each host as its new credential must have it.
+async fn enrol_in_ledger(ledger: &LedgerClient, names: Vec<String>, rotate: bool) -> Result<Vec<Host>> {
+    let level = ledger.refresh_map().await?.level;
+    let outcome = if level >= Level::FIFTH {
+        let draw = || KeyId::new(*credential::random_secret().first_chunk().expect("a secret has 32 bytes"));
+        let hosts = names.iter().map(|name| NewHost { name: name.clone(), key: draw(), rotate });
+        ledger.submit(Command::EnrolHosts(hosts.collect())).await?
+    } else {
+        ensure!(
+            !rotate,
+            Invalid,
+            "this needs format level 5, and the cluster is at {level}; see `cairn level`"
+        );
+        ledger.submit(Command::AddHosts(names.clone())).await?
+    };
+    match outcome {
+        Outcome::Enrolled(hosts) => Ok(hosts),
+        Outcome::Hosts(ids) => Ok(names
+            .into_iter()
+            .zip(ids)
+            .map(|(name, (id, credential))| Host { credential, ..Host::new(id, name) })
+            .collect()),
+        _ => Err(error!(Corrupt, "the ledger gave no host ids")),
+    }
+}
+
+async fn enrol(context: &Context, hosts: Vec<(String, PathBuf)>, purpose: Purpose) -> Result<()> {
     for (_, file) in &hosts {
         credential::check_is_not_admins(file)?;
         settings_file::check_writable(file)?;
@@ -177,23 +244,46 @@ async fn enrol(context: &Context, hosts: Vec<(String, PathBuf)>, were_revoked: b
     let admin = context.credential()?.admin()?;
     let ledger = context.ledger()?;
     let names = hosts.iter().map(|(name, _)| name.clone()).collect();
-    let Outcome::Hosts(enrolled) = ledger.submit(Command::AddHosts(names)).await? else {
-        return Err(error!(Corrupt, "the ledger gave no host ids"));
-    };
+    let enrolled = enrol_in_ledger(&ledger, names, purpose == Purpose::Rotate).await?;
     let map = ledger.map().await?;
-    for ((name, file), (id, credential)) in hosts.iter().zip(enrolled) {
-        let credential = admin.enrol(name, Principal::Host { id, credential }, settings_file::seeds(&map));
-        let written = settings_file::write_private(file, &credential.render());
-        if written.is_err() && were_revoked {
-            ledger.submit(Command::RevokeHost(name.clone())).await?;
+    for ((name, file), host) in hosts.iter().zip(enrolled) {
+        let written =
+            settings_file::write_private(file, &admin.enrol(&host, settings_file::seeds(&map)).render());
+        match purpose {
+            Purpose::Readmit if written.is_err() => {
+                _ = ledger.submit(Command::RevokeHost(name.clone())).await?
+            }
+            Purpose::Rotate if written.is_err() => output::note(&format!(
+                "{name} has its new key, and its credentials are revoked; write the new one with `cairn host add {name}`"
+            )),
+            _ => {}
         }
         written?;
+        if purpose == Purpose::Readmit && !host.enrolment.later_keys.is_empty() {
+            warn_of_restorers(context, &host).await?;
+        }
     }
     let written = hosts.iter().map(|(name, file)| json!({ "name": name, "file": file.to_string_lossy() }));
     context.print(&written.collect::<Vec<_>>(), || match &hosts[..] {
         [(name, file)] => format!("wrote the credential of {name} to {}", output::path(file)),
         _ => format!("wrote the credentials of {} hosts", hosts.len()),
     })
+}
+
+/// Their credentials have only the keys that the host had when they were written.
+async fn warn_of_restorers(context: &Context, host: &Host) -> Result<()> {
+    let (operators, _) = context.ledger()?.ask(ListOperators).await?;
+    let restorers = operators.iter().map(|(operator, _)| operator).filter(|operator| {
+        operator.principal().host() == host.id && !operator.revoked && operator.spec.folder.is_none()
+    });
+    for operator in restorers {
+        output::note(&format!(
+            "warning: operator {} lacks the new key of {}, and can't open its later snapshots; revoke and add them again",
+            output::escape(&operator.spec.name),
+            host.name
+        ));
+    }
+    Ok(())
 }
 
 async fn list(context: &Context) -> Result<()> {

@@ -216,12 +216,20 @@ async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result
         ));
     }
     let mut over_quota = cluster.ledger.ask(GetUsage).await?;
-    over_quota.retain(|host| host.quota_bytes.is_some_and(|quota| host.stored_bytes >= quota));
+    let forgotten: u64 = over_quota.iter().map(|host| host.forgotten).sum();
+    if forgotten > 0 {
+        output::note(&format!(
+            "note: {forgotten} snapshots that had been forgotten are in the trash, until a collection after the grace period; \
+             see `cairn undelete --list`"
+        ));
+    }
+    over_quota
+        .retain(|host| host.quota_bytes.is_some_and(|quota| host.stored_bytes >= quota + host.excused_bytes));
     let over_quota = Vec::from_iter(over_quota.into_iter().map(|host| host.name));
     for host in over_quota.iter().map(output::escape) {
         output::note(&format!(
-            "warning: host {host} can't back up, since it is over its quota with the forgotten snapshots that the mirror had \
-             kept; raise that with `cairn host set {host} --quota`, until you have forgotten and collected those again"
+            "warning: host {host} can't back up, since it is over its quota with what the mirror had kept; raise that \
+             with `cairn host set {host} --quota`, until collection has freed what it no longer needs"
         ));
     }
     let verdict = if report.ok && !missed.is_empty() {
@@ -234,7 +242,7 @@ async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result
     } else {
         "Backups, restores and pushes work, but nothing is deleted yet. Mend or forget what is damaged, and run `cairn mirror fill` again."
     };
-    let value = json!({ "ok": report.ok && missed.is_empty(), "missed": missed, "over_quota": over_quota, "bytes_copied": bytes, "damaged_packs": damaged_packs, "check": report });
+    let value = json!({ "ok": report.ok && missed.is_empty(), "missed": missed, "over_quota": over_quota, "forgotten": forgotten, "bytes_copied": bytes, "damaged_packs": damaged_packs, "check": report });
     context.print(&value, || format!("{}\n{verdict}", check::text(&report)))?;
     check::exit(&report).map(|exit| if report.ok && !missed.is_empty() { Exit::Incomplete } else { exit })
 }

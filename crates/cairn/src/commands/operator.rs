@@ -2,12 +2,11 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use cairn_core::{OperatorRole, Result, ensure, error};
+use cairn_api::host_labels::HostLabels;
+use cairn_core::{OperatorRole, Result, ensure};
 use cairn_env::Access;
-use cairn_format::snapshot::{open_note, seal_note};
-use cairn_ledger::{
-    Command, Operator, OperatorSpec, Outcome, queries::ListHosts, team::ListOperators, unexpected,
-};
+use cairn_format::snapshot::seal_note;
+use cairn_ledger::{Command, Operator, OperatorSpec, Outcome, team::ListOperators, unexpected};
 use cairn_restore::read::{SnapshotPath, excerpts};
 use serde_json::json;
 
@@ -87,24 +86,20 @@ async fn add(Add { name, role, host, path, valid_for, out }: Add, context: &Cont
     credential::check_is_not_admins(&out)?;
     let (own, cluster) = (context.credential()?, context.cluster()?);
     let (admin, ledger) = (own.admin()?, context.ledger_of_third_level().await?);
-    let role = match (role, &host) {
-        (Role::Monitor, _) => OperatorRole::Monitor,
+    let known = if role == Role::Restore {
+        Some(super::host::find(&ledger, &host.unwrap_or_default()).await?)
+    } else {
+        None
+    };
+    let role = match (role, &known) {
+        (_, Some(host)) => OperatorRole::Restore(host.id),
         (Role::Manage, _) => OperatorRole::Manage,
-        (Role::Restore, name) => {
-            let known =
-                ledger.ask(ListHosts).await?.into_iter().find(|host| Some(&host.name) == name.as_ref());
-            let name = name.as_deref().unwrap_or_default();
-            OperatorRole::Restore(
-                known
-                    .ok_or_else(|| error!(NoSuchHost, "no host is called {name:?}; see `cairn host list`"))?
-                    .id,
-            )
-        }
+        _ => OperatorRole::Monitor,
     };
     let (nonce, mut folder, mut parts) = (ledger.env().random(), None, None);
-    if let (Some(host), Some(path)) = (&host, path.filter(|path| *path != SnapshotPath::root())) {
-        let keys = own.keys_of(host)?;
-        let found = excerpts(&cluster, host, &keys.into(), &path).await?;
+    if let (Some(host), Some(path)) = (&known, path.filter(|path| *path != SnapshotPath::root())) {
+        let (keys, host) = (admin.keyring_of(host), &host.name);
+        let found = excerpts(&cluster, host, &keys, &path).await?;
         ensure!(!found.records.is_empty(), NoSuchPath, "no snapshot of {host} has {path}; see `cairn ls`");
         (folder, parts) = (Some(seal_note(&keys, nonce, &path.to_string())), Some(found));
     }
@@ -113,7 +108,7 @@ async fn add(Add { name, role, host, path, valid_for, out }: Add, context: &Cont
         return Err(unexpected());
     };
     let nodes = settings_file::seeds(&*ledger.map().await?);
-    let credential = admin.appoint(&name, principal, host.as_deref(), parts.as_ref(), nodes);
+    let credential = admin.appoint(&name, principal, known.as_ref(), parts.as_ref(), nodes);
     if let Err(error) = settings_file::write_private(&out, &credential.render()) {
         // Or the name would stay taken by a credential that nobody has.
         ledger.submit(Command::RevokeOperator(name)).await?;
@@ -131,6 +126,7 @@ async fn add(Add { name, role, host, path, valid_for, out }: Add, context: &Cont
 
 async fn list(context: &Context) -> Result<()> {
     let (credential, ledger) = (context.credential()?, context.ledger_of_third_level().await?);
+    let hosts = HostLabels::of_cluster(context).await?;
     let (operators, age) = ledger.ask(ListOperators).await?;
     let state = |operator: &Operator| match operator.revoked {
         true => "revoked",
@@ -138,7 +134,7 @@ async fn list(context: &Context) -> Result<()> {
         false => "valid",
     };
     let scope = |(operator, host): &(Operator, String)| {
-        let open = |note| credential.keys_of(host).ok().and_then(|keys| open_note(&keys, note));
+        let open = |note| hosts.keyring_of(credential, operator.principal().host()).open_note(note);
         let folder = operator.spec.folder.as_ref().map(|note| open(note).unwrap_or("(one folder)".into()));
         (matches!(operator.spec.role, OperatorRole::Restore(_)).then(|| host.clone()), folder)
     };

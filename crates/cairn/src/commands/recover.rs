@@ -63,7 +63,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     };
     // The check names a record that doesn't decrypt.
     let size_of = |record: &SnapshotRecord| {
-        credential.keys_for(record).and_then(|keys| record.open(&keys)).map_or(0, |details| details.bytes)
+        credential.keys_for(record).and_then(|keys| record.open(&keys)).ok().map(|details| details.bytes)
     };
     adopt(&cluster, size_of, show).await?;
     check_is_no_fill(&cluster.ledger).await?;

@@ -115,7 +115,6 @@ fn a_quota_stops_one_host_and_a_departed_hosts_bytes_go() -> Result<()> {
     ask(admin, "hold release case")?;
     expect_refusal(admin, "host remove db", "--yes")?;
     ask(admin, "host remove db --yes")?;
-    expect_refusal(admin, &add, "still stored")?;
     ask(admin, "undelete --host db")?;
     assert_eq!(ask(admin, "host list")?[1]["revoked"], true);
     assert!(admin.run(&["policy"])?.ok()?.stdout.contains("host db: every snapshot"));
@@ -131,7 +130,7 @@ fn a_quota_stops_one_host_and_a_departed_hosts_bytes_go() -> Result<()> {
         (megabytes("db")?, column(&ask(admin, "host list")?, "name")),
         (None, vec![json!("web"), json!("new")])
     );
-    assert_eq!(admin.run(&words(&add))?.ok()?.stderr, "");
+    assert!(admin.run(&words(&add))?.ok()?.stderr.starts_with("note: this is a new host"));
     expect_refusal(&db, "snapshots", "revoked")?;
     web.expect_restores("latest", &small)
 }

@@ -15,6 +15,7 @@ mod disks;
 mod faults;
 mod fleet;
 mod holes;
+mod hosts;
 mod jobs;
 mod keeping;
 mod membership;

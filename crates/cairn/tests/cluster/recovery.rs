@@ -95,20 +95,26 @@ fn snapshots_hosts_and_deduplication_survive_the_loss_of_the_majority() -> Resul
 }
 
 #[test]
-fn pack_headers_and_snapshot_records_are_enough_and_old_credentials_name_nobody() -> Result<()> {
+fn pack_headers_and_snapshot_records_are_enough_and_the_hosts_stay_enrolled() -> Result<()> {
     let mut cluster = crate::start(ClusterSpec::nodes(3))?;
     let (admin, old, path) = (cluster.admin().clone(), cluster.host("web")?, source(&cluster, 1, 3)?);
     old.snapshot(&path)?;
     write(&path.join("second"), b"night")?;
     let newest = old.snapshot(&path)?;
     for _ in 0..2 {
-        lose_ledger(&mut cluster, 0..3)?;
+        (0..3).try_for_each(|node| cluster.kill(node))?;
+        for node in 0..3 {
+            for folder in ["data/ledger", "data/hosts"] {
+                fs::remove_dir_all(cluster.node_dir(node).join(folder))?;
+            }
+            cluster.restart(node)?;
+        }
         wait_for("all three to be recovered", || {
             let plan = admin.run(&["recover", "--anew"])?.stdout;
             Ok((0..3).all(|node| plan.contains(cluster.node_name(node))).then_some(()))
         })?;
         admin.run(&["recover", "--yes"])?.ok()?;
-        expect_refusal(&old, &["snapshots"], "cairn host add")?;
+        old.expect_restores("latest", &path)?;
     }
     fs::remove_file(&old.config)?;
     let host = cluster.host("web")?;

@@ -56,7 +56,10 @@ impl Command {
     /// Whether it goes in a [`Change`]. The steps of a longer job don't: the ledger knows whose turn it is.
     pub fn is_change(&self) -> bool {
         matches!(self.access(), Access::Admin | Access::Managers | Access::ManagersAndLeader)
-            && !matches!(self, Self::Adopt { .. } | Self::Fill { .. } | Self::Verified { .. })
+            && !matches!(
+                self,
+                Self::Adopt { .. } | Self::Fill { .. } | Self::FillSnapshots { .. } | Self::Verified { .. }
+            )
     }
 
     /// Whether it alters what an expiry or a change of the policy goes by.

@@ -29,6 +29,13 @@ pub struct HostUsage {
     pub forgotten: u64,
     /// The size of the files in the newest snapshot of each series, as the host reported it.
     pub newest_bytes: u64,
+    /// How much of what is stored doesn't count against the quota, since a fill may have copied it for the trash.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub excused_bytes: u64,
+}
+
+fn is_zero(bytes: &u64) -> bool {
+    *bytes == 0
 }
 
 impl Query for GetUsage {
@@ -41,6 +48,7 @@ impl Query for GetUsage {
             let usage = HostUsage {
                 name: hosts.label_of(id),
                 stored_bytes: ledger.charges().of(id),
+                excused_bytes: ledger.charges().fill_allowance_of(id),
                 quota_bytes: hosts.get(id).and_then(|host| host.quota),
                 snapshots: snapshots.count_of(id) as u64,
                 forgotten: forgotten.get(&id).copied().unwrap_or(0),

@@ -29,6 +29,12 @@ impl Command {
                     | Self::SetRules { .. }
                     | Self::RemoveHost(_)
             )
+            || self.rotates()
+    }
+
+    /// Whether it replaces a host's key, and so shuts the host's earlier credentials out.
+    pub fn rotates(&self) -> bool {
+        matches!(self, Self::EnrolHosts(hosts) if hosts.iter().any(|host| host.rotate))
     }
 
     /// Whether it does nothing but shut a credential out.

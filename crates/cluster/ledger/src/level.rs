@@ -111,6 +111,7 @@ fn hosts_level<'a>(hosts: impl Iterator<Item = &'a Host>, most: Level) -> Level 
 #[test]
 fn the_level_of_clients_waits_for_each_host_that_is_in_use() {
     let host = |level: Option<u8>, has_run: bool, revoked| Host {
+        enrolment: Default::default(),
         id: Default::default(),
         name: String::new(),
         credential: 0,

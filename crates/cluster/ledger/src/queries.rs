@@ -42,7 +42,7 @@ leader_rpc!(ListHosts, "ledger.hosts", Monitors, Vec<Host>);
 impl Query for ListHosts {
     fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Vec<Host>> {
         let hosts = ledger.hosts();
-        Ok(hosts.iter().map(|host| Host { name: hosts.label_of(host.id), ..host.clone() }).collect())
+        Ok(hosts.iter().map(|host| hosts.labelled(host)).collect())
     }
 }
 
@@ -101,7 +101,8 @@ pub fn host_meant(ledger: &Ledger, peer: Principal, name: Option<&str>) -> Resul
     Ok(match name {
         Some(name) if !peer.sees_all_hosts() => {
             let own = ledger.hosts().name_of(peer.host());
-            ensure!(name == own, Denied, "host {own} may list only its own snapshots");
+            let is_own = name == own || name == ledger.hosts().name_in_records_of(peer.host());
+            ensure!(is_own, Denied, "host {own} may list only its own snapshots");
             Some(peer.host())
         }
         Some(name) => Some(ledger.hosts().id_of(name)?),

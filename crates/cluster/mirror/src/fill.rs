@@ -10,12 +10,9 @@ use bytes::Bytes;
 use cairn_core::{
     Entry, HostId, IdRange, Level, ObjectId, ObjectKind, ObjectRef, Result, SnapshotId, ensure,
 };
-use cairn_format::{
-    pack::{Listed, PackBuilder, TARGET_BYTES, decode_header},
-    snapshot::SnapshotRecord,
-};
+use cairn_format::pack::{Listed, PackBuilder, TARGET_BYTES, decode_header};
 use cairn_ledger::{
-    Adoption, Batch, Command, Lease, Recovery, Remnant, Role, Scope, WriterPacks,
+    Adoption, Batch, Command, Lease, MirroredSnapshot, Recovery, Remnant, Role, Scope, WriterPacks,
     keeping::GetRetention,
     queries::{GetMirroring, GetRecovery, ListHosts},
     team::{GetLock, ListOperators},
@@ -105,10 +102,8 @@ async fn go_on(
     }
     let mut parts = site.rows::<SnapshotRow>(&manifest.snapshots);
     while let Some(rows) = parts.try_next().await? {
-        let output = open_writer(cluster).await?;
-        let snapshots = copy_records(&output, rows).await?;
-        filled.snapshots += snapshots.len() as u64;
-        commit(&output, Adoption { batch: Batch::default(), snapshots, first, next: Some(first) }).await?;
+        filled.snapshots += rows.len() as u64;
+        copy_records(cluster, rows, first, Some(first)).await?;
         show(*filled);
     }
     let last = Adoption { batch: Batch::default(), snapshots: Vec::new(), first, next: None };
@@ -160,10 +155,7 @@ async fn take_the_rest(
     while let Some(mut rows) = parts.try_next().await? {
         // The ledger passes over those that it has forgotten.
         rows.retain(|row| !before.contains(&row.record.id()));
-        let output = open_writer(cluster).await?;
-        let snapshots = copy_records(&output, rows).await?;
-        commit(&output, Adoption { batch: Batch::default(), snapshots, first: ObjectId(0), next: None })
-            .await?;
+        copy_records(cluster, rows, ObjectId(0), None).await?;
     }
     filled.snapshots = listed().await?.difference(&before).count() as u64;
     Ok(())
@@ -207,16 +199,27 @@ pub(crate) async fn protections_lacked(
     Ok(remnant.protections_beyond(&hosts, &operators, &lock, &retention, &series))
 }
 
+/// `first` and `next` are those of an [`Adoption`], which stands in below level 5. It has no place for a row's host, and lists
+/// forgotten snapshots again.
 async fn copy_records(
-    output: &ObjectWriter,
+    cluster: &Cluster,
     rows: Vec<SnapshotRow>,
-) -> Result<Vec<(SnapshotRecord, ObjectRef, u64)>> {
-    let store = async |SnapshotRow { record, bytes, .. }| {
+    first: ObjectId,
+    next: Option<ObjectId>,
+) -> Result<()> {
+    let output = open_writer(cluster).await?;
+    let store = async |SnapshotRow { record, host, bytes, forgotten }| {
         let stored = Bytes::from(record.encode());
         let object = output.put(ObjectKind::SnapshotRecord, stored.len(), |_| vec![stored.clone()]).await?;
-        Ok((record, object, bytes))
+        Result::<_>::Ok(MirroredSnapshot { record, object, bytes, host, forgotten })
     };
-    stream::iter(rows).map(store).buffered(RECORDS_AT_ONCE).try_collect().await
+    let snapshots: Vec<_> = stream::iter(rows).map(store).buffered(RECORDS_AT_ONCE).try_collect().await?;
+    if cluster.ledger.refresh_map().await?.level >= Level::FIFTH {
+        return end_step(&output, Command::FillSnapshots { writer: output.lease().writer(), snapshots })
+            .await;
+    }
+    let snapshots = snapshots.into_iter().map(|it| (it.record, it.object, it.bytes)).collect();
+    commit(&output, Adoption { batch: Batch::default(), snapshots, first, next }).await
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -284,8 +287,12 @@ async fn open_writer(cluster: &Cluster) -> Result<ObjectWriter> {
 }
 
 async fn commit(output: &ObjectWriter, adoption: Adoption) -> Result<()> {
+    end_step(output, Command::Fill { writer: output.lease().writer(), adoption }).await
+}
+
+async fn end_step(output: &ObjectWriter, command: Command) -> Result<()> {
     let lease = output.lease();
-    lease.ledger().submit(Command::Fill { writer: lease.writer(), adoption }).await?;
+    lease.ledger().submit(command).await?;
     lease.ledger().env().step("mirror.filled").await;
     lease.close().await
 }

@@ -22,7 +22,7 @@ use cairn_ledger::{ClusterMap, Command, Ledger, LedgerClient, Milestone, NodeSpe
 use cairn_ledger_service::{self as service, LedgerService};
 use cairn_mirror::{Buckets, push::Pusher};
 use cairn_reader::Cluster;
-use cairn_recovery::{ForgottenNote, Witness};
+use cairn_recovery::{ForgottenNote, RosterNote, Witness};
 pub use cairn_store::DiskFolder;
 use cairn_store::{Objects, Redundancy, Store, messages::Read};
 use cairn_upkeep::salvage;
@@ -37,6 +37,7 @@ pub const STORE_FOLDER: &str = "store";
 pub const INDEX_FOLDER: &str = "index";
 pub const MARKS_FOLDER: &str = "marks";
 pub const FORGOTTEN_FOLDER: &str = "forgotten";
+pub const HOSTS_FOLDER: &str = "hosts";
 
 /// How long to wait after the ledger couldn't be told of this node.
 const REGISTER_PAUSE: Duration = Duration::from_secs(10);
@@ -176,7 +177,8 @@ impl Node {
 
         self.ledger_service.replayed().await;
         let forgotten = ForgottenNote::load(env, watched(FORGOTTEN_FOLDER).await?).await;
-        self.witness.note_loaded(store.disks().clone(), forgotten.clone());
+        let roster = RosterNote::load(env, watched(HOSTS_FOLDER).await?).await;
+        self.witness.note_loaded(store.disks().clone(), forgotten.clone(), roster.clone());
 
         self.caught_up().await;
         Collector::start(cluster.clone(), replica.clone(), watched(MARKS_FOLDER).await?, &mut routes).await?;
@@ -195,6 +197,7 @@ impl Node {
             env.spawn(consolidator.run()),
             env.spawn(store.run()),
             env.spawn(forgotten.follow(env.clone(), replica.clone())),
+            env.spawn(roster.follow(env.clone(), replica.clone())),
             env.spawn(salvage::run(objects.clone(), replica.clone(), ledger.clone())),
         ];
         assert!(self.other_routes.set(routes.into()).is_ok(), "a node runs once");

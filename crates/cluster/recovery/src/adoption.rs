@@ -44,10 +44,10 @@ enum Find {
 }
 
 /// Finishes the adoption, if one is under way. The figures are of this call alone. `size_of` gives the
-/// size of a snapshot's files, which only a key reveals.
+/// size of a snapshot's files, which only a key reveals, or `None` if the record doesn't open.
 pub async fn adopt(
     cluster: &Cluster,
-    size_of: impl Fn(&SnapshotRecord) -> u64,
+    size_of: impl Fn(&SnapshotRecord) -> Option<u64>,
     mut show: impl FnMut(Adopted),
 ) -> Result<Adopted> {
     let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
@@ -72,11 +72,14 @@ pub async fn adopt(
                     packs.push(object);
                     entries.extend(listed);
                 }
-                Find::Snapshot(record) => {
-                    record_bytes += record.sealed.len();
-                    let bytes = size_of(&record);
-                    snapshots.push((record, object, bytes));
-                }
+                Find::Snapshot(record) => match size_of(&record) {
+                    // The ledger believes what a record says of its host, and any host can store a record that it never commits.
+                    None if record.owner().is_some() => adopted.unreadable += 1,
+                    bytes => {
+                        record_bytes += record.sealed.len();
+                        snapshots.push((record, object, bytes.unwrap_or(0)));
+                    }
+                },
                 Find::Unreadable => adopted.unreadable += 1,
             }
         }

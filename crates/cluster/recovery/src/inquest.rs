@@ -27,6 +27,7 @@ use tokio::time::sleep;
 use super::{
     clashes,
     forgotten::{Forgotten, ForgottenNote},
+    roster::{Roster, RosterNote},
 };
 
 /// About 120 KiB of headers.
@@ -68,6 +69,8 @@ pub(super) struct Testimony {
     #[serde(default)]
     pub with_tail: Option<(Remnant, Inventory)>,
     #[serde(default)]
+    pub roster: Option<Roster>,
+    #[serde(default)]
     pub milestone: Option<Milestone>,
     #[serde(default)]
     pub forgotten: Forgotten,
@@ -108,6 +111,7 @@ pub struct Witness {
     service: Arc<LedgerService>,
     disks: OnceLock<Arc<Disks>>,
     forgotten: OnceLock<Arc<ForgottenNote>>,
+    roster: OnceLock<Arc<RosterNote>>,
 }
 
 impl Witness {
@@ -118,8 +122,14 @@ impl Witness {
         service: Arc<LedgerService>,
         router: &mut Router,
     ) -> Arc<Self> {
-        let witness =
-            Arc::new(Self { spec, replica, service, disks: OnceLock::new(), forgotten: OnceLock::new() });
+        let witness = Arc::new(Self {
+            spec,
+            replica,
+            service,
+            disks: OnceLock::new(),
+            forgotten: OnceLock::new(),
+            roster: OnceLock::new(),
+        });
         router.on(&witness, Self::examine);
         router.on(&witness, async |witness: Arc<Self>, _, ListShards { first, count }| {
             let loaded = || {
@@ -160,7 +170,8 @@ impl Witness {
     }
 
     /// Call it once the replica too has all that the node's disk can give it.
-    pub fn note_loaded(&self, disks: Arc<Disks>, forgotten: Arc<ForgottenNote>) {
+    pub fn note_loaded(&self, disks: Arc<Disks>, forgotten: Arc<ForgottenNote>, roster: Arc<RosterNote>) {
+        self.roster.get_or_init(|| roster);
         self.forgotten.get_or_init(|| forgotten);
         self.disks.get_or_init(|| disks);
     }
@@ -188,6 +199,7 @@ impl Witness {
             node: self.replica.node(),
             spec: self.spec.clone(),
             remnant,
+            roster: self.roster.get().and_then(|note| note.beyond(&ledger)),
             holdings,
             with_tail,
             milestone,

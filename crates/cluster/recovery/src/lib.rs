@@ -10,10 +10,12 @@ mod handover;
 mod holding;
 mod inquest;
 mod plan;
+mod roster;
 mod takeover;
 
 pub use adoption::{Adopted, adopt};
 pub use forgotten::ForgottenNote;
 pub use inquest::{Inquest, Witness};
 pub use plan::Plan;
+pub use roster::RosterNote;
 pub use takeover::take_over;

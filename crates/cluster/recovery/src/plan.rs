@@ -148,6 +148,7 @@ impl Plan {
         let listed_snapshots = newest.map(|_| inventory.snapshots.len() as u64);
         let mut ledger = Ledger::succeeding(remnant, &inventory, last_writer)?;
         inquest.others.iter().for_each(|(other, inventory)| ledger.inherit(other, inventory));
+        inquest.add_noted_hosts(&mut ledger);
         let may_lack_protections = inquest.lacks_commits();
         if may_lack_protections {
             ledger.hold_everything(inquest.time);

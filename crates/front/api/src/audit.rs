@@ -92,6 +92,7 @@ fn host_of(event: &Event) -> Option<&String> {
 fn concerns(event: &Event, host: &String, id: Option<HostId>) -> bool {
     match &event.command {
         Command::AddHosts(names) => names.contains(host),
+        Command::EnrolHosts(hosts) => hosts.iter().any(|new| new.name == *host),
         Command::AddOperator(spec) => id.is_some_and(|id| spec.role == OperatorRole::Restore(id)),
         // The admin's search or check names no host, and may have read any.
         command => host_of(event).map_or(matches!(command, Command::Open { .. }), |named| named == host),
@@ -116,6 +117,10 @@ fn describe(event: &Event, map: &ClusterMap) -> (String, Vec<String>) {
         Command::SetDailyFloor(days) => ("policy set", vec![format!("--daily-floor {days}")]),
         Command::DeclareGone(nodes) => ("declare nodes gone", nodes.iter().flat_map(node).collect()),
         Command::AddHosts(names) => ("host add", names.clone()),
+        Command::EnrolHosts(hosts) => {
+            let action = if event.command.rotates() { "host rotate" } else { "host add" };
+            (action, hosts.iter().map(|host| host.name.clone()).collect())
+        }
         Command::RevokeHost(name) => ("host revoke", vec![name.clone()]),
         Command::RemoveHost(_) => ("host remove", ids()),
         Command::SetQuota { host, bytes } => {

@@ -3,14 +3,15 @@
 use std::collections::HashMap;
 
 use cairn_core::{HostId, Result};
-use cairn_credentials::Connection;
+use cairn_credentials::{Connection, credential::Credential};
 use cairn_env::Access;
-use cairn_ledger::{Snapshot, queries::ListHosts};
+use cairn_format::keys::Keyring;
+use cairn_ledger::{Host, Snapshot, queries::ListHosts};
 use cairn_mirror::Mirror;
 
 /// It is empty for a host, which sees only its own snapshots.
 #[derive(Default)]
-pub struct HostLabels(HashMap<HostId, String>);
+pub struct HostLabels(HashMap<HostId, Host>);
 
 impl HostLabels {
     pub async fn of_cluster(connection: &Connection) -> Result<Self> {
@@ -18,16 +19,21 @@ impl HostLabels {
             return Ok(Self::default());
         }
         let hosts = connection.ledger()?.ask(ListHosts).await?;
-        Ok(Self(hosts.into_iter().map(|host| (host.id, host.name)).collect()))
+        Ok(Self(hosts.into_iter().map(|host| (host.id, host)).collect()))
     }
 
     pub async fn of_mirror(connection: &Connection, mirror: &Mirror) -> Result<Self> {
         let sees_all = connection.credential()?.may(Access::Monitors);
         let Some(known) = mirror.hosts().await.filter(|_| sees_all) else { return Ok(Self::default()) };
-        Ok(Self(known.hosts.iter().map(|host| (host.id, known.hosts.label_of(host.id))).collect()))
+        Ok(Self(known.hosts.iter().map(|host| (host.id, known.hosts.labelled(host))).collect()))
     }
 
     pub fn of<'a>(&'a self, snapshot: &'a Snapshot) -> &'a str {
-        self.0.get(&snapshot.host).unwrap_or(&snapshot.record.host)
+        self.0.get(&snapshot.host).map_or(&snapshot.record.host, |host| &host.name)
+    }
+
+    /// The keys that `credential` has to a host's notes and jobs' names. If it has none, these open nothing.
+    pub fn keyring_of(&self, credential: &Credential, host: HostId) -> Keyring {
+        credential.keyring_if_any(self.0.get(&host))
     }
 }

@@ -1,16 +1,16 @@
 //! The credential file of a host, an operator or the admin. `docs/formats/credentials.md` describes it.
 
-use std::path::Path;
+use std::{path::Path, sync::OnceLock};
 
 use cairn_core::envelope::Envelope;
 use cairn_core::{Context, Principal, Result, ensure, error, escape_path};
 use cairn_env::{Access, Endpoint, Env, OsRuntime};
 use cairn_format::{
     excerpt::Excerpts,
-    keys::{HostKeys, Key, Keyring},
+    keys::{HostKeys, Key, KeyId, Keyring, Owner},
     snapshot::SnapshotRecord,
 };
-use cairn_ledger::Hosts;
+use cairn_ledger::{Host, Hosts};
 use cairn_net::{Authority, Identity, TcpNetwork};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,9 @@ pub struct Credential {
     checksum: String,
     keys: Keys,
     identity: Identity,
+    /// Making it takes parsing the certificate, and a listing needs it for every snapshot.
+    #[serde(skip)]
+    keyring: OnceLock<Result<Keyring>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -45,7 +48,14 @@ enum Keys {
     Admin(Secret),
     Host {
         fleet: Secret,
+        /// The key that the host writes with.
         own: Secret,
+        /// Which key that is, unless it follows from the name. An absent setting leaves the checksum as it was.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        id: Option<KeyName>,
+        /// The keys that rotations have replaced, oldest first.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        earlier: Vec<EarlierKey>,
     },
     /// For an operator who reads no backup.
     None,
@@ -59,6 +69,36 @@ enum Keys {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Secret(#[serde(with = "hex")] [u8; 32]);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EarlierKey {
+    own: Secret,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    id: Option<KeyName>,
+}
+
+/// A [`KeyId`] as the file has it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeyName {
+    group: u32,
+    issuer: u32,
+    #[serde(with = "hex")]
+    random: [u8; 16],
+}
+
+impl Keys {
+    fn of_host(ring: &Keyring) -> Self {
+        let stored = |keys: &HostKeys| EarlierKey {
+            own: Secret(keys.host.0),
+            id: keys.key_id().map(|KeyId { group, issuer, random }| KeyName { group, issuer, random }),
+        };
+        let mut earlier = Vec::from_iter(ring.all().iter().map(stored));
+        let EarlierKey { own, id } = earlier.pop().expect("every host has a key");
+        Self::Host { fleet: Secret(ring.fleet.0), own, id, earlier }
+    }
+}
 
 /// What only the admin's credential can do.
 pub struct Admin {
@@ -88,6 +128,7 @@ impl Credential {
             checksum: String::new(),
             keys,
             identity,
+            keyring: OnceLock::new(),
         };
         credential.checksum = credential.right_checksum();
         credential
@@ -151,34 +192,70 @@ impl Credential {
         self.nodes.iter().map(Address::endpoint).collect()
     }
 
-    /// The keys to a host's backups. The admin has everyone's, and a host only its own.
-    pub fn keys_of(&self, host: &str) -> Result<HostKeys> {
-        match &self.keys {
-            Keys::Admin(secret) => Ok(HostKeys::derive(&Key(secret.0), host)),
-            Keys::Host { fleet, own } if host == self.name => Ok(HostKeys::new(Key(fleet.0), Key(own.0))),
-            Keys::Folder { fleet, .. } if host == self.name => Ok(HostKeys::for_excerpts(Key(fleet.0))),
-            _ => Err(error!(Denied, "{} has no key to the backups of {host:?}", self.owner())),
-        }
-    }
-
-    /// The keys of this credential's own host.
+    /// The keys of the host that this credential backs up as, or restores for.
     pub fn keyring(&self) -> Result<Keyring> {
-        self.keys_of(&self.name).map(Keyring::from)
+        self.keyring.get_or_init(|| self.read_keyring()).clone()
     }
 
-    /// The keys that `record` was sealed with.
+    fn read_keyring(&self) -> Result<Keyring> {
+        let (fleet, all) = match &self.keys {
+            Keys::Admin(secret) => return Ok(HostKeys::derive(&Key(secret.0), &self.name).into()),
+            Keys::Folder { fleet, .. } => return Ok(HostKeys::for_excerpts(Key(fleet.0)).into()),
+            Keys::None => return Err(error!(Denied, "{} has no key to any backup", self.owner())),
+            &Keys::Host { fleet, own, id, ref earlier } => {
+                (fleet, [earlier, &[EarlierKey { own, id }][..]].concat())
+            }
+        };
+        let principal = self.principal()?;
+        let credential = if let Principal::Host { credential, .. } = principal { credential } else { 0 };
+        let id_of = |key: &EarlierKey| {
+            key.id.map(|KeyName { group, issuer, random }| KeyId { group, issuer, random })
+        };
+        Ok(Keyring::new(all.iter().map(|key| HostKeys {
+            fleet: Key(fleet.0),
+            host: Key(key.own.0),
+            naming: Key(all[0].own.0),
+            owner: Some(Owner {
+                host: principal.host(),
+                credential,
+                enrolment: id_of(&all[0]),
+                key: id_of(key),
+            }),
+        })))
+    }
+
+    /// The keys that `record` was sealed with. The admin has everyone's, and a host only its own.
     pub fn keys_for(&self, record: &SnapshotRecord) -> Result<HostKeys> {
-        self.keys_of(&record.host)
+        if let Keys::Admin(secret) = &self.keys {
+            return Ok(HostKeys::derive_for(&Key(secret.0), &record.host, record.owner()));
+        }
+        self.check_has_keys_of(Some(&record.host))?;
+        let (keys, wanted) = (self.keyring()?.for_record(record), record.owner().and_then(|owner| owner.key));
+        ensure!(
+            keys.key_id() == wanted || keys.is_for_excerpts(),
+            Denied,
+            "snapshot {} was made with a key that this credential lacks, as after `cairn host rotate`; ask the admin for a \
+             new credential",
+            record.id()
+        );
+        Ok(keys)
     }
 
     /// Refuses a credential that can't read the backups of `host`, or of its own host.
     pub fn check_has_keys_of(&self, host: Option<&str>) -> Result<()> {
-        self.keys_of(host.unwrap_or(&self.name)).map(drop)
+        let host = host.unwrap_or(&self.name);
+        let has_keys = matches!(self.keys, Keys::Admin(_)) || self.has_keys() && host == self.name;
+        ensure!(has_keys, Denied, "{} has no key to the backups of {host:?}", self.owner());
+        Ok(())
     }
 
     /// For listings, which show what is in the clear to an operator who has no keys. What this gives then opens nothing.
-    pub fn keys_if_any(&self, host: &str) -> HostKeys {
-        self.keys_of(host).unwrap_or(HostKeys::for_excerpts(Key([0; 32])))
+    /// `host` is the ledger's entry, which only the admin needs.
+    pub fn keyring_if_any(&self, host: Option<&Host>) -> Keyring {
+        match (&self.keys, host) {
+            (Keys::Admin(secret), Some(host)) => keyring_of(&Key(secret.0), host),
+            _ => self.keyring().unwrap_or_else(|_| HostKeys::for_excerpts(Key([0; 32])).into()),
+        }
     }
 
     pub fn has_keys(&self) -> bool {
@@ -228,11 +305,15 @@ impl Credential {
 }
 
 impl Admin {
-    /// The credential of a host that the ledger has enrolled as `principal`.
-    pub fn enrol(&self, name: &str, principal: Principal, nodes: Vec<Address>) -> Credential {
-        let HostKeys { fleet, host, .. } = HostKeys::derive(&self.key, name);
-        let keys = Keys::Host { fleet: Secret(fleet.0), own: Secret(host.0) };
-        Credential::new(name, nodes, keys, self.authority.issue(principal))
+    /// All the keys of a host that the ledger lists.
+    pub fn keyring_of(&self, host: &Host) -> Keyring {
+        keyring_of(&self.key, host)
+    }
+
+    /// The credential of a host that the ledger has enrolled.
+    pub fn enrol(&self, host: &Host, nodes: Vec<Address>) -> Credential {
+        let identity = self.authority.issue(Principal::Host { id: host.id, credential: host.credential });
+        Credential::new(host.name_in_records(), nodes, Keys::of_host(&self.keyring_of(host)), identity)
     }
 
     /// The credential of an operator. It gets the keys to `excerpts` if there are any, or else to `host`, or else none.
@@ -240,20 +321,29 @@ impl Admin {
         &self,
         name: &str,
         principal: Principal,
-        host: Option<&str>,
+        host: Option<&Host>,
         excerpts: Option<&Excerpts>,
         nodes: Vec<Address>,
     ) -> Credential {
-        let keys = match (host.map(|host| HostKeys::derive(&self.key, host)), excerpts) {
+        let keys = match (host.map(|host| self.keyring_of(host)), excerpts) {
             (None, _) => Keys::None,
-            (Some(keys), None) => Keys::Host { fleet: Secret(keys.fleet.0), own: Secret(keys.host.0) },
-            (Some(keys), Some(parts)) => {
-                Keys::Folder { fleet: Secret(keys.fleet.0), excerpts: EXCERPTS.encode(parts) }
+            (Some(ring), None) => Keys::of_host(&ring),
+            (Some(ring), Some(parts)) => {
+                Keys::Folder { fleet: Secret(ring.fleet.0), excerpts: EXCERPTS.encode(parts) }
             }
         };
-        let credential = Credential::new(host.unwrap_or(name), nodes, keys, self.authority.issue(principal));
-        Credential { operator: Some(name.into()), ..credential }
+        let of = host.map_or(name, Host::name_in_records);
+        Credential {
+            operator: Some(name.into()),
+            ..Credential::new(of, nodes, keys, self.authority.issue(principal))
+        }
     }
+}
+
+fn keyring_of(admin_key: &Key, host: &Host) -> Keyring {
+    Keyring::new(
+        host.owners().map(|owner| HostKeys::derive_for(admin_key, host.name_in_records(), Some(owner))),
+    )
 }
 
 /// Call it before writing a credential to `file`. Nothing could replace the admin's.

@@ -15,7 +15,10 @@ use cairn_backup::{
 use cairn_client::{Cluster, passes};
 use cairn_core::{Context as _, Error, Result, ensure, error};
 use cairn_env::Env;
-use cairn_format::{keys::HostKeys, series::Doubt};
+use cairn_format::{
+    keys::{HostKeys, Keyring},
+    series::Doubt,
+};
 use cairn_ledger::LedgerClient;
 use parking_lot::Mutex;
 use rustix::{
@@ -39,7 +42,7 @@ const CRON_CLOSES: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 pub struct KnownSeries(Mutex<Option<(Vec<Vec<u8>>, Series)>>);
 
 impl KnownSeries {
-    async fn find(&self, job: &Job, ledger: &LedgerClient, keys: &HostKeys) -> Result<Series> {
+    async fn find(&self, job: &Job, ledger: &LedgerClient, keys: &Keyring) -> Result<Series> {
         let known = self.0.lock().clone().filter(|(paths, _)| *paths == job.paths);
         match known {
             Some((_, series)) => Ok(series),
@@ -66,7 +69,7 @@ pub fn of_source(run: &Run<'_>, env: &Env, keys: &HostKeys, source: &Source) -> 
 }
 
 /// The series that the job's snapshot will belong to.
-pub async fn series_of(run: &Run<'_>, job: &Job, ledger: &LedgerClient, keys: &HostKeys) -> Result<Series> {
+pub async fn series_of(run: &Run<'_>, job: &Job, ledger: &LedgerClient, keys: &Keyring) -> Result<Series> {
     let mut series = run.series.find(job, ledger, keys).await?;
     series.admit(job, ledger.env().random());
     run.series.set(job, &series);

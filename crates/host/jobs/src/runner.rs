@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc};
 use cairn_backup::{Source, StandIns};
 use cairn_core::{Error, ErrorCode, Result, ensure, error};
 use cairn_credentials::Connection;
-use cairn_format::keys::HostKeys;
+use cairn_format::keys::Keyring;
 use cairn_volumes::{Plan, Snapshots};
 use futures::{
     FutureExt,
@@ -49,7 +49,7 @@ pub struct Runner<'a> {
 
 impl Runner<'_> {
     /// It fails unless the credential may back up.
-    pub fn keys(&self) -> Result<HostKeys> {
+    pub fn keys(&self) -> Result<Keyring> {
         let credential = self.connection.credential()?;
         credential.require(cairn_env::Access::Writers)?;
         ensure!(
@@ -57,7 +57,7 @@ impl Runner<'_> {
             Denied,
             "the admin's credential can't back up; make a host's with `cairn host add NAME --out FILE`"
         );
-        credential.keys_of(credential.name())
+        credential.keyring()
     }
 
     /// Makes the backup of a job that has no hooks and no snapshots of volumes. `stop` gives the reason, if it must end early.

@@ -145,7 +145,7 @@ impl<'a> Run<'a> {
         }
         let request = Request {
             trusted_devices: self.trusted_devices(&source),
-            keys,
+            keys: *keys,
             source,
             job,
             series,

@@ -6,6 +6,7 @@ mod collection;
 mod cut_off;
 mod going_back;
 mod health;
+mod hosts;
 mod keeping;
 mod levels;
 mod lock;

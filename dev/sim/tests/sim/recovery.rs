@@ -74,8 +74,8 @@ async fn lose_and_recover(world: World) -> Result<usize> {
     plan.carry_out(&env).await?;
     left.iter().for_each(|machine| cluster.restart(machine.id));
     let admin = Cluster::connect(env, inquest.endpoints());
-    let _interrupted = timeout(dice.up_to(SECOND), adopt(&admin, |_| 0, drop)).await;
-    adopt(&admin, |_| 0, drop).await?;
+    let _interrupted = timeout(dice.up_to(SECOND), adopt(&admin, |_| Some(0), drop)).await;
+    adopt(&admin, |_| Some(0), drop).await?;
     assert!(cluster.ledger().lineage().has_inherited(last_writer), "a writer's number may recur");
 
     let promised = promised.lock().clone();

@@ -119,7 +119,9 @@ fn returning_voters_bring_back_the_quota_and_revocation_of_a_host_that_was_recal
         let ledger = cluster.ledger();
         let [web, stolen] = ["web", "stolen"].map(|name| ledger.hosts().named(name).unwrap());
         assert_eq!((web.quota, web.revoked, stolen.revoked), (Some(1 << 30), false, true));
-        assert_eq!(Vec::from_iter(ledger.operators().iter().map(|it| it.revoked)), [true]);
+        // The host has kept its number, so its credential and its operator's still count.
+        assert_eq!(role, OperatorRole::Restore(web.id));
+        assert_eq!(Vec::from_iter(ledger.operators().iter().map(|it| it.revoked)), [false]);
     });
 }
 

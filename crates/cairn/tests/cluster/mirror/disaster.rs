@@ -123,6 +123,9 @@ fn every_mirrored_snapshot_outlives_killed_pushes_a_failing_s3_and_all_nodes() -
         fs::write(&host.config, moved.to_string())?;
     }
     assert!(stolen.run(&["snapshots"])?.stderr.contains("revoked"));
+    for forgotten in crate::hosts::ids(&new_admin, &["undelete", "--list"])? {
+        new_admin.run(&["undelete", &forgotten])?.ok()?;
+    }
     let expect_whole =
         || mirrored.iter().try_for_each(|id| made[id].2.expect_same(&made[id].0.restored(id, &made[id].1)?));
     expect_whole()?;

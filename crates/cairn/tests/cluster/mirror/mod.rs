@@ -7,7 +7,7 @@ mod forgeries;
 mod keeping;
 mod rules;
 mod s3;
-mod successors;
+pub mod successors;
 mod watching;
 
 use std::{
@@ -25,11 +25,11 @@ use serde_json::Value;
 
 use crate::{client_crashes::source, text};
 
-fn in_folder(cluster: &LocalCluster) -> (PathBuf, String) {
+pub fn in_folder(cluster: &LocalCluster) -> (PathBuf, String) {
     (cluster.path("mirror"), format!("file://{}", text(&cluster.path("mirror"))))
 }
 
-fn push(admin: &Client, url: &str, options: &[&str]) -> Result<Value> {
+pub fn push(admin: &Client, url: &str, options: &[&str]) -> Result<Value> {
     admin.json(&[&["mirror", "push", url], options].concat())
 }
 
@@ -37,7 +37,7 @@ fn figure(report: &Value, name: &str) -> u64 {
     report[name].as_u64().unwrap_or_else(|| panic!("{report} has no {name}"))
 }
 
-fn listed(client: &Client, url: &str) -> Result<Vec<String>> {
+pub fn listed(client: &Client, url: &str) -> Result<Vec<String>> {
     let listed = client.json(&["snapshots", "--mirror", url])?;
     Ok(listed.as_array().unwrap().iter().map(|snapshot| snapshot["id"].as_str().unwrap().into()).collect())
 }

@@ -11,7 +11,7 @@ use cairn_lab::{
 use super::{files_in, in_folder, listed, push};
 use crate::{client_crashes::source, text};
 
-fn made_for(url: &str, admin: &Client) -> Result<LocalCluster> {
+pub fn made_for(url: &str, admin: &Client) -> Result<LocalCluster> {
     let options = ["--mirror", url, "--config", text(&admin.config)].map(String::from).into();
     crate::start(ClusterSpec { options, ..ClusterSpec::nodes(1) })
 }
@@ -48,6 +48,7 @@ fn a_fill_takes_what_it_lacks_from_a_pack_that_a_push_once_missed() -> Result<()
     fs::rename(&away, &pack)?;
     let new = made_for(&url, admin)?;
     new.admin().run(&["mirror", "fill", &url])?.ok()?;
+    new.admin().run(&["undelete", &snapshot])?.ok()?;
     Manifest::of(&files)?.expect_same(&new.admin().restored(&snapshot, &files)?)
 }
 
@@ -323,20 +324,34 @@ fn a_fill_goes_on_beside_pushes() -> Result<()> {
 }
 
 #[test]
-fn a_fill_names_the_hosts_that_forgotten_snapshots_put_over_their_quota() -> Result<()> {
+fn a_fill_puts_forgotten_snapshots_in_the_trash_and_excuses_them_from_the_quota_until_they_have_gone()
+-> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
-    let (admin, (_, url)) = (cluster.admin(), in_folder(&cluster));
-    let snapshot = cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
-    cluster.host("db")?;
+    let (admin, web, (_, url), files) =
+        (cluster.admin(), cluster.host("web")?, in_folder(&cluster), cluster.path("files"));
+    let night = |host: &Client, number| {
+        cairn_lab::fleet::write(&files.join("data"), &cairn_lab::fleet::noise(number, 1_000_000))?;
+        host.snapshot(&files)
+    };
+    let ids = (0..4).map(|number| night(&web, number)).collect::<Result<Vec<_>>>()?;
     push(admin, &url, &[])?;
-    admin.run(&["forget", &snapshot])?.ok()?;
-    admin.run(&["gc", "--purge"])?.ok()?;
-    for host in ["web", "db"] {
-        admin.run(&["host", "set", host, "--quota", "100KB"])?.ok()?;
-    }
+    admin.run(&["forget", &ids[1], &ids[2], &ids[3]])?.ok()?;
+    admin.run(&["host", "set", "web", "--quota", "2500KB"])?.ok()?;
     push(admin, &url, &[])?;
+
     let new = made_for(&url, admin)?;
-    assert_eq!(new.admin().json(&["mirror", "fill", &url])?["over_quota"], serde_json::json!(["web"]));
+    let report = new.admin().json(&["mirror", "fill", &url])?;
+    assert_eq!((&report["over_quota"], &report["forgotten"]), (&serde_json::json!([]), &3.into()));
+    let web = new.admin().add_host("web")?;
+    assert_eq!(crate::hosts::ids(&web, &["snapshots"])?, ids[..1]);
+    new.admin().run(&["undelete", &ids[3]])?.ok()?;
+    web.expect_restores(&ids[3], &files)?;
+    new.admin().run(&["forget", &ids[3]])?.ok()?;
+    night(&web, 4)?;
+
+    new.admin().run(&["gc", "--purge"])?.ok()?;
+    let refusal = night(&web, 5).unwrap_err();
+    assert!(format!("{refusal:?}").contains("quota"), "{refusal:?}");
     Ok(())
 }
 

@@ -7,7 +7,7 @@ use cairn_client::{Cluster, Offer, Options, Session};
 use cairn_env::{Endpoint, Env, OsRuntime};
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
-    keys::{HostKeys, Key},
+    keys::HostKeys,
     snapshot::Details,
     tree::{Content, DirectoryBuilder, Entry, Kind, Time},
 };
@@ -24,10 +24,8 @@ pub struct Rogue {
 impl Rogue {
     pub fn new(host: &Client) -> Result<Self> {
         let credential: toml::Table = std::fs::read_to_string(&host.config)?.parse()?;
-        let key = |name| -> Result<Key> {
-            Ok(Key(hex::FromHex::from_hex(credential["keys"]["host"][name].as_str().unwrap_or_default())?))
-        };
-        Ok(Self { keys: HostKeys::new(key("fleet")?, key("own")?), credential, chunks: Vec::new() })
+        let keys = *cairn_credentials::credential::Credential::load(&host.config)?.keyring()?;
+        Ok(Self { keys, credential, chunks: Vec::new() })
     }
 
     /// A listing of the entries as given, valid or not.

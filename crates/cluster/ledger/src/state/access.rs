@@ -53,10 +53,12 @@ impl Command {
             Self::Init { .. }
             | Self::AddOperator(_)
             | Self::AddHosts(_)
+            | Self::EnrolHosts(_)
             | Self::InviteNode(_)
             | Self::Verified { .. }
             | Self::ScheduleMirror(_)
             | Self::Fill { .. }
+            | Self::FillSnapshots { .. }
             | Self::Inherit(_)
             | Self::Adopt { .. }
             | Self::DeclareGone(_)
@@ -112,7 +114,11 @@ impl Command {
         if by.is_trusted()
             && !matches!(
                 self,
-                Self::Adopt { .. } | Self::EndRecovery | Self::ScheduleMirror(_) | Self::Fill { .. }
+                Self::Adopt { .. }
+                    | Self::EndRecovery
+                    | Self::ScheduleMirror(_)
+                    | Self::Fill { .. }
+                    | Self::FillSnapshots { .. }
             )
         {
             return Ok(());

@@ -169,7 +169,11 @@ impl Ledger {
                 (read, Vec::from_iter(self.snapshots.get_kept(snapshot).map(|kept| (kept.host, snapshot))))
             }
             // These are steps of a longer job, and large.
-            Command::Adopt { .. } | Command::Fill { .. } | Command::Inherit(_) | Command::Verified { .. } => {
+            Command::Adopt { .. }
+            | Command::Fill { .. }
+            | Command::FillSnapshots { .. }
+            | Command::Inherit(_)
+            | Command::Verified { .. } => {
                 return Vec::new();
             }
             _ => {

@@ -104,6 +104,7 @@ impl Ledger {
             Stale,
             "a pack was lost since the mark, and may have held the only copy outside the victims"
         );
+        let charged_before = self.charges.of_hosts_with_allowance();
         let mut retired = &self.packs.condemn(PackSet::new()) - &marked.spared;
         // A victim may have been rejected since it was chosen.
         for pack in self.kept_locks.rejections.clone().keys() {
@@ -135,6 +136,7 @@ impl Ledger {
         }
         self.snapshots.bounds.note_retired(&self.packs, &retired, survivors);
         self.charges.note_retirement();
+        self.shrink_fill_allowances(charged_before);
         self.collection = None;
         self.last_collected = Some(time);
         (self.last_retirement, self.last_removal) = (self.position, self.position);

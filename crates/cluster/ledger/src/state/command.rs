@@ -336,6 +336,13 @@ pub enum Command {
     DeclareGone(Vec<NodeId>),
     /// From level 5. A node that was declared gone has returned.
     CountAgain(NodeId),
+    /// From level 5. Enrols new hosts, and prepares another credential for known ones.
+    EnrolHosts(Vec<super::NewHost>),
+    /// From level 5. The snapshots of a fill, each with its host and whether it was forgotten.
+    FillSnapshots {
+        writer: WriterId,
+        snapshots: Vec<super::MirroredSnapshot>,
+    },
 }
 
 impl Command {

@@ -67,6 +67,9 @@ impl Ledger {
     pub(super) fn take_back_removal(&mut self, id: HostId) {
         if let Some(host) = self.hosts.get_mut(id).filter(|host| host.is_removed) {
             host.is_removed = false;
+            if self.level() >= Level::FIFTH {
+                self.hosts.give_name(id);
+            }
             self.set_rules(Scope::Host(id), Some(Rules::default())).expect("the host is known");
         }
     }
@@ -81,7 +84,9 @@ impl Ledger {
                 self.hosts.free_name(name);
                 self.operators.revoke_restorers_of(id);
                 self.drop_rules_of(id);
-                self.hosts.former_hosts.entry(name.clone()).or_default().insert(id, self.last_writer);
+                if self.level() < Level::FIFTH {
+                    self.hosts.former_hosts.entry(name.clone()).or_default().insert(id, self.last_writer);
+                }
                 // A hold was put on the name.
                 let newcomer = self.hosts.enrol(name.clone()).0;
                 let holds =
@@ -96,7 +101,11 @@ impl Ledger {
 
     /// The host of a snapshot from before a recovery or a fill. Its name may have gone to another host since.
     pub(super) fn recall_host(&mut self, record: &SnapshotRecord) -> Option<HostId> {
-        self.hosts.former_host_of(record).or_else(|| self.hosts.recall(record))
+        let former = self.hosts.former_host_of(record);
+        if self.level() < Level::FIFTH {
+            return former.or_else(|| self.hosts.recall(record));
+        }
+        former.filter(|_| record.owner().is_none()).or_else(|| self.hosts.recall_enrolment(record))
     }
 
     /// Below level 4 a newcomer took over the id of a removed host, and only the audit record shows that. These are the
@@ -148,17 +157,23 @@ impl Ledger {
         }
     }
 
-    /// A host's key follows from its name, so a newcomer could read whatever a removed host has left.
+    /// Once its name has gone to a newcomer, no command could remove such a host again, or take its removal back.
+    pub(super) fn check_removal_is_complete(&self, name: &str) -> Result<()> {
+        let removed = self.hosts.named(name).filter(|host| host.is_removed);
+        ensure!(
+            removed.is_none_or(|host| self.snapshots.of_host(host.id).next().is_none()),
+            Invalid,
+            "host {name} was removed, but a fill or a recovery has listed its snapshots again, and no `cairn gc` frees \
+             those; choose another name, or first run `cairn host remove {name}` again. If it is the same host, run \
+             `cairn undelete --host {name}` instead"
+        );
+        Ok(())
+    }
+
+    /// Below level 5 a host's key follows from its name, so a newcomer could read whatever a removed host has left.
     pub(super) fn check_names_are_free(&self, names: &[String]) -> Result<()> {
         for host in names.iter().filter_map(|name| self.hosts.named(name)).filter(|host| host.is_removed) {
-            ensure!(
-                self.snapshots.of_host(host.id).next().is_none(),
-                Invalid,
-                "host {0} was removed, but a fill or a recovery has listed its snapshots again, and no `cairn gc` frees \
-                 those; choose another name, or first run `cairn host remove {0}` again. If it is the same host, run \
-                 `cairn undelete --host {0}` instead",
-                host.name
-            );
+            self.check_removal_is_complete(&host.name)?;
             ensure!(
                 self.snapshots.kept().all(|kept| kept.host != host.id),
                 Invalid,

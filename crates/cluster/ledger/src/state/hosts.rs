@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, btree_map::Entry};
 use cairn_core::{Build, HostId, Numbered, Result, Timestamp, check_name, ensure, error};
 use cairn_format::snapshot::SnapshotRecord;
 
-use super::Jobs;
+use super::{Enrolment, Jobs};
 
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Host {
@@ -29,6 +29,28 @@ pub struct Host {
     /// From level 3, whether it may date its snapshots.
     #[serde(default)]
     pub may_import: bool,
+    #[n(11)]
+    pub enrolment: Enrolment,
+}
+
+impl Host {
+    pub fn new(id: HostId, name: String) -> Self {
+        let (credential, revoked, last_success, last_failure, build) = Default::default();
+        let (quota, is_removed, may_import, enrolment) = Default::default();
+        Self {
+            id,
+            name,
+            credential,
+            revoked,
+            last_success,
+            last_failure,
+            build,
+            quota,
+            is_removed,
+            may_import,
+            enrolment,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
@@ -90,6 +112,33 @@ impl Hosts {
         if is_former { format!("{name} (former)") } else { name.into() }
     }
 
+    /// The host under the name to show.
+    pub fn labelled(&self, host: &Host) -> Host {
+        let (mut shown, label) = (host.clone(), self.label_of(host.id));
+        if label != host.name {
+            shown.relabel(label);
+        }
+        shown
+    }
+
+    /// Whether its name still means it.
+    pub(super) fn has_its_name(&self, host: &Host) -> bool {
+        self.by_name.get(&host.name) == Some(&host.id)
+    }
+
+    pub(super) fn list_under_its_name(&mut self, id: HostId) {
+        self.by_name.insert(self.name_of(id).into(), id);
+    }
+
+    /// It can't be named until it is [listed](Self::list_under_its_name).
+    pub(super) fn insert(&mut self, host: Host) {
+        self.hosts.insert(host.id, host);
+    }
+
+    pub(super) fn next_id(&self) -> HostId {
+        HostId(self.hosts.keys().next_back().map_or(0, |last| last.0).max(self.floor) + 1)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Host> {
         self.hosts.values()
     }
@@ -98,7 +147,7 @@ impl Hosts {
         &self.jobs
     }
 
-    pub(super) fn without_jobs(&self) -> Self {
+    pub fn without_jobs(&self) -> Self {
         Self {
             hosts: self.hosts.clone(),
             floor: self.floor,
@@ -161,25 +210,13 @@ impl Hosts {
     /// Adds a removed host that had the name of `holder` before it, unless the id is taken.
     pub(super) fn add_former(&mut self, holder: &Host, id: HostId) -> Option<HostId> {
         let Entry::Vacant(place) = self.hosts.entry(id) else { return None };
-        let (last_success, last_failure, build, quota, may_import) = Default::default();
-        let (name, credential) = (holder.name.clone(), holder.credential);
-        let (revoked, is_removed) = (true, true);
-        place.insert(Host {
-            id,
-            name,
-            credential,
-            revoked,
-            last_success,
-            last_failure,
-            build,
-            quota,
-            is_removed,
-            may_import,
-        });
+        let former = Host::new(id, holder.name.clone());
+        place.insert(Host { credential: holder.credential, revoked: true, is_removed: true, ..former });
         Some(id)
     }
 
-    /// Adds the hosts that only `other` has, and its revocations. Returns the id here of each of its hosts.
+    /// Below level 5, where a name is a host: adds the hosts that only `other` has, and its revocations. Returns the id here of
+    /// each of its hosts.
     pub(super) fn include(&mut self, other: &Self) -> BTreeMap<HostId, HostId> {
         let mut ids = BTreeMap::from([(HostId(0), HostId(0))]);
         for theirs in other.iter() {
@@ -220,7 +257,7 @@ impl Hosts {
         ids
     }
 
-    /// The host of a snapshot from before a recovery, enrolled if it was forgotten. `None` for a bad name.
+    /// Below level 5, the host of a snapshot from before a recovery, enrolled if it was forgotten. `None` for a bad name.
     pub(super) fn recall(&mut self, record: &SnapshotRecord) -> Option<HostId> {
         let name = record.host.as_str();
         if name == Self::ADMIN {
@@ -228,29 +265,21 @@ impl Hosts {
         }
         check_name(name).ok()?;
         let id = self.by_name.get(name).copied().unwrap_or_else(|| self.enrol(name.into()).0);
-        let host = self.get_mut(id)?;
-        host.last_success = host.last_success.max((!record.is_import()).then_some(record.time));
+        self.note_success(id, record);
         Some(id)
     }
 
+    pub(super) fn note_success(&mut self, id: HostId, record: &SnapshotRecord) {
+        if let Some(host) = self.get_mut(id).filter(|_| !record.is_import()) {
+            host.last_success = host.last_success.max(Some(record.time));
+        }
+    }
+
     pub(super) fn enrol(&mut self, name: String) -> (HostId, u32) {
-        let id = *self.by_name.entry(name.clone()).or_insert_with(|| {
-            let id = HostId(self.hosts.keys().next_back().map_or(0, |last| last.0).max(self.floor) + 1);
-            self.hosts.insert(
-                id,
-                Host {
-                    id,
-                    name,
-                    credential: 0,
-                    revoked: false,
-                    last_success: None,
-                    last_failure: None,
-                    build: None,
-                    quota: None,
-                    is_removed: false,
-                    may_import: false,
-                },
-            );
+        let id = self.by_name.get(&name).copied().unwrap_or_else(|| {
+            let id = self.next_id();
+            self.insert(Host::new(id, name));
+            self.list_under_its_name(id);
             id
         });
         let host = self.get_mut(id).expect("every name has its host");

@@ -16,9 +16,9 @@ impl Ledger {
     /// Takes in another copy than the one that this successor was made from. Where the two differ, whichever keeps more,
     /// or lets in fewer, counts. The level must be at least the other's.
     pub fn inherit(&mut self, other: &Remnant, inventory: &Inventory) {
-        let hosts = self.hosts.include(&other.hosts);
+        let hosts = self.include_hosts(&other.hosts);
         if self.level() >= Level::FOURTH {
-            self.inherit_what_level_4_added(other, &hosts);
+            self.inherit_what_level_4_added(other);
         }
         // Rules are found by the jobs' names.
         for jobs in [&inventory.jobs, &other.hosts.jobs] {
@@ -40,21 +40,16 @@ impl Ledger {
         }
     }
 
-    fn inherit_what_level_4_added(&mut self, other: &Remnant, hosts: &BTreeMap<HostId, HostId>) {
+    fn inherit_what_level_4_added(&mut self, other: &Remnant) {
         // Every field is named, so that whoever adds one must decide how it is merged.
         // All of a successor's snapshots wait for its first push, so it needs no list of the undeleted ones.
         let KnownMirrors { by_address: mirrors, last_repacked, undeleted: _ } = &other.known_mirrors;
         let KeptLocks { undeleted: undeleted_locks, rejections } = &other.kept_locks;
-        let (inherited, former_hosts) = (&other.inherited, &other.hosts.former_hosts);
         self.drop_first_hand_knowledge();
         self.known_mirrors.last_repacked = self.known_mirrors.last_repacked.max(*last_repacked);
-        for (&ledger, &position) in inherited.iter().chain([(&other.map.ledger, &other.position)]) {
+        for (&ledger, &position) in other.inherited.iter().chain([(&other.map.ledger, &other.position)]) {
             let known = self.inherited.entry(ledger).or_default();
             *known = position.max(*known);
-        }
-        for (name, former) in former_hosts {
-            let former = former.iter().filter_map(|(id, &last)| Some((*hosts.get(id)?, last)));
-            self.hosts.former_hosts.entry(name.clone()).or_default().extend(former);
         }
         for (url, theirs) in mirrors {
             let own = self.known_mirrors.mirror_mut(url);

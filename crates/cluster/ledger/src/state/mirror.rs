@@ -295,7 +295,7 @@ impl Ledger {
                 matches!(
                     event.command,
                     Command::RevokeHost(_) | Command::RemoveHost(_) | Command::RevokeOperator(_)
-                )
+                ) || event.command.rotates()
             })
     }
 

@@ -69,8 +69,8 @@ pub use self::{
     collection::Collection,
     command::{Command, Proposal},
     decision::{Decision, Layout, SlotMove},
-    enrolments::{Enrolment, Enrolments, NewHost},
-    filling::{FillAllowance, MirroredSnapshot},
+    enrolments::{Enrolment, NewHost},
+    filling::MirroredSnapshot,
     garbage::Garbage,
     growth::Growth,
     halt::{Deed, Milestone},
@@ -228,10 +228,14 @@ impl Ledger {
             Command::Filled { node, as_of } => self.note_filled(node, as_of),
             Command::SplitRanges { bits } => self.split_ranges(bits, decision)?,
             Command::AddHosts(names) => {
+                if self.level() >= Level::FIFTH {
+                    names.iter().try_for_each(|name| self.hosts.check_key_of_name_suits(name))?;
+                }
                 self.check_names_are_free(&names)?;
                 self.free_names(&names);
                 return self.hosts.add(names).map(Outcome::Hosts);
             }
+            Command::EnrolHosts(hosts) => return self.enrol_hosts(hosts).map(Outcome::Enrolled),
             Command::RemoveHost(name) => self.remove_host(time, &name)?,
             Command::AllowImports { host, is_allowed } => {
                 self.hosts.named_mut(&host)?.may_import = is_allowed
@@ -316,6 +320,7 @@ impl Ledger {
             Command::ScheduleMirror(schedule) => self.schedule_mirror(schedule),
             Command::NotePush { url, outcome } => self.note_push(time, url, outcome),
             Command::Fill { writer, adoption } => self.fill(by, writer, adoption)?,
+            Command::FillSnapshots { writer, snapshots } => self.fill_snapshots(by, writer, snapshots)?,
             Command::Inherit(remnant) => self.inherit_from_mirror(&remnant),
             Command::ReadOn { nonce, snapshot } => {
                 let role = Role::Reader { snapshot: Some(snapshot) };

@@ -22,6 +22,8 @@ pub enum Outcome {
     /// Nothing was opened, since as many backups run as the policy allows.
     NoPlace,
     Operator(Principal),
+    /// The hosts in the order asked, as their new credentials must have them.
+    Enrolled(Vec<super::Host>),
 }
 
 impl Outcome {

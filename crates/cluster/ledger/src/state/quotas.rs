@@ -3,6 +3,8 @@
 //! A host is charged for the chunks that it uploaded, after compression and before parity, until collection frees them.
 //! The charge follows them when collection copies them. Reusing another host's chunk costs nothing.
 
+use std::collections::BTreeMap;
+
 use cairn_core::{HostId, Level, Numbered, ObjectId, ObjectRef, Principal, Result, WriterId, ensure};
 use imbl::OrdMap;
 use roaring::RoaringBitmap;
@@ -31,12 +33,29 @@ pub struct Charges {
     /// make a backup fail.
     #[serde(with = "super::cautious")]
     copied: OrdMap<HostId, u64>,
+    /// What doesn't count against a host's quota, since a fill may have copied it only for forgotten snapshots. Without a
+    /// mark nobody can tell how much that is. So it begins as all that the fill copied, and shrinks by whatever is freed.
+    #[n(4)]
+    pub(super) fill_allowances: BTreeMap<HostId, u64>,
 }
 
 impl Charges {
     pub fn of(&self, host: HostId) -> u64 {
         let [total, copied] = [&self.totals, &self.copied].map(|sums| sums.get(&host).copied().unwrap_or(0));
         total.saturating_sub(copied)
+    }
+
+    pub fn fill_allowance_of(&self, host: HostId) -> u64 {
+        self.fill_allowances.get(&host).copied().unwrap_or(0)
+    }
+
+    /// What each host that has an allowance is charged.
+    pub(super) fn of_hosts_with_allowance(&self) -> Vec<(HostId, u64)> {
+        self.fill_allowances.keys().map(|&host| (host, self.of(host))).collect()
+    }
+
+    pub(super) fn allow_all_of(&mut self, host: HostId) {
+        self.fill_allowances.insert(host, self.of(host));
     }
 
     /// A pack counts once for each host. Says whether this is that time.
@@ -103,7 +122,7 @@ impl Ledger {
     /// Refuses `bytes` more from a host whose quota has no room for them.
     pub fn check_quota(&self, peer: Principal, bytes: u64) -> Result<()> {
         let Some(quota) = self.quota_of(peer) else { return Ok(()) };
-        let used = self.charges.of(peer.host());
+        let used = self.charges.of(peer.host()).saturating_sub(self.charges.fill_allowance_of(peer.host()));
         ensure!(
             used.saturating_add(bytes) <= quota,
             OverQuota,

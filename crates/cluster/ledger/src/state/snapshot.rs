@@ -36,7 +36,9 @@ impl Snapshot {
     pub fn check_answers(&self, ids: &RangeInclusive<SnapshotId>, host: Option<&str>) -> Result<()> {
         let (id, owner) = (self.record.id(), &self.record.host);
         ensure!(
-            id == self.id && ids.contains(&id) && host.is_none_or(|host| host == owner),
+            id == self.id
+                && ids.contains(&id)
+                && host.is_none_or(|host| super::Hosts::may_be_label_of(host, owner)),
             Corrupt,
             "the cluster answered with snapshot {id} of host {owner}, which wasn't asked for; the node that leads is \
              faulty or in the wrong hands, so stop it and try again"

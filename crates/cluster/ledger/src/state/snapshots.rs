@@ -278,12 +278,15 @@ impl Ledger {
         writer.date.map_or(Ok(()), |date| self.check_import(by, date, date))?;
         ensure!(
             writer.role == Role::Backup { source: record.source }
-                && record.host == self.hosts.name_of(by.host())
+                && record.host == self.hosts.name_in_records_of(by.host())
                 && record.time == writer.date.unwrap_or(writer.opened_time)
                 && is_import == writer.date.is_some(),
             Denied,
             "the snapshot's host, paths or time aren't those of writer {id}"
         );
+        if self.level() >= Level::FIFTH {
+            self.hosts.check_owner(by, record)?;
+        }
         // Level 1 knows no versions, and holds every record to the first one's size.
         let version = if self.level() >= Level::SECOND { record.version() } else { 1 };
         SnapshotRecord::check_size(version, record.sealed.len() as u64)?;

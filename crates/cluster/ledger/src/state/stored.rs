@@ -139,6 +139,7 @@ impl Command {
             Self::ConfirmJob { .. } | Self::SetDailyFloor(_) | Self::DeclareGone(_) | Self::CountAgain(_) => {
                 Level::FIFTH
             }
+            Self::EnrolHosts(_) | Self::FillSnapshots { .. } => Level::FIFTH,
             _ => Level::THIRD,
         }
     }

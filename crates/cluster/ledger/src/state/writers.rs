@@ -165,7 +165,7 @@ impl Ledger {
             |other: &&Writer| other.id < id && other.owner == by && other.is_backup() && other.role == role;
         Ok(Outcome::Opened(Box::new(Opened {
             writer: id,
-            host: self.hosts.name_of(by.host()).to_owned(),
+            host: self.hosts.name_in_records_of(by.host()).to_owned(),
             position: self.position,
             time: writer.opened_time,
             epoch: self.epoch,

@@ -176,14 +176,16 @@ fn write_newest_level() -> String {
             accepted.extend(line.split_once(" Ok ").map(|(name, _)| name.to_owned()));
             lines.push(line);
         }
-        ledger
+        (ledger, accepted.len() == command_names().len())
     };
     run(script::founded(9, 4), 700);
-    let lost = run(script::founded(3, 1), 400);
+    let (lost, _) = run(script::founded(3, 1), 400);
     let mut remnant = lost.remnant();
     remnant.predecessors.insert(std::mem::replace(&mut remnant.map.ledger, LedgerId(8)));
     run(Ledger::succeeding(remnant, &lost.inventory(), lost.last_writer()).unwrap(), 300);
     run(script::founded(3, 1).awaiting_fill(lost.remnant(), lost.last_writer()).unwrap(), 200);
+    // Some commands need a state that few histories reach.
+    (0..8).any(|_| run(script::founded(9, 4), 200).1);
     lines.join("\n") + "\n"
 }
 
@@ -192,7 +194,24 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Comma
     let own = dice.pick(ledger.writers())?;
     let url = format!("file:///{}", dice.below(2));
     let period = std::time::Duration::from_millis(dice.below(3) as u64 * 30);
-    let command = match dice.below(61) {
+    let command = match dice.below(63) {
+        62 => {
+            let kept = dice.pick(ledger.snapshots().kept())?;
+            let (id, group) = (cairn_core::ObjectId::new(own.id, 8), own.groups.first()?.id);
+            let row = cairn_ledger::MirroredSnapshot {
+                record: kept.record.clone(),
+                object: cairn_core::ObjectRef { id, group, len: 1 },
+                bytes: kept.bytes,
+                host: kept.host,
+                forgotten: dice.chance(0.5).then_some(Timestamp(1)),
+            };
+            return Some((own.owner, Command::FillSnapshots { writer: own.id, snapshots: vec![row] }));
+        }
+        61 => {
+            let key = cairn_format::keys::KeyId::new([dice.below(256) as u8; 16]);
+            let name = format!("keyed{}", dice.below(2));
+            Command::EnrolHosts(vec![cairn_ledger::NewHost { name, key, rotate: dice.chance(0.3) }])
+        }
         60 => Command::CountAgain(dice.pick(map.members())?.id),
         59 => Command::DeclareGone(vec![dice.pick(map.members())?.id]),
         58 => Command::SetDailyFloor(dice.below(9) as u32),

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use cairn_backup::series::{Label, job_name, name_id};
 use cairn_core::{Result, SnapshotId, SourceId, Timestamp};
 use cairn_env::Access;
-use cairn_format::{keys::HostKeys, series::is_called, snapshot::open_note};
+use cairn_format::{keys::Keyring, series::is_called};
 use cairn_ledger::{
     Cause, Ending, Run, TestRestore,
     fleet::{Age, ListJobs, ListedJob},
@@ -13,13 +13,13 @@ use cairn_ledger::{
 };
 
 use super::OLD_AFTER;
-use crate::Call;
+use crate::{Call, host_labels::HostLabels};
 
 pub struct Found {
     pub host: String,
     pub listed: ListedJob,
     pub label: Label,
-    pub keys: HostKeys,
+    pub keys: Keyring,
 }
 
 pub fn means_fleet(call: &Call, host: Option<&str>) -> Result<bool> {
@@ -59,10 +59,13 @@ pub async fn fetch(call: &Call, host: Option<String>, since: Timestamp) -> Resul
         .iter()
         .map(|(snapshot, _)| ((snapshot.host, snapshot.record.source), &snapshot.record))
         .collect();
+    let hosts = HostLabels::of_cluster(call).await?;
     let open = |(host, listed): (String, ListedJob)| {
-        let keys = credential.keys_if_any(&host);
-        let label = Label::open(&keys, &listed.job.label)
-            .or_else(|| Label::of_record(&keys, newest.get(&(listed.host, listed.source))?));
+        let keys = hosts.keyring_of(credential, listed.host);
+        let label = keys.all().iter().find_map(|keys| Label::open(keys, &listed.job.label)).or_else(|| {
+            let record = newest.get(&(listed.host, listed.source))?;
+            Label::of_record(&keys.for_record(record), record)
+        });
         Found { host, listed, label: label.unwrap_or_default(), keys }
     };
     let mut jobs: Vec<_> = listed.into_iter().map(open).collect();
@@ -101,10 +104,10 @@ impl Found {
             (_, None) if run.reason.is_empty() => Some("it crashed, or lost touch with the cluster"),
             (_, None) => Some("only the host and the admin can read why"),
         };
-        open_note(&self.keys, &run.reason).or(kind.map(Into::into))
+        self.keys.open_note(&run.reason).or(kind.map(Into::into))
     }
 
     pub fn why_test_failed(&self, test: &TestRestore) -> Option<String> {
-        Some(open_note(&self.keys, test.failure.as_ref()?).unwrap_or("a sample couldn't be restored".into()))
+        Some(self.keys.open_note(test.failure.as_ref()?).unwrap_or("a sample couldn't be restored".into()))
     }
 }

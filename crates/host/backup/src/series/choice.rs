@@ -7,7 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{Level, Result, SnapshotId, SourceId};
-use cairn_format::{keys::HostKeys, series::Doubt};
+use cairn_format::{
+    keys::{HostKeys, Keyring},
+    series::Doubt,
+};
 use cairn_ledger::{
     LedgerClient,
     fleet::{Age, GetSeries, ListJobs},
@@ -24,13 +27,22 @@ fn last<'a>(history: &History<'a>) -> &'a Past {
     history[history.len() - 1]
 }
 
+/// A key with an id makes records of level 5, whatever other hosts may write.
+async fn level_to_write(ledger: &LedgerClient, keys: &HostKeys) -> Result<Level> {
+    let level = ledger.level_to_write().await?;
+    Ok(if keys.key_id().is_some() { level.max(Level::FIFTH) } else { level })
+}
+
 impl Job {
-    pub async fn find_series(&self, ledger: &LedgerClient, keys: &HostKeys) -> Result<Series> {
-        let level = ledger.level_to_write().await?;
+    pub async fn find_series(&self, ledger: &LedgerClient, keys: &Keyring) -> Result<Series> {
+        let level = level_to_write(ledger, keys).await?;
         // A host may have thousands of other jobs. One that runs as it did last time needs no look at them.
         let likely = [self.source(keys), inherited::source(self, keys)];
         for found in try_join_all(likely.map(|source| ledger.ask(GetSeries(source)))).await? {
-            let past: Vec<_> = found.iter().filter_map(|snapshot| Past::open(snapshot, keys)).collect();
+            let past: Vec<_> = found
+                .iter()
+                .filter_map(|snapshot| Past::open(snapshot, &keys.for_record(&snapshot.record)))
+                .collect();
             if past.last().is_some_and(|last| self.repeats(keys, last)) {
                 return Ok(self.choose(keys, level, &past));
             }
@@ -42,25 +54,27 @@ impl Job {
     }
 
     /// The series of a run that couldn't begin, and may not have read its lists of paths.
-    pub async fn find_failed_series(&self, ledger: &LedgerClient, keys: &HostKeys) -> Result<Series> {
+    pub async fn find_failed_series(&self, ledger: &LedgerClient, keys: &Keyring) -> Result<Series> {
         if self.lists.is_empty() {
             return self.find_series(ledger, keys).await;
         }
-        let level = ledger.level_to_write().await?;
+        let level = level_to_write(ledger, keys).await?;
         self.among_all(ledger, keys, move |job, keys, past| job.choose_failed(keys, level, past)).await
     }
 
     async fn among_all(
         &self,
         ledger: &LedgerClient,
-        keys: &HostKeys,
+        keys: &Keyring,
         choose: impl FnOnce(&Job, &HostKeys, &[Past]) -> Series + Send + 'static,
     ) -> Result<Series> {
         let listed = ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
-        let (job, keys) = (self.clone(), *keys);
+        let (job, keys) = (self.clone(), keys.clone());
         let choose = move || {
-            let past: Vec<_> =
-                listed.iter().filter_map(|(snapshot, _)| Past::open(snapshot, &keys)).collect();
+            let past: Vec<_> = listed
+                .iter()
+                .filter_map(|(snapshot, _)| Past::open(snapshot, &keys.for_record(&snapshot.record)))
+                .collect();
             choose(&job, &keys, &past)
         };
         Ok(ledger.env().blocking(choose).await)

@@ -212,7 +212,11 @@ impl Series {
         let own = parent.filter(|parent| {
             parent.record.source == self.source && !job.is_import && !parent.record.is_import()
         });
-        let mut survey = Survey::new(&job.paths, layout, own.and_then(|own| Past::open(own, keys)));
+        // After a rotation these keys don't open it, but the series was found with the earlier ones too.
+        let open = |own: &Snapshot| {
+            Past::open(own, keys).or_else(|| self.parent.clone().filter(|it| it.id == own.id))
+        };
+        let mut survey = Survey::new(&job.paths, layout, own.and_then(open));
         survey.is_stream = job.is_stream;
         survey
     }

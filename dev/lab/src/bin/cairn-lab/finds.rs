@@ -5,12 +5,13 @@
 
 use std::{collections::HashSet, fs, path::PathBuf, time::Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use cairn_core::{HostId, ObjectKind};
+use cairn_credentials::credential::Credential;
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
-    keys::{HostKeys, Key},
+    keys::HostKeys,
     pack::PackBuilder,
     snapshot::{Details, SnapshotRecord},
     tree::{Content, DirectoryBuilder, Entry, Kind},
@@ -105,12 +106,7 @@ pub fn run(args: &Args) -> Result<()> {
 
 /// Makes one host's snapshots, and says how many tree chunks they have.
 async fn fill(config: PathBuf, snapshots: usize) -> Result<usize> {
-    let (store, credential) = (connect(&config)?, fs::read_to_string(&config)?.parse::<toml::Table>()?);
-    let key = |name| {
-        let text = credential["keys"]["host"][name].as_str().context("the credential has no key")?;
-        anyhow::Ok(Key(*blake3::Hash::from_hex(text)?.as_bytes()))
-    };
-    let keys = HostKeys::new(key("fleet")?, key("own")?);
+    let (store, keys) = (connect(&config)?, *Credential::load(&config)?.keyring()?);
     let (roots, mut chunks) = trees(&keys);
     let (count, paths) = (chunks.len(), vec![b"/srv".to_vec()]);
     for night in 0..snapshots {

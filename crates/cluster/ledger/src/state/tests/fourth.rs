@@ -14,7 +14,7 @@ fn operator(name: &str, role: OperatorRole) -> Command {
 }
 
 impl Bench {
-    fn admin(&mut self, command: Command) -> Outcome {
+    pub(super) fn admin(&mut self, command: Command) -> Outcome {
         self.run(ADMIN, command).unwrap()
     }
 
@@ -33,7 +33,7 @@ impl Bench {
     }
 
     /// It has yet to adopt anything.
-    fn successor(&self, id: u64) -> Self {
+    pub(super) fn successor(&self, id: u64) -> Self {
         let mut remnant = self.0.remnant();
         remnant.note_inherited();
         remnant.predecessors.insert(std::mem::replace(&mut remnant.map.ledger, LedgerId(id)));
@@ -86,6 +86,7 @@ fn only_a_reader_that_reads_on_may_pin_what_is_in_the_trash() {
 #[test]
 fn a_reused_name_has_nothing_of_its_former_host() {
     let mut bench = Bench::small();
+    bench.0.map.level = Level::FOURTH;
     let (opened, _) = bench.back_up(ALICE);
     let running = bench.open(ALICE, BACKUP).writer;
     bench.admin(Command::RemoveHost("alice".into()));
@@ -264,6 +265,7 @@ fn a_node_that_was_drained_stays_refused_by_a_filled_cluster() {
 #[test]
 fn a_reused_name_is_listed_once_and_stays_under_its_hold() {
     let mut bench = Bench::small();
+    bench.0.map.level = Level::FOURTH;
     bench.admin(Command::RemoveHost("alice".into()));
     bench.admin(Command::AddHold { name: "case".into(), host: Some("alice".into()), snapshots: Vec::new() });
     let newcomer = bench.enrol("alice");

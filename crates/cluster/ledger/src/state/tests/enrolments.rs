@@ -1,0 +1,149 @@
+//! A host is its enrolment, whatever becomes of its name.
+
+use cairn_format::{
+    chunk::Chunk,
+    keys::{HostKeys, Key, KeyId, Owner},
+    snapshot::{Details, Private, Public},
+};
+
+use super::*;
+
+const ADMIN: Principal = Principal::Admin;
+
+fn principal(host: &Host) -> Principal {
+    Principal::Host { id: host.id, credential: host.credential }
+}
+
+fn sealed(opened: &Opened, owner: Option<Owner>) -> SnapshotRecord {
+    let keys = HostKeys::derive_for(&Key([1; 32]), &opened.host, owner);
+    let root = Chunk::tree(&keys, Vec::new(), Default::default()).reference;
+    let details = Details { root, paths: Vec::new(), tags: Vec::new(), files: 0, bytes: 0, flawed_files: 0 };
+    let public = Public { is_numbered: true, ..Public::default() };
+    record(opened).with_additions(&keys, &details, &public, &Private::default())
+}
+
+impl Bench {
+    fn credential_for(&mut self, name: &str, key: u8, rotate: bool) -> Host {
+        let wanted = NewHost { name: name.into(), key: KeyId::new([key; 16]), rotate };
+        let Outcome::Enrolled(mut hosts) = self.admin(Command::EnrolHosts(vec![wanted])) else { panic!() };
+        hosts.remove(0)
+    }
+
+    fn back_up_naming(&mut self, host: &Host, owner: Option<Owner>) -> Result<SnapshotRecord, ErrorKind> {
+        let opened = self.open(principal(host), BACKUP);
+        let (mut command, record) = (finish(&opened), sealed(&opened, owner));
+        let Command::Finish { snapshot, .. } = &mut command else { panic!() };
+        *snapshot = record.clone();
+        self.run(principal(host), command).map(|_| record)
+    }
+
+    fn end_recovery(mut self) -> Self {
+        self.0.recovery = None;
+        self
+    }
+
+    fn lets_in(&self, host: &Host) -> bool {
+        self.0.admit(principal(host)).is_ok() && self.0.has_enrolled(principal(host))
+    }
+}
+
+#[test]
+fn a_record_must_name_its_own_host_and_one_of_its_keys() {
+    let mut bench = Bench::small();
+    let (web, db) = (bench.credential_for("web", 1, false), bench.credential_for("db", 2, false));
+    let own = web.owners().last();
+    let with_key_of_db = own.map(|own| Owner { key: db.enrolment.id, ..own });
+    for claim in [None, db.owners().last(), with_key_of_db] {
+        assert_eq!(bench.back_up_naming(&web, claim), Err(ErrorKind::Denied));
+    }
+    bench.back_up_naming(&web, own).unwrap();
+    // An earlier release would write a credential with the key of the name.
+    assert_eq!(bench.run(ADMIN, Command::AddHosts(vec!["web".into()])), Err(ErrorKind::Invalid));
+}
+
+#[test]
+fn only_a_rotation_or_a_revocation_gives_a_known_host_another_key() {
+    let mut bench = Bench::small();
+    let first = bench.credential_for("alice", 1, false);
+    assert_eq!((principal(&first), &first.enrolment), (ALICE, &Enrolment::default()));
+    let rotated = bench.credential_for("alice", 2, true);
+    assert_eq!(bench.credential_for("alice", 2, true), rotated);
+    assert_eq!(bench.credential_for("alice", 3, false), rotated);
+    bench.admin(Command::RevokeHost("alice".into()));
+    let readmitted = bench.credential_for("alice", 4, false);
+    let keys = Vec::from_iter(readmitted.owners().map(|owner| owner.key.map(|key| key.random[0])));
+    assert_eq!(keys, [None, Some(2), Some(4)]);
+    assert_eq!([&first, &rotated, &readmitted].map(|host| bench.lets_in(host)), [false, false, true]);
+}
+
+#[test]
+fn a_merge_keeps_namesakes_apart_and_both_go_on() {
+    let mut old = Bench::small();
+    let mut recovered = old.successor(7).end_recovery();
+    let hosts = [old.credential_for("web", 1, false), recovered.credential_for("web", 2, false)];
+    let theirs = old.back_up_naming(&hosts[0], hosts[0].owners().last()).unwrap();
+    let mut merged = recovered.successor(8);
+    // A recovery may meet one ledger's copy more than once.
+    (0..2).for_each(|_| merged.0.inherit(&old.0.remnant(), &old.0.inventory()));
+    let mut merged = merged.end_recovery();
+    assert_eq!(hosts.each_ref().map(|host| merged.0.hosts.label_of(host.id)), ["web-2", "web"]);
+    assert_eq!(merged.0.hosts.iter().count(), 4);
+    assert_eq!(merged.0.snapshots.get(theirs.id()).unwrap().host, hosts[0].id);
+    for host in &hosts {
+        assert_eq!(merged.back_up_naming(host, host.owners().last()).unwrap().host, "web");
+    }
+}
+
+#[test]
+fn a_merge_keeps_the_keys_of_both_sides_and_writes_with_that_of_the_credential_which_counts() {
+    let mut old = Bench::small();
+    let mut recovered = old.successor(7).end_recovery();
+    old.credential_for("alice", 1, true);
+    let later = recovered.credential_for("alice", 2, true);
+    for (base, other) in [(&old, &recovered), (&recovered, &old)] {
+        let mut merged = base.successor(8);
+        merged.0.inherit(&other.0.remnant(), &other.0.inventory());
+        let keys = &merged.0.hosts.get(later.id).unwrap().enrolment.later_keys;
+        assert_eq!(*keys, [1, 2].map(|key| KeyId::new([key; 16])));
+        assert!(merged.lets_in(&later));
+    }
+}
+
+#[test]
+fn records_alone_bring_back_hosts_with_their_numbers_keys_and_earlier_revocations() {
+    let mut lost = Bench::small();
+    let mut records = Vec::new();
+    let mut enrol = |lost: &mut Bench, name, key, rotate| {
+        let host = lost.credential_for(name, key, rotate);
+        records.push((host.id, lost.back_up_naming(&host, host.owners().last()).unwrap()));
+        host
+    };
+    let (leaked, rotated) = (enrol(&mut lost, "web", 1, false), enrol(&mut lost, "web", 2, true));
+    let (alice, former) = (enrol(&mut lost, "alice", 3, false), enrol(&mut lost, "db", 4, false));
+    lost.admin(Command::RemoveHost("db".into()));
+    let newcomer = enrol(&mut lost, "db", 5, false);
+    assert_ne!(former.id, newcomer.id);
+
+    lost.0.hosts = Hosts::default();
+    let mut new = lost.successor(7);
+    for (host, record) in &records {
+        assert_eq!(new.0.recall_host(record), Some(*host));
+    }
+    assert_eq!(
+        [&leaked, &rotated, &alice, &newcomer].map(|host| new.lets_in(host)),
+        [false, true, true, true]
+    );
+    assert_eq!(new.0.hosts.get(rotated.id).unwrap().enrolment, rotated.enrolment);
+}
+
+#[test]
+fn a_record_that_names_no_key_never_goes_to_a_host_with_a_key_of_its_own() {
+    let mut bench = Bench::small();
+    let (opened, _) = bench.back_up(ALICE);
+    bench.admin(Command::RemoveHost("alice".into()));
+    let newcomer = bench.credential_for("alice", 1, false);
+    assert_eq!(bench.0.recall_host(&record(&opened)), Some(ALICE.host()));
+
+    bench.admin(Command::Undelete(vec![record(&opened).id()]));
+    assert_eq!([ALICE.host(), newcomer.id].map(|id| bench.0.hosts.label_of(id)), ["alice-2", "alice"]);
+}

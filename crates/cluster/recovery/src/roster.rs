@@ -1,0 +1,102 @@
+//! Every node's own note of the hosts, from level 5. Only voters keep the ledger on disk, and without this a recovery that
+//! lacks them would know neither the revocations nor the hosts that have yet to back up.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cairn_core::{LedgerId, Level, Numbered, Position, envelope::Envelope, numbered};
+use cairn_env::{Disk, Env};
+use cairn_ledger::{Hosts, Ledger, Replica};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::inquest::Inquest;
+
+const FILE: &str = "roster";
+const NOTE: Envelope = Envelope { name: "note of the hosts", magic: *b"CRHR", version: 1 };
+/// Each look compares all hosts, and a busy ledger always has a new commit.
+const PAUSE: Duration = Duration::from_millis(500);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Default, PartialEq, Numbered)]
+pub(super) struct Roster {
+    ledger: LedgerId,
+    /// Of that ledger, when it had these hosts.
+    position: Position,
+    hosts: Hosts,
+}
+
+pub struct RosterNote {
+    folder: Arc<dyn Disk>,
+    saved: Mutex<Roster>,
+}
+
+impl RosterNote {
+    /// One that can't be read is passed over, since every other node has one too.
+    pub async fn load(env: &Env, folder: Arc<dyn Disk>) -> Arc<Self> {
+        let disk = folder.clone();
+        let read =
+            move || numbered::decode(&NOTE.decode::<Vec<u8>>(&disk.read(FILE).ok()??).ok()?, NOTE.name).ok();
+        Arc::new(Self { folder, saved: Mutex::new(env.blocking(read).await.unwrap_or_default()) })
+    }
+
+    /// `None` if the node's own copy of the ledger says as much.
+    pub(super) fn beyond(&self, ledger: &Ledger) -> Option<Roster> {
+        let saved = self.saved.lock();
+        let is_known = saved.ledger == ledger.id() && saved.hosts.has_enrolments_of(ledger.hosts());
+        (saved.ledger != LedgerId(0) && !is_known).then(|| saved.clone())
+    }
+
+    /// Start it once the replica has caught up.
+    pub async fn follow(self: Arc<Self>, env: Env, replica: Replica) {
+        loop {
+            let (position, news) = self.look_at(&replica.read());
+            if let Some(news) = news {
+                let (folder, bytes) = (self.folder.clone(), NOTE.encode(&numbered::encode(&news)));
+                if let Err(error) = env.blocking(move || folder.replace(FILE, &bytes)).await {
+                    tracing::warn!(%error, "can't write data/hosts/{FILE}");
+                    sleep(PAUSE_AFTER_FAILURE).await;
+                    continue;
+                }
+                *self.saved.lock() = news;
+            }
+            sleep(PAUSE).await;
+            replica.until(|ledger| ledger.position() > position).await;
+        }
+    }
+
+    fn look_at(&self, ledger: &Ledger) -> (Position, Option<Roster>) {
+        let (saved, position) = (self.saved.lock(), ledger.position());
+        // A ledger that has gone back knows less than the note.
+        let is_news = ledger.level() >= Level::FIFTH
+            && saved.position < position
+            && (saved.ledger != ledger.id() || !saved.hosts.has_enrolments_of(ledger.hosts()));
+        (
+            position,
+            is_news.then(|| Roster { ledger: ledger.id(), position, hosts: ledger.hosts().without_jobs() }),
+        )
+    }
+}
+
+impl Inquest {
+    /// Adds to a successor what the newest note of each predecessor knows, unless a copy of that ledger has gone as far.
+    pub(super) fn add_noted_hosts(&self, successor: &mut Ledger) {
+        let copies = || self.testimonies.values().flat_map(|said| &said.remnant);
+        let mut rosters = Vec::from_iter(self.testimonies.values().flat_map(|said| &said.roster));
+        // A ledger that stored nothing is nobody's predecessor. Beside a copy, a stranger's note came with a foreign disk.
+        rosters.retain(|noted| {
+            copies().next().is_none() || successor.lineage().predecessors.contains(&noted.ledger)
+        });
+        rosters.sort_by_key(|noted| noted.position);
+        let newest = BTreeMap::from_iter(rosters.into_iter().map(|noted| (noted.ledger, noted)));
+        let mut newest = Vec::from_iter(newest.into_values());
+        // The latest ledger's labels count.
+        newest.sort_by_key(|noted| std::cmp::Reverse(noted.position));
+        for noted in newest {
+            if successor.level() >= Level::FIFTH
+                && !copies().any(|copy| copy.knows(noted.ledger, noted.position))
+            {
+                successor.include_hosts(&noted.hosts);
+            }
+        }
+    }
+}
