@@ -231,7 +231,8 @@ impl passes::Source for Reading<'_> {
 
     async fn additions(&self, _: &Attempt, _: &Details) -> Result<(Public, Private)> {
         let comparison = self.backup.date.map(|_| Comparison { is_import: true, ..Comparison::default() });
-        Ok((Public { comparison, ..Public::default() }, Private::default()))
+        let is_numbered = self.connection.ledger.map().await?.client_level >= cairn_core::Level::FIFTH;
+        Ok((Public { comparison, is_numbered, ..Public::default() }, Private::default()))
     }
 
     async fn read(&self, attempt: &Arc<Attempt>) -> Result<Details> {

@@ -1,6 +1,6 @@
 //! `cairn level`
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use cairn_core::{Level, Result, ensure, error};
 use cairn_env::{Endpoint, Env, Rpc};
@@ -44,6 +44,8 @@ struct Survey {
     client_level: Level,
     /// A node that doesn't answer has no `Support`.
     nodes: Vec<(String, Endpoint, Option<Support>)>,
+    /// The hosts that last ran a release before 0.4.0.
+    old_hosts: BTreeSet<String>,
 }
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
@@ -93,12 +95,14 @@ impl Survey {
             "no node that answers has the ledger yet; see `cairn status`"
         );
         let answers = join_all(members.iter().map(|(_, node)| call(env, node, &GetLevels))).await;
+        let mut old_hosts = BTreeSet::new();
         for said in answers.iter().flatten() {
+            old_hosts.extend(said.old_hosts.iter().cloned());
             (level, client_level) = (level.max(said.level), client_level.max(said.client_level));
         }
         let supports = answers.into_iter().map(|answer| answer.ok().map(|said| said.support));
         let nodes = members.into_iter().zip(supports).map(|((name, at), support)| (name, at, support));
-        Ok(Self { level, client_level, nodes: nodes.collect() })
+        Ok(Self { level, client_level, nodes: nodes.collect(), old_hosts })
     }
 
     /// One node's hold is enough, since the level waits for every member.
@@ -110,13 +114,14 @@ impl Survey {
     }
 
     fn show(&self, context: &Context) -> Result<Exit> {
-        let Self { level, client_level, nodes } = self;
+        let Self { level, client_level, nodes, old_hosts } = self;
         let holds = |support: &Option<Support>| support.is_some_and(|support| support.holds(*level));
         let is_held = nodes.iter().any(|(.., support)| holds(support));
         let describe = |(name, _, support): &(String, Endpoint, Option<Support>)| json!({ "name": name, "supports": support.map(|support| support.newest), "holds": holds(support) });
         let described: Vec<_> = nodes.iter().map(describe).collect();
-        let report =
-            json!({ "level": level, "client_level": client_level, "held": is_held, "nodes": described });
+        let report = json!({
+            "level": level, "client_level": client_level, "held": is_held, "nodes": described, "old_hosts": old_hosts,
+        });
         context.print(&report, || {
             let rows = nodes.iter().map(|(name, _, support)| {
                 let newest = support.map_or("no answer".into(), |support| support.newest.to_string());
@@ -124,7 +129,16 @@ impl Survey {
             });
             let held = if is_held { ", held until `cairn level release`" } else { "" };
             let table = output::table(["NODE", "SUPPORTS", "HOLDS"], rows);
-            format!("level    {level}{held}\nclients  {client_level}\n\n{table}")
+            let names = Vec::from_iter(old_hosts.iter().cloned()).join(", ");
+            let advice = match *level < Level::FIFTH {
+                _ if old_hosts.is_empty() => String::new(),
+                true => format!(
+                    "Level 5 waits for these hosts, which last ran a release before 0.4.0: {names}\n\
+                     Upgrade each and let it back up, or revoke it. `cairn level raise --clients` cuts them off.\n\n"
+                ),
+                false => format!("These hosts are refused until they run 0.4.0 or later: {names}\n\n"),
+            };
+            format!("level    {level}{held}\nclients  {client_level}\n\n{advice}{table}")
         })?;
         Ok(Exit::Complete)
     }

@@ -24,7 +24,6 @@ mod man_pages;
 mod mirror;
 mod mount;
 mod node;
-mod note_mounts;
 mod operator;
 mod policy;
 mod recover;
@@ -117,9 +116,6 @@ pub enum Command {
     ManPages(man_pages::Args),
     /// Record which sectors are written, so that backups read only the changed parts of large files
     WatchWrites(watch_writes::Args),
-    /// Retired: every restart has all files read once
-    #[command(subcommand, hide = true)]
-    NoteMounts(note_mounts::Args),
 }
 
 impl Command {
@@ -162,7 +158,6 @@ impl Command {
             Self::Completions(args) => completions::run(args),
             Self::ManPages(args) => man_pages::run(args),
             Self::WatchWrites(args) => watch_writes::run(args).await,
-            Self::NoteMounts(_) => Ok(note_mounts::run()),
         }
     }
 

@@ -1,6 +1,6 @@
 //! Asking the cluster for a collection.
 
-use cairn_core::{Level, Result, ensure};
+use cairn_core::{Level, Result};
 use cairn_ledger::{Command, LedgerClient, leader_rpc};
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +26,7 @@ pub struct Report {
     pub waits: Vec<String>,
     #[serde(default)]
     pub notices: Vec<String>,
-    /// A leader of 0.2.0 passes over [`Options::purge`] without a word.
+    /// Always true. A caller of 0.4.0 doesn't purge without it.
     #[serde(default)]
     pub can_purge: bool,
 }
@@ -84,11 +84,6 @@ async fn run_round(
     let (mut job, mut earlier, mut total) = (None, Progress::default(), Progress::default());
     loop {
         let report = ledger.ask(request.clone()).await?;
-        ensure!(
-            report.can_purge || !options.purge,
-            Invalid,
-            "the cluster's leader is too old to purge, and only collects; upgrade every node, and purge again"
-        );
         if job.replace(report.job) != Some(report.job) && !options.dry_run {
             earlier = total;
         }

@@ -85,24 +85,24 @@ impl LedgerService {
         ensure!(commands.iter().all(Command::is_change), Invalid, "that command takes no ticket");
         commands.iter().try_for_each(|command| command.check_access(peer))?;
         let protects = commands.iter().any(Command::protects);
-        let outcome =
-            self.change_in_turn(peer, last.build, Some((ticket, rests_on_reading)), commands).await?;
+        let outcome = self.change_in_turn(peer, last.build, ticket, rests_on_reading, commands).await?;
         let Some(outcome) = outcome else { return Ok(None) };
         let is_lasting = outcome.is_ok() && protects && self.until_lasting().await?;
         Ok(Some(Submitted { is_lasting, ..self.submitted(outcome, last.map_version, last.held_pieces) }))
     }
 
-    /// `None` if the ticket doesn't count. An earlier release sends none.
-    pub(crate) async fn change_in_turn(
+    /// `None` if the ticket doesn't count.
+    async fn change_in_turn(
         self: &Arc<Self>,
         peer: Principal,
         build: Build,
-        ticket: Option<(Ticket, bool)>,
+        ticket: Ticket,
+        rests_on_reading: bool,
         commands: Vec<Command>,
     ) -> Result<Option<Result<Outcome>>> {
         let turn = self.changes.turn.clone().lock_owned().await;
         let term = self.status().leading.ok_or_else(deposed)?;
-        if let Some((ticket, rests_on_reading)) = ticket {
+        {
             let tickets = self.changes.tickets.lock();
             let answer = tickets.answer(peer, ticket);
             if answer.is_some() || ticket.term != term || !tickets.counts(ticket, rests_on_reading) {
@@ -114,7 +114,7 @@ impl LedgerService {
         let work = async move {
             let answer = service.commit_all(peer, &build, term, commands).await;
             let is_final = !answer.as_ref().is_err_and(|error| error.is(ErrorKind::Unavailable));
-            if let Some((ticket, _)) = ticket.filter(|_| is_final) {
+            if is_final {
                 service.changes.tickets.lock().remember(peer, ticket, answer.clone());
             }
             drop(turn);

@@ -2,11 +2,18 @@
 //! never changes (rule 24).
 
 use cairn_core::{Build, Level, Principal, Result, ensure};
-use cairn_ledger::{Command, Ledger, Role};
+use cairn_ledger::{Command, Ledger, Role, messages::ToLeader};
 
 use crate::LedgerService;
 
 impl LedgerService {
+    /// From level 5, which [waits for their hosts](cairn_ledger::level::old_hosts), older programs get no answer that they
+    /// could misread. Every command begins with a request to the ledger.
+    pub(crate) fn check_release<R>(&self, call: &ToLeader<R>) -> Result<()> {
+        let is_cut_off = call.is_from_before_0_4_0() && self.replica.read().level() >= Level::FIFTH;
+        if is_cut_off { Err(too_old()) } else { Ok(()) }
+    }
+
     pub(crate) async fn check_request(
         &self,
         peer: Principal,
@@ -25,6 +32,25 @@ impl LedgerService {
     }
 }
 
+pub(crate) fn too_old() -> cairn_core::Error {
+    cairn_core::error!(
+        Denied,
+        "this program is older than Cairn 0.4.0, the oldest release that a node of {} works with; upgrade it on this \
+         machine",
+        Build::VERSION
+    )
+}
+
+/// Refuses a check or a recovery by 0.4.0.
+pub(crate) fn check_knows_level_5(sender: Level) -> Result<()> {
+    ensure!(
+        sender >= Level::FIFTH,
+        Denied,
+        "this release of Cairn can't read format level 5, which the cluster may hold; upgrade it on this machine"
+    );
+    Ok(())
+}
+
 fn check_state(ledger: &Ledger, peer: Principal, command: &Command) -> Result<()> {
     ledger.check_limits(peer, command)?;
     let policy = &ledger.settings().policy;
@@ -37,6 +63,16 @@ fn check_state(ledger: &Ledger, peer: Principal, command: &Command) -> Result<()
         Command::Discard { grace } => {
             ledger.check_not_recovering().and_then(|()| policy.check_may_spare_only(peer, *grace))
         }
+        // The nodes of a lower level would disagree about what such a record says.
+        Command::Finish { snapshot, .. } if snapshot.version() >= Level::FIFTH.0 => {
+            let level = ledger.level();
+            ensure!(
+                level >= Level::FIFTH,
+                LevelTooLow,
+                "this snapshot needs format level 5, and the cluster is at {level}; see `cairn level`"
+            );
+            Ok(())
+        }
         Command::SetPolicy(new) => policy.check_may_spare_only(peer, new.grace()),
         Command::RaiseLevel { .. } => Err(cairn_core::error!(
             Denied,
@@ -48,6 +84,10 @@ fn check_state(ledger: &Ledger, peer: Principal, command: &Command) -> Result<()
 
 /// An older build passes over what it can't read, and then decides as if that weren't there.
 fn check_build(ledger: &Ledger, peer: Principal, build: &Build, command: &Command) -> Result<()> {
+    // A node of 0.4.0 that passes a request on hides from `check_release` how old its sender is.
+    if build.level < Level::FOURTH && ledger.level() >= Level::FIFTH {
+        return Err(too_old());
+    }
     match command {
         // What it has chosen to forget looks like a list that a person typed, so both are refused.
         Command::Forget(_) | Command::SetPolicy(_) | Command::SetRules { .. } => ensure!(
@@ -57,6 +97,15 @@ fn check_build(ledger: &Ledger, peer: Principal, build: &Build, command: &Comman
              upgrade it on this machine",
             ledger.level()
         ),
+        // It would take what it can't read for damage or forgery, and its recovery would drop what it doesn't know.
+        Command::Open { role: Role::Reader { snapshot: None }, .. }
+        | Command::Reject(_)
+        | Command::Distrust(_)
+        | Command::Halt
+            if peer == Principal::Admin && ledger.level() >= Level::FIFTH =>
+        {
+            check_knows_level_5(build.level)?
+        }
         // It would compare with no parent, and so never notice a loss.
         Command::OpenBackup { source, .. } | Command::Open { role: Role::Backup { source }, .. }
             if build.level < Level::NEWEST =>

@@ -34,7 +34,8 @@ impl LedgerService {
         let ledger = self.replica.read();
         let map = ledger.map();
         let members = map.members().map(|node| (node.spec.name.clone(), node.endpoint())).collect();
-        Ok(Levels { level: map.level, client_level: map.client_level, support, members })
+        let old_hosts = level::old_hosts(&ledger).map(|host| host.name.clone()).collect();
+        Ok(Levels { level: map.level, client_level: map.client_level, support, members, old_hosts })
     }
 
     pub(crate) async fn hold(self: Arc<Self>, _: Principal, Hold(held): Hold) -> Result<()> {
@@ -66,7 +67,6 @@ impl LedgerService {
             let others = voters.nodes().filter(|&node| node != self.settings.node);
             Vec::from_iter(others.filter_map(|node| Some(ledger.map().node(node)?.endpoint())))
         };
-        // A node of 0.2.0 answers `GetLevels` only for the admin.
         let mut answers =
             FuturesUnordered::from_iter(others.iter().map(|node| self.env.call(node, &GetReport)));
         while let Some(answer) = answers.next().await {
@@ -78,6 +78,27 @@ impl LedgerService {
             {
                 tracing::warn!(%error, "this node lacks the others' hold on the level");
             }
+        }
+        self.log_what_the_upgrade_awaits();
+    }
+
+    /// The admin may not know that the cluster still serves programs older than 0.4.0.
+    fn log_what_the_upgrade_awaits(&self) {
+        const NAMED_HOSTS: usize = 20;
+        let support = self.replica.report(|report| report.support);
+        let ledger = self.replica.read();
+        let level = ledger.level();
+        if level < Level::FOURTH && support.holds(level) {
+            tracing::warn!(
+                "the upgrade waits, because this node holds format level {level}; see `cairn level`"
+            );
+        }
+        let hosts = Vec::from_iter(level::old_hosts(&ledger).take(NAMED_HOSTS).map(|host| &*host.name));
+        if level < Level::FIFTH && !hosts.is_empty() {
+            tracing::warn!(
+                ?hosts,
+                "the upgrade waits for hosts that are older than 0.4.0; see `cairn level`"
+            );
         }
     }
 

@@ -102,6 +102,7 @@ impl LedgerService {
                 let node = service.settings.node;
                 return Err(error!(Unavailable, "node {node} belongs to a ledger that has been replaced"));
             }
+            service.check_release(&call)?;
             if !service.is_leading().await {
                 return service.pass_on(peer, call).await.unwrap_or_else(|| service.redirect());
             }
@@ -116,7 +117,7 @@ impl LedgerService {
             service.check_enrolled(peer).await?;
             // The admin must be able to look at such a ledger, and to recover it.
             if matches!(peer, Principal::Host { .. }) {
-                service.refuse_if_behind(&call.seen, &call.confirmed).await?;
+                service.refuse_if_behind(&call.seen, &call.confirmed.unwrap_or_default()).await?;
             }
             match serve(service.clone(), peer, call.request).await {
                 Err(error) if error.is(ErrorKind::Unavailable) && !service.is_leading().await => {
@@ -163,9 +164,9 @@ impl LedgerService {
     async fn submit(self: Arc<Self>, peer: Principal, request: Submit) -> Result<Submitted> {
         let Submit { command, map_version, build, link, held_pieces } = request;
         command.check_access(peer)?;
+        // Without a ticket, a copy that the network delivers late would act again.
         if command.is_change() {
-            let outcome = self.change_in_turn(peer, build, None, vec![command]).await?;
-            return Ok(self.submitted(outcome.expect("only a ticket lapses"), map_version, held_pieces));
+            return Err(crate::guards::too_old());
         }
         self.check_request(peer, &build, &command).await?;
         self.note_build(peer, build).await?;

@@ -35,7 +35,7 @@ pub(crate) struct Arriving {
 
 impl Arriving {
     /// Returns the state once it is whole. A repeated piece changes nothing.
-    fn add(&mut self, Succeed { ledger, offset, piece, is_last }: Succeed) -> Result<Option<Bytes>> {
+    fn add(&mut self, Succeed { ledger, offset, piece, is_last, .. }: Succeed) -> Result<Option<Bytes>> {
         if ledger != self.ledger {
             *self = Self { ledger, state: Vec::new() };
         }
@@ -102,6 +102,12 @@ impl LedgerService {
     }
 
     pub(crate) async fn succeed(self: Arc<Self>, _: Principal, request: Succeed) -> Result<()> {
+        // A node that has lost its ledger can't tell of which level its shards are.
+        let level =
+            Some(self.replica.read()).filter(|ledger| ledger.is_initialised()).map(|ledger| ledger.level());
+        if level.is_none_or(|level| level >= cairn_core::Level::FIFTH) {
+            crate::guards::check_knows_level_5(request.sender_level)?;
+        }
         let Some(state) = self.arriving.lock().add(request)? else { return Ok(()) };
         let successor = Ledger::decode(&state)?;
         let (id, position) = {

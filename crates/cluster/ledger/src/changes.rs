@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use cairn_core::{ErrorKind, Result, ensure};
+use cairn_core::{Result, ensure};
 use cairn_env::Access;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -105,16 +105,12 @@ impl LedgerClient {
     {
         let mut first_lapse = None;
         loop {
-            let ticket = unless_older(self.ask(GetTicket).await)?;
+            let ticket = self.ask(GetTicket).await?;
             if rests_on_reading {
                 self.refresh_map().await?;
             }
             let (commands, value) = plan().await?;
-            let outcome = match ticket {
-                Some(ticket) => self.send_change(ticket, rests_on_reading, commands).await?,
-                None => Some(self.submit_each(commands).await?),
-            };
-            if let Some(outcome) = outcome {
+            if let Some(outcome) = self.send_change(ticket, rests_on_reading, commands).await? {
                 return Ok((outcome, value));
             }
             ensure!(
@@ -136,27 +132,11 @@ impl LedgerClient {
         let protects = earlier.iter().any(Command::protects);
         let Some(last) = earlier.pop() else { return Ok(Some(Outcome::Done)) };
         let (last, held) = self.request_for(last, None);
-        let reply = unless_older(self.ask(Change { ticket, rests_on_reading, earlier, last }).await)?;
-        let Some(submitted) = reply.flatten() else { return Ok(None) };
+        let reply = self.ask(Change { ticket, rests_on_reading, earlier, last }).await?;
+        let Some(submitted) = reply else { return Ok(None) };
         if protects && submitted.outcome.is_ok() {
             self.note_protection(submitted.is_lasting);
         }
         self.learn_outcome(&held, submitted).map(Some)
-    }
-
-    /// In the middle of an upgrade, the node that was asked may know no tickets.
-    async fn submit_each(&self, commands: Vec<Command>) -> Result<Outcome> {
-        let mut outcome = Outcome::Done;
-        for command in commands {
-            outcome = self.submit_linked(command, None).await?;
-        }
-        Ok(outcome)
-    }
-}
-
-fn unless_older<T>(reply: Result<T>) -> Result<Option<T>> {
-    match reply {
-        Err(error) if error.is(ErrorKind::Newer) => Ok(None),
-        reply => reply.map(Some),
     }
 }

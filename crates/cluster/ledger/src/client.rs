@@ -14,7 +14,7 @@ use crate::{
     asking::{Asked, Asking},
     map_pieces::{GetMapChanges, MapChanges, MapPieces},
     messages::{LeaderRpc, Routed, Submit, Submitted, ToLeader, WhoLeads},
-    queries::{GetMap, ListSnapshots},
+    queries::ListSnapshots,
 };
 
 /// How long to try when no node has ever answered. The addresses are then most likely wrong.
@@ -230,11 +230,7 @@ impl LedgerClient {
 
     pub async fn refresh_map(&self) -> Result<Arc<ClusterMap>> {
         let held = self.map_pieces();
-        match self.ask(GetMapChanges(held.names())).await {
-            // The leader is of an older release.
-            Err(error) if error.is(ErrorKind::Newer) => Ok(self.learn_map(self.ask(GetMap).await?)),
-            changes => self.learn_changes(&held, changes?),
-        }
+        self.learn_changes(&held, self.ask(GetMapChanges(held.names())).await?)
     }
 
     fn learn_changes(&self, held: &MapPieces, changes: MapChanges) -> Result<Arc<ClusterMap>> {
@@ -298,8 +294,11 @@ impl LedgerClient {
     /// Sends a request to the leader, again and again until one serves or refuses it.
     pub async fn ask<R: LeaderRpc>(&self, request: R) -> Result<R::Reply> {
         let ledger = self.known_map().map(|map| map.ledger);
-        let mut request =
-            ToLeader { seen: self.seen(), confirmed: self.confirmed(), ..ToLeader::new(ledger, request) };
+        let mut request = ToLeader {
+            seen: self.seen(),
+            confirmed: Some(self.confirmed()),
+            ..ToLeader::new(ledger, request)
+        };
         let (mut waited, mut failures, mut was_redirected) = (Duration::ZERO, 0, false);
         loop {
             let began = Instant::now();

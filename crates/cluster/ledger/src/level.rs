@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::node_report::Support;
 use crate::{Command, Host, Ledger, LedgerClient, leader_rpc, node_report::NodeReport};
 
-/// A leader of this release leaves level 1 as its first act. One that is still there after this many answers is of 0.2.0.
+/// A leader leaves level 1 as its first act. If hosts are still there after this many answers, a hold or a node keeps them.
 const LOOKS_AT_FIRST_LEVEL: u32 = 20;
 const LOOK_PAUSE: Duration = Duration::from_millis(250);
 
@@ -44,6 +44,9 @@ pub struct Levels {
     pub support: Support,
     /// The name and address of every member.
     pub members: Vec<(String, Endpoint)>,
+    /// See [`old_hosts`].
+    #[serde(default)]
+    pub old_hosts: Vec<String>,
 }
 
 /// Sets or clears a node's hold. It is kept on the node's own disk, since the ledger of the level that is to be held
@@ -87,7 +90,8 @@ pub fn next<'a>(
         }
         level = Some(level.map_or(support.newest, |lowest| lowest.min(support.newest)));
     }
-    let level = level?.max(map.level);
+    let waits_for_hosts = patience != Patience::NodesThatAreUpAndNoHost && old_hosts(ledger).next().is_some();
+    let level = if waits_for_hosts { level?.min(Level::FOURTH) } else { level? }.max(map.level);
     if map.client_level == level {
         return None;
     }
@@ -99,13 +103,22 @@ pub fn next<'a>(
         .then_some(Command::RaiseLevel { level, client_level })
 }
 
-/// The highest level, up to `most`, that every host can read. One that was enrolled and never ran holds nothing back.
+/// The hosts that last ran a release before 0.4.0. Level 5 would cut them off, so it waits for them.
+pub fn old_hosts(ledger: &Ledger) -> impl Iterator<Item = &Host> {
+    let is_old = |host: &&Host| level_of(host).is_some_and(|level| level < Level::FOURTH);
+    ledger.hosts().iter().filter(is_old)
+}
+
+/// The highest level, up to `most`, that every host can read.
 fn hosts_level<'a>(hosts: impl Iterator<Item = &'a Host>, most: Level) -> Level {
-    let in_use = hosts.filter(|host| !host.revoked && (host.build.is_some() || host.last_success.is_some()));
+    hosts.filter_map(level_of).fold(most, Level::min)
+}
+
+/// What a host supports. One that is revoked, or was enrolled and never ran, holds nothing back.
+fn level_of(host: &Host) -> Option<Level> {
+    let is_in_use = !host.revoked && (host.build.is_some() || host.last_success.is_some());
     // A host that supports only level 1 can't connect, so whatever it runs next supports level 2.
-    let supported =
-        |host: &Host| host.build.as_ref().map_or(Level::SECOND, |build| build.level.max(Level::SECOND));
-    in_use.map(supported).fold(most, Level::min)
+    is_in_use.then(|| host.build.as_ref().map_or(Level::SECOND, |build| build.level.max(Level::SECOND)))
 }
 
 #[test]

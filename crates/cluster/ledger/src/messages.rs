@@ -38,9 +38,17 @@ pub struct ToLeader<R> {
     /// Set by the node that passes it on. The leader then believes only what is signed.
     #[serde(default)]
     pub is_passed_on: bool,
-    /// It isn't signed. A node that changed it could only turn the request away.
-    #[serde(default)]
-    pub confirmed: Confirmed,
+    /// It isn't signed. A node that changed it could only turn the request away. Every release from 0.4.0 on sends it.
+    #[serde(default, serialize_with = "write_bare", deserialize_with = "read_bare")]
+    pub confirmed: Option<Confirmed>,
+}
+
+fn write_bare<S: serde::Serializer>(value: &Option<Confirmed>, serializer: S) -> Result<S::Ok, S::Error> {
+    value.as_ref().unwrap_or(&Confirmed::default()).serialize(serializer)
+}
+
+fn read_bare<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<Confirmed>, D::Error> {
+    Confirmed::deserialize(deserializer).map(Some)
 }
 
 /// The request again, as its sender encoded it.
@@ -90,11 +98,16 @@ impl<R> ToLeader<R> {
             ledger,
             request,
             seen: Seen::default(),
-            confirmed: Confirmed::default(),
+            confirmed: Some(Confirmed::default()),
             unreachable: None,
             signed: None,
             is_passed_on: false,
         }
+    }
+
+    /// Those releases don't say which they are, but their requests end earlier.
+    pub fn is_from_before_0_4_0(&self) -> bool {
+        self.confirmed.is_none()
     }
 
     /// Call it on the leader. Trying again would not help the caller, whose writers and tickets went with its ledger.
@@ -177,6 +190,9 @@ pub struct Succeed {
     pub offset: u64,
     pub piece: bytes::Bytes,
     pub is_last: bool,
+    /// The highest level that the sender knows. 0.4.0 doesn't say.
+    #[serde(default)]
+    pub sender_level: cairn_core::Level,
 }
 rpc!(Succeed, "ledger.succeed_in_pieces", Admin, ());
 
@@ -189,7 +205,13 @@ impl Succeed {
         let piece = |offset: usize| {
             let end = state.len().min(offset + Self::PIECE_BYTES);
             let (piece, is_last) = (state.slice(offset..end), end == state.len());
-            Self { ledger: ledger.id(), offset: offset as u64, piece, is_last }
+            Self {
+                sender_level: cairn_core::Level::NEWEST,
+                ledger: ledger.id(),
+                offset: offset as u64,
+                piece,
+                is_last,
+            }
         };
         (0..state.len()).step_by(Self::PIECE_BYTES).map(piece).collect()
     }
@@ -346,6 +368,6 @@ fn this_build_and_0_3_0_read_each_others_requests_to_the_leader() {
         Released { ledger, request: 2, seen: Seen::default(), unreachable, signed: None, is_passed_on: true };
     let mut call: ToLeader<u8> = wire::decode(&wire::encode(&released), "test").unwrap();
     assert_eq!((call.unreachable.as_deref(), call.is_passed_on), (Some("leader:7440"), true));
-    call.confirmed.note(LedgerId(1), SnapshotId(3));
+    call.confirmed.get_or_insert_default().note(LedgerId(1), SnapshotId(3));
     assert_eq!(wire::decode(&wire::encode(&call), "test"), Ok(released));
 }

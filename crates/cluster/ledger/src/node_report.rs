@@ -110,7 +110,7 @@ impl Support {
 
 /// A leader that can't read a node's reports takes it for down, and backups stop in the middle of an upgrade.
 #[test]
-fn this_build_and_0_2_0_read_each_others_reports() {
+fn a_report_grows_only_at_its_end() {
     use cairn_env::wire;
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]

@@ -2,7 +2,6 @@
 
 use std::{future::ready, sync::Arc, time::Duration};
 
-use cairn_core::ErrorKind;
 use cairn_env::{Endpoint, Env, Router, rpc};
 use cairn_ledger::{ClusterMap, LedgerClient, Node, Replica};
 use futures::future::join_all;
@@ -37,7 +36,7 @@ impl RollCall {
 
     /// Whether another process answers there. One process may have several addresses.
     pub(crate) async fn finds_other_at(&self, env: &Env, endpoint: &Endpoint) -> bool {
-        ask(env, endpoint).await.is_some_and(|process| process != Some(self.process))
+        ask(env, endpoint).await.is_some_and(|process| process != self.process)
     }
 
     /// The members that don't answer, by the newest map that any node can give. `None` if none gives one.
@@ -62,10 +61,7 @@ impl RollCall {
     }
 }
 
-/// `None` if no node answers. One of 0.2.0 answers without a number.
-async fn ask(env: &Env, endpoint: &Endpoint) -> Option<Option<u64>> {
-    match timeout(PATIENCE, env.call(endpoint, &WhoRuns)).await.ok()? {
-        Ok(process) => Some(Some(process)),
-        Err(error) => error.is(ErrorKind::Newer).then_some(None),
-    }
+/// `None` if no node answers.
+async fn ask(env: &Env, endpoint: &Endpoint) -> Option<u64> {
+    timeout(PATIENCE, env.call(endpoint, &WhoRuns)).await.ok()?.ok()
 }

@@ -119,15 +119,11 @@ pub async fn pass_on_revocation(call: &Call) -> Result<bool> {
     let lent = call.credential()?.admin().ok().and_then(|_| RealBuckets.own_access().ok()?);
     let untold = match tell_mirrors(&ledger, lent).await {
         Ok(untold) => untold,
-        // As from a leader of an earlier release, or of one that has no mirrors.
-        Err(cause) => match ledger.ask(GetMirroring).await {
-            Err(error) if error.is(ErrorKind::Newer) => Vec::new(),
-            answer => Vec::from_iter(answer?.0.url.map(|url| Untold {
-                url,
-                is_watched: true,
-                reason: cause.message,
-            })),
-        },
+        // The cluster may have no mirror.
+        Err(cause) => {
+            let url = ledger.ask(GetMirroring).await?.0.url;
+            Vec::from_iter(url.map(|url| Untold { url, is_watched: true, reason: cause.message }))
+        }
     };
     for Untold { url, reason, .. } in &untold {
         call.warn(Topic::RevocationMayBeLost, format!("the mirror {} wasn't told ({}). A cluster that is filled from it would let the credential in, until \

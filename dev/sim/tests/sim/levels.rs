@@ -118,7 +118,7 @@ fn no_backup_fails_while_nodes_of_two_levels_run_together() {
     }
 }
 
-/// Only a leader of 0.2.0 stays there, so the host is handed such a map.
+/// Only a cluster that 0.2.0 left so stays there, so the host is handed such a map.
 #[test]
 fn a_host_tells_how_to_leave_level_1_and_writes_nothing_at_it() {
     World::run(1, async |world| {

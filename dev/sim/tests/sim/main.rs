@@ -12,6 +12,7 @@ mod levels;
 mod lock;
 mod losses;
 mod mirror;
+mod old_programs;
 mod outgrown;
 mod parity;
 mod reach;

@@ -1,5 +1,4 @@
 //! What other releases wrote: earlier ones, whose data must open, and later ones, whose data must be left alone.
 
-mod forgetting;
 mod later;
 mod released;

@@ -63,8 +63,6 @@ impl Objects {
                 _ = self.ledger.until_slow(&map, node) => continue,
             };
             match answer {
-                // A node of 0.2.0 doesn't know the request. Hosts go on sharing packs while it awaits its upgrade.
-                Ok(Some(Err(error))) if error.is(ErrorKind::Newer) => return Ok(Parity::Agrees),
                 Ok(Some(Err(error))) if !error.is(ErrorKind::Denied) => failure = error,
                 Ok(Some(answer)) => return answer,
                 Ok(None) => break,

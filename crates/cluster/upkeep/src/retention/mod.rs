@@ -5,10 +5,10 @@ mod holds;
 mod rules;
 mod unproven;
 
-use cairn_core::{Level, Result, SnapshotId, Timestamp};
+use cairn_core::{Result, SnapshotId, Timestamp};
 use cairn_format::snapshot::Public;
 use cairn_ledger::{
-    Command, LedgerClient, Retention, Rules, Scope, Snapshot, Wholeness, keeping::GetRetention, sort_by_age,
+    Command, LedgerClient, Retention, Scope, Snapshot, Wholeness, keeping::GetRetention, sort_by_age,
 };
 
 use self::rules::Dated;
@@ -25,12 +25,9 @@ pub struct Verdict {
     pub reasons: Vec<Reason>,
 }
 
-/// The cluster's rules and holds. A leader of an earlier release has only the policy.
+/// The cluster's rules and holds.
 pub async fn stored(ledger: &LedgerClient) -> Result<Retention> {
-    match ledger.map().await? {
-        map if map.level >= Level::THIRD => ledger.ask(GetRetention).await,
-        map => Ok(Retention::of(Rules::default().with_counts_of(&map.settings.policy))),
-    }
+    ledger.ask(GetRetention).await
 }
 
 /// Judges the snapshots of one host, or of all, and changes nothing. They come by host, series and age.

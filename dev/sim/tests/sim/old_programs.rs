@@ -1,0 +1,163 @@
+//! A release talks only to the release before it, and cuts older programs off only once their hosts have been upgraded.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use cairn_core::{Build, ErrorKind, LedgerId, Level, Result, SourceId};
+use cairn_env::{Access, Rpc};
+use cairn_ledger::{
+    ClusterMap, Command, LedgerClient, Policy, Role,
+    changes::{Change, GetTicket},
+    level::{GetLevels, Hold, Raise},
+    messages::{LeaderRpc, Routed, Submit, Succeed},
+    queries::GetMap,
+};
+use cairn_sim::{Blueprint, TestCluster, Tree, World};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::collection::scenario;
+
+const A_WHILE: Duration = Duration::from_secs(60);
+
+/// A request to the leader as 0.2.0 sent it. That of 0.3.0 is longer, but also ends before that of 0.4.0.
+#[derive(Serialize, Deserialize)]
+struct OldRequest {
+    ledger: Option<LedgerId>,
+    request: GetMap,
+}
+
+impl Rpc for OldRequest {
+    const METHOD: &'static str = <GetMap as LeaderRpc>::METHOD;
+    const ACCESS: Access = Access::Members;
+    type Reply = Routed<ClusterMap>;
+}
+
+async fn ask_as_0_2_0(cluster: &TestCluster) -> Result<()> {
+    let (leader, request) =
+        (cluster.leader().unwrap().process.endpoint(), OldRequest { ledger: None, request: GetMap });
+    cluster.admin.env.call(&leader, &request).await.map(drop)
+}
+
+fn request(level: Level, command: Command) -> Submit {
+    Submit { command, map_version: 0, build: Build { level, ..Build::this() }, link: None, held_pieces: None }
+}
+
+async fn submit_at(level: Level, ledger: &LedgerClient, command: Command) -> Result<()> {
+    ledger.ask(request(level, command)).await?.outcome.map(drop)
+}
+
+async fn read_at(level: Level, ledger: &LedgerClient) -> Result<()> {
+    let open = Command::Open { nonce: ledger.env().random(), role: Role::Reader { snapshot: None } };
+    submit_at(level, ledger, open).await
+}
+
+#[track_caller]
+fn expect_told_to_upgrade(answer: Result<()>) {
+    let error = answer.unwrap_err();
+    assert!(error.is(ErrorKind::Denied) && error.message.contains("upgrade it on this machine"), "{error}");
+}
+
+async fn hold(cluster: &TestCluster, level: Option<Level>) {
+    for machine in cluster.machines() {
+        cluster.admin.env.call(&machine.process.endpoint(), &Hold(level)).await.unwrap();
+    }
+}
+
+#[test]
+fn level_5_names_an_old_host_and_waits_until_it_is_upgraded_or_the_admin_cuts_it_off() {
+    for is_upgraded in [true, false] {
+        World::run(1, async |world| {
+            let is_new = Arc::new(AtomicBool::new(false));
+            let builds = is_new.clone();
+            let configure = Arc::new(move |config: &mut cairn_node::Config| {
+                let is_new = builds.load(Relaxed);
+                config.ledger.newest_level = if is_new { Level::NEWEST } else { Level::THIRD };
+            });
+            let blueprint = Blueprint { configure, ..Blueprint::new(3) };
+            let cluster = TestCluster::start_at(Level::THIRD, &world, blueprint).await;
+            let (_process, old) = cluster.enrol("old").await.connect();
+            let (_other, recent) = cluster.enrol("recent").await.connect();
+            read_at(Level::THIRD, &old.ledger).await.unwrap();
+            read_at(Level::FOURTH, &recent.ledger).await.unwrap();
+            hold(&cluster, Some(Level::THIRD)).await;
+            is_new.store(true, Relaxed);
+            cluster.machines().iter().for_each(|machine| cluster.restart(machine.id));
+
+            for level in [Level::THIRD, Level::FOURTH] {
+                sleep(A_WHILE).await;
+                let node = cluster.leader().unwrap().process.endpoint();
+                let said = cluster.admin.env.call(&node, &GetLevels).await.unwrap();
+                assert_eq!((said.level, said.old_hosts), (level, vec!["old".to_owned()]));
+                read_at(Level::THIRD, &old.ledger).await.unwrap();
+                ask_as_0_2_0(&cluster).await.unwrap();
+                hold(&cluster, None).await;
+            }
+            cluster.admin.ledger.ask(Raise { clients: false }).await.unwrap();
+            assert_eq!(cluster.ledger().level(), Level::FOURTH);
+
+            match is_upgraded {
+                true => read_at(Level::FOURTH, &old.ledger).await.unwrap(),
+                false => cluster.admin.ledger.ask(Raise { clients: true }).await.unwrap(),
+            }
+            cluster.until("the level rises", async || cluster.ledger().level() == Level::FIFTH).await;
+            expect_told_to_upgrade(read_at(Level::THIRD, &old.ledger).await);
+            expect_told_to_upgrade(ask_as_0_2_0(&cluster).await);
+            read_at(Level::FOURTH, &recent.ledger).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_change_without_a_ticket_is_refused() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        let snapshot = host.back_up(&Tree::of(0..4)).await?;
+        let forget = Command::Forget(vec![snapshot]);
+        expect_told_to_upgrade(submit_at(Level::NEWEST, &cluster.admin.ledger, forget).await);
+        assert!(cluster.ledger().snapshots().get(snapshot).is_some());
+        Ok(())
+    });
+}
+
+#[test]
+fn the_release_before_forgets_nothing_changes_no_policy_and_continues_no_series_that_it_cannot_read() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        let snapshot = host.back_up(&Tree::of(0..4)).await?;
+        let (admin, policy) = (&cluster.admin.ledger, Policy { max_backups: 17, ..Policy::default() });
+        let change_at = async |level, command| {
+            let (ticket, last) = (admin.ask(GetTicket).await?, request(level, command));
+            let change = Change { ticket, rests_on_reading: false, earlier: Vec::new(), last };
+            admin.ask(change).await?.expect("the ticket is fresh").outcome.map(drop)
+        };
+        change_at(Level::NEWEST, Command::SetPolicy(policy)).await?;
+        for command in [Command::SetPolicy(Policy::default()), Command::Forget(vec![snapshot])] {
+            expect_told_to_upgrade(change_at(Level::FOURTH, command).await);
+        }
+        assert_eq!(cluster.ledger().settings().policy, policy);
+
+        let source = cluster.ledger().snapshots().get(snapshot).unwrap().record.source;
+        let (_process, connection) = host.connect();
+        let open = |source: SourceId| Command::Open { nonce: source.0, role: Role::Backup { source } };
+        expect_told_to_upgrade(submit_at(Level::FOURTH, &connection.ledger, open(source)).await);
+        submit_at(Level::FOURTH, &connection.ledger, open(SourceId(9))).await
+    });
+}
+
+#[test]
+fn the_release_before_neither_checks_nor_recovers_a_cluster_at_level_5() {
+    scenario(Blueprint::new(3), async |cluster, _| {
+        let admin = &cluster.admin;
+        expect_told_to_upgrade(read_at(Level::FOURTH, &admin.ledger).await);
+        read_at(Level::NEWEST, &admin.ledger).await?;
+        expect_told_to_upgrade(submit_at(Level::FOURTH, &admin.ledger, Command::Halt).await);
+        let (ledger, piece, sender_level) = (LedgerId(9), Default::default(), Level::default());
+        let first_piece = Succeed { ledger, offset: 0, piece, is_last: false, sender_level };
+        expect_told_to_upgrade(admin.env.call(&cluster.machines()[0].process.endpoint(), &first_piece).await);
+        Ok(())
+    });
+}
