@@ -14,6 +14,7 @@ mod lameness;
 mod mid_round;
 mod outage;
 mod recovery;
+mod rising;
 mod unequal;
 mod watch;
 mod workload;
@@ -85,6 +86,8 @@ struct Scenario {
     has_crowds: bool,
     /// Whether hosts put snapshots with old dates between their backups, into the same series.
     has_imports: bool,
+    /// Whether the level rises during the storm.
+    begins_at_level_4: bool,
     log_bytes: usize,
     voter_patience: Duration,
 }
@@ -137,6 +140,7 @@ impl Scenario {
             has_disaster,
             has_crowds: dice.chance(0.06),
             has_imports: seed % 4 == 1,
+            begins_at_level_4: seed % 7 == 3,
             log_bytes: one_of(&[1 << 10, 16 << 10, 8 << 20]) as usize,
             voter_patience: Duration::from_secs(one_of(&[3, 120])),
             sizes: dice.chance(0.5).then(|| dice.roll()),
@@ -260,7 +264,10 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
     World::run(seed, async |world| {
         let scenario = Scenario::draw(seed, world.dice());
         tracing::info!("{scenario:?}");
-        let cluster = TestCluster::start(&world, scenario.blueprint()).await;
+        let cluster = match scenario.begins_at_level_4 {
+            true => rising::start_held(&world, scenario.blueprint()).await,
+            false => TestCluster::start(&world, scenario.blueprint()).await,
+        };
         // Every third storm has one host more, which keeps going back in time.
         let host_count = scenario.hosts + usize::from(scenario.fault_gap.is_some() && seed.is_multiple_of(3));
         let names: Vec<_> = (1..=host_count).map(|number| format!("host{number}")).collect();
@@ -298,7 +305,7 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
         });
         let story = async {
             run.judged(async {
-                tokio::join!(biased; faults::storm(&run), workload::work(&run), watch::index(&run), mid_round::interfere(&run));
+                tokio::join!(biased; faults::storm(&run), workload::work(&run), watch::index(&run), mid_round::interfere(&run), rising::rise(&run));
                 audit::end_storm(&run).await;
                 match scenario.finale {
                     Some(Finale::RackLoss) => catastrophe::lose_a_rack(&run).await,

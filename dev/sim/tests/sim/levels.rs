@@ -33,7 +33,7 @@ async fn shards_on(cluster: &TestCluster, node: NodeId) -> BTreeSet<ObjectId> {
     shelf.list(.., usize::MAX).iter().map(|shard| shard.object.id).collect()
 }
 
-async fn roll(cluster: &TestCluster, upgraded: &Mutex<BTreeSet<NodeId>>) {
+async fn roll(cluster: &TestCluster, old: Level, upgraded: &Mutex<BTreeSet<NodeId>>) {
     let dice = cluster.world.dice();
     // Nodes that restart later replay these moves.
     let added = cluster.add_node().await.unwrap();
@@ -46,10 +46,10 @@ async fn roll(cluster: &TestCluster, upgraded: &Mutex<BTreeSet<NodeId>>) {
     let mut waiting: BTreeSet<NodeId> = cluster.ledger().map().members().map(|node| node.id).collect();
     while let Some(node) = dice.pick(waiting.clone()) {
         cluster.until_healthy().await;
-        assert_eq!(cluster.ledger().level(), Level::SECOND);
-        assert!(cluster.machines().iter().all(|machine| level_on_disk(cluster, machine.id) == Level::SECOND));
+        assert_eq!(cluster.ledger().level(), old);
+        assert!(cluster.machines().iter().all(|machine| level_on_disk(cluster, machine.id) == old));
         assert!(
-            cluster.ledger().writers().all(|writer| writer.history.is_none()),
+            old > Level::SECOND || cluster.ledger().writers().all(|writer| writer.history.is_none()),
             "level 2 has no place for it"
         );
         upgraded.lock().insert(node);
@@ -66,18 +66,17 @@ async fn roll(cluster: &TestCluster, upgraded: &Mutex<BTreeSet<NodeId>>) {
 
 #[test]
 fn no_backup_fails_while_nodes_of_two_levels_run_together() {
-    for seed in 0..2 {
+    for (seed, old) in [(0, Level::SECOND), (1, Level::SECOND), (0, Level::FOURTH), (1, Level::FOURTH)] {
         World::run(seed, async |world| {
             let upgraded = Arc::new(Mutex::new(BTreeSet::new()));
             let builds = upgraded.clone();
             let configure = Arc::new(move |config: &mut cairn_node::Config| {
                 let is_new = builds.lock().contains(&config.ledger.node);
-                config.ledger.newest_level = if is_new { Level::NEWEST } else { Level::SECOND };
+                config.ledger.newest_level = if is_new { Level::NEWEST } else { old };
                 config.ledger.log_bytes = 4000;
             });
             let cluster =
-                TestCluster::start_at(Level::SECOND, &world, Blueprint { configure, ..Blueprint::new(8) })
-                    .await;
+                TestCluster::start_at(old, &world, Blueprint { configure, ..Blueprint::new(8) }).await;
             let (is_over, kept) = (Cell::new(false), RefCell::new(Vec::new()));
             let back_up = async |number: u64| {
                 let host = cluster.enrol(&format!("host{number}")).await;
@@ -100,7 +99,7 @@ fn no_backup_fails_while_nodes_of_two_levels_run_together() {
                 }
             };
             let upgrade = async {
-                roll(&cluster, &upgraded).await;
+                roll(&cluster, old, &upgraded).await;
                 is_over.set(true);
             };
             tokio::join!(join_all((0..3).map(back_up)), collect, upgrade);

@@ -37,6 +37,11 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
+fn some_storms_see_the_level_rise() {
+    assert!([3, 10, 17].into_iter().any(|seed| simulate(seed).1.contains_key("the level was raised")));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..3 {
         assert_eq!(simulate(seed), simulate(seed));

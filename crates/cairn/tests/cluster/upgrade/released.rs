@@ -162,7 +162,6 @@ fn below_level_3_no_command_promises_what_takes_that_level() -> Result<()> {
     let admin = released.cluster.admin();
     let said = admin.run(&["forget", &released.expected["night0"].id])?.ok()?.stdout;
     assert!(said.contains("for good") && !said.contains("brings them back"), "{said}");
-    // The command must refuse this itself, since a leader of 0.2.0 would store the rest without a word.
     let refusal = admin.run(&["policy", "set", "--max-backups", "3", "--collect-at", "03:00"])?;
     crate::mistakes::expect_failure(refusal, &["this needs format level 3, and the cluster is at"]);
     Ok(())
@@ -171,16 +170,44 @@ fn below_level_3_no_command_promises_what_takes_that_level() -> Result<()> {
 #[test]
 fn the_trash_the_lock_holds_quotas_and_operators_outlast_the_rise_and_the_mirror_fills_a_cluster()
 -> Result<()> {
-    let released = Released::open("level3-guarded")?;
+    expect_guards_outlast_the_rise("level3-guarded", 3)
+}
+
+#[test]
+fn the_same_holds_for_a_cluster_of_level_4() -> Result<()> {
+    expect_guards_outlast_the_rise("level4-dumps", 5)
+}
+
+#[test]
+fn dumps_that_level_4_kept_apart_still_restore_and_expire_nothing() -> Result<()> {
+    let mut released = Released::open("level4-dumps")?;
+    let admin = released.cluster.admin().clone();
+    admin.wait_upgraded()?;
+    let db = Client { config: released.cluster.path("db.toml"), ..admin.clone() };
+    admin.run(&["forget", "--host", "db", "--keep-last", "1"])?.ok()?;
+    let listing = db.json(&["snapshots"])?;
+    let ids = listing.as_array().into_iter().flatten().filter_map(|snapshot| snapshot["id"].as_str());
+    let dumps = ids.map(|id| Ok(db.run(&["dump", id, "/stdin"])?.ok()?.stdout));
+    assert_eq!(dumps.collect::<Result<Vec<_>>>()?, ["all of shop\n", "all of mail\n"]);
+    released.expected.remove("trashed");
+    released.expect_lives_on("last")
+}
+
+/// `mirrored` is how many snapshots the mirror has, the forgotten one included.
+fn expect_guards_outlast_the_rise(fixture: &str, mirrored: usize) -> Result<()> {
+    let released = Released::open(fixture)?;
     let (admin, path) = (released.cluster.admin().clone(), |name| released.cluster.path(name));
     let (held, trashed) = (&*released.expected["held"].id, &*released.expected["trashed"].id);
     let url = format!("file://{}", crate::text(&path("mirror")));
     let options = ["--mirror", &url, "--config", crate::text(&admin.config)].map(String::from).into();
     let filled = crate::start(ClusterSpec { options, ..ClusterSpec::nodes(1) })?;
     filled.admin().run(&["mirror", "fill", &url, "--read-data"])?.ok()?;
-    assert_eq!(filled.admin().json(&["snapshots"])?.as_array().map(Vec::len), Some(3));
+    assert_eq!(filled.admin().json(&["snapshots"])?.as_array().map(Vec::len), Some(mirrored));
 
-    released.host.run(&["snapshots"])?.ok()?;
+    let old_hosts = if fixture.starts_with("level3") { vec!["web"] } else { Vec::new() };
+    assert_eq!(admin.json(&["level"])?["old_hosts"], serde_json::json!(old_hosts));
+    // A host says what it runs when it opens a snapshot, or makes one.
+    released.host.run(&["ls", held])?.ok()?;
     admin.wait_upgraded()?;
     for admin in [&admin, filled.admin()] {
         assert!(admin.run(&["forget", held])?.stderr.contains("hold case"));
