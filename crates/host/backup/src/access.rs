@@ -22,7 +22,8 @@ use rustix::{
 use crate::folder::Folder;
 use cairn_source::{
     inspect::{self, Status},
-    trust::Trust,
+    mounts::calls::timed,
+    trust::{FileSystem, Trust},
 };
 
 const READ: u16 = 4;
@@ -45,7 +46,7 @@ pub fn of_unchanged(folder: &Arc<Folder>, old: &Entry, status: &Status, follows_
         Access::NewlyClosed
     } else if folder.is_public() {
         Access::Public
-    } else if folder.was_public() {
+    } else if folder.was_public() && !folder.ground().has_foreign_clock() {
         Access::NewlyClosed
     } else {
         Access::Closed
@@ -69,8 +70,9 @@ pub fn is_readable_by_all(file: &File, status: &Status) -> bool {
     // An ACL with more rules than this fails to be read.
     let mut acl = [MaybeUninit::uninit(); 4096];
     allows(None)
-        && match rustix::fs::fgetxattr(file, ACCESS_ACL, &mut acl) {
-            Ok((acl, _)) => allows(Some(acl)),
+        && match timed(|| rustix::fs::fgetxattr(file, ACCESS_ACL, &mut acl).map(|(acl, _)| allows(Some(acl))))
+        {
+            Ok(is_allowed) => is_allowed,
             Err(errno) => matches!(errno, Errno::NODATA | Errno::NOTSUP | Errno::NOSYS),
         }
 }
@@ -87,8 +89,8 @@ pub fn is_public_folder(
     let climb = || may_pass_down_to(folder.descriptor()?.as_fd(), folder, above);
     trust.shares_closed_folders
         || above.is_public()
+            && trust.shows_access(&folder.ground())
             && allows_all(SEARCH, folder.status.permissions(), acl_in(xattrs))
-            && !(trust.may_be_made_up(&folder.status) && folder.lies_in_stand_in())
             && (!follows_symlink || climb() == Ok(true))
 }
 
@@ -103,7 +105,8 @@ fn may_pass_down_to(start: BorrowedFd, folder: &Folder, public: &Folder) -> Resu
         }
         path.push("..");
         let xattrs = inspect::xattrs_at(parent.as_fd(), b".", || path.clone().into_os_string().into_vec())?;
-        if !allows_all(SEARCH, status.permissions(), acl_in(&xattrs)) {
+        let may_hide_acl = FileSystem::of(parent.as_fd()) == FileSystem::Unknown;
+        if may_hide_acl || !allows_all(SEARCH, status.permissions(), acl_in(&xattrs)) {
             return Ok(false);
         }
         (reached, identity) = (Some(parent), status.identity());

@@ -225,10 +225,6 @@ impl Folder {
         self.parent.is_none() || self.public.get() == Some(&true)
     }
 
-    pub fn lies_in_stand_in(&self) -> bool {
-        self.chain().any(|folder| folder.stand_in.is_some())
-    }
-
     pub fn was_public(&self) -> bool {
         self.public_before.get() != Some(&false)
     }

@@ -106,7 +106,7 @@ impl<'a> OpenFile<'a> {
         let (size, assurance) = match file_type {
             FileType::BlockDevice => (
                 seek(&*file, SeekFrom::End(0))?,
-                Assurance { size: true, is_local: true, ..Assurance::default() },
+                Assurance { size: true, is_local: true, shows_access: true, ..Assurance::default() },
             ),
             _ => (status.size, reader.trust.settle(&file, &status)),
         };
@@ -118,7 +118,8 @@ impl<'a> OpenFile<'a> {
         let size = if assurance.is_generated { 0 } else { size };
         // An inline file has no chunk, so nothing need be asked about it.
         let is_readable = || {
-            access::is_readable_by_all(&file, &status)
+            assurance.shows_access
+                && access::is_readable_by_all(&file, &status)
                 && (!follows_symlink || access::is_own_name(&folder, &name, &status))
         };
         let is_public = size <= INLINE_BYTES || folder.is_public() && is_readable();

@@ -162,6 +162,24 @@ fn closed_folders_are_shared_on_request_and_no_longer() {
 }
 
 #[test]
+fn a_small_file_on_a_share_is_private_unless_the_host_shares_closed_folders() {
+    let (mut host, served) = (Host::open_to_all(), Host::open_to_all());
+    served.write_public("inner/file", 5000);
+    served.write_public("top", 6000);
+    ["bound", "local", "share/beneath"].iter().for_each(|name| host.write_public(name, 7000));
+    let server = share::Server::of(served.source.path(), Duration::ZERO);
+    let Some(_share) = server.mount(&host.path("share")) else { return };
+    rustix::mount::mount_bind(host.path("share/top"), host.path("bound")).unwrap();
+    let private_names = [false, true].map(|shares| {
+        host.trust = Some(Trust::new(Vec::new(), &host.uptime).sharing_closed_folders(shares));
+        assert!(host.back_up().flaws.is_empty());
+        host.private_names()
+    });
+    rustix::mount::unmount(host.path("bound"), rustix::mount::UnmountFlags::DETACH).unwrap();
+    assert_eq!(private_names, [&["bound", "share/inner/file", "share/top"][..], &[]]);
+}
+
+#[test]
 fn folders_above_the_named_path_count_also_behind_a_symlink() {
     for named in ["home/user/www/file", "link/file"] {
         let mut host = Host::open_to_all();

@@ -16,7 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use cairn_core::{Level, Timestamp};
+use cairn_core::Level;
 use cairn_format::{
     surroundings::{Surroundings, Volume},
     tree::Entry,
@@ -53,6 +53,8 @@ pub struct Assurance {
     pub stamp_scope: Option<[u64; 2]>,
     /// It lies on a disk of this machine.
     pub is_local: bool,
+    /// Its mode and ACL are all that keeps anyone from it, or the user has said to go by those.
+    pub shows_access: bool,
     /// Its pages are cached under its own inode, and not under that of a file beneath.
     pub has_own_pages: bool,
     /// What `SEEK_DATA` passes over is zeros.
@@ -99,13 +101,13 @@ impl Known {
 #[derive(Default)]
 pub struct Trust {
     pub clock: Clock,
-    /// Whether a file counts as public if only the folders above it keep anyone out.
+    /// Whether a file counts as public if its own mode and ACL let everyone read it, wherever it lies.
     pub shares_closed_folders: bool,
     privileges: u64,
     parent: Option<Surroundings>,
     vouched_for: Vec<u64>,
     origins: BTreeMap<u64, Origin>,
-    import_date: Option<Timestamp>,
+    is_import: bool,
     devices: RwLock<FxHashMap<u64, Known>>,
     volumes: Mutex<BTreeMap<u64, Volume>>,
     unchecked: Mutex<BTreeSet<u64>>,
@@ -147,13 +149,13 @@ impl Trust {
 
     /// A volume's snapshot that Cairn made counts as its origin, whose inodes and ctimes it has.
     pub fn reading(self, stand_ins: &StandIns) -> Self {
-        Self { origins: stand_ins.origins.clone(), import_date: stand_ins.date, ..self }
+        Self { origins: stand_ins.origins.clone(), is_import: stand_ins.date.is_some(), ..self }
     }
 
-    /// An archive may lack the folders above its paths. Whatever mounts or unpacks it makes them up, open to all and
-    /// with the present time. So the mode of a folder that is no older than the archive says nothing.
-    pub fn may_be_made_up(&self, folder: &Status) -> bool {
-        self.import_date.is_some_and(|date| folder.mtime().seconds >= (date.0 / 1000) as i64)
+    /// Whether the modes and ACLs on this ground are all that keeps anyone out. A server may have rules that its mount
+    /// doesn't show, and an archive may lack ACLs, or the folders above its paths.
+    pub fn shows_access(&self, ground: &Ground) -> bool {
+        !self.is_import && !ground.has_foreign_clock()
     }
 
     /// What the snapshot must keep, so that the next backup can tell whether its stamps still hold.
@@ -268,6 +270,7 @@ impl Trust {
                 stamp_scope: known.scope(status).map(|scope| [self.privileges, scope]),
                 is_local: !is_zfs,
                 has_own_pages,
+                shows_access: self.shares_closed_folders || !self.is_import,
                 holes: !is_zfs,
                 size: true,
                 ..Assurance::default()
@@ -302,6 +305,9 @@ impl Trust {
             stamp_scope: known.scope(status).map(|scope| [self.privileges, scope]),
             is_local,
             has_own_pages,
+            // The layers of an overlay may be shares.
+            shows_access: self.shares_closed_folders
+                || !self.is_import && (is_exact || kind == FileSystem::Zfs),
             holes: is_exact,
             size: is_exact,
             is_generated: kind == FileSystem::Generated,
