@@ -33,13 +33,16 @@ const CHANGES: &[&str] = &[
     "rm a/symlink; mkdir a/symlink; mv z/file a/symlink",
     "rm a/file; mkdir a/file; mv z/sub a/file",
     "rm -r a/sub; mv z/file a/sub",
+    "cp z/file a/file; rm z/file",
+    "cp z/file a/sub/file; rm z/file",
+    "cp a/file z/copy; cp z/file a/file; rm z/file",
     "exchange a z",
     "exchange a/file z/file",
     "exchange a/sub z/file",
 ];
 
 /// Has the next backup call `act` as it opens each file, with the number of those before it.
-fn at_each_step(host: &mut Host, mut act: impl FnMut(usize) + Send + 'static) {
+pub fn at_each_step(host: &mut Host, mut act: impl FnMut(usize) + Send + 'static) {
     let mut steps = 0..;
     host.on_open = Some(Box::new(move || act(steps.next().unwrap())));
     thread::sleep(TICK);
@@ -55,13 +58,13 @@ fn change(top: &Path, how: &str) {
     }
 }
 
-fn at_step(host: &mut Host, step: usize, top: &Path, how: &'static str) {
+pub fn at_step(host: &mut Host, step: usize, top: &Path, how: &'static str) {
     let top = top.to_owned();
     at_each_step(host, move |now| _ = (now == step).then(|| change(&top, how)));
 }
 
 /// What each file or symlink in the newest snapshot began as.
-fn saved_marks(host: &Host) -> Vec<String> {
+pub fn saved_marks(host: &Host) -> Vec<String> {
     let marks = host.saved().into_values().map(|entry| String::from_utf8(host.content(&entry)).unwrap());
     marks.map(|mark| mark.trim().replace(",edited", "")).collect()
 }
@@ -337,42 +340,6 @@ fn an_excluded_folder_may_be_renamed_in_every_look_and_another_may_not() {
         let patterns = Patterns::new(&[pattern.into()], &[""; 0]).unwrap();
         let flaws = host.back_up_only(&[""], Filter { patterns, ..Filter::default() }).flaws;
         assert_eq!(!flaws.is_empty(), is_named, "{flaws:?}");
-    }
-}
-
-#[test]
-fn a_file_that_is_copied_to_another_disk_and_then_removed_is_saved_whole() {
-    let mut host = Host::new();
-    ["m/file", "z/video"].iter().for_each(|name| host.write(name, "the whole video"));
-    let top = host.path("");
-    shell(&top, "touch -d 2020-01-01 z/video; mkdir a; head -c 3 z/video >a/video").unwrap();
-    at_step(&mut host, 1, &top, "tail -c +4 z/video >>a/video; touch -r z/video a/video; rm z/video");
-    assert_eq!(host.back_up().flaws, [""; 0]);
-    host.assert_saved();
-}
-
-#[test]
-fn a_copy_that_gets_a_later_date_once_it_is_whole_is_saved_whole() {
-    let finish = "tail -c +4 z/video >>a/video; touch -r z/video a/video; rm z/video";
-    let future = [None, Some(true), Some(false)].map(|has_ctimes| (has_ctimes, "now", "2090-01-01"));
-    // The last original's date has passed by the time that the copy gets it.
-    for (has_ctimes, copy, original) in
-        future.into_iter().chain([(Some(false), "now", "+1 hour"), (None, "-2 minutes", "-1 minute")])
-    {
-        let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
-        let server =
-            has_ctimes.map(|has_ctimes| Server { has_ctimes, ..Server::of(served.path(), Duration::ZERO) });
-        let share = server.and_then(|server| server.mount(host.source.path()));
-        let top = if share.is_some() { served.path().into() } else { host.path("") };
-        let plant = format!(
-            "mkdir a m z; echo the whole video | tee m/file >z/video; head -c 3 z/video >a/video
-            touch -d '{copy}' a/video; touch -d '{original}' z/video"
-        );
-        shell(&top, &plant).unwrap();
-        at_step(&mut host, 1, &top, finish);
-        assert_eq!(host.back_up().flaws, [""; 0]);
-        let saved = host.content(&host.saved()[Path::new("a/video")]);
-        assert_eq!(saved, b"the whole video\n", "{has_ctimes:?}, {original}");
     }
 }
 

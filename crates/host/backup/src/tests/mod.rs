@@ -11,6 +11,7 @@ mod patching;
 mod pinned;
 mod privacy;
 mod reading;
+mod rechecking;
 mod renaming;
 mod resuming;
 mod rig;

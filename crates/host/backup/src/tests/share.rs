@@ -17,7 +17,8 @@ pub struct Server {
     pub valid_for: Duration,
     /// If not, the mtime stands in, as over SFTP.
     pub has_ctimes: bool,
-    /// The time of every folder, as if all changes fell within one second of a clock that is wrong.
+    /// The time of every folder, as if all changes fell within one second of a clock that is wrong. One that
+    /// is called `ahead` is dated later.
     pub folders_second: Option<u64>,
     /// Reads of files and symlinks called `hung…` wait here, until they are dropped.
     pub unanswered: Arc<Mutex<Vec<ReplyData>>>,
@@ -69,8 +70,11 @@ impl Server {
         let (kind, mtime) = (kind_of(found.file_type()), found.modified().unwrap());
         let ctime = UNIX_EPOCH + Duration::new(found.ctime() as u64, found.ctime_nsec() as u32);
         let ctime = if self.has_ctimes { ctime } else { mtime };
-        let fixed =
-            self.folders_second.filter(|_| found.is_dir()).map(|at| UNIX_EPOCH + Duration::from_secs(at));
+        let lead = if path.ends_with("ahead") { 100 } else { 0 };
+        let fixed = self
+            .folders_second
+            .filter(|_| found.is_dir())
+            .map(|at| UNIX_EPOCH + Duration::from_secs(at + lead));
         let (mtime, ctime) = (fixed.unwrap_or(mtime), fixed.unwrap_or(ctime));
         #[rustfmt::skip]
         let attributes = FileAttr {

@@ -7,10 +7,10 @@ use cairn_format::tree::{Entry, Kind};
 use rustix::fs::FileType;
 
 use super::{
-    identity::{CLOCK_ERROR_SECONDS, Identity, Saved},
+    identity::{Identity, Saved, numbers_by_file},
     job::SMALL_FILE_BYTES,
     looks::Look,
-    moment::{Birth, Moment},
+    moment::Birth,
     names::Hint,
     old::OldListing,
     sight::{Seen, Sight, Site},
@@ -19,17 +19,9 @@ use super::{
 use crate::{folder::Folder, report::Flaw};
 use cairn_source::inspect::{self, Status};
 
-/// From this look on, large files that were created during the backup are left to the next one. They could
+/// From this look on, large files that were created during the backup are left to the recheck. They could
 /// arrive faster than they are read.
 const LOOKS_FOR_NEW_FILES: u32 = 4;
-/// A new file may be the next version of one that was missed, since editors write a copy and rename it. So up to this
-/// sweep it takes the place of what is saved under its name. After that it doesn't, or a file that is replaced all the
-/// time would be a setback for ever.
-const SWEEPS_FOR_NEW_VERSIONS: u32 = 3;
-/// A file whose mtime was this near to the start of the pass may have been an unfinished copy. Each costs a `stat`, so only the
-/// first sweep allows for a long pause, or for a server's wrong clock.
-const FIRST_COPY_PAUSE_SECONDS: i64 = CLOCK_ERROR_SECONDS;
-const COPY_PAUSE_SECONDS: i64 = 60;
 
 pub enum Verdict<'a> {
     /// The name's entry, if it is to have one.
@@ -63,11 +55,14 @@ impl<'a> Worker<'_, 'a> {
         };
         let old = self.moves.saved(folder, old);
         let way = old.is_folder().then(|| self.moves.way_into(folder, name)).flatten();
-        let is_finished_copy = self.is_finished_copy(site, hint, &old);
         // A named device or pipe is saved as a file, and must not be read twice.
-        if !is_finished_copy
-            && (way.is_none() && !is_listed || !old.is_folder() && site.standing.child(name).is_named())
-        {
+        if way.is_none() && !is_listed || !old.is_folder() && site.standing.child(name).is_named() {
+            if self.is_due_for_recheck(folder, &old)
+                && let Sight::Seen(seen) = self.see(site, name, hint)
+                && old.differs_from(&seen.status)
+            {
+                return self.read_again(site, old, seen);
+            }
             return Verdict::Settled(Some(old.entry));
         }
         let seen = match self.see_again(site, name, hint) {
@@ -85,9 +80,10 @@ impl<'a> Worker<'_, 'a> {
         let is_the_same = old.is(folder, site.directory, &seen.status, self.moves.pass_start);
         drop(subject);
         if is_the_same {
-            if is_finished_copy {
-                self.give_up(folder, old.entry, true);
-                return Verdict::Read(seen, None);
+            if self.is_due_for_recheck(folder, &old)
+                && (old.differs_from(&seen.status) || self.may_be_look_alike(site, &seen.status))
+            {
+                return self.read_again(site, old, seen);
             }
             let must_enter = old.is_folder()
                 && (way == Some(true) || self.moves.has_changed(Some(folder), name, old.stamp, &seen.status));
@@ -103,21 +99,34 @@ impl<'a> Worker<'_, 'a> {
         if is_listed { self.judge_replacement(site, old, seen) } else { self.keep_for_now(site, old) }
     }
 
-    /// `mv` takes a file to another disk by copying it, giving the copy the original's mtime, and removing the original. The copy
-    /// may have been read before it was whole, and the original have gone before its turn.
-    fn is_finished_copy(&self, site: &Site<'_, 'a>, hint: Hint, old: &Saved) -> bool {
-        let pause = if self.moves.sweeps == 1 { FIRST_COPY_PAUSE_SECONDS } else { COPY_PAUSE_SECONDS };
-        // A log's mtime is ahead too if its server's clock is, so that counts only once.
-        let is_ahead =
-            |mtime| self.moves.sweeps == 1 && mtime != old.entry.mtime && Moment::now().is_far_before(mtime);
-        let is_dated = |status: Status| {
-            status.file_type == FileType::RegularFile
-                && (old.has_been_dated(site.folder, &status) || is_ahead(status.mtime()))
-        };
-        self.moves.look == Look::Sweep
+    /// A file that has been named, as for changing while it was read, isn't read again.
+    fn is_due_for_recheck(&self, folder: &Folder, old: &Saved) -> bool {
+        self.moves.look == Look::Recheck
             && matches!(old.entry.kind, Kind::File(_))
-            && old.entry.mtime.seconds >= self.moves.pass_start.time().seconds - pause
-            && matches!(self.see(site, &old.entry.name, hint), Sight::Seen(seen) if is_dated(seen.status))
+            && !self.moves.is_flawed(folder, &old.entry.name)
+    }
+
+    /// Whether another file with the same size and mtime may have taken this one's name. A server that gives the mtime
+    /// for a ctime, and numbers its inodes by path, shows that only in the folder's stamp.
+    fn may_be_look_alike(&self, site: &Site, status: &Status) -> bool {
+        status.stamp.ctime <= status.mtime()
+            && site.folder.ground().has_foreign_clock()
+            && self.moves.has_changed_on_server(site.folder)
+            && !self.stages.trust.is_vouched_for(status.device)
+            && !numbers_by_file(site.directory)
+    }
+
+    /// What was saved may have been copied elsewhere before it was overwritten, so giving it up is a setback. A local file
+    /// that has grown is spared that, or every log would start the search again.
+    fn read_again(&self, site: &Site, old: Saved, seen: Seen<'a>) -> Verdict<'a> {
+        if seen.status.file_type != FileType::RegularFile {
+            return Verdict::Settled(Some(old.entry));
+        }
+        let has_grown = seen.status.size > old.entry.size()
+            && old.stamp.is_some_and(|stamp| stamp.inode == seen.status.stamp.inode)
+            && !site.folder.ground().has_foreign_clock();
+        self.give_up(site.folder, old.entry, has_grown);
+        Verdict::Read(seen, None)
     }
 
     fn see_again(&self, site: &Site<'_, 'a>, name: &[u8], hint: Hint) -> Sight<'a> {
@@ -167,7 +176,9 @@ impl<'a> Worker<'_, 'a> {
     }
 
     fn is_too_late_for(&self, new_file: &Status) -> bool {
-        self.moves.number >= LOOKS_FOR_NEW_FILES && new_file.size > SMALL_FILE_BYTES
+        self.moves.look != Look::Recheck
+            && self.moves.number >= LOOKS_FOR_NEW_FILES
+            && new_file.size > SMALL_FILE_BYTES
     }
 
     fn is_saved_elsewhere(&self, folder: &Folder, name: &[u8], status: &Status) -> bool {
@@ -194,7 +205,8 @@ impl<'a> Worker<'_, 'a> {
     fn judge_replacement(&self, site: &Site, old: Saved, seen: Seen<'a>) -> Verdict<'a> {
         let (folder, name, status) = (site.folder, &old.entry.name[..], &seen.status);
         let is_old_safe = !old.is_folder() && !self.moves.claim_file_home(folder, &old);
-        let is_late = self.moves.sweeps > SWEEPS_FOR_NEW_VERSIONS || self.is_too_late_for(status);
+        // A new version waits for the recheck, or a file that is replaced all the time would be a setback in each look.
+        let may_wait = self.moves.look != Look::Recheck;
         let is_new_version = || {
             old.may_have_become(folder, status)
                 || match self.moves.pass_start.birth_of(site.directory, name) {
@@ -205,7 +217,7 @@ impl<'a> Worker<'_, 'a> {
                 }
         };
         let is_new_safe = status.file_type != FileType::Directory
-            && (self.is_saved_elsewhere(folder, name, status) || is_late && is_new_version());
+            && (self.is_saved_elsewhere(folder, name, status) || may_wait && is_new_version());
         if is_new_safe && !is_old_safe {
             self.moves.note_caught(folder, status.stamp.inode);
             return Verdict::Settled(Some(old.entry));

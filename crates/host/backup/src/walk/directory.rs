@@ -69,7 +69,10 @@ impl<'a> Worker<'_, 'a> {
         let has_changed =
             !was_saved || self.moves.has_changed(above.map(|above| &**above), name, old_stamp, &before);
         let is_doubted = above.is_some_and(|above| above.doubts_stamps.get() == Some(&true));
-        let must_list = has_changed || is_doubted;
+        // A server's folder can change and keep its stamp, within a tick or behind a cache.
+        let is_rechecked =
+            self.moves.look == Look::Recheck && self.stages.trust.has_foreign_clock(before.device);
+        let must_list = has_changed || is_doubted || is_rechecked;
         let ctime = before.stamp.ctime;
         // Within the tick of its last change, another would leave the same ctime.
         let changes_show = must_list
@@ -108,6 +111,9 @@ impl<'a> Worker<'_, 'a> {
             self.scope.met.note_away(folder.path());
         }
         if was_saved && ground.has_foreign_clock() {
+            if above.is_some() && standing.is_wanted && old_stamp != Some(folder.status.stamp) {
+                self.moves.note_change_on_server(&folder);
+            }
             let may_hide_swap = has_changed && !numbers_by_file(folder.descriptor()?.as_fd());
             folder
                 .doubts_stamps
@@ -329,7 +335,9 @@ impl<'a> Worker<'_, 'a> {
                 let site = Site { folder, descriptor, directory, standing, progress, was_saved };
                 jobs = match self.moves.look {
                     Look::First => self.examine(&site, names, &mut run),
-                    Look::Sweep | Look::Quick => self.examine_again(&site, is_listed, names, &mut run),
+                    Look::Sweep | Look::Quick | Look::Recheck => {
+                        self.examine_again(&site, is_listed, names, &mut run)
+                    }
                 };
             }
             None => names.into_iter().for_each(|name| run.push(name.old)),

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use super::{
     found::Found,
     job::{BigFile, Job, Sections, Slot},
+    looks::Look,
     worker::Worker,
 };
 use crate::{
@@ -74,7 +75,7 @@ impl<'a> Worker<'_, 'a> {
         let finished = parts.and_then(|parts| file.finish(&mut self.outbox, &parts));
         let (entry, flaw) = finished.map_err(|cause| self.flaw(folder, name, cause.into())).ok()?;
         if let Some(flaw) = flaw {
-            self.stages.report.flaw(&folder.path_of(name), flaw);
+            self.flaw(folder, name, flaw);
         } else if file.status().has_other_names && !found.standing.follows_symlink {
             self.readings.keep(folder, file.status(), &entry);
         }
@@ -97,10 +98,13 @@ impl<'a> Worker<'_, 'a> {
         }
         let Found { folder, name, status, standing, .. } = found;
         let _subject = self.attend(folder, name);
-        let file = self
-            .open_as_it_is(found)
-            .map_err(|cause| self.unreadable(folder, name, *standing, status, cause))
-            .ok()?;
+        let file = self.open_as_it_is(found);
+        let has_stayed = |now: &Status| now.stamp.inode == status.stamp.inode && now.size >= status.size;
+        if self.moves.look == Look::Recheck && !file.as_ref().is_ok_and(|file| has_stayed(file.status())) {
+            // Its saved version may have been given up, and no other look would follow.
+            self.moves.note_setback(folder, name);
+        }
+        let file = file.map_err(|cause| self.unreadable(folder, name, *standing, status, cause)).ok()?;
         self.stages.report.observer.counters().gauges.note_opened(status, found.old.as_ref());
         if file.status().stamp.inode != status.stamp.inode {
             self.moves.note_escape(folder, name, status.stamp.inode);

@@ -10,9 +10,6 @@ use rustix::fs::FileType;
 use super::moment::{Birth, Moment};
 use crate::folder::Folder;
 
-/// How far a server's clock is allowed to be from ours.
-pub const CLOCK_ERROR_SECONDS: i64 = 24 * 60 * 60;
-
 /// If two names have the same, the tree needs only one of them.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Identity {
@@ -128,22 +125,10 @@ impl Saved {
         above.ground().has_foreign_clock()
             && self.has_type_of(status)
             && self.stamp.is_none_or(|stamp| stamp.inode == status.stamp.inode)
-            && !self.has_been_dated(above, status)
     }
 
-    /// Whether the file's mtime has been set since, as a copy's is once it is whole. A write gives it the time of the
-    /// write, which is also the ctime.
-    pub fn has_been_dated(&self, above: &Folder, status: &Status) -> bool {
-        let (then, mtime, ctime) = (self.entry.mtime, status.mtime(), status.stamp.ctime);
-        if mtime < then {
-            return true;
-        }
-        if !above.ground().has_foreign_clock() {
-            return mtime > then.max(ctime) || mtime != ctime && status.size > self.entry.size();
-        }
-        // A server may have no ctime, or one that no write moves, and a wrong clock.
-        let present = then.max(Moment::now().time());
-        mtime > then.max(ctime) && self.stamp.is_some_and(|stamp| then <= stamp.ctime)
-            || mtime.seconds > present.seconds.saturating_add(CLOCK_ERROR_SECONDS)
+    /// Whether the regular file that has its name now has another size or mtime.
+    pub fn differs_from(&self, status: &Status) -> bool {
+        (self.entry.size(), self.entry.mtime) != (status.size, status.mtime())
     }
 }

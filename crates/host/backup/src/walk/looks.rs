@@ -4,6 +4,9 @@
 //! nothing is missing only if no folder changed between the look's start and that folder's turn. Failing that,
 //! the next look adds what it finds to what the last one saved, and a file stays missing only if it dodges them
 //! all. If [`super::departures`] can't rule that out, the doubt is named. See `journal/moving-names.md`.
+//!
+//! A file that was removed before it was read may live on in a copy or a new version, under a name that was saved too
+//! early. So a search ends with a [`Look::Recheck`]. See `journal/recheck.md`.
 
 /// A file that moves all the time dodges about one look in three.
 const FIRST_QUICK_LOOKS: u32 = 16;
@@ -25,6 +28,8 @@ pub enum Look {
     Sweep,
     /// Visits only the folders that have changed before.
     Quick,
+    /// A sweep that also compares each saved file with what its name leads to now, and reads those that differ.
+    Recheck,
 }
 
 /// What happened during one look.
@@ -36,13 +41,15 @@ pub struct Outcome {
     pub found_new_change: bool,
     /// Something saved had to make way, and may live on elsewhere. Earlier looks count for nothing then.
     pub had_setback: bool,
+    /// A server's folder has another stamp than in the look before.
+    pub found_change_on_server: bool,
     /// A file has been listed more than once, and never caught.
     pub has_fugitive: bool,
     /// No sweep so far is known to have missed nothing.
     pub is_in_doubt: bool,
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Next {
     Look(Look),
     /// Nothing is missing.
@@ -62,16 +69,26 @@ pub struct Schedule {
     /// Whether to stop once the quick looks are over.
     is_ending: bool,
     has_chased: bool,
+    /// The last setback was that of a recheck, and no server's folder has changed since. On a server, a file that has
+    /// taken another's name can't be told from one that was written to.
+    has_rechecked: bool,
+    /// What the search had come to when the recheck began.
+    result: Option<Next>,
 }
 
 impl Schedule {
     pub fn after(&mut self, look: Look, outcome: Outcome) -> Next {
+        self.has_rechecked = (look == Look::Recheck || self.has_rechecked && !outcome.had_setback)
+            && !outcome.found_change_on_server;
         if outcome.had_setback {
-            *self = Self { setbacks: self.setbacks + 1, ..Self::default() };
+            *self =
+                Self { setbacks: self.setbacks + 1, has_rechecked: self.has_rechecked, ..Self::default() };
             return if self.setbacks > MOST_SETBACKS { Next::GiveUp } else { Next::Look(Look::Sweep) };
         }
         match look {
-            Look::First | Look::Sweep if !outcome.was_disturbed => return Next::Proved,
+            Look::First if !outcome.was_disturbed => return Next::Proved,
+            Look::Sweep if !outcome.was_disturbed => return self.end_search(Next::Proved),
+            Look::Recheck => return self.result.expect("a recheck follows a search"),
             Look::First => return Next::Look(Look::Sweep),
             Look::Sweep => {
                 self.sweeps += 1;
@@ -85,11 +102,16 @@ impl Schedule {
             (self.quick_looks_left, self.has_chased) = (CHASING_LOOKS, true);
         }
         match self.quick_looks_left {
-            0 if self.is_ending && !outcome.is_in_doubt => Next::Searched,
+            0 if self.is_ending && !outcome.is_in_doubt => self.end_search(Next::Searched),
             0 if self.sweeps == MOST_SWEEPS_IN_DOUBT => Next::Doubted,
             0 => Next::Look(Look::Sweep),
             _ => Next::Look(Look::Quick),
         }
+    }
+
+    fn end_search(&mut self, result: Next) -> Next {
+        self.result = Some(result);
+        if self.has_rechecked { result } else { Next::Look(Look::Recheck) }
     }
 }
 
@@ -104,9 +126,24 @@ fn a_still_tree_takes_one_look_and_no_tree_takes_very_many() {
     };
     let busy = Outcome { was_disturbed: true, ..Outcome::default() };
     assert_eq!(run(Outcome::default()), (Next::Proved, 1));
-    assert_eq!(run(busy), (Next::Searched, 23));
-    assert_eq!(run(Outcome { found_new_change: true, ..busy }), (Next::Searched, 38));
-    assert_eq!(run(Outcome { has_fugitive: true, ..busy }), (Next::Searched, 55));
+    assert_eq!(run(busy), (Next::Searched, 24));
+    assert_eq!(run(Outcome { found_new_change: true, ..busy }), (Next::Searched, 39));
+    assert_eq!(run(Outcome { has_fugitive: true, ..busy }), (Next::Searched, 56));
     assert_eq!(run(Outcome { is_in_doubt: true, ..busy }), (Next::Doubted, 53));
     assert_eq!(run(Outcome { had_setback: true, ..busy }), (Next::GiveUp, 9));
+}
+
+#[test]
+fn a_recheck_is_repeated_only_while_a_servers_folders_change_and_then_the_doubt_is_named() {
+    let run = |found_change_on_server| {
+        let (mut schedule, mut next, mut rechecks) = (Schedule::default(), Next::Look(Look::First), 0);
+        while let Next::Look(look) = next {
+            let (was_disturbed, had_setback) = (look == Look::First, look == Look::Recheck);
+            let outcome =
+                Outcome { was_disturbed, had_setback, found_change_on_server, ..Outcome::default() };
+            (next, rechecks) = (schedule.after(look, outcome), rechecks + u32::from(had_setback));
+        }
+        (next, rechecks)
+    };
+    assert_eq!([false, true].map(run), [(Next::Proved, 1), (Next::GiveUp, 9)]);
 }

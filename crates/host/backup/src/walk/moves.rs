@@ -50,7 +50,7 @@ pub struct Moves {
     /// The looks before this one.
     pub number: u32,
     /// The sweeps so far, with this one.
-    pub sweeps: u32,
+    sweeps: u32,
     pub pass_start: Moment,
     look_start: Moment,
     watches_all: bool,
@@ -65,6 +65,7 @@ struct State {
     borders: Table<Place, Border>,
     /// A server's folders that a quick look found changed. The next sweep lists all that is below them.
     doubted: Table<Place, ()>,
+    changed_on_server: Table<Place, ()>,
     kept_mounted: Table<Place, Arc<OwnedFd>>,
     /// The changed folders and the ones above them, each with whether one of them lies below it.
     ways: Table<Place, bool>,
@@ -149,18 +150,19 @@ impl Moves {
             state.departures.start_over();
             state.must_list_again = true;
         }
-        if mem::take(&mut state.must_list_again) {
+        // Earlier looks have passed over new files in the folders that changed.
+        if mem::take(&mut state.must_list_again) || look == Look::Recheck {
             state.changed.rows.values_mut().for_each(|stamp| *stamp = None);
         }
         (state.restless, state.newborn) = Default::default();
         let knows_the_way = !state.ways.has_overflowed;
-        self.look = if knows_the_way { look } else { Look::Sweep };
-        self.sweeps += u32::from(self.look == Look::Sweep);
-        if self.look == Look::Sweep {
+        self.look = if look == Look::Quick && !knows_the_way { Look::Sweep } else { look };
+        if self.look != Look::Quick {
+            self.sweeps += 1;
             state.departures.has_watched_all = self.watches_all;
             self.watches_all |= self.sweeps >= SWEEP_TO_WATCH_ALL && !state.departures.has_sound_sweep();
         }
-        state.departures.begin_look(self.number + 1, self.look == Look::Sweep);
+        state.departures.begin_look(self.number + 1, self.look != Look::Quick);
         (self.number, self.look_start) = (self.number + 1, Moment::now());
     }
 
@@ -211,11 +213,24 @@ impl Moves {
     /// swap their names may differ in nothing but their files. Quick looks leave that work to the next sweep.
     pub fn settle_doubt(&self, folder: &Folder, may_hide_swap: bool) -> bool {
         let (place, doubted) = (self.place_of(folder), &mut self.state.lock().doubted);
-        if self.look == Look::Sweep {
+        if self.look != Look::Quick {
             return doubted.rows.remove(&place).is_some() || doubted.has_overflowed || may_hide_swap;
         }
         may_hide_swap.then(|| doubted.set(place, ()));
         false
+    }
+
+    /// A server's folder has another stamp than it had in the last look.
+    pub fn note_change_on_server(&self, folder: &Folder) {
+        let mut state = self.state.lock();
+        state.outcome.found_change_on_server = true;
+        state.changed_on_server.set(self.place_of(folder), ());
+    }
+
+    /// Whether a name in this folder of a server has come, gone or been replaced since the folder was first listed.
+    pub fn has_changed_on_server(&self, folder: &Folder) -> bool {
+        let changed = &self.state.lock().changed_on_server;
+        changed.has_overflowed || changed.rows.contains_key(&self.place_of(folder))
     }
 
     /// Keeps an automounter from taking a share away before the last look.
@@ -324,7 +339,7 @@ impl Moves {
     pub fn way_into(&self, folder: &Folder, name: &[u8]) -> Option<bool> {
         match self.look {
             Look::Quick => self.state.lock().ways.rows.get(&self.place(folder, name)).copied(),
-            Look::First | Look::Sweep => Some(true),
+            Look::First | Look::Sweep | Look::Recheck => Some(true),
         }
     }
 

@@ -241,13 +241,18 @@ impl Trust {
 
     /// How long a change to this folder may still leave its ctime as it is, if it is on a share that counts in coarse steps.
     pub fn rest_of_servers_tick(&self, folder: &Status) -> Duration {
-        let is_local =
-            || self.devices.read().get(&folder.device).is_some_and(|it| it.kind != FileSystem::Unknown);
-        if clock::resolution(folder.stamp.ctime) < 10 * clock::MILLISECOND || is_local() {
+        if clock::resolution(folder.stamp.ctime) < 10 * clock::MILLISECOND
+            || !self.has_foreign_clock(folder.device)
+        {
             return Duration::ZERO;
         }
         self.folder_clocks.note(folder);
         self.folder_clocks.rest_of_tick(folder)
+    }
+
+    /// Like [`Ground::has_foreign_clock`], for a device that the pass has met.
+    pub fn has_foreign_clock(&self, device: u64) -> bool {
+        self.devices.read().get(&device).is_none_or(|known| known.kind == FileSystem::Unknown)
     }
 
     pub fn is_vouched_for(&self, device: u64) -> bool {

@@ -1,0 +1,115 @@
+//! A file that is removed before its turn may live on under a name that was saved too early.
+
+use std::io::Write;
+
+use super::{
+    displacing::{at_each_step, at_step, saved_marks},
+    rig::shell,
+    share::Server,
+    *,
+};
+
+/// Runs `test` on a local disk, on a share with ctimes and on one without. It gets the folder where the files really are.
+fn everywhere(test: impl Fn(&mut Host, &Path)) {
+    for has_ctimes in [None, Some(true), Some(false)] {
+        let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
+        let server =
+            has_ctimes.map(|has_ctimes| Server { has_ctimes, ..Server::of(served.path(), Duration::ZERO) });
+        let share = server.and_then(|server| server.mount(host.source.path()));
+        let top = if share.is_some() { served.path().into() } else { host.path("") };
+        eprintln!("has_ctimes: {has_ctimes:?}");
+        test(&mut host, &top);
+    }
+}
+
+#[test]
+fn a_copy_that_is_finished_after_its_turn_is_saved_whole_whatever_its_dates() {
+    let plain = "cat z/video >a/video; rm z/video";
+    let dated = "tail -c +4 z/video >>a/video; touch -r z/video a/video; rm z/video";
+    let in_place = "dd if=z/video of=a/video conv=notrunc status=none; rm z/video";
+    for (finish, start, copy, original) in [
+        (plain, "the", "now", "2020-01-01"),
+        (plain, "an older and longer video", "2019-01-01", "now"),
+        (in_place, "the.............", "-2 days", "now"),
+        (dated, "the", "now", "2020-01-01"),
+        (dated, "the", "now", "2090-01-01"),
+        (dated, "the", "now", "+1 hour"),
+        (dated, "the", "now", "+1 second"),
+        (dated, "the", "-2 minutes", "-1 minute"),
+    ] {
+        everywhere(|host, top| {
+            let plant = format!(
+                "mkdir a m z; echo the whole video | tee m/file >z/video; printf '{start}' >a/video
+                touch -d '{copy}' a/video; touch -d '{original}' z/video"
+            );
+            shell(top, &plant).unwrap();
+            at_step(host, 1, top, finish);
+            assert_eq!(host.back_up().flaws, [""; 0]);
+            let saved = host.content(&host.saved()[Path::new("a/video")]);
+            assert_eq!(saved, b"the whole video\n", "{finish}, {copy}, {original}");
+        });
+    }
+}
+
+#[test]
+fn two_files_with_the_same_size_and_times_that_swap_names_are_both_saved() {
+    everywhere(|host, top| {
+        let plant = "mkdir a m z; echo 1 >a/mail; echo m >m/file; echo 2 >z/mail; touch -d 2020-01-01 ?/mail";
+        shell(top, plant).unwrap();
+        at_step(host, 1, top, "exchange a/mail z/mail");
+        assert_eq!(host.back_up().flaws, [""; 0]);
+        host.assert_saved();
+    });
+}
+
+#[test]
+fn a_file_that_dodges_many_looks_and_is_then_edited_and_moved_over_a_saved_one_is_saved() {
+    let mut host = Host::new();
+    ["a/bait", "final/report", "z/draft"].iter().for_each(|name| host.write(name, name));
+    let (top, folders, mut moves) = (host.path(""), ["a", "z"], 0..);
+    // Each folder has a new file to read once it is listed. The draft then moves in, from the one that is listed next.
+    // The first step of all is that of the bait, and the second that of the report.
+    at_each_step(&mut host, move |step| {
+        let Some(number) = (step != 1).then(|| moves.next().unwrap()) else { return };
+        let [here, next] = [number % 2, (number + 1) % 2].map(|side| folders[side]);
+        let script = match number {
+            ..50 => format!("mv {next}/draft {here}/draft; touch {next}/new{number}"),
+            50 => format!("sed -i s/$/,edited/ {next}/draft; mv {next}/draft final/report"),
+            _ => return,
+        };
+        shell(&top, &script).unwrap();
+    });
+    assert_eq!(host.back_up().flaws, [""; 0]);
+    assert!(saved_marks(&host).contains(&"z/draft".into()));
+}
+
+#[test]
+fn a_move_that_leaves_a_servers_folder_its_stamp_is_seen() {
+    let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
+    shell(served.path(), "mkdir -p a/in a/out; echo seen >a/in/seen; echo mail >a/out/mail").unwrap();
+    // This passes for proof that the server's clock has left the others' second.
+    fs::create_dir(served.path().join("a/ahead")).unwrap();
+    let server = Server { folders_second: Some(1_000_000_000), ..Server::of(served.path(), Duration::ZERO) };
+    let Some(_share) = server.mount(host.source.path()) else { return };
+    at_step(&mut host, 0, served.path(), "mv a/out/mail a/in");
+    assert_eq!(host.back_up().flaws, [""; 0]);
+    assert!(saved_marks(&host).contains(&"mail".into()));
+}
+
+#[test]
+fn a_log_is_read_once_more_only_if_a_folder_changed_before_its_turn() {
+    for (change, times) in [("true", 1), ("rm z/session", 2)] {
+        let mut host = Host::new();
+        ["a/log", "a/other", "m/file", "z/session"].iter().for_each(|name| host.write(name, name));
+        let (top, mut log) =
+            (host.path(""), fs::File::options().append(true).open(host.path("a/log")).unwrap());
+        at_each_step(&mut host, move |step| {
+            log.write_all(b"line").unwrap();
+            (step == 2).then(|| shell(&top, change).unwrap());
+        });
+        let outcome = host.back_up();
+        assert_eq!(outcome.flaws, [""; 0]);
+        let count = |name: &str| outcome.read.iter().filter(|read| *read == name).count();
+        assert_eq!((count("log"), count("other")), (times, 1));
+    }
+}
