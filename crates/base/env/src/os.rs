@@ -206,11 +206,7 @@ impl Disk for OsDisk {
         // Each subvolume of Btrfs has a device number of its own. The table of mounts has the one that they share.
         let shared = || {
             let number = self.mount_number(StatxFlags::MNT_ID)?;
-            let mounts = fs::read("/proc/self/mountinfo").ok()?;
-            let mounts = String::from_utf8_lossy(&mounts);
-            let line = mounts.lines().find_map(|line| line.strip_prefix(&format!("{number} ")))?;
-            let (major, minor) = line.split(' ').nth(1)?.split_once(':')?;
-            Some(rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?))
+            cairn_sys::mount_table::read().iter().find(|mount| mount.id == number).map(|mount| mount.device)
         };
         let device = self.0.metadata()?.dev();
         Ok(shared().unwrap_or(device))

@@ -9,6 +9,7 @@ mod descriptors;
 mod extents;
 pub mod file_map;
 mod lock;
+pub mod mount_table;
 mod names;
 mod pages;
 pub mod probe;

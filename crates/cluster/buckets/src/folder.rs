@@ -44,7 +44,7 @@ static CALLS: Mutex<Vec<Weak<(Target, Instant)>>> = Mutex::new(Vec::new());
 #[derive(Clone, PartialEq)]
 enum Target {
     /// A path, and the ids of the mounts on the way to it.
-    Path(String, Vec<String>),
+    Path(String, Vec<u64>),
     /// A device and an inode.
     Opened(u64, u64),
 }
@@ -52,13 +52,10 @@ enum Target {
 impl Target {
     /// The kernel's table answers without asking any server.
     fn at(path: &str) -> Self {
-        let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
-        let on_the_way = |line: &str| {
-            let mut fields = line.split(' ');
-            let (id, point) = (fields.next()?, fields.nth(3)?.replace("\\040", " "));
-            Path::new(path).starts_with(point).then(|| id.to_owned())
-        };
-        Self::Path(path.into(), String::from_utf8_lossy(&table).lines().filter_map(on_the_way).collect())
+        let on_the_way = cairn_sys::mount_table::read()
+            .into_iter()
+            .filter(|mount| Path::new(path).starts_with(&mount.point));
+        Self::Path(path.into(), on_the_way.map(|mount| mount.id).collect())
     }
 }
 

@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ffi::OsString,
     os::unix::ffi::OsStringExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use cairn_format::surroundings::Coverage;
@@ -18,6 +18,8 @@ const MOST_BYTES: usize = 256 << 10;
 pub struct Met {
     gaps: Mutex<Paths<()>>,
     mounts: Mutex<Paths<Option<u64>>>,
+    /// The folders that the walk has listed and found to be the tops of mounts.
+    entered: Mutex<BTreeSet<PathBuf>>,
     /// The mount points at which the walk found only the folder beneath.
     away: Mutex<BTreeSet<PathBuf>>,
 }
@@ -53,6 +55,17 @@ impl Met {
 
     pub fn note_mount(&self, path: impl FnOnce() -> PathBuf, identity: Option<u64>) {
         self.mounts.lock().add(path, identity);
+    }
+
+    pub fn note_entered(&self, point: PathBuf) {
+        self.entered.lock().insert(point);
+    }
+
+    /// Whether the walk went past `point` without seeing what is mounted there now, though nothing told it to keep out.
+    pub fn has_missed(&self, point: &Path) -> bool {
+        let gaps = self.gaps.lock();
+        let is_gap = |above: &Path| gaps.listed.contains_key(above.as_os_str().as_encoded_bytes());
+        !self.entered.lock().contains(point) && !point.ancestors().any(is_gap)
     }
 
     pub fn note_away(&self, point: PathBuf) {

@@ -77,7 +77,9 @@ impl fmt::Display for LeftOut {
         f.write_str(match self {
             Self::Tagged => "it holds a CACHEDIR.TAG, or a name given to --exclude-if-present",
             Self::Mounted => "the backup keeps out of what is mounted there",
-            Self::Own => "it holds a cache or a snapshot of Cairn's, or a node's shards",
+            Self::Own => {
+                "it holds a cache or a snapshot of Cairn's, a node's shards, or the snapshots of ZFS"
+            }
             Self::Mirror => "it holds a mirror, which is saved only if this folder itself is named",
         })
     }

@@ -166,6 +166,9 @@ impl<'a> Worker<'_, 'a> {
         folder.view.get_or_init(|| if is_new_view { self.moves.place_of(folder) } else { above.view() });
         let (device, has_server) = (folder.status.device, folder.ground().has_foreign_clock());
         let is_border = is_mount || device != above.status.device;
+        if is_border {
+            self.scope.met.note_entered(folder.path());
+        }
         self.moves.note_border(folder, is_border.then_some(Border { device, is_mount, has_server }));
         if is_mount && has_server && self.is_automounted(&folder.path()) {
             self.moves.keep_mounted(folder, folder.descriptor()?);

@@ -28,6 +28,9 @@ use cairn_source::{
 const BTRFS_MAGIC: u32 = 0x9123_683e;
 /// The inode of a subvolume's root, and that of the empty folder which stands for one in a snapshot.
 const SUBVOLUME_INODES: [u64; 2] = [256, 2];
+/// The name and the inode of the folder in which ZFS shows a dataset's snapshots, also over NFS. Each is mounted only once
+/// it is opened, so the table of mounts can't keep a backup out.
+const ZFS_SNAPSHOTS: (&[u8], u64) = (b".zfs", (1 << 48) - 1);
 
 /// The folder whose names are being examined.
 pub struct Site<'s, 'a> {
@@ -44,7 +47,7 @@ pub enum Sight<'a> {
     Seen(Seen<'a>),
     /// It is excluded, or was reported as unreadable.
     LeftOut,
-    /// It is a cache of Cairn's, or holds a node's shards or a mirror.
+    /// It is a cache of Cairn's, or holds a node's shards, a mirror or the snapshots of ZFS.
     Own,
     Gone,
     /// A mount that isn't entered.
@@ -144,6 +147,7 @@ impl<'a> Scope<'a> {
         let is_folder = status.file_type == FileType::Directory;
         let is_own = self.own_cache == Some(status.identity())
             || is_cairns_own(site.directory, name, status.file_type)
+            || (name, status.stamp.inode) == ZFS_SNAPSHOTS
             || is_folder && !site.standing.is_named() && is_part_of_mirror(site.directory, name);
         // Of a marked folder, only the marker and the ways to named paths are looked at.
         let is_marked_out = !is_optional

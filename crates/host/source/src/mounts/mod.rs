@@ -205,7 +205,9 @@ impl Mounts {
         let latest = self.latest.read().clone();
         // Asking an automounter would start it.
         let is_share = |row: &&Row| row.has_server() && row.kind != "autofs" && row.role() != Role::Cairn;
-        for Row { point, .. } in latest.table.visible().filter(is_share).filter(|row| is_wanted(&row.point)) {
+        for point in
+            latest.table.visible().filter(is_share).map(|row| &row.point).filter(|point| is_wanted(point))
+        {
             if point.ancestors().any(|above| self.silent.lock().contains(above)) {
                 continue;
             }
@@ -286,7 +288,7 @@ pub fn lie_in_one_mount(one: BorrowedFd, other: BorrowedFd) -> bool {
 /// Of the mount that `file` lies in.
 fn id_of(file: BorrowedFd) -> Option<u64> {
     let about = fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", file.as_raw_fd())).ok()?;
-    about.lines().find_map(|line| table::number(line.strip_prefix("mnt_id:")?.trim().as_bytes()))
+    about.lines().find_map(|line| line.strip_prefix("mnt_id:")?.trim().parse().ok())
 }
 
 fn lacks_task(cause: &io::Error) -> bool {

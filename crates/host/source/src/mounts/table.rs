@@ -1,12 +1,11 @@
 //! The kernel's table of mounts, and what each of them is to a backup. Nothing here touches a mount.
 
 use std::{
-    ffi::OsStr,
-    fs,
-    os::unix::ffi::OsStrExt,
+    ops::Deref,
     path::{Path, PathBuf},
 };
 
+use cairn_sys::mount_table::{self, MountInfo, unescape};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The kernel makes their files up.
@@ -38,18 +37,15 @@ pub enum Role {
     Cairn,
 }
 
-/// A line of proc_pid_mountinfo(5).
-pub struct Row {
-    id: u64,
-    parent: u64,
-    device: Vec<u8>,
-    /// The folder of the file system that it shows.
-    pub root: PathBuf,
-    pub point: PathBuf,
-    pub kind: String,
-    pub source: Vec<u8>,
-    /// Those of the file system, still escaped.
-    options: Vec<u8>,
+/// One mount of the table.
+pub struct Row(MountInfo);
+
+impl Deref for Row {
+    type Target = MountInfo;
+
+    fn deref(&self) -> &MountInfo {
+        &self.0
+    }
 }
 
 /// It is empty where `/proc` isn't mounted.
@@ -65,16 +61,14 @@ pub struct Table {
 }
 
 impl Row {
-    fn parse(line: &[u8]) -> Option<Self> {
-        let path = |field| PathBuf::from(OsStr::from_bytes(&unescape(field)));
-        let mut fields = line.split(|&byte| byte == b' ');
-        let (id, parent, device) = (number(fields.next()?)?, number(fields.next()?)?, fields.next()?.into());
-        let (root, point) = (path(fields.next()?), path(fields.next()?));
-        let kind = String::from_utf8_lossy(fields.by_ref().skip_while(|field| field != b"-").nth(1)?).into();
-        let (source, options) = (unescape(fields.next()?), fields.next()?.into());
-        // The first mount of a namespace lies on itself.
-        let parent = if parent == id { u64::MAX } else { parent };
-        Some(Self { id, parent, device, root, point, kind, source, options })
+    fn new(mount: MountInfo) -> Self {
+        // A mount that lay on itself would lead the search for a path in a circle.
+        let parent = if mount.parent == mount.id { u64::MAX } else { mount.parent };
+        Self(MountInfo { parent, ..mount })
+    }
+
+    fn is_fuse(&self) -> bool {
+        self.kind.starts_with("fuse") || self.kind == "virtiofs"
     }
 
     fn is_any(&self, kinds: &[&str]) -> bool {
@@ -110,11 +104,14 @@ impl Row {
                 || SCRATCH_FOLDERS.iter().any(|folder| self.point.starts_with(folder)));
         // A share from a server that is called `cairn` has a path there, and a type such as `fuse.sshfs`.
         let is_id = |id: &[u8]| id.len() == 16 && id.iter().all(u8::is_ascii_hexdigit);
+        // ZFS mounts a snapshot when somebody looks at it, and unmounts it minutes later.
+        let is_zfs_snapshot =
+            self.kind == "zfs" && self.point.parent().is_some_and(|above| above.ends_with(".zfs/snapshot"));
         if self.is_any(KERNEL_TYPES) {
             Role::Kernel
         } else if self.kind == "fuse" && self.source.strip_prefix(b"cairn:").is_some_and(is_id) {
             Role::Cairn
-        } else if self.is_any(PASSING_TYPES) || is_scratch {
+        } else if self.is_any(PASSING_TYPES) || is_scratch || is_zfs_snapshot {
             Role::Passing
         } else {
             Role::Data
@@ -124,20 +121,19 @@ impl Row {
 
 impl Table {
     pub fn read() -> Self {
-        Self::parse(&fs::read("/proc/thread-self/mountinfo").unwrap_or_default())
+        Self::of(mount_table::read())
     }
 
     pub fn parse(text: &[u8]) -> Self {
-        let rows: Vec<_> = text.split(|&byte| byte == b'\n').filter_map(Row::parse).collect();
+        Self::of(mount_table::parse(text))
+    }
+
+    fn of(mounts: Vec<MountInfo>) -> Self {
+        let rows: Vec<_> = mounts.into_iter().map(Row::new).collect();
         let places = rows.iter().enumerate().map(|(number, row)| ((row.parent, row.point.clone()), number));
         let ids: FxHashSet<_> = rows.iter().map(|row| row.id).collect();
         let bottom = rows.iter().map(|row| row.parent).find(|parent| !ids.contains(parent)).unwrap_or(0);
-        let device = |row: &Row| {
-            let (major, minor) = str::from_utf8(&row.device).ok()?.split_once(':')?;
-            Some(rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?))
-        };
-        let fuse_devices =
-            rows.iter().filter(|row| row.kind.starts_with("fuse")).filter_map(device).collect();
+        let fuse_devices = rows.iter().filter(|row| row.is_fuse()).map(|row| row.device).collect();
         Self { places: places.collect(), bottom, fuse_devices, rows }
     }
 
@@ -204,10 +200,10 @@ impl Table {
         let mut rows: Vec<_> =
             self.visible().filter(|row| ways.contains(row.point.as_path()) || is_saved(&row.point)).collect();
         rows.sort_by_key(|row| row.root.iter().count());
-        let mut originals = FxHashMap::<&[u8], Vec<&Row>>::default();
+        let mut originals = FxHashMap::<u64, Vec<&Row>>::default();
         let mut roles = Vec::new();
         for row in rows {
-            let originals = originals.entry(&row.device).or_default();
+            let originals = originals.entry(row.device).or_default();
             let origin = originals.iter().find_map(|original| {
                 let path: PathBuf =
                     original.point.iter().chain(row.root.strip_prefix(&original.root).ok()?).collect();
@@ -227,22 +223,6 @@ impl Table {
         roles.sort_by(|a, b| a.0.cmp(&b.0));
         roles
     }
-}
-
-pub(super) fn number(text: &[u8]) -> Option<u64> {
-    str::from_utf8(text).ok()?.parse().ok()
-}
-
-/// The kernel writes a space, a tab, a newline and a backslash in octal, as in `\040`.
-fn unescape(mut text: &[u8]) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    while let [first, rest @ ..] = text {
-        let octal = rest.get(..3).filter(|_| *first == b'\\');
-        let escaped = octal.and_then(|digits| u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok());
-        bytes.push(escaped.unwrap_or(*first));
-        text = &rest[if escaped.is_some() { 3 } else { 0 }..];
-    }
-    bytes
 }
 
 #[cfg(test)]
@@ -302,6 +282,13 @@ nonsense
             let table = Table::parse(format!("21 1 0:9 / /srv rw - {mount} rw").as_bytes());
             assert_eq!(table.rows()[0].role(), Role::Data, "{mount}");
         }
+    }
+
+    #[test]
+    fn virtiofs_is_fuse_and_a_snapshot_that_zfs_has_mounted_may_go() {
+        let table = Table::parse(b"21 1 0:9 / /srv rw - virtiofs tag rw\n22 1 0:10 / /tank/.zfs/snapshot/noon ro - zfs tank@noon ro");
+        assert!(table.is_fuse(rustix::fs::makedev(0, 9)));
+        assert_eq!(table.rows()[1].role(), Role::Passing);
     }
 
     #[test]
