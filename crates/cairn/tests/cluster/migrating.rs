@@ -79,13 +79,20 @@ fn block_with(words: &str) -> &'static str {
     blocks.find(|block| block.contains(words)).expect("the guide has it")
 }
 
+fn can_mount_with(program: &str) -> bool {
+    let is_missing = |program| Command::new(program).arg("--help").output().is_err();
+    let has_fuse = fs::File::options().read(true).write(true).open("/dev/fuse").is_ok();
+    let can_mount = has_fuse && ![program, "jq", "fusermount3"].into_iter().any(is_missing);
+    if !can_mount {
+        eprintln!("skipped: this machine lacks FUSE, {program} or jq");
+    }
+    can_mount
+}
+
 /// `save` has the old program save a snapshot dated `DATE`. `reading` is the command by which the guide's script reads it.
 fn move_in(reading: &str, init: &str, save: &str) -> Result<()> {
     let (program, how) = reading.split_once(' ').expect("it has two words");
-    let is_missing = |program| Command::new(program).arg("--help").output().is_err();
-    let has_fuse = fs::File::options().read(true).write(true).open("/dev/fuse").is_ok();
-    if !has_fuse || [program, "jq", "fusermount3"].into_iter().any(is_missing) {
-        eprintln!("skipped: this machine lacks FUSE, {program} or jq");
+    if !can_mount_with(program) {
         return Ok(());
     }
     let scene @ Scene { cluster, host, home } = &Scene::new()?;
@@ -119,14 +126,16 @@ fn move_in(reading: &str, init: &str, save: &str) -> Result<()> {
     let health = || anyhow::Ok((admin.json(&["host", "list"])?, host.json(&["job", "list"])?));
     let before = health()?;
 
-    assert!(scene.follow(host, reading).is_err(), "the host may not import yet");
+    // The temporary folder above the files has a sticky bit.
+    let script = &block_with(reading).replace("accept_loss=no", "accept_loss=yes");
+    assert!(scene.shell(host, script).is_err(), "the host may not import yet");
     scene.follow(admin, "--imports allow")?;
-    let imports = scene.follow(host, reading)?;
-    assert!(scene.follow(host, reading)?.is_empty(), "a second run has nothing to do");
+    let imports = scene.shell(host, script)?;
+    assert!(scene.shell(host, script)?.is_empty(), "a second run has nothing to do");
     scene.follow(admin, "--imports deny")?;
     assert_eq!(health()?, before);
     scene.follow(admin, "--imports allow")?;
-    let of_other_job = block_with(reading).replace("--job home", "--job other");
+    let of_other_job = script.replace("--job home", "--job other");
     let others = scene.shell(host, &of_other_job)?;
     assert_eq!(others.len(), DATES.len());
     others
@@ -166,6 +175,27 @@ fn a_restic_repository_moves_in() -> Result<()> {
 #[test]
 fn a_restic_repository_moves_in_without_room_for_a_snapshot() -> Result<()> {
     move_in("restic mount", "restic init", RESTIC_SAVE)
+}
+
+#[test]
+fn an_import_from_restics_mount_stops_at_what_that_hides() -> Result<()> {
+    if !can_mount_with("restic") {
+        return Ok(());
+    }
+    let scene @ Scene { cluster, host, home } = &Scene::new()?;
+    scene.follow(cluster.admin(), "--imports allow")?;
+    write(&home.join("first name"), b"mail")?;
+    fs::hard_link(home.join("first name"), home.join("second name"))?;
+    write(&home.join("spool/plain"), b"mail")?;
+    fs::set_permissions(home.join("spool"), fs::Permissions::from_mode(0o1777))?;
+    scene.shell(host, "restic init >&2; restic backup /home >&2")?;
+    let said = format!("{:#}", scene.follow(host, "restic mount").unwrap_err());
+    let is_named = ["second name", "spool", "plain"].map(|name| said.contains(name));
+    assert_eq!(is_named, [true, true, false], "{said}");
+    assert_eq!(host.json(&["snapshots"])?, json!([]));
+    let accepting = block_with("restic mount").replace("accept_loss=no", "accept_loss=yes");
+    assert_eq!(scene.shell(host, &accepting)?.len(), 1);
+    Ok(())
 }
 
 #[test]
