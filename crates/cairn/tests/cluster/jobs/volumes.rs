@@ -66,7 +66,7 @@ fn a_snapshot_of_btrfs_is_saved_as_its_origin_and_removed_even_after_a_crash() -
 
     host.sh("seq 100000 >disk/fresh; sleep .1")?;
     assert!(bytes_read()? > 500_000);
-    assert!(bytes_read()? > 500_000);
+    assert!(bytes_read()? < 100);
 
     host.write_jobs(&JOB.replace("$W/disk\"", "$W/disk/memory\""))?;
     assert!(host.run(&[], 1)?[0]["reason"].to_string().contains("none of LVM, Btrfs and ZFS"));

@@ -1,7 +1,7 @@
 //! Files and folders as a source, with the mounts that they lie on.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::Metadata,
     os::unix::{
         ffi::OsStrExt,
@@ -208,8 +208,9 @@ impl Files {
     /// that was empty at the start.
     fn look_back(&self, survey: &mut Survey, held_still: bool, report: &Report) {
         let (table, away) = (Table::read(), self.met.take_away());
+        let layout = self.layout_in(&table);
         survey.look_again(
-            &self.layout_in(&table),
+            &layout,
             |point| table.is_automounted(point),
             |point| self.leads_into(point) && !(held_still && self.bare_mounts.contains(point)),
             &away,
@@ -218,6 +219,14 @@ impl Files {
             report.flaw(&path, crate::report::Flaw::VolumeSnapshot(cause));
         }
         let flaws = report.observer.first_flaws();
+        for point in self.late_mounts(&table, &layout) {
+            if !flaws.iter().any(|flaw| point.starts_with(std::ffi::OsStr::from_bytes(&flaw.path))) {
+                report.flaw(
+                    &point,
+                    std::io::Error::other("it was mounted after the backup had passed it").into(),
+                );
+            }
+        }
         for path in BTreeSet::from_iter(
             self.stand_ins
                 .removed(&self.mounts)
@@ -231,6 +240,25 @@ impl Files {
                 );
             }
         }
+    }
+
+    /// The mounts with something to save that have come since the backup began, too late for their turn.
+    fn late_mounts(&self, table: &Table, now: &Layout) -> Vec<PathBuf> {
+        let before = BTreeMap::from_iter(self.layout_in(self.mounts.table()).mounts);
+        let is_bare = |point: &Path| {
+            let named = point.ancestors().find(|above| self.ways.paths().any(|path| path == above));
+            table.holding(point).is_some_and(|row| row.point == point && !row.has_server())
+                && named.is_some_and(|named| self.filter.finds_nothing_in(named, point))
+        };
+        let is_late = |point: &&PathBuf| {
+            !before.contains_key(*point)
+                && !table.is_automounted(point)
+                && self.leads_into(point)
+                && self.met.has_missed(point)
+                && !is_bare(point)
+        };
+        let lasting = now.mounts.iter().filter(|(_, is_passing)| !is_passing);
+        lasting.map(|(point, _)| point).filter(is_late).cloned().collect()
     }
 
     fn scope(&self, own_cache: Option<(u64, u64)>) -> Scope<'_> {

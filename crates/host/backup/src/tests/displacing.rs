@@ -164,6 +164,24 @@ fn a_disk_that_is_unmounted_after_its_turn_stays_in_the_snapshot() {
 }
 
 #[test]
+fn a_disk_that_is_mounted_after_its_turn_is_named_unless_it_has_nothing_to_save() {
+    let Some(mut rig) = Rig::with("mount") else { return };
+    rig.run(
+        "mkdir -p empty a c/disk z/disk; touch a/file c/disk/file z/disk/file; mount -t tmpfs x $M; ln -s $PWD $M/work; cd $M
+        mkdir -p a b c/disk m z/disk; touch c/.skip m/file",
+    );
+    let top = rig.host.path("");
+    let mounts =
+        "mount --bind work/empty b; for point in a c/disk z/disk; do mount --bind work/$point $point; done";
+    // The walk opens the marker first.
+    at_step(&mut rig.host, 1, &top, mounts);
+    let filter = Filter { markers: vec![b".skip".into()], ..Filter::default() };
+    let flaws = rig.host.back_up_only(&[""], filter).flaws;
+    assert_eq!(flaws, ["a: can't be read: it was mounted after the backup had passed it"]);
+    assert!(rig.host.saved_names().contains(&"z/disk/file".into()));
+}
+
+#[test]
 fn a_file_that_moves_is_saved_in_its_folder_and_in_a_view_of_it() {
     let Some(mut rig) = Rig::with("mount") else { return };
     rig.run(
@@ -202,7 +220,10 @@ fn a_move_within_the_second_of_a_folders_last_change_is_seen_however_wrong_the_s
     for second in [1_000_000_000, 4_000_000_000] {
         let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
         shell(served.path(), "mkdir z; echo seen >seen; echo mail >z/mail").unwrap();
-        let server = Server { folders_second: Some(second), ..Server::of(served.path(), Duration::ZERO) };
+        let server = Server {
+            folders_second: Box::new(move |_| Some(second)),
+            ..Server::of(served.path(), Duration::ZERO)
+        };
         let Some(_share) = server.mount(host.source.path()) else { return };
         at_step(&mut host, 0, served.path(), "mv z/mail mail");
         assert_eq!(host.back_up().flaws, [""; 0]);

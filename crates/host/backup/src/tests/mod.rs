@@ -42,6 +42,7 @@ use cairn_core::{ChunkId, Error, ErrorKind, Level, ObjectId, Result, SourceId, e
 use cairn_format::{
     chunk::{Chunk, ChunkKind, ChunkRef},
     keys::{HostKeys, Key},
+    series::FlawedFile,
     tree::{Content, DirectoryNode, Entry, Kind, Region},
 };
 use cairn_source::{
@@ -128,6 +129,7 @@ impl Destination for Store {
 struct Record {
     counters: Counters,
     flaws: Mutex<Vec<String>>,
+    flawed: Mutex<Vec<FlawedFile>>,
     left_out: Mutex<Vec<String>>,
     read: Mutex<Vec<String>>,
     shortage: Mutex<Option<Shortage>>,
@@ -146,6 +148,13 @@ impl Observer for Record {
 
     fn flaw(&self, path: &Path, flaw: &Flaw) {
         self.flaws.lock().push(format!("{}: {flaw}", file_name(path)));
+        self.flawed
+            .lock()
+            .push(FlawedFile { path: path.as_os_str().as_bytes().into(), problem: flaw.to_string() });
+    }
+
+    fn first_flaws(&self) -> Vec<FlawedFile> {
+        self.flawed.lock().clone()
     }
 
     fn left_out(&self, path: &Path, _: LeftOut) {
@@ -254,6 +263,10 @@ impl Host {
     }
 
     fn try_back_up(&mut self, source: &Source) -> Result<Outcome> {
+        if self.on_open.is_some() || self.store.on_store.lock().is_some() {
+            // A folder that was made within the clock's tick seems to have changed during the pass, and brings on a recheck.
+            std::thread::sleep(Duration::from_millis(15));
+        }
         let record = Record { on_open: Mutex::new(self.on_open.take()), ..Record::default() };
         let cache = FileCache::of(self.cache.path(), SourceId(1)).ok();
         let options = signatures::Options {

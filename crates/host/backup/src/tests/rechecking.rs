@@ -86,12 +86,14 @@ fn a_file_that_dodges_many_looks_and_is_then_edited_and_moved_over_a_saved_one_i
 #[test]
 fn a_move_that_leaves_a_servers_folder_its_stamp_is_seen() {
     let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
-    shell(served.path(), "mkdir -p a/in a/out; echo seen >a/in/seen; echo mail >a/out/mail").unwrap();
-    // This passes for proof that the server's clock has left the others' second.
-    fs::create_dir(served.path().join("a/ahead")).unwrap();
-    let server = Server { folders_second: Some(1_000_000_000), ..Server::of(served.path(), Duration::ZERO) };
+    shell(served.path(), "mkdir ahead in out; echo seen >in/seen; echo mail >out/mail").unwrap();
+    // The first passes for proof that the server's clock has left the others' second.
+    let seconds = [("ahead", 1_000_000_100), ("in", 1_000_000_000), ("out", 1_000_000_000)];
+    let folders_second =
+        Box::new(move |path: &Path| Some(seconds.iter().find(|(name, _)| path.ends_with(name))?.1));
+    let server = Server { folders_second, ..Server::of(served.path(), Duration::ZERO) };
     let Some(_share) = server.mount(host.source.path()) else { return };
-    at_step(&mut host, 0, served.path(), "mv a/out/mail a/in");
+    at_step(&mut host, 0, served.path(), "mv out/mail in");
     assert_eq!(host.back_up().flaws, [""; 0]);
     assert!(saved_marks(&host).contains(&"mail".into()));
 }

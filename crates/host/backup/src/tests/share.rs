@@ -12,14 +12,15 @@ use fuser::{
 
 use super::*;
 
+type Seconds = Box<dyn Fn(&Path) -> Option<u64> + Send + Sync>;
+
 pub struct Server {
     /// For how long the kernel may keep names and attributes.
     pub valid_for: Duration,
     /// If not, the mtime stands in, as over SFTP.
     pub has_ctimes: bool,
-    /// The time of every folder, as if all changes fell within one second of a clock that is wrong. One that
-    /// is called `ahead` is dated later.
-    pub folders_second: Option<u64>,
+    /// A folder's time, as if all its changes fell within one second of a clock that is wrong.
+    pub folders_second: Seconds,
     /// Reads of files and symlinks called `hung…` wait here, until they are dropped.
     pub unanswered: Arc<Mutex<Vec<ReplyData>>>,
     /// How often it was asked for its free space.
@@ -37,7 +38,7 @@ impl Server {
         Self {
             valid_for,
             has_ctimes: true,
-            folders_second: None,
+            folders_second: Box::new(|_| None),
             unanswered: Arc::default(),
             space_requests: Arc::default(),
             paths,
@@ -70,11 +71,9 @@ impl Server {
         let (kind, mtime) = (kind_of(found.file_type()), found.modified().unwrap());
         let ctime = UNIX_EPOCH + Duration::new(found.ctime() as u64, found.ctime_nsec() as u32);
         let ctime = if self.has_ctimes { ctime } else { mtime };
-        let lead = if path.ends_with("ahead") { 100 } else { 0 };
-        let fixed = self
-            .folders_second
+        let fixed = (self.folders_second)(&path)
             .filter(|_| found.is_dir())
-            .map(|at| UNIX_EPOCH + Duration::from_secs(at + lead));
+            .map(|at| UNIX_EPOCH + Duration::from_secs(at));
         let (mtime, ctime) = (fixed.unwrap_or(mtime), fixed.unwrap_or(ctime));
         #[rustfmt::skip]
         let attributes = FileAttr {
