@@ -3,22 +3,37 @@
 use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{Principal, Result, SnapshotId};
 use cairn_ledger::{Command, Lease, Role, Snapshot};
-use cairn_recovery::{adopt, take_over};
+use cairn_recovery::{Wish, adopt, take_over};
 use cairn_world::Process;
 
 use crate::{TestCluster, host::keys_for};
 
 impl TestCluster {
     /// Starts a recovery. Its outcome is the damaged snapshots, and it has ended the recovery if there are none.
-    /// To kill it, crash the process and then drop the future.
+    /// To kill it, crash the process and then drop the future. As an honest admin would, it names as gone the nodes that are off.
     pub fn start_recovery(
         &self,
         anew: bool,
     ) -> (Process, impl Future<Output = Result<Vec<SnapshotId>>> + use<>) {
+        self.start_recovery_with(Wish { anew, gone: self.gone_for_recovery() })
+    }
+
+    /// It names none while most of the nodes run.
+    fn gone_for_recovery(&self) -> Vec<String> {
+        let (off, on): (Vec<_>, Vec<_>) = self.machines().into_iter().partition(|it| it.process.is_crashed());
+        Vec::from_iter(off.iter().filter(|_| off.len() >= on.len()).map(|it| format!("node{}", it.id)))
+    }
+
+    pub fn start_recovery_with(
+        &self,
+        wish: Wish,
+    ) -> (Process, impl Future<Output = Result<Vec<SnapshotId>>> + use<>) {
         let process = self.world.start(&format!("rescuer.{:x}", self.world.dice().roll()), Principal::Admin);
         let (env, seeds) = (process.env(), self.seeds());
         let outcome = async move {
-            let cluster = take_over(&env, seeds, anew, Clone::clone, |_| Ok(())).await?;
+            let Some(cluster) = take_over(&env, seeds, &wish, Clone::clone, |_| Ok(())).await? else {
+                return Ok(Vec::new());
+            };
             adopt(&cluster, |_| Some(0), drop).await?;
             let mut damaged = Vec::new();
             for (snapshot, _) in cluster.ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await? {
@@ -35,7 +50,11 @@ impl TestCluster {
     }
 
     pub async fn recover(&self, anew: bool) -> Result<Vec<SnapshotId>> {
-        let (process, outcome) = self.start_recovery(anew);
+        self.recover_with(Wish { anew, gone: self.gone_for_recovery() }).await
+    }
+
+    pub async fn recover_with(&self, wish: Wish) -> Result<Vec<SnapshotId>> {
+        let (process, outcome) = self.start_recovery_with(wish);
         let outcome = outcome.await;
         process.crash();
         outcome

@@ -129,7 +129,8 @@ impl Net {
         self.state.lock().links[name].bytes
     }
 
-    /// Loses what `from` sends to `to`. Calls the other way are carried out, but their replies are lost.
+    /// Loses what `from` sends to `to`. Calls the other way are carried out, but their replies are lost. The name
+    /// `web.*` stands for every process whose name begins with `web.`.
     pub fn cut(&self, from: &str, to: &str) {
         self.state.lock().cuts.insert((from.into(), to.into()));
     }
@@ -188,7 +189,14 @@ impl Net {
     fn is_open(&self, from: &Arc<str>, to: &Arc<str>) -> bool {
         let state = self.state.lock();
         let isolated = state.isolated.contains(from) || state.isolated.contains(to);
-        from == to || !(isolated || state.cuts.contains(&(from.clone(), to.clone())))
+        let family = |name: &Arc<str>| {
+            name.split_once('.').map_or(name.clone(), |(first, _)| format!("{first}.*").into())
+        };
+        let is_cut = !state.cuts.is_empty()
+            && [(from.clone(), to.clone()), (family(from), family(to))]
+                .iter()
+                .any(|link| state.cuts.contains(link));
+        from == to || !(isolated || is_cut)
     }
 
     fn process(&self, name: &str) -> Option<Process> {

@@ -36,6 +36,8 @@ macro_rules! codes {
 codes! {
     /// No node answered, or too few voters are up to elect a leader.
     NoCluster = "no_cluster", Unavailable;
+    /// Most of the nodes are down, so the others confirm no backup and no change, and replace no ledger.
+    TooFewNodes = "too_few_nodes", Unavailable;
     /// A node has as many connections as it may have open files.
     Crowded = "crowded", Unavailable;
     /// A node or a mirror is down, silent, overloaded or catching up.

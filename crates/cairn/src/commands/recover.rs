@@ -6,7 +6,7 @@ use cairn_ledger::{
     Command, LOST_LEDGER_HOLD, LedgerClient, Settings, keeping::GetRetention, messages::GetStatus,
     queries::GetRecovery,
 };
-use cairn_recovery::{Adopted, Plan, adopt, take_over};
+use cairn_recovery::{Adopted, Plan, Step, Wish, adopt, take_over};
 use serde_json::json;
 
 use super::check;
@@ -26,6 +26,9 @@ pub struct Args {
     /// Replace even a ledger that works, to take in nodes that have returned since the last recovery
     #[arg(long)]
     anew: bool,
+    /// These nodes are switched off, and stay so until they can reach the others. Needed unless most of the nodes answer
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    gone: Vec<String>,
     /// Also ask this node. Needed for nodes that neither the credential nor any ledger names, and to take drained ones back
     #[arg(long = "node", value_name = "HOST:PORT")]
     nodes: Vec<Address>,
@@ -44,18 +47,33 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let env = credential.env()?;
     credential.admin()?;
     let seeds = credential.seeds().into_iter().chain(args.nodes.iter().map(Address::endpoint));
-    let approve = |plan: Option<&Plan>| {
-        plan.map_or(Ok(()), |plan| args.check_consent(plan))?;
-        let text = plan.map_or(RESUMING.into(), describe);
+    let approve = |step: Step| {
+        let (plan, text) = match step {
+            Step::Replace(plan) => args.check_consent(plan).map(|()| (Some(plan), describe(plan)))?,
+            Step::Resume => (None, RESUMING.into()),
+            Step::DeclareGone(names) => {
+                (None, format!("The ledger is kept, and goes on without {}.", names.join(", ")))
+            }
+        };
         if !args.yes {
             let silent = plan.map(|plan| names(plan, false)).unwrap_or_default();
             context.print(&json!({ "ok": false, "silent_nodes": silent }), || text)?;
-            return Err(error!(NotConfirmed, "nothing has changed; to go ahead, add --yes"));
+            let lack_of_nodes = plan.and_then(|plan| plan.lack_of_nodes.clone());
+            return Err(
+                lack_of_nodes.unwrap_or(error!(NotConfirmed, "nothing has changed; to go ahead, add --yes"))
+            );
         }
         output::note(&text);
         Ok(())
     };
-    let cluster = take_over(&env, seeds.collect(), args.anew, |known| args.over(known), approve).await?;
+    let wish = Wish { anew: args.anew, gone: args.gone.clone() };
+    let Some(cluster) = take_over(&env, seeds.collect(), &wish, |known| args.over(known), approve).await?
+    else {
+        context.print(&json!({ "ok": true, "gone": wish.gone }), || {
+            "Backups and changes are confirmed again. A node that returns counts again by itself; drain those that won't.".into()
+        })?;
+        return Ok(Exit::Complete);
+    };
     let show = |Adopted { packs, snapshots, unreadable }| {
         output::note(&format!(
             "adopted {packs} packs and {snapshots} snapshots; {unreadable} objects unreadable"

@@ -84,15 +84,13 @@ impl LedgerService {
         commands.push(last.command);
         ensure!(commands.iter().all(Command::is_change), Invalid, "that command takes no ticket");
         commands.iter().try_for_each(|command| command.check_access(peer))?;
-        let protects = commands.iter().any(Command::protects);
-        let outcome = self.change_in_turn(peer, last.build, ticket, rests_on_reading, commands).await?;
-        let Some(outcome) = outcome else { return Ok(None) };
-        let is_lasting = outcome.is_ok() && protects && self.until_lasting().await?;
+        let made = self.change_and_confirm(peer, last.build, ticket, rests_on_reading, commands).await?;
+        let Some((outcome, is_lasting)) = made else { return Ok(None) };
         Ok(Some(Submitted { is_lasting, ..self.submitted(outcome, last.map_version, last.held_pieces) }))
     }
 
     /// `None` if the ticket doesn't count.
-    async fn change_in_turn(
+    pub(crate) async fn change_in_turn(
         self: &Arc<Self>,
         peer: Principal,
         build: Build,

@@ -1,9 +1,10 @@
-//! The leader's side of [`cairn_ledger::lasting`].
+//! What a person's change waits for after its commit: most of the members (rule 43), and if it protects data, enough voters'
+//! disks ([`cairn_ledger::lasting`]).
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{NodeId, Principal, Result};
-use cairn_ledger::lasting::IsLasting;
+use cairn_core::{Build, NodeId, Principal, Result};
+use cairn_ledger::{Command, Outcome, changes::Ticket, lasting::IsLasting};
 use tokio::time::{Instant, sleep};
 
 use crate::LedgerService;
@@ -19,11 +20,37 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 impl LedgerService {
     pub(crate) async fn is_lasting(self: Arc<Self>, _: Principal, _: IsLasting) -> Result<bool> {
         self.raft.confirm().await?;
-        self.until_lasting().await
+        Ok(self.until_lasting().await? && self.until_confirmed().await.is_ok())
+    }
+
+    /// As [`Self::change_in_turn`]. It also says whether the change protects data and is lasting.
+    pub(crate) async fn change_and_confirm(
+        self: &Arc<Self>,
+        peer: Principal,
+        build: Build,
+        ticket: Ticket,
+        rests_on_reading: bool,
+        commands: Vec<Command>,
+    ) -> Result<Option<(Result<Outcome>, bool)>> {
+        let protects = commands.iter().any(Command::protects);
+        // A thief must be shut out of the nodes that are left, however few.
+        let only_revokes = commands.iter().all(Command::revokes);
+        if !only_revokes && !matches!(commands[..], [Command::DeclareGone(_)]) {
+            self.check_most_are_up().await?;
+        }
+        let outcome = match self.change_in_turn(peer, build, ticket, rests_on_reading, commands).await? {
+            Some(Ok(outcome)) => outcome,
+            unmade => return Ok(unmade.map(|refusal| (refusal, false))),
+        };
+        let is_lasting = protects && self.until_lasting().await?;
+        match self.until_confirmed().await {
+            Err(_) if only_revokes && self.status().leading.is_some() => Ok(Some((Ok(outcome), false))),
+            confirmed => confirmed.map(|()| Some((Ok(outcome), is_lasting))),
+        }
     }
 
     /// Waits until enough voters have synced all that this leader has applied, and says whether they did.
-    pub(crate) async fn until_lasting(&self) -> Result<bool> {
+    async fn until_lasting(&self) -> Result<bool> {
         let (position, parity) = {
             let ledger = self.replica.read();
             (ledger.position(), ledger.settings().code.parity)

@@ -1,5 +1,6 @@
 //! Serves the ledger over Raft. Every node runs a [`LedgerService`], whether it votes or not.
 
+mod acknowledging;
 mod admitting;
 mod balancing;
 mod changing;
@@ -14,6 +15,7 @@ mod levels;
 mod liveness;
 mod long_replies;
 mod machine;
+mod majority;
 mod openings;
 mod outgrown;
 mod overdue;
@@ -32,7 +34,7 @@ mod vouching;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -114,6 +116,8 @@ pub struct LedgerService {
     map_pieces: Mutex<Option<(u64, Arc<cairn_ledger::map_pieces::MapPieces>)>>,
     under_way: proposing::UnderWay,
     changes: changing::Changes,
+    acknowledging: acknowledging::Acknowledging,
+    majority: majority::Majority,
     openings: Mutex<openings::Openings>,
     last_comparison: comparing::LastComparison,
     long_replies: Mutex<long_replies::LongReplies>,
@@ -123,6 +127,8 @@ pub struct LedgerService {
     disk: Mutex<Arc<dyn Disk>>,
     /// A ledger that has replaced this node's without it.
     successor: OnceLock<LedgerId>,
+    /// A recovery has had this node promise to take no more part in its ledger.
+    is_sealed: AtomicBool,
     arriving: Mutex<succession::Arriving>,
     /// This node has been given a new ledger.
     has_successor: watch::Sender<bool>,
@@ -161,6 +167,10 @@ impl LedgerService {
         let (held, given_up) = env.blocking(read).await?;
         let folder = disk.clone();
         let replacement = env.blocking(move || succession::read_replacement(&*folder)).await?;
+        let folder = disk.clone();
+        let is_sealed = env.blocking(move || succession::is_sealed(&*folder)).await?;
+        let folder = disk.clone();
+        let acknowledging = env.blocking(move || acknowledging::Acknowledging::load(&*folder)).await;
         replica.report(|report| report.version = cairn_core::Build::VERSION.into());
         replica.report(|report| report.support = cairn_ledger::level::Support { newest: newest_level, held });
         let raft = loop {
@@ -184,6 +194,9 @@ impl LedgerService {
             map_pieces: Mutex::default(),
             under_way: Default::default(),
             changes: Default::default(),
+            acknowledging,
+            majority: Default::default(),
+            is_sealed: false.into(),
             openings: Mutex::default(),
             voters_down_since,
             caught_up,
@@ -198,12 +211,16 @@ impl LedgerService {
         if let Some(replacement) = replacement {
             service.withdraw(replacement);
         }
+        if is_sealed {
+            service.leave_for_recovery();
+        }
         service.route(router);
         router.on_bulk(&service, Self::try_link);
         service.env.spawn(service.clone().keep_supervising()).detach();
         service.env.spawn(service.clone().keep_checking_reach()).detach();
         service.env.spawn(service.clone().keep_trying_large_packets()).detach();
         service.env.spawn(service.clone().keep_reporting()).detach();
+        service.env.spawn(service.clone().keep_acknowledging()).detach();
         service.env.spawn(service.clone().keep_metering()).detach();
         service.env.spawn(service.clone().keep_comparing()).detach();
         service.env.spawn(service.clone().halt_once_contradicted()).detach();
@@ -256,8 +273,9 @@ impl LedgerService {
                 (Some(ledger.id()), ledger.position())
             };
             let readings = self.replica.meters().read(self.env.processor_time());
+            let acknowledged = self.acknowledged();
             let report = self.replica.report(|report| {
-                report.readings = readings;
+                (report.readings, report.acknowledged) = (readings, acknowledged);
                 (report.position, report.caught_up) = (position, !status.is_sidelined);
                 report.log_failure = log_failure.map(|error| error.message);
                 report.clone()

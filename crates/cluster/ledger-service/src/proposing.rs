@@ -57,6 +57,8 @@ impl LedgerService {
             | Command::SplitRanges { .. } => Some(self.under_way.choosing_servers.lock().await),
             _ => None,
         };
+        let may_change_electorate = self.replica.read().may_change_electorate(&command);
+        let _step = if may_change_electorate { self.turn_to_change_electorate().await? } else { None };
         let count = &self.under_way.opening;
         let opening = matches!(command, Command::Open { .. } | Command::OpenBackup { .. })
             .then(|| (count.fetch_add(1, Ordering::Relaxed), Opening(count)));

@@ -40,6 +40,8 @@ impl LedgerService {
             std::future::ready(Ok(service.replica.report(|report| report.clone())))
         });
         router.on(self, Self::await_verdict);
+        router.on(self, Self::acknowledge);
+        router.on(self, Self::seal);
         router.on(self, Self::succeed);
         router.on(self, Self::greet);
         router.on(self, Self::compare_deeds);
@@ -98,10 +100,7 @@ impl LedgerService {
         serve: fn(Arc<Self>, Principal, R) -> F,
     ) {
         router.on(self, move |service, peer, call: ToLeader<R>| async move {
-            if service.successor.get().is_some() || *service.has_successor.borrow() {
-                let node = service.settings.node;
-                return Err(error!(Unavailable, "node {node} belongs to a ledger that has been replaced"));
-            }
+            service.check_has_not_left()?;
             service.check_release(&call)?;
             if !service.is_leading().await {
                 return service.pass_on(peer, call).await.unwrap_or_else(|| service.redirect());
@@ -173,7 +172,14 @@ impl LedgerService {
         self.fence_if_packs_are_gone(peer, &command).await?;
         let (is_second_mark, step) = (matches!(command, Command::Mark { .. }), Step::of(&command));
         step.map_or(Ok(()), |step| self.openings.lock().check(peer, step))?;
+        let is_snapshot = matches!(command, Command::Finish { .. });
+        if is_snapshot {
+            self.check_most_are_up().await?;
+        }
         let outcome = self.propose_linked(peer, command, link).await?;
+        if is_snapshot && outcome.is_ok() {
+            self.until_confirmed().await?;
+        }
         if let (Some(step), Ok(outcome)) = (step, &outcome) {
             self.openings.lock().note(peer, step, outcome);
         }
@@ -296,6 +302,7 @@ impl LedgerService {
     async fn report(self: Arc<Self>, peer: Principal, Report(report): Report) -> Result<()> {
         if let Principal::Node(node) = peer {
             let position = report.position;
+            self.majority.hear(node, report.acknowledged);
             self.liveness.lock().hear(node, report);
             self.halt_if_behind(position).await?;
         }

@@ -1,11 +1,18 @@
 //! Moving a node from a lost ledger to its successor, and stopping a ledger that wasn't lost after all.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+};
 
 use bytes::Bytes;
 use cairn_core::{Context, LedgerId, NodeId, Position, Principal, Result, ensure, envelope::Envelope};
 use cairn_env::{Disk, Endpoint, rpc};
-use cairn_ledger::{Inventory, Ledger, Proposal, Remnant, messages::Succeed, successors::WhichPredecessors};
+use cairn_ledger::{
+    Inventory, Ledger, Proposal, Remnant,
+    messages::Succeed,
+    successors::{Seal, WhichPredecessors},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::LedgerService;
@@ -15,6 +22,9 @@ const SUCCESSOR_FILE: &str = "successor";
 /// The ids of this node's ledger, and of one that has replaced it without this node.
 const REPLACED_FILE: &str = "replaced";
 const REPLACED: Envelope = Envelope { name: "note of a replaced ledger", magic: *b"CRLR", version: 1 };
+
+/// Empty. While it is there, this node takes part in no ledger.
+const SEALED_FILE: &str = "sealed";
 
 /// The leader's call to a member that is down. That node may know no live address, or still serve a ledger that
 /// has been succeeded.
@@ -52,10 +62,18 @@ impl Arriving {
 pub(crate) fn take_up_successor(disk: Arc<dyn Disk>, node: NodeId) -> Result<()> {
     if let Some(state) = crate::unreadable::read_note(&*disk, SUCCESSOR_FILE)? {
         crate::found(disk.clone(), &Ledger::decode(&state)?, node)?;
+        if is_sealed(&*disk)? {
+            disk.remove(SEALED_FILE)?;
+            disk.sync_dir()?;
+        }
         disk.remove(SUCCESSOR_FILE)?;
         disk.sync_dir()?;
     }
     Ok(())
+}
+
+pub(crate) fn is_sealed(disk: &dyn Disk) -> Result<bool> {
+    Ok(disk.list()?.iter().any(|name| name == SEALED_FILE))
 }
 
 /// A damaged note is passed over, since the new leader's greetings go on.
@@ -84,6 +102,52 @@ impl LedgerService {
             tracing::error!(ledger = %replaced, "this node's ledger has been replaced; see `cairn recover --help`");
         }
         is_news
+    }
+
+    pub(crate) async fn seal(self: Arc<Self>, _: Principal, Seal(ledger): Seal) -> Result<()> {
+        let service = self.clone();
+        let seal = move || {
+            let disk = service.disk.lock();
+            // A request may arrive late, and mustn't stop the ledger that its recovery went on to make.
+            ensure!(service.raft.ledger() == ledger, Stale, "this node has joined another ledger meanwhile");
+            disk.replace(SEALED_FILE, &[]).context(|| "noting that a recovery has begun")?;
+            service.leave_for_recovery();
+            Ok(())
+        };
+        self.env.blocking(seal).await
+    }
+
+    pub(crate) fn leave_for_recovery(&self) {
+        self.raft.withdraw();
+        if !self.is_sealed.swap(true, Ordering::SeqCst) {
+            tracing::warn!(
+                "this node waits for `cairn recover` to give it a new ledger; run that again if it was stopped"
+            );
+        }
+    }
+
+    /// Once this is true, the node acknowledges nothing beyond what its replica has, even after a restart.
+    pub(crate) fn is_sealed(&self) -> bool {
+        self.is_sealed.load(Ordering::SeqCst)
+    }
+
+    pub(crate) fn has_left_ledger(&self) -> bool {
+        self.is_sealed() || self.successor.get().is_some() || *self.has_successor.borrow()
+    }
+
+    pub(crate) fn check_has_not_left(&self) -> Result<()> {
+        let node = self.settings.node;
+        ensure!(
+            !self.is_sealed(),
+            Unavailable,
+            "node {node} waits for `cairn recover`, which the admin must run to its end"
+        );
+        ensure!(
+            !self.has_left_ledger(),
+            Unavailable,
+            "node {node} belongs to a ledger that has been replaced"
+        );
+        Ok(())
     }
 
     pub(crate) async fn which_predecessors(

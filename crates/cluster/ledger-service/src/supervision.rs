@@ -42,6 +42,8 @@ fn is_age_due(ledger: &Ledger, now: Age) -> bool {
 enum Subject {
     Writer(WriterId),
     Node(NodeId),
+    /// This may wait for most of the members, and mustn't keep the node from being marked down meanwhile.
+    Membership(NodeId),
     Greeting(NodeId),
     Slots,
     Level,
@@ -125,7 +127,8 @@ impl LedgerService {
             let chore = match liveness.report(node.id, SUSPICIOUS_SILENCE / 2) {
                 // A removed node is switched off, and a restarted voter may need every other one (rule 20).
                 _ if is_just_seated && ledger.is_drained(node.id) && !voters.contains(node.id) => {
-                    Chore::Record(Command::Remove(node.id))
+                    chores.push((Subject::Membership(node.id), Chore::Record(Command::Remove(node.id))));
+                    continue;
                 }
                 Some(report) if (node.up, node.full) != (report.failure().is_none(), report.full) => {
                     let command = health(report.failure().is_none(), report.full);
@@ -134,6 +137,11 @@ impl LedgerService {
                         true => Chore::Record(command),
                         false => Chore::Confirm(node.endpoint(), command),
                     }
+                }
+                Some(_) if node.up && ledger.is_declared_gone(node.id) && !ledger.is_halted() => {
+                    let count_again = Chore::Confirm(node.endpoint(), Command::CountAgain(node.id));
+                    chores.push((Subject::Membership(node.id), count_again));
+                    continue;
                 }
                 None if node.up && liveness.silence(node.id) > SUSPICIOUS_SILENCE => {
                     Chore::Examine(node.endpoint(), health(false, node.full))

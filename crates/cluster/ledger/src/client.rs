@@ -300,6 +300,7 @@ impl LedgerClient {
             ..ToLeader::new(ledger, request)
         };
         let (mut waited, mut failures, mut was_redirected) = (Duration::ZERO, 0, false);
+        let mut lack_of_nodes = None;
         loop {
             let began = Instant::now();
             let (target, turn) = {
@@ -332,6 +333,14 @@ impl LedgerClient {
                     sleep(CROWDED_PAUSE).await;
                     (None, error.message)
                 }
+                // The leader has held the request for a while. The nodes may only be rebooting.
+                Err(error) if error.code == ErrorCode::TooFewNodes => {
+                    if lack_of_nodes.replace(error.clone()).is_none() {
+                        tracing::warn!("waiting for the cluster: {error}");
+                    }
+                    self.note_answer(Some(target.clone()));
+                    (None, error.message)
+                }
                 Err(error) if error.is(ErrorKind::Unavailable) => {
                     let mut known = self.known.lock();
                     if known.leader.take_if(|leader| *leader == target).is_some() {
@@ -359,6 +368,7 @@ impl LedgerClient {
             let patience =
                 if self.known.lock().has_answered { OUTAGE_PATIENCE } else { FIRST_CONTACT_PATIENCE };
             if waited >= patience {
+                lack_of_nodes.map_or(Ok(()), Err)?;
                 return Err(error!(
                     NoCluster,
                     "can't reach the cluster: {cause}; check that its nodes are running and that the addresses \

@@ -24,6 +24,7 @@ impl Command {
                 self,
                 Self::AddHold { .. }
                     | Self::SetLock(_)
+                    | Self::SetDailyFloor(_)
                     | Self::Undelete(_)
                     | Self::SetPolicy(_)
                     | Self::SetRules { .. }

@@ -46,6 +46,9 @@ pub struct NodeReport {
     /// The groups whose slots are moving to it, and of which its last pass of repair couldn't get every shard.
     #[serde(default)]
     pub stuck_groups: Vec<GroupId>,
+    /// How far it has applied the ledger and noted its members, unless it has left that ledger (rule 43).
+    #[serde(default)]
+    pub acknowledged: Position,
 }
 
 /// One of a node's folders for shards. The ledger itself knows nothing of them.

@@ -1,4 +1,5 @@
-//! A host's guard against a ledger that has been replaced, and still has a majority that nobody could tell.
+//! Keeping a ledger that has been replaced from confirming anything. From level 5 the seals on most of its members do that. A host's
+//! own guard covers the earlier levels, and nodes that run although the admin has declared them gone.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -8,7 +9,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::LedgerClient;
+use crate::{Electorate, LedgerClient};
 
 /// A node that is really down most often refuses the call at once. A frozen one costs each backup this much.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -17,6 +18,22 @@ const PATIENCE: Duration = Duration::from_millis(500);
 #[derive(Serialize, Deserialize)]
 pub struct WhichPredecessors;
 rpc!(WhichPredecessors, "ledger.predecessors", Members, BTreeSet<LedgerId>);
+
+/// What a node tells a recovery of its part in a ledger.
+#[derive(Serialize, Deserialize)]
+pub struct Membership {
+    /// `None` if its disk is empty, and it has met no other node.
+    pub ledger: Option<LedgerId>,
+    pub is_sealed: bool,
+    /// The latest that it knows.
+    pub electorate: Option<Electorate>,
+}
+
+/// Has a node promise, durably, to take no more part in its ledger until it is given a successor (rule 43). It refuses if that
+/// is no longer this one.
+#[derive(Serialize, Deserialize)]
+pub struct Seal(pub Option<LedgerId>);
+rpc!(Seal, "recovery.seal", Admin, ());
 
 impl LedgerClient {
     /// To the old ledger, the nodes that have moved to a successor are down. So those are the ones to ask.

@@ -23,20 +23,20 @@ const ATTEMPTS: u32 = 100;
 const PAUSE: Duration = Duration::from_millis(200);
 
 impl Plan {
-    /// The adoption writes an index, and would wait in vain for nodes to take it.
-    pub(super) fn check_room(&self) -> Result<()> {
+    pub(super) fn check_enough_answer(&self) -> Result<()> {
+        // The adoption writes an index, and would wait in vain for nodes to take it.
         ensure!(
             policy::groups::grant(self.ledger.map(), 0, &[], true).is_ok(),
             Invalid,
             "too few nodes answer to keep two copies of anything, so no ledger was replaced; start another, if need be \
              with a lost node's node.toml and an empty data/"
         );
-        Ok(())
+        self.lack_of_nodes.clone().map_or(Ok(()), Err)
     }
 
     /// Gives a new ledger to every node that answered, and returns its map.
     pub async fn carry_out(&self, env: &Env) -> Result<ClusterMap> {
-        self.check_room()?;
+        self.check_enough_answer()?;
         let mut halted = self.ledger.clone();
         let halt = Proposal::new(Principal::Admin, env.wall_clock(), Command::Halt);
         halted.apply(Position(halted.position().0 + 1), halt)?;

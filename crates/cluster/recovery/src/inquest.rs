@@ -17,6 +17,7 @@ use cairn_ledger::{
     level::GetLevels,
     messages::Routed,
     queries::{ListSnapshots, SnapshotPage},
+    successors::Membership,
 };
 use cairn_ledger_service::LedgerService;
 use cairn_store::{Disks, ShardHeader};
@@ -74,6 +75,9 @@ pub(super) struct Testimony {
     pub milestone: Option<Milestone>,
     #[serde(default)]
     pub forgotten: Forgotten,
+    /// A node of the previous release doesn't say.
+    #[serde(default)]
+    pub membership: Option<Membership>,
 }
 
 impl Testimony {
@@ -81,7 +85,7 @@ impl Testimony {
         self.remnant.iter().chain(self.with_tail.iter().map(|(tail, _)| tail))
     }
 
-    fn endpoint(&self) -> Endpoint {
+    pub(super) fn endpoint(&self) -> Endpoint {
         Endpoint { address: self.spec.address.clone(), node: Some(self.node) }
     }
 }
@@ -179,6 +183,7 @@ impl Witness {
     async fn examine(self: Arc<Self>, _: Principal, _: Examine) -> Result<Option<Testimony>> {
         // To answer without an unmounted disk would give up what only that holds.
         let Some(disks) = self.disks.get().filter(|disks| disks.are_all_loaded()) else { return Ok(None) };
+        let membership = Some(self.service.membership());
         let (mut holdings, mut after) = (BTreeMap::<_, Tally>::new(), Bound::Unbounded);
         while let page = disks.list((after, Bound::Unbounded), PAGE_SHARDS)
             && let Some(last) = page.last()
@@ -204,6 +209,7 @@ impl Witness {
             with_tail,
             milestone,
             forgotten,
+            membership,
         }))
     }
 }
@@ -252,12 +258,13 @@ impl Inquest {
         self.testimonies.values().map(Testimony::endpoint).collect()
     }
 
-    /// Whether some node has moved from `ledger` to a later one.
-    pub(super) fn has_successor_of(&self, ledger: LedgerId) -> bool {
-        self.testimonies
-            .values()
-            .flat_map(|said| &said.remnant)
-            .any(|later| later.predecessors.contains(&ledger))
+    /// Whether some node has been sealed to leave `ledger`, or has moved from it to a later one.
+    pub(super) fn has_begun_to_replace(&self, ledger: LedgerId) -> bool {
+        let is_sealed = |it: &Membership| it.is_sealed && it.ledger.is_none_or(|own| own == ledger);
+        self.testimonies.values().any(|said| {
+            said.membership.iter().any(is_sealed)
+                || said.remnant.iter().any(|later| later.predecessors.contains(&ledger))
+        })
     }
 
     /// Whether a node that the ledger wasn't made from has shards of its predecessors.
@@ -396,6 +403,11 @@ async fn ask_around(
                         .iter()
                         .flat_map(|Remnant { map, .. }| map.members().chain(map.gone()));
                     unasked.extend(named.map(|node| node.endpoint()));
+                    let noted =
+                        testimony.membership.iter().flat_map(|it| &it.electorate).flat_map(|it| &it.nodes);
+                    unasked.extend(
+                        noted.map(|(&id, spec)| Endpoint { address: spec.address.clone(), node: Some(id) }),
+                    );
                     if let Some(twin) =
                         testimonies.get(&testimony.node).filter(|twin| twin.spec != testimony.spec)
                     {

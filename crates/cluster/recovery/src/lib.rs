@@ -10,6 +10,7 @@ mod handover;
 mod holding;
 mod inquest;
 mod plan;
+mod quorum;
 mod roster;
 mod takeover;
 
@@ -18,4 +19,4 @@ pub use forgotten::ForgottenNote;
 pub use inquest::{Inquest, Witness};
 pub use plan::Plan;
 pub use roster::RosterNote;
-pub use takeover::take_over;
+pub use takeover::{Step, Wish, take_over};

@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use cairn_core::{Code, GroupId, LedgerId, Level, NodeId, Position, Result, ensure};
+use cairn_core::{Code, Error, GroupId, LedgerId, Level, NodeId, Position, Result, ensure};
 use cairn_ledger::{ClusterMap, Group, Ledger, Node, NodeSpec, NodeState, Remnant, Settings, Slot};
 
 use super::{
@@ -30,6 +30,8 @@ pub struct Plan {
     pub may_lack_protections: bool,
     /// The drained nodes that become members again.
     pub taken_back: Vec<NodeSpec>,
+    /// Why it mustn't be carried out, if too few nodes answer.
+    pub lack_of_nodes: Option<Error>,
 }
 
 /// A node holds this many shards of one slot.
@@ -149,13 +151,33 @@ impl Plan {
         let mut ledger = Ledger::succeeding(remnant, &inventory, last_writer)?;
         inquest.others.iter().for_each(|(other, inventory)| ledger.inherit(other, inventory));
         inquest.add_noted_hosts(&mut ledger);
+        if let Some(electorate) = inquest.electorate() {
+            let silent = ledger.map().members().filter(|node| !node.up).map(|node| node.id);
+            ledger.declare_gone(Vec::from_iter(silent.filter(|node| !electorate.nodes.contains_key(node))));
+        }
         let may_lack_protections = inquest.lacks_commits();
         if may_lack_protections {
             ledger.hold_everything(inquest.time);
         }
         let has_merged =
             inquest.others.iter().any(|(other, _)| Some(other.map.ledger) != newest.map(|it| it.map.ledger));
-        Ok(Self { ledger, listed_snapshots, shards, has_merged, may_lack_protections, taken_back })
+        Ok(Self {
+            ledger,
+            listed_snapshots,
+            shards,
+            has_merged,
+            may_lack_protections,
+            taken_back,
+            lack_of_nodes: None,
+        })
+    }
+
+    /// Takes the admin's word that the nodes of these names are gone, and counts the others.
+    pub(super) fn without(mut self, inquest: &Inquest, gone: &[String]) -> Result<Self> {
+        let gone = inquest.silent_of(self.ledger.map(), gone)?;
+        self.lack_of_nodes = inquest.check_most_answer(&self.ledger, &gone).err();
+        self.ledger.declare_gone(gone);
+        Ok(self)
     }
 }
 
@@ -184,18 +206,22 @@ fn take_back_removed(map: &mut ClusterMap, inquest: &Inquest, newest: &Remnant) 
 
 /// Leaves exactly the nodes that answered up. The others stay members, to be drained or brought back.
 fn enrol_nodes(map: &mut ClusterMap, inquest: &Inquest) {
-    let last = inquest.testimonies.keys().last().map_or(0, |node| node.0);
+    // A node's note of the members may be newer than any copy of the ledger.
+    let noted = inquest.electorate().map(|electorate| &electorate.nodes);
+    let known = inquest.testimonies.keys().chain(noted.into_iter().flat_map(|nodes| nodes.keys()));
+    let last = known.max().map_or(0, |node| node.0);
     while map.nodes.len() < last as usize {
         add_forgotten_node(map);
     }
     for node in map.nodes.iter_mut().filter(|node| node.state != NodeState::Removed) {
         let said = inquest.testimonies.get(&node.id);
         (node.up, node.full) = (said.is_some(), false);
-        if let Some(said) = said {
-            node.spec = said.spec.clone();
+        let spec = said.map(|said| &said.spec).or_else(|| noted?.get(&node.id));
+        if let Some(spec) = spec {
+            node.spec = spec.clone();
         }
         // A drain that was under way relied on groups that are about to be drawn anew.
-        if said.is_some() || node.state == NodeState::Draining {
+        if spec.is_some() || node.state == NodeState::Draining {
             node.state = NodeState::Active;
         }
     }

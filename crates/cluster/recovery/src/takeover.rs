@@ -2,10 +2,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cairn_core::{LedgerId, Result, ensure, error};
+use cairn_core::{LedgerId, Level, Result, ensure, error};
 use cairn_env::{Endpoint, Env};
 use cairn_ledger::{
-    ClusterMap, Command, LedgerClient, Remnant, Settings, messages::GetStatus, queries::GetRecovery,
+    ClusterMap, Command, LedgerClient, Remnant, Settings,
+    messages::{GetStatus, Status},
+    queries::GetRecovery,
 };
 use cairn_reader::Cluster;
 use futures::future::try_join_all;
@@ -17,44 +19,96 @@ use super::{Inquest, Plan};
 const LEADER_PATIENCE: Duration = Duration::from_secs(5);
 const HALT_ATTEMPTS: u32 = 3;
 
-/// Returns a connection to the new ledger. With `anew` even a ledger that works is replaced. See [`Plan::draw`] for
-/// `settle`. Nothing changes unless `approve` accepts the plan, and it is asked again if other nodes answer by the end. It is given `None` if an earlier run has left a ledger to go on with.
+/// What the admin asks for.
+#[derive(Clone, Default)]
+pub struct Wish {
+    /// Replace even a ledger that works.
+    pub anew: bool,
+    /// The names of nodes that are switched off, and needn't be counted.
+    pub gone: Vec<String>,
+}
+
+/// What is about to be done.
+#[derive(Clone, Copy)]
+pub enum Step<'a> {
+    Replace(&'a Plan),
+    /// An earlier run has left a ledger to go on with.
+    Resume,
+    /// The ledger has a leader, and only needs to hear that the nodes of these names are gone.
+    DeclareGone(&'a [String]),
+}
+
+/// Returns a connection to a ledger that is being recovered, or `None` if declaring nodes gone was all that was needed. See
+/// [`Plan::draw`] for `settle`. Nothing changes unless `approve` accepts the step, and it is asked again if other nodes answer by the end.
 pub async fn take_over(
     env: &Env,
     seeds: Vec<Endpoint>,
-    anew: bool,
+    wish: &Wish,
     settle: impl Fn(&Settings) -> Settings,
-    approve: impl Fn(Option<&Plan>) -> Result<()>,
-) -> Result<Cluster> {
+    approve: impl Fn(Step) -> Result<()>,
+) -> Result<Option<Cluster>> {
     let mut inquest = Inquest::hold(env, seeds.clone()).await?;
-    if !anew {
+    if !wish.anew {
         let cluster = Cluster::connect(env.clone(), inquest.endpoints());
-        if can_resume(&cluster.ledger, &inquest).await? {
-            return approve(None).map(|()| cluster);
+        if let Some(status) = status_unless_lost(&cluster.ledger, &inquest).await? {
+            let has_declared = declare_gone(&cluster.ledger, &inquest, &status.map, wish, &approve).await?;
+            return match status.summary.recovering {
+                true => approve(Step::Resume).map(|()| Some(cluster)),
+                false if has_declared => Ok(None),
+                false => Err(error!(Invalid, "the ledger works, so there is nothing to recover")),
+            };
         }
         env.step("recovery.decided").await;
         // Nodes may have started during the wait for a leader.
         inquest = Inquest::hold(env, seeds.clone()).await?;
     }
     let id = LedgerId(env.random().max(1));
-    let draft = Plan::draw(&inquest, id, &settle)?;
-    approve(Some(&draft))?;
-    draft.check_room()?;
+    let draw = |inquest: &Inquest| Plan::draw(inquest, id, &settle)?.without(inquest, &wish.gone);
+    let draft = draw(&inquest)?;
+    approve(Step::Replace(&draft))?;
+    draft.check_enough_answer()?;
     env.step("recovery.approved").await;
-    // What a working ledger confirms from now on would be in no copy that the plan was drawn from.
+    // The seals stop only its confirmations. The halt also stops its nodes that don't answer, and a ledger below level 5.
     halt_those_that_work(env, &inquest).await?;
     env.step("recovery.halt_asked").await;
-    inquest = Inquest::hold(env, seeds).await?;
-    let plan = Plan::draw(&inquest, id, &settle)?;
+    inquest = inquest.seal(env, &seeds).await?;
+    let plan = draw(&inquest)?;
     let answering = |plan: &Plan| Vec::from_iter(plan.ledger.map().members().map(|node| (node.id, node.up)));
     if answering(&plan) != answering(&draft) {
-        approve(Some(&plan))?;
+        approve(Step::Replace(&plan))?;
     }
     env.step("recovery.planned").await;
     let map = plan.carry_out(env).await?;
     let cluster = Cluster::connect(env.clone(), inquest.endpoints());
     cluster.ledger.learn_map(map);
-    Ok(cluster)
+    Ok(Some(cluster))
+}
+
+/// For a ledger that has a leader. Says whether the admin has named any node that doesn't answer.
+async fn declare_gone(
+    ledger: &LedgerClient,
+    inquest: &Inquest,
+    map: &ClusterMap,
+    wish: &Wish,
+    approve: impl Fn(Step) -> Result<()>,
+) -> Result<bool> {
+    let gone = inquest.silent_of(map, &wish.gone)?;
+    if map.level < Level::FIFTH {
+        return Ok(false);
+    }
+    let nodes = || gone.iter().filter_map(|&node| map.node(node));
+    if let Some(node) = nodes().find(|node| node.up) {
+        return Err(error!(
+            Invalid,
+            "node {} isn't gone: the ledger's leader still hears from it", node.spec.name
+        ));
+    }
+    inquest.check_rest_is_most(&gone)?;
+    if !gone.is_empty() {
+        approve(Step::DeclareGone(&Vec::from_iter(nodes().map(|node| node.spec.name.clone()))))?;
+        ledger.submit(Command::DeclareGone(gone.iter().copied().collect())).await?;
+    }
+    Ok(!gone.is_empty())
 }
 
 /// Halts each ledger that the nodes belong to, unless it has no leader.
@@ -86,24 +140,26 @@ async fn halt_those_that_work(env: &Env, inquest: &Inquest) -> Result<()> {
     try_join_all(ledgers.into_values().map(halt)).await.map(drop)
 }
 
-/// Whether an earlier run has left a working ledger on all the nodes. It refuses a ledger that needs no recovery.
-async fn can_resume(ledger: &LedgerClient, inquest: &Inquest) -> Result<bool> {
-    let Ok(status) = timeout(LEADER_PATIENCE, ledger.ask(GetStatus)).await else { return Ok(false) };
+/// `None` if the ledger must be replaced.
+async fn status_unless_lost(ledger: &LedgerClient, inquest: &Inquest) -> Result<Option<Status>> {
+    let Ok(status) = timeout(LEADER_PATIENCE, ledger.ask(GetStatus)).await else { return Ok(None) };
     let status = status?;
-    // A run that was stopped while it handed out a ledger may have left the old one its majority.
-    if status.summary.halted || inquest.has_successor_of(status.map.ledger) {
-        return Ok(false);
+    // A run that was stopped while it sealed the nodes, or handed out a ledger, may have left the old one its leader.
+    if status.summary.halted || inquest.has_begun_to_replace(status.map.ledger) {
+        return Ok(None);
     }
     let strays = inquest.strays(status.map.ledger).join(", ");
     if !status.summary.recovering {
-        ensure!(!strays.is_empty(), Invalid, "the ledger works, so there is nothing to recover");
-        return Err(error!(
+        ensure!(
+            strays.is_empty(),
             Invalid,
             "the ledger works, but these nodes belong to another: {strays}. To take in what they hold, add --anew; \
              to drop it, with any backup that only they have, stop them and remove their data/"
-        ));
+        );
+        return Ok(Some(status));
     }
     // A node whose `data/` was emptied joins the new ledger, and may still bring shards that nobody has looked at.
     let lineage = ledger.ask(GetRecovery).await?.map(|(lineage, _)| lineage);
-    Ok(strays.is_empty() && !lineage.is_some_and(|lineage| inquest.has_latecomer(&lineage)))
+    let can_resume = strays.is_empty() && !lineage.is_some_and(|lineage| inquest.has_latecomer(&lineage));
+    Ok(can_resume.then_some(status))
 }

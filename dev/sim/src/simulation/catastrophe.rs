@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cairn_core::NodeId;
+use cairn_core::{Level, NodeId};
 use cairn_ledger::{Command, NodeState, messages::Status};
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -59,7 +59,7 @@ pub async fn lose_more_than_parity(run: &Run) {
     }
 }
 
-async fn until_healthy(run: &Run) -> Status {
+pub async fn until_healthy(run: &Run) -> Status {
     let mut healthy = None;
     let is_healthy = async || {
         healthy = run.status().await.filter(Status::is_healthy);
@@ -75,6 +75,16 @@ async fn replace(run: &Run, lost: &BTreeSet<NodeId>, delay: Duration) {
     lost.iter().for_each(|&node| run.destroy_node(node));
     with_backups(run, async {
         sleep(delay).await;
+        let ledger = cluster.ledger();
+        if ledger.level() >= Level::FIFTH && lost.len() * 2 >= ledger.electorate().nodes.len() {
+            // Nothing else is confirmed, or may join, until then.
+            let declare = Command::DeclareGone(lost.iter().copied().collect());
+            cluster
+                .until("the nodes are declared gone", async || {
+                    cluster.admin.ledger.submit(declare.clone()).await.is_ok()
+                })
+                .await;
+        }
         for _ in lost {
             cluster.until("a node is added", async || cluster.add_node().await.is_ok()).await;
         }

@@ -12,6 +12,7 @@ mod good_news;
 mod guarding;
 mod lameness;
 mod mid_round;
+mod minority;
 mod outage;
 mod recovery;
 mod rising;
@@ -55,6 +56,8 @@ enum Finale {
     LossBeyondParity,
     Recovery,
     Outage,
+    MinorityCutOff,
+    OldVoters,
 }
 
 /// What a seed has chosen for its run.
@@ -125,11 +128,15 @@ impl Scenario {
             (disks > 0).then_some(Finale::Outage),
             None,
         ];
+        let spare_finale =
+            [Some(Finale::MinorityCutOff), Some(Finale::OldVoters), None][(seed / 4 % 3) as usize];
         Self {
             nodes,
             racks,
             disks,
-            finale: finales[dice.below(finales.len())].filter(|_| fault_gap.is_some() && !has_disaster),
+            finale: finales[dice.below(finales.len())]
+                .or(spare_finale)
+                .filter(|_| fault_gap.is_some() && !has_disaster),
             code: Code { data, parity },
             lease: Duration::from_secs(one_of(&[2, 4, 10])),
             hosts: 2 + dice.below(3),
@@ -312,6 +319,8 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
                     Some(Finale::LossBeyondParity) => catastrophe::lose_more_than_parity(&run).await,
                     Some(Finale::Recovery) => recovery::lose_the_ledger(&run).await,
                     Some(Finale::Outage) => outage::hide_disks(&run).await,
+                    Some(Finale::MinorityCutOff) => Box::pin(minority::cut_off(&run)).await,
+                    Some(Finale::OldVoters) => Box::pin(minority::return_with_old_disks(&run)).await,
                     None => {}
                 }
             })

@@ -86,7 +86,7 @@ pub async fn lose_the_ledger(run: &Run) {
 }
 
 /// A recovery waits for what snapshots need, and P1 judges that. What only a crashed backup stored can be sent again.
-async fn note_packs_out_of_reach(run: &Run, away: BTreeSet<NodeId>) {
+pub async fn note_packs_out_of_reach(run: &Run, away: BTreeSet<NodeId>) {
     let (ledger, census) =
         (run.cluster.ledger(), Census::take(&run.cluster.admin.env, &run.machines()).await);
     for pack in ledger.packs().iter() {
@@ -142,7 +142,7 @@ async fn interrupted_run(run: &Run, anew: bool, keeper: NodeId, away: &[NodeId])
 }
 
 /// Does what the command's messages ask for, until it exits 0.
-async fn finish(run: &Run) {
+pub async fn finish(run: &Run) {
     let mut anew = true;
     for _ in 0..MAX_UNDISTURBED_RUNS {
         match run.cluster.recover(anew).await {

@@ -11,6 +11,7 @@ mod keeping;
 mod levels;
 mod lock;
 mod losses;
+mod majority;
 mod mirror;
 mod old_programs;
 mod outgrown;

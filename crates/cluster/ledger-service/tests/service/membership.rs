@@ -28,6 +28,10 @@ fn voters_follow_as_every_node_is_replaced() {
             let has_left = |status: &Status| status.voters.len() == voters && !status.voters.contains(&node);
             cluster.until("the drained node had left the voters", has_left).await;
             cluster.node(node).process.crash();
+            if voters == 1 {
+                // The crashed nodes may still be members, and half of them by now.
+                cluster.admin.submit(Command::DeclareGone(vec![node])).await.unwrap();
+            }
             facts.push(format!("drained{node}"));
             cluster.commit(facts.last().unwrap()).await;
         }

@@ -12,6 +12,7 @@ mod command;
 mod decision;
 mod departure;
 mod doubts;
+mod electorate;
 mod enrolments;
 mod filling;
 mod garbage;
@@ -69,6 +70,7 @@ pub use self::{
     collection::Collection,
     command::{Command, Proposal},
     decision::{Decision, Layout, SlotMove},
+    electorate::Electorate,
     enrolments::{Enrolment, NewHost},
     filling::MirroredSnapshot,
     garbage::Garbage,
@@ -333,8 +335,8 @@ impl Ledger {
             Command::Assess { loss, damaged } => self.snapshots.assess(loss, damaged)?,
             Command::ConfirmJob { host, source } => self.confirm_job(by, host, source)?,
             Command::SetDailyFloor(days) => self.keeping.daily_floor = Some(days),
-            Command::DeclareGone(nodes) => self.declared_gone.extend(nodes),
-            Command::CountAgain(node) => _ = self.declared_gone.remove(&node),
+            Command::DeclareGone(nodes) => self.declare_gone(nodes),
+            Command::CountAgain(node) => self.count_again(node),
         }
         Ok(Outcome::Done)
     }

@@ -1,0 +1,106 @@
+//! A recovery's part in rule 43: it replaces a ledger only once most of its members are sealed, so that the rest can confirm nothing.
+
+use std::collections::BTreeSet;
+
+use cairn_core::{Context, ErrorKind, NodeId, Result, ensure, error};
+use cairn_env::{Endpoint, Env};
+use cairn_ledger::{ClusterMap, Electorate, Ledger, successors::Seal};
+use futures::future::try_join_all;
+
+use super::{Inquest, inquest::Testimony};
+
+/// Each attempt takes in the nodes that have started since the last.
+const SEAL_ATTEMPTS: u32 = 10;
+
+impl Inquest {
+    /// The latest electorate. `None` if no node has one, or only a node of the previous release has the newest copy of the ledger.
+    pub(super) fn electorate(&self) -> Option<&Electorate> {
+        let known =
+            self.testimonies.values().filter_map(|said| said.membership.as_ref()?.electorate.as_ref());
+        let copies = self.testimonies.values().flat_map(|said| &said.remnant);
+        let newest_copy = copies.map(|copy| copy.position).max().unwrap_or_default();
+        known.max_by_key(|electorate| electorate.position).filter(|latest| latest.position >= newest_copy)
+    }
+
+    /// The silent nodes among those that the admin has named. One that answers isn't gone, whatever was said.
+    pub(super) fn silent_of(&self, map: &ClusterMap, names: &[String]) -> Result<BTreeSet<NodeId>> {
+        let mut named = BTreeSet::new();
+        for name in names {
+            let node = map.named(name).or_else(|| map.nodes.iter().find(|node| node.spec.name == *name));
+            let unknown = || {
+                error!(
+                    NoSuchNode,
+                    "no node is called {name:?}; `cairn recover` alone shows those that don't answer"
+                )
+            };
+            named.insert(node.ok_or_else(unknown)?.id);
+        }
+        named.retain(|node| !self.testimonies.contains_key(node));
+        Ok(named)
+    }
+
+    /// Refuses unless most of the nodes answer, leaving out those that are `gone`. That must hold of the old ledger, which could
+    /// otherwise go on, and of its successor, which could otherwise confirm nothing.
+    pub(super) fn check_most_answer(&self, successor: &Ledger, gone: &BTreeSet<NodeId>) -> Result<()> {
+        let answers = |node| self.testimonies.contains_key(&node);
+        for mut electorate in self.electorate().cloned().into_iter().chain([successor.electorate()]) {
+            electorate.nodes.retain(|node, _| !gone.contains(node));
+            if electorate.nodes.is_empty() || electorate.is_most(answers) {
+                continue;
+            }
+            let silent = electorate.names_of_others(answers);
+            let named = gone
+                .iter()
+                .filter_map(|&node| successor.map().node(node))
+                .map(|node| node.spec.name.as_str());
+            return Err(error!(
+                TooFewNodes,
+                "only {} of {} nodes answer, and the others could go on confirming backups that the new ledger would lack. \
+                 Start them, or run this where it reaches them. If they are switched off, and stay so until they can reach \
+                 the nodes that answer, add --gone {}",
+                electorate.nodes.len() - silent.len(),
+                electorate.nodes.len(),
+                Vec::from_iter(named.chain(silent)).join(",")
+            ));
+        }
+        Ok(())
+    }
+
+    /// Seals every node that answers, and returns what they say then. It has all that the old ledger ever confirms.
+    pub(super) async fn seal(mut self, env: &Env, seeds: &[Endpoint]) -> Result<Self> {
+        for _ in 0..SEAL_ATTEMPTS {
+            try_join_all(self.testimonies.values().map(|said| seal(env, said))).await?;
+            env.step("recovery.sealed").await;
+            self = Self::hold(env, seeds.to_vec()).await?;
+            if self.testimonies.values().flat_map(|said| &said.membership).all(|it| it.is_sealed) {
+                return Ok(self);
+            }
+        }
+        Err(error!(Unavailable, "nodes keep starting and stopping; run this again once they have settled"))
+    }
+
+    /// Refuses to declare nodes gone unless the rest can then confirm it.
+    pub(super) fn check_rest_is_most(&self, gone: &BTreeSet<NodeId>) -> Result<()> {
+        let mut rest = self.electorate().cloned().unwrap_or_default();
+        rest.nodes.retain(|node, _| !gone.contains(node));
+        let answers = |node| self.testimonies.contains_key(&node);
+        ensure!(
+            rest.nodes.is_empty() || rest.is_most(answers),
+            TooFewNodes,
+            "the ledger has a leader, but confirms nothing while most of its nodes are down. Start {}, or if they are switched \
+             off and stay so, name them with --gone",
+            rest.names_of_others(answers).join(",")
+        );
+        Ok(())
+    }
+}
+
+/// A node of the previous release knows no seal. Its cluster is below level 5, where only the halt stops the old ledger.
+async fn seal(env: &Env, said: &Testimony) -> Result<()> {
+    let Some(membership) = said.membership.as_ref().filter(|it| !it.is_sealed) else { return Ok(()) };
+    match env.call(&said.endpoint(), &Seal(membership.ledger)).await {
+        // The next inquest shows how it stands.
+        Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Stale) => Ok(()),
+        sealed => sealed.context(|| format!("node {}", said.spec.name)),
+    }
+}

@@ -1,0 +1,242 @@
+//! Commits and recoveries each need most of all members, so two ledgers never both confirm (rule 43).
+
+use std::time::Duration;
+
+use cairn_core::{ErrorCode, NodeId, Principal, Result};
+use cairn_ledger::{Command, LedgerClient, Outcome, messages::GetStatus};
+use cairn_recovery::Wish;
+use cairn_sim::{Blueprint, TestCluster, Tree, World};
+use tokio::time::sleep;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn names(nodes: &[NodeId]) -> Vec<String> {
+    nodes.iter().map(|node| format!("node{node}")).collect()
+}
+
+fn stop(cluster: &TestCluster, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| cluster.machine(node).process.lose_power());
+}
+
+async fn start(cluster: &TestCluster, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| cluster.restart(node));
+    sleep(SECOND * 5).await;
+}
+
+async fn voters_first(cluster: &TestCluster) -> Vec<NodeId> {
+    let status = cluster.reconnected().admin.ledger.ask(GetStatus).await.unwrap();
+    let mut nodes = Vec::from_iter(status.map.members().map(|node| node.id));
+    nodes.sort_by_key(|node| (*node != status.leader, !status.voters.contains(node)));
+    nodes
+}
+
+/// An admin whose machine is called `name`, and who knows only these nodes.
+fn admin_of(cluster: &TestCluster, name: &str, nodes: &[NodeId]) -> LedgerClient {
+    let process = cluster.world.start(&format!("{name}.{:x}", cluster.world.dice().roll()), Principal::Admin);
+    LedgerClient::new(
+        process.env(),
+        nodes.iter().map(|&node| cluster.machine(node).process.endpoint()).collect(),
+    )
+}
+
+async fn hold(admin: &LedgerClient, name: &str) -> Result<Outcome> {
+    admin
+        .submit(Command::AddHold { name: name.into(), host: Some("web".into()), snapshots: Vec::new() })
+        .await
+}
+
+fn wish(anew: bool, gone: &[NodeId]) -> Wish {
+    Wish { anew, gone: names(gone) }
+}
+
+/// Small objects are stored on any three nodes, so only the ledger can stop a backup.
+fn copies(nodes: usize) -> Blueprint {
+    let mut blueprint = Blueprint::new(nodes);
+    blueprint.settings.code = cairn_core::Code { data: 1, parity: 2 };
+    blueprint
+}
+
+#[test]
+fn three_voters_of_nine_nodes_confirm_nothing_while_the_six_recover_and_go_on() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, copies(9)).await;
+        let (stranded, web) = (cluster.enrol("stranded").await, cluster.enrol("web").await);
+        let nodes = voters_first(&cluster).await;
+        let (three, six) = nodes.split_at(3);
+        world.net().partition(&[names(three), vec!["stranded.*".into()]].concat(), &names(six));
+        world.net().partition(&names(three), &["rescuer.*", "web.*"]);
+
+        // The first of these begin before the leader has noticed the cut.
+        let admin = admin_of(&cluster, "stranded", three);
+        let tree = Tree::of(0..4);
+        let (change, backup) = tokio::join!(biased; hold(&admin, "early"), stranded.back_up(&tree));
+        assert_eq!([change.unwrap_err().code, backup.unwrap_err().code], [ErrorCode::TooFewNodes; 2]);
+        assert_eq!(cluster.recover_with(wish(false, &[])).await, Ok(vec![]));
+        web.back_up(&tree).await.unwrap();
+        assert_eq!(hold(&admin, "late").await.unwrap_err().code, ErrorCode::TooFewNodes);
+        assert!(!cluster.machine(three[0]).replica().unwrap().read().holds().0.contains_key("late"));
+
+        admin.submit(Command::RevokeHost("web".into())).await.unwrap();
+        assert!(admin.has_fragile_change(), "a revocation applies, and isn't confirmed");
+    });
+}
+
+#[test]
+fn half_of_the_nodes_recover_only_by_naming_enough_of_the_others() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, copies(6)).await;
+        let host = cluster.enrol("web").await;
+        let nodes = voters_first(&cluster).await;
+        let (old, (gone, left)) = (cluster.ledger().id(), nodes.split_at(3));
+        stop(&cluster, gone);
+        for (named, code) in [
+            (vec![], ErrorCode::TooFewNodes),
+            (names(&left[..1]), ErrorCode::TooFewNodes),
+            (vec!["typo".into()], ErrorCode::NoSuchNode),
+        ] {
+            assert_eq!(cluster.recover_with(Wish { anew: false, gone: named }).await.unwrap_err().code, code);
+        }
+        start(&cluster, gone).await;
+        cluster.until_healthy().await;
+        assert_eq!(cluster.ledger().id(), old, "a refusal changes nothing");
+
+        stop(&cluster, gone);
+        assert_eq!(cluster.recover_with(wish(true, &gone[..1])).await, Ok(vec![]));
+        host.back_up(&Tree::of(0..4)).await.unwrap();
+        // Its successor needn't be told again.
+        assert_eq!(cluster.recover_with(wish(true, &[])).await, Ok(vec![]));
+    });
+}
+
+#[test]
+fn a_ledger_that_has_a_leader_goes_on_without_the_gone_and_counts_them_again_once_they_return() {
+    for count in [2, 6] {
+        World::run(1, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(count)).await;
+            cluster.enrol("web").await;
+            let nodes = voters_first(&cluster).await;
+            let (old, (left, gone)) = (cluster.ledger().id(), nodes.split_at(count / 2));
+            let admin = admin_of(&cluster, "admin", left);
+            stop(&cluster, gone);
+            assert_eq!(hold(&admin, "case").await.unwrap_err().code, ErrorCode::TooFewNodes);
+            assert_eq!(
+                cluster.recover_with(wish(false, &[])).await.unwrap_err().code,
+                ErrorCode::TooFewNodes
+            );
+            assert_eq!(cluster.recover_with(wish(false, gone)).await, Ok(vec![]));
+            hold(&admin, "case").await.unwrap();
+            assert_eq!(cluster.ledger().id(), old);
+
+            start(&cluster, gone).await;
+            cluster.until("all count", async || cluster.ledger().electorate().nodes.len() == count).await;
+        });
+    }
+}
+
+/// The ledger has no leader when the recovery would halt it, and finds one just before the seals or just after.
+#[test]
+fn what_a_reviving_ledger_confirms_during_a_recovery_is_kept() {
+    for step in ["recovery.halt_asked", "recovery.planned"] {
+        World::run(1, async |world| {
+            let cluster = TestCluster::start(&world, copies(9)).await;
+            cluster.enrol("web").await;
+            let nodes = voters_first(&cluster).await;
+            let three = &nodes[..3];
+            world.net().partition(&names(three), &["rescuer.*"]);
+            three.iter().for_each(|&node| cluster.machine(node).process.pause());
+            let mut stop = world.stop_at(step);
+            let revival = async {
+                stop.reached().await;
+                three.iter().for_each(|&node| cluster.machine(node).process.resume());
+                let outcome = hold(&admin_of(&cluster, "other", three), "case").await;
+                drop(stop);
+                outcome.is_ok()
+            };
+            let (recovered, is_confirmed) =
+                tokio::join!(biased; cluster.recover_with(wish(false, &[])), revival);
+            assert_eq!(recovered, Ok(vec![]));
+            assert_eq!(is_confirmed, step == "recovery.halt_asked");
+            assert_eq!(cluster.ledger().holds().0.contains_key("case"), is_confirmed);
+        });
+    }
+}
+
+#[test]
+fn a_seal_outlasts_a_restart_and_a_stopped_recovery_goes_on_without_anew() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, copies(9)).await;
+        let host = cluster.enrol("web").await;
+        let nodes = voters_first(&cluster).await;
+        stop(&cluster, &nodes[..4]);
+        let mut step = world.stop_at("recovery.sealed");
+        let (_, recovery) = cluster.start_recovery_with(wish(false, &[]));
+        tokio::select! {
+            biased;
+            process = step.reached() => process.crash(),
+            outcome = recovery => panic!("{outcome:?}"),
+        }
+        drop(step);
+        start(&cluster, &nodes).await;
+        let refusal = hold(&admin_of(&cluster, "admin", &nodes[..4]), "case").await.unwrap_err();
+        assert_eq!(refusal.code, ErrorCode::TooFewNodes);
+        assert_eq!(cluster.recover_with(wish(false, &[])).await, Ok(vec![]));
+        host.back_up(&Tree::of(0..4)).await.unwrap();
+    });
+}
+
+/// The two voters' copy has five members, of which they and one other node would be most.
+#[test]
+fn nodes_that_keep_no_log_remember_how_many_members_there_are() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, copies(5)).await;
+        cluster.enrol("web").await;
+        let stale = voters_first(&cluster).await[3..].to_vec();
+        sleep(SECOND).await;
+        stop(&cluster, &stale);
+        let mut added = Vec::new();
+        for _ in 0..4 {
+            added.push(cluster.add_node().await.unwrap());
+            cluster
+                .until("it has joined", async || cluster.ledger().map().is_active(added[added.len() - 1]))
+                .await;
+        }
+        sleep(SECOND).await;
+        stop(&cluster, &Vec::from_iter(cluster.machines().iter().map(|machine| machine.id)));
+        start(&cluster, &[&stale[..], &added[..1]].concat()).await;
+        let refusal = cluster.recover_with(wish(false, &[])).await.unwrap_err();
+        assert!(refusal.message.starts_with("only 3 of 9 nodes"), "{refusal}");
+    });
+}
+
+#[test]
+fn a_minority_cannot_become_most_by_taking_in_nodes_that_were_invited_before() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, copies(6)).await;
+        let nodes = voters_first(&cluster).await;
+        world.net().isolate("node7");
+        cluster.add_node().await.unwrap();
+        stop(&cluster, &nodes[3..]);
+        world.net().heal();
+        sleep(SECOND * 60).await;
+        assert_eq!(cluster.ledger().electorate().nodes.len(), 6);
+        start(&cluster, &nodes[3..4]).await;
+        cluster.until("it has joined", async || cluster.ledger().electorate().nodes.len() == 7).await;
+    });
+}
+
+#[test]
+fn commits_share_their_rounds_and_in_a_large_cluster_ask_nobody() {
+    for (nodes, most_calls) in [(9, 8 * 10), (40, 0)] {
+        World::run(1, async |world| {
+            let cluster = TestCluster::start(&world, copies(nodes)).await;
+            let mut hosts = Vec::new();
+            for number in 0..30 {
+                hosts.push(cluster.enrol(&format!("web{number}")).await);
+            }
+            let calls = || world.net().calls().get("ledger.acknowledge").copied().unwrap_or(0);
+            let (before, tree) = (calls(), Tree::of(0..1));
+            futures::future::try_join_all(hosts.iter().map(|host| host.back_up(&tree))).await.unwrap();
+            assert!(calls() - before <= most_calls, "{} calls", calls() - before);
+        });
+    }
+}
