@@ -21,7 +21,7 @@ pub(super) struct Forgotten {
     /// Of the ledger, when it had these.
     pub position: Position,
     pub tombstones: Tombstones,
-    ledger: LedgerId,
+    pub ledger: LedgerId,
 }
 
 impl Forgotten {

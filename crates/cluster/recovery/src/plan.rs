@@ -92,7 +92,9 @@ impl Plan {
         let later = notes.filter(|note| newest.is_none_or(|copy| note.may_add_to(copy)));
         let mut inventory = inquest.inventory.clone();
         if let Some(note) = later.max_by_key(|note| note.position) {
-            newest.into_iter().for_each(|copy| inventory.drop_purged(copy, note.position, &note.tombstones));
+            newest
+                .into_iter()
+                .for_each(|copy| inventory.drop_purged(copy, note.ledger, &note.tombstones, inquest.time));
             let mut older = note.tombstones.clone();
             if newest.is_none_or(|copy| copy.position < note.position) {
                 std::mem::swap(&mut older, &mut remnant.tombstones);
@@ -149,7 +151,7 @@ impl Plan {
         let last_writer = tallies().map(|(_, tally)| tally.last_writer).max().unwrap_or_default();
         let listed_snapshots = newest.map(|_| inventory.snapshots.len() as u64);
         let mut ledger = Ledger::succeeding(remnant, &inventory, last_writer)?;
-        inquest.others.iter().for_each(|(other, inventory)| ledger.inherit(other, inventory));
+        inquest.others.iter().for_each(|(other, inventory)| ledger.inherit(other, inventory, inquest.time));
         inquest.add_noted_hosts(&mut ledger);
         if let Some(electorate) = inquest.electorate() {
             let silent = ledger.map().members().filter(|node| !node.up).map(|node| node.id);

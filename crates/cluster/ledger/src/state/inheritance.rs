@@ -15,7 +15,7 @@ pub const LOST_LEDGER_HOLD: &str = "lost-ledger";
 impl Ledger {
     /// Takes in another copy than the one that this successor was made from. Where the two differ, whichever keeps more,
     /// or lets in fewer, counts. The level must be at least the other's.
-    pub fn inherit(&mut self, other: &Remnant, inventory: &Inventory) {
+    pub fn inherit(&mut self, other: &Remnant, inventory: &Inventory, time: Timestamp) {
         let hosts = self.include_hosts(&other.hosts);
         if self.level() >= Level::FOURTH {
             self.inherit_what_level_4_added(other);
@@ -32,7 +32,7 @@ impl Ledger {
             own.hosts.extend(theirs.hosts.iter().filter_map(|host| hosts.get(host).copied()));
             own.snapshots.extend(theirs.snapshots.iter().copied());
         }
-        self.inherit_snapshots(other, inventory, &hosts);
+        self.inherit_snapshots(other, inventory, &hosts, time);
         self.lock.include_earlier(self.age, &other.lock, other.age);
         if other.lock.period > self.lock.period {
             // It refuses only a period that the other ledger would have refused too.
@@ -91,16 +91,18 @@ impl Ledger {
         other: &Remnant,
         inventory: &Inventory,
         hosts: &BTreeMap<HostId, HostId>,
+        time: Timestamp,
     ) {
         let mut forgotten = self.tombstones.ids();
+        let undeleted = inventory.undeleted_unknown_to(&self.audit);
         let trash = inventory.trash.iter().map(|old| (&old.snapshot, Some(old)));
         for (theirs, old) in inventory.snapshots.iter().map(|listed| (listed, None)).chain(trash) {
             let Some(&host) = hosts.get(&theirs.host) else { continue };
             let (id, snapshot) = (theirs.id, Snapshot { host, ..theirs.inherited() });
-            // A ledger that didn't know of a hold may have let the snapshot go, and other nodes may still have it.
-            if self.holds().on(&snapshot).is_some() {
-                forgotten.remove(&id);
-            }
+            // This side has let it go without knowing that the other lists, holds or locks it. Other nodes may still have its data.
+            let is_held = self.holds().on(&snapshot).is_some();
+            let is_wanted = is_held || old.is_none_or(|old| other.age < old.locked_until);
+            let was_purged = is_wanted && forgotten.remove(&id);
             let is_new = self.snapshots.get_kept(id).is_none() && !forgotten.contains(&id);
             if is_new {
                 self.snapshots.inherit_distrust((self.level() >= Level::THIRD).then_some(id));
@@ -108,6 +110,11 @@ impl Ledger {
                 self.snapshots.list(snapshot);
             }
             let Some(old) = old else {
+                // Only a hold or an undelete outweighs this side's forgetting. The rest goes through the trash once more.
+                if is_new && was_purged && !is_held && !undeleted.contains(&id) {
+                    self.forget(time, &[id]).expect("it isn't held");
+                    continue;
+                }
                 let is_undone = |own: &Forgotten| match &inventory.undone {
                     Some(undone) => undone.contains(&own.deed()),
                     // The other ledger has come past the command that forgot it.

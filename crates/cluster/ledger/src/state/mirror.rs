@@ -337,7 +337,7 @@ impl Ledger {
         let is_news = self.inherited.get(&remnant.map.ledger).is_none_or(|&known| known < remnant.position);
         let is_filling = self.mirroring.awaits_fill || self.recovery == Some(Recovery::AwaitingCheck);
         if is_filling && self.lineage.predecessors.contains(&remnant.map.ledger) && is_news {
-            self.inherit(remnant, &Inventory::default());
+            self.inherit(remnant, &Inventory::default(), Timestamp::default());
         }
     }
 

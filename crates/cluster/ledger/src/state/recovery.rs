@@ -20,7 +20,7 @@ use cairn_format::snapshot::SnapshotRecord;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Adoption, Age, Audit, Batch, ClusterMap, Command, Forgotten, Garbage, Hosts, Jobs, KeptLocks,
+    Adoption, Age, Audit, Batch, ClusterMap, Command, Event, Forgotten, Garbage, Hosts, Jobs, KeptLocks,
     KnownMirrors, Ledger, Lock, Mirroring, NodeState, Operators, Packs, Proposal, Snapshot, Tombstones,
     WriterPacks, trash::Forgetting,
 };
@@ -135,17 +135,35 @@ pub struct Inventory {
 }
 
 impl Inventory {
-    /// Takes out the snapshots that had left the trash by `position`, which is later than `copy`. A successor may not have
-    /// known of a hold, so its word doesn't count against one.
-    pub fn drop_purged(&mut self, copy: &Remnant, position: Position, purged: &Tombstones) {
-        let is_same_story = Lineage::generation_at(position) == Lineage::generation_at(copy.position);
-        let purged = purged.ids();
+    /// Takes out the snapshots that have left the trash of `ledger` since `copy` was made. Another ledger than the copy's may not have
+    /// known of an undelete, a hold or a lock. So its word only moves a listed snapshot to the trash, and counts against neither of the others.
+    pub fn drop_purged(&mut self, copy: &Remnant, ledger: LedgerId, purged: &Tombstones, time: Timestamp) {
+        let (is_own_word, purged) = (ledger == copy.map.ledger, purged.ids());
         let stays = |snapshot: &Snapshot| {
-            !purged.contains(&snapshot.id) || !is_same_story && copy.keeping.holds.on(snapshot).is_some()
+            !purged.contains(&snapshot.id) || !is_own_word && copy.keeping.holds.on(snapshot).is_some()
         };
-        self.snapshots.retain(stays);
-        self.trash.retain(|old| stays(&old.snapshot));
+        self.trash.retain(|old| stays(&old.snapshot) || !is_own_word && copy.age < old.locked_until);
+        let unlisted = Vec::from_iter(self.snapshots.extract_if(.., |snapshot| !stays(snapshot)));
+        let locked_until = copy.age.after(copy.lock.in_force(copy.age));
+        let forget =
+            |snapshot| Forgotten { snapshot, time, since: copy.age, unlisted: copy.position, locked_until };
+        self.trash.extend(unlisted.into_iter().filter(|_| !is_own_word).map(forget));
         self.distrusted = &self.distrusted & &self.ids().collect();
+    }
+
+    /// The snapshots that were undeleted in this copy, by commands that `audit` doesn't record.
+    pub(super) fn undeleted_unknown_to(&self, audit: &Audit) -> BTreeSet<SnapshotId> {
+        let undeletes = |audit: &Audit| {
+            let events = audit.trails.values().flat_map(|trail| &trail.events);
+            let undeletes = events.filter(|event| matches!(event.command, Command::Undelete(_)));
+            let each = |event: &Event| {
+                let ids = event.snapshots.iter().flat_map(|(_, ids)| ids);
+                Vec::from_iter(ids.map(|&id| (id, event.position, event.time)))
+            };
+            BTreeSet::from_iter(undeletes.flat_map(each))
+        };
+        let in_tail = self.undone.iter().flatten().copied();
+        (&undeletes(&self.audit) - &undeletes(audit)).into_iter().chain(in_tail).map(|(id, ..)| id).collect()
     }
 
     /// Whether a predecessor's copy has no deed and no snapshot that this ledger hasn't heard of. To merge it would only

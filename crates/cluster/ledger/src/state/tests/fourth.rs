@@ -285,8 +285,31 @@ fn a_merge_keeps_what_the_other_side_undeleted_but_not_what_this_side_forgot() {
     new.adopt(Vec::new());
     new.admin(Command::Forget(vec![forgotten]));
     old.admin(Command::Undelete(vec![undeleted]));
-    new.0.inherit(&old.0.remnant(), &old.0.inventory());
+    new.0.inherit(&old.0.remnant(), &old.0.inventory(), Timestamp(0));
     assert_eq!([undeleted, forgotten].map(|id| new.0.snapshots.get(id).is_some()), [true, false]);
+}
+
+#[test]
+fn a_merge_loses_no_snapshot_that_one_side_has_purged_and_the_other_lists() {
+    let mut old = Bench::small();
+    let ids @ [undeleted, listed, trashed] = [ALICE, BOB, ALICE].map(|host| old.back_up(host).1);
+    // Both sides know of this undelete, so it doesn't outweigh a later forgetting.
+    old.admin(Command::Forget(vec![undeleted, listed, trashed]));
+    old.admin(Command::Undelete(vec![listed]));
+    let mut new = old.successor(10);
+    new.adopt(Vec::new());
+    new.admin(Command::Forget(vec![listed]));
+    new.admin(Command::Discard { grace: Duration::ZERO });
+    old.admin(Command::Undelete(vec![undeleted]));
+
+    let mut lost = old.0.inventory();
+    lost.drop_purged(&old.0.remnant(), new.0.id(), &new.0.tombstones(), Timestamp(0));
+    let in_trash = BTreeSet::from_iter(lost.trash.iter().map(|old| old.snapshot.id));
+    assert_eq!(in_trash, [undeleted, listed].into(), "if only a note is left of the side that purged");
+
+    new.0.inherit(&old.0.remnant(), &old.0.inventory(), Timestamp(0));
+    let place = |id| (new.0.snapshots.get(id).is_some(), new.0.snapshots.trash.contains_key(&id));
+    assert_eq!(ids.map(place), [(true, false), (false, true), (false, false)]);
 }
 
 #[test]
@@ -307,7 +330,7 @@ fn a_merge_keeps_the_longer_rules_of_a_job_under_its_name_or_its_series() {
         old.run(ALICE, Command::OpenBackup { nonce: 9, source: SourceId(1), intent }).unwrap();
         old.back_up(ALICE);
         old.admin(keep_last(scope, 100));
-        new.0.inherit(&old.0.remnant(), &old.0.inventory());
+        new.0.inherit(&old.0.remnant(), &old.0.inventory(), Timestamp(0));
         assert_eq!(new.0.retention().rules_for(scope).keep_last, 100);
     }
 }
@@ -322,7 +345,7 @@ fn a_merge_keeps_a_rejected_pack_for_as_long_as_the_other_side_would_have() {
     old.admin(Command::SetLock(DAY * 14));
     old.admin(Command::Reject(vec![pack.id]));
     old.wait(DAY * 4);
-    new.0.inherit(&old.0.remnant(), &old.0.inventory());
+    new.0.inherit(&old.0.remnant(), &old.0.inventory(), Timestamp(0));
     new.wait(DAY * 9);
     assert!(new.0.is_kept_by_lock(pack.id));
     new.wait(DAY);
@@ -363,7 +386,7 @@ fn the_end_of_a_log_undeletes_only_the_forgetting_that_it_has_seen() {
             .zip(tail)
             .map(|(at, &command)| (Position(at), Some(Proposal::new(ADMIN, Timestamp(at), command.clone()))));
         let ((remnant, inventory), mut new) = (behind.0.remnant_after(entries), newest.successor(10));
-        new.0.inherit(&remnant, &inventory);
+        new.0.inherit(&remnant, &inventory, Timestamp(0));
         new.0.snapshots.get(id).is_some()
     };
     assert!(is_listed(&behind, &[&forget], &[&forget, &undelete]));
