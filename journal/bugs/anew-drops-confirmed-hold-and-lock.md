@@ -22,3 +22,8 @@ In `a_backup_that_a_reviving_ledger_confirms_during_a_recovery_is_kept` the ledg
   The command now refuses if the ledger answers through another node. Test: `a_recovery_that_cannot_halt_a_working_ledger_replaces_nothing`.
 - `anew-drops-revocation-while-halted`: a halted ledger still takes revocations, and must, to shut a thief out. Such a revocation now exits 3, and
   says to repeat it. Test: `a_revocation_that_a_recovery_may_drop_is_incomplete`.
+
+**The gap that was left.** A ledger that found its leader just after the attempt to halt it could still confirm changes that the plan lacked.
+The recovery now [seals most of the members](../most-of-the-members.md) before it reads their copies, and from level 5 nothing is confirmed
+without one of those. Test: `majority::what_a_reviving_ledger_confirms_during_a_recovery_is_kept`. Two older tests acted after the plan was
+drawn, when the nodes are now sealed. The backup is now made just before the seals, and the revocation under the halted successor.

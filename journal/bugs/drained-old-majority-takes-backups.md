@@ -16,8 +16,9 @@ is the very case that a recovery is for.
 **Cost.** Up to half a second for each backup while a node is frozen or cut off, and a failed call every five seconds for each
 such removed node.
 
-Open. A host that reaches only an old majority, which no node of the successor has reached, still can't tell. No fix is possible while
-the cut lasts: to that side, the others merely seem down. `recover --anew` takes its backups in.
+**Second fix.** A host that reached only the old majority still couldn't tell, and this file called that unfixable. From level 5, commits and
+recoveries each need [most of all members](../most-of-the-members.md), so the old voters confirm nothing unless the admin has wrongly declared
+them gone. Test: `majority::three_voters_of_nine_nodes_confirm_nothing_while_the_six_recover_and_go_on`.
 
 **Test.** `successors::an_old_majority_that_was_drained_is_told_and_remembers_it`,
 `an_emptied_node_does_not_join_the_replaced_ledger` and

@@ -19,6 +19,11 @@ apart.
 `fourth::a_merge_keeps_what_the_other_side_undeleted_but_not_what_this_side_forgot` and
 `fourth::a_merge_keeps_the_longer_rules_of_a_job_under_its_name_or_its_series`.
 
-**Left.** If both sides have a quota, the base's counts. The other side's audit record is dropped. A snapshot that one
-side has already discarded stays gone, though the other undeleted it. One that only the other side purged is listed, as
-damaged.
+**Second fix.** A snapshot that one side had already discarded stayed gone, though the other had undeleted it
+(`merge-drops-undeleted-snapshot`). Now no snapshot that either side lists vanishes. It is listed if the other side holds it, or has
+undeleted it by a command that this side's audit record lacks. Otherwise it goes through the trash once more, so that a snapshot which the admin
+forgot on purpose doesn't become `latest` again. The same goes for a purge of which only another ledger's note is left.
+Test: `fourth::a_merge_loses_no_snapshot_that_one_side_has_purged_and_the_other_lists`.
+
+**Left.** If both sides have a quota, the base's counts. The other side's audit record is dropped. A snapshot that only the other side
+purged is listed, as damaged.

@@ -126,7 +126,8 @@ fn drained_nodes_that_went_on_are_taken_back_only_by_name() -> Result<()> {
     let mut unaware = admin.clone();
     unaware.cache = cluster.path("unaware");
     (2..5).for_each(|node| cluster.freeze(node));
-    admin.run(&["recover", "--anew", "--yes"])?.ok()?;
+    let frozen = Vec::from_iter((2..5).map(|node| cluster.node_name(node))).join(",");
+    admin.run(&["recover", "--anew", "--yes", "--gone", &frozen])?.ok()?;
     for node in 2..5 {
         admin.run(&["node", "drain", cluster.node_name(node)])?.ok()?;
     }

@@ -130,7 +130,9 @@ fn damage_blocks_deletion_until_the_missing_nodes_are_taken_in() -> Result<()> {
     // Successive writers put their records on different nodes, so some record outlives any three.
     let snapshots = (0..3).map(|_| host.snapshot(&path)).collect::<Result<Vec<_>>>()?;
     (0..3).try_for_each(|node| cluster.kill(node))?;
-    assert_eq!(admin.run(&["recover", "--yes"])?.code, Some(1));
+    let gone = Vec::from_iter((0..3).map(|node| cluster.node_name(node))).join(",");
+    expect_refusal(&admin, &["recover", "--yes"], &format!("add --gone {gone}"))?;
+    assert_eq!(admin.run(&["recover", "--yes", "--gone", &gone])?.code, Some(1));
     expect_refusal(&admin, &["gc", "--grace", "0s"], "until a check has passed")?;
 
     (0..3).try_for_each(|node| cluster.restart(node))?;
@@ -197,19 +199,15 @@ fn a_backup_that_a_reviving_ledger_confirms_during_a_recovery_is_kept() -> Resul
     (1..3).try_for_each(|node| cluster.kill(node))?;
     // A restarted voter needs both others, so the ledger has no leader that the recovery could halt.
     cluster.restart(1)?;
-    for step in ["recovery.halt_asked", "recovery.planned"] {
-        cluster.hooks().arm(step)?;
-    }
+    cluster.hooks().arm("recovery.halt_asked")?;
     let recovery = Process::start(&mut admin.command(&["recover", "--yes"]))?;
     cluster.hooks().reached("recovery.halt_asked")?;
     cluster.restart(2)?;
     admin.wait_healthy()?;
-    cluster.hooks().release("recovery.halt_asked")?;
-    cluster.hooks().reached("recovery.planned")?;
     // Successive writers get different groups.
     let later = (0..3).map(|_| host.snapshot(&late)).collect::<Result<Vec<_>>>()?;
 
-    cluster.hooks().release("recovery.planned")?;
+    cluster.hooks().release("recovery.halt_asked")?;
     recovery.wait()?.ok()?;
     host.expect_restores(&first, &early)?;
     later.iter().try_for_each(|snapshot| host.expect_restores(snapshot, &late))
@@ -235,9 +233,9 @@ fn a_recovery_that_is_stopped_between_its_two_ledgers_can_be_run_again() -> Resu
 fn a_revocation_that_a_recovery_may_drop_is_incomplete() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(3))?;
     let (admin, _thief) = (cluster.admin(), cluster.host("thief")?);
-    cluster.hooks().arm("recovery.planned")?;
+    cluster.hooks().arm("recovery.halted")?;
     let _recovery = Process::start(&mut admin.command(&["recover", "--anew", "--yes"]))?;
-    cluster.hooks().reached("recovery.planned")?;
+    cluster.hooks().reached("recovery.halted")?;
     let revoked = admin.run(&["host", "revoke", "thief"])?;
     assert!(revoked.code == Some(3) && revoked.stderr.contains("again once"), "{}", revoked.stderr);
     Ok(())
@@ -339,4 +337,31 @@ fn a_ledger_that_waits_for_two_dead_voters_is_recovered_without_them() -> Result
     host.expect_restores(&snapshot, &path)?;
     write(&path.join("second"), b"night")?;
     host.expect_restores(&host.snapshot(&path)?, &path)
+}
+
+#[test]
+fn one_node_of_two_confirms_changes_once_the_other_is_declared_gone() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(2))?;
+    let (admin, gone) = (cluster.admin().clone(), cluster.node_name(1).to_owned());
+    cluster.kill(1)?;
+    admin.wait_for_status("it to be down", |status| status["nodes"][1]["state"] == "down")?;
+    expect_refusal(&admin, &["recover", "--yes"], "--gone")?;
+    expect_refusal(&admin, &["recover", "--gone", &gone], "add --yes")?;
+    admin.run(&["recover", "--gone", &gone, "--yes"])?.ok()?;
+    admin.run(&["policy", "set", "--keep-last=9"])?.ok().map(drop)
+}
+
+#[test]
+fn a_change_that_old_disks_could_undo_is_made_and_exits_3_until_enough_voters_have_it() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(3))?;
+    let (admin, change) = (cluster.admin().clone(), ["policy", "set", "--keep-last=9"]);
+    cluster.kill(2)?;
+    for _ in 0..2 {
+        let made = admin.run(&change)?;
+        assert!(made.code == Some(3) && made.stderr.contains("old disks"), "{}", made.stderr);
+    }
+    assert_eq!(admin.json(&["policy"])?["keep_last"], 9);
+    cluster.restart(2)?;
+    admin.wait_healthy()?;
+    admin.run(&change)?.ok().map(drop)
 }

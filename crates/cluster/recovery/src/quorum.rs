@@ -80,10 +80,13 @@ impl Inquest {
     }
 
     /// Refuses to declare nodes gone unless the rest can then confirm it.
-    pub(super) fn check_rest_is_most(&self, gone: &BTreeSet<NodeId>) -> Result<()> {
+    pub(super) fn check_rest_is_most(
+        &self,
+        gone: &BTreeSet<NodeId>,
+        answers: impl Fn(NodeId) -> bool + Copy,
+    ) -> Result<()> {
         let mut rest = self.electorate().cloned().unwrap_or_default();
         rest.nodes.retain(|node, _| !gone.contains(node));
-        let answers = |node| self.testimonies.contains_key(&node);
         ensure!(
             rest.nodes.is_empty() || rest.is_most(answers),
             TooFewNodes,

@@ -51,7 +51,7 @@ pub async fn take_over(
     if !wish.anew {
         let cluster = Cluster::connect(env.clone(), inquest.endpoints());
         if let Some(status) = status_unless_lost(&cluster.ledger, &inquest).await? {
-            let has_declared = declare_gone(&cluster.ledger, &inquest, &status.map, wish, &approve).await?;
+            let has_declared = declare_gone(&cluster.ledger, &inquest, &status, wish, &approve).await?;
             return match status.summary.recovering {
                 true => approve(Step::Resume).map(|()| Some(cluster)),
                 false if has_declared => Ok(None),
@@ -88,7 +88,7 @@ pub async fn take_over(
 async fn declare_gone(
     ledger: &LedgerClient,
     inquest: &Inquest,
-    map: &ClusterMap,
+    Status { map, reports, .. }: &Status,
     wish: &Wish,
     approve: impl Fn(Step) -> Result<()>,
 ) -> Result<bool> {
@@ -97,13 +97,14 @@ async fn declare_gone(
         return Ok(false);
     }
     let nodes = || gone.iter().filter_map(|&node| map.node(node));
-    if let Some(node) = nodes().find(|node| node.up) {
+    let answers_leader = |node| reports.contains_key(&node);
+    if let Some(node) = nodes().find(|node| answers_leader(node.id)) {
         return Err(error!(
             Invalid,
             "node {} isn't gone: the ledger's leader still hears from it", node.spec.name
         ));
     }
-    inquest.check_rest_is_most(&gone)?;
+    inquest.check_rest_is_most(&gone, answers_leader)?;
     if !gone.is_empty() {
         approve(Step::DeclareGone(&Vec::from_iter(nodes().map(|node| node.spec.name.clone()))))?;
         ledger.submit(Command::DeclareGone(gone.iter().copied().collect())).await?;

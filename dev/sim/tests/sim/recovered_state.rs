@@ -296,7 +296,7 @@ fn what_a_working_ledger_confirms_during_a_recovery_is_kept() {
 #[test]
 fn an_old_majority_that_was_drained_behind_a_cut_is_taken_back_with_its_backups() {
     World::run(1, async |world| {
-        let mut blueprint = Blueprint::new(12);
+        let mut blueprint = Blueprint::new(13);
         blueprint.settings.code = cairn_core::Code { data: 4, parity: 2 };
         let cluster = TestCluster::start(&world, blueprint).await;
         let (host, tree) = (cluster.enrol("web").await, Tree::of(0..20));
@@ -304,7 +304,7 @@ fn an_old_majority_that_was_drained_behind_a_cut_is_taken_back_with_its_backups(
         let voters = cluster.admin.ledger.ask(GetStatus).await.unwrap().voters;
         // The others keep no ledger on their disks, so after a restart they remember none.
         let others = cluster.machines().into_iter().map(|it| it.id).filter(|node| !voters.contains(node));
-        let away = Vec::from_iter(voters.iter().copied().take(3).chain(others.take(3)));
+        let away = Vec::from_iter(voters.iter().copied().take(3).chain(others.take(4)));
         let (far, near): (Vec<_>, Vec<_>) =
             cluster.machines().into_iter().partition(|it| away.contains(&it.id));
         let names =

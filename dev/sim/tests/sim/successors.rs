@@ -10,6 +10,7 @@ use cairn_ledger::{
     successors::WhichPredecessors,
 };
 use cairn_node::LEDGER_FOLDER;
+use cairn_recovery::Wish;
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use cairn_store::messages::Read;
 use parking_lot::Mutex;
@@ -206,7 +207,11 @@ fn a_snapshot_whose_record_is_only_on_absent_nodes_outlasts_a_recovery_with_no_l
         let (away, left): (Vec<_>, Vec<_>) = (1..=6).partition(|&node| group.slot_of(NodeId(node)).is_some());
         lose_ledger(&cluster, &[1, 2, 3, 4, 5, 6]);
         start(&cluster, &left).await;
-        assert!(cluster.recover(false).await.unwrap_err().message.contains("nodes are away"));
+        // Nobody remembers their names, so the admin takes them from the refusal.
+        let refusal = cluster.recover_with(Wish::default()).await.unwrap_err().message;
+        let gone = refusal.rsplit_once("--gone ").unwrap().1.split(',').map(Into::into).collect();
+        let recovered = cluster.recover_with(Wish { anew: false, gone }).await;
+        assert!(recovered.unwrap_err().message.contains("nodes are away"));
         sleep(SECOND * 60).await;
 
         // They join the new ledger, as nodes with an emptied `data/` do, and so only their shards tell them apart.
@@ -216,14 +221,14 @@ fn a_snapshot_whose_record_is_only_on_absent_nodes_outlasts_a_recovery_with_no_l
     });
 }
 
-/// The three have a majority of the old ledger, and nothing but hosts can reach them.
+/// The three have a majority of the old ledger, and nothing but hosts can reach them. The admin wrongly declares them gone.
 async fn recover_beside_old_majority(world: &World) -> (TestCluster, cairn_sim::Host) {
     let cluster = TestCluster::start(world, Blueprint::new(5)).await;
     let host = cluster.enrol("web").await;
     sleep(SECOND).await;
     [1, 2, 3].iter().for_each(|&node| cluster.machine(NodeId(node)).process.pause());
     world.net().partition(&names(&[1, 2, 3]), &names(&[4, 5]));
-    assert_eq!(cluster.recover(true).await, Ok(vec![]));
+    assert_eq!(cluster.recover_with(Wish { anew: true, gone: names(&[1, 2, 3]) }).await, Ok(vec![]));
     (cluster, host)
 }
 

@@ -88,6 +88,7 @@ fn a_report_that_outlives_its_sender_does_not_bring_a_node_back() {
         let report = NodeReport { position: cluster.ledger().position(), ..NodeReport::default() };
         give_up(&cluster, &dead).await;
         let stray = world.start("stray", Principal::Node(dead[0]));
+        cluster.until("a node leads", async || cluster.leader().is_some()).await;
         let leader = cluster.leader().unwrap().process.endpoint();
         cairn_client::Cluster::connect(stray.env(), vec![leader]).ledger.ask(Report(report)).await.unwrap();
         sleep(ms(2000)).await;

@@ -84,7 +84,7 @@ fn a_merge_keeps_namesakes_apart_and_both_go_on() {
     let theirs = old.back_up_naming(&hosts[0], hosts[0].owners().last()).unwrap();
     let mut merged = recovered.successor(8);
     // A recovery may meet one ledger's copy more than once.
-    (0..2).for_each(|_| merged.0.inherit(&old.0.remnant(), &old.0.inventory()));
+    (0..2).for_each(|_| merged.0.inherit(&old.0.remnant(), &old.0.inventory(), Timestamp(0)));
     let mut merged = merged.end_recovery();
     assert_eq!(hosts.each_ref().map(|host| merged.0.hosts.label_of(host.id)), ["web-2", "web"]);
     assert_eq!(merged.0.hosts.iter().count(), 4);
@@ -102,7 +102,7 @@ fn a_merge_keeps_the_keys_of_both_sides_and_writes_with_that_of_the_credential_w
     let later = recovered.credential_for("alice", 2, true);
     for (base, other) in [(&old, &recovered), (&recovered, &old)] {
         let mut merged = base.successor(8);
-        merged.0.inherit(&other.0.remnant(), &other.0.inventory());
+        merged.0.inherit(&other.0.remnant(), &other.0.inventory(), Timestamp(0));
         let keys = &merged.0.hosts.get(later.id).unwrap().enrolment.later_keys;
         assert_eq!(*keys, [1, 2].map(|key| KeyId::new([key; 16])));
         assert!(merged.lets_in(&later));
