@@ -44,7 +44,9 @@ systemd starts a failed unit again. With several jobs, one broken dump would hav
 job at 06:30 with another day to run. A loop inside `cairn run` wouldn't see a mended file. So a file in the unit's runtime folder says when the first try began and which jobs are
 saved, and exit 4 ends the night.
 
-Converting `backup.conf` would have begun a new series on every upgraded host, and left the old one overdue. The unit uses that file for as long as it exists.
+At first the unit used `backup.conf` for as long as it existed, since a job with a name would have begun a new series on every upgraded host, and left the old one overdue.
+Now the package converts it, and the job has `unnamed_series = true`. The command line's own parser reads its `OPTIONS`, so short and long forms both convert. A file with a mistake leaves
+a `jobs.toml` without a job, which fails each night as the old file did; the packaged one would have saved all of `/` unasked.
 
 ## Dumps
 

@@ -53,7 +53,7 @@ fn main() -> ExitCode {
         logging::report_failure(&error);
         Exit::Failed
     });
-    cairn_sys::leave_calls_behind();
+    cairn_sys::dismiss_supervisor(exit as u8);
     ExitCode::from(exit as u8)
 }
 
@@ -67,6 +67,7 @@ fn run(cli: Cli) -> Result<Exit> {
     let files = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
 
+    cli.command.start_supervisor();
     let runtime = match cli.command.is_server() {
         true => runtime::for_node()?,
         false => runtime::for_client(matches!(cli.command, Command::Backup(_) | Command::Run(_)))?,

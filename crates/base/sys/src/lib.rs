@@ -2,24 +2,25 @@
 
 #![allow(unsafe_code)]
 
-mod apart;
 mod beneath;
 pub mod btrfs;
 mod descriptors;
 mod extents;
 pub mod file_map;
+pub mod launcher;
 mod lock;
 pub mod mount_table;
 mod names;
 mod pages;
+mod passing;
 pub mod probe;
 mod project;
+mod supervisor;
 pub mod xfs;
 
 use std::time::Duration;
 
 pub use self::{
-    apart::{call_apart, leave_calls_behind},
     beneath::{Mounts, open_beneath},
     descriptors::inherited,
     extents::{SYNC_FIRST, extents},
@@ -27,6 +28,7 @@ pub use self::{
     names::load_no_name_services,
     pages::{cached_or_evicted_bytes, start_write_back, start_write_back_of, uncached},
     project::project_of,
+    supervisor::{call_supervisor, dismiss_supervisor, inherited_locks, supervise},
 };
 
 /// What this process has had the disks read.

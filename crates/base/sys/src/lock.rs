@@ -4,11 +4,13 @@
 //! runs its program, and a [`crate::probe`] keeps one for as long as its server is silent.
 
 use std::{
-    fs::File,
+    fs::{File, TryLockError},
     ops::Deref,
-    os::fd::{AsRawFd, RawFd},
+    os::fd::{AsFd, AsRawFd, RawFd},
     sync::{Mutex, MutexGuard, PoisonError},
 };
+
+use crate::supervisor;
 
 static DESCRIPTORS: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());
 
@@ -19,6 +21,13 @@ pub(crate) fn descriptors() -> MutexGuard<'static, Vec<RawFd>> {
 
 /// A file that is unlocked when it is dropped, and that no probe keeps open.
 pub struct Lockable(File);
+
+impl Lockable {
+    /// If this process has a [`supervisor`], that holds the lock, so that it ends even if this process can't.
+    pub fn try_lock(&self) -> Result<(), TryLockError> {
+        supervisor::try_lock(self.0.as_fd(), self.0.as_raw_fd()).unwrap_or_else(|| self.0.try_lock())
+    }
+}
 
 impl From<File> for Lockable {
     fn from(file: File) -> Self {
@@ -38,6 +47,7 @@ impl Deref for Lockable {
 impl Drop for Lockable {
     fn drop(&mut self) {
         self.0.unlock().ok();
+        supervisor::unlock(self.0.as_raw_fd());
         descriptors().retain(|&descriptor| descriptor != self.0.as_raw_fd());
     }
 }

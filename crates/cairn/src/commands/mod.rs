@@ -6,6 +6,7 @@ mod check;
 mod check_mirror;
 mod code;
 mod completions;
+mod convert_backup_conf;
 mod demo;
 mod dev;
 mod diff;
@@ -116,6 +117,9 @@ pub enum Command {
     ManPages(man_pages::Args),
     /// Record which sectors are written, so that backups read only the changed parts of large files
     WatchWrites(watch_writes::Args),
+    /// Turn an early release's backup.conf into a file of jobs. The package does this
+    #[command(hide = true)]
+    ConvertBackupConf(convert_backup_conf::Args),
 }
 
 impl Command {
@@ -158,6 +162,20 @@ impl Command {
             Self::Completions(args) => completions::run(args),
             Self::ManPages(args) => man_pages::run(args),
             Self::WatchWrites(args) => watch_writes::run(args).await,
+            Self::ConvertBackupConf(args) => convert_backup_conf::run(args),
+        }
+    }
+
+    /// Goes on in a process that can be abandoned, if the command may need that. Call it before any thread is started.
+    pub fn start_supervisor(&self) {
+        let is_needed = match self {
+            Self::Backup(args) => args.needs_supervisor(),
+            Self::Run(args) => args.needs_supervisor(),
+            _ => false,
+        };
+        // A host that is short of processes still gets its backup.
+        if is_needed && let Err(error) = cairn_sys::supervise(backup::report_as_main_process) {
+            tracing::warn!(%error, "going on without a supervisor");
         }
     }
 

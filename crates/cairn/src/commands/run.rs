@@ -38,14 +38,23 @@ pub struct Args {
     host: HostOptions,
 }
 
+impl Args {
+    /// A run that can't end would keep its jobs' locks, and its unit, from every later night.
+    pub fn needs_supervisor(&self) -> bool {
+        !self.check && !self.clean
+    }
+}
+
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let console = Console::new(context);
-    if !args.check {
-        let removed = cairn_volumes::remove_leftovers(&args.state_dir);
-        let are_removed = removed.map_err(|cause| console.hear(Notice::Trouble(cause))).is_ok();
-        if args.clean {
-            return Ok(if are_removed { Exit::Complete } else { Exit::Failed });
-        }
+    // Without it, a FUSE server that freezes during one job could keep all later commands from starting.
+    if let Err(error) = cairn_sys::launcher::start() {
+        tracing::debug!(%error, "going on without a launcher");
+    }
+    let warn = |cause| console.hear(Notice::Trouble(cause));
+    let is_clean = args.check || cairn_volumes::remove_leftovers(&args.state_dir).map_err(warn).is_ok();
+    if args.clean {
+        return Ok(if is_clean { Exit::Complete } else { Exit::Failed });
     }
     let Ok(jobs) = chosen_jobs(&args).inspect_err(logging::report_failure) else {
         return Ok(Exit::WrongUsage);
@@ -64,8 +73,9 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let NightReport { outcomes, verdict } = night.run(&console.runner(context), signalled()).await?;
     let printed = console.printed().and(context.print(&outcomes, String::new));
     match verdict {
-        Verdict::Saved => printed.map(|()| Exit::Complete),
-        Verdict::Incomplete => printed.map(|()| Exit::Incomplete),
+        Verdict::Saved if is_clean => printed.map(|()| Exit::Complete),
+        // A volume's snapshot that stays may fill its pool, or be mounted in the volume's place.
+        Verdict::Saved | Verdict::Incomplete => printed.map(|()| Exit::Incomplete),
         Verdict::TryAgain => Ok(Exit::Failed),
         Verdict::GivenUp => Ok(Exit::OutOfTime),
     }

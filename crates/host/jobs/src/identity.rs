@@ -162,7 +162,7 @@ fn describe(run: &Run<'_>, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> R
         .map(|path| std::path::absolute(path).context(|| format!("can't find {path:?}")));
     let everything = given.allow_empty.then(|| Ok("/".into()));
     Ok(Job {
-        name: run.job.name.clone(),
+        name: run.job.name.clone().filter(|_| !run.job.has_unnamed_series),
         machine: given.machine.clone().unwrap_or_else(|| this_machine(keys)),
         paths,
         lists: files.files_from.iter().map(list).collect(),
@@ -209,7 +209,7 @@ pub async fn note_failure(run: &Run<'_>, cause: &Error) {
             Some((_, series)) => series,
             None => job.find_failed_series(ledger, keys).await.ok()?,
         };
-        if job.name.is_none() && !series.has_snapshots() {
+        if run.job.name.is_none() && !series.has_snapshots() {
             return Some(());
         }
         let intent = job.intent(keys, &series).ok()?;

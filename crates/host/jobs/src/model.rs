@@ -17,6 +17,8 @@ pub struct Job {
     pub before: Vec<Script>,
     pub after: Vec<Script>,
     pub hours: Option<Hours>,
+    /// Whether its series goes by its paths and options, as if it had no name.
+    pub has_unnamed_series: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -102,7 +104,15 @@ pub enum Verbosity {
 impl Job {
     /// A job that runs no commands around its backup, and at any hour.
     pub fn new(name: Option<String>, input: Input, options: Options) -> Self {
-        Self { name, input, options, before: Vec::new(), after: Vec::new(), hours: None }
+        Self {
+            name,
+            input,
+            options,
+            before: Vec::new(),
+            after: Vec::new(),
+            hours: None,
+            has_unnamed_series: false,
+        }
     }
 
     /// The lines of its commands in which a failure could hide. Each makes its snapshots incomplete.

@@ -18,7 +18,7 @@ use rustix::{
 
 use crate::{
     inspect::{self, Status},
-    mounts::calls::{Served, timed},
+    mounts::calls::timed,
 };
 
 /// The most of a file that is looked at in one go. It takes a byte of memory for each page.
@@ -32,12 +32,12 @@ const LEAST_ALIGNMENT: usize = 4096;
 
 /// A regular file or a block device, open for reading.
 pub struct Medium {
-    file: Served,
+    file: File,
     way: Way,
     /// See [`uncached`].
     pub has_own_pages: bool,
     /// The same file, opened for direct reads when the first is due.
-    direct: OnceLock<Option<Served>>,
+    direct: OnceLock<Option<File>>,
 }
 
 #[derive(Clone, Copy)]
@@ -61,7 +61,7 @@ impl Medium {
         } else {
             Way::Uncached
         };
-        Ok(Self { file: file.into(), way, has_own_pages: false, direct: OnceLock::new() })
+        Ok(Self { file, way, has_own_pages: false, direct: OnceLock::new() })
     }
 
     /// What the offset, the length and the memory of [`Self::read_direct`] must be multiples of.
@@ -86,9 +86,7 @@ impl Medium {
     pub fn read_direct(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let direct = match self.way {
             Way::Direct { .. } => Some(&self.file),
-            Way::Cached | Way::Uncached => {
-                self.direct.get_or_init(|| self.reopen_direct().map(Served::from)).as_ref()
-            }
+            Way::Cached | Way::Uncached => self.direct.get_or_init(|| self.reopen_direct()).as_ref(),
         };
         match direct.map(|direct| timed(|| direct.read_at(buffer, offset))) {
             Some(Err(cause)) if cause.kind() == io::ErrorKind::InvalidInput => self.read_at(buffer, offset),
@@ -101,7 +99,7 @@ impl Medium {
     pub fn past_cache(&self) -> Option<Self> {
         let way = Way::Direct { alignment: self.alignment() as usize };
         Some(Self {
-            file: self.reopen_direct()?.into(),
+            file: self.reopen_direct()?,
             way,
             has_own_pages: self.has_own_pages,
             direct: OnceLock::new(),
@@ -119,7 +117,7 @@ impl Medium {
     /// Has the kernel read only what is asked for. Pages that it read ahead would pass for the host's own, and stay.
     pub fn forgo_read_ahead(&self) {
         // It is only advice.
-        let _ = fadvise(&*self.file, 0, None, Advice::Random);
+        let _ = fadvise(&self.file, 0, None, Advice::Random);
     }
 
     /// Has the disk begin to read these pages into the cache, and doesn't wait for it.
@@ -135,7 +133,7 @@ impl Medium {
     /// Drops a range from the cache, whoever brought it in. That takes no ownership of the file.
     pub fn forget(&self, range: &Range<u64>) {
         // It is only advice.
-        let _ = fadvise(&*self.file, range.start, NonZeroU64::new(range.end - range.start), Advice::DontNeed);
+        let _ = fadvise(&self.file, range.start, NonZeroU64::new(range.end - range.start), Advice::DontNeed);
     }
 
     pub fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
@@ -145,7 +143,7 @@ impl Medium {
     fn read_its_way(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         match self.way {
             Way::Cached => self.file.read_at(buffer, offset),
-            Way::Uncached => match preadv2(&*self.file, &mut [IoSliceMut::new(buffer)], offset, DONT_CACHE) {
+            Way::Uncached => match preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, DONT_CACHE) {
                 Err(Errno::OPNOTSUPP | Errno::NOSYS) => self.file.read_at(buffer, offset),
                 read => Ok(read?),
             },

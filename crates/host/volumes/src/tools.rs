@@ -14,7 +14,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 
 /// Runs a program with its arguments, and returns what it printed.
 pub fn run(words: &[&str]) -> Result<String> {
-    run_under(&[], words, Stdio::null())
+    run_under(&[], words, None)
 }
 
 /// Runs a program that freezes a volume for a moment, so that nothing that ends Cairn ends it too.
@@ -27,7 +27,7 @@ pub fn run_to_its_end(words: &[&str], folder: &Path) -> Result<String> {
         &["systemd-run", "--scope", "--quiet", "--collect", "--property=DefaultDependencies=no", "--"];
     // This is the test that sd_booted(3) describes.
     let has_systemd = Path::new("/run/systemd/system").exists();
-    run_under(if has_systemd { SCOPE } else { &[] }, words, lock(folder)?.map_or(Stdio::null(), Stdio::from))
+    run_under(if has_systemd { SCOPE } else { &[] }, words, lock(folder)?)
 }
 
 /// Waits for a program that a killed run has begun with [`run_to_its_end`].
@@ -43,7 +43,7 @@ fn lock(folder: &Path) -> Result<Option<File>> {
     }
 }
 
-fn run_under(wrapper: &[&str], words: &[&str], input: Stdio) -> Result<String> {
+fn run_under(wrapper: &[&str], words: &[&str], input: Option<File>) -> Result<String> {
     let all = [wrapper, words].concat();
     let run = || -> io::Result<_> {
         // With pipes, the program would get SIGPIPE if Cairn died.
@@ -51,9 +51,11 @@ fn run_under(wrapper: &[&str], words: &[&str], input: Stdio) -> Result<String> {
         let (output, errors) = (capture()?, capture()?);
         let mut command = Command::new(all[0]);
         command.args(&all[1..]).env("LC_ALL", "C").env("LVM_SUPPRESS_FD_WARNINGS", "1");
-        command.stdin(input).stdout(output.try_clone()?).stderr(errors.try_clone()?);
         // In a group of its own, it doesn't get the terminal's Ctrl-C.
-        let status = command.process_group(0).status()?;
+        command.stdin(Stdio::null()).process_group(0);
+        let streams =
+            [input.as_ref(), Some(&output), Some(&errors)].map(|file| file.map(std::os::fd::AsFd::as_fd));
+        let status = cairn_sys::launcher::spawn(command, streams)?.wait()?;
         Ok((status, text_of(output)?, text_of(errors)?))
     };
     let (status, output, errors) = run().context(|| format!("can't run {}", all[0]))?;

@@ -3,12 +3,19 @@
 mod console;
 mod systemd;
 
-use std::{ffi::OsString, path::PathBuf, time::Duration};
+use std::{
+    ffi::OsString,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use cairn_core::Result;
 use cairn_jobs::{Files, Input, Job, Options, StopTime, Verbosity, values};
 
-pub use self::console::{Console, signalled, summary};
+pub use self::{
+    console::{Console, signalled, summary},
+    systemd::report_as_main_process,
+};
 use crate::{context::Context, exit::Exit, units};
 
 #[derive(clap::Args)]
@@ -141,6 +148,17 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
 }
 
 impl Args {
+    /// Whether a FUSE server could hold this backup up for ever, or later backups wait for a lock that it was handed. Any
+    /// other backup stays one process, which costs less and can be paused or reniced by its id.
+    pub fn needs_supervisor(&self) -> bool {
+        let folders = self.read_from.iter().map(|(_, folder)| folder.as_path());
+        // A list may name anything.
+        let listed = self.files_from.first().map(|_| Path::new("/"));
+        let paths = self.paths.iter().map(Path::new).chain(folders).chain(listed);
+        !self.stdin_from_command
+            && (cairn_source::mounts::may_reach_fuse(paths) || !cairn_sys::inherited_locks().is_empty())
+    }
+
     fn into_job(self) -> Job {
         let input = match self.stdin_from_command {
             true => {

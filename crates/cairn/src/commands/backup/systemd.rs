@@ -25,30 +25,35 @@ const EXTENSION: &[u8] = b"EXTEND_TIMEOUT_USEC=7200000000";
 
 /// Reports until the task is dropped. Outside a unit it does nothing.
 pub fn report_progress(cluster: &Cluster, observer: Arc<dyn Observer>) -> Option<Task<()>> {
-    let socket = std::env::var_os("NOTIFY_SOCKET")?;
+    std::env::var_os("NOTIFY_SOCKET")?;
     let queued = cluster.queued_behind.subscribe();
-    Some(cluster.env.spawn(async move { extend_while_moving(&socket, &*observer, queued).await }))
+    Some(cluster.env.spawn(async move { extend_while_moving(report_step, &*observer, queued).await }))
 }
 
 /// For the start of each job, which may be too short to report by itself.
 pub fn report_step() {
+    if !cairn_sys::call_supervisor() {
+        report_as_main_process();
+    }
+}
+
+/// systemd listens only to the process that it started.
+pub fn report_as_main_process() {
     if let Some(Err(error)) = std::env::var_os("NOTIFY_SOCKET").map(|socket| extend(&socket)) {
         tracing::debug!(%error, "systemd wasn't told of the progress");
     }
 }
 
 /// A backup that the cluster tells to wait for its turn doesn't hang.
-async fn extend_while_moving(socket: &OsStr, observer: &dyn Observer, mut queued: watch::Receiver<u64>) {
+async fn extend_while_moving(extend: impl Fn(), observer: &dyn Observer, mut queued: watch::Receiver<u64>) {
     let counters = observer.counters();
     let mut before = [0; 3];
     loop {
         tokio::time::sleep(INTERVAL).await;
         let now = [&counters.files, &counters.bytes, &counters.bytes_read].map(|count| count.load(Relaxed));
         let is_queued = queued.borrow_and_update().has_changed();
-        if (std::mem::replace(&mut before, now) != now || is_queued)
-            && let Err(error) = extend(socket)
-        {
-            tracing::debug!(%error, "systemd wasn't told of the progress");
+        if std::mem::replace(&mut before, now) != now || is_queued {
+            extend();
         }
     }
 }
@@ -82,7 +87,7 @@ async fn the_timeout_is_extended_only_while_the_backup_moves() -> io::Result<()>
         tokio::time::sleep(INTERVAL * 5).await;
     };
     tokio::select! {
-        () = extend_while_moving(path.as_os_str(), &counters, queued) => {}
+        () = extend_while_moving(|| _ = extend(path.as_os_str()), &counters, queued) => {}
         () = a_wait_three_minutes_of_work_and_a_hang => {}
     }
     assert_eq!(std::iter::from_fn(|| listener.recv(&mut [0; 64]).ok()).count(), 4);

@@ -12,7 +12,8 @@ use cairn_lab::harness::wait_for;
 use super::Host;
 use crate::text;
 
-const GUIDE: &str = include_str!("../../../../../docs/run.md");
+const GUIDE: &str =
+    concat!(include_str!("../../../../../docs/run.md"), include_str!("../../../../../docs/volumes.md"));
 /// Each transaction adds the next row to both tables.
 const COUNTS: &str = "select count(*), max(id), (select count(*) from b), (select max(id) from b) from a;";
 
@@ -100,8 +101,8 @@ impl Database {
             writeln!(sql, "begin; insert into a values ({id}, '{pad}'); insert into b values ({id}); commit;")
         };
 
-        let of_volume =
-            recipe("## Snapshots of").replace(r#""/var/lib/postgresql", "/var/lib/mysql""#, "'$W/disk/data'");
+        let of_volume = recipe("# Snapshots of LVM")
+            .replace(r#""/var/lib/postgresql", "/var/lib/mysql""#, "'$W/disk/data'");
         assert!(of_volume.contains("$W"));
         let (stop, stopped) = std::sync::mpsc::channel::<()>();
         let writer = thread::spawn(move || {

@@ -1,8 +1,10 @@
 //! `cairn run` and its file of jobs.
 
 mod commands;
+mod converting;
 mod databases;
 mod endings;
+mod frozen_share;
 mod subvolumes;
 mod timer;
 mod volumes;

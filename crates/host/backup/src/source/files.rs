@@ -36,7 +36,7 @@ use crate::{
 
 /// Every node keeps a snapshot's record in memory. Any further views are restored as copies.
 const MOST_VIEWS_BYTES: usize = 512 << 10;
-/// More than a walk's threads, their deputies and their helpers take.
+/// More than a walk's threads and their helpers take.
 const MOST_TASKS: u64 = 128;
 
 pub struct Files {

@@ -206,10 +206,11 @@ fn a_process_whose_read_the_server_never_answers_can_still_exit() {
 
     const SHARE: &str = "CAIRN_TEST_MUTE_SHARE";
     if let Some(share) = std::env::var_os(SHARE) {
+        cairn_sys::supervise(|| {}).unwrap();
         let source = Source::files(&[share.into()], Filter::default()).unwrap();
         thread::spawn(move || drop(Host::new().try_back_up(&source)));
         std::io::stdin().read_to_end(&mut Vec::new()).unwrap();
-        cairn_sys::leave_calls_behind();
+        cairn_sys::dismiss_supervisor(3);
         std::process::exit(3);
     }
     for plant in ["echo content >hung-direct", "ln -s target hung-link"] {

@@ -101,7 +101,7 @@ impl<'a> Worker<'_, 'a> {
         folder.ground().has_foreign_clock().then(|| {
             let (folder, name) = (folder.clone(), name.to_vec());
             let mounts = self.scope.mounts;
-            mounts.calls.attend(mounts.table().is_fuse(folder.status.device), move || folder.path_of(&name))
+            mounts.calls.attend(move || folder.path_of(&name))
         })
     }
 

@@ -48,6 +48,7 @@ struct Written {
     before: Commands,
     after: Commands,
     plain_bash: bool,
+    unnamed_series: bool,
     hours: Text,
     stop_at: Text,
     snapshot: bool,
@@ -155,6 +156,9 @@ impl Written {
         }
         let input = match &self.dump {
             Some(_) if self.snapshot => return Err(lacks("either `dump` or `snapshot`, not both")),
+            Some(_) if self.unnamed_series => {
+                return Err(lacks("either `dump` or `unnamed_series`, not both"));
+            }
             Some(_) => {
                 refuse(spans(&self.paths), "a job has either `paths` or `dump`; make two jobs")?;
                 let of_files =
@@ -193,6 +197,7 @@ impl Written {
             before: scripts("before", &self.before)?,
             after: scripts("after", &self.after)?,
             hours: value(&self.hours, str::parse)?,
+            has_unnamed_series: self.unnamed_series,
         })
     }
 

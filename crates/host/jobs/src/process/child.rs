@@ -4,21 +4,25 @@
 use std::{
     ffi::OsStr,
     fs::File,
-    io::{self, Read},
-    os::unix::{fs::FileExt, process::CommandExt},
+    io::{self, PipeReader, PipeWriter, Read},
+    os::{
+        fd::AsFd,
+        unix::{fs::FileExt, process::CommandExt},
+    },
     process::{self, Command, ExitStatus, Stdio},
     time::{Duration, Instant},
 };
 
 use cairn_core::{Result, ensure, error};
+use cairn_sys::launcher;
 use parking_lot::Mutex;
-use rustix::{
-    fs::{MemfdFlags, memfd_create},
-    process::{Pid, Signal, kill_process, set_parent_process_death_signal},
-};
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 
 use super::Leash;
-use crate::{Notice, Script, script::Marks};
+use crate::{
+    Notice, Script,
+    script::{self, Marks},
+};
 
 /// Of what the command wrote to its standard error, the last so much.
 const LOGGED_BYTES: u64 = 1 << 20;
@@ -35,9 +39,11 @@ static ENDING: Mutex<Vec<process::Child>> = Mutex::new(Vec::new());
 pub struct Child {
     /// What messages call it.
     name: String,
-    command: Command,
+    /// `None` once it has been started.
+    command: Option<Command>,
     /// Started by the first read, so that a backup that can't begin doesn't start a database dump.
     process: Option<process::Child>,
+    output: Option<PipeReader>,
     /// Leads the process group of the command and of all that it starts.
     guard: Option<process::Child>,
     /// Takes its standard error. A pipe would break under whatever it leaves running.
@@ -50,11 +56,12 @@ pub struct Child {
 
 impl Child {
     pub fn new(name: &str, command: Command, leash: &Leash) -> Self {
-        let (process, guard, messages, marks) = Default::default();
+        let (process, output, guard, messages, marks) = Default::default();
         Self {
             name: name.into(),
-            command,
+            command: Some(command),
             process,
+            output,
             guard,
             messages,
             has_trap: false,
@@ -70,12 +77,12 @@ impl Child {
     }
 
     pub fn with_argument(mut self, argument: Option<&OsStr>) -> Self {
-        self.command.args(argument);
+        self.command.iter_mut().for_each(|command| _ = command.args(argument));
         self
     }
 
     pub fn with_variable(mut self, name: &str, value: &str) -> Self {
-        self.command.env(name, value);
+        self.command.iter_mut().for_each(|command| _ = command.env(name, value));
         self
     }
 
@@ -108,42 +115,52 @@ impl Child {
         io::Error::other(format!("the command {} {cause}", self.name))
     }
 
-    fn start(&mut self, stdout: Option<Stdio>) -> io::Result<()> {
+    fn start(&mut self, stdout: Option<PipeWriter>) -> io::Result<()> {
         let leash = self.leash.clone();
         let mut state = leash.state();
-        if state.is_cut {
+        let Some(command) = self.command.take().filter(|_| !state.is_cut) else {
             return Err(self.failed("wasn't started, as its job has ended"));
-        }
-        let process = self.spawn(stdout).map_err(|cause| self.failed(&format!("didn't start: {cause}")))?;
-        state.process = Some(Pid::from_child(self.process.insert(process)));
-        state.lifeline = self.guard.as_mut().and_then(|guard| guard.stdin.take());
+        };
+        let (process, lifeline) =
+            self.spawn(command, stdout).map_err(|cause| self.failed(&format!("didn't start: {cause}")))?;
+        (state.process, state.lifeline) = (Some(Pid::from_child(self.process.insert(process))), lifeline);
         Ok(())
     }
 
+    /// Also returns the other end of its guard's input.
     #[allow(unsafe_code)]
-    fn spawn(&mut self, stdout: Option<Stdio>) -> io::Result<process::Child> {
-        if self.has_trap {
-            self.marks = Some(Marks::attach(&mut self.command)?);
-        }
+    fn spawn(
+        &mut self,
+        mut command: Command,
+        stdout: Option<PipeWriter>,
+    ) -> io::Result<(process::Child, Option<PipeWriter>)> {
+        let mut lifeline = None;
         if self.leash.attendance.shares_process_group {
             // Ctrl-C reaches all of that group.
             let die_with_us = || Ok(set_parent_process_death_signal(Some(Signal::TERM))?);
             // SAFETY: that is one system call, which neither allocates nor locks.
-            unsafe { self.command.pre_exec(die_with_us) };
+            unsafe { command.pre_exec(die_with_us) };
         } else {
-            let mut guard = Command::new("/bin/sh");
-            guard.args(["-c", GUARD_SCRIPT]).process_group(0);
-            let guard = guard.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-            self.command.process_group(self.guard.insert(guard).id() as i32);
+            let (mut guard, (input, other_end)) = (Command::new("/bin/sh"), io::pipe()?);
+            guard.args(["-c", GUARD_SCRIPT]).process_group(0).stdout(Stdio::null()).stderr(Stdio::null());
+            command.process_group(
+                self.guard.insert(launcher::spawn(guard, [Some(input.as_fd()), None, None])?).id() as i32,
+            );
+            lifeline = Some(other_end);
         }
+        self.marks = self.has_trap.then(Marks::new).transpose()?;
         // The messages lie in memory, as a command that can't print to a full disk would fail.
-        if !self.leash.attendance.shares_standard_error {
-            self.messages = Some(memfd_create("messages", MemfdFlags::CLOEXEC)?.into());
+        if self.leash.attendance.shares_standard_error {
+            command.stdout(io::stderr());
+        } else {
+            self.messages = Some(script::file_in_memory()?);
         }
-        let messages = || -> io::Result<Stdio> {
-            self.messages.as_ref().map_or(Ok(io::stderr().into()), |file| Ok(file.try_clone()?.into()))
-        };
-        self.command.stdout(stdout.map_or_else(messages, Ok)?).stderr(messages()?).spawn()
+        let (marks, messages) =
+            (self.marks.as_ref().map(|marks| marks.0.as_fd()), self.messages.as_ref().map(AsFd::as_fd));
+        Ok((
+            launcher::spawn(command, [marks, stdout.as_ref().map(AsFd::as_fd).or(messages), messages])?,
+            lifeline,
+        ))
     }
 
     /// Passes its messages on, and returns them.
@@ -213,10 +230,12 @@ fn last_lines(text: &str) -> &str {
 impl Read for Child {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.process.is_none() {
-            self.start(Some(Stdio::piped()))?;
+            let (output, inlet) = io::pipe()?;
+            self.start(Some(inlet))?;
+            self.output = Some(output);
         }
-        let process = self.process.as_mut().expect("it was just started");
-        let read = process.stdout.as_mut().expect("it is piped").read(buffer)?;
+        let (process, output) = self.process.as_mut().zip(self.output.as_mut()).expect("it was just started");
+        let read = output.read(buffer)?;
         if read == 0 && !buffer.is_empty() {
             let status = process.wait()?;
             self.finish(status)?;
@@ -233,10 +252,7 @@ impl Drop for Child {
             let _ = kill_process(Pid::from_child(process), Signal::TERM);
         }
         self.let_go();
-        if let Some(mut process) = self.process.take() {
-            process.stdout = None;
-            ENDING.lock().push(process);
-        }
+        ENDING.lock().extend(self.process.take());
         self.log_messages();
     }
 }

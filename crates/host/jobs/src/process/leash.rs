@@ -1,7 +1,7 @@
 //! Lets a job end its command from outside, since the thread that owns a silent one is stuck reading it.
 
 use std::{
-    process::ChildStdin,
+    io::PipeWriter,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -30,7 +30,7 @@ pub struct State {
     /// Of the command that runs.
     pub process: Option<Pid>,
     /// Closing this has its guard end its process group.
-    pub lifeline: Option<ChildStdin>,
+    pub lifeline: Option<PipeWriter>,
 }
 
 impl Leash {

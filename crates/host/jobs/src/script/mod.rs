@@ -46,7 +46,9 @@ impl Script {
             ));
         }
         // A script may turn `extglob` on as it runs.
-        let parsed = Command::new("bash").args(["-n", "-O", "extglob", "-c", "--", text]).output();
+        let mut bash = Command::new("bash");
+        bash.args(["-n", "-O", "extglob", "-c", "--", text]);
+        let parsed = cairn_sys::launcher::output(bash);
         let parsed = parsed.map_err(|cause| format!("{name} needs bash, which didn't start: {cause}"))?;
         let said = String::from_utf8_lossy(&parsed.stderr);
         let said = Vec::from_iter(said.lines().map(|line| line.trim_start_matches("bash: -c: "))).join("; ");
@@ -64,7 +66,7 @@ impl Script {
         found.into_iter().map(describe).collect()
     }
 
-    /// Unless the script is plain, [`Marks::attach`] must be given the result before it is started.
+    /// Unless the script is plain, it must be started with [`Marks`] as its standard input.
     pub(crate) fn command(&self, job: &str) -> Command {
         let mut command = Command::new("bash");
         // A pipeline fails if any part of it does, so that a filter can't hide a dump that broke off.
@@ -81,14 +83,11 @@ impl Script {
 }
 
 /// What a script's `ERR` trap has seen. It lies in memory, so that a full disk can't hide a failure.
-pub struct Marks(File);
+pub struct Marks(pub File);
 
 impl Marks {
-    pub fn attach(command: &mut Command) -> io::Result<Self> {
-        let file = File::from(memfd_create("marks", MemfdFlags::CLOEXEC)?);
-        fcntl_setfl(&file, OFlags::APPEND)?;
-        command.stdin(file.try_clone()?);
-        Ok(Self(file))
+    pub fn new() -> io::Result<Self> {
+        file_in_memory().map(Self)
     }
 
     /// The first failure, such as "line 2 ended with status 1".
@@ -97,4 +96,11 @@ impl Marks {
         let len = self.0.read_at(&mut start, 0)?;
         Ok(String::from_utf8_lossy(&start[..len]).lines().next().map(Into::into))
     }
+}
+
+/// Many processes may append to it.
+pub fn file_in_memory() -> io::Result<File> {
+    let file = File::from(memfd_create("job", MemfdFlags::CLOEXEC)?);
+    fcntl_setfl(&file, OFlags::APPEND)?;
+    Ok(file)
 }

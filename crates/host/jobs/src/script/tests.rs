@@ -9,7 +9,8 @@ fn script(text: &str) -> Script {
 /// What it printed, unless it failed.
 fn run(script: &Script) -> Option<String> {
     let mut command = script.command("job");
-    let marks = (!script.is_plain).then(|| Marks::attach(&mut command).unwrap());
+    let marks = (!script.is_plain).then(|| Marks::new().unwrap());
+    marks.iter().for_each(|marks| _ = command.stdin(marks.0.try_clone().unwrap()));
     let ended = command.output().unwrap();
     let is_marked = marks.is_some_and(|marks| marks.first().unwrap().is_some());
     (ended.status.success() && !is_marked).then(|| String::from_utf8(ended.stdout).unwrap())

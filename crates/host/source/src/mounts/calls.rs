@@ -2,15 +2,12 @@
 
 use std::{
     cell::RefCell,
-    fs::File,
     io,
-    ops::Deref,
     path::PathBuf,
     sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
-use cairn_sys::call_apart;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashSet;
 
@@ -25,8 +22,6 @@ pub struct Calls {
 
 struct Attention {
     path: Box<dyn Fn() -> PathBuf + Send + Sync>,
-    /// No thread may wait for such a server. See [`call_apart`].
-    is_fuse: bool,
     waits_since: Mutex<Option<Instant>>,
 }
 
@@ -36,8 +31,8 @@ pub struct Subject(
 );
 
 impl Calls {
-    pub fn attend(&self, is_fuse: bool, path: impl Fn() -> PathBuf + Send + Sync + 'static) -> Subject {
-        let attention = Arc::new(Attention { path: Box::new(path), is_fuse, waits_since: Mutex::default() });
+    pub fn attend(&self, path: impl Fn() -> PathBuf + Send + Sync + 'static) -> Subject {
+        let attention = Arc::new(Attention { path: Box::new(path), waits_since: Mutex::default() });
         CURRENT.set(Arc::downgrade(&attention));
         let mut subjects = self.subjects.lock();
         subjects.retain(|subject| subject.strong_count() > 0);
@@ -72,39 +67,11 @@ impl Calls {
     }
 }
 
-/// A file that was opened under some [`Subject`]. Closing it waits for its server too.
-pub struct Served {
-    file: Option<File>,
-    is_fuse: bool,
-}
-
-impl From<File> for Served {
-    fn from(file: File) -> Self {
-        Self { file: Some(file), is_fuse: CURRENT.with_borrow(Weak::upgrade).is_some_and(|it| it.is_fuse) }
-    }
-}
-
-impl Deref for Served {
-    type Target = File;
-
-    fn deref(&self) -> &File {
-        self.file.as_ref().expect("it is open until it is dropped")
-    }
-}
-
-impl Drop for Served {
-    fn drop(&mut self) {
-        if self.is_fuse {
-            call_apart(|| self.file = None);
-        }
-    }
-}
-
 /// Makes a system call that a server may hold up.
 pub fn timed<T>(call: impl FnOnce() -> T) -> T {
     let Some(attention) = CURRENT.with_borrow(Weak::upgrade) else { return call() };
     *attention.waits_since.lock() = Some(Instant::now());
-    let answer = if attention.is_fuse { call_apart(call) } else { call() };
+    let answer = call();
     *attention.waits_since.lock() = None;
     answer
 }

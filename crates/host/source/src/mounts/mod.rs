@@ -5,6 +5,7 @@
 
 pub mod calls;
 mod identity;
+mod reach;
 mod table;
 mod watch;
 
@@ -31,7 +32,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{AtFlags, CWD, Statx, StatxFlags};
 
 use self::calls::Calls;
-pub use self::table::{Role, Row, Table};
+pub use self::{
+    reach::may_reach_fuse,
+    table::{Role, Row, Table},
+};
 
 /// Enough for a server's disks to spin up, or for an automounter to do its work.
 pub const PATIENCE: Duration = Duration::from_secs(15);

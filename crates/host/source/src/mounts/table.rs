@@ -57,7 +57,6 @@ pub struct Table {
     places: FxHashMap<(u64, PathBuf), usize>,
     /// The id of the mount that `/` lies on, or in. In a chroot it has no row.
     bottom: u64,
-    fuse_devices: FxHashSet<u64>,
 }
 
 impl Row {
@@ -67,7 +66,7 @@ impl Row {
         Self(MountInfo { parent, ..mount })
     }
 
-    fn is_fuse(&self) -> bool {
+    pub(super) fn is_fuse(&self) -> bool {
         self.kind.starts_with("fuse") || self.kind == "virtiofs"
     }
 
@@ -133,12 +132,7 @@ impl Table {
         let places = rows.iter().enumerate().map(|(number, row)| ((row.parent, row.point.clone()), number));
         let ids: FxHashSet<_> = rows.iter().map(|row| row.id).collect();
         let bottom = rows.iter().map(|row| row.parent).find(|parent| !ids.contains(parent)).unwrap_or(0);
-        let fuse_devices = rows.iter().filter(|row| row.is_fuse()).map(|row| row.device).collect();
-        Self { places: places.collect(), bottom, fuse_devices, rows }
-    }
-
-    pub fn is_fuse(&self, device: u64) -> bool {
-        self.fuse_devices.contains(&device)
+        Self { places: places.collect(), bottom, rows }
     }
 
     pub fn rows(&self) -> &[Row] {
@@ -287,7 +281,7 @@ nonsense
     #[test]
     fn virtiofs_is_fuse_and_a_snapshot_that_zfs_has_mounted_may_go() {
         let table = Table::parse(b"21 1 0:9 / /srv rw - virtiofs tag rw\n22 1 0:10 / /tank/.zfs/snapshot/noon ro - zfs tank@noon ro");
-        assert!(table.is_fuse(rustix::fs::makedev(0, 9)));
+        assert!(table.rows().iter().any(Row::is_fuse));
         assert_eq!(table.rows()[1].role(), Role::Passing);
     }
 
