@@ -11,7 +11,7 @@ use cairn_core::{ChunkId, Principal, Result, SnapshotId, Timestamp};
 use cairn_format::{
     chunk::{Chunk, ChunkKind, ChunkRef},
     keys::{HostKeys, Key},
-    series::Comparison,
+    series::{Comparison, Doubt},
     snapshot::{Details, Private, Public},
     tree::Extent,
 };
@@ -41,6 +41,8 @@ pub struct Backup {
     pub verify_reuse: bool,
     /// Makes it an import.
     pub date: Option<Timestamp>,
+    /// Makes its snapshot one that expires nothing.
+    pub doubt: Option<Doubt>,
 }
 
 impl From<Tree> for Backup {
@@ -55,6 +57,7 @@ impl From<Tree> for Backup {
             has_strays: false,
             verify_reuse: false,
             date: None,
+            doubt: None,
         }
     }
 }
@@ -232,7 +235,8 @@ impl passes::Source for Reading<'_> {
     async fn additions(&self, _: &Attempt, _: &Details) -> Result<(Public, Private)> {
         let comparison = self.backup.date.map(|_| Comparison { is_import: true, ..Comparison::default() });
         let is_numbered = self.connection.ledger.map().await?.client_level >= cairn_core::Level::FIFTH;
-        Ok((Public { comparison, is_numbered, ..Public::default() }, Private::default()))
+        let expires_nothing = self.backup.doubt;
+        Ok((Public { comparison, is_numbered, expires_nothing, ..Public::default() }, Private::default()))
     }
 
     async fn read(&self, attempt: &Arc<Attempt>) -> Result<Details> {

@@ -236,6 +236,7 @@ impl Storm {
             }
             (Fault::ClockJump, client) => {
                 let process = client.filter(|_| dice.chance(0.3)).unwrap_or(node);
+                run.has_wrong_clock.store(true, std::sync::atomic::Ordering::Relaxed);
                 process.jump_clock(dice.below(2 * YEAR_MILLIS) as i64 - YEAR_MILLIS as i64);
             }
             (Fault::SlowMachine, _) => {

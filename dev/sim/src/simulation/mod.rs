@@ -80,6 +80,8 @@ struct Scenario {
     collects: bool,
     /// The stored policy's count, if the cluster also expires and collects by itself.
     keep_last: Option<u32>,
+    /// For how many days that expiry also keeps each day's first snapshot, unless that is left at its default.
+    daily_floor: Option<u32>,
     /// Whether the storm brings more damage than the code bears.
     has_disaster: bool,
     finale: Option<Finale>,
@@ -91,6 +93,8 @@ struct Scenario {
     has_imports: bool,
     /// Whether the level rises during the storm.
     begins_at_level_4: bool,
+    /// Whether some of their backups read pipes, and so expire nothing.
+    has_pipes: bool,
     log_bytes: usize,
     voter_patience: Duration,
 }
@@ -121,6 +125,7 @@ impl Scenario {
         let fault_gap = dice.chance(0.95).then(|| Duration::from_secs(one_of(&[1, 3, 6])));
         let has_disaster = dice.chance(0.2);
         let disks = one_of(&[0, 0, 0, 1, 2, 3]) as usize;
+        let begins_at_level_4 = seed % 7 == 3;
         let finales = [
             (racks != u32::MAX).then_some(Finale::RackLoss),
             (nodes >= 6).then_some(Finale::LossBeyondParity),
@@ -147,7 +152,10 @@ impl Scenario {
             has_disaster,
             has_crowds: dice.chance(0.06),
             has_imports: seed % 4 == 1,
-            begins_at_level_4: seed % 7 == 3,
+            begins_at_level_4,
+            // Level 4 can store neither.
+            has_pipes: seed % 3 == 2 && !begins_at_level_4,
+            daily_floor: (seed % 5 >= 3 && !begins_at_level_4).then_some(0),
             log_bytes: one_of(&[1 << 10, 16 << 10, 8 << 20]) as usize,
             voter_patience: Duration::from_secs(one_of(&[3, 120])),
             sizes: dice.chance(0.5).then(|| dice.roll()),
@@ -193,6 +201,8 @@ struct Notes {
     /// Nodes that are never to come back.
     destroyed: Mutex<Vec<NodeId>>,
     is_ruined: AtomicBool,
+    /// Once a clock has jumped, no day is sure to be one of the last.
+    has_wrong_clock: AtomicBool,
     /// The ledger's position at the end of an outage beyond the code, until which packs may be marked lost.
     outage_ends: Mutex<Position>,
     vault: Option<Vault>,
@@ -287,7 +297,14 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
         if let Some(keep_last) = scenario.keep_last {
             let (collect_every, grace) = (Some(Duration::from_secs(7)), Some(Duration::ZERO));
             let policy = Policy { keep_last, collect_every, grace, ..Policy::default() };
-            cluster.admin.ledger.submit(Command::SetPolicy(policy)).await.expect("the cluster is healthy");
+            for command in scenario
+                .daily_floor
+                .map(Command::SetDailyFloor)
+                .into_iter()
+                .chain([Command::SetPolicy(policy)])
+            {
+                cluster.admin.ledger.submit(command).await.expect("the cluster is healthy");
+            }
         }
         let run = Arc::new(Run {
             cluster,
@@ -300,6 +317,7 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
                 backups: Mutex::default(),
                 destroyed: Mutex::default(),
                 is_ruined: false.into(),
+                has_wrong_clock: false.into(),
                 outage_ends: Mutex::default(),
                 vault,
                 excuses: Excuses::default(),

@@ -1,9 +1,10 @@
 //! What hosts and the admin do during the storm, and what each may be told.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use cairn_client::{ChunkReader, Options, Session};
 use cairn_core::{Error, Result, SnapshotId, SourceId, Timestamp};
+use cairn_format::series::Doubt;
 use cairn_world::Process;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -28,12 +29,13 @@ pub struct Saved {
     /// Set just before the admin asks to forget it.
     pub forgotten: bool,
     is_import: bool,
+    expires_nothing: bool,
 }
 
 impl Saved {
     pub fn of(host: usize, backup: &Backup) -> Self {
-        let is_import = backup.date.is_some();
-        Self { host, tree: backup.tree.clone(), snapshot: None, forgotten: false, is_import }
+        let (is_import, expires_nothing) = (backup.date.is_some(), backup.doubt.is_some());
+        Self { host, tree: backup.tree.clone(), snapshot: None, forgotten: false, is_import, expires_nothing }
     }
 }
 
@@ -60,13 +62,19 @@ impl Run {
     pub(super) fn may_be_gone(&self, index: usize) -> bool {
         let backups = self.backups.lock();
         // An import may expire as it arrives, and takes no backup's place.
-        let is_rival = |other: &&Saved| other.host == backups[index].host && !other.is_import;
+        let is_fellow = |other: &Saved| other.host == backups[index].host && !other.is_import;
+        let is_rival = |other: &&Saved| is_fellow(other) && !other.expires_nothing;
+        // A host's first backup is the first of its day, and a run lasts no week. Only damage can make it give way.
+        let is_floor = self.scenario.daily_floor != Some(0)
+            && backups.iter().position(is_fellow) == Some(index)
+            && !self.has_wrong_clock.load(Relaxed)
+            && !self.is_ruined();
         let newer = backups[index + 1..].iter().filter(is_rival).count();
         // A backup whose process was killed may commit its snapshot later still, after its successor's.
         let unheard =
             backups[..index].iter().filter(is_rival).filter(|other| other.snapshot.is_none()).count();
         let may_expire = |kept: u32| backups[index].is_import || newer + unheard >= kept as usize;
-        backups[index].forgotten || self.scenario.keep_last.is_some_and(may_expire)
+        backups[index].forgotten || !is_floor && self.scenario.keep_last.is_some_and(may_expire)
     }
 
     pub(super) async fn back_up(&self, host: usize, backup: Backup) -> Option<Result<SnapshotId>> {
@@ -156,6 +164,7 @@ pub async fn keep_backing_up(run: &Run, host: usize, goes_on: impl Fn() -> bool)
             has_strays: !run.scenario.collects,
             date: (run.scenario.has_imports && run.is_stormy() && dice.chance(0.4))
                 .then(|| Timestamp(dice.up_to(SPAN_OF_IMPORTS).as_millis() as u64)),
+            doubt: (run.scenario.has_pipes && !version.is_multiple_of(4)).then_some(Doubt::Pipe),
         };
         let completed = if backup.date.is_some() { "imports completed" } else { "backups completed" };
         match run.back_up(host, backup).await {

@@ -52,7 +52,8 @@ fn a_job_saves_the_same_tree_with_and_without_snapshots() -> Result<()> {
         "paths = ['$W/disk/top/jail']\nexclude = ['*/']",
         "paths = ['$W/home/bob']",
     ] {
-        let live = host.tree_after(job, 0)?;
+        // Each has other paths than the one before, under the same name.
+        let live = host.tree_after(&format!("{job}\noptions = ['--allow-empty']"), 0)?;
         assert_eq!(host.tree_after(&format!("{job}\nsnapshot = true"), 0)?, live, "{job}");
     }
     // The mount of one file shows no subvolume's top, so it can have no snapshot.

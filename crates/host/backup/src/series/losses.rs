@@ -184,7 +184,8 @@ impl<'a> Judge<'a> {
                 && !self.covers.contains(&(*point, loss.hold.snapshot))
         };
         let point = loss.unmounted.take().or_else(|| path.ancestors().find(is_mount).map(bytes));
-        loss.unmounted = point.filter(|point| !self.mounted.contains(as_path(point)));
+        let is_there = |point: &Path| self.mounted.contains(point) || self.survey.has_left_mount(point);
+        loss.unmounted = point.filter(|point| !is_there(as_path(point)));
         loss.has = self.own.get(&*path).map(|own| own[1]).unwrap_or_default();
         loss.unmounted.is_some() || self.survey.has_fallen(loss.has, loss.had)
     }

@@ -37,6 +37,8 @@ pub struct Layout {
     pub exact: BTreeSet<PathBuf>,
     /// The mounts that the walk has entered so far.
     pub met: BTreeSet<PathBuf>,
+    /// Every mount point of the machine, also those that have nothing to do with the named paths.
+    pub all_points: BTreeSet<PathBuf>,
 }
 
 /// The parts of a new snapshot and of the one before it.
@@ -148,11 +150,19 @@ impl Survey {
         self.parts.entry(path).or_default().is_passing = Some(false);
     }
 
+    /// Whether `point` lies at, above or below a named path.
+    fn concerns(&self, point: &Path) -> bool {
+        let next = self.named.range(point.to_owned()..).next();
+        is_within(point, &self.named) || next.is_some_and(|path| path.starts_with(point))
+    }
+
+    /// Whether the job no longer names anything on the mount at `point`, though that is still there.
+    pub(super) fn has_left_mount(&self, point: &Path) -> bool {
+        !self.concerns(point) && self.layout.all_points.contains(point)
+    }
+
     fn lasting(&self, layout: &Layout) -> BTreeSet<PathBuf> {
-        let is_above = |point: &PathBuf| {
-            self.named.range::<PathBuf, _>(point..).next().is_some_and(|path| path.starts_with(point))
-        };
-        let counts = |point: &&PathBuf| *point != "/" && (is_within(point, &self.named) || is_above(point));
+        let counts = |point: &&PathBuf| *point != "/" && self.concerns(point);
         let lasting = layout.mounts.iter().take(MOST_MOUNTS).filter(|(_, is_passing)| !is_passing);
         lasting.map(|(point, _)| point).filter(counts).cloned().collect()
     }

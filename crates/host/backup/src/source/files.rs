@@ -165,6 +165,7 @@ impl Files {
         Layout {
             exact: self.filter.exact.clone(),
             met: self.met.mount_points().collect(),
+            all_points: table.visible().map(|row| row.point.clone()).collect(),
             ..self.ways.layout(table, &self.selection, &self.stand_ins)
         }
     }

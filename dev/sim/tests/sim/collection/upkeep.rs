@@ -109,7 +109,7 @@ fn play_nights(nights: usize, nodes: usize, most_percent: u64, kind: Nights) {
             let live = live_bytes(kept.map(|(host, tree, _)| (*host, tree)));
             let (stored, ledger) = (stored_bytes(cluster).await?, cluster.ledger());
             // The record of who did what grows for years, up to a bound that has a test of its own.
-            let state = ledger.encode().len() - cairn_core::envelope::encode(ledger.audit()).len();
+            let state = ledger.encode().len() - cairn_core::numbered::encode(ledger.audit()).len();
             sizes.push([stored, Summary::of(&ledger).index_entries, state as u64]);
             println!(
                 "{:?}, {:.3} times live data",

@@ -53,6 +53,23 @@ fn a_path_that_leaves_a_job_is_a_loss_whatever_takes_its_place() {
 }
 
 #[test]
+fn a_disk_that_leaves_a_job_is_called_unmounted_only_if_it_is() {
+    let (etc, mounts) = (("/etc/a", 900), vec![("/disk".into(), false)]);
+    for (other_mounts, said) in [
+        (vec!["/disk".into()], "/disk/www has lost all its data"),
+        (Vec::new(), "/disk is no longer mounted"),
+    ] {
+        let mut host = Host::at(Level::THIRD);
+        host.night(
+            &named(job("/disk/www /etc")),
+            &Found { mounts: mounts.clone(), ..found(&[etc, ("/disk/www/a", 100)]) },
+        );
+        let losses = host.back_up(&named(job("/etc")), &Found { other_mounts, ..found(&[etc]) }).losses;
+        assert_eq!(Vec::from_iter(losses.iter().map(ToString::to_string)), [said]);
+    }
+}
+
+#[test]
 fn a_view_passes_only_if_its_origin_was_saved() {
     for (origin, expected) in [(None, lost("/www", 1)), (Some(("/mnt/www/a", 100)), vec![])] {
         let (mut host, rest) =

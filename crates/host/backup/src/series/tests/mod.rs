@@ -30,6 +30,8 @@ struct Found {
     /// Sizes by path.
     files: BTreeMap<PathBuf, u64>,
     mounts: Vec<(PathBuf, bool)>,
+    /// Those that lie outside the named paths.
+    other_mounts: Vec<PathBuf>,
     views: Vec<(PathBuf, PathBuf)>,
     links: Vec<(PathBuf, PathBuf)>,
     unreadable: Vec<PathBuf>,
@@ -80,6 +82,7 @@ impl Host {
             mounts: found.mounts.clone(),
             views: found.views.clone(),
             links: found.links.clone(),
+            all_points: found.other_mounts.iter().cloned().collect(),
             ..Layout::default()
         };
         let mut survey = series.survey(&KEYS, job, layout, parent);
