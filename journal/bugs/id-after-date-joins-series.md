@@ -5,12 +5,11 @@ expired the other.
 
 **Cause.** Any four or six digits after a date that could be a time of day were forgiven as one.
 
-**Fix.** Bare digits count as a time only if they are that of the run, from ten minutes before to one after, in UTC or the host's zone. A
-time with `T` or separators, or joined to the date, counts as before.
+**First fix.** Bare digits counted as a time only if they were that of the run. Two numbers that both spelt the minutes in which they were saved still joined. So did the folders of three days
+that were saved one after another, of which `--keep-daily 7` then kept only the last (`dated-folders-expire-each-other`).
 
-**Cost.** A file that is named by a varying bare time, and saved over ten minutes later, begins a series each night.
+**Fix.** No date is forgiven any more: [a job is its name](../a-job-is-its-name.md), and without one it is its exact paths.
 
-**Test.** `a_number_after_a_date_is_a_time_only_if_it_is_the_runs` in `host/backup/src/series/tests/choosing.rs`.
+**Cost.** A job whose paths hold a date needs a name, and each path that leaves it is a loss.
 
-Two numbers that both spell the minutes in which they are saved still join. Never forgiving bare digits would end that, but no job that uses
-`date +%F-%H%M` would expire.
+**Test.** `jobs_that_differ_in_any_word_keep_their_own_series` and `a_path_that_leaves_a_job_is_a_loss_whatever_takes_its_place` in `host/backup/src/series/tests/`.

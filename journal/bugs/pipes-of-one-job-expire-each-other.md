@@ -33,5 +33,7 @@ That covers whatever runs daily, and also named commands that differ in a variab
 The hash is stored as a hold that names no snapshot, so 0.3.0 still reads the record. A nightly job whose feeder is unseen or changes keeps up to twice as many snapshots, and an hourly one 25 times.
 To judge each feeder that recurs as a series was rejected: a variable with a release's number would leave a full set behind at every release, unseen.
 
-**Open** (`weekly-pipes-expire-each-other`): different dumps that come over 25 hours apart, into one job by one command line. Over `ssh`, the host gets just what it gets from one job
-whose data has changed, for a compressed dump shares no chunk with the last. So no rule can keep the one and expire the other.
+Different dumps that came over 25 hours apart, into one job by one command line, still expired each other (`weekly-pipes-expire-each-other`). Over `ssh`, the host gets just what it gets from one job
+whose data has changed, for a compressed dump shares no chunk with the last. A dump that broke off also expired a whole one (`broken-pipe-expires-whole-dump`).
+
+**The end.** All of the above is deleted, with its tests. A pipe now [expires nothing](../a-job-is-its-name.md) unless its user says `--trust-pipe`. Tests: `a_pipe_expires_nothing_until_it_is_trusted`, and those in `retention/unproven.rs`.

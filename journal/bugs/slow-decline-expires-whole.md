@@ -14,5 +14,18 @@ deepest falls.
 **Test.** `a_slow_decline_holds_the_fullest_snapshot_that_is_left` and `a_dump_that_has_halved_is_a_loss` in
 `host/backup/src/series/tests/losing.rs`.
 
-No size shows a dump that stops in its second half, since sound dumps vary as much. Only its command's exit code does. A decline that takes
-over a month to reach a quarter is left to the monthly rules.
+No size shows a dump that stops in its second half, since sound dumps vary as much. Only its command's exit code does.
+
+## A decline that took over a month
+
+A peak was dropped after 31 days, so a folder that lost one percent a night, and was under a quarter after 138 nights, was never flagged.
+
+**Fix.** A peak has no age. A part is compared with the most that it has had since its loss was last accepted. Any window, however long, leaves a rate that passes under it. This also deleted the stairs of lower
+peaks, which had been there to take over when the highest grew too old.
+
+**Cost.** Data that shrinks to a quarter for good reasons is flagged once, however long that took, until someone accepts it.
+
+**Limits.** By the time of the flag the rules may have expired the fullest snapshot, and the oldest that is left is held. Holding the peak's snapshot from the first fall was rejected: nearly every job is below
+its peak, so each would keep one old snapshot for ever, unflagged, and deleted data would never be erased. A record has room for about 300 peaks, and keeps the deepest falls. A peak that 0.4.0 has dropped is gone.
+
+**Test.** `a_part_is_lost_whenever_it_is_under_a_quarter_of_the_most_that_it_ever_had`.

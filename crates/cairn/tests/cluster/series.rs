@@ -422,3 +422,24 @@ fn a_command_expires_its_earlier_dumps_only_under_a_name_and_whoever_calls_it() 
     }
     Ok(())
 }
+
+#[test]
+fn no_burst_pushes_out_a_days_first_snapshot_unless_the_admin_lowers_the_floor() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    let (admin, source) = (cluster.admin(), cluster.path("source"));
+    let made = (0..4).map(|_| back_up(&host, 0, &[fill(&source)?])).collect::<Result<Vec<_>>>()?;
+    let listed = || anyhow::Ok(field(&admin.json(&["snapshots"])?, "id"));
+    let policy = admin.json(&["policy", "set", "--keep-last", "1", "--collect-every", "1s"])?;
+    assert_eq!(policy["daily_floor"], 7);
+    let left = cairn_lab::harness::wait_for("expiry", || Ok(Some(listed()?).filter(|ids| ids.len() < 4)))?;
+    // At midnight another may be a day's first too.
+    assert_eq!((left.first(), left.last()), (made.first(), made.last()));
+
+    let manager = cluster.path("manager.toml");
+    admin.json(&["operator", "add", "ann", "--role", "manage", "--out", text(&manager)])?;
+    let lower = ["policy", "set", "--daily-floor", "0"];
+    let refused = Client { config: manager, ..admin.clone() }.run(&lower)?;
+    assert!(refused.code == Some(1) && refused.stderr.contains("admin"), "{}", refused.stderr);
+    admin.json(&lower)?;
+    cairn_lab::harness::wait_for("the first to expire", || Ok((listed()? == made[3..]).then_some(())))
+}

@@ -311,3 +311,46 @@ fn a_backup_learns_of_the_last_snapshot_of_level_1_that_had_anything() {
     let found = GetSeries(SourceId(1)).answer(&bench.0, ALICE).unwrap();
     assert_eq!(Vec::from_iter(found.iter().map(|snapshot| snapshot.id)), [full, empty]);
 }
+
+#[test]
+fn a_series_has_not_stopped_while_its_jobs_runs_must_be_set_apart() {
+    for (client_level, has_stopped) in [(Level::FOURTH, false), (Level::FIFTH, true)] {
+        let mut bench = Bench::small();
+        bench.0.map.client_level = client_level;
+        let rules = Some(Rules { end_after: Duration::from_secs(100), ..Rules::default() });
+        bench.run(Principal::Admin, Command::SetRules { scope: Scope::Fleet, rules }).unwrap();
+        for source in [1, 2] {
+            bench.0.age = bench.0.age.after(Duration::from_secs(100));
+            let open = open_backup(source, Intent { name: Some(NAME), ..Intent::default() });
+            let Ok(Outcome::Opened(opened)) = bench.run(ALICE, open) else { panic!() };
+            let mut command = finish(&opened);
+            let Command::Finish { snapshot, .. } = &mut command else { unreachable!() };
+            snapshot.source = SourceId(source);
+            bench.run(ALICE, command).unwrap();
+        }
+        assert_eq!(bench.0.retention().silent.contains(&(HOST, SourceId(1))), has_stopped);
+    }
+}
+
+#[test]
+fn a_job_with_several_feeders_is_flagged_until_it_is_confirmed() {
+    use cairn_format::{series::Comparison, snapshot::Public};
+
+    let mut bench = Bench::small();
+    let is_mixed_after = [7, 7, 8, 8].map(|feeder| {
+        let comparison = Some(Comparison { feeder: Some(feeder), ..Comparison::default() });
+        let public = cairn_core::numbered::encode(&Public { comparison, ..Public::default() });
+        let mut command = finish(&bench.open(ALICE, BACKUP));
+        let Command::Finish { snapshot, .. } = &mut command else { unreachable!() };
+        snapshot.sealed =
+            [&b"cairn record\x05"[..], &(public.len() as u32).to_le_bytes(), &public].concat().into();
+        bench.run(ALICE, command).unwrap();
+        trouble(&bench.0).is_mixed
+    });
+    assert_eq!((is_mixed_after, trouble(&bench.0).is_incomplete), ([false, false, true, true], true));
+    let confirm = || Command::ConfirmJob { host: HOST, source: SourceId(1) };
+    assert_eq!(bench.run(BOB, confirm()).err(), Some(ErrorKind::Denied));
+    bench.run(ALICE, confirm()).unwrap();
+    assert_eq!(trouble(&bench.0), Trouble::default());
+    assert_eq!(bench.0.retention().confirmed, [(HOST, SourceId(1))].into());
+}

@@ -68,3 +68,15 @@ fn dumps_that_were_kept_apart_do_not_begin_to_expire_each_other() {
         }
     }
 }
+
+/// A change in how they are hashed would cut every host off from its series.
+#[test]
+fn the_ids_of_series_never_change() {
+    let jobs = [
+        Job { options: vec!["media".into()], tags: vec!["v".into()], ..job("/srv") },
+        named(dump("/stdin", "dump shop")),
+    ];
+    let ids =
+        jobs.map(|job| [inherited::source(&job, &KEYS).0, job.choose(&KEYS, Level::FIFTH, &[]).source.0]);
+    assert_eq!(ids, [[0, 0], [0, 0]]);
+}
