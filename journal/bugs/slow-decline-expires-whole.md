@@ -23,9 +23,12 @@ A peak was dropped after 31 days, so a folder that lost one percent a night, and
 **Fix.** A peak has no age. A part is compared with the most that it has had since its loss was last accepted. Any window, however long, leaves a rate that passes under it. This also deleted the stairs of lower
 peaks, which had been there to take over when the highest grew too old.
 
-**Cost.** Data that shrinks to a quarter for good reasons is flagged once, however long that took, until someone accepts it.
+A record also had room for only some 300 peaks, those of the deepest falls. Peaks without an age would have filled it for good in a job of thousands of customers, so all are now kept, unless the record
+would pass its limit of 2 MiB.
+
+**Cost.** With 3,000 named paths that are all below their peaks, a record grows from 53 to 94 KB. Data that shrinks to a quarter for good reasons is flagged once, however long that took, until someone accepts it.
 
 **Limits.** By the time of the flag the rules may have expired the fullest snapshot, and the oldest that is left is held. Holding the peak's snapshot from the first fall was rejected: nearly every job is below
-its peak, so each would keep one old snapshot for ever, unflagged, and deleted data would never be erased. A record has room for about 300 peaks, and keeps the deepest falls. A peak that 0.4.0 has dropped is gone.
+its peak, so each would keep one old snapshot for ever, unflagged, and deleted data would never be erased. A peak that 0.4.0 has dropped is gone.
 
-**Test.** `a_part_is_lost_whenever_it_is_under_a_quarter_of_the_most_that_it_ever_had`.
+**Test.** `a_part_is_lost_whenever_it_is_under_a_quarter_of_the_most_that_it_ever_had` and `a_slow_decline_is_followed_among_thousands_of_deeper_ones`.

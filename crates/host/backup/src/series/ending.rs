@@ -18,7 +18,9 @@ use super::{
 /// A record has room for this many bytes of lost paths, and of flawed files, before compression.
 const LOSSES_BYTES: usize = 128 << 10;
 const FLAWS_BYTES: usize = 32 << 10;
-const PEAKS_BYTES: usize = 16 << 10;
+/// Every part may be below its peak, and one whose peak is dropped can decline unseen. So this only keeps a record within what
+/// a reader will expand.
+const PEAKS_BYTES: usize = 16 << 20;
 const COVERS_BYTES: usize = 8 << 10;
 /// For what the session adds to a record.
 const SPARE_BYTES: usize = 1 << 10;
@@ -92,7 +94,7 @@ impl Job {
     }
 
     /// Drops the totals of the named paths with the fewest files until the record fits. The next backup counts those from
-    /// the tree.
+    /// the tree. Only if that is not enough does it drop the peaks of the parts that have fallen least.
     fn make_room(&self, keys: &HostKeys, details: &Details, public: &Public, private: &mut Private) {
         let blank = SnapshotRecord::seal(keys, WriterId(0), String::new(), Timestamp(0), details);
         let named = BTreeSet::from_iter(&self.paths);
@@ -106,10 +108,11 @@ impl Job {
                 (named.contains(&part.path), Reverse(part.totals.map(|it| it.files)))
             });
             let spare = parts.iter().filter(|part| named.contains(&part.path)).count() / 2;
-            if spare == 0 {
-                return;
+            match &mut private.surroundings {
+                _ if spare > 0 => parts.truncate(parts.len() - spare),
+                Some(Surroundings { peaks, .. }) if !peaks.is_empty() => peaks.truncate(peaks.len() / 2),
+                _ => return,
             }
-            parts.truncate(parts.len() - spare);
         }
     }
 }

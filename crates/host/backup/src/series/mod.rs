@@ -35,8 +35,8 @@ pub use self::{
 
 /// What a record may gain between the start of a backup and its end: mount points, losses, flaws and a reason.
 const RECORD_GROWTH_BYTES: u64 = 64 << 10;
-/// And for the totals of each path.
-const PART_BYTES: u64 = 10;
+/// And for the totals and the peak of each path.
+const PART_BYTES: u64 = 24;
 
 /// A backup, as the user asked for it.
 #[derive(Clone, Default)]

@@ -78,5 +78,8 @@ fn the_ids_of_series_never_change() {
     ];
     let ids =
         jobs.map(|job| [inherited::source(&job, &KEYS).0, job.choose(&KEYS, Level::FIFTH, &[]).source.0]);
-    assert_eq!(ids, [[0, 0], [0, 0]]);
+    assert_eq!(
+        ids,
+        [[1655226655002596699, 4922773401954884284], [11179710916224039797, 1935509342866674449]]
+    );
 }

@@ -160,6 +160,9 @@ fn a_record_that_fits_with_its_paths_fits_with_their_totals_and_misses_none() {
     host.night(&job, &found(&all));
     SnapshotRecord::check_size(3, host.listed[0].0.record.sealed.len() as u64).unwrap();
     assert_eq!(host.night(&job, &found(&all[..5999])), lost(&paths[5999], 1));
+    let shrunk = Vec::from_iter(all.iter().map(|&(path, _)| (path, rng.u64(50..100))));
+    assert_eq!(host.night(&job, &found(&shrunk)), []);
+    SnapshotRecord::check_size(3, host.listed.last().unwrap().0.record.sealed.len() as u64).unwrap();
 }
 
 #[test]
@@ -261,4 +264,24 @@ fn a_named_path_that_becomes_a_link_or_a_folder_again_is_judged_where_its_files_
     assert_eq!(host.night(&job, &at("/srv/site", 1)), lost("/srv/site", 5));
     assert_eq!(host.night(&job, &at("/data/site", 1)), lost("/data/site", 5));
     assert_eq!(host.night(&job, &at("/srv/site", 100)), []);
+}
+
+#[test]
+fn a_slow_decline_is_followed_among_thousands_of_deeper_ones() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut name = || format!("/home/{}", String::from_iter((0..10).map(|_| rng.lowercase())));
+    let paths = Vec::from_iter(std::collections::BTreeSet::from_iter((0..3000).map(|_| name())));
+    let sizes = Vec::from_iter(paths.iter().map(|_| rng.u64(1 << 20..1 << 32)));
+    let (mut host, job) = (Host::at(Level::NEWEST), job(&paths.join(" ")));
+    for (percent, of_others) in [(100, 100), (80, 30), (55, 30), (35, 30), (20, 30)] {
+        let mut files = Vec::from_iter(
+            paths.iter().zip(&sizes).map(|(path, size)| (path.as_str(), size * of_others / 100)),
+        );
+        files[7].1 = sizes[7] * percent / 100;
+        let losses = host.night(&job, &found(&files));
+        assert_eq!(
+            Vec::from_iter(losses.iter().map(|loss| &loss.0)),
+            Vec::from_iter((percent < 25).then_some(&paths[7]))
+        );
+    }
 }
