@@ -208,7 +208,8 @@ fn more_losses_than_a_record_can_name_still_hold_their_snapshot() {
     let good = host.back_up(&job, &found(&all));
     assert!(host.back_up(&job, &found(&[])).losses.len() < 2000);
     let all_but_the_last = host.back_up(&job, &found(&all[..2999]));
-    assert_eq!(Vec::from_iter(all_but_the_last.losses.iter().map(|loss| loss.hold.snapshot)), [good.id]);
+    let losses = all_but_the_last.losses.iter().map(|loss| (escape(&loss.path), loss.hold.snapshot));
+    assert_eq!(Vec::from_iter(losses), [("/".into(), good.id), (paths[2999].clone(), good.id)]);
 }
 
 #[test]
