@@ -189,6 +189,11 @@ fn dumps_that_level_4_kept_apart_still_restore_and_expire_nothing() -> Result<()
     let ids = listing.as_array().into_iter().flatten().filter_map(|snapshot| snapshot["id"].as_str());
     let dumps = ids.map(|id| Ok(db.run(&["dump", id, "/stdin"])?.ok()?.stdout));
     assert_eq!(dumps.collect::<Result<Vec<_>>>()?, ["all of shop\n", "all of mail\n"]);
+    let is_mixed = || anyhow::Ok(db.json(&["job", "show", "dump"])?["mixed"] == true);
+    assert!(is_mixed()? && admin.json(&["status"])?["hosts"]["incomplete"] == serde_json::json!(["db"]));
+    db.run(&["job", "confirm", "dump"])?.ok()?;
+    let verdicts = admin.json(&["forget", "--host", "db", "--keep-last", "1", "--dry-run"])?;
+    assert_eq!((is_mixed()?, verdicts["forgotten"].as_array().map(Vec::len)), (false, Some(1)));
     released.expected.remove("trashed");
     released.expect_lives_on("last")
 }

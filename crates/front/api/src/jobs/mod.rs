@@ -95,8 +95,10 @@ pub async fn show(call: &Call, host: Option<String>, job: &str) -> Result<Job> {
 /// Says that all dumps of a mixed job are one thing, so that they expire each other again.
 pub async fn confirm(call: &Call, host: Option<String>, job: String) -> Result<Confirmed> {
     let called = of_one_host(call, host, &job).await?;
-    let confirm = |job: &Found| Command::ConfirmJob { host: job.listed.host, source: job.listed.source };
-    call.ledger_of_level(Level::FIFTH).await?.change(called.iter().map(confirm).collect()).await?;
+    let ledger = call.ledger_of_level(Level::FIFTH).await?;
+    for Found { listed, .. } in &called {
+        ledger.submit(Command::ConfirmJob { host: listed.host, source: listed.source }).await?;
+    }
     Ok(Confirmed { confirmed: job })
 }
 
