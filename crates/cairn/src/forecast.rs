@@ -2,14 +2,11 @@
 
 use std::io::{self, IsTerminal, Write};
 
+use cairn_api::forecast::{Forecast, Sacrifice};
 use cairn_core::{Result, ensure};
-use cairn_ledger::{Margin, policy::forecast::Forecast};
-use serde_json::{Value, json};
+use cairn_ledger::Margin;
 
 use crate::{output, units};
-
-/// What the default codes bear. A script may step down to this with a warning, and needs `--yes` to go below it.
-const USUAL_MARGIN: Margin = Margin { nodes: 2, domains: 1 };
 
 #[derive(clap::Args)]
 pub struct Consent {
@@ -23,11 +20,11 @@ pub struct Consent {
 
 impl Consent {
     /// Fails unless the change may go ahead. A dry run is never asked.
-    pub fn obtain(&self, forecast: &Forecast) -> Result<()> {
-        if self.dry_run || self.yes || !forecast.gives_up_redundancy() {
+    pub fn obtain(&self, sacrifice: Option<Sacrifice>) -> Result<()> {
+        let Some(sacrifice @ Sacrifice { now, after }) = sacrifice.filter(|_| !self.dry_run && !self.yes)
+        else {
             return Ok(());
-        }
-        let (now, after) = (forecast.bears, forecast.will_bear);
+        };
         let loss =
             format!("the data would survive the loss of only {}, and now of {}", losses(after), losses(now));
         let is_agreed = if io::stdin().is_terminal() && io::stderr().is_terminal() {
@@ -36,8 +33,7 @@ impl Consent {
             io::stdin().read_line(&mut answer)?;
             matches!(answer.trim().to_lowercase().as_str(), "y" | "yes")
         } else {
-            let is_usual = after.nodes >= now.nodes.min(USUAL_MARGIN.nodes)
-                && after.domains >= now.domains.min(USUAL_MARGIN.domains);
+            let is_usual = sacrifice.leaves_usual_margin();
             if is_usual {
                 output::note(&format!("warning: {loss}"));
             }
@@ -48,24 +44,13 @@ impl Consent {
     }
 }
 
-pub fn value(forecast: &Forecast) -> Value {
-    json!({
-        "written_bytes": forecast.written_bytes,
-        "percent_full": forecast.fill.map(|fill| (fill * 100.0).round() as u64),
-        "lacking_bytes": forecast.lacking_bytes,
-        "bears": forecast.bears,
-        "will_bear": forecast.will_bear,
-        "gives_up_redundancy": forecast.gives_up_redundancy(),
-    })
-}
-
 /// Whole lines.
 pub fn text(forecast: &Forecast) -> String {
-    let fill = forecast.fill.map(|fill| format!(", and leaves the cluster {:.0}% full", fill * 100.0));
+    let fill = forecast.percent_full.map(|percent| format!(", and leaves the cluster {percent}% full"));
     let mut text =
         format!("Plan: writes {}{}\n", units::bytes(forecast.written_bytes), fill.unwrap_or_default());
     text += &format!("Afterwards the data survives the loss of {}", losses(forecast.will_bear));
-    if forecast.gives_up_redundancy() {
+    if forecast.gives_up_redundancy {
         text += &format!(", which is less than the {} of now", losses(forecast.bears));
     }
     if forecast.lacking_bytes > 0 {

@@ -1,10 +1,8 @@
 //! `cairn code`
 
+use cairn_api::code;
 use cairn_core::{Code, Result};
-use cairn_ledger::{Command, policy::forecast::Forecast};
-use serde_json::json;
 
-use super::status;
 use crate::{
     context::Context,
     exit::Exit,
@@ -32,25 +30,16 @@ enum Action {
 }
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
-    let ledger = context.ledger()?;
-    let mut plan = None;
-    if let Some(Action::Set { code, consent }) = args.action {
-        context.credential()?.require(cairn_env::Access::Managers)?;
-        let status = status::fetch(&ledger).await?;
-        let forecast = plan.insert(Forecast::of_code(&status.map, &status.usage(), code)?);
-        consent.obtain(forecast)?;
-        if !consent.dry_run {
-            ledger.submit(Command::SetCode(code)).await?;
+    let shown = match args.action {
+        None | Some(Action::Show) => code::show(context).await?,
+        Some(Action::Set { code, consent }) => {
+            let plan = code::plan(context, code).await?;
+            consent.obtain(plan.sacrifice())?;
+            if consent.dry_run { plan.preview(context).await? } else { plan.carry_out(context).await? }
         }
-    }
-    let map = ledger.refresh_map().await?;
-    let (code, is_recoding) = (map.settings.code, map.is_recoding);
-    let note = if is_recoding { "; old data is following, see `cairn status`" } else { "" };
-    let mut value = json!({ "code": code.to_string(), "recoding": is_recoding });
-    if let Some(plan) = &plan {
-        value["plan"] = forecast::value(plan);
-    }
-    let plan = plan.as_ref().map(forecast::text).unwrap_or_default();
-    context.print(&value, || format!("{plan}The code is {code}{note}\n"))?;
+    };
+    let note = if shown.recoding { "; old data is following, see `cairn status`" } else { "" };
+    let plan = shown.plan.as_ref().map(forecast::text).unwrap_or_default();
+    context.print(&shown, || format!("{plan}The code is {}{note}\n", shown.code))?;
     Ok(Exit::Complete)
 }

@@ -10,7 +10,7 @@ use crate::{
     exit::Exit,
     node::{
         founding::{self, Origin, Shape},
-        settings::Placement,
+        placement::Placement,
     },
     output, units,
 };

@@ -2,16 +2,12 @@
 
 use std::{io::IsTerminal, time::Duration};
 
-use cairn_core::{Result, ensure};
-use cairn_ledger::{Command, MirrorSchedule, keeping::GetUsage, queries::GetMirroring};
-use cairn_mirror::{
-    Address, Buckets, Filled,
-    push::{self, Phase, Progress},
-};
-use serde_json::json;
+use cairn_api::mirroring::{self, Phase, Progress, Push, Pushed};
+use cairn_core::Result;
+use cairn_mirror::Address;
 
 use super::check;
-use crate::{buckets::RealBuckets, context::Context, exit::Exit, mirrors, output, units};
+use crate::{context::Context, exit::Exit, mirrors, output, units};
 
 #[derive(clap::Subcommand)]
 #[command(
@@ -65,33 +61,30 @@ pub struct Terms {
     limit_upload: Option<u64>,
 }
 
-pub async fn run(args: Args, context: &Context) -> Result<Exit> {
-    context.credential()?.admin()?;
-    if let Args::Push { terms, .. } | Args::Schedule { terms, .. } = &args {
-        ensure!(
-            terms.limit_upload != Some(0),
-            Invalid,
-            "--limit-upload must be above 0; leave it out for no limit"
-        );
+impl From<Terms> for mirroring::Terms {
+    fn from(Terms { delay, limit_upload }: Terms) -> Self {
+        Self { delay, limit_upload }
     }
+}
+
+pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     match args {
-        Args::Push { url, terms, purge, anew } => push(context, url, terms, purge, anew).await,
-        Args::Schedule { url, every, terms, .. } => schedule(context, url, every, terms).await,
+        Args::Push { url, terms, purge, anew } => {
+            push(context, Push { address: url, terms: terms.into(), purge, anew }).await
+        }
+        Args::Schedule { url, every, terms, .. } => {
+            let reply = mirroring::schedule(context, url, every, terms.into()).await?;
+            context.print(&reply, || match &reply.schedule {
+                Some(schedule) => format!("pushing {schedule}; see `cairn status`"),
+                None => "no mirror is scheduled".into(),
+            })?;
+            Ok(Exit::Complete)
+        }
         Args::Fill { url, check } => fill(context, &url, &check).await,
     }
 }
 
-async fn push(context: &Context, address: Address, terms: Terms, purge: bool, anew: bool) -> Result<Exit> {
-    let (ledger, url) = (context.ledger()?, address.to_string());
-    let scheduled = ledger.ask(GetMirroring).await?.0.schedule.filter(|schedule| schedule.url == url);
-    let options = push::Options {
-        access: if matches!(address, Address::S3 { .. }) { RealBuckets.own_access()? } else { None },
-        address,
-        delay: terms.delay.or(scheduled.as_ref().and_then(|schedule| schedule.delay)),
-        bytes_per_second: terms.limit_upload.or(scheduled.and_then(|schedule| schedule.bytes_per_second)),
-        purge,
-        anew,
-    };
+async fn push(context: &Context, request: Push) -> Result<Exit> {
     let mut shown = Phase::Waiting;
     let show = |progress: &Progress| {
         if std::mem::replace(&mut shown, progress.phase) != progress.phase && std::io::stderr().is_terminal()
@@ -102,33 +95,12 @@ async fn push(context: &Context, address: Address, terms: Terms, purge: bool, an
             });
         }
     };
-    let done = push::push(&ledger, options, show).await?;
-    let value = json!({
-        "url": url,
-        "manifest": done.manifest,
-        "snapshots": done.snapshots,
-        "snapshots_added": done.snapshots_added,
-        "snapshots_left_out": done.snapshots_left_out,
-        "bytes_sent": done.bytes_sent,
-        "bytes_stored": done.bytes_stored,
-        "objects_mended": done.objects_mended,
-        "objects_removed": done.objects_removed,
-        "refused_removal": done.refused_removal,
-        "held_back": done.held_back,
-        "nodes_left_out": done.nodes_left_out,
-        "locked_until": done.locked_until.map(units::rfc3339),
-        "refused_lock": done.refused_lock,
-    });
-    context.print(&value, || summarise(&done))?;
-    let has_not_erased = purge && (done.held_back.is_some() || done.refused_removal.is_some());
-    Ok(if done.snapshots_left_out > 0 || has_not_erased || done.refused_lock.is_some() {
-        Exit::Incomplete
-    } else {
-        Exit::Complete
-    })
+    let done = mirroring::push(context, request, show).await?;
+    context.print(&done, || summarise(&done))?;
+    Ok(Exit::complete_if(done.is_complete))
 }
 
-fn summarise(done: &Progress) -> String {
+fn summarise(done: &Pushed) -> String {
     let mut lines = vec![format!(
         "sent {} for {} new snapshots; the mirror has {} snapshots in {}",
         units::bytes(done.bytes_sent),
@@ -168,81 +140,18 @@ fn summarise(done: &Progress) -> String {
     lines.join("\n")
 }
 
-async fn schedule(
-    context: &Context,
-    address: Option<Address>,
-    every: Duration,
-    terms: Terms,
-) -> Result<Exit> {
-    ensure!(every >= Duration::from_secs(1), Invalid, "--every must be at least 1s; --off ends the schedule");
-    let (Terms { delay, limit_upload: bytes_per_second }, ledger) = (terms, context.ledger()?);
-    let earlier = ledger.ask(GetMirroring).await?.0.schedule;
-    let schedule = address.map(|address| address.to_string()).map(|url| {
-        let delay = delay.or(earlier.filter(|earlier| earlier.url == url).and_then(|earlier| earlier.delay));
-        MirrorSchedule { url, every, delay, bytes_per_second }
-    });
-    ledger.submit(Command::ScheduleMirror(schedule.clone())).await?;
-    context.print(
-        &json!({ "schedule": schedule.as_ref().map(mirrors::schedule_value) }),
-        || match &schedule {
-            Some(schedule) => format!("pushing {}; see `cairn status`", mirrors::describe_schedule(schedule)),
-            None => "no mirror is scheduled".into(),
-        },
-    )?;
-    Ok(Exit::Complete)
-}
-
 async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result<Exit> {
-    let (cluster, mirror) = (context.cluster()?, mirrors::open(context, address).await?);
-    let show = |Filled { bytes, snapshots, .. }| {
-        output::note(&format!("copied {} and {snapshots} snapshots", units::bytes(bytes)))
-    };
-    let Filled { mut bytes, mut damaged_packs, .. } = cairn_mirror::fill(&cluster, &mirror, show).await?;
-    let mut report = cairn_api::check::examine(context, &cluster, how.request()).await?;
-    // Since an earlier run a damaged snapshot may have gone to the trash, and the mirror may be another, or have had a push.
-    if report.has_damage || bytes == 0 {
-        output::note("looking in the mirror for what the cluster lacks");
-        let more = cairn_mirror::top_up(&cluster, &mirror, show).await?;
-        (bytes, damaged_packs) = (bytes + more.bytes, more.damaged_packs);
-        if more.bytes + more.snapshots > 0 {
-            report = cairn_api::check::examine(context, &cluster, how.request()).await?;
-        }
-    }
-    let missed = cairn_mirror::missed_protections(&cluster, &mirror).await?;
-    for protection in &missed {
-        output::note(&format!(
-            "warning: the mirror has {}, and this cluster doesn't",
-            output::escape(protection)
-        ));
-    }
-    let mut over_quota = cluster.ledger.ask(GetUsage).await?;
-    let forgotten: u64 = over_quota.iter().map(|host| host.forgotten).sum();
-    if forgotten > 0 {
-        output::note(&format!(
-            "note: {forgotten} snapshots that had been forgotten are in the trash, until a collection after the grace period; \
-             see `cairn undelete --list`"
-        ));
-    }
-    over_quota
-        .retain(|host| host.quota_bytes.is_some_and(|quota| host.stored_bytes >= quota + host.excused_bytes));
-    let over_quota = Vec::from_iter(over_quota.into_iter().map(|host| host.name));
-    for host in over_quota.iter().map(output::escape) {
-        output::note(&format!(
-            "warning: host {host} can't back up, since it is over its quota with what the mirror had kept; raise that \
-             with `cairn host set {host} --quota`, until collection has freed what it no longer needs"
-        ));
-    }
-    let verdict = if report.ok && !missed.is_empty() {
+    let filled = mirroring::fill(context, address, how.request().read_share).await?;
+    let report = &filled.check;
+    let verdict = if report.ok && !filled.ok {
         "Backups and restores work, but nothing is deleted yet. Below format level 4 a fill can't take over what \
          is named above. Set that by hand, or let the level rise, and run `cairn mirror fill` again before any push."
     } else if report.ok {
-        cluster.ledger.submit(Command::EndRecovery).await?;
         "Filled. Put the new nodes' addresses in the hosts' credentials, and set the policy and the mirror's schedule \
          again. If a revocation warned that this mirror wasn't told, and no push followed, revoke again."
     } else {
         "Backups, restores and pushes work, but nothing is deleted yet. Mend or forget what is damaged, and run `cairn mirror fill` again."
     };
-    let value = json!({ "ok": report.ok && missed.is_empty(), "missed": missed, "over_quota": over_quota, "forgotten": forgotten, "bytes_copied": bytes, "damaged_packs": damaged_packs, "check": report });
-    context.print(&value, || format!("{}\n{verdict}", check::text(&report)))?;
-    check::exit(&report).map(|exit| if report.ok && !missed.is_empty() { Exit::Incomplete } else { exit })
+    context.print(&filled, || format!("{}\n{verdict}", check::text(report)))?;
+    check::exit(report).map(|_| Exit::complete_if(filled.ok))
 }

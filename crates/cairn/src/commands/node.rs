@@ -1,39 +1,20 @@
 //! `cairn node`
 
-use std::{
-    io,
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{io, path::PathBuf, time::Duration};
 
-use cairn_core::{Context as _, Level, NodeId, Principal, Result, ensure, error};
-use cairn_env::{Env, OsRuntime};
-use cairn_ledger::{
-    Command, LedgerClient, NodeSpec, NodeState, Outcome, messages::WhoLeads, policy::forecast::Forecast,
-};
-use cairn_net::TcpNetwork;
-use cairn_node::invitations::{Invite, LONGEST_VALIDITY, Redeem};
+use cairn_api::nodes;
+use cairn_core::{Result, ensure};
+use cairn_node::invitations::LONGEST_VALIDITY;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
-use serde_json::json;
-use tokio::time::{Instant, sleep_until, timeout};
 
-use super::status::{self, NodeRow};
+use super::status::node_table;
 use crate::{
     context::Context,
-    credential::random_secret,
     exit::Exit,
     forecast::{self, Consent},
-    node::{
-        process,
-        settings::{self, NodeSettings, Placement, SETTINGS_FILE},
-        token::Token,
-    },
-    output, settings_file, units,
+    node::{placement::Placement, process},
+    output, units,
 };
-
-/// Together, twice as long as the leader may take to mark a node down.
-const DOWN_CHECKS: u32 = 20;
-const DOWN_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 #[command(subcommand_negates_reqs = true)]
@@ -101,132 +82,46 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             process::run(&args.dir.expect("clap requires it")).await?;
         }
         Some(Action::Invite { name, placement, valid_for }) => {
-            invite(context, placement.of(name), valid_for).await?
+            let invited = nodes::invite(context, placement.of(name), valid_for).await?;
+            context.print(&invited, || invited.token.clone())?
         }
-        Some(Action::Join { token, dir }) => join(context, token, &dir).await?,
+        Some(Action::Join { token, dir }) => {
+            let token = if token == "-" { io::read_to_string(io::stdin())? } else { token };
+            let joined = nodes::join(&token, &dir).await?;
+            context.print(&joined, || {
+                format!("made node {}; start it with `cairn node --dir {}`", joined.name, output::path(&dir))
+            })?
+        }
         Some(Action::List) => {
-            let status = status::fetch(&context.ledger()?).await?;
-            let nodes = NodeRow::all(&status);
-            context.print(&nodes, || NodeRow::table(&nodes))?;
+            let nodes = nodes::list(context).await?;
+            context.print(&nodes, || node_table(&nodes))?
         }
-        Some(Action::Drain { name, cancel: true, .. }) => cancel_drain(context, &name).await?,
+        Some(Action::Drain { name, cancel: true, .. }) => {
+            let reply = nodes::cancel_drain(context, &name).await?;
+            context.print(&reply, || match reply.cancelled {
+                true => format!("{name} stays, and takes its share of the data again"),
+                false => format!("{name} isn't being drained"),
+            })?
+        }
         Some(Action::Drain { name, consent, .. }) => drain(context, &name, &consent).await?,
     }
     Ok(Exit::Complete)
 }
 
-async fn invite(context: &Context, spec: NodeSpec, valid_for: Duration) -> Result<()> {
-    let authority = context.credential()?.admin()?.authority;
-    let ledger = context.ledger()?;
-    let status = status::fetch(&ledger).await?;
-    // Two live processes under one id would each answer for the other's shards and votes.
-    for node in status.map.members() {
-        let NodeSpec { name, address, .. } = &node.spec;
-        ensure!(
-            *name != spec.name,
-            Invalid,
-            "there is a node called {name} already; give the new one another name"
-        );
-        ensure!(!node.up || *address != spec.address, Invalid, "node {name} is running at {address} already");
-    }
-    // Someone else may have used the earlier token. A new id voids the certificate that they got.
-    if let Some(invited) = status.map.named(&spec.name) {
-        ledger.submit(Command::Drain(invited.id)).await?;
-    }
-    let Outcome::Node(id) = ledger.submit(Command::InviteNode(spec.clone())).await? else {
-        return Err(error!(Corrupt, "the ledger gave no node id"));
-    };
-    let settings =
-        NodeSettings::new(spec, settings_file::seeds(&status.map), authority.issue(Principal::Node(id)));
-    let leader =
-        status.map.node(status.leader).ok_or_else(|| error!(Corrupt, "the leader is not on the map"))?;
-    let token = Token {
-        holder: leader.endpoint(),
-        authority: settings.identity.authority.clone(),
-        secret: random_secret(),
-    };
-    ledger
-        .env()
-        .call(&token.holder, &Invite { secret: token.secret, valid_for, settings: settings.render() })
-        .await?;
-    context.print(&json!({ "token": token.to_string() }), || token.to_string())
-}
-
-async fn join(context: &Context, token: String, dir: &Path) -> Result<()> {
-    let token: Token = if token == "-" { io::read_to_string(io::stdin())? } else { token }.parse()?;
-    settings::claim_folder(dir)?;
-    let env = Env::new(OsRuntime::current(), TcpNetwork::stranger(&token.authority)?);
-    let redeem = Redeem { secret: token.secret, nonce: env.random() };
-    let text = env.call(&token.holder, &redeem).await.context(|| "can't join")?;
-    settings_file::write_private(&dir.join(SETTINGS_FILE), &text)?;
-    let name = NodeSettings::load(dir)?.name;
-    context.print(&json!({ "name": name, "dir": dir.to_string_lossy() }), || {
-        format!("made node {name}; start it with `cairn node --dir {}`", output::path(dir))
-    })
-}
-
-/// A machine that has only just died is up in the ledger, so this calls it, and gives the leader time to agree.
-async fn is_down(ledger: &LedgerClient, id: NodeId) -> Result<bool> {
-    for _ in 0..DOWN_CHECKS {
-        let map = ledger.refresh_map().await?;
-        let Some(node) = map.node(id).filter(|node| node.up) else { return Ok(true) };
-        let began = Instant::now();
-        if let Ok(Ok(_)) = timeout(DOWN_CHECK_INTERVAL, ledger.env().call(&node.endpoint(), &WhoLeads)).await
-        {
-            break;
-        }
-        sleep_until(began + DOWN_CHECK_INTERVAL).await;
-    }
-    Ok(false)
-}
-
-async fn named(context: &Context, name: &str) -> Result<(LedgerClient, NodeId)> {
-    context.credential()?.require(cairn_env::Access::Managers)?;
-    let ledger = context.ledger()?;
-    let node = ledger.map().await?.named(name).map(|node| node.id);
-    let node = node.ok_or_else(|| error!(NoSuchNode, "no node is called {name:?}; see `cairn node list`"))?;
-    Ok((ledger, node))
-}
-
 async fn drain(context: &Context, name: &str, consent: &Consent) -> Result<()> {
-    let (ledger, node) = named(context, name).await?;
-    let is_down = is_down(&ledger, node).await?;
-    let status = status::fetch(&ledger).await?;
-    let plan = Forecast::of_drain(&status.map, &status.usage(), node)?;
-    // What a dead node added to the redundancy has gone with it, and its drain can only bring some back.
-    if !is_down {
-        consent.obtain(&plan)?;
-    }
-    let (plan, text) = (forecast::value(&plan), forecast::text(&plan));
-    if consent.dry_run {
-        let fate = if is_down { "is down, and would be taken to be gone" } else { "can be drained" };
-        let value = json!({ "draining": null, "gone": is_down, "plan": plan });
-        return context.print(&value, || format!("{text}{name} {fate}; nothing has changed"));
-    }
-    let gives_up = is_down && ledger.map().await?.level >= Level::SECOND;
-    ledger
-        .change([Command::Drain(node)].into_iter().chain(gives_up.then_some(Command::GiveUp(node))).collect())
-        .await?;
-    let is_gone = ledger.map().await?.is_gone(node);
-    context.print(&json!({ "draining": name, "gone": is_gone, "plan": plan }), || match is_gone {
-        true => format!(
-            "{text}{name} is down, so it is taken to be gone, and its shards are rebuilt from the other nodes; keep \
-             its disks until `cairn status` says healthy"
+    let plan = nodes::plan_drain(context, name).await?;
+    consent.obtain(plan.sacrifice())?;
+    let reply = if consent.dry_run { plan.preview() } else { plan.carry_out(context).await? };
+    let fate = match (consent.dry_run, reply.gone) {
+        (true, true) => format!("{name} is down, and would be taken to be gone; nothing has changed"),
+        (true, false) => format!("{name} can be drained; nothing has changed"),
+        (false, true) => format!(
+            "{name} is down, so it is taken to be gone, and its shards are rebuilt from the other nodes; keep its disks until \
+             `cairn status` says healthy"
         ),
-        false => {
-            format!("{text}draining {name}; it can be switched off once `cairn node list` no longer shows it")
+        (false, false) => {
+            format!("draining {name}; it can be switched off once `cairn node list` no longer shows it")
         }
-    })
-}
-
-async fn cancel_drain(context: &Context, name: &str) -> Result<()> {
-    let (ledger, node) = named(context, name).await?;
-    let is_leaving = ledger.map().await?.node(node).is_some_and(|node| node.state != NodeState::Active);
-    if is_leaving {
-        ledger.submit(Command::CancelDrain(node)).await?;
-    }
-    context.print(&json!({ "staying": name, "cancelled": is_leaving }), || match is_leaving {
-        true => format!("{name} stays, and takes its share of the data again"),
-        false => format!("{name} isn't being drained"),
-    })
+    };
+    context.print(&reply, || forecast::text(&reply.plan) + &fate)
 }

@@ -13,27 +13,10 @@ use cairn_env::{Env, OsDisk, Task};
 use cairn_node::{Config, DiskFolder, STORE_FOLDER};
 use tokio::sync::watch;
 
-use super::settings::{NodeSettings, SETTINGS_FILE};
+use super::settings::{NodeSettings, SETTINGS_FILE, check_disks};
 use crate::{output, settings_file};
 
-/// Far more than a machine holds. Each lookup of a shard asks every disk, and each report names them all.
-const MAX_DISKS: usize = 256;
 const REREAD_EVERY: Duration = Duration::from_millis(500);
-
-/// It looks at no disk, since one that is dead or hung mustn't keep the node from starting.
-pub fn check(disks: &[PathBuf]) -> Result<()> {
-    ensure!(disks.len() <= MAX_DISKS, Invalid, "a node can have {MAX_DISKS} disks at most");
-    let mut seen = BTreeSet::new();
-    for disk in disks {
-        ensure!(
-            disk.to_str().is_some_and(|path| !path.is_empty()),
-            Invalid,
-            "a path is empty, or isn't UTF-8"
-        );
-        ensure!(seen.insert(disk), Invalid, "{} is named twice", output::path(disk));
-    }
-    Ok(())
-}
 
 /// The folders' full paths, if they all exist.
 pub fn existing(disks: &[PathBuf]) -> Result<Vec<PathBuf>> {
@@ -41,7 +24,7 @@ pub fn existing(disks: &[PathBuf]) -> Result<Vec<PathBuf>> {
         fs::read_dir(disk).and_then(|_| std::path::absolute(disk)).context(|| output::path(disk))
     };
     let disks = disks.iter().map(full_path).collect::<Result<Vec<_>>>()?;
-    check(&disks).map(|()| disks)
+    check_disks(&disks).map(|()| disks)
 }
 
 /// Changes the disks of the node in `dir`.

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use cairn_api::{jobs::OLD_AFTER, status::Attention};
 use cairn_core::Timestamp;
 use cairn_format::series::short_id;
 use cairn_ledger::{
@@ -15,8 +16,6 @@ use prometheus_client::{
     metrics::{MetricType, gauge::ConstGauge},
     registry::Registry,
 };
-
-use crate::fleet::{Attention, OLD_AFTER};
 
 /// Hosts decide how many jobs they have. So each gets an equal share of these, and at least one.
 const JOBS_SHOWN: usize = 20_000;

@@ -35,7 +35,7 @@ use tokio::{
 };
 
 use super::labelled::{describe_disks, describe_fleet};
-use crate::{mirrors::Standing, settings_file::Address};
+use crate::settings_file::Address;
 
 /// Scrapers are few, so more connections than this wait.
 const MAX_SCRAPES: usize = 16;
@@ -266,18 +266,18 @@ impl Metrics {
         if let Some(time) = summary.last_collected {
             gauge("last_collection_timestamp_seconds", "When a collection last ended", time.0 / 1000);
         }
-        let mirror = {
+        let (mirroring, lag) = {
             let ledger = self.node.replica().read();
-            Standing { mirroring: ledger.mirroring().clone(), lag: ledger.mirror_lag(), now }
+            (ledger.mirroring().clone(), ledger.mirror_lag())
         };
         gauge(
             "mirror_lag_seconds",
             "The age of the first snapshot that the mirror lacks",
-            mirror.lag_seconds(),
+            cairn_api::status::lag_seconds(&lag, now),
         );
-        gauge("mirror_snapshots_behind", "Snapshots that the mirror lacks", mirror.lag.snapshots);
-        gauge("mirror_failing", "Whether the last push failed", mirror.mirroring.failure.is_some().into());
-        let interval = mirror.mirroring.schedule.map_or(0, |schedule| schedule.every.as_secs());
+        gauge("mirror_snapshots_behind", "Snapshots that the mirror lacks", lag.snapshots);
+        gauge("mirror_failing", "Whether the last push failed", mirroring.failure.is_some().into());
+        let interval = mirroring.schedule.map_or(0, |schedule| schedule.every.as_secs());
         gauge("mirror_interval_seconds", "How often the cluster is to push, if at all", interval);
         gauge("hosts", "Hosts that are enrolled and not revoked", summary.hosts);
     }

@@ -6,6 +6,7 @@ mod labelled;
 pub mod local;
 mod metrics;
 mod milestone;
+pub mod placement;
 pub mod process;
-pub mod settings;
-pub mod token;
+
+pub use cairn_api::nodes::settings;

@@ -35,7 +35,7 @@ pub enum Topic {
     EmptyPath,
     /// Another series saved the same paths.
     OtherSeries,
-    /// A mirror has only a forgotten snapshot that fits.
+    /// A snapshot that a mirror gave had been forgotten.
     ForgottenSnapshot,
     /// The snapshot's backup left out files, or they changed while it read them.
     IncompleteSnapshot,
@@ -57,6 +57,12 @@ pub enum Topic {
     ManifestLacksCopy,
     /// The credential can't read jobs' names.
     NamesEncrypted,
+    /// How far a fill has come.
+    FillProgress,
+    /// A mirror has a hold, a lock or a revocation that the filled cluster hasn't taken over.
+    ProtectionMissed,
+    /// A host can't back up, as it is over its quota.
+    OverQuota,
 }
 
 impl fmt::Display for Notice {

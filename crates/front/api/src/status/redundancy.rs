@@ -1,79 +1,118 @@
-//! The part of `cairn status` that says what the cluster can lose, and what keeps it from bearing more.
+//! What the cluster can lose, and what keeps it from bearing more.
 
+use cairn_core::{Timestamp, escape};
 use cairn_ledger::{
     Margin, NodeState, PackCondition, messages::Status, policy::domains::Domains, queries::Awaited,
 };
-use serde_json::{Value, json};
+use cairn_units as units;
+use serde::Serialize;
 
-use crate::{output, units};
+use super::{Concern, Finding};
+use crate::json::as_text;
 
-/// The text names this many writers. `--json` names them all.
+/// The findings name this many writers. `waiting_for` names them all.
 const WRITERS_SHOWN: usize = 10;
 
-pub struct Redundancy<'a> {
+#[derive(Serialize)]
+pub struct Resilience {
+    /// What can be lost now without losing data. `None` if some data may be unreadable already.
+    pub bears: Option<Losses>,
+    /// The condition of the packs that are worst off.
+    pub data: PackCondition,
+    /// What can be lost now without stopping backups and restores.
+    pub ledger_bears: Option<Margin>,
+    pub layout_bears_domain: bool,
+    /// Nodes that were drained while down, and whose return could bring back lost packs.
+    pub gone_nodes: Vec<String>,
+    pub waiting_for: Vec<Wait>,
+}
+
+#[derive(Serialize)]
+pub struct Losses {
+    pub disks: usize,
+    pub nodes: usize,
+    pub domains: usize,
+}
+
+/// A host's backup, a node or a job of the cluster that holds up other work.
+#[derive(Serialize)]
+pub struct Wait {
+    pub host: Option<String>,
+    pub node: Option<String>,
+    /// What the node has yet to do.
+    pub to: Option<String>,
+    #[serde(serialize_with = "as_text")]
+    pub began: Timestamp,
+    pub holds_up: Vec<&'static str>,
+}
+
+pub(super) struct Redundancy<'a> {
     pub status: &'a Status,
     /// Empty for a host, which mustn't learn the names of others.
     pub awaited: Vec<Awaited>,
 }
 
 impl Redundancy<'_> {
-    /// Adds its fields to the status.
-    pub fn extend_json(&self, value: &mut Value) {
+    pub fn resilience(&self) -> Resilience {
         let (status, domains) = (self.status, Domains::of(&self.status.map));
         // A node has one shard of an object at most, so one of its disks costs no more than all of it.
-        let losses =
-            |Margin { nodes, domains }| json!({ "disks": nodes, "nodes": nodes, "domains": domains });
-        let writer = |writer: &Awaited| {
+        let losses = |Margin { nodes, domains }| Losses { disks: nodes, nodes, domains };
+        let wait = |writer: &Awaited| {
             let (node, to) = writer.node.clone().unzip();
-            let (began, holds_up) = (units::rfc3339(writer.began), holds_up(writer));
-            json!({ "host": writer.host, "node": node, "to": to, "began": began, "holds_up": holds_up })
+            Wait { host: writer.host.clone(), node, to, began: writer.began, holds_up: holds_up(writer) }
         };
-        value["bears"] = json!(status.margin().filter(|_| !self.has_lost_data()).map(losses));
-        value["data"] = json!(status.condition_of_data());
-        value["ledger_bears"] = json!(status.ledger_margin());
-        value["layout_bears_domain"] =
-            json!(domains.can_bear_a_loss() && domains.can_seat(status.voters.len()));
-        value["gone_nodes"] = json!(self.gone());
-        value["waiting_for"] = self.awaited.iter().map(writer).collect();
+        Resilience {
+            bears: status.margin().filter(|_| !self.has_lost_data()).map(losses),
+            data: status.condition_of_data(),
+            ledger_bears: status.ledger_margin(),
+            layout_bears_domain: domains.can_bear_a_loss() && domains.can_seat(status.voters.len()),
+            gone_nodes: self.gone().into_iter().map(Into::into).collect(),
+            waiting_for: self.awaited.iter().map(wait).collect(),
+        }
     }
 
-    /// Labels and their texts.
-    pub fn lines(&self) -> Vec<(&'static str, String)> {
+    pub fn findings(&self) -> Vec<Finding> {
         let (status, map) = (self.status, &self.status.map);
-        let mut lines = vec![("Redundancy", self.data_margin())];
+        let has_margin = status.margin().is_some_and(|margin| margin.nodes > 0);
+        let mut lines =
+            vec![(if has_margin { Concern::Redundancy } else { Concern::NoRedundancy }, self.data_margin())];
         if let Some(margin) = status.ledger_margin().filter(|&margin| self.is_below_data(margin)) {
             let (nodes, domains) = (count(margin.nodes, "node"), count(margin.domains, "domain"));
             lines.push((
-                "",
+                Concern::LedgerMargin,
                 format!("backups and restores go on through the loss of only {nodes} or {domains}"),
             ));
         }
-        lines.extend(self.domains().map(|text| ("Domains", text)));
+        lines.extend(self.domains().map(|text| (Concern::Domains, text)));
         let silent = map.members().filter(|node| node.state == NodeState::Draining && !node.up);
         lines.extend(silent.map(|node| {
-            let name = output::escape(&node.spec.name);
+            let name = escape(&node.spec.name);
             (
-                "Draining",
+                Concern::DrainingWhileDown,
                 format!("{name} is down; if it is gone for good, run `cairn node drain {name}` again"),
             )
         }));
         if !self.gone().is_empty() {
-            let names = output::escape(self.gone().join(", "));
-            lines.push(("Gone", format!("{names}; starting one again may bring back lost packs")));
+            let names = escape(self.gone().join(", "));
+            lines
+                .push((Concern::GoneNodes, format!("{names}; starting one again may bring back lost packs")));
         }
         for writer in self.awaited.iter().take(WRITERS_SHOWN) {
             let whose = match (&writer.host, &writer.node) {
-                (_, Some((node, to))) => output::escape(format!("node {node} to {to}")).to_string(),
-                (Some(host), None) => format!("the backup of {}", output::escape(host)),
+                (_, Some((node, to))) => escape(format!("node {node} to {to}")).to_string(),
+                (Some(host), None) => format!("the backup of {}", escape(host)),
                 (None, None) => "a job of the cluster".into(),
             };
             let (began, what) = (units::local_time(writer.began), holds_up(writer).join(", "));
-            lines.push(("Waiting for", format!("{whose}, begun {began}: {what}")));
+            lines.push((Concern::Waiting, format!("{whose}, begun {began}: {what}")));
         }
         if self.awaited.len() > WRITERS_SHOWN {
-            lines.push(("", format!("and {} more; see `--json`", self.awaited.len() - WRITERS_SHOWN)));
+            lines.push((
+                Concern::MoreWaiting,
+                format!("and {} more; see `--json`", self.awaited.len() - WRITERS_SHOWN),
+            ));
         }
-        lines
+        lines.into_iter().map(|(concern, message)| Finding::new(concern, message)).collect()
     }
 
     fn data_margin(&self) -> String {

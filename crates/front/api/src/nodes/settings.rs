@@ -1,6 +1,7 @@
 //! A node's folder: `node.toml` with its identity and settings, and `data/` with all its state.
 
 use std::{
+    collections::BTreeSet,
     fs,
     ops::RangeInclusive,
     os::unix::fs::DirBuilderExt,
@@ -9,18 +10,16 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Context, NodeId, Principal, Result, check_domain, check_name, ensure, error};
+use cairn_core::{Context, NodeId, Principal, Result, check_domain, check_name, ensure, error, escape_path};
+use cairn_credentials::settings_file::{self, Address, Version};
 use cairn_env::OsDisk;
 use cairn_ledger::NodeSpec;
 use cairn_net::Identity;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    output,
-    settings_file::{self, Address, Version},
-};
-
 pub const SETTINGS_FILE: &str = "node.toml";
+/// Far more than a machine holds. Each lookup of a shard asks every disk, and each report names them all.
+const MAX_DISKS: usize = 256;
 const SCRUB_PERIODS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(365 * 24 * 3600);
 const NOTICE: &str = "Cairn node. This file holds the node's TLS key, but no key to any backup.";
 
@@ -50,23 +49,6 @@ pub struct NodeSettings {
     pub identity: Identity,
 }
 
-/// The options that place a new node.
-#[derive(clap::Args)]
-pub struct Placement {
-    /// Where hosts and other nodes reach the node
-    #[arg(long, value_name = "HOST:PORT")]
-    pub address: Address,
-    /// Nodes that may fail together, such as those of a rack, share a domain [default: the node's name]
-    #[arg(long, value_parser = crate::units::parse_domain)]
-    pub domain: Option<String>,
-}
-
-impl Placement {
-    pub fn of(self, name: String) -> NodeSpec {
-        NodeSpec { address: self.address.0, domain: self.domain.unwrap_or_else(|| name.clone()), name }
-    }
-}
-
 impl NodeSettings {
     pub fn new(spec: NodeSpec, nodes: Vec<Address>, identity: Identity) -> Self {
         let NodeSpec { name, address, domain } = spec;
@@ -92,11 +74,11 @@ impl NodeSettings {
         let settings: Self = settings_file::read(&path)?;
         let check = || {
             settings_file::check_seeds(&settings.nodes)?;
-            super::disks::check(&settings.disks).context(|| "`disks`")?;
+            check_disks(&settings.disks).context(|| "`disks`")?;
             settings.scrub_period()?;
             check_name(&settings.name).and(check_domain(&settings.domain)).and(settings.id())
         };
-        check().context(|| output::path(&path))?;
+        check().context(|| escape_path(&path))?;
         Ok(settings)
     }
 
@@ -120,8 +102,23 @@ impl NodeSettings {
     }
 }
 
+/// It looks at no disk, since one that is dead or hung mustn't keep the node from starting.
+pub fn check_disks(disks: &[PathBuf]) -> Result<()> {
+    ensure!(disks.len() <= MAX_DISKS, Invalid, "a node can have {MAX_DISKS} disks at most");
+    let mut seen = BTreeSet::new();
+    for disk in disks {
+        ensure!(
+            disk.to_str().is_some_and(|path| !path.is_empty()),
+            Invalid,
+            "a path is empty, or isn't UTF-8"
+        );
+        ensure!(seen.insert(disk), Invalid, "{} is named twice", escape_path(disk));
+    }
+    Ok(())
+}
+
 fn parse_scrub_period(text: &str) -> Result<Duration> {
-    let period = crate::units::parse_duration(text).map_err(|why| error!(Invalid, "`scrub_every`: {why}"))?;
+    let period = cairn_units::parse_duration(text).map_err(|why| error!(Invalid, "`scrub_every`: {why}"))?;
     ensure!(
         SCRUB_PERIODS.contains(&period),
         Invalid,
@@ -132,7 +129,7 @@ fn parse_scrub_period(text: &str) -> Result<Duration> {
 
 /// Makes the folder for a new node, and refuses one that holds a node or its data.
 pub fn claim_folder(dir: &Path) -> Result<()> {
-    let name = output::path(dir);
+    let name = escape_path(dir);
     let has_data = fs::read_dir(dir.join("data")).is_ok_and(|mut entries| {
         entries.any(|entry| entry.is_ok_and(|entry| entry.file_name() != "lost+found"))
     });
@@ -159,7 +156,7 @@ pub fn claim_folder(dir: &Path) -> Result<()> {
 pub fn data_disk(dir: &Path) -> Result<Arc<OsDisk>> {
     let data = dir.join("data");
     let open = || OsDisk::at(&data).and_then(|disk| fs::File::open(dir)?.sync_all().map(|()| disk));
-    open().context(|| format!("can't open {}", output::path(&data)))
+    open().context(|| format!("can't open {}", escape_path(&data)))
 }
 
 #[test]
@@ -168,6 +165,6 @@ fn the_scrubs_period_is_read_as_durations_on_the_command_line_are() {
         assert!(parse_scrub_period(text).is_err(), "{text}");
     }
     for text in ["1s", "10min", "14d", "1month"] {
-        assert_eq!(parse_scrub_period(text).ok(), crate::units::parse_duration(text).ok(), "{text}");
+        assert_eq!(parse_scrub_period(text).ok(), cairn_units::parse_duration(text).ok(), "{text}");
     }
 }

@@ -1,0 +1,198 @@
+//! Keeping a second copy in S3 or a folder, and filling a new cluster from one. All of this is for the admin.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cairn_buckets::RealBuckets;
+use cairn_core::{Result, Timestamp, ensure, escape};
+use cairn_ledger::{Command, MirrorSchedule, keeping::GetUsage, queries::GetMirroring};
+pub use cairn_mirror::push::{Phase, Progress};
+use cairn_mirror::{Address, Buckets, push};
+use serde::Serialize;
+
+use crate::{
+    Call, Topic, check,
+    json::as_text,
+    mirrors::{self, Schedule},
+};
+
+#[derive(Clone, Copy, Default)]
+pub struct Terms {
+    /// How long the mirror keeps a snapshot that the cluster has forgotten. `None` is as before, or 14 days.
+    pub delay: Option<Duration>,
+    /// The most bytes a second that all nodes together send.
+    pub limit_upload: Option<u64>,
+}
+
+#[derive(Clone)]
+pub struct Push {
+    pub address: Address,
+    pub terms: Terms,
+    /// Replaces every pack that holds a chunk which only forgotten snapshots need.
+    pub purge: bool,
+    /// Goes on even if the mirror is gone, has lost pushes, or has snapshots that this cluster never had.
+    pub anew: bool,
+}
+
+/// [`Progress`] says what each field means.
+#[derive(Serialize)]
+pub struct Pushed {
+    pub url: String,
+    pub manifest: u32,
+    pub snapshots: u64,
+    pub snapshots_added: u64,
+    pub snapshots_left_out: u64,
+    pub bytes_sent: u64,
+    pub bytes_stored: u64,
+    pub objects_mended: u64,
+    pub objects_removed: u64,
+    pub refused_removal: Option<String>,
+    pub held_back: Option<String>,
+    pub nodes_left_out: Vec<String>,
+    #[serde(serialize_with = "as_text")]
+    pub locked_until: Option<Timestamp>,
+    pub refused_lock: Option<String>,
+    /// False if snapshots were left out, a purge couldn't erase all, or the bucket's lock couldn't be renewed.
+    #[serde(skip)]
+    pub is_complete: bool,
+}
+
+#[derive(Serialize)]
+pub struct Scheduled {
+    pub schedule: Option<Schedule>,
+}
+
+#[derive(Serialize)]
+pub struct Filled {
+    /// The fill has ended. Otherwise nothing is deleted until it has been run again.
+    pub ok: bool,
+    /// The mirror's protections that the cluster lacks, in words.
+    pub missed: BTreeSet<String>,
+    pub over_quota: Vec<String>,
+    /// Snapshots that had been forgotten, and are in the trash.
+    pub forgotten: u64,
+    pub bytes_copied: u64,
+    pub damaged_packs: u64,
+    pub check: check::Report,
+}
+
+impl Terms {
+    fn check(self) -> Result<()> {
+        ensure!(
+            self.limit_upload != Some(0),
+            Invalid,
+            "--limit-upload must be above 0; leave it out for no limit"
+        );
+        Ok(())
+    }
+}
+
+/// Brings a mirror up to date, and waits for that. For S3 it lends the nodes the keys in this process's environment.
+pub async fn push(
+    call: &Call,
+    Push { address, terms, purge, anew }: Push,
+    show: impl FnMut(&Progress),
+) -> Result<Pushed> {
+    call.credential()?.admin()?;
+    terms.check()?;
+    let (ledger, url) = (call.ledger()?, address.to_string());
+    let scheduled = ledger.ask(GetMirroring).await?.0.schedule.filter(|schedule| schedule.url == url);
+    let options = push::Options {
+        access: if matches!(address, Address::S3 { .. }) { RealBuckets.own_access()? } else { None },
+        address,
+        delay: terms.delay.or(scheduled.as_ref().and_then(|schedule| schedule.delay)),
+        bytes_per_second: terms.limit_upload.or(scheduled.and_then(|schedule| schedule.bytes_per_second)),
+        purge,
+        anew,
+    };
+    let done = push::push(&ledger, options, show).await?;
+    let has_not_erased = purge && (done.held_back.is_some() || done.refused_removal.is_some());
+    Ok(Pushed {
+        is_complete: done.snapshots_left_out == 0 && !has_not_erased && done.refused_lock.is_none(),
+        url,
+        manifest: done.manifest,
+        snapshots: done.snapshots,
+        snapshots_added: done.snapshots_added,
+        snapshots_left_out: done.snapshots_left_out,
+        bytes_sent: done.bytes_sent,
+        bytes_stored: done.bytes_stored,
+        objects_mended: done.objects_mended,
+        objects_removed: done.objects_removed,
+        refused_removal: done.refused_removal,
+        held_back: done.held_back,
+        nodes_left_out: done.nodes_left_out,
+        locked_until: done.locked_until,
+        refused_lock: done.refused_lock,
+    })
+}
+
+/// Has the cluster push by itself. Without an address it stops doing so.
+pub async fn schedule(
+    call: &Call,
+    address: Option<Address>,
+    every: Duration,
+    terms: Terms,
+) -> Result<Scheduled> {
+    call.credential()?.admin()?;
+    terms.check()?;
+    ensure!(every >= Duration::from_secs(1), Invalid, "--every must be at least 1s; --off ends the schedule");
+    let (Terms { delay, limit_upload: bytes_per_second }, ledger) = (terms, call.ledger()?);
+    let earlier = ledger.ask(GetMirroring).await?.0.schedule;
+    let schedule = address.map(|address| address.to_string()).map(|url| {
+        let delay = delay.or(earlier.filter(|earlier| earlier.url == url).and_then(|earlier| earlier.delay));
+        MirrorSchedule { url, every, delay, bytes_per_second }
+    });
+    ledger.submit(Command::ScheduleMirror(schedule.clone())).await?;
+    Ok(Scheduled { schedule: schedule.map(Into::into) })
+}
+
+/// Copies a mirror into a cluster that was made for that, and then checks all of it. `read_share` is as for a check.
+pub async fn fill(call: &Call, address: &Address, read_share: f64) -> Result<Filled> {
+    call.credential()?.admin()?;
+    let how = check::Request { read_share, ..Default::default() };
+    let (cluster, mirror) = (call.cluster()?, mirrors::open(call, address).await?);
+    let show = |cairn_mirror::Filled { bytes, snapshots, .. }| {
+        call.inform(
+            Topic::FillProgress,
+            format!("copied {} and {snapshots} snapshots", cairn_units::bytes(bytes)),
+        )
+    };
+    let cairn_mirror::Filled { mut bytes, mut damaged_packs, .. } =
+        cairn_mirror::fill(&cluster, &mirror, show).await?;
+    let mut report = check::examine(call, &cluster, how).await?;
+    // Since an earlier run a damaged snapshot may have gone to the trash, and the mirror may be another, or have had a push.
+    if report.has_damage || bytes == 0 {
+        call.inform(Topic::FillProgress, "looking in the mirror for what the cluster lacks");
+        let more = cairn_mirror::top_up(&cluster, &mirror, show).await?;
+        (bytes, damaged_packs) = (bytes + more.bytes, more.damaged_packs);
+        if more.bytes + more.snapshots > 0 {
+            report = check::examine(call, &cluster, how).await?;
+        }
+    }
+    let missed = cairn_mirror::missed_protections(&cluster, &mirror).await?;
+    for protection in &missed {
+        call.warn(
+            Topic::ProtectionMissed,
+            format!("the mirror has {}, and this cluster doesn't", escape(protection)),
+        );
+    }
+    let mut over_quota = cluster.ledger.ask(GetUsage).await?;
+    let forgotten: u64 = over_quota.iter().map(|host| host.forgotten).sum();
+    if forgotten > 0 {
+        call.note(Topic::ForgottenSnapshot, format!("{forgotten} snapshots that had been forgotten are in the trash, until a collection after the grace period; \
+             see `cairn undelete --list`"
+        ));
+    }
+    over_quota
+        .retain(|host| host.quota_bytes.is_some_and(|quota| host.stored_bytes >= quota + host.excused_bytes));
+    let over_quota = Vec::from_iter(over_quota.into_iter().map(|host| host.name));
+    for host in over_quota.iter().map(escape) {
+        call.warn(Topic::OverQuota, format!("host {host} can't back up, since it is over its quota with what the mirror had kept; raise that \
+             with `cairn host set {host} --quota`, until collection has freed what it no longer needs"
+        ));
+    }
+    let ok = report.ok && missed.is_empty();
+    if ok {
+        cluster.ledger.submit(Command::EndRecovery).await?;
+    }
+    Ok(Filled { ok, missed, over_quota, forgotten, bytes_copied: bytes, damaged_packs, check: report })
+}

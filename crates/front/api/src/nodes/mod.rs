@@ -1,0 +1,90 @@
+//! Listing, adding and removing nodes.
+
+mod drain;
+pub mod settings;
+mod token;
+
+use std::{path::Path, time::Duration};
+
+use cairn_core::{Context, Principal, Result, check_domain, check_name, ensure, error};
+use cairn_credentials::{credential::random_secret, settings_file};
+use cairn_env::{Env, OsRuntime};
+use cairn_ledger::{Command, NodeSpec, Outcome};
+use cairn_net::TcpNetwork;
+use cairn_node::invitations::{Invite, Redeem};
+use serde::Serialize;
+
+pub use self::drain::{DrainCancelled, DrainPlan, Draining, cancel_drain, plan_drain};
+use self::{
+    settings::{NodeSettings, SETTINGS_FILE},
+    token::Token,
+};
+use crate::{
+    Call,
+    status::{self, NodeRow},
+};
+
+#[derive(Serialize)]
+pub struct Invited {
+    /// Whoever has it can join as that node, once.
+    pub token: String,
+}
+
+#[derive(Serialize)]
+pub struct Joined {
+    pub name: String,
+    pub dir: String,
+}
+
+pub async fn list(call: &Call) -> Result<Vec<NodeRow>> {
+    Ok(NodeRow::all(&status::fetch(&call.ledger()?).await?))
+}
+
+pub async fn invite(call: &Call, spec: NodeSpec, valid_for: Duration) -> Result<Invited> {
+    check_name(&spec.name).and(check_domain(&spec.domain))?;
+    let authority = call.credential()?.admin()?.authority;
+    let ledger = call.ledger()?;
+    let status = status::fetch(&ledger).await?;
+    // Two live processes under one id would each answer for the other's shards and votes.
+    for node in status.map.members() {
+        let NodeSpec { name, address, .. } = &node.spec;
+        ensure!(
+            *name != spec.name,
+            Invalid,
+            "there is a node called {name} already; give the new one another name"
+        );
+        ensure!(!node.up || *address != spec.address, Invalid, "node {name} is running at {address} already");
+    }
+    // Someone else may have used the earlier token. A new id voids the certificate that they got.
+    if let Some(invited) = status.map.named(&spec.name) {
+        ledger.submit(Command::Drain(invited.id)).await?;
+    }
+    let Outcome::Node(id) = ledger.submit(Command::InviteNode(spec.clone())).await? else {
+        return Err(error!(Corrupt, "the ledger gave no node id"));
+    };
+    let settings =
+        NodeSettings::new(spec, settings_file::seeds(&status.map), authority.issue(Principal::Node(id)));
+    let leader =
+        status.map.node(status.leader).ok_or_else(|| error!(Corrupt, "the leader is not on the map"))?;
+    let token = Token {
+        holder: leader.endpoint(),
+        authority: settings.identity.authority.clone(),
+        secret: random_secret(),
+    };
+    ledger
+        .env()
+        .call(&token.holder, &Invite { secret: token.secret, valid_for, settings: settings.render() })
+        .await?;
+    Ok(Invited { token: token.to_string() })
+}
+
+/// Makes a new node's folder on this machine. It needs no credential. The node joins when it first starts.
+pub async fn join(token: &str, dir: &Path) -> Result<Joined> {
+    let token: Token = token.parse()?;
+    settings::claim_folder(dir)?;
+    let env = Env::new(OsRuntime::current(), TcpNetwork::stranger(&token.authority)?);
+    let redeem = Redeem { secret: token.secret, nonce: env.random() };
+    let text = env.call(&token.holder, &redeem).await.context(|| "can't join")?;
+    settings_file::write_private(&dir.join(SETTINGS_FILE), &text)?;
+    Ok(Joined { name: NodeSettings::load(dir)?.name, dir: dir.to_string_lossy().into() })
+}

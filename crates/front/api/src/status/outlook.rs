@@ -1,0 +1,129 @@
+//! How much room is left, and how long moves and repairs will take.
+
+use std::collections::BTreeMap;
+
+use cairn_core::Level;
+use cairn_ledger::{
+    Node,
+    messages::Status,
+    policy::{
+        balance::Plan,
+        capacity::{Capacity, Shortfall},
+        usage::Usage,
+    },
+};
+use serde::Serialize;
+
+#[derive(Serialize)]
+pub struct Outlook {
+    /// The room left for backups. This and the next two are `None` while a node is down.
+    pub usable_bytes: Option<u64>,
+    #[serde(skip)]
+    pub percent_full: Option<f64>,
+    pub days_until_full: Option<u64>,
+    pub add: Option<Addition>,
+    /// Old data is still following a change of the code.
+    pub recoding: bool,
+    pub transfers: Vec<Transfer>,
+}
+
+/// What to add soon: `bytes`, which is as much as `nodes` or `disks` like the largest.
+#[derive(Serialize)]
+pub struct Addition {
+    pub bytes: u64,
+    pub nodes: usize,
+    /// `None` if no node has several.
+    pub disks: Option<u64>,
+    #[serde(skip)]
+    pub advice: String,
+}
+
+/// Shards that a node has yet to get.
+#[derive(Serialize)]
+pub struct Transfer {
+    pub node: String,
+    pub kind: TransferKind,
+    pub bytes_left: u64,
+    pub seconds_left: Option<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TransferKind {
+    Move,
+    Repair,
+}
+
+impl Outlook {
+    pub(super) fn of(status: &Status) -> Self {
+        let (map, usage) = (&status.map, status.usage());
+        let planned = (map.level > Level::FIRST).then(|| Plan::of(map, &usage, |_| true).bytes_by_taker());
+        let planned =
+            |node: &Node| planned.as_ref().and_then(|bytes| bytes.get(&node.id)).copied().unwrap_or(0);
+        let transfers = map.members().filter_map(|node| Transfer::to(node, status, &usage, planned(node)));
+        let capacity = Capacity::of(map, &usage, status.growth);
+        let addition = |lack: &Shortfall| Addition {
+            bytes: lack.bytes,
+            nodes: lack.nodes,
+            disks: disks_for(status, lack).map(|(count, _)| count),
+            advice: advice(status, lack),
+        };
+        let percent =
+            |it: &Capacity| (it.stored_bytes as f64 / it.total_bytes.max(1) as f64).min(1.0) * 100.0;
+        Self {
+            usable_bytes: capacity.as_ref().map(|capacity| usable_bytes(status, capacity)),
+            percent_full: capacity.as_ref().map(percent),
+            days_until_full: capacity.as_ref().and_then(|capacity| capacity.days_left),
+            add: capacity.and_then(|capacity| capacity.shortfall).as_ref().map(addition),
+            recoding: map.is_recoding,
+            transfers: transfers.collect(),
+        }
+    }
+}
+
+/// What is left for packs, once parity is taken off.
+fn usable_bytes(status: &Status, capacity: &Capacity) -> u64 {
+    let map = &status.map;
+    let (code, active) = (map.settings.code, map.members().filter(|node| map.is_active(node.id)).count());
+    let width = code.width().min(active).max(1) as u64;
+    let data = width.saturating_sub(code.parity.into()).max(1);
+    capacity.total_bytes.saturating_sub(capacity.stored_bytes) / width * data
+}
+
+fn advice(status: &Status, lack: &Shortfall) -> String {
+    let more = |count: u64, noun, bytes| {
+        format!("{count} more {noun}{} of {}", if count == 1 { "" } else { "s" }, cairn_units::bytes(bytes))
+    };
+    let disks = disks_for(status, lack)
+        .map(|(count, bytes)| format!(", or {} on the fullest nodes", more(count, "disk", bytes)));
+    format!("add {}{}", more(lack.nodes as u64, "node", lack.node_bytes), disks.unwrap_or_default())
+}
+
+/// How many disks like the largest would do, and its size. `None` if no node has several.
+fn disks_for(status: &Status, lack: &Shortfall) -> Option<(u64, u64)> {
+    let reports = status.reports.values().filter(|report| report.disks.len() > 1);
+    let sizes = reports.flat_map(|report| &report.disks).map(|disk| disk.used_bytes + disk.free_bytes);
+    sizes.max().filter(|&size| size > 0).map(|size| (lack.bytes.div_ceil(size), size))
+}
+
+impl Transfer {
+    fn to(node: &Node, status: &Status, usage: &Usage, planned_bytes: u64) -> Option<Self> {
+        let report = status.reports.get(&node.id)?;
+        let held: BTreeMap<_, _> = report.group_bytes.iter().copied().collect();
+        let (mut bytes_left, mut is_filling) = (planned_bytes, false);
+        for group in &status.map.groups {
+            let Some(slot) = group.slots.iter().find(|slot| slot.node == node.id) else { continue };
+            is_filling |= slot.filling.is_some();
+            if slot.filling.is_some() || report.has_gaps() {
+                bytes_left +=
+                    usage.slot_bytes(group.id).saturating_sub(held.get(&group.id).copied().unwrap_or(0));
+            }
+        }
+        (is_filling || report.has_gaps() || planned_bytes > 0).then(|| Self {
+            node: node.spec.name.clone(),
+            kind: if report.has_gaps() { TransferKind::Repair } else { TransferKind::Move },
+            bytes_left,
+            seconds_left: report.repair_rate.and_then(|rate| bytes_left.checked_div(rate)),
+        })
+    }
+}
