@@ -135,9 +135,13 @@ async fn change<F: Future<Output = Result<Vec<Command>>>>(
     let ledger = call.ledger()?;
     let plan = || async {
         let stored = ledger.map().await?.settings.policy;
-        Ok((plan(stored, retention::stored(&ledger).await?).await?, ()))
+        let commands = plan(stored, retention::stored(&ledger).await?).await?;
+        let is_unchanged = commands.is_empty();
+        Ok((commands, is_unchanged))
     };
-    ledger.decide(plan).await?;
+    if ledger.decide(plan).await? {
+        ledger.check_is_lasting().await?;
+    }
     show(call).await
 }
 
