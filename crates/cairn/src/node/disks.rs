@@ -1,14 +1,13 @@
 //! The `disks` of `node.toml`, which a running node follows.
 
 use std::{
-    collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
-use cairn_core::{Context, Result, ensure};
+use cairn_core::{Context, Result};
 use cairn_env::{Env, OsDisk, Task};
 use cairn_node::{Config, DiskFolder, STORE_FOLDER};
 use tokio::sync::watch;
