@@ -17,7 +17,8 @@ round trips.
 **Test.** `changes::a_request_that_arrives_again_undoes_nothing_that_came_after_it` and
 `changes::a_request_to_open_that_arrives_after_its_backup_opens_no_writer` in the simulation.
 
-An earlier release sends no ticket, so its commands can still act twice. The nonces are in the leader's memory, so a
-late opening that meets a new leader still opens a writer, which is evicted after a lease.
+Releases before 0.4.0 send no ticket, so their commands could still act twice. From 0.5.0 the leader refuses a change without one,
+and says to upgrade: `old_programs::a_change_without_a_ticket_is_refused`.
 
-Open. The script of this name shows it.
+The nonces are in the leader's memory, so a
+late opening that meets a new leader still opens a writer, which is evicted after a lease.

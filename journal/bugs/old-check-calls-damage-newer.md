@@ -1,10 +1,14 @@
 # 0.2.0's `check` calls real damage a newer format
 
-Open.
-
 **Found by** an independent test of the known bugs, by a model.
 
-**How it shows.** At level 3 it exits 1 over a chunk with wrong bytes, but advises an upgrade and names no pack.
+**How it showed.** At level 3 it exits 1 over a chunk with wrong bytes, but advises an upgrade and names no pack.
 
-**Why it stays.** The behaviour lies in the released program. It can't tell damage from a format that it doesn't know, and an
-upgraded `check` names the pack.
+**Cause.** The released program can't tell damage from a format that it doesn't know.
+
+**Fix.** The program can't be mended, so it gets no answer. From level 5 a node refuses every request to the ledger from a program older than
+0.4.0, and says to upgrade. The level waits for such hosts first. See [old-programs.md](../old-programs.md).
+
+**Test.** `old_programs::level_5_names_an_old_host_and_waits_until_it_is_upgraded_or_the_admin_cuts_it_off` in the simulation.
+
+A cluster that is kept below level 5 still answers 0.2.0, as its hosts need, and there the old program still misleads.

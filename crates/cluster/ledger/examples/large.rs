@@ -1,9 +1,9 @@
-//! What commits, views and digests cost on a large ledger: `cargo run --release -p cairn-ledger --example large [SNAPSHOTS [MILLIONS OF PACKS]]`.
+//! What commits, views and digests cost on a large ledger: `cargo run --release -p cairn-ledger --example large [SNAPSHOTS [MILLIONS OF PACKS [LEVEL]]]`.
 
 use std::time::Instant;
 
 use cairn_core::{
-    ChunkId, Code, IdRange, LedgerId, ObjectId, ObjectRef, Position, Principal, SegmentRef, SourceId,
+    ChunkId, Code, IdRange, LedgerId, Level, ObjectId, ObjectRef, Position, Principal, SegmentRef, SourceId,
     Timestamp,
 };
 use cairn_format::snapshot::SnapshotRecord;
@@ -42,7 +42,8 @@ fn main() {
     let (count, writers) = (number(1, 1_000_000), number(2, 50) * 1000);
     let node = |n| NodeSpec { name: format!("n{n}"), address: "".into(), domain: format!("rack{}", n % 4) };
     let settings = Settings { code: Code { data: 8, parity: 3 }, ..Settings::default() };
-    let mut ledger = genesis(LedgerId(1), settings, (0..24).map(node).collect()).unwrap();
+    let level = Level(number(3, Level::NEWEST.0.into()) as u8);
+    let mut ledger = genesis(LedgerId(1), settings, (0..24).map(node).collect()).unwrap().founded_at(level);
     timed(&format!("{} commits", count * 2), || {
         for source in (0..count).map(|number| SourceId(number % 2000)) {
             let Opened { writer, host, time, grant, last_loss, .. } =

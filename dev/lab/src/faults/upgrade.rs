@@ -1,4 +1,4 @@
-//! Upgrades a cluster from an earlier release, node by node, while a load runs.
+//! Upgrades a cluster from the release before, node by node, while a load runs.
 
 use std::{
     fs,
@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 
 use super::Load;
@@ -32,7 +32,7 @@ pub enum Order {
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Upgrade {
-    /// The binary of an earlier release
+    /// The binary of the release before
     #[arg(long)]
     released: PathBuf,
     #[arg(long, default_value_t = 8)]
@@ -48,7 +48,7 @@ pub struct Upgrade {
     /// Kill each node as it starts, and all of them as the level rises. A binary with step hooks is also killed at those
     #[arg(long)]
     kills: bool,
-    /// First upgrade with the level held, take backups, and go back to the earlier release, unless that is 0.1.0
+    /// First upgrade with the level held, take backups, and go back to the earlier release
     #[arg(long)]
     go_back: bool,
 }
@@ -70,8 +70,8 @@ impl Upgrade {
         let cluster = LocalCluster::start(&self.released, ClusterSpec::nodes(self.nodes).lease("5s"))?;
         let installed = cluster.path("cairn");
         let admin = Client { binary: installed.clone(), ..cluster.admin().clone() };
-        let old_level = cluster.admin().wait_healthy()?["level"].as_u64().unwrap_or(1);
-        ensure!(old_level > 1 || !self.go_back, "there is no way back to 0.1.0");
+        let old_level =
+            cluster.admin().wait_healthy()?["level"].as_u64().context("its status names no level")?;
         let mut operator =
             Operator { plan: self, new, cluster, installed, old_level, rng: Rng::with_seed(load.seed) };
         operator.install_on_hosts(&self.released)?;
@@ -125,10 +125,7 @@ impl Operator<'_> {
                 self.interrupt(node, STEPS[done % STEPS.len()])?;
             }
             sleep(self.plan.pause);
-            if done == order.len() / 2 && self.old_level == 1 {
-                self.expect_recovery_refused()?;
-            }
-            let holds = self.old_level > 1 && (self.plan.go_back || self.plan.kills);
+            let holds = self.plan.go_back || self.plan.kills;
             if done + 2 == order.len() && to == self.new && holds {
                 let hold = || Ok((self.admin(to).run(&["level", "hold"])?.code == Some(0)).then_some(()));
                 wait_for("the level to be held", hold)?;
@@ -167,16 +164,6 @@ impl Operator<'_> {
             eprintln!("killing a node at {step}");
             self.replace(self.cluster.node_with_pid(pid)?, self.new)?;
             self.cluster.hooks().release(step)?;
-        }
-        Ok(())
-    }
-
-    /// With no leader in sight, an operator may reach for a recovery. It would leave the other build's nodes out.
-    fn expect_recovery_refused(&self) -> Result<()> {
-        for binary in [&self.plan.released, self.new] {
-            let refusal = self.admin(binary).run(&["recover", "--anew", "--yes"])?;
-            ensure!(refusal.code == Some(1) && refusal.stderr.contains("upgrade"), "{refusal:?}");
-            eprint!("{}", refusal.stderr);
         }
         Ok(())
     }

@@ -32,7 +32,7 @@ pub enum Command {
         #[arg(long)]
         stop_file: PathBuf,
     },
-    /// Upgrade a cluster of the first release node by node under the load, and check the record
+    /// Upgrade a cluster of the release before node by node under the load, and check the record
     Upgrade {
         #[command(flatten)]
         load: Load,
