@@ -114,7 +114,11 @@ impl Window {
         let began = Instant::now();
         let finished = parallel::map(&self.0, at_once, |Job { client, path, is_dump }| {
             let path = &path.to_string_lossy();
-            let source = if *is_dump { &["--stdin-from-command", "--", "cat", path][..] } else { &[&**path] };
+            let source = if *is_dump {
+                &["--job=dump", "--stdin-from-command", "--", "cat", path][..]
+            } else {
+                &[&**path]
+            };
             client.run(&[&["backup", "--json"], source].concat())?.ok()
         })?;
         Ok(Played { elapsed: began.elapsed(), backups: self.0.into_iter().zip(finished).collect() })
