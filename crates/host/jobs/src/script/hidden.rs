@@ -21,6 +21,8 @@ use brush_parser::{
     word::{self, WordPiece, WordPieceWithSource},
 };
 
+/// The parser's stack grows with the depth of a script, and for `case` its time doubles with each level.
+const MOST_DEPTH: usize = 14;
 /// Without a substitution or a redirection, these do no work that could fail.
 const INFALLIBLE: [&str; 6] = [":", "true", "local", "break", "continue", "return"];
 
@@ -131,14 +133,15 @@ impl Search {
     fn program(&mut self, text: &str, scope: Scope) {
         let outer = (self.line, self.lines_before);
         self.lines_before = self.line - 1;
-        match Parser::new(text.as_bytes(), &ParserOptions::default()).parse_program() {
-            Ok(program) => {
+        let parse = || Parser::new(text.as_bytes(), &ParserOptions::default()).parse_program().ok();
+        match is_shallow(text).then(parse).flatten() {
+            Some(program) => {
                 self.list(
                     &CompoundList(program.complete_commands.into_iter().flat_map(|list| list.0).collect()),
                     scope,
                 );
             }
-            Err(_) => self.note(Place::Unparsed),
+            None => self.note(Place::Unparsed),
         }
         (self.line, self.lines_before) = outer;
     }
@@ -380,4 +383,19 @@ impl Search {
 
 fn has_substitution(text: &str) -> bool {
     text.contains("$(") || text.contains('`')
+}
+
+/// Parentheses are counted apart, since each pattern of a `case` closes one that was never opened.
+fn is_shallow(text: &str) -> bool {
+    let (mut keywords, mut parentheses) = (0usize, 0usize);
+    brush_parser::tokenize_str(text).unwrap_or_default().iter().all(|token| {
+        match token.to_str() {
+            "{" | "if" | "case" | "for" | "while" | "until" => keywords += 1,
+            "}" | "fi" | "esac" | "done" => keywords = keywords.saturating_sub(1),
+            "(" => parentheses += 1,
+            ")" => parentheses = parentheses.saturating_sub(1),
+            _ => {}
+        }
+        keywords + parentheses <= MOST_DEPTH
+    })
 }

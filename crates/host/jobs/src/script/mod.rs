@@ -58,8 +58,9 @@ impl Script {
     /// A message for each line in which a command could fail without failing the script.
     pub(crate) fn doubts(&self) -> Vec<String> {
         let found = if self.is_plain { Default::default() } else { hidden::find(&self.text) };
+        let lines = Vec::from_iter(self.text.lines());
         let describe = |(line, place): (usize, hidden::Place)| {
-            let text = self.text.lines().nth(line - 1).unwrap_or_default().trim();
+            let text = lines.get(line - 1).map_or("", |text| text.trim());
             let quoted = String::from_iter(text.chars().take(QUOTED_CHARS));
             format!("line {line} of {} (`{quoted}`) could fail unseen, {place}", self.name)
         };

@@ -110,3 +110,11 @@ fn a_syntax_error_is_found_without_running_anything() {
     assert!(found.contains("`dump`") && found.contains("syntax error"), "{found}");
     assert!(script("a\0b").check_syntax().is_err() && script(&":\n".repeat(60_000)).check_syntax().is_err());
 }
+
+#[test]
+fn a_script_that_is_too_deep_for_the_parser_is_doubted_as_a_whole() {
+    for (start, end) in [("{ ", "; }"), ("( ", " )"), ("case a in a) ", "\nesac")] {
+        let doubts = script(&[start.repeat(2000), "true".into(), end.repeat(2000)].concat()).doubts();
+        assert!(doubts.len() == 1 && doubts[0].contains("can't follow"), "{doubts:?}");
+    }
+}
