@@ -32,7 +32,7 @@ A look that no folder disturbs is a proof, and ends the search. Without one, the
 inotify shows that some sweep missed nothing ([the bug](bugs/file-dodges-every-look.md) that led to this).
 
 Keeping fails when two things want one name, or when a folder's old copy is dropped for its new one: a file may have left it in between.
-That is a *setback*. The count of looks starts again, and after eight the folders are named. After the third sweep, a file that was born during the backup never
+That is a *setback*. The count of looks starts again, and after eight the folders are named. Except in [the recheck](recheck.md), a file that was born during the backup never
 displaces one that was saved, or a status file that is rewritten every second would be a setback in each look. Where the time of
 birth is unknown, as on an overlay, which renews it when it copies a file up, the newcomer is taken once it has stayed for two looks.
 

@@ -72,3 +72,5 @@ about its jobs and about doubtful groups, and messages have a slower encoding th
 
 In a profile of that first backup, asking which pages are cached took 5% of the processor time, and settling files 1.4%. The tree had
 been synced for the profile. One that was just written is also written back file by file, which a lease used to spare it.
+
+Since 0.5.0 no file that changed in the last five minutes gets a stamp, and nothing else is assumed of direct writes. See [the settle time](settle-time.md).

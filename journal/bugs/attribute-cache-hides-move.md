@@ -16,7 +16,7 @@ look built, which has no limit. That costs a request for each folder.
 `a_servers_folder_is_compared_with_itself_and_not_with_our_clock` in `walk/moves.rs`. Only the script has that many
 folders.
 
-A cache inside a FUSE server, such as that of `sshfs`, is out of the kernel's reach and can still hide a move.
+**Look-alikes.** Two files of equal size and times that swapped paths, on a share with no time of change, were saved as one of them twice. Now [the recheck](../recheck.md) reads such files again
+if their folder has changed. The test is `rechecking::two_files_with_the_same_size_and_times_that_swap_names_are_both_saved`.
 
-**What is left.** The script `attribute-cache-hides-move` now shows this: two files of equal size and times swap paths during a backup, on a FUSE share that has no time
-of change. The backup exits 0 with one of them twice. Real inode numbers alone didn't help there. A cache inside the server has no script.
+A cache inside a FUSE server, such as that of `sshfs`, is out of the kernel's reach. It still hides a move if it outlasts the backup, and no fix can exist for that.

@@ -13,6 +13,6 @@ Asking the live folders was considered: they say nothing on another machine, nor
 
 **Not mended.** The made-up folders are saved as they are shown, since the archive has no other mode for them.
 
-**Test.** `migrating::an_import_shares_nothing_below_a_folder_that_the_archive_lacks`.
+**Since 0.5.0** that guess is gone, and every imported file counts as closed. See [the bug](share-hides-acls.md) that it left open.
 
-**Open.** `borg mount` doesn't show ACLs, so a file that only an ACL closes is still shared (`borg-mount-hides-acls`). Nothing in the mount tells. No fix was built.
+**Test.** `migrating::an_import_shares_no_small_file`.

@@ -5,12 +5,9 @@ program had read the file, and `direct-write-missed-if-writer-hidden`, in which 
 
 **Cause.** Cached pages ruled a direct write out before the open files were looked at, and no process shows a loop device's image.
 
-**Fix.** A recent file that is seen to be open for direct writes gets no stamp, cached or not. The images of loop devices with direct I/O
-count.
+**The first fix,** in 0.4.0, searched `/proc` and the loop devices for such writers. It still missed those in another container, beneath an overlay or in the kernel, and
+one that opened a cached file after the search.
 
-**Cost.** One search of `/proc` in each backup that meets a recent file.
+**Fix.** No file that changed in the last five minutes gets a stamp, whoever writes to it. See [the settle time](../settle-time.md).
 
-**Test.** `a_cached_file_that_is_open_for_direct_writes_gets_no_stamp` in `host/backup/src/tests/trusting.rs`.
-
-A writer that can't be seen, as from another container or an iSCSI target in the kernel, is still missed in these two ways. So is one that
-opens a cached file after the search.
+**Test.** `settling::a_write_that_lands_after_the_backup_is_saved_by_the_next`.

@@ -8,11 +8,9 @@ already. The snapshot had only the old `final/report`, with exit 0.
 **Cause.** A file that was born during the backup never displaced a saved one, though it may be the next version of one
 that the walk has missed.
 
-**Fix.** Through the third sweep it does, which counts as a setback. A tree in which some file is replaced all the time
-takes up to three more sweeps.
+**The first fix** let it do so through the third sweep, so a file that dodged three was still missed.
 
-**Test.** The `no_change_at_any_step_loses_a_file_*` tests in `host/backup/src/tests/displacing.rs` make 21 kinds of
-change at each of 11 steps, on ext4, XFS, Btrfs and a share.
+**Fix.** New versions are read by [the recheck](../recheck.md), which comes after the search, however long that takes.
 
-Doing so in every sweep would make each busy server exit 3. So a file that dodges three sweeps, and is then edited and
-moved over a saved one, is still missed.
+**Test.** `rechecking::a_file_that_dodges_many_looks_and_is_then_edited_and_moved_over_a_saved_one_is_saved`. The `no_change_at_any_step_loses_a_file_*` tests in
+`displacing.rs` make 24 kinds of change at each of 11 steps, on ext4, XFS, Btrfs and a share.

@@ -14,4 +14,5 @@ listed again, and later looks wait for the tick. Waiting in the first look would
 
 **Test.** `displacing::a_move_within_the_second_of_a_folders_last_change_is_seen_however_wrong_the_servers_clock_is`.
 
-**Left.** A folder that someone has dated ahead of the server's clock passes for proof of that clock. Then only the host's clock guards the tick, as before.
+**A folder that was dated ahead** of the server's clock passed for proof of that clock, and hid the move again. Now [the recheck](../recheck.md) lists every folder of a server, whatever its stamp.
+The test is `rechecking::a_move_that_leaves_a_servers_folder_its_stamp_is_seen`.

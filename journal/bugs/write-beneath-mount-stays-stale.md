@@ -21,3 +21,6 @@ Open, for a file that changes every night, and no fix is possible while ranges g
 outside. It passes through no part of this kernel, so the trace, the disk's counters, the extents and the timestamps are the same on both. Ext4 and XFS keep no
 checksums of data. Only the bytes differ, so a backup that tells the nights apart must read every range, which is what it does without the service.
 Reading a larger share would only shorten the wait. The script in `dev/open-bugs` shows the first stale night.
+
+The same holds without the service for a file that is otherwise at rest, and for a write through a file that was opened by XFS handle: nothing but the bytes differs, so only reading every file
+every time would find it. That is `--force`. The service stays off by default, and the manual states the limit under "Which files are read".

@@ -1,0 +1,43 @@
+# One last look at every saved file
+
+The [search for moved files](moving-names.md) follows inodes. It counts a file that has no name any more as deleted. But `cp a b; rm a`, `mv` between disks and an editor's save all
+carry a file's content to another inode, whose name may have had its turn. Version 0.4.0 guessed at those, and an independent test, by a model, got past each guess:
+
+| The guess | What got past it |
+|---|---|
+| A finished copy has had its mtime set, within a day of the backup | Plain `cp`; a date within the backup's own time, on a share |
+| A new version displaces a saved file through the third sweep | A file that dodged three |
+| A server's clock has reached every time that was seen | A folder that was dated ahead |
+| On a share, equal sizes and times mean the same file | Two such files that swap names |
+
+## The rule
+
+When the search ends, every file that existed at the start is saved or has been removed, and a copy is whole before its original is removed. So one look *after that* finds them all. It lists the folders that changed
+and all of a server's, asks for each saved file's size and mtime, and reads what differs. Until then no new version displaces a saved file. A backup whose first look was undisturbed has no search, and no recheck.
+
+What the recheck gives up may have moved elsewhere, so that is a setback, and a second search follows. A local file that has only grown is spared that. The recheck is owed again after any later setback, and
+after any change to a server's folder, where a moved file can't be told from a written one. After eight setbacks the folders are named.
+
+| Option | Why not |
+|---|---|
+| Recheck in the first sweep | It saves a visit, but misses a file that dodges the first look and is copied later |
+| Recheck in every sweep | A log is read up to eight times, and a status file is a setback in each |
+| Recheck only files that had changed recently when they were saved | Far fewer calls, but it misses `cp` over an old file, and a copy that pauses |
+| Recheck only if a name was seen to vanish | A name that goes before its folder is listed leaves only the folder's ctime, as a new name does |
+| Recheck only files that grew | A copy may get its full size first |
+
+None of those was built.
+
+## The price
+
+A backup with a search makes one more visit and a `stat` for each file, and reads each file that has changed since its turn again, without patches. One with a share always has a search. A file that is replaced all the time costs a second search, where it
+used to cost three sweeps. Not timed with a release build. The unoptimised test that changes a tree without pause on ext4 went from 30 s to over 150 s for one seed, since its tree grows for as long as the backup lasts.
+
+## Where no fix can exist
+
+- **A cache inside a FUSE program** that outlasts the backup gives the same answers whether or not a file has moved.
+- **Two trees with equal sizes and times throughout** that swap names on a share without ctimes differ only in their bytes. Any change to a folder could be that, so closing it means reading all below that folder
+  twice. Only the files directly in a changed folder are.
+- **The last look is itself a look.** What it gives up is followed by its inode, but can be copied over a saved file and removed in turn. Another recheck would have the same gap, and with a file that is replaced all the time none would be the last.
+
+A volume's snapshot has none of these.
