@@ -6,6 +6,6 @@ Found by an independent test, by a model.
 
 **Cause.** To see which pages of a file were cached, the backup asked for the kind of its file system, with no time limit.
 
-**Fix.** The pass knows the kind already, and passes it in. The calls that remain for folders, and those for a time of birth, are timed like reads. The latter start no automounter any more.
+**Fix.** The pass knows the kind already, and passes it in. The calls that remain for folders, the top of a share among them, and those for a time of birth, are timed like reads. The latter start no automounter any more.
 
-**Test.** `share::a_server_is_not_asked_for_its_free_space_for_each_file`.
+**Test.** `share::a_server_is_not_asked_for_its_free_space_for_each_file`, and `a_share_that_leaves_the_first_question_after_the_probes_unanswered_is_named` beside it.

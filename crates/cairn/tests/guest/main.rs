@@ -4,6 +4,7 @@ mod crashes;
 mod finding;
 mod nights;
 mod room;
+mod zfs;
 
 use anyhow::Result;
 use cairn_guest::Host;

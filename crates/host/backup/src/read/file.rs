@@ -428,14 +428,17 @@ impl<'a> OpenFile<'a> {
             let is_cold =
                 || !self.content.missing(&stretches(&part.range, &part.holes, &part.unread)).is_empty();
             let is_futile = is_overwritten && self.content.is_large && is_cold();
-            if after.size < self.status.size || is_futile || !self.still_holds(part)? {
+            if after.size < self.status.size
+                || is_futile
+                || !self.still_holds(part, after.size > self.status.size)?
+            {
                 return Ok((content, Verdict::Torn));
             }
         }
         Ok((content, Verdict::Consistent))
     }
 
-    fn still_holds(&self, part: &Part) -> io::Result<bool> {
+    fn still_holds(&self, part: &Part, has_grown: bool) -> io::Result<bool> {
         let Part { range, holes, unread, .. } = part;
         let mut block = vec![0; (range.end - range.start).min(REREAD_BYTES) as usize];
         for hole in holes {
@@ -464,7 +467,8 @@ impl<'a> OpenFile<'a> {
                 .forget(&(range.start..range.end.next_multiple_of(self.content.file.alignment())));
         }
         let stretches = stretches(range, holes, unread);
-        match part.awaits_direct_write {
+        // A log was kept in the cache for this. A direct write that has landed since would have dropped those pages.
+        match part.awaits_direct_write && !has_grown {
             true => self.content.read_from_disk(&stretches, add_up),
             false => self.content.read(&stretches, || false, add_up),
         }?;

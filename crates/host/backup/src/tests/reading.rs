@@ -98,6 +98,7 @@ fn a_cold_log_that_grows_comes_from_the_disk_once_and_does_not_stay_cached() {
     rig.run("mkfs.ext4 -b 4096 -E lazy_itable_init=0 image 32M; mount image $M");
     // Its time is in whole seconds, so it seems to have changed during the pass.
     rig.run("rmdir $M/lost+found");
+    rig.host.settle_time = SettleTime::default();
     rig.host.write("log", noise(1, LEN + 1));
     let cold = make_cold(&rig.host.path("log"));
     let mut log = fs::File::options().append(true).open(rig.host.path("log")).unwrap();

@@ -25,6 +25,8 @@ pub struct Server {
     pub unanswered: Arc<Mutex<Vec<ReplyData>>>,
     /// How often it was asked for its free space.
     pub space_requests: Arc<AtomicU64>,
+    /// The request for that, counted from zero, whose answer waits here until it is dropped.
+    pub unanswered_space_request: Arc<Mutex<(Option<u64>, Option<ReplyStatfs>)>>,
     /// By their inode numbers, from 1.
     pub paths: Mutex<Vec<(PathBuf, FileType)>>,
     /// What each handle had when it was opened.
@@ -41,6 +43,7 @@ impl Server {
             folders_second: Box::new(|_| None),
             unanswered: Arc::default(),
             space_requests: Arc::default(),
+            unanswered_space_request: Arc::default(),
             paths,
             files: Mutex::default(),
             listings: Mutex::default(),
@@ -115,7 +118,10 @@ impl Filesystem for Server {
     }
 
     fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
-        self.space_requests.fetch_add(1, Relaxed);
+        let (number, waiting) = &mut *self.unanswered_space_request.lock();
+        if *number == Some(self.space_requests.fetch_add(1, Relaxed)) {
+            return *waiting = Some(reply);
+        }
         reply.statfs(0, 0, 0, 0, 0, 512, 255, 0);
     }
 
@@ -175,6 +181,29 @@ impl Filesystem for Server {
         }
         reply.ok();
     }
+}
+
+#[test]
+fn a_share_that_leaves_the_first_question_after_the_probes_unanswered_is_named() {
+    let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
+    host.write("share/beneath", "");
+    let server = Server::of(served.path(), Duration::ZERO);
+    let unanswered = server.unanswered_space_request.clone();
+    unanswered.lock().0 = Some(1);
+    let Some(_mounted) = server.mount(&host.path("share")) else { return };
+    let source = Arc::new(Source::files(&[host.path("")], Filter::default()).unwrap());
+    let stuck_source = source.clone();
+    let stuck = std::thread::spawn(move || drop(Host::new().try_back_up(&stuck_source)));
+    while unanswered.lock().1.is_none() {
+        assert!(!stuck.is_finished());
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    let hung = source.as_files().unwrap().mounts.find_hung(Duration::ZERO);
+    unanswered.lock().1 = None;
+    stuck.join().unwrap();
+    assert_eq!(hung, Some(host.path("share")));
+    let flaws = host.try_back_up(&source).unwrap().flaws;
+    assert!(flaws.len() == 1 && flaws[0].starts_with("share: "), "{flaws:?}");
 }
 
 #[test]

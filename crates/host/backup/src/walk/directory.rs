@@ -189,7 +189,7 @@ impl<'a> Worker<'_, 'a> {
         let old_top = self.forerunners().old_listing(&found);
         let Found { folder: above, name, status, old, standing, .. } = found;
         let old_stamp = old.as_ref().and_then(|old| self.moves.stamp_of(&above, old));
-        let subject = self.attend(&above, &name);
+        let subject = self.attend_folder(&above, &name, &status);
         let opened = match self.open_folder(
             Some(&above),
             &name,

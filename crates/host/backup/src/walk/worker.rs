@@ -98,11 +98,19 @@ impl<'a> Worker<'_, 'a> {
 
     /// Hold the result while a server is asked about this name, so that it can be left out if no answer comes.
     pub fn attend(&self, folder: &Arc<Folder>, name: &[u8]) -> Option<Subject> {
-        folder.ground().has_foreign_clock().then(|| {
-            let (folder, name) = (folder.clone(), name.to_vec());
-            let mounts = self.scope.mounts;
-            mounts.calls.attend(move || folder.path_of(&name))
-        })
+        folder.ground().has_foreign_clock().then(|| self.attend_anyway(folder, name))
+    }
+
+    /// The same for a folder with this status, which may be the top of a share in a local folder.
+    pub fn attend_folder(&self, above: &Arc<Folder>, name: &[u8], status: &Status) -> Option<Subject> {
+        let is_top =
+            status.device != above.status.device && self.scope.mounts.is_on_a_server(&above.path_of(name));
+        (is_top || above.ground().has_foreign_clock()).then(|| self.attend_anyway(above, name))
+    }
+
+    fn attend_anyway(&self, folder: &Arc<Folder>, name: &[u8]) -> Subject {
+        let (folder, name) = (folder.clone(), name.to_vec());
+        self.scope.mounts.calls.attend(move || folder.path_of(&name))
     }
 
     /// Reports each name once, however many looks meet it.
