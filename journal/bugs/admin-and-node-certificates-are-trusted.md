@@ -20,4 +20,11 @@ wasn't built: it doubles the time until space comes back, and a full cluster cou
 from the mirror, which asks for no certificate. And the true admin, whose file is the same, was locked out for good: no `host add`, no `recover`. A successor's certificate would come from an authority that the thief can derive
 (`Authority::from_seed`), as can any node's. So a fix needs a new authority on every machine, and new keys for every backup. It was left out.
 
-Open, as limits of the threat model. The script shows the second.
+**What no fix can reach.** The admin's file and a mirror must be enough to restore everything, since they are all that is left after a disaster. So whoever has copied both has everything up to that day, whatever is
+replaced afterwards. A new admin key could protect only later backups, and only with a new authority on every machine and a new secret for the fleet, which renames every chunk. That is a new cluster, as the manual says.
+[Hosts' own keys](../host-identity.md) still derive from the admin's for that reason.
+
+Nor can any rule inside the cluster keep data from those who control more nodes than the code has parity: they can simply empty their disks. Against fewer, the lock on each node that is described above would work, at the
+price named there. A mirror under object lock, in another account, outlasts both, and is what the manual advises.
+
+These are limits of the threat model. The script shows the second.

@@ -2,11 +2,11 @@
 
 Found by an independent test of the mirror, by a model.
 
-**How it showed.** A host had 4 MB of its 10. After the fill it had 20, the fill said nothing of that, and the next backup failed.
+**How it showed.** A host had 4 MB of its 10. After the fill it had 20, and the next backup failed.
 
-**Cause.** A fill lists the forgotten snapshots that the mirror has kept, and their data counts like any other.
+**Cause.** A fill copies what the mirror has kept for forgotten snapshots, and that data counted like any other. At first the fill only named such hosts, and the admin had to raise their quotas.
 
-**What was done.** The charge is true, so it stays: to leave it out would make `host usage` wrong about snapshots that are listed. The fill names each such host and the command to run, and the steps after a disaster have it.
-The admin still has to raise those quotas.
+**Fix.** A host that has snapshots in the fill's trash is excused all that the fill copied for it. The excuse shrinks by what collection frees, and ends once that trash has gone and the host is within its quota.
+An exact figure would take a mark of the whole store before the first backup. The mirror's dates of unneeded packs don't give it, since a pack that is partly needed has none. Lifting the quotas altogether would let one host fill a new cluster.
 
-**Test.** `a_fill_names_the_hosts_that_forgotten_snapshots_put_over_their_quota`.
+**Test.** `mirror::successors::a_fill_puts_forgotten_snapshots_in_the_trash_and_excuses_them_from_the_quota_until_they_have_gone`.

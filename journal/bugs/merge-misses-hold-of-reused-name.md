@@ -1,11 +1,12 @@
-# A merge of two ledgers may lose a host's hold, if its name was used again
+# After a merge of two ledgers, a name's new holder got the old host's snapshots
 
-Open, and not traced. Found by an outside checker, written by a model, in both of two runs with one seed at level 4.
+Found by an outside checker, written by a model, and traced by an independent test, by a model.
 
-**How it shows.** A cluster was recovered into two. One side put host `h5` under a hold, and went on backing it up. The other removed `h5`, and added a new host of that name. After `recover --anew` merged
-them, the hold named `h5 (former)`, and the checker counted the first side's new snapshots as outside it: three in one run, and one in the other. They were still there, and a third run showed them listed under `h5`, the name that the new host has.
+**How it showed.** One side of a split held `h5` and went on backing it up. The other removed `h5`, and gave the name to a newcomer. After the merge the held snapshots were listed under `h5`.
+The newcomer read them from the mirror. In a cluster that was filled from it they were the newcomer's, and the hold no longer kept them.
 
-**What isn't known.** Whether the new host can read them, and whether its backups would expire them. The checker also missed the
-host's quota and rules, but it compares those by name, so that may be its own mistake.
+**Cause.** Listings printed the name in the record. The mirror's reader and the fill ignored the host in each row, and guessed it from the order of writers, which two ledgers don't share.
 
-**Why it has no test.** None was written. No fix was tried.
+**Fix.** Listings print the ledger's label. The reader and the fill go by the row's host. [The newcomer has another key](../host-identity.md).
+
+**Test.** `hosts::two_holders_of_a_name_open_nothing_of_each_other_in_the_cluster_a_mirror_or_a_fill`, and `enrolments::a_fill_keeps_each_rows_host_whatever_its_writer`.

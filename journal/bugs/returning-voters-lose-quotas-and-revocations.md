@@ -14,4 +14,4 @@ Scripts: `returning-voters-lose-quotas-and-revocations`. Found by an independent
 **Not done.** The old id doesn't get its name back, since snapshots, charges and perhaps new credentials carry the new one by then. So those hosts are refused, with
 a message that says to enrol them again, and the script's check of that still fails. A removed host comes back as a revoked one, since its snapshots are listed again.
 
-The script `returning-voters-lose-enrolments` shows that refusal.
+That refusal [has since been mended](returning-voters-lose-enrolments.md).

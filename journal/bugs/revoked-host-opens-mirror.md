@@ -1,6 +1,6 @@
 # A revoked credential opened a mirror
 
-Scripts: `revoked-host-opens-mirror`. Found by an independent test of the known bugs, by a model.
+Found by an independent test of the known bugs, by a model.
 
 **How it showed.** A host restored from a mirror that had been pushed to after its revocation.
 
@@ -10,6 +10,9 @@ Scripts: `revoked-host-opens-mirror`. Found by an independent test of the known 
 
 **Test.** `mirror::keeping::a_credential_that_was_revoked_before_the_last_push_is_refused_and_a_later_one_is_not`.
 
-Open. That stops a mistake, and no thief: an older or changed program, with access to the bucket, still has the host's
-keys. Sealing the records under a further key was ruled out, since nodes have no key to seal with, and a host must be
-able to restore with no node running. Only the bucket's own rules can keep a reader out.
+That stops a mistake, and no thief: a changed program, with access to the bucket, still has the host's keys. From level 5 the host's next credential has [a new key](../host-identity.md), so the
+old one opens nothing that is saved later (`hosts::a_rotation_shuts_the_old_key_out_and_keeps_the_history_and_the_series`).
+
+**Why no fix can exist for the earlier snapshots.** A host must be able to restore from the mirror with no node running. So before the revocation, its credential and the bucket's bytes are together enough to
+read them. The thief can keep a copy of both, and a revocation changes neither copy. To encrypt the bucket's objects anew would only stop a thief who comes late, and can't be done where it matters: nodes have no keys,
+and object lock keeps the old objects. Only the bucket's own rules keep a reader out, and Cairn gives no host access to it. `docs/security.md` states the limit.

@@ -202,6 +202,20 @@ pub async fn find(ledger: &LedgerClient, name: &str) -> Result<Host> {
     known.ok_or_else(|| error!(NotFound, "no host is called {name:?}; see `cairn host list`"))
 }
 
+/// Says which hosts a merge has given other labels.
+pub async fn name_relabelled(ledger: &LedgerClient) -> Result<()> {
+    for host in ledger.ask(ListHosts).await?.iter().filter(|host| !host.is_removed) {
+        if host.name != host.name_in_records() {
+            output::note(&format!(
+                "note: two hosts were enrolled as {}, and one is listed as {}; each keeps its credential and its snapshots",
+                host.name_in_records(),
+                host.name
+            ));
+        }
+    }
+    Ok(())
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
     Add,

@@ -86,6 +86,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     adopt(&cluster, size_of, show).await?;
     check_is_no_fill(&cluster.ledger).await?;
     let map = cluster.ledger.map().await?;
+    super::host::name_relabelled(&cluster.ledger).await?;
 
     // Only from level 3 can a ledger mark the snapshots that it can't vouch for.
     let how = if map.level < Level::THIRD {

@@ -78,6 +78,23 @@ fn two_holders_of_a_name_open_nothing_of_each_other_in_the_cluster_a_mirror_or_a
 }
 
 #[test]
+fn a_newcomer_in_a_filled_cluster_finds_nothing_in_the_mirror_that_has_yet_to_hear_of_it() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (_, url) = in_folder(&cluster);
+    cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    push(cluster.admin(), &url, &[])?;
+    let filled = made_for(&url, cluster.admin())?;
+    filled.admin().run(&["mirror", "fill", &url])?.ok()?;
+    // The note of the removal would tell the mirror.
+    fs::rename(cluster.path("mirror"), cluster.path("away"))?;
+    filled.admin().run(&["host", "remove", "web", "--yes"])?;
+    fs::remove_dir_all(cluster.path("mirror")).ok();
+    fs::rename(cluster.path("away"), cluster.path("mirror"))?;
+    assert_eq!(listed(&filled.host("web")?, &url)?, [""; 0]);
+    Ok(())
+}
+
+#[test]
 fn a_rotation_shuts_the_old_key_out_and_keeps_the_history_and_the_series() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (admin, first, (_, url), files) =
@@ -114,6 +131,7 @@ fn a_rotation_shuts_the_old_key_out_and_keeps_the_history_and_the_series() -> Re
         reader.run(&["check", "--read-data"])?.ok()?;
         reader.run(&["check", "--read-data", "--mirror", &url])?.ok()?;
         assert_eq!(reader.json(&["find", "large"])?.as_array().unwrap().len(), 4);
+        assert_eq!(reader.json(&["find", "small/7"])?[0]["snapshots"], serde_json::json!(all));
         let changes = reader.run(&["diff", &all[0], &all[1]])?.stdout;
         assert!(changes.contains("large") && !changes.contains("small"), "{changes}");
     }

@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use crate::{
     Call,
+    host_labels::HostLabels,
     json::as_text,
     ls::{FileType, mtime_of},
     mirrors::ANY_ID,
@@ -105,27 +106,24 @@ async fn search(
     listed.retain(|(snapshot, _)| request.since.is_none_or(|since| now.since(snapshot.record.time) <= since));
     let series_of = |(snapshot, _): &(Snapshot, Wholeness)| (snapshot.host, snapshot.record.source);
     listed.sort_by_key(series_of);
-    // Trees under different keys have nothing in common, so a rotation begins another search.
-    let key_of = |(snapshot, _): &(Snapshot, Wholeness)| {
-        credential.keys_for(&snapshot.record).ok().map(|keys| keys.host)
-    };
-    let series: Vec<_> =
-        listed.chunk_by(|a, b| series_of(a) == series_of(b) && key_of(a) == key_of(b)).collect();
+    let series: Vec<_> = listed.chunk_by(|a, b| series_of(a) == series_of(b)).collect();
+    let labels = HostLabels::of_cluster(call).await?;
     let reader = ChunkReader::for_a_command(&cluster, position);
     let search_batch = async |batch: &[&[(Snapshot, Wholeness)]]| {
         let (mut report, mut trees, mut searched) = (Report::default(), Vec::new(), Vec::new());
         for series in batch {
-            let (keys, source) = (credential.keys_for(&series[0].0.record)?, series[0].0.record.source);
+            let source = series[0].0.record.source;
             let (mut name, mut roots, mut snapshots, mut flaws) = (None, Vec::new(), Vec::new(), Vec::new());
             for listed @ (snapshot, _) in *series {
-                match snapshot.record.open_all(&keys) {
-                    Ok((details, private)) => {
+                let keys = credential.keys_for(&snapshot.record);
+                match keys.and_then(|keys| Ok((keys, snapshot.record.open_all(&keys)?))) {
+                    Ok((keys, (details, private))) => {
                         let Private { job, contents, .. } = private.unwrap_or_default();
                         let flawed =
                             contents.flaws.iter().filter_map(|flaw| SnapshotPath::parse(&flaw.path).ok());
                         flaws.push(Vec::from_iter(flawed));
                         name = job.or(name);
-                        roots.push(details.root);
+                        roots.push((keys, details.root));
                         snapshots.push(listed);
                     }
                     Err(cause) => {
@@ -134,7 +132,7 @@ async fn search(
                 }
             }
             if request.job.as_ref().is_none_or(|job| is_called(job, name.as_deref(), source)) {
-                trees.push((keys, roots));
+                trees.push(roots);
                 searched.push((job_name(name.as_deref(), source), snapshots, flaws));
             }
         }
@@ -148,7 +146,7 @@ async fn search(
                     history.unreadable.iter().filter(|(at, ..)| *at == next).map(|(_, folder, _)| folder);
                 let mut unread = damaged.chain(flaws.get(next).into_iter().flatten());
                 let is_unknown = version.is_gone && unread.any(|unread| unread.contains(&version.path));
-                report.found.push(Found::of(version, is_unknown, job, snapshots));
+                report.found.push(Found::of(version, is_unknown, labels.of(&snapshots[0].0), job, snapshots));
             }
             report.problems.extend(history.unreadable.iter().map(|(at, folder, cause)| {
                 format!("can't search all of {folder} from snapshot {} on: {cause}", snapshots[*at].0.id)
@@ -173,13 +171,19 @@ async fn search(
 }
 
 impl Found {
-    fn of(version: &Version, is_unknown: bool, job: &str, series: &[&(Snapshot, Wholeness)]) -> Self {
+    fn of(
+        version: &Version,
+        is_unknown: bool,
+        host: &str,
+        job: &str,
+        series: &[&(Snapshot, Wholeness)],
+    ) -> Self {
         let (Version { path, entry, is_gone, .. }, run) = (version, &series[version.snapshots.clone()]);
         let (first, last) = (&run[0].0.record, &run[run.len() - 1].0.record);
         let best = run.iter().rfind(|(_, wholeness)| *wholeness != Wholeness::Damaged);
         Self {
             path: path.clone(),
-            host: last.host.clone(),
+            host: host.into(),
             job: job.into(),
             r#type: FileType::of(entry),
             size: entry.size(),

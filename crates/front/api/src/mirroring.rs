@@ -159,8 +159,8 @@ pub async fn fill(call: &Call, address: &Address, read_share: f64) -> Result<Fil
     let cairn_mirror::Filled { mut bytes, mut damaged_packs, .. } =
         cairn_mirror::fill(&cluster, &mirror, show).await?;
     let mut report = check::examine(call, &cluster, how).await?;
-    // Since an earlier run a damaged snapshot may have gone to the trash, and the mirror may be another, or have had a push.
-    if report.has_damage || bytes == 0 {
+    // The check doesn't look in the trash. Since an earlier run the mirror may have become another, or have had a push.
+    if report.has_damage || damaged_packs > 0 || bytes == 0 {
         call.inform(Topic::FillProgress, "looking in the mirror for what the cluster lacks");
         let more = cairn_mirror::top_up(&cluster, &mirror, show).await?;
         (bytes, damaged_packs) = (bytes + more.bytes, more.damaged_packs);

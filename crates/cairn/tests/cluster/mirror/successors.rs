@@ -43,6 +43,8 @@ fn a_fill_takes_what_it_lacks_from_a_pack_that_a_push_once_missed() -> Result<()
     admin.run(&["forget", &snapshot])?.ok()?;
     admin.run(&["gc", "--purge"])?.ok()?;
     let (pack, away) = (files_in(&folder.join("packs")).remove(0), cluster.path("away"));
+    // The fill then has something to copy, and its check finds nothing wrong with what is listed.
+    cluster.host("db")?.snapshot(&source(&cluster, 2, 1)?)?;
     fs::rename(&pack, &away)?;
     push(admin, &url, &[])?;
     fs::rename(&away, &pack)?;

@@ -198,6 +198,30 @@ fn dumps_that_level_4_kept_apart_still_restore_and_expire_nothing() -> Result<()
     released.expect_lives_on("last")
 }
 
+#[test]
+fn below_level_5_no_name_is_reused_and_afterwards_an_old_host_keeps_its_key_until_it_is_rotated() -> Result<()>
+{
+    let hold = |node: &Path| Ok(fs::write(node.join("data/ledger/held-level"), "?")?);
+    let mut released = Released::open_after("level4-dumps", hold)?;
+    let (admin, out) = (released.cluster.admin().clone(), released.cluster.path("again.toml"));
+    let write = |action, name| admin.run(&["host", action, name, "--out", crate::text(&out)]);
+    admin.run(&["host", "remove", "db", "--yes"])?;
+    for (action, name) in [("add", "db"), ("rotate", "web")] {
+        crate::mistakes::expect_failure(write(action, name)?, &["level 5"]);
+    }
+    admin.run(&["level", "release"])?.ok()?;
+    admin.wait_upgraded()?;
+
+    let keys = |file: &Path| anyhow::Ok(fs::read_to_string(file)?.parse::<toml::Table>()?["keys"].clone());
+    write("add", "web")?.ok()?;
+    assert_eq!(keys(&out)?, keys(&released.host.config)?);
+    write("rotate", "web")?.ok()?;
+    assert_ne!(keys(&out)?["host"]["own"], keys(&released.host.config)?["host"]["own"]);
+    released.host.config = out.clone();
+    released.expected.remove("trashed");
+    released.expect_lives_on("last")
+}
+
 /// `mirrored` is how many snapshots the mirror has, the forgotten one included.
 fn expect_guards_outlast_the_rise(fixture: &str, mirrored: usize) -> Result<()> {
     let released = Released::open(fixture)?;
@@ -207,7 +231,8 @@ fn expect_guards_outlast_the_rise(fixture: &str, mirrored: usize) -> Result<()> 
     let options = ["--mirror", &url, "--config", crate::text(&admin.config)].map(String::from).into();
     let filled = crate::start(ClusterSpec { options, ..ClusterSpec::nodes(1) })?;
     filled.admin().run(&["mirror", "fill", &url, "--read-data"])?.ok()?;
-    assert_eq!(filled.admin().json(&["snapshots"])?.as_array().map(Vec::len), Some(mirrored));
+    assert_eq!(crate::hosts::ids(filled.admin(), &["snapshots"])?.len(), mirrored - 1);
+    assert_eq!(crate::hosts::ids(filled.admin(), &["undelete", "--list"])?, [trashed]);
 
     let old_hosts = if fixture.starts_with("level3") { vec!["web"] } else { Vec::new() };
     assert_eq!(admin.json(&["level"])?["old_hosts"], serde_json::json!(old_hosts));

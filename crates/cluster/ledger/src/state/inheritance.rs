@@ -210,8 +210,8 @@ impl Ledger {
         ensure!(
             wholeness == Wholeness::Whole,
             Denied,
-            "snapshot {id} {protection} and lacks data, so nothing is deleted yet; bring back the missing nodes, or \
-             {way_out}, and run `cairn recover --yes` again"
+            "snapshot {id} {protection} and lacks data, so nothing is deleted yet; bring back what is missing, or \
+             {way_out}, and run this command again"
         );
         Ok(())
     }

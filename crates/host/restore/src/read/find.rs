@@ -51,11 +51,11 @@ struct Seen {
     failure: Option<Error>,
 }
 
-/// Each of `series` is a host's keys, and the roots of its snapshots, oldest first.
+/// Each of `series` has the keys and the root of each of its snapshots, oldest first.
 pub async fn search(
     reader: &ChunkReader,
     patterns: &Arc<Patterns>,
-    series: &[(HostKeys, Vec<ChunkRef>)],
+    series: &[Vec<(HostKeys, ChunkRef)>],
 ) -> Result<Vec<History>> {
     // A chunk counts again if it is met where other parts of the pattern are left to match.
     let (mut places, mut queue) = (HashMap::new(), Vec::new());
@@ -66,9 +66,9 @@ pub async fn search(
         })
     };
     let mut roots = Vec::new();
-    for (keys, nodes) in series {
+    for nodes in series {
         roots.push(Vec::from_iter(
-            nodes.iter().map(|&root| place_of(&mut queue, *keys, root, patterns.start())),
+            nodes.iter().map(|&(keys, root)| place_of(&mut queue, keys, root, patterns.start())),
         ));
     }
     let mut all: Vec<Seen> = Vec::new();
@@ -105,26 +105,29 @@ pub async fn search(
     }
     prune(&mut all);
     let mut histories = Vec::new();
-    for (roots, (keys, nodes)) in roots.iter().zip(series) {
+    for (roots, nodes) in roots.iter().zip(series) {
         let mut history = history(&all, roots);
-        if let Some(&root) = nodes.first() {
-            let tree = Tree { env: reader.env().clone(), reader: reader.clone(), keys: *keys, root };
-            history.versions = join_equal(&tree, history.versions).await;
-        }
+        let tree_at = |place: usize| {
+            let (keys, root) = nodes[place];
+            Tree { env: reader.env().clone(), reader: reader.clone(), keys, root }
+        };
+        history.versions = join_equal(tree_at, history.versions).await;
         histories.push(history);
     }
     Ok(histories)
 }
 
-/// One version may be stored in several ways, such as with and without patches.
-async fn join_equal(tree: &Tree, versions: Vec<Version>) -> Vec<Version> {
+/// One version may be stored in several ways, such as with and without patches, or under two keys.
+async fn join_equal(tree_at: impl Fn(usize) -> Tree, versions: Vec<Version>) -> Vec<Version> {
     let mut joined: Vec<Version> = Vec::new();
     for next in versions {
         if let Some(last) = joined.last_mut()
             && (&last.path, last.snapshots.end, last.entry.mtime)
                 == (&next.path, next.snapshots.start, next.entry.mtime)
             && let (Kind::File(old), Kind::File(new)) = (&last.entry.kind, &next.entry.kind)
-            && has_same_bytes([tree, tree], [old, new]).await == Ok(true)
+            && has_same_bytes([&tree_at(last.snapshots.start), &tree_at(next.snapshots.start)], [old, new])
+                .await
+                == Ok(true)
         {
             (last.snapshots.end, last.is_gone) = (next.snapshots.end, next.is_gone);
         } else {

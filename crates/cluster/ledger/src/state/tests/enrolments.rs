@@ -147,3 +147,30 @@ fn a_record_that_names_no_key_never_goes_to_a_host_with_a_key_of_its_own() {
     bench.admin(Command::Undelete(vec![record(&opened).id()]));
     assert_eq!([ALICE.host(), newcomer.id].map(|id| bench.0.hosts.label_of(id)), ["alice-2", "alice"]);
 }
+
+#[test]
+fn a_fill_keeps_each_rows_host_whatever_its_writer() {
+    // The name is reused at level 4 on one side of a split, while the other side, whose writers are higher, goes on.
+    let mut old = Bench::small();
+    old.0.map.level = Level::FOURTH;
+    let mut recovered = old.successor(7).end_recovery();
+    let record = record(&recovered.back_up(ALICE).0);
+    old.admin(Command::RemoveHost("alice".into()));
+    old.admin(Command::AddHosts(vec!["alice".into()]));
+    let mut merged = recovered.successor(8);
+    merged.0.inherit(&old.0.remnant(), &old.0.inventory(), Timestamp(0));
+    let remnant = merged.0.remnant();
+    assert_eq!(remnant.owner_of(ALICE.host(), &record), ALICE.host());
+
+    let mut new = Bench(Bench::small().0.awaiting_fill(remnant, merged.0.last_writer).unwrap());
+    let (opened, id) = (new.open(ADMIN, Role::Maintenance), record.id());
+    let row = MirroredSnapshot {
+        record,
+        object: object(&opened, 0),
+        bytes: 0,
+        host: ALICE.host(),
+        forgotten: None,
+    };
+    new.admin(Command::FillSnapshots { writer: opened.writer, snapshots: vec![row] });
+    assert_eq!(new.0.hosts.label_of(new.0.snapshots.get(id).unwrap().host), "alice (former)");
+}
