@@ -20,7 +20,6 @@ use tokio::{
     sync::{Notify, mpsc, oneshot},
     time::Instant,
 };
-use tokio_rustls::TlsConnector;
 
 use crate::{
     addresses,
@@ -120,7 +119,7 @@ impl Connection {
     /// Returns a connection that takes calls at once, and the future that connects and drives it. That calls
     /// `on_ready` after the handshake, and `on_end` before any caller hears of the end.
     pub fn open(
-        connector: TlsConnector,
+        connector: tls::Connector,
         address: Arc<str>,
         delays: Arc<Delays>,
         on_ready: impl FnOnce(),
@@ -190,7 +189,7 @@ impl Connection {
     async fn converse(
         &self,
         addresses: &[SocketAddr],
-        connector: TlsConnector,
+        connector: tls::Connector,
         queue: mpsc::UnboundedReceiver<(Kind, u64)>,
         on_ready: impl FnOnce(),
     ) -> io::Result<Infallible> {

@@ -55,10 +55,12 @@ mod tests {
         // The kinds as that release numbers them.
         for (principal, kind) in [(Principal::Admin, 7u8), (NODE, 0)] {
             let own = identity(principal);
-            let mut config = (**tls::connector(&own.authority, Some(&own)).unwrap().config()).clone();
+            let mut config = (**tls::connector(&own.authority, Some(&own)).unwrap().0.config()).clone();
             config.alpn_protocols = vec![PROTOCOL.into()];
-            let (connector, socket) =
-                (TlsConnector::from(Arc::new(config)), TcpStream::connect(address).await.unwrap());
+            let (connector, socket) = (
+                tls::Side(TlsConnector::from(Arc::new(config)), None),
+                TcpStream::connect(address).await.unwrap(),
+            );
             let (mut reader, writer) = tokio::io::split(tls::connect(&connector, socket).await.unwrap().0);
             let mut writer = FrameWriter::new(writer, frame::STALL_LIMIT);
             writer.write(Kind::Request, 1, "ledger.get_status", Payload::default()).await.unwrap();
@@ -76,10 +78,12 @@ mod tests {
 
     #[tokio::test]
     async fn an_old_node_is_unavailable_and_named_as_old() {
-        let mut config = (**tls::acceptor(&identity(NODE)).unwrap().config()).clone();
+        let mut config = (**tls::acceptor(&identity(NODE)).unwrap().0.config()).clone();
         config.alpn_protocols = vec![PROTOCOL.into()];
-        let (acceptor, listener) =
-            (TlsAcceptor::from(Arc::new(config)), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let (acceptor, listener) = (
+            tls::Side(TlsAcceptor::from(Arc::new(config)), None),
+            TcpListener::bind("127.0.0.1:0").await.unwrap(),
+        );
         let endpoint = Endpoint { address: listener.local_addr().unwrap().to_string().into(), node: None };
         tokio::spawn(async move { tls::accept(&acceptor, listener.accept().await?.0).await.map(drop) });
         let network = TcpNetwork::new(&identity(Principal::Admin)).unwrap();

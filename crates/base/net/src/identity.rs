@@ -12,6 +12,10 @@ use serde::{Deserialize, Serialize};
 /// Only nodes' certificates carry this name, and a caller accepts no server without it.
 pub(crate) const ANY_NODE: &str = "node.cairn";
 
+/// Tells apart the nodes of clusters that share an authority, as a cluster and one that was filled from its mirror do. Nodes accept
+/// each other only if their certificates name the same. That of a first cluster is 0.
+pub type Founding = u64;
+
 /// What one member of a cluster needs for TLS, in PEM.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,6 +30,11 @@ impl Identity {
     pub fn principal(&self) -> Result<Principal> {
         principal_of(&parse_pem(&self.certificate, "certificate")?)
             .ok_or_else(|| error!(Invalid, "`certificate` was not issued by Cairn"))
+    }
+
+    /// `None` unless it is a node's.
+    pub fn founding(&self) -> Result<Option<Founding>> {
+        Ok(founding_of(&parse_pem(&self.certificate, "certificate")?))
     }
 }
 
@@ -48,6 +57,11 @@ impl Authority {
 
     /// Makes a fresh key and its certificate.
     pub fn issue(&self, principal: Principal) -> Identity {
+        self.issue_in(0, principal)
+    }
+
+    /// Only a node's certificate names the founding.
+    pub fn issue_in(&self, founding: Founding, principal: Principal) -> Identity {
         let name = match principal {
             Principal::Admin => "admin.cairn".to_owned(),
             Principal::Node(id) => format!("node-{id}.cairn"),
@@ -62,6 +76,7 @@ impl Authority {
         let mut usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
         if let Principal::Node(_) = principal {
             names.push(ANY_NODE.into());
+            names.extend((founding != 0).then(|| format!("founding-{founding}.cairn")));
             usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
         let mut params = params(&name, names);
@@ -95,6 +110,13 @@ pub(crate) fn parse_pem<T: PemObject>(text: &str, setting: &str) -> Result<T> {
     T::from_pem_slice(text.as_bytes()).map_err(|_| {
         error!(Invalid, "`{setting}` is damaged; it must be PEM, with its line breaks as they were issued")
     })
+}
+
+pub(crate) fn founding_of(certificate: &CertificateDer<'_>) -> Option<Founding> {
+    let parsed = webpki::EndEntityCert::try_from(certificate).ok()?;
+    let number = |name: &str| name.strip_prefix("founding-")?.strip_suffix(".cairn")?.parse().ok();
+    let founding = parsed.valid_dns_names().find_map(number).unwrap_or(0);
+    matches!(principal_of(certificate)?, Principal::Node(_)).then_some(founding)
 }
 
 /// Reads a certificate's principal. It checks no signature: TLS has done that.

@@ -11,7 +11,6 @@ use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::{task::AbortHandle, time::Instant};
-use tokio_rustls::TlsConnector;
 
 use crate::{
     Identity,
@@ -44,7 +43,7 @@ type Strand = (Lane, u8);
 pub struct TcpNetwork {
     this: Weak<Self>,
     drivers: Drivers,
-    connector: TlsConnector,
+    connector: tls::Connector,
     identity: Option<Identity>,
     delays: Arc<Delays>,
     state: Mutex<State>,
@@ -92,7 +91,7 @@ impl TcpNetwork {
         Ok(Self::with(tls::connector(authority, None)?, None))
     }
 
-    fn with(connector: TlsConnector, identity: Option<Identity>) -> Arc<Self> {
+    fn with(connector: tls::Connector, identity: Option<Identity>) -> Arc<Self> {
         Arc::new_cyclic(|this| Self {
             this: this.clone(),
             drivers: Drivers::current(),

@@ -13,7 +13,6 @@ use tokio::{
     task::JoinSet,
     time::timeout,
 };
-use tokio_rustls::TlsAcceptor;
 
 use crate::{
     Identity, TcpNetwork, addresses, budget::ServerBudget, first_release::Refusal, places::Places, refusal,
@@ -36,7 +35,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Server {
     listeners: Vec<TcpListener>,
-    acceptor: TlsAcceptor,
+    acceptor: tls::Acceptor,
     most_connections: usize,
     intake: Arc<Mutex<Intake>>,
 }
@@ -112,7 +111,7 @@ impl Server {
 
 async fn serve_socket(
     socket: TcpStream,
-    acceptor: TlsAcceptor,
+    acceptor: tls::Acceptor,
     handler: Arc<dyn Handler>,
     budget: Arc<ServerBudget>,
     places: Arc<Places>,

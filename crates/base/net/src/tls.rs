@@ -16,7 +16,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::{
     Identity, crypto, first_release,
-    identity::{ANY_NODE, parse_pem, principal_of},
+    identity::{ANY_NODE, Founding, founding_of, parse_pem, principal_of},
 };
 
 /// The wire format's name and version, agreed during the handshake. Messages can grow without changing it.
@@ -25,6 +25,12 @@ const PROTOCOL: &[u8] = b"cairn/2";
 const SOCKET_BUFFER_BYTES: usize = 128 << 10;
 
 pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
+
+/// One side's settings, and its founding if it is a node.
+#[derive(Clone)]
+pub(crate) struct Side<T>(pub T, pub Option<Founding>);
+pub(crate) type Connector = Side<TlsConnector>;
+pub(crate) type Acceptor = Side<TlsAcceptor>;
 
 /// Certificates are judged at a fixed instant, so that no wrong clock can lock anyone out. What ends a
 /// certificate is the ledger, which nodes consult on every request.
@@ -50,7 +56,7 @@ pub(crate) fn roots(authority: &str) -> Result<RootCertStore> {
 }
 
 /// Without an identity, the caller is a stranger.
-pub(crate) fn connector(authority: &str, identity: Option<&Identity>) -> Result<TlsConnector> {
+pub(crate) fn connector(authority: &str, identity: Option<&Identity>) -> Result<Connector> {
     let builder = ClientConfig::builder_with_details(crypto::provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&TLS13])
         .map_err(unusable)?
@@ -66,10 +72,10 @@ pub(crate) fn connector(authority: &str, identity: Option<&Identity>) -> Result<
     };
     config.alpn_protocols = vec![PROTOCOL.into()];
     config.resumption = Resumption::disabled();
-    Ok(Arc::new(config).into())
+    Ok(Side(Arc::new(config).into(), identity.map_or(Ok(None), Identity::founding)?))
 }
 
-pub(crate) fn acceptor(identity: &Identity) -> Result<TlsAcceptor> {
+pub(crate) fn acceptor(identity: &Identity) -> Result<Acceptor> {
     let roots = Arc::new(roots(&identity.authority)?);
     let verifier = WebPkiClientVerifier::builder_with_provider(roots, crypto::provider());
     let mut config = ServerConfig::builder_with_details(crypto::provider(), Arc::new(FixedTime))
@@ -85,16 +91,16 @@ pub(crate) fn acceptor(identity: &Identity) -> Result<TlsAcceptor> {
     // Each backup is a new process, which has no session to resume.
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
-    Ok(Arc::new(config).into())
+    Ok(Side(Arc::new(config).into(), identity.founding()?))
 }
 
-pub(crate) async fn connect(connector: &TlsConnector, socket: TcpStream) -> io::Result<(Stream, Principal)> {
+pub(crate) async fn connect(connector: &Connector, socket: TcpStream) -> io::Result<(Stream, Principal)> {
     let name = ANY_NODE.try_into().expect("it is a DNS name");
-    established(connector.connect(name, buffered(socket)?).await?.into())
+    established(connector.0.connect(name, buffered(socket)?).await?.into(), connector.1)
 }
 
-pub(crate) async fn accept(acceptor: &TlsAcceptor, socket: TcpStream) -> io::Result<(Stream, Principal)> {
-    established(acceptor.accept(buffered(socket)?).await?.into())
+pub(crate) async fn accept(acceptor: &Acceptor, socket: TcpStream) -> io::Result<(Stream, Principal)> {
+    established(acceptor.0.accept(buffered(socket)?).await?.into(), acceptor.1)
 }
 
 fn buffered(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
@@ -102,7 +108,7 @@ fn buffered(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     Ok(BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket))
 }
 
-fn established(mut stream: Stream) -> io::Result<(Stream, Principal)> {
+fn established(mut stream: Stream, own: Option<Founding>) -> io::Result<(Stream, Principal)> {
     match &mut stream {
         Stream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER_BYTES)),
         Stream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER_BYTES)),
@@ -112,6 +118,12 @@ fn established(mut stream: Stream) -> io::Result<(Stream, Principal)> {
         return Err(io::Error::other("it names no version of Cairn's protocol"));
     }
     let peer = match stream.get_ref().1.peer_certificates() {
+        Some([certificate, ..])
+            if own.zip(founding_of(certificate)).is_some_and(|(own, theirs)| own != theirs) =>
+        {
+            let refusal = rustls::CertificateError::ApplicationVerificationFailure;
+            return Err(io::Error::other(rustls::Error::InvalidCertificate(refusal)));
+        }
         Some([certificate, ..]) => principal_of(certificate),
         _ => Some(Principal::Stranger),
     };

@@ -121,6 +121,8 @@ pub fn found(
     let specs: Vec<NodeSpec> = nodes.iter().map(|(spec, _)| spec.clone()).collect();
     let seeds: Vec<Address> = specs.iter().take(SEEDS).map(|spec| Address(spec.address.clone())).collect();
     let genesis = cairn_node::genesis(LedgerId(OsRuntime::current().random().max(1)), settings, specs)?;
+    // The old cluster's nodes have certificates of the same authority, and may be in the wrong hands.
+    let founding = if predecessor.is_some() { genesis.id().0 } else { 0 };
     let (genesis, credential) = match predecessor {
         Some(old) => {
             (genesis.awaiting_fill(old.remnant, old.last_writer)?, old.admin.moved_to(seeds.clone()))
@@ -134,7 +136,8 @@ pub fn found(
     let authority = credential.admin()?.authority;
     for (id, (spec, dir)) in genesis.map().members().map(|node| node.id).zip(nodes) {
         cairn_node::found(&*settings::data_disk(dir)?, &genesis, id)?;
-        let node = NodeSettings::new(spec.clone(), seeds.clone(), authority.issue(Principal::Node(id)));
+        let node =
+            NodeSettings::new(spec.clone(), seeds.clone(), authority.issue_in(founding, Principal::Node(id)));
         settings_file::write_private(&dir.join(SETTINGS_FILE), &node.render())?;
     }
     Ok(())

@@ -38,6 +38,7 @@ pub async fn run(dir: &Path) -> Result<()> {
     let known = KnownNodes(dir.join("known-nodes"));
     let seeds = known.before(settings.nodes.iter().map(Address::endpoint).collect());
     let mut config = Config::new(id, settings.spec(), seeds);
+    config.founding = settings.identity.founding()?.unwrap_or_default();
     let milestones = MilestoneFile::of(dir);
     config.ledger.seen = milestones.read();
     let _following = disks::configure(&env, dir, &settings, &mut config);

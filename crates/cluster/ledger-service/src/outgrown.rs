@@ -1,10 +1,10 @@
 //! An image of the first node from before the others joined can't be told from a cluster of one, and so leads alone. The call of a
-//! node that it has never heard of proves it old. If the others have all that anyone may rely on in its ledger, it gives way to them,
-//! before its log or its term can contradict theirs. Otherwise that contradiction halts the ledger.
+//! node that it has never heard of proves it old. If it has gained nothing since that anyone may rely on, it gives way to the others,
+//! before its log or its term can contradict theirs, and drops what its own jobs wrote. Otherwise that contradiction halts the ledger.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
-use cairn_core::{LedgerId, Position, Principal, Result, envelope::Envelope, error};
+use cairn_core::{LedgerId, Position, Principal, Result, WriterId, envelope::Envelope, error};
 use cairn_env::{Disk, Rpc, rpc};
 use cairn_ledger::{Deed, Ledger};
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,9 @@ use crate::LedgerService;
 /// Where the history that this node gave up had ended. Its milestone may still be of that.
 const GIVEN_UP_FILE: &str = "given-up";
 const GIVEN_UP: Envelope = Envelope { name: "note of a history given up", magic: *b"CRLG", version: 1 };
+/// The writers of that history alone, until their shards are removed.
+const WRITERS_FILE: &str = "given-up-writers";
+const WRITERS: Envelope = Envelope { name: "note of writers given up", magic: *b"CRLW", version: 1 };
 const SHOW_INTERVAL: Duration = Duration::from_secs(1);
 /// The others may be unable to show any deeds.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -38,7 +41,7 @@ impl LedgerService {
         if !self.is_outgrown_by(peer) {
             return Ok(());
         }
-        if !self.give_way_if(Ledger::is_blank) {
+        if !self.give_way_if(|own| own.is_blank().then(Range::default)) {
             let has_deeds = self.replica.read().lone_deeds().next().is_some();
             let end = *self.awaits_deeds.lock().get_or_insert(Instant::now() + PATIENCE);
             if !has_deeds || method == ShowDeeds::METHOD || Instant::now() >= end {
@@ -49,12 +52,33 @@ impl LedgerService {
     }
 
     pub(crate) async fn compare_deeds(self: Arc<Self>, peer: Principal, theirs: ShowDeeds) -> Result<()> {
-        let is_covered = move |own: &Ledger| {
-            own.id() == theirs.ledger
-                && own.lone_deeds().next_back().is_some_and(|last| theirs.deeds.contains(&last))
-        };
+        let is_covered =
+            |own: &Ledger| own.writers_to_give_up(&theirs.deeds).filter(|_| own.id() == theirs.ledger);
         if self.is_outgrown_by(peer) && !self.give_way_if(is_covered) {
             *self.awaits_deeds.lock() = Some(Instant::now());
+        }
+        Ok(())
+    }
+
+    /// Has `remove` drop the shards of the writers that this node gave up with an old image's history, if it has. Their names belong to
+    /// other objects, so call it before the store serves. It is asked again at the next start, unless it says that it has seen all disks.
+    pub async fn remove_given_up<F>(self: &Arc<Self>, remove: impl FnOnce(Range<WriterId>) -> F) -> Result<()>
+    where
+        F: Future<Output = Result<bool>>,
+    {
+        let service = self.clone();
+        let note = self
+            .env
+            .blocking(move || crate::unreadable::read_note(&**service.disk.lock(), WRITERS_FILE))
+            .await?;
+        let Some(note) = note else { return Ok(()) };
+        if remove(WRITERS.decode(&note)?).await? {
+            let service = self.clone();
+            let forget = move || {
+                let disk = service.disk.lock();
+                disk.remove(WRITERS_FILE).and_then(|()| disk.sync_dir())
+            };
+            self.env.blocking(forget).await?;
         }
         Ok(())
     }
@@ -90,9 +114,9 @@ impl LedgerService {
         is_stranger && *self.caught_up.borrow() && self.status().voters.is_only(self.settings.node)
     }
 
-    /// Drops this node's ledger and starts again, if nothing is lost with it. Says whether that is so.
-    fn give_way_if(self: &Arc<Self>, is_needless: impl Fn(&Ledger) -> bool) -> bool {
-        if !is_needless(&self.replica.read()) {
+    /// Drops this node's ledger and starts again, if `judge` finds nothing to lose but some writers' shards. Says whether that is so.
+    fn give_way_if(self: &Arc<Self>, judge: impl Fn(&Ledger) -> Option<Range<WriterId>>) -> bool {
+        if judge(&self.replica.read()).is_none() {
             return false;
         }
         if !self.raft.withdraw() {
@@ -101,16 +125,17 @@ impl LedgerService {
         let ledger = self.replica.read().clone();
         let tail = self.raft.log_after(ledger.position().0);
         // A command may have been on its way. The next start then judges again.
-        let is_settled = is_needless(&ledger) && tail.iter().all(|(_, command)| command.is_none());
+        let writers = judge(&ledger).filter(|_| tail.iter().all(|(_, command)| command.is_none()));
         let note = GIVEN_UP.encode(&(ledger.id(), Position(ledger.position().0 + tail.len() as u64)));
         let service = self.clone();
         let give_way = move || {
-            if is_settled {
+            if let Some(writers) = writers {
                 tracing::warn!(
                     "this node's disk is from before the cluster grew, so it fetches the ledger anew"
                 );
-                let noted = service.disk.lock().replace(GIVEN_UP_FILE, &note).map_err(Into::into);
-                if let Err(error) = noted.and_then(|()| service.raft.discard_log()) {
+                let notes = [(WRITERS_FILE, WRITERS.encode(&writers)), (GIVEN_UP_FILE, note)];
+                let noted = notes.iter().try_for_each(|(name, note)| service.disk.lock().replace(name, note));
+                if let Err(error) = noted.map_err(Into::into).and_then(|()| service.raft.discard_log()) {
                     return tracing::error!(%error, "stop this node, and remove its data/ledger/ and its milestone");
                 }
             }

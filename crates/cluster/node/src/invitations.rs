@@ -6,8 +6,8 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cairn_core::{Principal, Result, ensure, error};
-use cairn_env::{Router, rpc};
+use cairn_core::{ErrorKind, Principal, Result, ensure, error};
+use cairn_env::{Endpoint, Env, Router, rpc};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -23,8 +23,24 @@ pub struct Invite {
     pub valid_for: Duration,
     /// The text of the new node's `node.toml`.
     pub settings: String,
+    /// The one that its certificate names.
+    #[serde(default)]
+    pub founding: u64,
 }
 rpc!(Invite, "node.invite", Admin, ());
+
+/// Asks which founding the certificate of a new node must name. See [`crate::Config::founding`].
+#[derive(Serialize, Deserialize)]
+struct GetFounding;
+rpc!(GetFounding, "node.founding", Admin, u64);
+
+pub async fn founding_of(env: &Env, node: &Endpoint) -> Result<u64> {
+    match env.call(node, &GetFounding).await {
+        // The previous release founded no cluster with another.
+        Err(error) if error.is(ErrorKind::Newer) => Ok(0),
+        answer => answer,
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Redeem {
@@ -45,9 +61,17 @@ struct Invitation {
 pub(crate) struct Invitations(Mutex<BTreeMap<[u8; 32], Invitation>>);
 
 impl Invitations {
-    pub fn serve(router: &mut Router) {
+    pub fn serve(founding: u64, router: &mut Router) {
         let invitations = Arc::new(Self::default());
-        router.on(&invitations, Self::invite);
+        router.on(&invitations, move |_, _, GetFounding| async move { Ok(founding) });
+        router.on(&invitations, move |invitations: Arc<Self>, _, invite: Invite| async move {
+            ensure!(
+                invite.founding == founding,
+                Invalid,
+                "this release of Cairn can't invite a node to a cluster that was filled from a mirror; upgrade it on this machine"
+            );
+            invitations.invite(invite)
+        });
         router.on(&invitations, Self::redeem);
     }
 
@@ -58,8 +82,8 @@ impl Invitations {
         act(&mut invitations)
     }
 
-    async fn invite(self: Arc<Self>, _: Principal, invite: Invite) -> Result<()> {
-        let Invite { secret, valid_for, settings } = invite;
+    fn invite(&self, invite: Invite) -> Result<()> {
+        let Invite { secret, valid_for, settings, .. } = invite;
         ensure!(valid_for <= LONGEST_VALIDITY, Invalid, "a token can be valid for 24h at most");
         self.with_valid(|invitations| {
             ensure!(invitations.len() < MAX_INVITATIONS, Invalid, "too many tokens are out; let some expire");

@@ -45,6 +45,8 @@ const REGISTER_PAUSE: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug)]
 pub struct Config {
     pub spec: NodeSpec,
+    /// From its certificate. It keeps the nodes of a cluster apart from those of one that was filled from its mirror.
+    pub founding: u64,
     pub ledger: service::Settings,
     pub store: cairn_store::Options,
     /// Without them the node takes no part in mirroring.
@@ -57,6 +59,7 @@ impl Config {
         Self {
             ledger: service::Settings::new(id, spec.address.clone(), seeds),
             spec,
+            founding: 0,
             store: Default::default(),
             buckets: None,
         }
@@ -99,7 +102,7 @@ impl Node {
         }
         let ledger = LedgerClient::of_node(env.clone(), seeds, &replica);
         let mut early_routes = Router::default();
-        Invitations::serve(&mut early_routes);
+        Invitations::serve(config.founding, &mut early_routes);
         let roll_call = RollCall::serve(&env, replica.clone(), &mut early_routes);
         let folder = folder(&env, &disk, LEDGER_FOLDER).await?;
         let ledger_service = LedgerService::start(
@@ -172,11 +175,14 @@ impl Node {
         )
         .await?;
 
+        self.ledger_service.remove_given_up(|writers| store.disks().remove_writers(writers)).await?;
+
         let watched =
             async |name| folder(env, disk, name).await.map(|it| store.disks().watch_beside_home(it));
 
         self.ledger_service.replayed().await;
-        let forgotten = ForgottenNote::load(env, watched(FORGOTTEN_FOLDER).await?).await;
+        let forgotten =
+            ForgottenNote::load(env, watched(FORGOTTEN_FOLDER).await?, store.disks().clone()).await;
         let roster = RosterNote::load(env, watched(HOSTS_FOLDER).await?).await;
         self.witness.note_loaded(store.disks().clone(), forgotten.clone(), roster.clone());
 

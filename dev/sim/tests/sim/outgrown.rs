@@ -89,3 +89,34 @@ fn a_first_node_whose_data_disk_showed_its_image_old_removes_shards_again_once_i
         assert!(!left.is_empty() && left.iter().all(|pack| pack.sound == 0), "{left:?}");
     });
 }
+
+/// The image has a backup whose index it has yet to consolidate, and does that under a number which the others gave to a host.
+#[test]
+fn an_image_that_has_only_run_jobs_of_its_own_gives_way_and_drops_what_they_wrote() {
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
+            let (host, first, trees) = (cluster.enrol("web").await, NodeId(1), [0..8, 8..16].map(Tree::of));
+            let early = host.back_up(&trees[0]).await.unwrap();
+            let (image, last_shared) = (cluster.machine(first).drive.image(), cluster.ledger().last_writer());
+            host.restore(early, &trees[0]).await.unwrap();
+            grow(&cluster, 5).await;
+            cluster.admin.ledger.submit(Command::SetCode(Code { data: 1, parity: 2 })).await.unwrap();
+            let late = host.back_up(&trees[1]).await.unwrap();
+            cluster.until_healthy().await;
+            stop(&cluster, &[1, 2, 3, 4, 5, 6]);
+            cluster.machine(first).drive.roll_back(&image);
+            start(&cluster, &[1]).await;
+            let own = || cluster.machine(first).replica().unwrap().read().clone();
+            let has_written = async || own().kept_listings().any(|(_, id, _)| id.writer() > last_shared);
+            cluster.until("the image has stored a segment", has_written).await;
+
+            start(&cluster, &[2, 3, 4, 5, 6]).await;
+            cluster.reconnected().until_healthy().await;
+            for (snapshot, tree) in [early, late].into_iter().zip(&trees) {
+                host.restore(snapshot, tree).await.unwrap();
+            }
+            host.back_up(&Tree::of(16..24)).await.unwrap();
+        });
+    }
+}

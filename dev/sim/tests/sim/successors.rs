@@ -393,6 +393,25 @@ fn a_snapshot_that_was_purged_while_a_node_was_off_stays_gone_when_the_ledger_is
 }
 
 #[test]
+fn a_purge_outlasts_the_loss_of_every_data_folder_if_the_disks_for_shards_are_left() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint { disks: 1, ..Blueprint::new(3) }).await;
+        let host = cluster.enrol("web").await;
+        let purged = host.back_up(&Tree::of(0..8)).await.unwrap();
+        let kept = host.back_up(&Tree::of(8..16)).await.unwrap();
+        sleep(SECOND).await;
+        stop(&cluster, &[3]);
+        cluster.forget(vec![purged]).await.unwrap();
+        sleep(SECOND * 5).await;
+        stop(&cluster, &[1, 2]);
+        cluster.machines().iter().for_each(|machine| machine.drive.wipe());
+        start(&cluster, &[1, 2, 3]).await;
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        assert_eq!(Vec::from_iter(cluster.ledger().snapshots().kept().map(|it| it.id)), [kept]);
+    });
+}
+
+#[test]
 fn a_copy_of_the_ledger_from_before_a_purge_does_not_bring_the_snapshot_back() {
     for was_in_trash in [false, true] {
         World::run(1, async |world| {

@@ -61,6 +61,17 @@ async fn another_clusters_certificate_is_refused_by_either_side() {
 }
 
 #[tokio::test]
+async fn nodes_of_another_founding_are_refused_by_either_side_and_hosts_by_neither() {
+    for (own, theirs) in [(7, 7), (7, 0), (0, 7), (7, 8)] {
+        let peer = Peer::with(authority().issue_in(own, NODE)).await;
+        let node = TcpNetwork::new(&authority().issue_in(theirs, NODE)).unwrap();
+        assert_eq!(who(&node, &peer.endpoint).await.is_ok(), own == theirs);
+        let host = TcpNetwork::new(&authority().issue_in(theirs, HOST)).unwrap();
+        assert_eq!(who(&host, &peer.endpoint).await, Ok(HOST));
+    }
+}
+
+#[tokio::test]
 async fn a_certificate_is_no_use_without_its_key() {
     let borrowed = Identity { private_key: authority().issue(HOST).private_key, ..authority().issue(NODE) };
     assert!(TcpNetwork::new(&borrowed).is_err_and(|error| error.is(ErrorKind::Invalid)));

@@ -4,12 +4,12 @@
 //! host's pack, and nodes would sweep away confirmed backups. Those are still on the disks, so the ledger halts
 //! until `cairn recover` has made a new one from them.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use cairn_core::{LedgerId, Level, Position, Principal, Result, Timestamp, WriterId, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{Command, Ledger, Recovery, Remnant, Role};
+use super::{Actor, Command, Ledger, Recovery, Remnant, Role};
 
 /// An image that lacks more of the lone voter's deeds than this can't be shown to be harmless.
 const LONE_DEEDS_KEPT: usize = 1024;
@@ -98,6 +98,23 @@ impl Ledger {
                 self.lone_deeds.pop_front();
             }
         }
+    }
+
+    /// For an old image of a lone voter, given the deeds of the history that went on. If the image has stored no snapshot and no pack,
+    /// and taken no person's change, since the last deed that both have, nothing is lost with it. The result then has the writers that
+    /// it may have opened since, whose numbers the other history has used for other objects.
+    pub fn writers_to_give_up(&self, theirs: &[Deed]) -> Option<Range<WriterId>> {
+        let (deeds_since, Deed(parting, _)) =
+            self.lone_deeds().rev().enumerate().find(|(_, deed)| theirs.contains(deed))?;
+        // Each opening is a deed.
+        let end = self.last_writer.0 + 1;
+        let writers = WriterId(end.saturating_sub(deeds_since as u64))..WriterId(end);
+        let people = self.audit.trails.iter().filter(|(actor, _)| **actor != Actor::Cluster);
+        let mut events = people.flat_map(|(_, trail)| &trail.events);
+        let has_gained = events.any(|event| event.position > parting && event.command.is_change())
+            || self.snapshots.kept().any(|snapshot| snapshot.committed > parting)
+            || self.packs.iter().any(|(pack, _)| writers.contains(&pack.writer()));
+        (!has_gained).then_some(writers)
     }
 
     /// Whether this is a first ledger that has yet to issue any writer. No stored object, and no cache, rests on it.

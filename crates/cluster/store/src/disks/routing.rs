@@ -331,6 +331,19 @@ impl Disks {
         })
     }
 
+    /// Removes all shards of these writers, whatever the ledger says. Says whether every disk was there to be looked at.
+    pub async fn remove_writers(&self, writers: std::ops::Range<cairn_core::WriterId>) -> Result<bool> {
+        let has_all = self.are_all_loaded();
+        let shards = self.list(ObjectId::new(writers.start, 0)..ObjectId::new(writers.end, 0), usize::MAX);
+        self.remove(&Vec::from_iter(shards.iter().map(|header| header.object.id)), |_| true).await?;
+        Ok(has_all)
+    }
+
+    /// The folders of the disks in service, apart from the store's own.
+    pub fn listed_folders(&self) -> Vec<Arc<dyn cairn_env::Disk>> {
+        working(self.entries.read().iter().skip(1)).map(|disk| disk.folder.clone()).collect()
+    }
+
     fn loaded(&self) -> Vec<Arc<LoadedDisk>> {
         self.entries.read().iter().filter_map(|entry| entry.disk.clone()).collect()
     }

@@ -11,7 +11,7 @@ use cairn_credentials::{credential::random_secret, settings_file};
 use cairn_env::{Env, OsRuntime};
 use cairn_ledger::{Command, NodeSpec, Outcome};
 use cairn_net::TcpNetwork;
-use cairn_node::invitations::{Invite, Redeem};
+use cairn_node::invitations::{Invite, Redeem, founding_of};
 use serde::Serialize;
 
 pub use self::drain::{DrainCancelled, DrainPlan, Draining, cancel_drain, plan_drain};
@@ -62,10 +62,11 @@ pub async fn invite(call: &Call, spec: NodeSpec, valid_for: Duration) -> Result<
     let Outcome::Node(id) = ledger.submit(Command::InviteNode(spec.clone())).await? else {
         return Err(error!(Corrupt, "the ledger gave no node id"));
     };
-    let settings =
-        NodeSettings::new(spec, settings_file::seeds(&status.map), authority.issue(Principal::Node(id)));
     let leader =
         status.map.node(status.leader).ok_or_else(|| error!(Corrupt, "the leader is not on the map"))?;
+    let founding = founding_of(ledger.env(), &leader.endpoint()).await?;
+    let identity = authority.issue_in(founding, Principal::Node(id));
+    let settings = NodeSettings::new(spec, settings_file::seeds(&status.map), identity);
     let token = Token {
         holder: leader.endpoint(),
         authority: settings.identity.authority.clone(),
@@ -73,7 +74,10 @@ pub async fn invite(call: &Call, spec: NodeSpec, valid_for: Duration) -> Result<
     };
     ledger
         .env()
-        .call(&token.holder, &Invite { secret: token.secret, valid_for, settings: settings.render() })
+        .call(
+            &token.holder,
+            &Invite { secret: token.secret, valid_for, settings: settings.render(), founding },
+        )
         .await?;
     Ok(Invited { token: token.to_string() })
 }
