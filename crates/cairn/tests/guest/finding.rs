@@ -39,10 +39,10 @@ fn a_volume_is_found_by_its_device_and_never_by_a_name() -> Result<()> {
 fn a_volume_that_cannot_have_a_snapshot_is_read_live_beside_the_others() -> Result<()> {
     let Some(host) = host_with_group()? else { return Ok(()) };
     host.sh("lvcreate --yes --size 64m --name srv vg
-        vgcreate full /dev/vdc
-        lvcreate --yes --extents 100%FREE --name logs full")?;
+        vgcreate packed /dev/vdc
+        lvcreate --yes --extents 100%FREE --name logs packed")?;
     format(&host, "ext4", "/dev/vg/srv", "/srv")?;
-    format(&host, "ext4", "/dev/full/logs", "/srv/logs")?;
+    format(&host, "ext4", "/dev/packed/logs", "/srv/logs")?;
     let files = "/srv/file /srv/logs/file /opt/file";
     let hooks = format!("before = 'echo old | tee {files}'\nafter_snapshot = 'echo new | tee {files}'");
     let saved = |paths: [&str; 2]| paths.map(|path| host.saved(&format!("{path}/file")).unwrap());
