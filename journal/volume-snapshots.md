@@ -36,7 +36,8 @@ A limit by the rate of filling was not chosen: one burst would cost a backup in 
 
 The backup asks about each snapshot after its walk, and records a flaw. The errors of its reads would not do, as they name no cause.
 
-Btrfs and ZFS free a snapshot's room only once its files are closed, so this way doesn't carry over to them.
+Btrfs and ZFS free a snapshot's room only once its files are closed, so there the job stops instead, when `statvfs` shows under 5% free and under half of what the snapshot began with. A plain limit would leave a volume that is always 96% full with no backup at all.
+Only the volumes of named paths are watched, since any user can fill a dataset below `/home` to its quota.
 
 ## A volume without a snapshot
 

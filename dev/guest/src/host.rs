@@ -29,8 +29,10 @@ impl Host {
             Command::new("strip").arg(binary.as_ref()).arg("-o").arg(machine.share().join("cairn")),
         )?
         .ok()?;
-        machine.sh("install /share/cairn /usr/bin/cairn")?;
-        machine.write("/etc/cairn/credential.toml", &credential)?;
+        fs::write(machine.share().join("credential.toml"), credential)?;
+        machine.sh(
+            "install /share/cairn /usr/bin; install -Dm 600 -t /etc/cairn /share/credential.toml; sync",
+        )?;
         Ok(Some(Self { machine, outside, cluster }))
     }
 

@@ -120,7 +120,7 @@ fn host_with_slow_metadata(bound: &str) -> Result<Option<Host>> {
     ))?;
     format(&host, "ext4", "/dev/vg/data", "/data")?;
     host.sh(&format!(
-        "for folder in {bound}; do mkdir -p $folder; cp -a --parents $folder /data; mount --bind /data$folder $folder; done
+        "for folder in {bound}; do mkdir -p {{,/data}}$folder; cp -aT {{,/data}}$folder; mount --bind /data$folder $folder; done
         {} | dmsetup load disk; dmsetup resume disk",
         table(1000)
     ))?;

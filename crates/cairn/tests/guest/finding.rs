@@ -49,19 +49,22 @@ fn a_volume_that_cannot_have_a_snapshot_is_read_live_beside_the_others() -> Resu
 
     write_job(&host, &["/srv"], &hooks)?;
     let ended = host.run("cairn run")?;
-    assert!(ended.code == 0 && ended.stderr.contains("insufficient free space"), "{ended:?}");
+    assert!(ended.code == 0 && ended.stderr.contains("Insufficient"), "{ended:?}");
     assert_eq!(saved(["/srv", "/srv/logs"]), ["old\n", "new\n"]);
 
     // A path that was named was promised its snapshot, so the backup is incomplete.
     write_job(&host, &["/opt", "/srv", "/srv/logs"], &hooks)?;
     let named = flaws(&host.run_jobs(3)?);
-    assert!(named.contains("/opt") && named.contains("/srv/logs") && named.contains("free space"), "{named}");
+    assert!(
+        named.contains("/opt") && named.contains("/srv/logs") && named.contains("Insufficient"),
+        "{named}"
+    );
     assert_eq!(saved(["/srv", "/srv/logs"]), ["old\n", "new\n"]);
     assert_eq!(host.saved("/opt/file")?, "new\n");
 
     write_job(&host, &["/srv/logs"], "")?;
     let ended = host.run("cairn run")?;
-    assert!(ended.code == 1 && ended.stderr.contains("insufficient free space"), "{ended:?}");
+    assert!(ended.code == 1 && ended.stderr.contains("Insufficient"), "{ended:?}");
     assert_eq!(left_over(&host)?, "");
     Ok(())
 }

@@ -16,7 +16,7 @@ fn host_with_group() -> Result<Option<Host>> {
     Ok(host)
 }
 
-/// Makes a file system on the device, and mounts it.
+/// Makes a file system on the device, and mounts it. Options of `mkfs` may follow its `kind`.
 fn format(host: &Host, kind: &str, device: &str, folder: &str) -> Result<()> {
     host.sh(&format!("mkfs.{kind} -q {device}; mount --mkdir {device} {folder}")).map(drop)
 }

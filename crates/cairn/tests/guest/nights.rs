@@ -27,9 +27,9 @@ fn back_up_two_nights(host: &Host, top: &str) -> Result<u64> {
     Ok(second)
 }
 
-fn on_ext4_and_xfs(host: &Host, make_volume: &str) -> Result<()> {
+fn on_ext4_and_xfs(host: &Host, make_volume: &str, ext4_features: &str) -> Result<()> {
     host.sh(&format!("for name in ext4 xfs; do {make_volume} --name $name; done"))?;
-    format(host, "ext4", "/dev/vg/ext4", "/ext4")?;
+    format(host, &format!("ext4 -O {ext4_features}"), "/dev/vg/ext4", "/ext4")?;
     host.sh("mkfs.xfs -q /dev/vg/xfs; mount --mkdir -o usrquota,pqnoenforce /dev/vg/xfs /xfs")?;
     for top in ["/ext4", "/xfs"] {
         assert!(back_up_two_nights(host, top)? < 100, "{top}");
@@ -44,14 +44,14 @@ fn thick_volumes_on_encrypted_raid_are_saved_as_of_their_snapshots() -> Result<(
         mdadm --create /dev/md0 --run --level=1 --raid-devices=2 --assume-clean /dev/vdc /dev/vdd
         cryptsetup open --type=plain --cipher=aes-xts-plain64 --key-size=256 --key-file=/dev/urandom /dev/md0 secret
         vgcreate vg /dev/mapper/secret")?;
-    on_ext4_and_xfs(&host, "lvcreate --yes --size 320m vg")
+    on_ext4_and_xfs(&host, "lvcreate --yes --size 320m vg", "^orphan_file")
 }
 
 #[test]
 fn thin_volumes_are_saved_as_of_their_snapshots() -> Result<()> {
     let Some(host) = host_with_group()? else { return Ok(()) };
     host.sh("lvcreate --size 2g --thin vg/pool; lvcreate --virtualsize 200m --thin vg/pool --name f2fs")?;
-    on_ext4_and_xfs(&host, "lvcreate --virtualsize 320m --thin vg/pool")?;
+    on_ext4_and_xfs(&host, "lvcreate --virtualsize 320m --thin vg/pool", "orphan_file,quota")?;
     format(&host, "f2fs", "/dev/vg/f2fs", "/f2fs")?;
     back_up_two_nights(&host, "/f2fs").map(drop)
 }

@@ -57,3 +57,34 @@ fn a_thick_snapshot_that_overflows_is_named_and_one_that_is_unmounted_is_not_tak
     assert_eq!(left_over(&host)?, "");
     Ok(())
 }
+
+#[test]
+fn a_job_stops_before_its_snapshot_fills_a_btrfs_or_a_datasets_quota() -> Result<()> {
+    let Some(host) = host_with_group()? else { return Ok(()) };
+    host.sh("modprobe zfs; zpool create tank /dev/vdc; zfs create -o quota=40m tank/db
+        mkfs.btrfs -q --mixed --byte-count 60m /dev/vdd; mount --mkdir /dev/vdd /btrfs")?;
+    for top in ["/tank/db", "/btrfs"] {
+        // The table takes two thirds of the room, and at this rate its backup takes most of an hour.
+        host.sh(&format!(
+            "head -c $(($(df -B1 --output=avail {top} | tail -1) * 2 / 3)) /dev/urandom >/run/table
+            cp /run/table {top}; sync; zpool sync"
+        ))?;
+        write_job(&host, &[top], "options = ['--limit-read=10KB']\nafter_snapshot = 'touch /run/made'")?;
+        host.sh("rm -f /run/made /run/code; { cairn run >/run/said 2>&1 && code=0 || code=$?; echo $code >/run/code; } &")?;
+        host.wait_until("[ -e /run/made -o -e /run/code ]")?;
+        // A database rewrites its pages, until the snapshot has taken all but 3% of the room.
+        host.sh(&format!(
+            "free() {{ df -B1 --output=avail {top} | tail -1; }}
+            floor=$(($(df -B1 --output=size {top} | tail -1) * 3 / 100)); at=0
+            while [ ! -e /run/code ] && (($(free) > floor)); do
+                dd if=/run/table of={top}/table bs=512K count=1 skip=$at seek=$at conv=notrunc status=none
+                sync -f {top}; zpool sync; at=$((at + 1))
+            done"
+        ))?;
+        host.wait_until("[ -s /run/code ]")?;
+        let said = host.sh("cat /run/code /run/said")?;
+        assert!(said.starts_with("1\n") && said.contains("running out of room"), "{said}");
+        assert_eq!(left_over(&host)?, "");
+    }
+    Ok(())
+}

@@ -127,7 +127,10 @@ impl Run<'_> {
         doubts.into_iter().for_each(|line| self.tell(Notice::Doubt { job: self.job.label().into(), line }));
         let mut snapshots = Snapshots::new(state_dir);
         let (saved, unnoted) = match self.prepare(&mut snapshots, stop).await {
-            Ok(source) => (self.save(source, stop.clone()).await, None),
+            Ok(source) => {
+                let either = futures::future::select(stop.clone(), snapshots.shortage().boxed());
+                (self.save(source, either.map(|first| first.factor_first().0)).await, None)
+            }
             Err(cause) => (Err(cause.clone()), Some(cause)),
         };
         self.leash.end_command().await;

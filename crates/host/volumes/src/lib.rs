@@ -1,5 +1,5 @@
 //! Makes the snapshots that a job reads. A [`plan`] finds the volumes, [`notes`] records each snapshot, and [`lvm`],
-//! [`btrfs`] and [`zfs`] make and remove them. [`mapper`] watches those of LVM meanwhile.
+//! [`btrfs`] and [`zfs`] make and remove them. Meanwhile [`mapper`] watches the room for those of LVM, and [`room`] for the others.
 
 #![forbid(unsafe_code)]
 
@@ -8,11 +8,13 @@ mod lvm;
 mod mapper;
 mod notes;
 mod plan;
+mod room;
 mod tools;
+mod watcher;
 mod zfs;
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     io,
     os::fd::{AsFd, OwnedFd},
     path::{Path, PathBuf},
@@ -25,12 +27,14 @@ use cairn_source::{
     trust::Clock,
 };
 use cairn_sys::btrfs::file_system_id;
+use futures::channel::oneshot;
 
 use self::{
     btrfs::Shelf,
     mapper::{Device, Health, Watch},
     notes::{Note, Volume},
     plan::{Part, Within},
+    watcher::Watcher,
 };
 pub use self::{notes::remove_leftovers, plan::Plan};
 
@@ -40,9 +44,12 @@ pub struct Snapshots {
     /// The snapshot of each volume or subvolume, or why it has none.
     made: HashMap<(Volume, PathBuf), Result<Made>>,
     notes: Vec<Note>,
+    watcher: Option<Watcher>,
+    alarm: Option<oneshot::Receiver<Error>>,
 }
 
 struct Made {
+    /// Only for LVM.
     watch: Option<Watch>,
     top: Arc<OwnedFd>,
     /// Where its files are saved.
@@ -52,7 +59,13 @@ struct Made {
 impl Snapshots {
     /// The notes lie in `state_folder`, and snapshots are mounted there.
     pub fn new(state_folder: &Path) -> Self {
-        Self { state_folder: state_folder.into(), made: HashMap::new(), notes: Vec::new() }
+        Self {
+            state_folder: state_folder.into(),
+            made: HashMap::new(),
+            notes: Vec::new(),
+            watcher: None,
+            alarm: None,
+        }
     }
 
     /// Makes the plan's snapshots. Call [`Self::remove`] even if it fails, and drop the stand-ins before that.
@@ -74,7 +87,7 @@ impl Snapshots {
         let lies_in_snapshot = |is_frozen: &BTreeMap<PathBuf, bool>, path: &Path| {
             path.ancestors().skip(1).find_map(|above| is_frozen.get(above)) == Some(&true)
         };
-        let mut named_but_live = Vec::new();
+        let (mut named_but_live, named_paths) = (Vec::new(), BTreeSet::from_iter(named.keys().cloned()));
         for (path, (real, within)) in named {
             let frozen = within.and_then(|within| in_snapshot(&mut stand_ins, &path, &real, within));
             is_frozen.insert(path.clone(), frozen.is_ok());
@@ -110,7 +123,33 @@ impl Snapshots {
             watched.filter_map(|made| Some((made.watch.as_ref()?.health.clone(), made.paths.clone())));
         let watched = Vec::from_iter(watched);
         stand_ins.doubts = Some(Arc::new(move || doubts(&named_but_live, &watched)));
+        self.watch_room(&named_paths)?;
         Ok(stand_ins)
+    }
+
+    /// Only the volumes of named paths are watched, so that no user's full dataset stops the backup of all homes.
+    fn watch_room(&mut self, named: &BTreeSet<PathBuf>) -> Result<()> {
+        let unwatched = self.made.values().flatten().filter(|made| made.watch.is_none());
+        let with_path = |made: &Made| {
+            Some((made.paths.iter().find(|path| named.contains(*path))?.clone(), made.top.clone()))
+        };
+        let snapshots = Vec::from_iter(unwatched.filter_map(with_path));
+        if !snapshots.is_empty() {
+            let (raise, alarm) = oneshot::channel();
+            (self.watcher, self.alarm) = (Some(room::watch(snapshots, raise)?), Some(alarm));
+        }
+        Ok(())
+    }
+
+    /// Gives the reason, if the backup must stop so that the snapshots can be removed. Call it once, after [`Self::make`].
+    pub fn shortage(&mut self) -> impl Future<Output = Error> + use<> {
+        let alarm = self.alarm.take();
+        async move {
+            match futures::future::OptionFuture::from(alarm).await {
+                Some(Ok(cause)) => cause,
+                _ => std::future::pending().await,
+            }
+        }
     }
 
     /// The volume's snapshot, which is tried only at the first call.
@@ -159,7 +198,7 @@ impl Snapshots {
 
     /// What can't be removed stays noted, for [`remove_leftovers`].
     pub fn remove(self) -> Result<()> {
-        drop(self.made);
+        drop((self.watcher, self.made));
         Vec::from_iter(self.notes.iter().rev().map(Note::remove)).into_iter().collect()
     }
 }

@@ -4,19 +4,15 @@
 
 use std::{
     fmt, fs,
-    sync::{Arc, Mutex, mpsc},
-    thread::{self, JoinHandle},
-    time::Duration,
+    sync::{Arc, OnceLock},
 };
 
 use cairn_core::{Context, Error, Result, ensure, error};
 
-use crate::tools::run;
-
-/// How much of a thin pool's data or metadata may be in use while Cairn has a snapshot there. A writer that takes the
-/// rest between two looks only waits, since the kernel holds writes to a full pool for a minute.
-const POOL_LIMIT_PERCENT: u64 = 95;
-const POOL_LOOK_EVERY: Duration = Duration::from_millis(250);
+use crate::{
+    tools::run,
+    watcher::{LIMIT_PERCENT, Watcher},
+};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Device {
@@ -62,15 +58,13 @@ impl fmt::Display for Device {
 pub enum Health {
     Thick(Device),
     /// Holds the reason once the snapshot was given up.
-    Thin(Arc<Mutex<Option<Error>>>),
+    Thin(Arc<OnceLock<Error>>),
 }
 
 impl Health {
     pub fn check(&self) -> Result<()> {
         match self {
-            Self::Thin(given_up) => {
-                given_up.lock().expect("its holder doesn't panic").clone().map_or(Ok(()), Err)
-            }
+            Self::Thin(given_up) => given_up.get().cloned().map_or(Ok(()), Err),
             Self::Thick(device) => {
                 let status = device.status().context(|| "can't tell whether its snapshot held")?;
                 ensure!(
@@ -87,50 +81,37 @@ impl Health {
 /// Watches a snapshot until it is dropped. That must come before the snapshot's removal, which frees its numbers.
 pub struct Watch {
     pub health: Health,
-    watcher: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
+    _watcher: Option<Watcher>,
 }
 
 impl Watch {
-    /// Fails if the snapshot's pool is too full already.
+    /// Fails if the snapshot's pool is too full already. A writer that takes the rest of a pool between two looks only
+    /// waits, since the kernel holds writes to a full pool for a minute.
     pub fn begin(snapshot: Device) -> Result<Self> {
         let Some(thin) = Thin::parse(snapshot, &snapshot.dmsetup("table", &[])?) else {
-            return Ok(Self { health: Health::Thick(snapshot), watcher: None });
+            return Ok(Self { health: Health::Thick(snapshot), _watcher: None });
         };
         if let Some(shortage) = pool_shortage(&thin.pool.status()?) {
             return Err(error!(Full, "{shortage}, and a snapshot could fill it; extend the pool"));
         }
-        let (given_up, (stop, stopped)) = (Arc::new(Mutex::new(None)), mpsc::channel());
+        let given_up = Arc::new(OnceLock::new());
         let health = Health::Thin(given_up.clone());
-        let watch = move || {
-            while stopped.recv_timeout(POOL_LOOK_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
-                // A look or a step that fails, as for lack of memory, is tried again.
-                let Some(shortage) = thin.pool.status().ok().as_deref().and_then(pool_shortage) else {
-                    continue;
-                };
-                // The reason is noted before any read can fail.
-                given_up.lock().expect("its holder doesn't panic").get_or_insert(error!(
-                    Full,
-                    "its snapshot was given up to keep room for the host's writes, as {shortage}; extend the pool"
-                ));
-                match thin.give_up() {
-                    Ok(()) => return,
-                    Err(cause) => {
-                        tracing::warn!("can't give up a snapshot yet: {}", cairn_core::escape(&cause.message))
-                    }
-                }
-            }
+        // A look or a step that fails, as for lack of memory, is tried again.
+        let look = move || {
+            let Some(shortage) = thin.pool.status().ok().as_deref().and_then(pool_shortage) else {
+                return false;
+            };
+            // The reason is noted before any read can fail.
+            let _ = given_up.set(error!(
+                Full,
+                "its snapshot was given up to keep room for the host's writes, as {shortage}; extend the pool"
+            ));
+            let warn = |cause: &Error| {
+                tracing::warn!("can't give up a snapshot yet: {}", cairn_core::escape(&cause.message))
+            };
+            thin.give_up().inspect_err(warn).is_ok()
         };
-        let watcher = thread::Builder::new().spawn(watch).context(|| "can't watch its thin pool")?;
-        Ok(Self { health, watcher: Some((stop, watcher)) })
-    }
-}
-
-impl Drop for Watch {
-    fn drop(&mut self) {
-        if let Some((stop, watcher)) = self.watcher.take() {
-            drop(stop);
-            let _ = watcher.join();
-        }
+        Ok(Self { health, _watcher: Some(Watcher::start(look)?) })
     }
 }
 
@@ -172,7 +153,7 @@ fn pool_shortage(status: &str) -> Option<String> {
     [("thin pool", data), ("thin pool's metadata", metadata)].into_iter().find_map(|(what, blocks)| {
         let (used, all) = blocks.split_once('/')?;
         let percent = (used.parse::<u64>().ok()? * 100).checked_div(all.parse().ok()?)?;
-        (percent >= POOL_LIMIT_PERCENT).then(|| format!("its {what} is {percent}% full"))
+        (percent >= LIMIT_PERCENT).then(|| format!("its {what} is {percent}% full"))
     })
 }
 

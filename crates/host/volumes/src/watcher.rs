@@ -1,0 +1,37 @@
+//! A thread that keeps an eye on a snapshot's room, whatever the job is waiting for.
+
+use std::{
+    sync::mpsc::{self, RecvTimeoutError},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use cairn_core::{Context, Result};
+
+/// How much of a pool or file system may be in use while Cairn has a snapshot there.
+pub const LIMIT_PERCENT: u64 = 95;
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// Dropping it ends the thread, and waits for that.
+pub struct Watcher(Option<(mpsc::Sender<()>, JoinHandle<()>)>);
+
+impl Watcher {
+    /// Calls `look` until it says that it is done.
+    pub fn start(mut look: impl FnMut() -> bool + Send + 'static) -> Result<Self> {
+        let (stop, stopped) = mpsc::channel();
+        let watch =
+            move || while stopped.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) && !look() {};
+        let thread =
+            thread::Builder::new().spawn(watch).context(|| "can't watch the room for its snapshot")?;
+        Ok(Self(Some((stop, thread))))
+    }
+}
+
+impl Drop for Watcher {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.0.take() {
+            drop(stop);
+            let _ = thread.join();
+        }
+    }
+}
