@@ -16,7 +16,8 @@ A snapshot has its origin's UUID. These were the options:
 | A new UUID, by `tune2fs` or `xfs_admin` | Both need a checked or replayed file system, and the old UUID shows until they end |
 | A read-only snapshot | Taken. Whatever else fails, nothing can be written there and then be deleted |
 
-A read-only device can't replay a log. LVM freezes the file system for the snapshot, which leaves ext4 with nothing to replay. If it had something, the mount would fail, and not show old data.
+A read-only device can't replay a log. LVM freezes the file system for the snapshot, which leaves ext4 with nothing to replay. Cairn checks that in the superblock, and then mounts with `noload`. The first try had no such option, but kernels without the fix for Debian's bug 1108271
+refuse a read-only device whose `orphan_file` isn't empty, and a database always has a deleted file open.
 XFS writes all of its log back at a freeze, but marks it dirty so that the next mount frees unlinked files, and so it needs `norecovery`. It also refuses to change its quotas' state on a read-only device, so the origin's options for those are passed on.
 
 **Leftovers of 0.4.0** are writable, and nothing records whether they were written to. ext4 has the time of its last mount, but that rests on the clock, and XFS has nothing of the kind. A search for late ctimes misses an overwrite before a power cut.

@@ -19,7 +19,7 @@ fn a_snapshot_does_not_take_its_origins_place_during_a_job_or_after_a_power_cut(
     for name in ["thin", "thick"] {
         format(&host, "ext4", &format!("/dev/vg/{name}"), &format!("/{name}"))?;
         host.sh(&format!(
-            "echo UUID=$(blkid -p -o value -s UUID /dev/vg/{name}) /{name} ext4 defaults 0 2 >>/etc/fstab"
+            "echo UUID=$(blkid -p -o value -s UUID /dev/vg/{name}) /{name} ext4 x-systemd.device-timeout=10min 0 2 >>/etc/fstab"
         ))?;
     }
     start_stuck_job(&host, &["/thick", "/thin"])?;
@@ -105,28 +105,33 @@ fn catch_lvcreate(host: &Host) -> Result<String> {
     bail!("lvcreate was never caught with the volume frozen")
 }
 
+/// Prints the table of a disk whose first MiB, with LVM's metadata, is slow to write. Without the offset, LVM would also
+/// find that metadata on the disk beneath.
+fn disk_table(delay_ms: u32) -> String {
+    format!(
+        "printf '0 2048 delay /dev/vdc 8192 0 /dev/vdc 8192 {delay_ms}\n2048 1000000 linear /dev/vdc 10240\n'"
+    )
+}
+
 /// `/data` holds what LVM and Cairn write to, as a root does, and each write of LVM's metadata takes a second.
 fn host_with_slow_metadata(bound: &str) -> Result<Option<Host>> {
     let Some(host) = host_with_group()? else { return Ok(None) };
-    // The metadata is in the first MiB. Without the offset, LVM would also find it on the disk beneath.
-    let table = |delay: u32| {
-        format!(
-            "printf '0 2048 delay /dev/vdc 8192 0 /dev/vdc 8192 {delay}\n2048 1000000 linear /dev/vdc 10240\n'"
-        )
-    };
     host.sh(&format!(
         "vgremove vg; {} | dmsetup create disk; vgcreate vg /dev/mapper/disk; lvcreate --yes --size 200m --name data vg",
-        table(0)
+        disk_table(0)
     ))?;
     format(&host, "ext4", "/dev/vg/data", "/data")?;
     host.sh(&format!(
         "for folder in {bound}; do mkdir -p {{,/data}}$folder; cp -aT {{,/data}}$folder; mount --bind /data$folder $folder; done
         {} | dmsetup load disk; dmsetup resume disk",
-        table(1000)
+        disk_table(1000)
     ))?;
     let unit = include_str!("../../../../packaging/systemd/cairn-backup.service");
     host.write("/etc/systemd/system/cairn-backup.service", unit)?;
-    host.write("/etc/systemd/system/cairn-backup.service.d/test.conf", "[Service]\nRestart=no\n")?;
+    host.write(
+        "/etc/systemd/system/cairn-backup.service.d/test.conf",
+        "[Service]\nRestart=no\nTimeoutStopSec=10min\n",
+    )?;
     host.sh("systemctl daemon-reload")?;
     write_job(&host, &["/data"], "after_snapshot = 'touch /run/made'")?;
     Ok(Some(host))
@@ -137,6 +142,7 @@ fn expect_thawed_and_clean(host: &Host) -> Result<()> {
     assert_eq!(host.sh("dmsetup info -c --noheadings -o suspended | sort -u")?, "Active");
     assert_eq!(left_over(host)?, "");
     assert_eq!(host.sh("echo later >/data/file; sync; cat /sys/fs/ext4/dm-*/errors_count")?, "0");
+    host.sh(&format!("{} | dmsetup load disk; dmsetup resume disk", disk_table(0)))?;
     host.run_jobs(0)?;
     assert_eq!(host.saved("/data/file")?, "later\n");
     Ok(())

@@ -4,7 +4,11 @@
 //! that, or a loss by it: udev makes no links to it, a thin one isn't activated at boot, and it is read-only from the
 //! start. A snapshot that is writable is therefore not as this code made it, and may hold data that nothing else does.
 
-use std::{fs, path::Path};
+use std::{
+    fs::{self, File},
+    os::unix::fs::FileExt,
+    path::Path,
+};
 
 use cairn_core::{Context, Result, ensure, error};
 use cairn_source::mounts::Row;
@@ -128,6 +132,9 @@ impl Volume {
         };
         let made = find(name)?.filter(is_ours);
         let made = made.ok_or_else(|| error!(Io, "{origin} was renamed while its snapshot was made"))?;
+        if has_ext_journal(&self.file_system) {
+            ensure_journal_is_empty(&made.lv_dm_path)?;
+        }
         tools::mount(&self.file_system, &self.mount_options, &made.lv_dm_path, folder)
     }
 
@@ -196,8 +203,32 @@ fn find(name: &str) -> Result<Option<Listed>> {
     Ok(Listed::select(&format!("lv_name='{name}'"))?.pop())
 }
 
+fn has_ext_journal(file_system: &str) -> bool {
+    matches!(file_system, "ext3" | "ext4")
+}
+
+/// A freeze empties the journal, unless an error has stopped the file system. Its snapshot would then show older data.
+fn ensure_journal_is_empty(device: &str) -> Result<()> {
+    // These are `s_feature_incompat` in the superblock, and its flag `INCOMPAT_RECOVER`.
+    const FEATURES_AT: u64 = 1024 + 0x60;
+    const NEEDS_RECOVERY: u32 = 0x4;
+    let mut features = [0; 4];
+    let read = File::open(device).and_then(|open| open.read_exact_at(&mut features, FEATURES_AT));
+    read.context(|| format!("can't read {device}"))?;
+    ensure!(
+        u32::from_le_bytes(features) & NEEDS_RECOVERY == 0,
+        Io,
+        "its file system wasn't frozen for the snapshot, as after an error of its disk; see the kernel's log"
+    );
+    Ok(())
+}
+
 fn mount_options(origin: &Row) -> String {
     let mut options = vec!["ro"];
+    if has_ext_journal(&origin.kind) {
+        // With the journal loaded, many kernels refuse a read-only device whose `orphan_file` lists an open, deleted file.
+        options.push("noload");
+    }
     if origin.kind == "xfs" {
         // XFS refuses a second file system with the same UUID. A freeze writes all of the log to its place, but
         // leaves it marked as dirty, and a read-only device can't replay it.
@@ -223,4 +254,16 @@ fn hide_snapshots_from_udev() -> Result<()> {
     };
     write().context(|| format!("can't write to {folder:?}"))?;
     run(&["udevadm", "control", "--reload"]).map(drop)
+}
+
+#[test]
+fn a_journal_that_still_holds_changes_is_noticed() {
+    let image = tempfile::NamedTempFile::new().unwrap();
+    let path = image.path().to_str().unwrap();
+    if run(&["mkfs.ext4", "-q", path, "8m"]).is_err() {
+        return eprintln!("skipped: it takes mkfs.ext4");
+    }
+    ensure_journal_is_empty(path).unwrap();
+    run(&["debugfs", "-w", "-R", "feature needs_recovery", path]).unwrap();
+    ensure_journal_is_empty(path).unwrap_err();
 }
