@@ -14,4 +14,5 @@ The machines that run the tests may have no device-mapper, no ZFS, no KVM and no
 
 The image's build took 175 s on eight busy cores, with 600 s of CPU time. Its root holds 687 MB.
 
-No test there waits for a fixed time or asserts a speed. To kill `lvcreate` in its narrow moment, a test delays the writes of LVM's metadata, stops the process once the volume is suspended, and checks that it still is.
+No test there waits for a fixed time or asserts a speed. To kill `lvcreate` in its narrow moment, a test delays the writes of LVM's metadata, pauses the process once the volume is suspended, and checks that it still is.
+The first try paused it with SIGSTOP, and the kernel hung it up as soon as its parent was killed. It is now paused by a cgroup.

@@ -38,6 +38,11 @@ fn a_snapshot_does_not_take_its_origins_place_during_a_job_or_after_a_power_cut(
         "/dev/mapper/vg-thin\n/dev/mapper/vg-thick"
     );
     host.sh("umount /thin /thick; vgrename vg renamed; udevadm settle; mount /thin; mount /thick")?;
+    // The package starts this at each boot.
+    let unit = include_str!("../../../../packaging/systemd/cairn-clean.service");
+    host.write("/etc/systemd/system/cairn-clean.service", unit)?;
+    host.sh("systemctl daemon-reload; systemctl start cairn-clean")?;
+    assert_eq!(left_over(&host)?, "");
     host.run_jobs(0)?;
     assert_eq!([host.saved("/thin/file")?, host.saved("/thick/file")?], ["synced\n", "synced\n"]);
     assert_eq!(left_over(&host)?, "");
@@ -85,7 +90,9 @@ fn a_snapshot_that_0_4_0_left_is_kept_once_the_host_may_have_written_to_it() -> 
     Ok(())
 }
 
-/// Starts the packaged unit, and stops `lvcreate` while it has the volume frozen. Returns its process.
+/// Starts the packaged unit, and pauses `lvcreate` while it has the volume frozen. Returns its process.
+///
+/// It is paused in the cgroup `/run/held`, which lies inside its own. After SIGSTOP, its parent's death would hang it up.
 fn catch_lvcreate(host: &Host) -> Result<String> {
     // The moment lasts for seconds, but a guest may sleep through even that.
     for _ in 0..5 {
@@ -93,10 +100,10 @@ fn catch_lvcreate(host: &Host) -> Result<String> {
             suspended=/sys/block/$(basename $(readlink -f /dev/vg/data))/dm/suspended
             rm -f /run/made; systemctl start --no-block cairn-backup
             until is_frozen || [ -e /run/made ]; do sleep 0.02; done
-            if pid=$(pgrep -x lvcreate) && kill -STOP $pid; then
-                until [ $(cut -d' ' -f3 /proc/$pid/stat) = T ]; do sleep 0.1; done
-                if is_frozen; then echo $pid; else kill -CONT $pid; fi
-            fi"#)?;
+            pid=$(pgrep -x lvcreate) && held=/sys/fs/cgroup$(cut -d: -f3 /proc/$pid/cgroup)/held || exit 0
+            mkdir $held && ln -sfn $held /run/held && echo 1 >$held/cgroup.freeze && echo $pid >$held/cgroup.procs || exit 0
+            while grep -qs 'frozen 0' $held/cgroup.events; do sleep 0.1; done
+            if is_frozen; then echo $pid; else echo 0 >$held/cgroup.freeze || true; fi"#)?;
         if !caught.is_empty() {
             return Ok(caught);
         }
@@ -158,7 +165,7 @@ fn lvcreate_outlives_a_unit_that_is_killed_while_the_root_is_frozen() -> Result<
     // systemd has now killed what was left of the unit. It can't even start the clean-up while /var/cache is frozen.
     host.wait_until("[ $(systemctl show -P SubState cairn-backup) != start ]")?;
     host.wait_until("[[ $(systemctl show -P SubState cairn-backup) != stop-sig* ]]")?;
-    host.sh(&format!("[ $(cut -d' ' -f3 /proc/{lvcreate}/stat) = T ]; kill -CONT {lvcreate}"))?;
+    host.sh(&format!("grep -x {lvcreate} /run/held/cgroup.procs; echo 0 >/run/held/cgroup.freeze"))?;
     expect_thawed_and_clean(&host)
 }
 
