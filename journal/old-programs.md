@@ -32,6 +32,13 @@ for 0.1.0 in the test of rolling upgrades.
 - The listener for `cairn/1`. It lets nothing run: it only tells 0.1.0 to upgrade. Without it, that program would see a failed handshake, and
   its `recover` would take the new nodes for dead and leave their shards out.
 
+**The same fault in 0.4.0.** A run with the real programs showed that its `snapshots` too prints `(DAMAGED)` beside a record of level 5. So
+each request to the ledger now names its sender's level, and a listing is refused if the sender could see a later record.
+
+**A field in the middle.** That run also showed that `recover` and the nodes of the other release couldn't read each other, because a field had
+been put into the middle of a node's testimony. The rolling upgrade under load had passed, since it recovers nothing. `scripts/check-wire` now
+compares every type with the release before.
+
 **Found on the way.** At level 5 a host can have a key of its own while the hosts' level is still 4. By its code, a `check` of 0.4.0 would then
 take that host's trees for forgeries, and its `recover` would halt the ledger and then send a state that no node can read. So from level 5 the
 admin's program must know the level for both.

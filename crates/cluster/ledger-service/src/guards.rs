@@ -2,16 +2,30 @@
 //! never changes (rule 24).
 
 use cairn_core::{Build, Level, Principal, Result, ensure};
-use cairn_ledger::{Command, Ledger, Role, messages::ToLeader};
+use cairn_ledger::{
+    Command, Ledger, Role, Snapshot,
+    fleet::GetSeries,
+    messages::{LeaderRpc, ToLeader},
+    queries::ListSnapshots,
+    team::ListForgotten,
+};
 
 use crate::LedgerService;
 
 impl LedgerService {
     /// From level 5, which [waits for their hosts](cairn_ledger::level::old_hosts), older programs get no answer that they
     /// could misread. Every command begins with a request to the ledger.
-    pub(crate) fn check_release<R>(&self, call: &ToLeader<R>) -> Result<()> {
-        let is_cut_off = call.is_from_before_0_4_0() && self.replica.read().level() >= Level::FIFTH;
-        if is_cut_off { Err(too_old()) } else { Ok(()) }
+    pub(crate) fn check_release<R: LeaderRpc>(&self, peer: Principal, call: &ToLeader<R>) -> Result<()> {
+        if call.level >= Level::NEWEST {
+            return Ok(());
+        }
+        let ledger = self.replica.read();
+        if call.is_from_before_0_4_0() && ledger.level() >= Level::FIFTH {
+            return Err(too_old());
+        }
+        let lists_records =
+            [ListSnapshots::METHOD, ListForgotten::METHOD, GetSeries::METHOD].contains(&R::METHOD);
+        if lists_records { check_reads_all_records(&ledger, peer, call.level) } else { Ok(()) }
     }
 
     pub(crate) async fn check_request(
@@ -30,6 +44,23 @@ impl LedgerService {
         }
         Ok(())
     }
+}
+
+/// An earlier release lists a record that it can't read as damaged, and backs up as if there were no such snapshot.
+fn check_reads_all_records(ledger: &Ledger, peer: Principal, level: Level) -> Result<()> {
+    let is_later = |snapshot: &Snapshot| snapshot.record.version() > level.0;
+    let snapshots = ledger.snapshots();
+    let sees_later = ledger.level() > level
+        && match peer.sees_all_hosts() {
+            true => snapshots.kept().any(is_later),
+            false => snapshots.of_host(peer.host()).any(is_later),
+        };
+    ensure!(
+        !sees_later,
+        Denied,
+        "a later release of Cairn has made snapshots that this one can't read; upgrade it on this machine"
+    );
+    Ok(())
 }
 
 pub(crate) fn too_old() -> cairn_core::Error {

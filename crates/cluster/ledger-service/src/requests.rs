@@ -101,7 +101,7 @@ impl LedgerService {
     ) {
         router.on(self, move |service, peer, call: ToLeader<R>| async move {
             service.check_has_not_left()?;
-            service.check_release(&call)?;
+            service.check_release(peer, &call)?;
             if !service.is_leading().await {
                 return service.pass_on(peer, call).await.unwrap_or_else(|| service.redirect());
             }

@@ -6,8 +6,8 @@ use std::{
 };
 
 use cairn_core::{
-    Build, Epoch, GroupId, LedgerId, NodeId, ObjectId, Position, Principal, Result, SnapshotId, WriterId,
-    ensure, error,
+    Build, Epoch, GroupId, LedgerId, Level, NodeId, ObjectId, Position, Principal, Result, SnapshotId,
+    WriterId, ensure, error,
 };
 use cairn_env::{Access, Endpoint, Env, Rpc, rpc, wire};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -41,6 +41,13 @@ pub struct ToLeader<R> {
     /// It isn't signed. A node that changed it could only turn the request away. Every release from 0.4.0 on sends it.
     #[serde(default, serialize_with = "write_bare", deserialize_with = "read_bare")]
     pub confirmed: Option<Confirmed>,
+    /// The highest level that the sender can read. It isn't signed either.
+    #[serde(default = "level_of_0_4_0")]
+    pub level: Level,
+}
+
+fn level_of_0_4_0() -> Level {
+    Level::FOURTH
 }
 
 fn write_bare<S: serde::Serializer>(value: &Option<Confirmed>, serializer: S) -> Result<S::Ok, S::Error> {
@@ -102,6 +109,7 @@ impl<R> ToLeader<R> {
             unreachable: None,
             signed: None,
             is_passed_on: false,
+            level: Level::NEWEST,
         }
     }
 
@@ -192,7 +200,7 @@ pub struct Succeed {
     pub is_last: bool,
     /// The highest level that the sender knows. 0.4.0 doesn't say.
     #[serde(default)]
-    pub sender_level: cairn_core::Level,
+    pub sender_level: Level,
 }
 rpc!(Succeed, "ledger.succeed_in_pieces", Admin, ());
 
@@ -205,13 +213,7 @@ impl Succeed {
         let piece = |offset: usize| {
             let end = state.len().min(offset + Self::PIECE_BYTES);
             let (piece, is_last) = (state.slice(offset..end), end == state.len());
-            Self {
-                sender_level: cairn_core::Level::NEWEST,
-                ledger: ledger.id(),
-                offset: offset as u64,
-                piece,
-                is_last,
-            }
+            Self { sender_level: Level::NEWEST, ledger: ledger.id(), offset: offset as u64, piece, is_last }
         };
         (0..state.len()).step_by(Self::PIECE_BYTES).map(piece).collect()
     }

@@ -70,14 +70,14 @@ pub(super) struct Testimony {
     #[serde(default)]
     pub with_tail: Option<(Remnant, Inventory)>,
     #[serde(default)]
-    pub roster: Option<Roster>,
-    #[serde(default)]
     pub milestone: Option<Milestone>,
     #[serde(default)]
     pub forgotten: Forgotten,
     /// A node of the previous release doesn't say.
     #[serde(default)]
     pub membership: Option<Membership>,
+    #[serde(default)]
+    pub roster: Option<Roster>,
 }
 
 impl Testimony {

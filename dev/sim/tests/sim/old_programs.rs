@@ -8,14 +8,14 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Build, ErrorKind, LedgerId, Level, Result, SourceId};
+use cairn_core::{Build, ErrorKind, LedgerId, Level, Result, SnapshotId, SourceId};
 use cairn_env::{Access, Rpc};
 use cairn_ledger::{
     ClusterMap, Command, LedgerClient, Policy, Role,
     changes::{Change, GetTicket},
     level::{GetLevels, Hold, Raise},
-    messages::{LeaderRpc, Routed, Submit, Succeed},
-    queries::GetMap,
+    messages::{LeaderRpc, Routed, Submit, Succeed, ToLeader},
+    queries::{GetMap, ListSnapshots},
 };
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use serde::{Deserialize, Serialize};
@@ -159,5 +159,22 @@ fn the_release_before_neither_checks_nor_recovers_a_cluster_at_level_5() {
         let first_piece = Succeed { ledger, offset: 0, piece, is_last: false, sender_level };
         expect_told_to_upgrade(admin.env.call(&cluster.machines()[0].process.endpoint(), &first_piece).await);
         Ok(())
+    });
+}
+
+#[test]
+fn the_release_before_is_shown_no_snapshot_that_it_would_call_damaged() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        let list_as_0_4_0 = async |ledger: &LedgerClient| {
+            let all = ListSnapshots { host: None, ids: SnapshotId(0)..=SnapshotId(u64::MAX) };
+            let request = ToLeader { level: Level::FOURTH, ..ToLeader::new(None, all) };
+            ledger.env().call(&cluster.leader().unwrap().process.endpoint(), &request).await.map(drop)
+        };
+        let ((_own, upgraded), (_other, waiting)) = (host.connect(), cluster.enrol("other").await.connect());
+        list_as_0_4_0(&cluster.admin.ledger).await?;
+        host.back_up(&Tree::of(0..4)).await?;
+        expect_told_to_upgrade(list_as_0_4_0(&cluster.admin.ledger).await);
+        expect_told_to_upgrade(list_as_0_4_0(&upgraded.ledger).await);
+        list_as_0_4_0(&waiting.ledger).await
     });
 }
