@@ -1,6 +1,5 @@
 //! What is wrong with a host or a job, in words.
 
-pub use cairn_api::jobs::OLD_AFTER;
 use cairn_ledger::fleet::Trouble;
 
 use crate::units;

@@ -1,12 +1,8 @@
-//! What the commands share of mirrors: naming one, and passing a revocation on.
+//! How the commands are told of a mirror.
 
 use std::ffi::OsStr;
 
-pub use cairn_api::mirrors::{ANY_ID, open};
-use cairn_core::Result;
 use cairn_mirror::Address;
-
-use crate::{context::Context, exit::Exit};
 
 /// Unlike clap's own parsers, it doesn't repeat what it refuses, which may hold a secret.
 #[derive(Clone)]
@@ -32,8 +28,4 @@ pub struct FromMirror {
     /// Read this mirror instead of the cluster: s3://BUCKET/PREFIX or file:///FOLDER
     #[arg(long, value_name = "URL", value_parser = AddressParser)]
     pub mirror: Option<Address>,
-}
-
-pub async fn pass_on_revocation(context: &Context) -> Result<Exit> {
-    cairn_api::mirrors::pass_on_revocation(context).await.map(Exit::complete_if)
 }

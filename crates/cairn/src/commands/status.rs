@@ -35,6 +35,7 @@ fn label(concern: Concern) -> Option<&'static str> {
         Concern::Halted => "HALTED",
         Concern::Filling => "FILLING",
         Concern::Recovering => "RECOVERING",
+        Concern::TooFewNodes => "FEW NODES",
         Concern::LedgerDiffers => "DIFFERS",
         Concern::Redundancy | Concern::NoRedundancy => "Redundancy",
         Concern::LedgerMargin | Concern::MoreWaiting => "",

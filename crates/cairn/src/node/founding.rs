@@ -58,7 +58,7 @@ impl Origin {
         let Some(address) = &self.mirror else { return Ok(None) };
         let admin = context.credential()?.clone();
         admin.admin()?;
-        let mirror = mirrors::open(context, address).await?;
+        let mirror = cairn_api::mirrors::open(context, address).await?;
         let manifest = mirror.manifest();
         // Under another key the fill would run for days, and then nothing would restore.
         let some = mirror.site.rows::<SnapshotRow>(&manifest.snapshots).try_next().await?.unwrap_or_default();

@@ -18,6 +18,7 @@ mod holes;
 mod hosts;
 mod jobs;
 mod keeping;
+mod library;
 mod membership;
 mod migrating;
 mod mirror;

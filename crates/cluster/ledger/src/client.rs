@@ -1,6 +1,13 @@
 //! Talking to the ledger's leader, wherever it is.
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    ops::RangeInclusive,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use cairn_core::{Build, ErrorCode, ErrorKind, Position, Result, SnapshotId, ensure, error};
 use cairn_env::{Endpoint, Env};
@@ -38,6 +45,8 @@ pub struct LedgerClient {
     /// Only a node's client has this.
     asking: Option<Asking>,
     excerpts: Option<Arc<Excerpts>>,
+    /// See [`Self::has_fragile_change`].
+    fragile: Arc<AtomicBool>,
     /// Held while the leader is being asked for its next verdict on a slow node.
     pub(crate) listening: Arc<tokio::sync::Mutex<()>>,
 }
@@ -55,7 +64,6 @@ struct Known {
     seen_before: Seen,
     confirmed: Confirmed,
     has_answered: bool,
-    has_fragile_change: bool,
     /// Whom to ask while no leader is known. Requests that start together ask the same node.
     turn: usize,
 }
@@ -88,12 +96,12 @@ impl LedgerClient {
             seen_before: Seen::default(),
             confirmed: Confirmed::default(),
             has_answered: false,
-            has_fragile_change: false,
             turn: 0,
         };
         Self {
             env,
             known: Arc::new(Mutex::new(known)),
+            fragile: Arc::default(),
             listening: Arc::default(),
             asking: None,
             excerpts: None,
@@ -174,11 +182,16 @@ impl LedgerClient {
 
     /// Whether this client has made a change that protects data, and that old disks could still undo. See [`crate::lasting`].
     pub fn has_fragile_change(&self) -> bool {
-        self.known.lock().has_fragile_change
+        self.fragile.load(Relaxed)
+    }
+
+    /// The same client for one of several callers, whose fragile changes set `fragile`, and no other caller's flag.
+    pub fn noting_fragile_changes_in(self, fragile: Arc<AtomicBool>) -> Self {
+        Self { fragile, ..self }
     }
 
     pub(crate) fn note_protection(&self, is_lasting: bool) {
-        self.known.lock().has_fragile_change |= !is_lasting;
+        self.fragile.fetch_or(!is_lasting, Relaxed);
     }
 
     /// A position at or after every command that this client has committed.

@@ -1,8 +1,17 @@
 //! One caller's use of a connection.
 
-use std::{ops::Deref, sync::Arc};
+use std::{
+    ops::Deref,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
+use cairn_core::{Level, Result, ensure};
 use cairn_credentials::Connection;
+use cairn_ledger::LedgerClient;
+use cairn_reader::Cluster;
 
 use crate::{Notice, Severity, Topic};
 
@@ -12,17 +21,48 @@ use crate::{Notice, Severity, Topic};
 pub struct Call {
     connection: Arc<Connection>,
     listener: Arc<dyn Fn(Notice) + Send + Sync>,
+    fragile: Arc<AtomicBool>,
 }
 
 impl Call {
     /// `listener` gets each notice as it arises, so also those of an operation that then fails. It must not block.
     pub fn new(connection: Arc<Connection>, listener: impl Fn(Notice) + Send + Sync + 'static) -> Self {
-        Self { connection, listener: Arc::new(listener) }
+        Self { connection, listener: Arc::new(listener), fragile: Arc::default() }
     }
 
-    /// The same connection, with another listener.
+    /// The same call, with another listener.
     pub fn heard_by(&self, listener: impl Fn(Notice) + Send + Sync + 'static) -> Self {
-        Self::new(self.connection.clone(), listener)
+        Self { listener: Arc::new(listener), ..self.clone() }
+    }
+
+    /// Whether this call has made a change that protects data, and that too few nodes have confirmed. Ask after every
+    /// operation, and tell the person [`cairn_ledger::lasting::FRAGILE_CHANGE`].
+    pub fn has_fragile_change(&self) -> bool {
+        self.fragile.load(Relaxed)
+    }
+
+    pub fn ledger(&self) -> Result<LedgerClient> {
+        Ok(self.connection.ledger()?.noting_fragile_changes_in(self.fragile.clone()))
+    }
+
+    pub fn cluster(&self) -> Result<Cluster> {
+        Ok(Cluster::over(self.ledger()?))
+    }
+
+    /// For questions that a leader of an earlier release doesn't know.
+    pub(crate) async fn ledger_of_third_level(&self) -> Result<LedgerClient> {
+        self.ledger_of_level(Level::THIRD).await
+    }
+
+    pub(crate) async fn ledger_of_level(&self, needed: Level) -> Result<LedgerClient> {
+        let ledger = self.ledger()?;
+        let level = ledger.map().await?.level;
+        ensure!(
+            level >= needed,
+            LevelTooLow,
+            "this needs format level {needed}, and the cluster is at {level}; see `cairn level`"
+        );
+        Ok(ledger)
     }
 
     pub(crate) fn inform(&self, topic: Topic, message: impl Into<String>) {

@@ -1,6 +1,6 @@
 //! The values that JSON shows as text. A reply marks such a field with `#[serde(serialize_with = "as_text")]`.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use cairn_core::{Code, Error, ObjectId, SnapshotId, Timestamp, exact_text};
 use cairn_restore::read::SnapshotPath;
@@ -41,6 +41,7 @@ text! {
     Error: ToString::to_string;
     SnapshotPath: SnapshotPath::to_json;
     Vec<u8>: exact_text;
+    PathBuf: |path: &PathBuf| path.to_string_lossy().into_owned();
     Duration: |&span| cairn_units::duration(span);
     cairn_ledger::Hours: |&hours| cairn_upkeep::hours::describe(hours);
     cairn_mirror::Name: ToString::to_string;

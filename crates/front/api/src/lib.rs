@@ -4,7 +4,10 @@
 //! - A reply serialises to the JSON that `--json` prints. Fields that are skipped there serve other renderings.
 //! - A change that needs a person's consent has two steps: one makes a plan and changes nothing, and one carries it out.
 //! - Long operations report their progress to a callback, and long replies are read piece by piece.
+//! - Operations run as tasks of any Tokio runtime. Those that block say so, and need a thread of their own.
 //! - Nothing here knows of a terminal, of arguments or of signals, and nothing ends the process.
+
+#![deny(clippy::exit, clippy::print_stderr, clippy::print_stdout)]
 
 pub mod audit;
 mod call;
@@ -17,16 +20,20 @@ pub mod forecast;
 pub mod forget;
 pub mod gc;
 pub mod holds;
-pub mod host_labels;
+mod host_labels;
+pub mod hosts;
 pub mod index;
 pub mod jobs;
 mod json;
+pub mod level;
 pub mod ls;
 pub mod mirroring;
 pub mod mirrors;
 pub mod nodes;
 mod notice;
+pub mod operators;
 pub mod policy;
+pub mod recover;
 pub mod restore;
 pub mod rules;
 pub mod running;

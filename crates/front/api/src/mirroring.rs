@@ -145,7 +145,8 @@ pub async fn schedule(
     Ok(Scheduled { schedule: schedule.map(Into::into) })
 }
 
-/// Copies a mirror into a cluster that was made for that, and then checks all of it. `read_share` is as for a check.
+/// Copies a mirror into a cluster that was made for that, and then checks all of it. `read_share` is as for a check,
+/// and like a check it blocks.
 pub async fn fill(call: &Call, address: &Address, read_share: f64) -> Result<Filled> {
     call.credential()?.admin()?;
     let how = check::Request { read_share, ..Default::default() };

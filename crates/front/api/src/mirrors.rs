@@ -111,7 +111,18 @@ pub async fn snapshots(
 
 /// Ends a revocation, and says whether that is complete. It isn't while the cluster's mirror lacks it, or a recovery may
 /// drop it.
-pub async fn pass_on_revocation(call: &Call) -> Result<bool> {
+pub(crate) async fn pass_on_revocation(call: &Call) -> bool {
+    tell_of_revocation(call).await.unwrap_or_else(|error| {
+        let cause = escape(&error.message);
+        call.warn(
+            Topic::RevocationMayBeLost,
+            format!("the credential is revoked, but a mirror may not know ({cause}); run this again"),
+        );
+        false
+    })
+}
+
+async fn tell_of_revocation(call: &Call) -> Result<bool> {
     let ledger = call.ledger()?;
     let is_halted = ledger.ask(cairn_ledger::messages::GetStatus).await?.summary.halted;
     if is_halted {

@@ -63,6 +63,22 @@ pub enum Topic {
     ProtectionMissed,
     /// A host can't back up, as it is over its quota.
     OverQuota,
+    /// A new credential reads the backups that a host has made already.
+    Handover,
+    /// An import left out a host that was revoked.
+    HostLeftOut,
+    /// Two hosts have had one name, so lists call one of them otherwise.
+    NameReused,
+    /// A host has a new key, which some credential lacks.
+    KeyRotated,
+    /// The audit record may lack a change.
+    NotAudited,
+    /// What a recovery does, and how far it has come.
+    RecoveryProgress,
+    /// Snapshots rest on copies that nobody has verified.
+    Unverified,
+    /// A recovery has put the snapshots on hold.
+    OnHold,
 }
 
 impl fmt::Display for Notice {

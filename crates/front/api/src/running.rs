@@ -50,6 +50,7 @@ pub async fn list(call: &Call) -> Result<Vec<Backup>> {
 
 /// Returns once they have ended. Asking again also catches one that was between two passes.
 pub async fn stop(call: &Call, host: String) -> Result<Stopped> {
+    call.credential()?.require(Access::Monitors)?;
     let ledger = call.ledger_of_third_level().await?;
     let mut count = 0;
     while let left @ 1.. = ledger.ask(StopBackups(host.clone())).await? {

@@ -2,7 +2,7 @@
 
 use std::{env, path::PathBuf, sync::OnceLock};
 
-use cairn_core::{ErrorCode, Level, Result, ensure, error};
+use cairn_core::{ErrorCode, Result, error};
 use cairn_env::Access;
 use cairn_ledger::LedgerClient;
 use cairn_reader::Cluster;
@@ -95,27 +95,6 @@ impl Connection {
         let kept = KeptMap(self.cache_dir().join(format!("map-{}", credential.fingerprint())));
         ledger.keep_pieces(kept.read());
         Ok(self.connected.get_or_init(|| (ledger, known, seen, last, kept)).0.clone())
-    }
-
-    /// For questions that a leader of an earlier release doesn't know.
-    pub async fn ledger_of_third_level(&self) -> Result<LedgerClient> {
-        self.ledger_of_level(Level::THIRD).await
-    }
-
-    pub async fn ledger_of_level(&self, needed: Level) -> Result<LedgerClient> {
-        let ledger = self.ledger()?;
-        let level = ledger.map().await?.level;
-        ensure!(
-            level >= needed,
-            LevelTooLow,
-            "this needs format level {needed}, and the cluster is at {level}; see `cairn level`"
-        );
-        Ok(ledger)
-    }
-
-    /// See [`LedgerClient::has_fragile_change`].
-    pub fn has_fragile_change(&self) -> bool {
-        self.connected.get().is_some_and(|(ledger, ..)| ledger.has_fragile_change())
     }
 
     /// Keeps what the command has learnt of the cluster, for the next one.

@@ -1,6 +1,6 @@
 //! What an operator should know of a cluster, and what to do about it.
 
-use cairn_core::escape;
+use cairn_core::{Level, escape};
 use cairn_ledger::{Mirroring, messages::DiskReport, slowness::Part};
 use serde::Serialize;
 
@@ -24,6 +24,8 @@ pub enum Concern {
     Filling,
     /// A recovery has yet to end well.
     Recovering,
+    /// At most half of the nodes are up, which is too few to confirm anything.
+    TooFewNodes,
     /// A node's copy of the ledger isn't the others'.
     LedgerDiffers,
     /// What the data survives, which is at least the loss of a node.
@@ -91,6 +93,16 @@ pub(super) fn all(redundancy: &Redundancy, outlook: &Outlook, mirroring: &Mirror
         );
     } else if summary.recovering {
         add(Concern::Recovering, "nothing is deleted until `cairn recover` has ended well".into());
+    }
+    let (up, members) = (status.map.members().filter(|node| node.up).count(), status.map.members().count());
+    if status.map.level >= Level::FIFTH && up * 2 <= members {
+        add(
+            Concern::TooFewNodes,
+            format!(
+                "only {up} of {members} nodes are up. No backup or change is confirmed until most are, not counting those that \
+                 `cairn recover --gone` has named"
+            ),
+        );
     }
     for node in
         status.map.members().filter(|node| status.reports.get(&node.id).is_some_and(|said| said.differs))

@@ -25,15 +25,17 @@ pub async fn excerpts(
 ) -> Result<Excerpts> {
     let listed = cluster.ledger.snapshots(Some(host.into()), SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
     let reader = ChunkReader::for_a_command(cluster, cluster.ledger.ask(GetPosition).await?);
-    let find = async |snapshot: &Snapshot| -> Result<_> {
+    let find = &async |snapshot: &Snapshot| -> Result<_> {
         let keys = keys.for_record(&snapshot.record);
         let root = snapshot.record.open(&keys)?.root;
         let tree = Tree { env: cluster.env.clone(), reader: reader.clone(), keys, root };
         if tree.kind_at(folder).await?.is_none() { Ok(Vec::new()) } else { tree.resolve(folder).await }
     };
-    let ways = stream::iter(&listed)
-        .map(async |(snapshot, _)| find(snapshot).await.context(|| format!("snapshot {}", snapshot.id)));
-    let ways: Vec<_> = ways.buffered(SNAPSHOTS_AT_ONCE).try_collect().await?;
+    let mut ways = Vec::new();
+    for (snapshot, _) in &listed {
+        ways.push(async move { find(snapshot).await.context(|| format!("snapshot {}", snapshot.id)) });
+    }
+    let ways: Vec<_> = stream::iter(ways).buffered(SNAPSHOTS_AT_ONCE).try_collect().await?;
     let mut excerpts = Excerpts::default();
     for ((snapshot, _), way) in listed.iter().zip(ways).filter(|(_, way)| !way.is_empty()) {
         add(&mut excerpts, snapshot, keys.for_record(&snapshot.record), folder, way)?;

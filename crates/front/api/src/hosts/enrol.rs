@@ -1,0 +1,218 @@
+//! Writing hosts' credentials, to files of this machine.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+
+use cairn_core::{Context, Level, Result, check_name, ensure, error, escape, escape_path};
+use cairn_credentials::{credential, settings_file};
+use cairn_env::Access;
+use cairn_format::keys::KeyId;
+use cairn_ledger::{Command, Host, LedgerClient, NewHost, Outcome, queries::ListHosts, team::ListOperators};
+use cairn_units as units;
+use serde::Serialize;
+
+use super::find;
+use crate::{
+    Call, Topic,
+    mirrors::{ANY_ID, pass_on_revocation},
+};
+
+#[derive(Serialize)]
+#[serde(transparent)]
+pub struct Enrolled {
+    pub written: Vec<Written>,
+    /// False if an import left out revoked hosts, or if a mirror or a recovery may not learn of a rotation.
+    #[serde(skip)]
+    pub is_complete: bool,
+}
+
+#[derive(Serialize)]
+pub struct Written {
+    pub name: String,
+    #[serde(serialize_with = "crate::json::as_text")]
+    pub file: PathBuf,
+}
+
+/// The enrolment of one host. Nothing has changed yet.
+pub struct AddPlan {
+    name: String,
+    known: Option<Host>,
+    hands_over_backups: bool,
+}
+
+/// For a name that is known, the credential is another one to the same backups, and there is a warning if it has any.
+pub async fn plan_add(call: &Call, name: String) -> Result<AddPlan> {
+    call.credential()?.require(Access::Monitors)?;
+    check_name(&name)?;
+    let known = call.ledger()?.ask(ListHosts).await?.into_iter().find(|host| host.name == name);
+    let hands_over_backups = match known.as_ref().filter(|host| !host.is_removed) {
+        Some(host) => warn_of_handover(call, host).await?,
+        None => false,
+    };
+    Ok(AddPlan { name, known, hands_over_backups })
+}
+
+impl AddPlan {
+    /// Whether the credential will read snapshots that exist. If so, ask a person whether it is for the same host.
+    pub fn hands_over_backups(&self) -> bool {
+        self.hands_over_backups
+    }
+
+    pub async fn carry_out(self, call: &Call, out: PathBuf) -> Result<Enrolled> {
+        let Self { name, known, .. } = self;
+        let purpose =
+            if known.as_ref().is_some_and(|host| host.revoked) { Purpose::Readmit } else { Purpose::Add };
+        let (ledger, is_reused) = (call.ledger()?, known.is_some_and(|host| host.is_removed));
+        ensure!(
+            !is_reused || ledger.refresh_map().await?.level >= Level::FIFTH,
+            Invalid,
+            "host {name} was removed, and below format level 5 its credential would open the next {name}'s backups; \
+                 choose another name, or see `cairn level`. If it is the same host, run `cairn undelete --host {name}` first"
+        );
+        let written = enrol(call, vec![(name.clone(), out)], purpose).await?;
+        if is_reused {
+            call.note(Topic::NameReused, format!("this is a new host, which reads nothing of the {name} that was removed; lists call that one \
+                     \"{name} (former)\""
+                ));
+        }
+        Ok(Enrolled { written, is_complete: true })
+    }
+}
+
+/// Gives a host a new key for its later snapshots, and revokes its credentials.
+pub async fn rotate(call: &Call, name: String, out: PathBuf) -> Result<Enrolled> {
+    call.credential()?.require(Access::Monitors)?;
+    let host = find(&call.ledger()?, &name).await?;
+    let written = enrol(call, vec![(name, out)], Purpose::Rotate).await?;
+    warn_of_restorers(call, &host).await?;
+    Ok(Enrolled { written, is_complete: pass_on_revocation(call).await })
+}
+
+/// Writes each host's credential to `NAME.toml` in `out_dir`. It leaves out hosts that were revoked.
+pub async fn import(call: &Call, mut names: BTreeSet<String>, out_dir: &Path) -> Result<Enrolled> {
+    call.credential()?.require(Access::Monitors)?;
+    names.iter().try_for_each(|name| check_name(name))?;
+    let mut known = call.ledger()?.ask(ListHosts).await?;
+    known.retain(|host| names.contains(&host.name));
+    let revoked = BTreeSet::from_iter(known.iter().filter(|host| host.revoked).map(|host| &host.name));
+    for name in &revoked {
+        call.inform(
+            Topic::HostLeftOut,
+            format!("left out {name}, which was revoked; `cairn host add` enrols it again"),
+        );
+    }
+    names.retain(|name| !revoked.contains(name));
+    let is_handed_over =
+        |host: &&Host| !host.revoked && !out_dir.join(format!("{}.toml", host.name)).exists();
+    for Host { name, last_success, .. } in known.iter().filter(is_handed_over) {
+        // An import is no success.
+        if last_success.is_none() && call.ledger()?.snapshots(Some(name.clone()), ANY_ID).await?.is_empty() {
+            continue;
+        }
+        call.warn(
+            Topic::Handover,
+            format!("{name} has backed up before, and the new credential reads those backups"),
+        );
+    }
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(out_dir);
+    made.context(|| format!("can't create {}", escape_path(out_dir)))?;
+    let with_file = |name: String| (name.clone(), out_dir.join(name + ".toml"));
+    let written = enrol(call, names.into_iter().map(with_file).collect(), Purpose::Add).await?;
+    Ok(Enrolled { written, is_complete: revoked.is_empty() })
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Add,
+    /// It lifts a revocation, which is put back if the file can't be written.
+    Readmit,
+    Rotate,
+}
+
+/// Returns each host as its new credential must have it.
+async fn enrol_in_ledger(ledger: &LedgerClient, names: Vec<String>, rotate: bool) -> Result<Vec<Host>> {
+    let level = ledger.refresh_map().await?.level;
+    let outcome = if level >= Level::FIFTH {
+        let draw = || KeyId::new(*credential::random_secret().first_chunk().expect("a secret has 32 bytes"));
+        let hosts = names.iter().map(|name| NewHost { name: name.clone(), key: draw(), rotate });
+        ledger.submit(Command::EnrolHosts(hosts.collect())).await?
+    } else {
+        ensure!(
+            !rotate,
+            LevelTooLow,
+            "this needs format level 5, and the cluster is at {level}; see `cairn level`"
+        );
+        ledger.submit(Command::AddHosts(names.clone())).await?
+    };
+    match outcome {
+        Outcome::Enrolled(hosts) => Ok(hosts),
+        Outcome::Hosts(ids) => Ok(names
+            .into_iter()
+            .zip(ids)
+            .map(|(name, (id, credential))| Host { credential, ..Host::new(id, name) })
+            .collect()),
+        _ => Err(error!(Corrupt, "the ledger gave no host ids")),
+    }
+}
+
+async fn enrol(call: &Call, hosts: Vec<(String, PathBuf)>, purpose: Purpose) -> Result<Vec<Written>> {
+    for (_, file) in &hosts {
+        credential::check_is_not_admins(file)?;
+        settings_file::check_writable(file)?;
+    }
+    let admin = call.credential()?.admin()?;
+    let ledger = call.ledger()?;
+    let names = hosts.iter().map(|(name, _)| name.clone()).collect();
+    let enrolled = enrol_in_ledger(&ledger, names, purpose == Purpose::Rotate).await?;
+    let map = ledger.map().await?;
+    for ((name, file), host) in hosts.iter().zip(enrolled) {
+        let written =
+            settings_file::write_private(file, &admin.enrol(&host, settings_file::seeds(&map)).render());
+        match purpose {
+            Purpose::Readmit if written.is_err() => {
+                _ = ledger.submit(Command::RevokeHost(name.clone())).await?
+            }
+            Purpose::Rotate if written.is_err() => call.inform(Topic::KeyRotated, format!("{name} has its new key, and its credentials are revoked; write the new one with `cairn host add {name}`"
+            )),
+            _ => {}
+        }
+        written?;
+        if purpose == Purpose::Readmit && !host.enrolment.later_keys.is_empty() {
+            warn_of_restorers(call, &host).await?;
+        }
+    }
+    Ok(hosts.into_iter().map(|(name, file)| Written { name, file }).collect())
+}
+
+/// Their credentials have only the keys that the host had when they were written.
+async fn warn_of_restorers(call: &Call, host: &Host) -> Result<()> {
+    let (operators, _) = call.ledger()?.ask(ListOperators).await?;
+    let restorers = operators.iter().map(|(operator, _)| operator).filter(|operator| {
+        operator.principal().host() == host.id && !operator.revoked && operator.spec.folder.is_none()
+    });
+    for operator in restorers {
+        call.warn(Topic::KeyRotated, format!("operator {} lacks the new key of {}, and can't open its later snapshots; revoke and add them again",
+            escape(&operator.spec.name),
+            host.name
+        ));
+    }
+    Ok(())
+}
+
+/// A host that is rebuilt needs its backups, and a new customer who is given an old name mustn't have them.
+/// Returns whether it has any.
+async fn warn_of_handover(call: &Call, Host { name, revoked, .. }: &Host) -> Result<bool> {
+    let snapshots = call.ledger()?.snapshots(Some(name.clone()), ANY_ID).await?;
+    let Some((newest, _)) = snapshots.last() else { return Ok(false) };
+    call.warn(Topic::Handover, format!("{name} is a {} host, and this credential reads its {} snapshots, the last of {}. For someone else, \
+         choose another name, or run `cairn host remove {name}` first",
+        if *revoked { "revoked" } else { "known" },
+        snapshots.len(),
+        units::local_time(newest.record.time)
+    ));
+    Ok(true)
+}

@@ -1,0 +1,133 @@
+//! Limited credentials, so that the admin's can stay offline.
+
+use std::{path::PathBuf, time::Duration};
+
+use cairn_core::{OperatorRole, Result, Timestamp, check_name, ensure};
+use cairn_credentials::{credential, settings_file};
+use cairn_env::Access;
+use cairn_format::snapshot::seal_note;
+use cairn_ledger::{Command, Operator, OperatorSpec, Outcome, team::ListOperators, unexpected};
+use cairn_restore::read::{SnapshotPath, excerpts};
+use serde::Serialize;
+
+use crate::{
+    Call,
+    host_labels::HostLabels,
+    hosts::{self, Revoked},
+    json::as_text,
+    mirrors::pass_on_revocation,
+};
+
+#[derive(Clone)]
+pub struct Add {
+    pub name: String,
+    pub role: Role,
+    /// `None` never expires.
+    pub valid_for: Option<Duration>,
+    /// Where on this machine to write the credential.
+    pub out: PathBuf,
+}
+
+#[derive(Clone)]
+pub enum Role {
+    Monitor,
+    /// With a path, it opens only that folder, and only in the snapshots that exist now.
+    Restore {
+        host: String,
+        path: Option<SnapshotPath>,
+    },
+    Manage,
+}
+
+#[derive(Serialize)]
+pub struct Added {
+    pub name: String,
+    pub role: &'static str,
+    #[serde(serialize_with = "as_text")]
+    pub file: PathBuf,
+    /// For a credential to one folder: in how many snapshots it opens that.
+    pub snapshots: Option<usize>,
+}
+
+#[derive(Serialize)]
+pub struct Listed {
+    pub name: String,
+    pub role: &'static str,
+    pub host: Option<String>,
+    pub path: Option<String>,
+    #[serde(serialize_with = "as_text")]
+    pub added: Timestamp,
+    #[serde(serialize_with = "as_text")]
+    pub expires: Option<Timestamp>,
+    /// `valid`, `expired` or `revoked`.
+    pub state: &'static str,
+}
+
+pub async fn add(call: &Call, Add { name, role, valid_for, out }: Add) -> Result<Added> {
+    check_name(&name)?;
+    ensure!(
+        valid_for != Some(Duration::ZERO),
+        Invalid,
+        "--valid-for must be above zero; leave it out for no limit"
+    );
+    credential::check_is_not_admins(&out)?;
+    let (own, cluster) = (call.credential()?, call.cluster()?);
+    let (admin, ledger) = (own.admin()?, call.ledger_of_third_level().await?);
+    let (role, known, path) = match role {
+        Role::Monitor => (OperatorRole::Monitor, None, None),
+        Role::Manage => (OperatorRole::Manage, None, None),
+        Role::Restore { host, path } => {
+            let host = hosts::find(&ledger, &host).await?;
+            (OperatorRole::Restore(host.id), Some(host), path)
+        }
+    };
+    let (nonce, mut folder, mut parts) = (ledger.env().random(), None, None);
+    if let (Some(host), Some(path)) = (&known, path.filter(|path| *path != SnapshotPath::root())) {
+        let (keys, host) = (admin.keyring_of(host), &host.name);
+        let found = excerpts(&cluster, host, &keys, &path).await?;
+        ensure!(!found.records.is_empty(), NoSuchPath, "no snapshot of {host} has {path}; see `cairn ls`");
+        (folder, parts) = (Some(seal_note(&keys, nonce, &path.to_string())), Some(found));
+    }
+    let spec = OperatorSpec { nonce, name: name.clone(), role, folder, valid_for };
+    let Outcome::Operator(principal) = ledger.submit(Command::AddOperator(spec)).await? else {
+        return Err(unexpected());
+    };
+    let nodes = settings_file::seeds(&*ledger.map().await?);
+    let credential = admin.appoint(&name, principal, known.as_ref(), parts.as_ref(), nodes);
+    if let Err(error) = settings_file::write_private(&out, &credential.render()) {
+        // Or the name would stay taken by a credential that nobody has.
+        ledger.submit(Command::RevokeOperator(name)).await?;
+        return Err(error);
+    }
+    Ok(Added { name, role: role.name(), file: out, snapshots: parts.map(|parts| parts.records.len()) })
+}
+
+pub async fn revoke(call: &Call, name: String) -> Result<Revoked> {
+    call.credential()?.require(Access::Managers)?;
+    call.ledger()?.submit(Command::RevokeOperator(name.clone())).await?;
+    Ok(Revoked { revoked: name, is_complete: pass_on_revocation(call).await })
+}
+
+pub async fn list(call: &Call) -> Result<Vec<Listed>> {
+    let (credential, ledger) = (call.credential()?, call.ledger_of_third_level().await?);
+    let hosts = HostLabels::of_cluster(call).await?;
+    let (operators, age) = ledger.ask(ListOperators).await?;
+    let state = |operator: &Operator| match operator.revoked {
+        true => "revoked",
+        false if operator.has_expired(ledger.env().wall_clock(), age) => "expired",
+        false => "valid",
+    };
+    let listed = |(operator, host): &(Operator, String)| {
+        let open = |note| hosts.keyring_of(credential, operator.principal().host()).open_note(note);
+        Listed {
+            name: operator.spec.name.clone(),
+            role: operator.spec.role.name(),
+            host: matches!(operator.spec.role, OperatorRole::Restore(_)).then(|| host.clone()),
+            path: operator.spec.folder.as_ref().map(|note| open(note).unwrap_or("(one folder)".into())),
+            added: operator.added,
+            expires: operator.expires(),
+            state: state(operator),
+        }
+    };
+    Ok(operators.iter().map(listed).collect())
+}
