@@ -33,6 +33,16 @@ None of those was built.
 A backup with a search makes one more visit and a `stat` for each file, and reads each file that has changed since its turn again, without patches. One with a share always has a search. A file that is replaced all the time costs a second search, where it
 used to cost three sweeps. Not timed with a release build. The unoptimised test that changes a tree without pause on ext4 went from 30 s to over 150 s for one seed, since its tree grows for as long as the backup lasts.
 
+Of 3,000 files in 100 folders, with a log that grew every 10 ms, six backups in each case all exited 0, as those of 0.4.0 did. The `stat` calls of one more, with the new build unoptimised:
+
+| Also changing | 0.4.0 | Now |
+|---|---|---|
+| Nothing | 3,307 | 3,315 |
+| A folder of temporary files | 12,391 | 7,184 |
+| That, and a status file that is replaced ten times a second | 22,850 | 8,355 |
+
+The files had just been made, so 0.4.0 took each for a possible copy in every sweep. On an older tree it should make fewer calls than now; that was not measured.
+
 ## Where no fix can exist
 
 - **A cache inside a FUSE program** that outlasts the backup gives the same answers whether or not a file has moved.

@@ -48,6 +48,8 @@ the reading, so what was saved is what a power cut at the opening could have lef
 It does catch a long direct write that is landing, so it is kept where that is likely and cheap: for what was read within 30 s of the ctime, of a file that isn't all cached, on a disk that counted a write
 meanwhile, and that differs from the last snapshot. So at most 30 s of a file's reading is repeated. A write that lands later than that, in mid-read, isn't named, and the next backup reads the file again.
 
+Tried through an overlay, with the writer throttled and the backup reading the upper layer: a write of 16 MiB at 2 MiB/s was named as torn, one of 4 KiB that waited 5 s wasn't, and the next backup saved both.
+
 ## The price
 
 - Stamps of 0.4.0 may be wrong, so each host reads everything once after the upgrade.
