@@ -26,3 +26,7 @@ The test showed that this wasn't enough: [no command could start](bugs/frozen-sh
 A supervisor for every backup would also cover a mount that is made by hand in mid-backup. But SIGSTOP can't be passed on, so `kill -STOP`, `renice` and `/proc/PID` would all miss the process that works. The fault tests freeze
 backups in just that way, and would have gone on passing without freezing anything. A backup without a supervisor holds no lock that a later one waits for.
 
+## Cost
+
+A backup of one unchanged file, 60 times each way in turn, with a development build on a busy machine: the medians were 40.9 ms without a supervisor and 44.8 ms with one, and 24.7 and 27.8 ms of processor time.
+A run also has one more process and one more thread. Calls on FUSE no longer pass through another process.

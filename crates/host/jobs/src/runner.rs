@@ -60,9 +60,10 @@ impl Runner<'_> {
         credential.keyring()
     }
 
-    /// Makes the backup of a job that has no hooks and no snapshots of volumes. `stop` gives the reason, if it must end early.
+    /// Makes the backup of a job that has no scripts and no snapshots of volumes. `stop` gives the reason, if it must end early.
     pub async fn back_up(&self, job: &Job, stop: impl Future<Output = Error>) -> Result<Report> {
-        assert!(job.hooks().next().is_none() && job.snapshot().is_none(), "such a job needs `Runner::run`");
+        let is_plain = job.scripts().next().is_none() && job.snapshot().is_none();
+        ensure!(is_plain, Invalid, "a job with commands or snapshots of volumes must be run as a whole");
         self.keys()?;
         let mut run = Run::new(self, job);
         match run.plain_source() {
@@ -214,4 +215,11 @@ async fn unless_stopped<T>(work: impl Future<Output = Result<T>>, stop: &Stop) -
         done = work => done,
         cause = stop.clone() => Err(cause),
     }
+}
+
+/// A server runs each job as a task of its own.
+#[test]
+fn a_run_can_move_between_threads() {
+    fn can_move(_: impl Send) {}
+    let _ = |runner: &Runner, job: &Job| can_move(runner.run(job, Path::new("/"), std::future::pending()));
 }

@@ -110,13 +110,7 @@ impl<'a> Run<'a> {
                 let child = Child::new(&format!("{:?}", words[0]), command, &self.leash);
                 Source::streams(save_as, Streams::One(dumps::Output::of(self.job, [child])))
             }
-            Input::Dump(dump) => {
-                let items = dumps::listing(self.job, dump, &self.leash)()?;
-                Source::streams(
-                    dump.names.path().as_ref(),
-                    dumps::streams(self.job, dump, items, &self.leash)?,
-                )
-            }
+            Input::Dump(_) => unreachable!("the runner prepares the dumps"),
         }
     }
 

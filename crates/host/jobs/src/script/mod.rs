@@ -67,6 +67,16 @@ impl Script {
         found.into_iter().map(describe).collect()
     }
 
+    /// After an error in arithmetic, bash goes on with the next of its outermost commands, and no trap runs. So there should be
+    /// only one. But bash parses that before it runs any of it, so the text must be whole, and not change how bash parses.
+    fn as_one_command(&self) -> String {
+        let changes_syntax = ["extglob", "expand_aliases"].iter().any(|option| self.text.contains(option));
+        match changes_syntax || !hidden::find(&self.text).is_empty() {
+            true => self.text.clone(),
+            false => format!("{{ :; {}\n\n}}", self.text),
+        }
+    }
+
     /// Unless the script is plain, it must be started with [`Marks`] as its standard input.
     pub(crate) fn command(&self, job: &str) -> Command {
         let mut command = Command::new("bash");
@@ -74,7 +84,7 @@ impl Script {
         command.args(["-e", "-o", "pipefail", "-O", "inherit_errexit"]);
         match self.is_plain {
             true => command.args(["-c", "--", &self.text, job]),
-            false => command.args(["-E", "-c", &[TRAP, &self.text].concat(), job]),
+            false => command.args(["-E", "-c", &[TRAP, &self.as_one_command()].concat(), job]),
         };
         // LVM's tools would complain of the descriptor for the marks.
         command.env("CAIRN_JOB", job).env("LVM_SUPPRESS_FD_WARNINGS", "1").env_remove("NOTIFY_SOCKET");

@@ -118,3 +118,11 @@ fn a_script_that_is_too_deep_for_the_parser_is_doubted_as_a_whole() {
         assert!(doubts.len() == 1 && doubts[0].contains("can't follow"), "{doubts:?}");
     }
 }
+
+#[test]
+fn an_error_in_arithmetic_fails_the_script() {
+    assert_eq!(run(&script("month=08\necho $((month + 1))\necho on")), None);
+    // These would break inside a group.
+    assert_eq!(run(&script("cat <<END\na\n  END")).as_deref(), Some("a\n  END\n"));
+    assert_eq!(run(&script("shopt -s expand_aliases\nalias say=echo\nsay a")).as_deref(), Some("a\n"));
+}
