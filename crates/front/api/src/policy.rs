@@ -118,11 +118,13 @@ pub async fn show(call: &Call) -> Result<Shown> {
 
 /// Changes the settings that are given, and keeps the others.
 pub async fn set(call: &Call, settings: &Settings) -> Result<Shown> {
+    settings.whose.check()?;
     change(call, |stored, before| async move { plan_set(settings, stored, &before, call).await }).await
 }
 
 /// Drops a host's or job's own rules. For the fleet it stops expiry and collection, but keeps what protects snapshots.
 pub async fn clear(call: &Call, whose: &Whose) -> Result<Shown> {
+    whose.check()?;
     change(call, |stored, before| async move { plan_clear(whose, stored, &before, call).await }).await
 }
 
@@ -146,9 +148,14 @@ async fn change<F: Future<Output = Result<Vec<Command>>>>(
 }
 
 impl Whose {
+    /// Otherwise a request about one job would change the whole fleet's policy.
+    fn check(&self) -> Result<()> {
+        ensure!(self.host.is_some() || self.job.is_none(), Invalid, "say whose job that is with --host");
+        Ok(())
+    }
+
     /// Where the rules are stored, each with the scope whose rules they begin as.
     async fn scopes(&self, call: &Call) -> Result<Vec<(Scope, Scope)>> {
-        ensure!(self.host.is_some() || self.job.is_none(), Invalid, "say whose job that is with --host");
         let Some(name) = self.host.clone() else { return Ok(vec![(Scope::Fleet, Scope::Fleet)]) };
         let hosts = call.ledger_of_third_level().await?.ask(ListHosts).await?;
         let host = hosts.iter().find(|host| host.name == name && !host.is_removed).map(|host| host.id);

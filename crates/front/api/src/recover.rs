@@ -171,7 +171,7 @@ async fn begin(
 }
 
 /// Says which hosts a merge has given other labels.
-pub(crate) async fn name_relabelled(call: &Call, ledger: &LedgerClient) -> Result<()> {
+async fn name_relabelled(call: &Call, ledger: &LedgerClient) -> Result<()> {
     for host in ledger.ask(ListHosts).await?.iter().filter(|host| !host.is_removed) {
         let (enrolled, listed) = (host.name_in_records(), &host.name);
         if listed != enrolled {

@@ -94,7 +94,9 @@ pub(super) fn all(redundancy: &Redundancy, outlook: &Outlook, mirroring: &Mirror
     } else if summary.recovering {
         add(Concern::Recovering, "nothing is deleted until `cairn recover` has ended well".into());
     }
-    let (up, members) = (status.map.members().filter(|node| node.up).count(), status.map.members().count());
+    // The leader knows that a node is silent before the ledger says so.
+    let up = status.map.members().filter(|node| node.up && status.reports.contains_key(&node.id)).count();
+    let members = status.map.members().count();
     if status.map.level >= Level::FIFTH && up * 2 <= members {
         add(
             Concern::TooFewNodes,
