@@ -34,7 +34,7 @@ impl TestCluster {
             let Some(cluster) = take_over(&env, seeds, &wish, Clone::clone, |_| Ok(())).await? else {
                 return Ok(Vec::new());
             };
-            adopt(&cluster, |_| Some(0), drop).await?;
+            adopt(&cluster, |record| Some(record.open(&keys_for(record)).ok()?.bytes), drop).await?;
             let mut damaged = Vec::new();
             for (snapshot, _) in cluster.ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await? {
                 if !can_be_read(&cluster, &snapshot).await? {

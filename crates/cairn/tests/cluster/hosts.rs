@@ -111,6 +111,10 @@ fn a_rotation_shuts_the_old_key_out_and_keeps_the_history_and_the_series() -> Re
         anyhow::Ok(())
     };
     night(&first)?;
+    let desk = Client { config: cluster.path("desk.toml"), ..first.clone() };
+    admin
+        .run(&["operator", "add", "desk", "--role", "restore", "--host", "web", "--out", text(&desk.config)])?
+        .ok()?;
     let second = with_credential(&cluster, &first, "rotate", "web", "second.toml")?;
     expect_refusal(&first, &["snapshots"], "revoked")?;
     night(&second)?;
@@ -122,6 +126,9 @@ fn a_rotation_shuts_the_old_key_out_and_keeps_the_history_and_the_series() -> Re
     let all = Vec::from_iter(nights.iter().map(|(id, _)| id.clone()));
     assert_eq!(opened_by(&first.config, &cluster)?, all[..1]);
     assert_eq!(opened_by(&second.config, &cluster)?, all[..2]);
+    // To lack a snapshot's key is not to find it damaged.
+    assert_eq!(desk.json(&["snapshots"])?[3]["damaged"], false);
+    expect_refusal(&desk, &["ls", "latest"], "a key that this credential lacks")?;
     push(admin, &url, &[])?;
     for reader in [&third, admin] {
         assert_eq!(ids(reader, &["snapshots", "--job", "nightly"])?, all);

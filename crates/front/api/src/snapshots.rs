@@ -84,8 +84,9 @@ pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
     let (mut newer, mut found) = (HashMap::new(), Vec::new());
     for (forgotten, snapshot, wholeness) in all.into_iter().rev() {
         let keys = call.credential()?.keys_for(&snapshot.record);
-        let (details, private) = keys.and_then(|keys| snapshot.record.open_all(&keys)).ok().unzip();
-        let is_unreadable = details.is_none() && has_keys;
+        let opened = keys.ok().map(|keys| snapshot.record.open_all(&keys));
+        let is_unreadable = opened.as_ref().is_some_and(Result::is_err);
+        let (details, private) = opened.and_then(Result::ok).unzip();
         let (Private { job, .. }, source) = (private.flatten().unwrap_or_default(), snapshot.record.source);
         if request.job.as_ref().is_some_and(|wanted| !is_called(wanted, job.as_deref(), source)) {
             continue;

@@ -2,10 +2,16 @@
 
 use std::time::Duration;
 
-use cairn_core::SnapshotId;
-use cairn_ledger::{Command, LOST_LEDGER_HOLD};
+use bytes::Bytes;
+use cairn_core::{ObjectKind, SnapshotId, SourceId};
+use cairn_format::{
+    keys::{HostKeys, Owner},
+    snapshot::SnapshotRecord,
+};
+use cairn_ledger::{Command, LOST_LEDGER_HOLD, Lease, Role};
 use cairn_node::{HOSTS_FOLDER, LEDGER_FOLDER};
 use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
+use cairn_store::ObjectWriter;
 use tokio::time::sleep;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -85,4 +91,28 @@ fn every_snapshot_stays_with_its_enrolment_and_its_key() {
             check(&lose(&cluster, &[LEDGER_FOLDER, HOSTS_FOLDER]).await, &customers, false).await;
         });
     }
+}
+
+#[test]
+fn a_recovery_believes_no_record_that_was_sealed_with_another_key_than_it_names() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let (web, other) = (cluster.enrol("web").await, cluster.enrol("other").await);
+        let snapshot = web.back_up(&Tree::of(0..4)).await.unwrap();
+        let details = cluster.ledger().snapshots().get(snapshot).unwrap().record.open(&web.keys).unwrap();
+
+        // If it were believed, it would revoke the credential of `web`.
+        let owner = web.keys.owner.map(|owner| Owner { credential: 9, ..owner });
+        let (_process, connection) = other.connect();
+        let lease = Lease::open(&connection.ledger, Role::Backup { source: SourceId(1) }).await.unwrap();
+        let (keys, time) = (HostKeys { owner, ..other.keys }, lease.opened().time);
+        let record =
+            Bytes::from(SnapshotRecord::seal(&keys, lease.writer(), "web".into(), time, &details).encode());
+        let output = ObjectWriter::new(&connection.objects, &lease, None);
+        output.put(ObjectKind::SnapshotRecord, record.len(), |_| vec![record.clone()]).await.unwrap();
+
+        let ledger = lose(&cluster, &[LEDGER_FOLDER]).await.ledger();
+        assert!(ledger.has_enrolled(web.principal));
+        assert_eq!(Vec::from_iter(ledger.snapshots().iter().map(|listed| listed.id)), [snapshot]);
+    });
 }

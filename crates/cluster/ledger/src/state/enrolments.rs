@@ -1,6 +1,9 @@
 //! What makes a host the one that it is, from level 5: a random id, and keys of its own. Its name is only a label.
 
-use std::{collections::BTreeMap, iter::once};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::once,
+};
 
 use cairn_core::{HostId, Level, Numbered, Principal, Result, check_name, ensure};
 use cairn_format::{
@@ -116,13 +119,19 @@ impl Hosts {
         Ok(())
     }
 
-    /// A release before level 5 would hand out the key that follows from the name.
-    pub(super) fn check_key_of_name_suits(&self, name: &str) -> Result<()> {
-        ensure!(
-            self.named(name).is_none_or(|host| !host.is_removed && host.enrolment.has_only_key_of_name()),
-            Invalid,
-            "host {name} needs a key of its own, which this `cairn` can't make; upgrade it"
-        );
+    /// A release before level 5 hands out the key that follows from the name. That must be the host's only key, and no other's.
+    pub(super) fn check_keys_of_names_suit(&self, names: &[String]) -> Result<()> {
+        let used = BTreeSet::from_iter(self.iter().map(Host::name_in_records));
+        for name in names {
+            let suits = self.named(name).map_or(!used.contains(name.as_str()), |host| {
+                !host.is_removed && host.name_in_records() == name && host.enrolment.has_only_key_of_name()
+            });
+            ensure!(
+                suits,
+                Invalid,
+                "host {name} needs a key of its own, which this `cairn` can't make; upgrade it"
+            );
+        }
         Ok(())
     }
 

@@ -231,7 +231,7 @@ impl Ledger {
             Command::SplitRanges { bits } => self.split_ranges(bits, decision)?,
             Command::AddHosts(names) => {
                 if self.level() >= Level::FIFTH {
-                    names.iter().try_for_each(|name| self.hosts.check_key_of_name_suits(name))?;
+                    self.hosts.check_keys_of_names_suit(&names)?;
                 }
                 self.check_names_are_free(&names)?;
                 self.free_names(&names);

@@ -146,6 +146,8 @@ fn a_record_that_names_no_key_never_goes_to_a_host_with_a_key_of_its_own() {
 
     bench.admin(Command::Undelete(vec![record(&opened).id()]));
     assert_eq!([ALICE.host(), newcomer.id].map(|id| bench.0.hosts.label_of(id)), ["alice-2", "alice"]);
+    // An earlier release would derive its key from the label.
+    assert_eq!(bench.run(ADMIN, Command::AddHosts(vec!["alice-2".into()])), Err(ErrorKind::Invalid));
 }
 
 #[test]
