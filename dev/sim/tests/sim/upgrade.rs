@@ -114,11 +114,15 @@ impl Fixture {
         find(&ledger).map(|host| Principal::Host { id: host.id, credential: host.credential }).unwrap()
     }
 
-    /// Waits for the new level, the salvage and the drain.
-    async fn until_upgraded(&self, admin: &Cluster, client_level: Level) {
+    /// Waits for the new level, the salvage and the drain. If the fixture's hosts don't run again, the admin must cut them off.
+    async fn until_upgraded(&self, admin: &Cluster, cuts_hosts_off: bool) {
         let is_done = async || {
+            if cuts_hosts_off && admin.ledger.refresh_map().await.is_ok_and(|map| map.level == Level::FOURTH)
+            {
+                let _ = admin.ledger.ask(cairn_ledger::level::Raise { clients: true }).await;
+            }
             admin.ledger.ask(GetStatus).await.is_ok_and(|status| {
-                (status.map.level, status.map.client_level) == (Level::NEWEST, client_level)
+                (status.map.level, status.map.client_level) == (Level::NEWEST, Level::NEWEST)
                     && status.summary.open_backups + status.summary.awaiting_salvage == 0
                     && status.map.members().count() == NODES as usize - 1
             })
@@ -165,8 +169,7 @@ impl Fixture {
                 processes.iter().for_each(Process::lose_power);
                 cut.get_or_init(|| ());
             });
-            // The fixture's hosts haven't run since, so they hold the level of clients back.
-            let mut upgraded = self.until_upgraded(&admin, Level::SECOND).boxed_local();
+            let mut upgraded = self.until_upgraded(&admin, true).boxed_local();
             while was_cut.get().is_none() {
                 if timeout(Duration::from_millis(50), &mut upgraded).await.is_ok() {
                     return false;
@@ -177,7 +180,7 @@ impl Fixture {
             // What the upgrade wrote must be durable too.
             processes.iter().for_each(Process::lose_power);
             boot_all();
-            self.until_upgraded(&admin, Level::SECOND).await;
+            self.until_upgraded(&admin, true).await;
             self.verify(&admin, &[]).await.unwrap_or_else(|error| panic!("after {changes} changes: {error}"));
             true
         })
@@ -273,7 +276,7 @@ fn no_backup_fails_while_the_nodes_leave_level_1_one_by_one() {
                 is_over.set(true);
             };
             let (saved, (), ()) = tokio::join!(biased; join_all((0..3).map(back_up)), collect, upgrade);
-            fixture.until_upgraded(&admin, Level::NEWEST).await;
+            fixture.until_upgraded(&admin, false).await;
             fixture.verify(&admin, &saved.concat()).await.unwrap();
         });
     }
