@@ -11,7 +11,7 @@
 
 use bytes::Bytes;
 use cairn_core::{
-    ChunkId, Entry, HostId, ObjectId, ObjectRef, Place, Result, Spares, ensure,
+    ChunkId, Entry, HostId, Level, ObjectId, ObjectRef, Place, Result, Spares, ensure,
     envelope::{Checksum, Envelope, checksum},
     error,
 };
@@ -122,6 +122,14 @@ impl PackBuilder {
             }
         }
         joined
+    }
+
+    /// The same, with a pack of trees at the end. From level 5 that is joined with no other, so that it can be closed.
+    pub fn join_small_before(packs: impl IntoIterator<Item = Self>, trees: Self, level: Level) -> Vec<Self> {
+        if level < Level::FIFTH {
+            return Self::join_small(packs.into_iter().chain([trees]));
+        }
+        Self::join_small(packs).into_iter().chain((!trees.is_empty()).then_some(trees)).collect()
     }
 
     pub fn append(&mut self, mut other: Self) {

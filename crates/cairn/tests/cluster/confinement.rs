@@ -159,6 +159,7 @@ async fn a_host_can_neither_see_anothers_snapshots_nor_act_as_its_writer() -> Re
         kind: ObjectKind::Pack,
         code: Code { data: 1, parity: 0 },
         slot: 0,
+        is_closed: false,
     };
     assert_eq!(
         refusal(

@@ -333,11 +333,16 @@ async fn copy_pack(copier: Arc<Copier>, output: ObjectWriter, row: PackRow) -> R
     if let Some(lacking) = lacking.filter(|_| row.condition == Condition::Damaged) {
         listed.retain(|listed| lacking.contains(&listed.entry.chunk));
     }
-    let (mut copied, mut listed) = (Vec::new(), listed.into_iter().peekable());
-    while listed.peek().is_some() {
+    // Trees get packs of their own, which are closed to other hosts.
+    let holds_tree =
+        |listed: &Listed| cairn_format::chunk::is_tree(&body[listed.entry.place.offset as usize..]);
+    let (trees, data): (Vec<_>, Vec<_>) = listed.into_iter().partition(holds_tree);
+    let (mut copied, mut listed) = (Vec::new(), data.into_iter().chain(trees).peekable());
+    while let Some(are_trees) = listed.peek().map(holds_tree) {
         let mut builder = PackBuilder::default();
         while builder.len() < TARGET_BYTES
-            && let Some(Listed { entry: Entry { chunk, place }, origin: HostId(source) }) = listed.next()
+            && let Some(Listed { entry: Entry { chunk, place }, origin: HostId(source) }) =
+                listed.next_if(|listed| holds_tree(listed) == are_trees)
         {
             let host =
                 uploaders.get(&source).copied().or(host_in(source)).unwrap_or(WriterPacks::UNKNOWN_HOST);

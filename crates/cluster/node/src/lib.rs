@@ -21,7 +21,7 @@ pub use cairn_ledger::genesis;
 use cairn_ledger::{ClusterMap, Command, Ledger, LedgerClient, Milestone, NodeSpec, NodeState, Replica};
 use cairn_ledger_service::{self as service, LedgerService};
 use cairn_mirror::{Buckets, push::Pusher};
-use cairn_reader::Cluster;
+use cairn_reader::{ClosedPacks, Cluster, ReadByName};
 use cairn_recovery::{ForgottenNote, RosterNote, Witness};
 pub use cairn_store::DiskFolder;
 use cairn_store::{Objects, Redundancy, Store, messages::Read};
@@ -164,6 +164,7 @@ impl Node {
         // Collection and salvage store what they read, and have no key to verify it.
         cluster.objects = cluster.objects.cross_checking();
         let mut routes = Router::default();
+        ClosedPacks::serve(&cluster, &mut routes);
         let store_folder = folder(env, disk, STORE_FOLDER).await?;
         let store = Store::open(
             env.clone(),
@@ -306,10 +307,10 @@ impl Node {
 impl Handler for Node {
     fn handle(&self, peer: Principal, method: &str, request: Payload) -> BoxFuture<'static, Result<Payload>> {
         match self.routes_for(peer, method) {
-            Ok(routes) if method == Read::METHOD && !peer.is_trusted() => {
+            Ok(routes) if [Read::METHOD, ReadByName::METHOD].contains(&method) && !peer.is_trusted() => {
                 let (service, contact, routes) =
                     (self.ledger_service.clone(), self.contact.clone(), routes.clone());
-                let (env, replica) = (self.env.clone(), self.replica.clone());
+                let (env, replica, method) = (self.env.clone(), self.replica.clone(), method.to_owned());
                 Box::pin(async move {
                     ensure!(
                         contact.is_recent().await,
@@ -319,7 +320,7 @@ impl Handler for Node {
                     );
                     replica.read().admit_at(peer, env.wall_clock())?;
                     service.check_enrolled(peer).await?;
-                    routes.handle(peer, Read::METHOD, request).await.map_err(as_told_to_caller)
+                    routes.handle(peer, &method, request).await.map_err(as_told_to_caller)
                 })
             }
             Ok(routes) if !self.replica.read().has_enrolled(peer) => {

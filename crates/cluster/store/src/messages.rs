@@ -93,6 +93,11 @@ rpc!(Read, "store.read", Readers, Vec<Result<()>>);
 pub struct ReadTrees(pub Read);
 rpc!(ReadTrees, "store.read_trees", Nodes, Vec<Result<()>>);
 
+/// A [`Read`] whose bytes a host waits for. It takes its turn on the disks as a restore does.
+#[derive(Serialize, Deserialize)]
+pub struct ReadForHost(pub Read);
+rpc!(ReadForHost, "store.read_for_host", Nodes, Vec<Result<()>>);
+
 /// A [`Read`] for a repair or a move. It gives way to backups unless it is urgent.
 #[derive(Serialize, Deserialize)]
 pub struct ReadForRepair {

@@ -16,7 +16,13 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, LE, U32, U64};
 use crate::erasure::{self, Parity};
 
 const HEADER: Envelope = Envelope { name: "shard header", magic: *b"CRNH", version: 1 };
-const KINDS: [ObjectKind; 3] = [ObjectKind::Pack, ObjectKind::Segment, ObjectKind::SnapshotRecord];
+/// Each with [`ShardHeader::is_closed`].
+const KINDS: [(ObjectKind, bool); 4] = [
+    (ObjectKind::Pack, false),
+    (ObjectKind::Segment, false),
+    (ObjectKind::SnapshotRecord, false),
+    (ObjectKind::Pack, true),
+];
 
 /// Even as a plain copy, an object travels in one message.
 pub const MAX_OBJECT_BYTES: usize = 60 << 20;
@@ -34,6 +40,9 @@ pub struct ShardHeader {
     /// The group's code when the shard was made. The group may have gained parity since.
     pub code: Code,
     pub slot: u8,
+    /// From level 5, a pack of trees. Of all hosts, only its writer may read the shards.
+    #[serde(default)]
+    pub is_closed: bool,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -58,7 +67,10 @@ impl ShardHeader {
             id: self.object.id.0.into(),
             group: self.object.group.0.into(),
             len: self.object.len.into(),
-            kind: KINDS.iter().position(|&kind| kind == self.kind).expect("every kind is listed") as u8,
+            kind: KINDS
+                .iter()
+                .position(|&kind| kind == (self.kind, self.is_closed))
+                .expect("only packs are closed") as u8,
             data: self.code.data,
             parity: self.code.parity,
             slot: self.slot,
@@ -69,6 +81,7 @@ impl ShardHeader {
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let malformed = || error!(Corrupt, "{} is malformed", HEADER.name);
         let stored = Stored::ref_from_bytes(HEADER.open(bytes)?).map_err(|_| malformed())?;
+        let &(kind, is_closed) = KINDS.get(usize::from(stored.kind)).ok_or_else(malformed)?;
         let header = Self {
             ledger: LedgerId(stored.ledger.get()),
             object: ObjectRef {
@@ -76,9 +89,10 @@ impl ShardHeader {
                 group: GroupId(stored.group.get()),
                 len: stored.len.get(),
             },
-            kind: *KINDS.get(usize::from(stored.kind)).ok_or_else(malformed)?,
+            kind,
             code: Code { data: stored.data, parity: stored.parity },
             slot: stored.slot,
+            is_closed,
         };
         header.is_valid().then_some(header).ok_or_else(malformed)
     }
@@ -86,6 +100,7 @@ impl ShardHeader {
     /// The other methods assume this, so check it in whatever comes from a peer.
     pub fn is_valid(&self) -> bool {
         self.code.data > 0
+            && KINDS.contains(&(self.kind, self.is_closed))
             && (usize::from(self.slot) + 1..=Code::MAX_WIDTH).contains(&self.code.width())
             && self.object.len as usize <= MAX_OBJECT_BYTES
     }
@@ -280,6 +295,7 @@ pub(crate) mod tests {
             kind: ObjectKind::Segment,
             code: Code { data, parity },
             slot: 0,
+            is_closed: false,
         }
     }
 

@@ -290,14 +290,14 @@ impl Exam {
             }
             is_repeat
         });
-        let places: Vec<_> = self.copies.iter().map(|copy| copy.entry().place).collect();
+        let entries: Vec<_> = self.copies.iter().map(StoredCopy::entry).collect();
         let (copies, keys) = (self.copies.clone(), self.keys);
         let verify = move |number: usize, stored: Bytes| {
             let need = copies[number].need;
             let is_lie = || need.reference().is_some_and(|reference| reference.convicts(&stored));
             Ok(need.verify(&keys, &stored).err().map(|error| (error, is_lie())))
         };
-        for (copy, verdict) in self.copies.iter().zip(self.reader.read_places_with(&places, verify).await) {
+        for (copy, verdict) in self.copies.iter().zip(self.reader.read_entries(&entries, verify).await) {
             findings.bytes_read += u64::from(copy.entry().place.len);
             match verdict {
                 Ok(None) => {}
@@ -323,6 +323,18 @@ impl Exam {
                 "its shards contradict each other, so its writer may have faulty memory"
             )));
         }
-        self.objects.examine_pack_header(pack).await
+        match self.objects.examine_pack_header(pack).await {
+            // Only its writer and the admin may list a closed pack, so the index's word stands.
+            Err(error)
+                if error.is(ErrorKind::Denied) && self.shards.header.is_some_and(|shard| shard.is_closed) =>
+            {
+                Ok(Ok(self
+                    .copies
+                    .iter()
+                    .map(|copy| Listed { entry: copy.entry(), origin: HostId(0) })
+                    .collect()))
+            }
+            examined => examined,
+        }
     }
 }

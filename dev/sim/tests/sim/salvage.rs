@@ -201,6 +201,7 @@ fn a_mixture_of_two_packs_is_never_indexed() {
                     kind: ObjectKind::Pack,
                     code: group.code(),
                     slot,
+                    is_closed: false,
                 };
                 let shard_len = header.payload_len() as usize;
                 bytes.resize(shard_len * 4, 0);

@@ -291,7 +291,8 @@ impl Carrier {
 
     async fn finish(mut self) -> Result<Carried> {
         let (data, trees) = (std::mem::take(&mut self.data), std::mem::take(&mut self.trees));
-        for pack in PackBuilder::join_small(data.into_iter().chain([trees])) {
+        let level = self.share.replica.read().map().client_level;
+        for pack in PackBuilder::join_small_before(data, trees, level) {
             self.write(pack).await?;
         }
         while !self.writes.is_empty() {

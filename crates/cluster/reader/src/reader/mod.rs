@@ -8,7 +8,7 @@ mod source;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{ChunkId, Error, ErrorKind, Place, Position, Result, error};
+use cairn_core::{ChunkId, Entry, Error, ErrorKind, Place, Position, Result, error};
 use cairn_env::{Env, Outage};
 use cairn_format::{
     chunk::{self, Chunk, ChunkKind, ChunkRef},
@@ -27,7 +27,7 @@ pub use self::{
     source::ChunkSource,
 };
 use self::{plan::Read, source::Source};
-use crate::Cluster;
+use crate::{Cluster, closed_packs};
 
 /// Long enough for a node's process to be restarted.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -244,28 +244,32 @@ impl ChunkReader {
         Ok(outcomes)
     }
 
-    /// The stored bytes at these very places. It makes one attempt, and asks no index.
+    /// The stored bytes at these very places. It makes one attempt, and asks no index. Only nodes and the admin can read
+    /// closed packs so.
     pub async fn read_places(&self, places: &[Place]) -> Vec<Result<Bytes>> {
-        self.fetch_in_order(places, |_, stored| Ok(stored), Opening::Inline).await
+        self.fetch_in_order(places, &[], |_, stored| Ok(stored), Opening::Inline).await
     }
 
-    /// Like [`ChunkReader::read_places`], passing `open` the number of each place and its bytes.
-    pub async fn read_places_with<T: Send + 'static>(
+    /// Like [`ChunkReader::read_places`], but for any caller, and passing `open` the number of each entry and its bytes.
+    pub async fn read_entries<T: Send + 'static>(
         &self,
-        places: &[Place],
+        entries: &[Entry],
         open: impl Open<T>,
     ) -> Vec<Result<T>> {
-        self.fetch_in_order(places, open, Opening::Compute).await
+        let (ids, places): (Vec<_>, Vec<_>) = entries.iter().map(|entry| (entry.chunk, entry.place)).unzip();
+        self.fetch_in_order(&places, &ids, open, Opening::Compute).await
     }
 
     async fn fetch_in_order<T: Send + 'static>(
         &self,
         places: &[Place],
+        ids: &[ChunkId],
         open: impl Open<T>,
         opening: Opening,
     ) -> Vec<Result<T>> {
-        let mut outcomes =
-            self.fetch_all(places.iter().copied().zip(0..).collect(), &Arc::new(open), opening).await;
+        let mut outcomes = self
+            .fetch_all(places.iter().copied().zip(0..).collect(), &ids.into(), &Arc::new(open), opening)
+            .await;
         outcomes.sort_unstable_by_key(|(_, number, _)| *number);
         outcomes.into_iter().map(|(_, _, outcome)| outcome).collect()
     }
@@ -313,12 +317,16 @@ impl ChunkReader {
         Ok(())
     }
 
+    fn position(&self) -> Position {
+        *self.shared.position.lock()
+    }
+
     /// The copies of each chunk, best first.
     async fn places_of(&self, ids: &[ChunkId]) -> Result<Vec<Vec<Place>>> {
         if ids.is_empty() {
             return Ok(Vec::new());
         }
-        let position = *self.shared.position.lock();
+        let position = self.position();
         match &self.shared.source {
             Source::Cluster(cluster) => self.patiently(|| cluster.index.locate(position, ids)).await,
             Source::Other(source) => self.patiently(|| source.locate(ids)).await,
@@ -346,6 +354,7 @@ impl ChunkReader {
         open: &Arc<impl Open<T>>,
         opening: Opening,
     ) {
+        let ids = &searches.iter().map(|search| search.id).collect::<Arc<[_]>>();
         loop {
             let next_copy = |(number, search): (usize, &mut Search<T>)| {
                 (search.is_open() && !search.untried.is_empty()).then(|| (search.untried.remove(0), number))
@@ -355,14 +364,15 @@ impl ChunkReader {
                 return;
             }
             let mut refused = Vec::new();
-            for (place, number, outcome) in self.fetch_all(copies, open, opening).await {
+            for (place, number, outcome) in self.fetch_all(copies, ids, open, opening).await {
                 match outcome {
                     Err(error) if error.is_undecodable() => refused.push((place, number, error)),
                     outcome => searches[number].note(place, outcome),
                 }
             }
             let retry = |(place, number, refusal)| async move {
-                (place, number, self.try_other_shards(place, number, open).await.unwrap_or(Err(refusal)))
+                let entry = Entry { chunk: ids[number], place };
+                (place, number, self.try_other_shards(entry, number, open).await.unwrap_or(Err(refusal)))
             };
             let mut retries = stream::iter(refused).map(retry).buffer_unordered(RETRIES_AT_ONCE);
             while let Some((place, number, outcome)) = retries.next().await {
@@ -375,7 +385,7 @@ impl ChunkReader {
     /// for (rule 27). `None` if they don't.
     async fn try_other_shards<T: Send + 'static>(
         &self,
-        place: Place,
+        entry @ Entry { place, .. }: Entry,
         number: usize,
         open: &Arc<impl Open<T>>,
     ) -> Option<Result<T>> {
@@ -383,7 +393,13 @@ impl ChunkReader {
         let open = open.clone();
         let _room =
             self.in_flight.acquire_many(place.len.saturating_mul(RETRY_FACTOR).min(IN_FLIGHT_BYTES)).await;
-        match cluster.objects.read_variants(place.pack, place.range()).await {
+        let variants = match cluster.objects.read_variants(place.pack, place.range()).await {
+            Err(error) if error.is(ErrorKind::Denied) => {
+                closed_packs::read_variants(cluster, entry, self.position()).await
+            }
+            variants => variants,
+        };
+        match variants {
             Ok(variants) => {
                 let first_to_open = move || variants.into_iter().find_map(|stored| open(number, stored).ok());
                 cluster.env.compute(first_to_open).await.map(Ok)
@@ -392,17 +408,19 @@ impl ChunkReader {
         }
     }
 
-    /// The outcome for each numbered place, in no particular order.
+    /// The outcome for each numbered place, in no particular order. `ids` has the chunk of each number, or is empty.
     async fn fetch_all<T: Send + 'static>(
         &self,
         places: Vec<(Place, usize)>,
+        ids: &Arc<[ChunkId]>,
         open: &Arc<impl Open<T>>,
         opening: Opening,
     ) -> Vec<(Place, usize, Result<T>)> {
         let mut outcomes = Vec::with_capacity(places.len());
         let mut reads = plan::merge(places);
         while !reads.is_empty() {
-            let fetch = |read| self.shared.env.spawn(self.clone().fetch(read, open.clone(), opening));
+            let fetch =
+                |read| self.shared.env.spawn(self.clone().fetch(read, ids.clone(), open.clone(), opening));
             for (read, fetched) in join_all(std::mem::take(&mut reads).into_iter().map(fetch)).await {
                 let chunks = read.chunks.iter().copied();
                 match fetched {
@@ -423,6 +441,7 @@ impl ChunkReader {
     async fn fetch<T: Send + 'static>(
         self,
         read: Read,
+        ids: Arc<[ChunkId]>,
         open: Arc<impl Open<T>>,
         opening: Opening,
     ) -> (Read, Result<Vec<Result<T>>>) {
@@ -433,7 +452,20 @@ impl ChunkReader {
         }
         let _room = self.in_flight.acquire_many((read.bytes as u32).max(LEAST_READ_BYTES)).await;
         let fetched = match &self.shared.source {
-            Source::Cluster(cluster) => cluster.objects.read_ranges(read.pack, &ranges().collect()).await,
+            Source::Cluster(cluster) => {
+                match cluster.objects.read_ranges(read.pack, &ranges().collect()).await {
+                    Err(error) if error.is(ErrorKind::Denied) && !ids.is_empty() => {
+                        let entry = |&(place, number): &(Place, usize)| Entry { chunk: ids[number], place };
+                        closed_packs::read(
+                            cluster,
+                            &Vec::from_iter(read.chunks.iter().map(entry)),
+                            self.position(),
+                        )
+                        .await
+                    }
+                    fetched => fetched,
+                }
+            }
             Source::Other(source) => source.read(read.pack, &ranges().collect()).await,
         };
         let scattered = match fetched {

@@ -14,7 +14,7 @@ use super::{
     Objects,
     objects::{Errand, endpoint},
 };
-use crate::messages::{Piece, Read, ReadForRepair, ReadTrees};
+use crate::messages::{Piece, Read, ReadForHost, ReadForRepair, ReadTrees};
 
 /// A larger piece is worth a request of its own.
 const SMALL_PIECE_BYTES: usize = 64 << 10;
@@ -77,6 +77,7 @@ impl Objects {
         let reply = match self.errand {
             Errand::Plain => self.env.call_bulk(to, &request, none).await,
             Errand::Trees => self.env.call_bulk(to, &ReadTrees(Read(request.0.clone())), none).await,
+            Errand::ForHost => self.env.call_bulk(to, &ReadForHost(Read(request.0.clone())), none).await,
             Errand::Repair { is_urgent } => {
                 self.env
                     .call_bulk(to, &ReadForRepair { read: Read(request.0.clone()), is_urgent }, none)

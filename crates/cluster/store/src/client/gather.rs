@@ -141,7 +141,7 @@ impl Objects {
 
     /// The shards that agree with each other, of an object that is known to have a wrong one.
     async fn read_majority(&self, at: Located<'_>, ranges: &Ranges) -> Result<Vec<Option<Bytes>>> {
-        let Stripe { code, mut pieces, silent } = self.read_stripe(at, ranges, false).await;
+        let Stripe { code, mut pieces, silent, .. } = self.read_stripe(at, ranges, false).await;
         let wrong = erasure::wrong_parity(code, &pieces);
         wrong.iter().flatten().for_each(|&slot| pieces[usize::from(slot)] = None);
         if wrong.is_some() && pieces.iter().flatten().count() > code.data.into() {

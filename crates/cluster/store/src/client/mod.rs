@@ -5,6 +5,7 @@ mod compare;
 mod compared;
 mod gather;
 mod health;
+mod holders;
 mod laggards;
 mod located;
 mod objects;

@@ -33,6 +33,7 @@ pub struct Objects {
 pub(super) enum Errand {
     Plain,
     Trees,
+    ForHost,
     Repair { is_urgent: bool },
 }
 
@@ -68,6 +69,12 @@ impl Objects {
     #[must_use]
     pub fn for_trees(&self) -> Self {
         Self { batches: Arc::default(), errand: Errand::Trees, ..self.clone() }
+    }
+
+    /// For a node that passes on what it reads to a host, which waits for it and verifies it.
+    #[must_use]
+    pub fn for_a_host(&self) -> Self {
+        Self { batches: Arc::default(), errand: Errand::ForHost, cross_checks: false, ..self.clone() }
     }
 
     /// For a node that rebuilds one shard with it.

@@ -6,9 +6,9 @@ use std::{ops::Range, time::Duration};
 use bytes::Bytes;
 use cairn_core::{Code, ErrorKind, ObjectRef, Result, ensure, error};
 use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
-use super::{Objects, gather::is_silence, located::Located, objects::endpoint};
+use super::{Objects, gather::is_silence, holders::LONGEST_PATIENCE, located::Located};
 use crate::{
     Ranges, erasure,
     messages::{Parity, Piece, VerifyParity},
@@ -21,7 +21,6 @@ const LAGGARD_FACTOR: u32 = 3;
 /// A second node is asked to verify a pack if the first takes this long, and a third after twice as long again. A check
 /// gives way to backups on the disks, and is in no hurry.
 const NODE_PATIENCE: Duration = Duration::from_secs(3);
-const CHECK_PATIENCE: Duration = Duration::from_secs(60);
 
 /// The same ranges of every shard of an object that could be read.
 pub(crate) struct Stripe {
@@ -30,49 +29,17 @@ pub(crate) struct Stripe {
     pub pieces: Vec<Option<Bytes>>,
     /// The slots whose nodes didn't say whether they have a shard.
     pub silent: Vec<u8>,
+    /// Whether a node refused the caller.
+    pub is_denied: bool,
 }
 
 impl Objects {
     /// Has one of a pack's nodes compare its shards, and mend wrong parity. Unless asked `afresh`, that node does so
     /// once for all hosts.
     pub async fn verify_parity(&self, pack: ObjectRef, afresh: bool) -> Result<Parity> {
-        let map = self.map_with(pack.group).await?;
-        let at = Located::new(&map, pack);
-        ensure!(!at.group.is_dissolved(), NotFound, "object {} has been collected", pack.id);
-        // All hosts ask in this order, so they find the node that knows already.
-        let slots = self.preference(at, &[]).into_iter();
-        let holders = slots.flat_map(|slot| at.group.slots[usize::from(slot)].holders());
-        let mut untried = holders.filter(|&node| map.is_up(node)).collect::<Vec<_>>().into_iter();
-        let ask = async |node| {
-            let (to, request) = (endpoint(&map, node)?, VerifyParity { pack, afresh });
-            tokio::select! {
-                biased;
-                answer = self.env.call(&to, &request) => answer,
-                () = self.ledger.until_down(node) => Err(error!(Unavailable, "node {node} is down")),
-            }
-        };
-        let (mut asked, mut patience) =
-            (FuturesUnordered::new(), if afresh { CHECK_PATIENCE } else { NODE_PATIENCE });
-        let mut failure = error!(Unavailable, "none of its nodes is up");
-        loop {
-            let node = untried.next();
-            asked.extend(node.map(ask));
-            let answer = tokio::select! {
-                biased;
-                answer = timeout(patience, asked.next()) => answer,
-                _ = self.ledger.until_slow(&map, node) => continue,
-            };
-            match answer {
-                Ok(Some(Err(error))) if !error.is(ErrorKind::Denied) => failure = error,
-                Ok(Some(answer)) => return answer,
-                Ok(None) => break,
-                Err(_) if untried.len() == 0 && patience > CHECK_PATIENCE => break,
-                Err(_) => patience *= 2,
-            }
-        }
-        // The next attempt may find other nodes up.
-        self.ledger.refresh_map().await?;
-        Err(error!(Unavailable, "no node can verify the parity of pack {}: {failure}", pack.id))
+        let patience = if afresh { LONGEST_PATIENCE } else { NODE_PATIENCE };
+        let ask = |to| async move { self.env.call(&to, &VerifyParity { pack, afresh }).await };
+        self.ask_a_holder(pack, patience, "verify the parity of", ask).await
     }
 
     /// What else a range of an object may hold, for a caller who can tell that the bytes it read are wrong. If one shard is
@@ -86,7 +53,8 @@ impl Objects {
         }
         let parts: Vec<_> = erasure::locate(at.group.code(), object.len, range).collect();
         let ranges: Ranges = parts.iter().map(|(_, part)| part.clone()).collect();
-        let Stripe { code, pieces, silent } = self.read_stripe(at, &ranges, true).await;
+        let Stripe { code, pieces, silent, is_denied } = self.read_stripe(at, &ranges, true).await;
+        ensure!(!is_denied, Denied, "the nodes refuse to serve the shards of object {}", object.id);
         let is_holder_silent = parts.iter().any(|(slot, _)| silent.contains(slot));
         let is_unconfirmed = pieces.iter().flatten().count() <= code.data.into();
         ensure!(
@@ -135,13 +103,14 @@ impl Objects {
         };
         let mut fetches: FuturesUnordered<_> =
             silent.iter().copied().filter(|&slot| at.is_up(slot)).map(fetch).collect();
-        let (mut pieces, mut deadline) = (vec![None; code.width()], None);
+        let (mut pieces, mut deadline, mut is_denied) = (vec![None; code.width()], None, false);
         loop {
             let fetched = match deadline {
                 Some(deadline) => timeout_at(deadline, fetches.next()).await.unwrap_or(None),
                 None => fetches.next().await,
             };
-            let Some((slot, piece)) = fetched else { return Stripe { code, pieces, silent } };
+            let Some((slot, piece)) = fetched else { return Stripe { code, pieces, silent, is_denied } };
+            is_denied |= piece.as_ref().is_err_and(|error| error.is(ErrorKind::Denied));
             if !piece.as_ref().is_err_and(is_silence) {
                 silent.retain(|&other| other != slot);
             }

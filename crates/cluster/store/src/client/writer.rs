@@ -71,6 +71,7 @@ struct Contents {
     advice: Advice,
     /// For a pack, what its shards are checked against.
     pack: Option<Arc<Pack>>,
+    is_closed: bool,
 }
 
 struct Shared {
@@ -130,7 +131,7 @@ impl ObjectWriter {
         len: usize,
         content: impl FnMut(ObjectId) -> Vec<Bytes>,
     ) -> Result<ObjectRef> {
-        let contents = Contents { kind, advice: Advice::default(), pack: None };
+        let contents = Contents { kind, advice: Advice::default(), pack: None, is_closed: false };
         self.put_after(contents, len, Bytes::new(), content).await.map(|(stored, _)| stored)
     }
 
@@ -152,12 +153,13 @@ impl ObjectWriter {
         patience: Duration,
     ) -> Result<(ObjectRef, Pack, OnItsWay<'_>)> {
         let (len, mut pack) = (pack.len(), pack.finish());
-        if self.0.lease.ledger().map().await?.client_level >= Level::FOURTH {
+        let level = self.0.lease.ledger().map().await?.client_level;
+        if level >= Level::FOURTH {
             pack.add_checksum();
         }
         let (advice, body) = (Advice { trees_from: pack.trees_from(), patience }, pack.take_body());
-        let pack = Arc::new(pack);
-        let contents = Contents { kind: ObjectKind::Pack, advice, pack: Some(pack.clone()) };
+        let (pack, is_closed) = (Arc::new(pack), level >= Level::FIFTH && advice.trees_from == Some(0));
+        let contents = Contents { kind: ObjectKind::Pack, advice, pack: Some(pack.clone()), is_closed };
         let (stored, on_its_way) = self.put_after(contents, len, body, |id| pack.encode(id)).await?;
         Ok((stored, Arc::unwrap_or_clone(pack), on_its_way))
     }
@@ -227,7 +229,7 @@ impl Shared {
     /// Fails as `Unavailable` if another attempt may succeed, and as `Stale` while room is being made.
     async fn attempt(
         &self,
-        &Contents { kind, advice, ref pack }: &Contents,
+        &Contents { kind, advice, ref pack, is_closed }: &Contents,
         len: usize,
         start: &mut Bytes,
         rest: &mut impl FnMut(ObjectId) -> Vec<Bytes>,
@@ -248,7 +250,7 @@ impl Shared {
             "writer {writer} has used all its sequence numbers"
         );
         let object = ObjectRef { id: ObjectId::new(writer, sequence), group: group.id, len: len as u32 };
-        let header = ShardHeader { ledger: map.ledger, object, kind, code: group.code(), slot: 0 };
+        let header = ShardHeader { ledger: map.ledger, object, kind, code: group.code(), slot: 0, is_closed };
         let (start_len, parts) = (start.len(), [vec![std::mem::take(start)], rest(object.id)].concat());
         assert_eq!(
             parts.iter().map(Bytes::len).sum::<usize>(),

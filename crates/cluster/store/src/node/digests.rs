@@ -25,7 +25,10 @@ impl Store {
             Invalid,
             "the parts overlap, or are too many"
         );
-        let is_sound = self.disks.find(object.id).is_some_and(|held| {
+        let held = self.disks.find(object.id);
+        // The digest of one byte gives that byte away.
+        held.iter().try_for_each(|held| self.check_open_to(peer, &held.header))?;
+        let is_sound = held.is_some_and(|held| {
             let header = held.header;
             !held.rotten && header.object == object && header.fits(slot) && header.kind == ObjectKind::Pack
         });

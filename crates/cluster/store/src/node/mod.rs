@@ -87,6 +87,7 @@ impl Store {
         router.on_bulk(&store, Self::read);
         router.on_bulk(&store, Self::read_for_repair);
         router.on_bulk(&store, Self::read_trees);
+        router.on_bulk(&store, Self::read_for_host);
         router.on_bulk(&store, Self::rebuild_shard);
         router.on(&store, Self::count_upload);
         router.on(&store, Self::digest);

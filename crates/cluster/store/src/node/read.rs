@@ -10,7 +10,7 @@ use super::Store;
 use crate::{
     MAX_OBJECT_BYTES, Ranges, ShardHeader,
     disks::{LoadedDisk, Purpose},
-    messages::{Held, MAX_BATCH, Piece, Read, ReadForRepair, ReadTrees, Survey},
+    messages::{Held, MAX_BATCH, Piece, Read, ReadForHost, ReadForRepair, ReadTrees, Survey},
 };
 
 impl Store {
@@ -30,6 +30,15 @@ impl Store {
         _: Bytes,
     ) -> Result<(Vec<Result<()>>, Bytes)> {
         self.read_pieces(peer, Purpose::of_reader(peer), pieces, true).await
+    }
+
+    pub(super) async fn read_for_host(
+        self: Arc<Self>,
+        peer: Principal,
+        ReadForHost(Read(pieces)): ReadForHost,
+        _: Bytes,
+    ) -> Result<(Vec<Result<()>>, Bytes)> {
+        self.read_pieces(peer, Purpose::Restore, pieces, false).await
     }
 
     pub(super) async fn read_for_repair(
@@ -137,7 +146,20 @@ impl Store {
             Denied,
             "a host may read neither snapshot records nor the index"
         );
+        self.check_open_to(peer, &header)?;
         Ok((disk, header, ranges))
+    }
+
+    /// Other hosts get from a closed pack only the chunks that they can name.
+    pub(super) fn check_open_to(&self, peer: Principal, header: &ShardHeader) -> Result<()> {
+        let is_its_own = || {
+            let wrote =
+                self.replica.read().packs().of_writer(header.object.id.writer()).and_then(|packs| packs.host);
+            matches!(peer, Principal::Host { id, .. } if wrote == Some(id))
+        };
+        let is_open = !header.is_closed || peer.is_trusted() || is_its_own();
+        ensure!(is_open, Denied, "pack {} holds trees, which are served only by name", header.object.id);
+        Ok(())
     }
 }
 

@@ -51,7 +51,7 @@ impl Entry {
 }
 
 /// The part of a header that many shards share.
-type Class = (LedgerId, GroupId, ObjectKind, Code, u8);
+type Class = (LedgerId, GroupId, ObjectKind, Code, u8, bool);
 
 struct Volume {
     name: VolumeName,
@@ -167,8 +167,8 @@ impl Catalog {
 
     /// Lists a durable shard, and returns what it replaces. A volume must have been extended over it.
     pub fn insert(&mut self, header: ShardHeader, home: Home) -> Option<(ShardHeader, Home)> {
-        let ShardHeader { ledger, object, kind, code, slot } = header;
-        let class = (ledger, object.group, kind, code, slot);
+        let ShardHeader { ledger, object, kind, code, slot, is_closed } = header;
+        let class = (ledger, object.group, kind, code, slot, is_closed);
         let class = *self.class_numbers.entry(class).or_insert_with(|| {
             self.classes.push(class);
             self.classes.len() as u32 - 1
@@ -351,8 +351,15 @@ impl Catalog {
     }
 
     fn header(&self, id: ObjectId, entry: &Entry) -> ShardHeader {
-        let (ledger, group, kind, code, slot) = self.classes[entry.class as usize];
-        ShardHeader { ledger, object: ObjectRef { id, group, len: entry.object_len }, kind, code, slot }
+        let (ledger, group, kind, code, slot, is_closed) = self.classes[entry.class as usize];
+        ShardHeader {
+            ledger,
+            object: ObjectRef { id, group, len: entry.object_len },
+            kind,
+            code,
+            slot,
+            is_closed,
+        }
     }
 
     fn home(&self, entry: &Entry) -> Home {

@@ -18,7 +18,9 @@ fn later(magic: &[u8; 4], body: &[u8]) -> Vec<u8> {
 fn later_header() -> Vec<u8> {
     let object = ObjectRef { id: ObjectId(0), group: GroupId(0), len: 0 };
     let code = Code { data: 1, parity: 0 };
-    let known = ShardHeader { ledger: LedgerId(1), object, kind: ObjectKind::Pack, code, slot: 0 }.encode();
+    let known =
+        ShardHeader { ledger: LedgerId(1), object, kind: ObjectKind::Pack, code, slot: 0, is_closed: false }
+            .encode();
     later(b"CRNH", &known[5..known.len() - 4])
 }
 

@@ -132,20 +132,6 @@ fn hosts_read_neither_snapshot_records_nor_anything_once_revoked() {
     });
 }
 
-/// An expected failure. A host that names no chunk of a pack has no business with it.
-#[test]
-#[should_panic = "open bug any-host-fetches-any-pack"]
-fn a_host_is_refused_a_pack_in_which_it_has_no_chunk() {
-    on_cluster(3, "2+1", Options::default(), async |cluster| {
-        let (owner, other) = (cluster.host("web").await, cluster.host("mail").await);
-        let pack = owner.put(60).await.unwrap();
-        assert_eq!(owner.objects.read(pack, 0..60).await.unwrap(), content(60));
-        let read = other.objects.read(pack, 0..60).await;
-        assert!(read != Ok(content(60)), "open bug any-host-fetches-any-pack");
-        assert_eq!(read.unwrap_err().kind, ErrorKind::Denied);
-    });
-}
-
 #[test]
 fn nothing_matches_in_a_group_that_was_dissolved() {
     on_cluster(6, "4+2", Options::default(), async |cluster| {

@@ -22,6 +22,7 @@ pub fn header(len: u32) -> ShardHeader {
         kind: ObjectKind::Pack,
         code: Code { data: 1, parity: 0 },
         slot: 0,
+        is_closed: false,
     }
 }
 

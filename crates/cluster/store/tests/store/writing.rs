@@ -157,8 +157,14 @@ fn a_node_takes_only_sound_new_shards_from_the_writers_owner_for_its_own_slot() 
         let group = map.group(stored.group).unwrap();
         let node = map.node(group.slots[0].node).unwrap().endpoint();
         let object = ObjectRef { id: ObjectId(stored.id.0 + 1), ..stored };
-        let header =
-            ShardHeader { ledger: map.ledger, object, kind: ObjectKind::Pack, code: group.code(), slot: 0 };
+        let header = ShardHeader {
+            ledger: map.ledger,
+            object,
+            kind: ObjectKind::Pack,
+            code: group.code(),
+            slot: 0,
+            is_closed: false,
+        };
         let put = async |from: &Client, header: ShardHeader, body: Bytes| {
             let request = Put {
                 abandoned_bytes: 0,

@@ -6,7 +6,7 @@ mod verdict;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cairn_core::{Entry, ErrorKind, HostId, IdRange, ObjectKind, ObjectRef, Result, WriterId, ensure, error};
+use cairn_core::{Entry, ErrorKind, HostId, IdRange, ObjectRef, Result, WriterId, ensure, error};
 use cairn_format::pack::{self, PackBuilder};
 use cairn_ledger::{Batch, Command, Group, Lease, Ledger, LedgerClient, NodeState, Replica, Role, Writer};
 use cairn_store::{Listing, ObjectWriter, Objects, Scrutiny};
@@ -183,8 +183,7 @@ impl Salvager {
         for Entry { chunk, place } in listed.iter().map(|listed| listed.entry) {
             builder.push(chunk, &bytes[place.offset as usize..place.range().end as usize], host);
         }
-        let (len, copy) = (builder.len(), builder.finish());
-        let stored = output.put(ObjectKind::Pack, len, |id| copy.encode(id)).await?;
+        let (stored, copy) = output.put_pack(builder).await?;
         self.ledger.env().step("salvage.pack_copied").await;
         Ok((stored, copy.entries(stored).collect()))
     }

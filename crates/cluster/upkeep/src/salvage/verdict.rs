@@ -95,6 +95,7 @@ mod tests {
                 kind: ObjectKind::Pack,
                 code: group.code(),
                 slot,
+                is_closed: false,
             };
             let shards = letter.eq_ignore_ascii_case(&'h').then_some((PACK.id, header)).into_iter().collect();
             (NodeId(slot.into()), Listing { shards, is_witness: letter.is_uppercase() })

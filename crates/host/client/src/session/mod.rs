@@ -250,7 +250,7 @@ impl Session {
             reach: Reach::new(doubts.groups),
             distrusted: Mutex::default(),
             claims: Claims::default(),
-            packer: Packer::new(cluster.env.cores(), map.settings.code, options.limit_bytes_per_second),
+            packer: Packer::new(cluster.env.cores(), &map, options.limit_bytes_per_second),
             checkpoints: Checkpoints::default(),
             totals: Mutex::default(),
             gauges: Gauges::default(),

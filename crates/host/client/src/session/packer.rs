@@ -2,13 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{Code, Result, Spares};
+use cairn_core::{Level, Result, Spares};
 use cairn_format::{
     chunk::{Chunk, ChunkKind, Effort},
     keys::HostKeys,
     pack::{Guarded, PackBuilder, TARGET_BYTES},
     snapshot::Uploaded,
 };
+use cairn_ledger::ClusterMap;
 use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
@@ -46,6 +47,8 @@ pub(super) struct Packer {
     pub(super) loans: Loans,
     last_filled: Mutex<Instant>,
     is_limited: bool,
+    /// What clients may write.
+    level: Level,
 }
 
 /// One for each [`Life`], longest first, and then one for trees.
@@ -53,7 +56,8 @@ pub(super) struct Packer {
 struct OpenPacks([PackBuilder; TREES + 1]);
 
 impl Packer {
-    pub(super) fn new(cores: usize, code: Code, limit_bytes_per_second: Option<u64>) -> Self {
+    pub(super) fn new(cores: usize, map: &ClusterMap, limit_bytes_per_second: Option<u64>) -> Self {
+        let code = map.settings.code;
         // Plain copies share one buffer.
         let shards = if code.data == 1 { 1 } else { code.width() };
         let most_uploads = UPLOAD_BYTES * usize::from(code.data) / (TARGET_BYTES * shards);
@@ -75,6 +79,7 @@ impl Packer {
             max_uploads: uploads,
             last_filled: Mutex::new(Instant::now()),
             is_limited: limit_bytes_per_second.is_some(),
+            level: map.client_level,
         }
     }
 
@@ -184,7 +189,8 @@ impl Shared {
     pub(super) fn upload_open_pack(self: &Arc<Self>) -> oneshot::Receiver<()> {
         // Taken first, so that a commit can't slip between the emptying of the pack and the start of its task.
         let _unfinished = self.work.begin();
-        let packs = PackBuilder::join_small(std::mem::take(&mut *self.packer.open.lock()).0);
+        let [data @ .., trees] = std::mem::take(&mut *self.packer.open.lock()).0;
+        let packs = PackBuilder::join_small_before(data, trees, self.packer.level);
         let (over, heard) = oneshot::channel();
         let over = Arc::new(over);
         for pack in packs {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use cairn_core::{ErrorKind, ObjectRef, Place};
+use cairn_core::{Entry, ErrorKind, ObjectRef, Place};
 use cairn_format::{
     chunk::{Chunk, ChunkKind, ChunkRef, Effort},
     keys::HostKeys,
@@ -116,13 +116,15 @@ impl Shared {
             return unverified;
         }
         loop {
-            let (wanted, places): (Vec<ChunkRef>, Vec<Place>) =
-                untried.iter().map(|&(at, place)| (chunks[at].reference(), place)).unzip();
+            let wanted = Vec::from_iter(untried.iter().map(|&(at, _)| chunks[at].reference()));
+            let entries = Vec::from_iter(
+                wanted.iter().zip(&untried).map(|(wanted, &(_, place))| Entry { chunk: wanted.id, place }),
+            );
             let keys = self.keys;
             let open = move |number: usize, stored: bytes::Bytes| {
                 Chunk::open(&keys, &wanted[number], &stored).map(drop)
             };
-            let outcomes = self.reader.read_places_with(&places, open).await;
+            let outcomes = self.reader.read_entries(&entries, open).await;
             let mut forgery = None;
             for (copy, outcome) in std::mem::take(&mut untried).into_iter().zip(outcomes) {
                 match outcome {

@@ -3,7 +3,7 @@
 
 use std::os::fd::AsFd;
 
-use cairn_core::{Error, ErrorKind, error};
+use cairn_core::{Error, ErrorCode, ErrorKind, error};
 
 use super::folder::Folder;
 
@@ -12,7 +12,7 @@ use super::folder::Folder;
 pub fn blame_quota(error: Error, folder: Option<&Folder>) -> Error {
     let has_project =
         |folder: &Folder| cairn_sys::project_of(folder.as_fd()).is_ok_and(|project| project != 0);
-    if !error.is(ErrorKind::Full) || !folder.is_some_and(has_project) {
+    if error.code != ErrorCode::DiskQuota && !(error.is(ErrorKind::Full) && folder.is_some_and(has_project)) {
         return error;
     }
     error!(

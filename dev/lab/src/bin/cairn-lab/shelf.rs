@@ -99,7 +99,8 @@ async fn back_up(
         let code = Code { data: if len as usize <= SMALL_OBJECT_BYTES { 1 } else { 4 }, parity: 2 };
         let object = ObjectRef { id: ObjectId::new(writer, sequence), group: GroupId(code.data.into()), len };
         try_join_all((0..code.width()).map(|slot| {
-            let header = ShardHeader { ledger: LedgerId(1), object, kind, code, slot: slot as u8 };
+            let header =
+                ShardHeader { ledger: LedgerId(1), object, kind, code, slot: slot as u8, is_closed: false };
             let body = header.frame(&content[..header.payload_len() as usize]);
             shelves[(writer.0 as usize + slot) % NODES].put(header, body)
         }))

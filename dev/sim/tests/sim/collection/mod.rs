@@ -1,5 +1,6 @@
 //! Collection in a whole simulated cluster, one scenario at a time.
 
+mod closed_packs;
 mod copies;
 pub mod damage;
 mod erasure;

@@ -83,6 +83,7 @@ impl Store {
                     kind: duty.kind,
                     code: group.code(),
                     slot,
+                    is_closed: false,
                 };
                 return Ok(Some((header, record.into())));
             }

@@ -100,6 +100,7 @@ fn header(args: &Args, serial: u64) -> ShardHeader {
         kind: ObjectKind::Pack,
         code: Code { data: args.data_shards, parity: 3 },
         slot: 0,
+        is_closed: false,
     }
 }
 

@@ -121,8 +121,14 @@ pub fn plant(history: History, ledger: &Ledger, dir: &Path) -> Result<usize> {
         for &(id, group) in packs {
             let ((slot, code), pack) = (slots[group.0 as usize].expect("it is ours"), history.pack(id));
             let object = ObjectRef { id, group, len: pack.len() as u32 };
-            let header =
-                ShardHeader { ledger: ledger.id(), object, kind: ObjectKind::Pack, code, slot: slot as u8 };
+            let header = ShardHeader {
+                ledger: ledger.id(),
+                object,
+                kind: ObjectKind::Pack,
+                code,
+                slot: slot as u8,
+                is_closed: false,
+            };
             let encoded = header.encode();
             table.extend([&(volume.len() as u64).to_le_bytes()[..], &encoded].concat());
             let bodies = cairn_store::encode_shards(&spares, header, &pack.finish().encode(id));
