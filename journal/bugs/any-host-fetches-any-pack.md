@@ -1,16 +1,12 @@
-# Any host can fetch any pack
+# Any host could fetch any pack
 
-Open. It was on the list of known bugs (A3).
+It was on the list of known bugs (A3).
 
-**How it shows.** `store.read` refuses a host only the objects that aren't packs. So a host or a folder's
-credential can read the stored chunks of others, and the clear part of their trees, which gives the shapes of their
-folders. It can decrypt none that it can't name.
+**How it showed.** `store.read` refused a host only the objects that aren't packs. So a host or a folder's credential could read the clear part of other hosts' trees, which gives the shapes of their folders.
 
-**Why it stays.** Hosts read shared chunks straight from other hosts' packs, and a pack holds both data and trees. Nodes
-would need to know who may read each range.
+**What failed first.** A node that refuses a host the packs of other hosts. A snapshot that shared a file with another host no longer restored, and the packs that collection writes stayed open to all.
 
-**What was built.** A node that refuses a host the packs of other hosts. The test below then passes. On the real programs, a snapshot of 0.3.0 that shared a file with another host no longer
-restored, and a third host sent all 4 MiB of that file again, for the second's 6 KB. The packs that collection writes stayed open to all. It was left out.
-A fix that keeps sharing needs a pass for each range, from an index server to a host that has named the chunk. No released host sends one, so it would have to wait until they are all refused.
+**Fix.** From level 5, trees lie in [closed packs](../closed-packs.md). Packs of data stay readable, since sharing them is the point of the store. They show ids and sizes, and nothing that opens.
 
-**Test.** `reading::a_host_is_refused_a_pack_in_which_it_has_no_chunk`, in the store, is expected to fail. It has no script, since no command lets a host ask for a pack by name.
+**Test.** `collection::closed_packs::no_other_host_can_fetch_a_tree_that_it_cannot_name_wherever_it_has_moved`, in the simulation. It replaces the expected failure
+`a_host_is_refused_a_pack_in_which_it_has_no_chunk`, which asked that packs of data be closed too.

@@ -18,9 +18,5 @@ No flip was produced in a running process.
 
 **Cost.** A night on which every chunk of a 128 MiB file became a patch took 0.48-0.51 s of processor time, against 0.38-0.39 (three runs each, development builds). Other nights don't pay.
 
-**What no program can close.** A patch is now as safe as a whole chunk. A bit that flips before the content is hashed looks like the file's own, and a second read would get it from
-the same page of the kernel's cache. One that flips between a chunk's naming and its encryption is still found only by reading it back. Memory with ECC closes both.
-
-**Why it has no script.** What is left needs a bit to flip in the backup's own memory, between two steps with no system call at which a script could stop it. A script
-could change what a read returns, but no program could tell that from the file's own bytes, so no fix could make it pass.
-Nor can a Rust test show it: it would need a hook in the product that flips the bit, and a second check could only move that hook to after itself.
+**What no program can close.** A bit that flips before the content is hashed looks like the file's own, and a second read would get it from the same page of the kernel's cache.
+Memory with ECC closes that. This file once argued that a later flip can't be caught either, which was wrong: see [flipped-bit-is-confirmed](flipped-bit-is-confirmed.md).
