@@ -51,7 +51,8 @@ fn a_broken_snapshot_stops_either_mark_and_is_named() {
         }
         assert!(cluster.ledger().packs().is_offered(dead));
         cluster.forget(vec![broken]).await?;
-        assert_eq!(cluster.collect().await?.packs_retired, 2);
+        // The data and the trees of the forgotten backup, and the broken one's tree.
+        assert_eq!(cluster.collect().await?.packs_retired, 3);
         Ok(())
     });
 }

@@ -151,11 +151,11 @@ fn a_long_backup_moves_from_epoch_to_epoch_whatever_the_clocks_say() {
             cluster.leader().unwrap().process.jump_clock(years * 31_536_000_000);
             process.jump_clock(-years * 31_536_000_000);
             let done = cluster.collect().await?;
-            assert_eq!((done.packs_pinned, done.backups_evicted), (1, 0));
+            assert_eq!((done.packs_pinned, done.backups_evicted), (2, 0), "a pack of data and one of trees");
             sleep(Duration::from_secs(20)).await;
         }
         let snapshot = backup.await.unwrap()?;
-        assert_eq!((host.passes(), cluster.collect().await?.packs_retired), (2, 1));
+        assert_eq!((host.passes(), cluster.collect().await?.packs_retired), (2, 2));
         host.restore(snapshot, &tree).await
     });
 }

@@ -22,6 +22,13 @@ async fn give_up(cluster: &TestCluster, nodes: &[NodeId]) {
     }
 }
 
+/// Its pack of trees is too large to be stored as copies, so the nodes that take the data away take trees too.
+fn with_coded_trees() -> Tree {
+    let mut tree = Tree::of(0..20);
+    tree.0.push(vec![1; 1100]);
+    tree
+}
+
 async fn until_loss_is_known(cluster: &TestCluster) {
     let is_known = async || {
         let ledger = cluster.ledger();
@@ -40,7 +47,7 @@ async fn until_removed(cluster: &TestCluster, nodes: &[NodeId]) {
 #[test]
 fn once_the_dead_are_given_up_the_next_backup_heals_the_old_snapshot_too() {
     each_seed(20, async |world| {
-        let tree = Tree::of(0..20);
+        let tree = with_coded_trees();
         let (cluster, host) = backed_up(&world, &tree).await;
         let (old, dead) =
             (cluster.ledger().snapshots().iter().next().unwrap().id, one_too_many(&cluster).await);
@@ -146,7 +153,7 @@ fn switch_off_for_good(cluster: &TestCluster, nodes: &[NodeId]) {
 #[test]
 fn collection_says_soon_that_it_needs_nodes_that_are_down() {
     each_seed(3, async |world| {
-        let (cluster, _host) = backed_up(&world, &Tree::of(0..20)).await;
+        let (cluster, _host) = backed_up(&world, &with_coded_trees()).await;
         switch_off(&cluster, &one_too_many(&cluster).await).await;
         let error = timeout(MINUTE * 2, cluster.collect()).await.expect("collection ends").unwrap_err();
         assert!(error.message.contains("cairn node drain"), "{error}");

@@ -21,9 +21,9 @@ pub async fn one_too_many(cluster: &TestCluster) -> Vec<NodeId> {
     let (ledger, status) = (cluster.ledger(), first(cluster, MINUTE, |_| true).await.unwrap());
     let mut groups = ledger.packs().groups().filter_map(|group| ledger.map().group(group));
     let mut nodes: Vec<_> = groups.find(|group| group.data_shards == 4).unwrap().nodes().collect();
-    // The trees are at the end of the pack, and so in the last data shard.
-    let has_trees = nodes[3];
-    nodes.sort_by_key(|&node| (node != has_trees, status.voters.contains(&node)));
+    // A pack's header is at its end, and so in the last data shard. The root is the last of its trees.
+    let has_end = nodes[3];
+    nodes.sort_by_key(|&node| (node != has_end, status.voters.contains(&node)));
     nodes[..3].to_vec()
 }
 
