@@ -25,4 +25,5 @@ Repair copies it from the other shards, and every writer sets it by one rule: th
 
 ## Costs
 
-A backup with under 96 KiB of trees or of data writes one more small pack. A host's own `check` can't compare the header of a closed pack that collection wrote with the index. The admin's still does.
+A backup with under 96 KiB of trees or of data writes one more small pack. Collection erasure-codes its own pack of trees however small that is: as three copies, it
+put the simulated store whose live data dwindles 2.4% over its bound. A rule that merged small packs more eagerly was tried first, and changed nothing there. A host's own `check` can't compare the header of a closed pack that collection wrote with the index. The admin's still does.

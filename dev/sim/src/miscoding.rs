@@ -30,6 +30,8 @@ impl Handler for Miscoding {
             && method == Put::METHOD
             && let Ok(Put { header, staged: 0, .. }) = wire::decode(&request.head, method)
             && (header.kind, header.slot) == (ObjectKind::Pack, slot)
+            // A small pack of trees has no parity.
+            && !(header.is_closed && header.code.data == 1)
         {
             let payload = header.unframe(request.bulk.to_vec(), &(0..header.payload_len()));
             let wrong: Bytes =

@@ -55,3 +55,19 @@ fn no_other_host_can_fetch_a_tree_that_it_cannot_name_wherever_it_has_moved() {
         });
     }
 }
+
+#[test]
+fn a_tree_that_is_read_by_name_comes_back_despite_a_wrong_shard() {
+    for slot in [0, 3] {
+        scenario(Blueprint::new(6), async |cluster, owner| {
+            let tree = Tree(vec![vec![1; 1100]]);
+            cluster.with_wrong_shards(slot, owner.back_up(&tree)).await?;
+            let (other, folder) = (cluster.enrol("other").await, tree.folders(&owner.keys).remove(0).0);
+            let (_process, connection) = other.connect();
+            let reader = ChunkReader::new(&connection, connection.ledger.ask(GetPosition).await?);
+            assert_eq!(reader.read_one(&owner.keys, folder.reference).await?, folder);
+            assert_eq!(cluster.world.net().calls()["store.read_by_name"], 2);
+            Ok(())
+        });
+    }
+}

@@ -287,7 +287,9 @@ fn a_few_full_nodes_do_not_stop_a_change_to_a_wider_code() {
 #[test]
 fn a_wider_code_is_refused_if_it_needs_a_reserve_that_is_spent() {
     each_seed(1, async |world| {
-        let (cluster, _) = nearly_full(&world, [119, 101, 101, 101, 101, 101]).await;
+        let (cluster, _) = nearly_full(&world, [125, 101, 101, 101, 101, 101]).await;
+        let fullest = status(&cluster).await.reports.into_values().next().unwrap();
+        assert!(fullest.free_bytes * 7 < fullest.used_bytes, "it has spent over half of its reserve");
         let refusal = set_code(&cluster, "4+2").await.unwrap_err();
         assert!(refusal.to_string().contains("over half of its reserve"), "{refusal}");
     });
