@@ -9,4 +9,4 @@
 **Fix.** `EDQUOT`, and a lack of room in a folder that has a project, fail only that file. Judging by the disk's free space was rejected: a failed draft is removed at once, so a full disk can look as if it had room.
 If a disk with projects is really full, each file is named.
 
-**Test.** In the emulated machine, since it takes a kernel with XFS quotas.
+**Test.** `quotas::one_sites_quota_costs_the_others_no_file`, in the emulated machine, since it takes a kernel with XFS quotas.

@@ -3,6 +3,7 @@
 mod crashes;
 mod finding;
 mod nights;
+mod quotas;
 mod room;
 mod zfs;
 

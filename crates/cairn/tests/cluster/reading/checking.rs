@@ -101,11 +101,8 @@ fn damage_is_named_and_a_restore_saves_all_the_rest() -> Result<()> {
     failed_check(scene.cluster.admin(), &[])?;
 
     scene.back_up()?;
-    // The first snapshot's own trees lie in the lost pack, and nobody uploads those again.
-    let left = failed_check(scene.cluster.admin(), &["--read-data"])?["damaged_snapshots"].clone();
-    assert_eq!(left, json!([{ "id": first, "host": "web", "path_count": 1, "paths": ["/"] }]));
+    // The first snapshot heals too, since its trees weren't in the lost pack.
     scene.host.run(&["dump", &first, &scene.name("victim")])?.ok()?;
-    scene.cluster.admin().run(&["forget", &first])?.ok()?;
     scene.cluster.admin().run(&["check", "--read-data"])?.ok()?;
     scene.host.expect_restores(&second, &scene.source)
 }
@@ -218,14 +215,19 @@ fn a_snapshot_whose_trees_can_be_read_only_from_a_lost_pack_fails_the_check() ->
     let (admin, victim) = (scene.cluster.admin(), noise(1, 16 << 10));
     // The trees lie at the end of the pack, in other blocks than the victim.
     scene.write("a-victim", &victim)?;
-    scene.write("b-padding", &noise(2, 100_000))?;
-    let first = scene.back_up()?;
+    let mut writer = Rogue::new(&scene.host)?;
+    let chunks = [victim.clone(), noise(2, 100_000)].map(|content| Chunk::data(&writer.keys, content.into()));
+    let extent = Extent { len: victim.len() as u64, chunk: Some(chunks[0].reference) };
+    (writer.chunks, writer.mixes_pack) = (chunks.into(), true);
+    let root = writer.folder([rogue::entry("a-victim", Kind::File(Content::Extent(extent)))]);
+    writer.commit(root)?;
+    let first = admin.json(&["snapshots"])?[0]["id"].as_str().unwrap_or_default().to_owned();
     rot_chunk(&scene, &victim)?;
     failed_check(admin, &["--read-data"])?;
     admin.wait_for_status("the loss to be assessed", |status| status["damaged_snapshots"] == 1)?;
     scene.write("new", b"new")?;
     scene.back_up()?;
-    scene.host.run(&["dump", &first, &scene.name("a-victim")])?.ok()?;
+    scene.host.run(&["dump", &first, "/a-victim"])?.ok()?;
 
     let report = failed_check(admin, &["--read-data"])?;
     assert_eq!(report["damaged_snapshots"][0]["id"], first.as_str(), "{report}");

@@ -4,28 +4,34 @@ use std::os::unix::ffi::OsStrExt;
 
 use anyhow::Result;
 use cairn_client::{Cluster, Offer, Options, Session};
+use cairn_core::{HostId, SourceId};
 use cairn_env::{Endpoint, Env, OsRuntime};
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     keys::HostKeys,
+    pack::PackBuilder,
     snapshot::Details,
     tree::{Content, DirectoryBuilder, Entry, Kind, Time},
 };
 use cairn_lab::harness::Client;
+use cairn_ledger::{Batch, Command, Lease, Role};
 use cairn_net::{Identity, TcpNetwork};
+use cairn_store::ObjectWriter;
 
 pub struct Rogue {
     pub keys: HostKeys,
     credential: toml::Table,
     /// What the next snapshot uploads.
     pub chunks: Vec<Chunk>,
+    /// Puts them all in one pack, trees and data alike, as a backup did below level 5.
+    pub mixes_pack: bool,
 }
 
 impl Rogue {
     pub fn new(host: &Client) -> Result<Self> {
         let credential: toml::Table = std::fs::read_to_string(&host.config)?.parse()?;
         let keys = *cairn_credentials::credential::Credential::load(&host.config)?.keyring()?;
-        Ok(Self { keys, credential, chunks: Vec::new() })
+        Ok(Self { keys, credential, chunks: Vec::new(), mixes_pack: false })
     }
 
     /// A listing of the entries as given, valid or not.
@@ -45,16 +51,46 @@ impl Rogue {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let cluster = connect(&self.credential)?;
             let paths = vec![b"/".to_vec()];
-            let session = Session::open(&cluster, self.keys, Options::new(self.keys.source(&paths))).await?;
+            let (source, count, mut meanwhile) =
+                (self.keys.source(&paths), self.chunks.len(), Some(meanwhile));
+            let mut pause = || meanwhile.take().map_or(Ok(()), |meanwhile| meanwhile());
+            let mut pack = PackBuilder::default();
+            for chunk in std::mem::take(&mut self.chunks) {
+                let mut stored = Vec::new();
+                chunk.seal_into(&mut stored)?;
+                pack.push(chunk.id(), &stored, HostId(0));
+                self.chunks.extend(Chunk::open(&self.keys, &chunk.reference, &stored));
+            }
+            // A session refuses to send a chunk that doesn't open. It finds the others stored.
+            if self.chunks.len() < count || self.mixes_pack {
+                publish(&cluster, source, pack, &mut pause).await?;
+            }
+            let session = Session::open(&cluster, self.keys, Options::new(source)).await?;
             session.store(self.chunks.drain(..).map(Offer::from).collect()).await?;
             session.flush().await?;
-            meanwhile()?;
+            pause()?;
             session
                 .commit(&Details { root, paths, tags: Vec::new(), files: 0, bytes: 0, flawed_files: 0 })
                 .await?;
             Ok(())
         })
     }
+}
+
+async fn publish(
+    cluster: &Cluster,
+    source: SourceId,
+    pack: PackBuilder,
+    before_commit: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let lease = Lease::open(&cluster.ledger, Role::Backup { source }).await?;
+    let output = ObjectWriter::new(&cluster.objects, &lease, None);
+    let (stored, pack) = output.put_pack(pack).await?;
+    before_commit()?;
+    let segments = vec![cairn_index::write_delta(&output, pack.entries(stored).collect()).await?];
+    let batch = Batch { packs: vec![stored], segments };
+    cluster.ledger.submit(Command::Checkpoint { writer: lease.writer(), batch, acknowledge: None }).await?;
+    Ok(lease.close().await?)
 }
 
 /// A client of the libraries, on the runtime that the caller is in.
