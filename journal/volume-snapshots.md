@@ -35,7 +35,7 @@ Stopping the backup and then calling `lvremove` would be the plain way. But the 
 So a thread reads `dmsetup status` four times a second. At 95% it swaps the snapshot's table for one that fails every read, and tells the pool to delete it. LVM still lists the snapshot, so its number isn't reused, and `lvremove` accepts that it is gone.
 A limit by the rate of filling was not chosen: one burst would cost a backup in a pool that is half empty. Where a writer outruns the looks, the kernel holds its writes for a minute, and lets them go on once blocks are free.
 
-The backup asks about each snapshot after its walk, and records a flaw. The errors of its reads would not do, as they name no cause.
+The backup asks about each snapshot after its walk, and records a flaw. The errors of its reads would not do, as they name no cause. An ext4 is mounted with `errors=continue`, or a superblock that asks for a panic would get one from the snapshot.
 
 Btrfs and ZFS free a snapshot's room only once its files are closed, so there the job stops instead, when `statvfs` shows under 5% free and under half of what the snapshot began with. A plain limit would leave a volume that is always 96% full with no backup at all.
 Only the volumes of named paths are watched, since any user can fill a dataset below `/home` to its quota.

@@ -90,6 +90,29 @@ fn a_snapshot_that_0_4_0_left_is_kept_once_the_host_may_have_written_to_it() -> 
     Ok(())
 }
 
+fn install_unit(host: &Host) -> Result<()> {
+    let unit = include_str!("../../../../packaging/systemd/cairn-backup.service");
+    host.write("/etc/systemd/system/cairn-backup.service", unit)?;
+    let changes = "[Service]\nRestart=no\nTimeoutStopSec=10min\n";
+    host.write("/etc/systemd/system/cairn-backup.service.d/test.conf", changes)?;
+    host.sh("systemctl daemon-reload").map(drop)
+}
+
+#[test]
+fn a_shutdown_during_a_job_leaves_no_snapshot() -> Result<()> {
+    let Some(host) = host_with_group()? else { return Ok(()) };
+    host.sh("lvcreate --yes --size 64m --name data vg")?;
+    format(&host, "ext4", "/dev/vg/data", "/data")?;
+    install_unit(&host)?;
+    write_job(&host, &["/data"], "options = ['--limit-read=10KB']\nafter_snapshot = 'touch /run/made'")?;
+    host.sh("head -c 40M /dev/urandom >/data/table; systemctl start --no-block cairn-backup")?;
+    host.wait_until("[ -e /run/made ]")?;
+    assert_ne!(left_over(&host)?, "");
+    host.restart()?;
+    assert_eq!(left_over(&host)?, "");
+    Ok(())
+}
+
 /// Starts the packaged unit, and pauses `lvcreate` while it has the volume frozen. Returns its process.
 ///
 /// It is paused in the cgroup `/run/held`, which lies inside its own. After SIGSTOP, its parent's death would hang it up.
@@ -133,13 +156,7 @@ fn host_with_slow_metadata(bound: &str) -> Result<Option<Host>> {
         {} | dmsetup load disk; dmsetup resume disk",
         disk_table(1000)
     ))?;
-    let unit = include_str!("../../../../packaging/systemd/cairn-backup.service");
-    host.write("/etc/systemd/system/cairn-backup.service", unit)?;
-    host.write(
-        "/etc/systemd/system/cairn-backup.service.d/test.conf",
-        "[Service]\nRestart=no\nTimeoutStopSec=10min\n",
-    )?;
-    host.sh("systemctl daemon-reload")?;
+    install_unit(&host)?;
     write_job(&host, &["/data"], "after_snapshot = 'touch /run/made'")?;
     Ok(Some(host))
 }

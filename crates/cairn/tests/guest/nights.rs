@@ -69,6 +69,10 @@ fn datasets_are_saved_as_of_their_snapshots() -> Result<()> {
     host.run_jobs(0)?;
     assert_eq!(host.saved("/data/file")?, "ours\n");
 
+    write_job(&host, &["/data"], "after_snapshot = 'zfs rename -u tank/old tank/older'")?;
+    host.run_jobs(0)?;
+    assert_eq!(left_over(&host)?, "");
+
     // This one holds too much for its quota to reserve the room for a snapshot.
     host.sh("zfs create tank/home; zfs create tank/home/bob; zfs create -o quota=20m -o refreservation=20m tank/home/ann
         cd /tank/home; head -c 2M /dev/urandom >ann/upload; echo old | tee ann/mail >bob/mail; zpool sync")?;

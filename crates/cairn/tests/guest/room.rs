@@ -9,8 +9,9 @@ fn a_thin_snapshot_is_given_up_before_it_fails_the_hosts_writes() -> Result<()> 
     let Some(host) = host_with_group()? else { return Ok(()) };
     // By itself, this volume can never fill the pool.
     host.sh("lvcreate --size 60m --thin vg/pool --virtualsize 56m --name data")?;
-    format(&host, "ext4", "/dev/vg/data", "/data")?;
-    host.sh("head -c 36M /dev/urandom >/run/table; cp /run/table /data; sync")?;
+    // The errors of a snapshot that was given up must not count as those of the host's disk.
+    format(&host, "ext4 -e panic", "/dev/vg/data", "/data")?;
+    host.sh("head -c 36M /dev/urandom >/run/table; cp /run/table /data; mkdir /data/{1..99}; sync")?;
     let rewrite =
         "dd if=/run/table of=/data/table bs=1M conv=notrunc,fdatasync oflag=direct && touch /run/rewritten";
     write_job(&host, &["/data"], &format!("after_snapshot = '{rewrite}'"))?;

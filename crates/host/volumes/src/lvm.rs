@@ -225,6 +225,10 @@ fn ensure_journal_is_empty(device: &str) -> Result<()> {
 
 fn mount_options(origin: &Row) -> String {
     let mut options = vec!["ro"];
+    if origin.kind.starts_with("ext") {
+        // The superblock may ask for a panic at an error, and a snapshot that overflows or is given up has those.
+        options.push("errors=continue");
+    }
     if has_ext_journal(&origin.kind) {
         // With the journal loaded, many kernels refuse a read-only device whose `orphan_file` lists an open, deleted file.
         options.push("noload");
