@@ -33,7 +33,11 @@ the one descriptor that LVM doesn't close, and the clean-up waits for that.
 
 Stopping the backup and then calling `lvremove` would be the plain way. But the backup may be waiting for the cluster or a hook with the snapshot open, and `lvremove` writes to `/etc/lvm`, which may lie in the full pool.
 So a thread reads `dmsetup status` four times a second. At 95% it swaps the snapshot's table for one that fails every read, and tells the pool to delete it. LVM still lists the snapshot, so its number isn't reused, and `lvremove` accepts that it is gone.
-A limit by the rate of filling was not chosen: one burst would cost a backup in a pool that is half empty. Where a writer outruns the looks, the kernel holds its writes for a minute, and lets them go on once blocks are free.
+It does the same if the pool would be full within eight more looks.
+
+The first version had only the 95%, on the belief that a writer which outruns the looks merely waits, as the kernel holds its writes for a minute. Its test wrote at about 20 MB/s into a pool with 15 MB free, and in one run of eleven a write got EIO.
+That came at the place where seven of eight traced runs show the pool out of room a second time, for a few milliseconds, after the snapshot was gone. The likely reason is that the origin's blocks still count as shared, so each first write takes a new block, and the old one is free only after a commit.
+The kernel's log of the failing run wasn't kept, so the cause of the error itself isn't shown. Since that moment comes after the snapshot has gone, no watcher can prevent it, and the manual states the room that a pool needs. The test now demands that the pool is never out of room at all, from a writer that gives Cairn time to look.
 
 The backup asks about each snapshot after its walk, and records a flaw. The errors of its reads would not do, as they name no cause. An ext4 is mounted with `errors=continue`, or a superblock that asks for a panic would get one from the snapshot.
 

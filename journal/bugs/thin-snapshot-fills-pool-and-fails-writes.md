@@ -6,6 +6,6 @@ Also: `full-snapshot-is-blamed-on-disk`. Found by an independent test on real vo
 
 **Cause.** Nothing looked at a snapshot after it was made.
 
-**Fix.** A thin snapshot is [given up](../volume-snapshots.md#a-full-pool) when its pool is 95% full. After the walk, a snapshot that was given up or has overflowed is a flaw that names the cause.
+**Fix.** A thin snapshot is [given up](../volume-snapshots.md#a-full-pool) when its pool is 95% full, or about to be full. After the walk, a snapshot that was given up or has overflowed is a flaw that names the cause.
 
 **Tests.** `a_thin_snapshot_is_given_up_before_it_fails_the_hosts_writes` and `a_thick_snapshot_that_overflows_is_named_and_one_that_is_unmounted_is_not_taken_for_empty`, in the guest.

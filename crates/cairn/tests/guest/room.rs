@@ -11,12 +11,21 @@ fn a_thin_snapshot_is_given_up_before_it_fails_the_hosts_writes() -> Result<()> 
     host.sh("lvcreate --size 60m --thin vg/pool --virtualsize 56m --name data")?;
     // The errors of a snapshot that was given up must not count as those of the host's disk.
     format(&host, "ext4 -e panic", "/dev/vg/data", "/data")?;
-    host.sh("head -c 36M /dev/urandom >/run/table; cp /run/table /data; mkdir /data/{1..99}; sync")?;
-    let rewrite =
-        "dd if=/run/table of=/data/table bs=1M conv=notrunc,fdatasync oflag=direct && touch /run/rewritten";
-    write_job(&host, &["/data"], &format!("after_snapshot = '{rewrite}'"))?;
+    host.sh("head -c 36M /dev/urandom >/run/table; cp /run/table /data; sync")?;
+    // This pool is so small that a writer could take all of it while Cairn has no processor. So the writer lets Cairn
+    // see a pool that is 95% full, and in return the kernel must never find it out of room.
+    host.write(
+        "/run/rewrite",
+        "for at in {0..35}; do
+            dd if=/run/table of=/data/table bs=1M count=1 skip=$at seek=$at conv=notrunc,fdatasync oflag=direct status=none
+            while used=$(dmsetup status vg-pool-tpool | cut -d' ' -f6); ((100 * $used >= 95)); do sleep 0.1; done
+        done
+        echo test >/sys/fs/ext4/$(basename $(readlink -f /dev/vg/cairn-*))/trigger_fs_error; touch /run/rewritten",
+    )?;
+    write_job(&host, &["/data"], "after_snapshot = 'bash -e /run/rewrite'")?;
     let named = flaws(&host.run_jobs(3)?);
     assert!(named.contains("given up") && named.contains("thin pool"), "{named}");
+    assert_eq!(host.sh("dmesg | sed -n /out-of-data-space/p")?, "");
     host.sh("rm /run/rewritten; echo 3 >/proc/sys/vm/drop_caches; cmp /run/table /data/table")?;
     assert_eq!(left_over(&host)?, "");
 

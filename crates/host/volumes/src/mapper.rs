@@ -14,6 +14,9 @@ use crate::{
     watcher::{LIMIT_PERCENT, Watcher},
 };
 
+/// A pool that would be full after so many more looks, which take two seconds, is short of room already.
+const LOOKS_AHEAD: u64 = 8;
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Device {
     pub major: u32,
@@ -85,20 +88,20 @@ pub struct Watch {
 }
 
 impl Watch {
-    /// Fails if the snapshot's pool is too full already. A writer that takes the rest of a pool between two looks only
-    /// waits, since the kernel holds writes to a full pool for a minute.
+    /// Fails if the snapshot's pool is too full already.
     pub fn begin(snapshot: Device) -> Result<Self> {
         let Some(thin) = Thin::parse(snapshot, &snapshot.dmsetup("table", &[])?) else {
             return Ok(Self { health: Health::Thick(snapshot), _watcher: None });
         };
-        if let Some(shortage) = pool_shortage(&thin.pool.status()?) {
+        let mut gauge = Gauge::default();
+        if let Some(shortage) = gauge.shortage(&thin.pool.status()?) {
             return Err(error!(Full, "{shortage}, and a snapshot could fill it; extend the pool"));
         }
         let given_up = Arc::new(OnceLock::new());
         let health = Health::Thin(given_up.clone());
         // A look or a step that fails, as for lack of memory, is tried again.
         let look = move || {
-            let Some(shortage) = thin.pool.status().ok().as_deref().and_then(pool_shortage) else {
+            let Some(shortage) = thin.pool.status().ok().and_then(|status| gauge.shortage(&status)) else {
                 return false;
             };
             // The reason is noted before any read can fail.
@@ -145,16 +148,35 @@ impl Thin {
     }
 }
 
-/// Says what a pool is short of. The kernel's thin-provisioning.rst describes its `status`.
-fn pool_shortage(status: &str) -> Option<String> {
-    let [_, _, "thin-pool", _, metadata, data, ..] = Vec::from_iter(status.split_whitespace())[..] else {
-        return None;
-    };
-    [("thin pool", data), ("thin pool's metadata", metadata)].into_iter().find_map(|(what, blocks)| {
-        let (used, all) = blocks.split_once('/')?;
-        let percent = (used.parse::<u64>().ok()? * 100).checked_div(all.parse().ok()?)?;
-        (percent >= LIMIT_PERCENT).then(|| format!("its {what} is {percent}% full"))
-    })
+/// Judges each look at a pool.
+#[derive(Default)]
+struct Gauge {
+    /// The blocks of data that were in use at the last one.
+    last_used: Option<u64>,
+}
+
+impl Gauge {
+    /// Says what the pool is short of. The kernel's thin-provisioning.rst describes its `status`.
+    fn shortage(&mut self, status: &str) -> Option<String> {
+        let [_, _, "thin-pool", _, metadata, data, ..] = Vec::from_iter(status.split_whitespace())[..] else {
+            return None;
+        };
+        let blocks = |text: &str| {
+            let (used, all) = text.split_once('/')?;
+            Some((used.parse::<u64>().ok()?, all.parse::<u64>().ok().filter(|&all| all > 0)?))
+        };
+        let ((used, all), (metadata_used, metadata_all)) = (blocks(data)?, blocks(metadata)?);
+        let growth = self.last_used.replace(used).map_or(0, |last| used.saturating_sub(last));
+        let (percent, metadata_percent) = (used * 100 / all, metadata_used * 100 / metadata_all);
+        if percent >= LIMIT_PERCENT {
+            Some(format!("its thin pool is {percent}% full"))
+        } else if metadata_percent >= LIMIT_PERCENT {
+            Some(format!("its thin pool's metadata is {metadata_percent}% full"))
+        } else {
+            (used + growth * LOOKS_AHEAD >= all)
+                .then(|| format!("its thin pool is {percent}% full, and filling fast"))
+        }
+    }
 }
 
 /// A sound one gives its used and total sectors, where another has a word such as `Invalid`.
@@ -163,10 +185,14 @@ fn thick_snapshot_is_valid(status: &str) -> bool {
 }
 
 #[test]
-fn a_pool_is_short_when_either_its_data_or_its_metadata_is() {
-    let shortage =
-        |blocks: &str| pool_shortage(&format!("0 204800 thin-pool 2 {blocks} - rw discard_passdown"));
+fn a_pool_is_short_when_its_data_or_metadata_is_nearly_full_or_about_to_be() {
+    let status = |blocks: &str| format!("0 204800 thin-pool 2 {blocks} - rw discard_passdown");
+    let shortage = |blocks| Gauge::default().shortage(&status(blocks));
     assert_eq!(shortage("949/1000 1519/1600"), None);
     assert_eq!(shortage("100/1000 1520/1600").unwrap(), "its thin pool is 95% full");
     assert_eq!(shortage("990/1000 16/1600").unwrap(), "its thin pool's metadata is 99% full");
+    let mut gauge = Gauge::default();
+    let is_short =
+        [500, 550, 500, 570].map(|used| gauge.shortage(&status(&format!("1/1000 {used}/1000"))).is_some());
+    assert_eq!(is_short, [false, false, false, true]);
 }
