@@ -23,7 +23,7 @@ The fate of each snapshot is the one that it would have if no other snapshot in 
 | Refuse such a backup | An upgrade would stop a fleet's dumps |
 | Mark it as flawed | Flawed snapshots expire each other, and every night would exit 3 |
 | Keep all after the last ordinary snapshot, and apply the rules to the rest | One later ordinary snapshot would let a broken pipe take the place of a whole one of the same day |
-| Give each a series of its own | Safe under every release, but `job list` grows by a row a night, nothing is compared, and a failure is never cleared. **Used until hosts may write level 5** |
+| Give each a series of its own | Safe under every release, but `job list` grows by a row a night, and a failure is never cleared. **Used until hosts may write level 5** |
 | A flag in the record's public part | **Used from level 5** |
 
 A random feeder in a record of level 3 would have kept the series together below level 5, but a leader of 0.4.0 spares other feeders for only 25 hours.

@@ -1,5 +1,5 @@
 //! Names that look like each other's successors. They only suggest what to compare new data with, so that less is read and
-//! sent. They never decide a series, a loss or what expires.
+//! sent, and which dumps of 0.4.0 may make a job mixed. They never decide a series or a loss, and let nothing expire.
 
 use std::ops::Range;
 

@@ -49,7 +49,11 @@ impl Job {
         }
         let mut series =
             self.among_all(ledger, keys, move |job, keys, past| job.choose(keys, level, past)).await?;
-        series.is_mixed = series.is_mixed && !is_confirmed(ledger, series.source).await?;
+        if let Some(mixed) = series.mixed
+            && is_confirmed(ledger, mixed).await?
+        {
+            series.mixed = None;
+        }
         Ok(series)
     }
 
@@ -113,18 +117,27 @@ impl Job {
         let source = own.map_or_else(|| self.source(keys), |history| last(history).source);
         let nearest = self.nearest(keys, &all).map(|history| self.parent_in(history));
         let parent = own.map(|history| self.parent_in(history)).or_else(|| nearest.clone());
-        let losses = parent.iter().flat_map(|parent| &parent.private.contents.losses);
+        let mixed = match is_mixed {
+            Some(is_mixed) => is_mixed.then_some(source),
+            None => inherited::mixed_namesake(self, past),
+        };
+        let last_run = self.last_run(keys, own, past);
+        let losses = parent.iter().chain(&last_run).flat_map(|parent| &parent.private.contents.losses);
         let listed: BTreeSet<_> = past.iter().map(|past| past.id).collect();
         let forgotten = losses.map(|loss| loss.hold.snapshot).filter(|id| !listed.contains(id)).collect();
-        Series {
-            source,
-            parent,
-            nearest,
-            level,
-            forgotten,
-            is_mixed: is_mixed == Some(true),
-            is_apart: false,
-        }
+        Series { source, parent, nearest, last_run, level, forgotten, mixed, is_apart: false }
+    }
+
+    /// The last snapshot of a named job, whether that is in its `own` series or was set apart.
+    fn last_run(&self, keys: &HostKeys, own: Option<&History>, past: &[Past]) -> Option<Past> {
+        self.name.as_ref()?;
+        let (recipe, own) = (self.recipe_apart(keys), own.map(|history| self.parent_in(history)));
+        let apart = past.iter().filter(|Past { private, .. }| {
+            private.recipe == recipe && private.machine == self.machine && private.job == self.name
+        });
+        // Another job of the same name may have been set apart too.
+        let apart = apart.filter(|past| overlap(&past.details.paths, &self.paths) > 0);
+        apart.chain(&own).max_by_key(|past| past.precedence).cloned()
     }
 
     /// Also says whether the job is [mixed](Doubt::Mixed).

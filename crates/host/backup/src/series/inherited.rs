@@ -9,6 +9,7 @@ use cairn_core::SourceId;
 use cairn_format::keys::HostKeys;
 
 use super::{Job, Past, hash};
+use crate::similar_names::undated;
 
 /// The id of the job's series, if that began with the paths that the job has now.
 pub fn source(job: &Job, keys: &HostKeys) -> SourceId {
@@ -28,6 +29,30 @@ pub fn has_recipe(job: &Job, keys: &HostKeys, past: &Past) -> bool {
     };
     past.private.recipe == recipe(job, keys)
         || past.feeder.is_some() && !past.private.is_stream && !job.is_stream && had_pipe()
+}
+
+/// For a job that begins a series: the last series in which 0.4.0 saved a dump under its name, if it saw several feeders there.
+///
+/// Such dumps must not come to expire each other just because their tag has a date, or their command has been changed. A job that
+/// has gained a tag has been split, and a dump of the file of jobs is one thing.
+pub fn mixed_namesake(job: &Job, past: &[Past]) -> Option<SourceId> {
+    fn dateless(words: &[impl AsRef<[u8]>]) -> BTreeSet<Vec<u8>> {
+        words.iter().map(|word| undated(word.as_ref())).collect()
+    }
+    let (tags, paths) = (dateless(&job.tags), dateless(&job.paths));
+    let is_forerunner = |Past { feeder, private, details, .. }: &&Past| {
+        feeder.is_some()
+            && (&private.machine, &private.job) == (&job.machine, &job.name)
+            && tags.is_subset(&dateless(&details.tags))
+            && if job.is_stream {
+                job.command.is_some()
+            } else {
+                !paths.is_disjoint(&dateless(&details.paths))
+            }
+    };
+    let mut dumps = past.iter().filter(is_forerunner);
+    let newest = dumps.clone().max_by_key(|past| past.precedence)?;
+    dumps.any(|past| past.feeder != newest.feeder).then_some(newest.source)
 }
 
 pub(super) fn recipe(job: &Job, keys: &HostKeys) -> u64 {

@@ -96,14 +96,16 @@ pub struct Past {
 pub struct Series {
     pub source: SourceId,
     parent: Option<Past>,
-    /// The parent to take if the run is set apart.
+    /// What a run that is set apart is compared with, and takes as its parent.
+    last_run: Option<Past>,
+    /// Its parent if there is nothing to compare it with.
     nearest: Option<Past>,
     /// The format level that hosts may write.
     pub level: Level,
     /// The snapshots that were held for the parent's losses, and are no longer listed. Those losses are over.
     forgotten: Vec<SnapshotId>,
-    /// See [`Doubt::Mixed`].
-    is_mixed: bool,
+    /// The series which shows that the job is [mixed](Doubt::Mixed). Confirming that one settles it.
+    mixed: Option<SourceId>,
     /// It was made for this one run.
     is_apart: bool,
 }
@@ -174,7 +176,7 @@ impl Series {
 
     /// Why the snapshot of `job` will expire nothing.
     pub fn doubt(&self, job: &Job) -> Option<Doubt> {
-        self.is_mixed.then_some(Doubt::Mixed).or(job.doubt)
+        self.mixed.map(|_| Doubt::Mixed).or(job.doubt)
     }
 
     /// Call this before `job` runs. Below level 5 a record can't say that it expires nothing, and a node of 0.4.0 may apply the
@@ -182,7 +184,9 @@ impl Series {
     pub fn admit(&mut self, job: &Job, random: u64) {
         if self.doubt(job).is_some() && self.level < Level::FIFTH {
             (self.source, self.is_apart) = (SourceId(random), true);
-            self.parent = self.nearest.take().or(self.parent.take());
+            // A mixed job's dumps may differ in size, and no later run would clear a loss that is noted in this series.
+            self.last_run.take_if(|_| self.mixed.is_some() && job.paths.len() == 1);
+            self.parent = self.last_run.clone().or(self.nearest.take()).or(self.parent.take());
         }
     }
 
@@ -206,11 +210,15 @@ impl Series {
         (*machine != job.machine).then_some(machine)
     }
 
-    /// Begins the comparison with the `parent` that the ledger has pinned, if that is of this series. What was lost
+    /// Begins the comparison with the `parent` that the ledger has pinned, if that is of this job. What was lost
     /// in another program's time is no news, and an import may be months from its parent.
     pub fn survey(&self, keys: &HostKeys, job: &Job, layout: Layout, parent: Option<&Snapshot>) -> Survey {
         let own = parent.filter(|parent| {
-            parent.record.source == self.source && !job.is_import && !parent.record.is_import()
+            let is_last_run =
+                self.is_apart && self.last_run.as_ref().is_some_and(|last| last.id == parent.id);
+            (parent.record.source == self.source || is_last_run)
+                && !job.is_import
+                && !parent.record.is_import()
         });
         // After a rotation these keys don't open it, but the series was found with the earlier ones too.
         let open = |own: &Snapshot| {

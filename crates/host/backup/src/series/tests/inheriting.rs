@@ -69,6 +69,49 @@ fn dumps_that_were_kept_apart_do_not_begin_to_expire_each_other() {
     }
 }
 
+#[test]
+fn a_name_stays_mixed_when_its_job_begins_another_series() {
+    let command = named(dump("/stdin", "dump"));
+    let tagged = |tag: &str| Job { tags: vec![tag.into()], ..command.clone() };
+    let labelled = Job { labels: vec!["2027-01-04".into()], ..command.clone() };
+    let of_the_file = Job { command: None, ..command.clone() };
+    for (earlier, feeders, now, is_mixed) in [
+        (tagged("2027-01-03"), [7, 8], tagged("2027-01-04"), true),
+        (tagged("2027-01-03"), [7, 8], labelled.clone(), true),
+        (named(dump("/stdin", "dump 2027-01-03")), [7, 8], named(dump("/stdin", "dump 2027-01-04")), true),
+        (named(job("/dev/stdin")), [7, 8], command.clone(), true),
+        (tagged("2027-01-03"), [7, 7], labelled, false),
+        (command.clone(), [7, 8], tagged("shop"), false),
+        (command.clone(), [7, 8], of_the_file, false),
+        (command.clone(), [7, 8], named(job("/srv")), false),
+    ] {
+        for level in [Level::FOURTH, Level::NEWEST] {
+            let mut host = Host::at(Level::FOURTH);
+            feeders.into_iter().for_each(|feeder| host.back_up_as_0_4(&earlier, 1, Some(feeder)));
+            host.level = level;
+            (0..2).for_each(|_| _ = host.series(&now));
+            assert_eq!(host.left_by_keep_last().contains(&3), is_mixed, "{:?} {:?}", earlier.tags, now.tags);
+        }
+    }
+}
+
+#[test]
+fn a_run_that_is_set_apart_still_finds_its_losses() {
+    let job = Job { doubt: Some(Doubt::Pipe), ..named(job("/dev/stdin /srv")) };
+    let (both, half) = (found(&[("/dev/stdin", 9), ("/srv/a", 900)]), found(&[("/dev/stdin", 9)]));
+    for feeders in [&[][..], &[7], &[7, 8]] {
+        let mut host = Host::at(Level::FOURTH);
+        feeders.iter().for_each(|&feeder| host.back_up_as_0_4(&job, 1, Some(feeder)));
+        let good = host.back_up(&job, &both);
+        for _ in 0..2 {
+            let losses = host.back_up(&job, &half).losses;
+            let lost = Vec::from_iter(losses.iter().map(|loss| (&loss.path[..], loss.hold.snapshot)));
+            assert_eq!(lost, [(&b"/srv"[..], good.id)]);
+        }
+        assert_eq!(host.back_up(&job, &both).losses, []);
+    }
+}
+
 /// A change in how they are hashed would cut every host off from its series.
 #[test]
 fn the_ids_of_series_never_change() {
