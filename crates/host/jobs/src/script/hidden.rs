@@ -6,10 +6,7 @@
 //!
 //! The parser only looks. What it misreads can cost a warning, but never changes what runs.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-};
+use std::{collections::BTreeMap, fmt};
 
 use brush_parser::{
     Parser, ParserOptions,
@@ -103,8 +100,10 @@ struct Search {
     found: BTreeMap<usize, Place>,
     /// Each body has the number of lines that precede the text which it was parsed from.
     functions: BTreeMap<String, Vec<(usize, FunctionBody)>>,
-    /// The functions that have been searched, and in which scopes.
-    called: BTreeSet<(String, Scope)>,
+    /// The functions that have been searched, in which scopes and whether excused, and whether that still held at their end.
+    called: BTreeMap<(String, Scope, bool), bool>,
+    /// Whether `set +e` has surely turned the checks off here.
+    is_excused: bool,
     /// The line of the command at hand.
     line: usize,
     /// The lines that precede the text at hand. The text of a substitution is parsed apart.
@@ -116,7 +115,9 @@ struct Search {
 
 impl Search {
     fn note(&mut self, place: Place) {
-        self.found.entry(self.line).or_insert(place);
+        if !self.is_excused {
+            self.found.entry(self.line).or_insert(place);
+        }
     }
 
     fn may_fail(&mut self, scope: Scope) {
@@ -146,14 +147,21 @@ impl Search {
         (self.line, self.lines_before) = outer;
     }
 
+    /// A `set +e` counts to the end of its own list, since that may be a branch or a subshell. A `set -e` counts wherever it is.
     fn list(&mut self, CompoundList(items): &CompoundList, scope: Scope) {
+        let was_excused = self.is_excused;
         for (at, CompoundListItem(chain, separator)) in items.iter().enumerate() {
             if matches!(separator, SeparatorOperator::Async) {
                 self.move_to(chain);
                 self.note(Place::Background);
             }
             self.chain(chain, scope.with_status_seen(scope.status_is_seen && at + 1 == items.len()));
+            if let ([Command::Simple(first)], SeparatorOperator::Sequence) = (&chain.first.seq[..], separator)
+            {
+                self.is_excused |= chain.additional.is_empty() && sets_errexit(first) == Some(false);
+            }
         }
+        self.is_excused &= was_excused;
     }
 
     /// A failure skips to the next `||`, which handles it. Without one it is the status of the whole chain.
@@ -197,14 +205,18 @@ impl Search {
 
     fn call(&mut self, name: &str, scope: Scope) {
         let Some(bodies) = self.functions.get(name).cloned() else { return };
-        if self.called.insert((name.into(), scope)) {
-            let outer = (self.line, self.lines_before);
-            for (lines_before, FunctionBody(body, redirects)) in bodies {
-                self.lines_before = lines_before;
-                self.compound(&body, &redirects, scope.with_status_seen(scope.sees_failure()));
-            }
-            (self.line, self.lines_before) = outer;
+        let call = (name.to_owned(), scope, self.is_excused);
+        if let Some(&stays_excused) = self.called.get(&call) {
+            return self.is_excused = stays_excused;
         }
+        self.called.insert(call.clone(), false);
+        let outer = (self.line, self.lines_before);
+        for (lines_before, FunctionBody(body, redirects)) in bodies {
+            self.lines_before = lines_before;
+            self.compound(&body, &redirects, scope.with_status_seen(scope.sees_failure()));
+        }
+        (self.line, self.lines_before) = outer;
+        self.called.insert(call, self.is_excused);
     }
 
     fn compound(&mut self, compound: &CompoundCommand, redirects: &Option<RedirectList>, scope: Scope) {
@@ -272,14 +284,15 @@ impl Search {
         let prefix = command.prefix.iter().flat_map(|prefix| &prefix.0);
         let items = Vec::from_iter(prefix.chain(command.suffix.iter().flat_map(|suffix| &suffix.0)));
         let name = command.word_or_name.as_ref().map(|word| &*word.value);
-        let has_word =
-            |wanted| items.iter().any(|item| matches!(item, Item::Word(word) if word.value == wanted));
+        let has_word = |wanted: &str| arguments(command).any(|word| word.eq_ignore_ascii_case(wanted));
+        self.is_excused &= sets_errexit(command) != Some(true);
         let is_redirected = items.iter().any(|item| matches!(item, Item::IoRedirect(_)));
         if is_redirected || name.is_some_and(|name| !INFALLIBLE.contains(&name)) {
             self.may_fail(scope);
         }
         match name {
-            Some("exit" | "exec") if !scope.exit_is_seen && !has_word("0") => self.note(Place::DroppedExit),
+            Some("exit") if has_word("0") => {}
+            Some("exit" | "exec") if !scope.exit_is_seen => self.note(Place::DroppedExit),
             Some("trap") if has_word("ERR") => self.replaces_trap = true,
             // Such a name may turn out to be that of any function.
             Some(name) if name == "eval" || name.contains(['$', '`', '"', '\'', '\\']) => {
@@ -379,6 +392,28 @@ impl Search {
             }
         }
     }
+}
+
+/// Each is without the quotes around it.
+fn arguments(command: &SimpleCommand) -> impl Iterator<Item = &str> {
+    command.suffix.iter().flat_map(|suffix| &suffix.0).filter_map(|item| match item {
+        Item::Word(word) => Some(word.value.trim_matches(['"', '\''])),
+        _ => None,
+    })
+}
+
+/// Whether it turns `-e` on or off, if it does either.
+fn sets_errexit(command: &SimpleCommand) -> Option<bool> {
+    command.word_or_name.as_ref().filter(|name| name.value == "set")?;
+    let (mut is_on, mut turns_on) = (None, true);
+    for word in arguments(command).take_while(|word| *word != "--") {
+        let letters = word.strip_prefix(['-', '+']);
+        turns_on = letters.map_or(turns_on, |_| word.starts_with('-'));
+        if letters.map_or(word == "errexit", |letters| letters.contains('e')) {
+            is_on = Some(turns_on);
+        }
+    }
+    is_on
 }
 
 fn has_substitution(text: &str) -> bool {

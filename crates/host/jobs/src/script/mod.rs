@@ -18,9 +18,10 @@ use std::{
 use rustix::fs::{MemfdFlags, OFlags, fcntl_setfl, memfd_create};
 
 /// This stands before the script on its first line, so that the numbers of the lines stay right. The file for the marks
-/// arrives as standard input, and bash moves it to a descriptor that is free. After `set +e` a failure is the script's own affair.
-const TRAP: &str = "exec {CAIRN_MARKS}>&0 </dev/null; \
-    trap 'case $- in *e*) echo \"line $LINENO ended with status $?\" >&\"$CAIRN_MARKS\" ;; esac' ERR; ";
+/// arrives as standard input, and moves to a descriptor that no idiom uses. Bash would choose 10, on which loops read their lists.
+/// After `set +e` a failure is the script's own affair.
+const TRAP: &str = "exec 241>&0 </dev/null; \
+    trap 'case $- in *e*) echo \"line $LINENO ended with status $?\" >&241 ;; esac' ERR; ";
 /// Linux takes no longer argument than 128 KiB.
 const MOST_BYTES: usize = 100_000;
 /// Of a line that a message quotes.

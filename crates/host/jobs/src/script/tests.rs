@@ -17,7 +17,7 @@ fn run(script: &Script) -> Option<String> {
 }
 
 /// Each has a hole for a list of commands, and none handles a failure there.
-const FORMS: [&str; 27] = [
+const FORMS: [&str; 32] = [
     "@",
     "@\necho on",
     "{ @\n} && echo on",
@@ -45,6 +45,11 @@ const FORMS: [&str; 27] = [
     "! { @\n}\necho on",
     "echo $({ @\n} || exit 1)",
     "trap : ERR\necho $( @\n)",
+    "trap : 'err'\necho $( @\n)",
+    "while read -u 10 x; do echo $( @\n); done 10<<<a",
+    "set +e\ntrue\nset -e\n@\necho on",
+    "(set +e)\nif false; then set +e; fi\n@\necho on",
+    "onN() { set -o errexit; }\nset +e\nonN\nset +e\nonN\n@\necho on",
 ];
 
 #[test]
@@ -77,6 +82,8 @@ fn sound_scripts_are_not_doubted_and_print_what_bash_prints() {
         ("set -u\nexec 3>&1 9</dev/null\ntrap 'echo end' EXIT\necho a >&3", "a\nend\n"),
         ("shopt -s extglob\ncase a in @(a|b)) echo a;; esac", "a\n"),
         ("x=(a $(echo b))\necho ${x[1]} \"é${y:-$(echo c)}\"", "b éc\n"),
+        ("set +e\n[ -e /none ] && echo a\necho b &\nwait\nset -e\necho c", "b\nc\n"),
+        ("set +o errexit\nif true; then false && echo a; fi\necho b", "b\n"),
         ("# nothing", ""),
     ] {
         let script = script(text);
@@ -102,6 +109,12 @@ fn only_a_plain_script_passes_over_a_failed_substitution() {
     let checked = script("echo a$(false)");
     assert_eq!((run(&checked), checked.doubts()), (None, vec![]));
     assert_eq!(run(&Script { is_plain: true, ..checked }).as_deref(), Some("a\n"));
+}
+
+#[test]
+fn only_an_exit_with_zero_is_harmless_in_a_substitution() {
+    assert_eq!(script("cat <(exit 0)").doubts().len(), 0);
+    assert_eq!(script("cat <(exec pg_dump -Z 0)").doubts().len(), 1);
 }
 
 #[test]
