@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use cairn_core::{Context as _, Result, error};
+use cairn_core::{Context as _, Result, ensure, error};
 use clap::{CommandFactory, parser::ValueSource};
 use toml::Value;
 
@@ -20,23 +20,39 @@ pub struct Args {
 
 type Variables = BTreeMap<String, String>;
 
-/// Each step can be repeated, and `backup.conf` goes last.
+/// Each step can be repeated, and `backup.conf` goes last. No file loses what it held.
 pub fn run(Args { folder }: Args) -> Result<Exit> {
-    let [old, jobs, unused] = ["backup.conf", "jobs.toml", "jobs.toml.unused"].map(|name| folder.join(name));
+    let [old, converted, jobs, environment] =
+        ["backup.conf", "backup.conf.converted", "jobs.toml", "environment"].map(|name| folder.join(name));
     let text = fs::read(&old).context(|| format!("can't read {old:?}"))?;
+    // Configuration management may put the old file back, long after more jobs have been added to the new one.
+    ensure!(
+        !converted.exists(),
+        Invalid,
+        "{old:?} was converted before, and only {jobs:?} is used; delete the old file, or to convert it again, {converted:?}"
+    );
     let mut variables = variables(&String::from_utf8_lossy(&text));
     let job = job(&mut variables);
     if !variables.is_empty() {
         let line = |(name, value): (&String, &String)| {
             format!("{name}=\"{}\"\n", value.replace('\\', "\\\\").replace('"', "\\\""))
         };
-        settings_file::write_private(
-            &folder.join("environment"),
-            &String::from_iter(variables.iter().map(line)),
-        )?;
+        let own = environment.exists().then(|| fs::read_to_string(&environment)).transpose();
+        let own = own
+            .context(|| format!("can't read {environment:?}"))?
+            .map(|own| own.trim_end().to_owned() + "\n");
+        let all = String::from_iter(own.into_iter().chain(variables.iter().map(line)));
+        settings_file::write_private(&environment, &all)?;
     }
-    if jobs.exists() && !unused.exists() {
+    if jobs.exists() {
+        let names = ["jobs.toml.unused".into()]
+            .into_iter()
+            .chain((2..).map(|count| format!("jobs.toml.unused.{count}")));
+        let unused = names.map(|name| folder.join(name)).find(|path| !path.exists()).expect("one is free");
         fs::rename(&jobs, &unused).context(|| format!("can't rename {jobs:?}"))?;
+        output::note(&format!(
+            "the earlier {jobs:?} is now {unused:?}; copy back any job of it that you ran yourself"
+        ));
     }
     // A file without a job fails each night, where the packaged one would save what nobody has asked for.
     let head = "# Converted from backup.conf, which is now backup.conf.converted. After a change, run `cairn run --check`.";
@@ -44,7 +60,7 @@ pub fn run(Args { folder }: Args) -> Result<Exit> {
         .as_deref()
         .unwrap_or("# That file had a mistake. Write its job here, as /usr/share/doc/cairn/run.md shows.\n");
     settings_file::write_private(&jobs, &format!("{head}\n\n{body}"))?;
-    fs::rename(&old, folder.join("backup.conf.converted")).context(|| format!("can't rename {old:?}"))?;
+    fs::rename(&old, &converted).context(|| format!("can't rename {old:?}"))?;
     job.map_err(|problem| error!(Invalid, "{old:?} has a mistake, so write its job in {jobs:?}: {problem}"))?;
     cairn_jobs::file::check(&jobs)?;
     output::print(&format!("converted {old:?} to {jobs:?}")).map(|()| Exit::Complete)

@@ -35,6 +35,21 @@ fn a_command_becomes_a_dump_and_a_mistake_leaves_no_job() -> Result<()> {
     convert(&host, "OPTIONS='--job db --stdin-from-command'\nPATHS=\"echo \\\"it's \\$x\\\"\"")?;
     assert_eq!(host.run(&[], 0)?[0]["job"], "db");
     assert_eq!(host.cairn(&["dump", "latest", "/stdin"])?, "it's $x\n");
+    host.sh("rm backup.conf.converted")?;
     assert!(convert(&host, "OPTIONS=--nonsense\nPATHS=/").unwrap_err().to_string().contains("--nonsense"));
     host.run(&[], 2).map(drop)
+}
+
+#[test]
+fn nothing_that_someone_has_written_is_lost() -> Result<()> {
+    let host = Host::new()?;
+    host.sh("echo packaged >jobs.toml; printf A=1 >environment")?;
+    convert(&host, "PATHS=/srv\nB=2")?;
+    host.sh("echo edited >jobs.toml")?;
+    assert!(convert(&host, "PATHS=/srv").unwrap_err().to_string().contains("converted before"));
+    assert_eq!(host.sh("cat jobs.toml environment")?, "edited\nA=1\nB=\"2\"");
+    host.sh("rm backup.conf.converted")?;
+    convert(&host, "PATHS=/srv")?;
+    assert_eq!(host.sh("cat jobs.toml.unused jobs.toml.unused.2")?, "packaged\nedited");
+    Ok(())
 }
