@@ -9,4 +9,4 @@ Found by an independent test, by a model.
 **Fix.** Such a run of a named job is compared with the job's last, in whichever series that lies. The lone dump of a mixed job isn't: its dumps may differ in size, and each
 false loss would stay in the status until it was dismissed.
 
-**Test.** `a_run_that_is_set_apart_still_finds_its_losses`.
+**Tests.** `a_run_that_is_set_apart_still_finds_its_losses` and `a_mixed_jobs_folder_is_compared_with_itself_and_its_lone_dump_with_nothing`.

@@ -135,9 +135,9 @@ impl Job {
         let apart = past.iter().filter(|Past { private, .. }| {
             private.recipe == recipe && private.machine == self.machine && private.job == self.name
         });
-        // Another job of the same name may have been set apart too.
-        let apart = apart.filter(|past| overlap(&past.details.paths, &self.paths) > 0);
-        apart.chain(&own).max_by_key(|past| past.precedence).cloned()
+        // The name may cover other paths too.
+        let runs = apart.chain(&own).filter(|past| overlap(&past.details.paths, &self.paths) > 0);
+        runs.max_by_key(|past| past.precedence).cloned()
     }
 
     /// Also says whether the job is [mixed](Doubt::Mixed).

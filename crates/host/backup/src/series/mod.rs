@@ -185,7 +185,8 @@ impl Series {
         if self.doubt(job).is_some() && self.level < Level::FIFTH {
             (self.source, self.is_apart) = (SourceId(random), true);
             // A mixed job's dumps may differ in size, and no later run would clear a loss that is noted in this series.
-            self.last_run.take_if(|_| self.mixed.is_some() && job.paths.len() == 1);
+            let is_lone_dump = job.paths.len() == 1 && (job.is_stream || job.doubt.is_some());
+            self.last_run.take_if(|_| self.mixed.is_some() && is_lone_dump);
             self.parent = self.last_run.clone().or(self.nearest.take()).or(self.parent.take());
         }
     }

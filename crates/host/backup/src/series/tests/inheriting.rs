@@ -112,6 +112,20 @@ fn a_run_that_is_set_apart_still_finds_its_losses() {
     }
 }
 
+#[test]
+fn a_mixed_jobs_folder_is_compared_with_itself_and_its_lone_dump_with_nothing() {
+    let mut host = Host::at(Level::FOURTH);
+    for (source, path) in [(1, "/shop"), (2, "/wiki")] {
+        host.back_up_as_0_4(&named(job(path)), source, None);
+    }
+    let command = named(dump("/stdin", "dump"));
+    [7, 8].into_iter().for_each(|feeder| host.back_up_as_0_4(&command, 3, Some(feeder)));
+    for (job, path, lost) in [(named(job("/mail")), "/mail/a", 1), (command, "/stdin", 0)] {
+        let losses = [900, 9].map(|bytes| host.back_up(&job, &found(&[(path, bytes)])).losses.len());
+        assert_eq!(losses, [0, lost], "{path}");
+    }
+}
+
 /// A change in how they are hashed would cut every host off from its series.
 #[test]
 fn the_ids_of_series_never_change() {
