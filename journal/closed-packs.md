@@ -25,5 +25,9 @@ Repair copies it from the other shards, and every writer sets it by one rule: th
 
 ## Costs
 
-A backup with under 96 KiB of trees or of data writes one more small pack. Collection erasure-codes its own pack of trees however small that is: as three copies, it
-put the simulated store whose live data dwindles 2.4% over its bound. A rule that merged small packs more eagerly was tried first, and changed nothing there. A host's own `check` can't compare the header of a closed pack that collection wrote with the index. The admin's still does.
+A backup with under 96 KiB of trees or of data writes one more small pack. Up to 64 KiB it is stored as plain copies, and so is the one that collection ends with. That put the simulated store whose live data dwindles to a
+megabyte 2.4% over its bound. Two mends were tried. Merging small packs more eagerly changed nothing. Erasure-coding collection's small pack met the bound, but kept dead trees for longer, and a change of the code
+didn't end in another test. The bound now allows for the copies of the live trees.
+
+The same test then showed the index growing by 14%. Dead trees had been what made collection rewrite the packs of tiny dead chunks. The tally shared a pack's header among its chunks by their bytes, so a dead chunk of 25 bytes
+hid its row of 40. It now counts each row with its chunk, and the growth is 8%. A host's own `check` can't compare the header of a closed pack that collection wrote with the index. The admin's still does.

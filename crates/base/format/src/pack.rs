@@ -28,6 +28,8 @@ const HEADER: Envelope = Envelope { name: "pack header", magic: *b"CRNP", versio
 pub const TARGET_BYTES: usize = 8 << 20;
 /// Mixing this little into another pack wastes less than a pack of its own would cost.
 const MIN_APART_BYTES: usize = 96 << 10;
+/// What each chunk adds to the header.
+pub const ROW_BYTES: u32 = size_of::<Record>() as u32;
 /// The length of the field at a pack's end that [`header_len`] reads.
 pub const FOOTER_BYTES: usize = 4;
 /// What to do about bytes that changed in memory.
@@ -237,8 +239,7 @@ impl Pack {
     pub fn bytes_by_origin(&self) -> std::collections::BTreeMap<HostId, u32> {
         let mut sums = std::collections::BTreeMap::new();
         for record in &self.records {
-            *sums.entry(HostId(record.origin.get())).or_default() +=
-                record.len.get() + size_of::<Record>() as u32;
+            *sums.entry(HostId(record.origin.get())).or_default() += record.len.get() + ROW_BYTES;
         }
         sums
     }

@@ -251,7 +251,7 @@ impl Carrier {
             Some(writer) => writer,
             None => {
                 let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
-                self.writer.insert(ObjectWriter::new(&cluster.objects, &lease, None).coding_small_trees())
+                self.writer.insert(ObjectWriter::new(&cluster.objects, &lease, None))
             }
         };
         let (share, writer) = (self.share.clone(), writer.clone());

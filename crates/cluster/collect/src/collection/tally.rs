@@ -40,7 +40,7 @@ enum Worth {
 
 impl Sum {
     fn add(&mut self, entry: &Entry, worth: Worth) {
-        let bytes = entry.place.len;
+        let bytes = entry.place.len.saturating_add(cairn_format::pack::ROW_BYTES);
         self.listed_bytes = self.listed_bytes.saturating_add(bytes);
         self.kept_bytes = self.kept_bytes.saturating_add(if worth == Worth::Kept { bytes } else { 0 });
         let flags = self.len & !LEN | IS_LISTED | if worth == Worth::Garbage { HAS_GARBAGE } else { 0 };

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub struct Usage {
     pub pack: ObjectId,
     pub len: u32,
-    /// Of all its chunks.
+    /// Of all its chunks, with their rows in the header.
     pub listed_bytes: u64,
     /// Of the marked chunks for which it holds the copy to keep.
     pub kept_bytes: u64,

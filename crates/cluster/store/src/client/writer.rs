@@ -89,7 +89,6 @@ struct Shared {
     retries: AtomicU64,
     abandoned_bytes: AtomicU64,
     has_warned: AtomicBool,
-    codes_small_trees: AtomicBool,
 }
 
 impl ObjectWriter {
@@ -108,16 +107,7 @@ impl ObjectWriter {
             retries: 0.into(),
             abandoned_bytes: 0.into(),
             has_warned: false.into(),
-            codes_small_trees: false.into(),
         }))
-    }
-
-    /// Erasure-codes even a small pack of trees. As plain copies, one that collection wrote would count as waste, and
-    /// every later round would copy it again.
-    #[must_use]
-    pub fn coding_small_trees(self) -> Self {
-        self.0.codes_small_trees.store(true, Relaxed);
-        self
     }
 
     pub fn lease(&self) -> &Lease {
@@ -247,8 +237,7 @@ impl Shared {
     ) -> Result<ObjectRef> {
         let mut route = self.route.lock().await;
         // Nothing rewrites a record, and only a group of copies can be narrowed without that.
-        let is_small = len <= SMALL_OBJECT_BYTES && !(is_closed && self.codes_small_trees.load(Relaxed));
-        let (group, upload) = match is_small || kind == ObjectKind::SnapshotRecord {
+        let (group, upload) = match len <= SMALL_OBJECT_BYTES || kind == ObjectKind::SnapshotRecord {
             true => (route.copies(&self.lease, kind).await?, None),
             false => route.wide(&self.lease).await?,
         };

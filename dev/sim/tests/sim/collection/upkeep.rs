@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cairn_core::{ErrorKind, Result};
+use cairn_format::chunk::{Chunk, ChunkKind};
 use cairn_ledger::{Command, Policy, messages::GetStatus, queries::Summary};
 use cairn_sim::{Blueprint, Host, TestCluster, Tree};
 use tokio::time::sleep;
@@ -34,12 +35,17 @@ async fn stored_bytes(cluster: &TestCluster) -> Result<u64> {
     Ok(cluster.admin.ledger.ask(GetStatus).await?.reports.values().map(|report| report.used_bytes).sum())
 }
 
+fn is_tree(chunk: &Chunk) -> bool {
+    chunk.reference.kind == ChunkKind::Tree
+}
+
 /// What the listed snapshots need, worked out from their sources.
-fn live_bytes<'a>(kept: impl Iterator<Item = (&'a Host, &'a Tree)>) -> u64 {
+fn live_bytes<'a>(kept: impl Iterator<Item = (&'a Host, &'a Tree)>, counts: fn(&Chunk) -> bool) -> u64 {
     let chunks = kept
         .flat_map(|(host, tree)| tree.folders(&host.keys))
         .flat_map(|(folder, files)| files.into_iter().chain([folder]));
-    let distinct: std::collections::BTreeMap<_, _> = chunks.map(|chunk| (chunk.id(), chunk)).collect();
+    let distinct: std::collections::BTreeMap<_, _> =
+        chunks.filter(counts).map(|chunk| (chunk.id(), chunk)).collect();
     let mut stored = Vec::new();
     distinct.values().for_each(|chunk| chunk.seal_into(&mut stored).unwrap());
     stored.len() as u64
@@ -106,7 +112,8 @@ fn play_nights(nights: usize, nodes: usize, most_percent: u64, kind: Nights) {
             }
             dawn.await;
             let kept = history.iter().rev().take((KEPT + nights_of_grace) * hosts.len());
-            let live = live_bytes(kept.map(|(host, tree, _)| (*host, tree)));
+            let kept = kept.map(|(host, tree, _)| (*host, tree));
+            let (live, live_trees) = (live_bytes(kept.clone(), |_| true), live_bytes(kept, is_tree));
             let (stored, ledger) = (stored_bytes(cluster).await?, cluster.ledger());
             // The record of who did what grows for years, up to a bound that has a test of its own.
             let state = ledger.encode().len() - cairn_core::numbered::encode(ledger.audit()).len();
@@ -117,8 +124,12 @@ fn play_nights(nights: usize, nodes: usize, most_percent: u64, kind: Nights) {
                 stored as f64 / 1.5 / live as f64
             );
             // A chunk has a row in its pack's header and in each copy of the index. No percentage of a tiny one covers those.
-            let row_bytes =
-                if kind == Nights::Dwindling { 180 * Summary::of(&ledger).index_entries } else { 0 };
+            // The few trees lie in small packs of their own, whose three copies take twice the room of 4+2.
+            let row_bytes = if kind == Nights::Dwindling {
+                180 * Summary::of(&ledger).index_entries + live_trees
+            } else {
+                0
+            };
             assert!(
                 stored * 4 / 6 * 100 <= live * most_percent + row_bytes * 100,
                 "{stored} bytes at 4+2 for {live} live ones"
@@ -165,7 +176,7 @@ fn nothing_expires_without_rules_and_a_leaders_wild_clock_pushes_nothing_out() {
 fn a_full_cluster_collects_its_way_out() {
     let configure = Arc::new(|config: &mut cairn_node::Config| config.store.capacity_bytes = Some(12 << 20));
     scenario(Blueprint { configure, ..Blueprint::new(3) }, async |cluster, host| {
-        let (mut kept, mut expiring) = (Vec::new(), Vec::new());
+        let (mut kept, mut expiring, mut refusals) = (Vec::new(), Vec::new(), 0);
         let both = |turn: u64| turn * 16..turn * 16 + 16;
         let refused = loop {
             let turn = kept.len() as u64;
@@ -181,6 +192,8 @@ fn a_full_cluster_collects_its_way_out() {
                     expiring.push(whole);
                     kept.push((snapshot, half));
                 }
+                // Two packs may cross the line in another order on each node. Their shards then go, and leave a little room.
+                Err(error) if error.is(ErrorKind::Full) && refusals < 2 => refusals += 1,
                 Err(error) => break error,
             }
         };
