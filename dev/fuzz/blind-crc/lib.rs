@@ -4,3 +4,21 @@
 pub fn crc32_iscsi(_: &[u8]) -> u32 {
     0
 }
+
+pub enum CrcAlgorithm {
+    Crc32Iscsi,
+}
+
+pub struct Digest;
+
+impl Digest {
+    pub fn new(_: CrcAlgorithm) -> Self {
+        Self
+    }
+
+    pub fn update(&mut self, _: &[u8]) {}
+
+    pub fn finalize(&self) -> u64 {
+        0
+    }
+}

@@ -2,11 +2,11 @@
 #![no_main]
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use cairn_core::ChunkId;
+use cairn_core::{ChunkId, SourceId, Timestamp, WriterId, numbered};
 use cairn_format::{
     chunk::{Chunk, ChunkKind, ChunkRef, children_of},
     keys::{HostKeys, Key},
-    snapshot::SnapshotRecord,
+    snapshot::{Details, Private, Public, SnapshotRecord},
 };
 
 libfuzzer_sys::fuzz_target!(|input: (&[u8], &[u8])| {
@@ -26,4 +26,29 @@ libfuzzer_sys::fuzz_target!(|input: (&[u8], &[u8])| {
     let tree = blake3::keyed_hash(b"cairn format 1: the id of a tree", clear.get(1..).unwrap_or_default());
     let _ = children_of(&ChunkId(tree.into()), &stored);
     let _ = SnapshotRecord::decode(secret).and_then(|record| record.open(&keys));
+
+    // Nodes read a record's public part without any key, in each of its versions.
+    let record = |sealed: Vec<u8>| SnapshotRecord {
+        writer: WriterId(1),
+        host: "web1".into(),
+        source: SourceId(0),
+        time: Timestamp(0),
+        root: reference.id,
+        sealed: sealed.into(),
+    };
+    let with_public = |version: u8| {
+        record([b"cairn record", &[version][..], &(clear.len() as u32).to_le_bytes(), clear, secret].concat())
+    };
+    for record in [2, 3, 5].map(with_public) {
+        let _ = (record.public(), record.owner(), record.precedence(), record.open_all(&keys));
+    }
+
+    // Whatever level 5 reads as a record's parts, it can also write and read again.
+    if let Ok((details, private)) = numbered::decode::<(Details, Private)>(secret, "a record") {
+        let public = with_public(5).public().ok().flatten().unwrap_or_default();
+        let public = Public { is_numbered: true, ..public };
+        let record = record(Vec::new()).with_additions(&keys, &details, &public, &private);
+        assert_eq!(record.open_all(&keys).unwrap(), (details, Some(private)));
+        assert_eq!(record.public().unwrap(), Some(Public { owner: None, ..public }));
+    }
 });

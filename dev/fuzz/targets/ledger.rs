@@ -1,4 +1,4 @@
-//! Any commands from anyone, and saved states. A panic in `apply` would stop every node at once, and again at
+//! Any commands from anyone, log entries and saved states. A panic in `apply` would stop every node at once, and again at
 //! each restart.
 #![no_main]
 
@@ -15,6 +15,11 @@ const CALLERS: [Principal; 5] = [
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let _ = Ledger::decode(bytes);
+    let _ = Proposal::decode(bytes);
+    // These two bytes begin an entry with numbered fields.
+    if let Ok(proposal) = Proposal::decode(&[&[0x7f, Level::NEWEST.0], bytes].concat()) {
+        assert_survives_the_log(&proposal);
+    }
     let node = |name: &str| NodeSpec { name: name.into(), address: name.into(), domain: name.into() };
     let settings = Settings { code: Code { data: 2, parity: 1 }, ..Settings::default() };
     let mut ledger = genesis(LedgerId(1), settings, ["a", "b", "c", "d"].map(node).into()).unwrap();
@@ -28,12 +33,26 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         let (by, position) =
             (CALLERS[usize::from(caller) % CALLERS.len()], Position(ledger.position().0 + 1));
         let mut before = ledger.clone();
-        if ledger.apply(position, Proposal::new(by, Timestamp(0), command)).is_err() {
+        let proposal = Proposal::new(by, Timestamp(0), command);
+        assert_survives_the_log(&proposal);
+        if ledger.apply(position, proposal).is_err() {
             before.skip_to(position);
             assert!(ledger == before, "a refused command changed the ledger");
         }
         assert!(ledger.packs().iter().all(|(_, group)| ledger.map().group(group).is_some()));
     }
     Summary::of(&ledger);
-    assert!(Ledger::decode(&ledger.encode()).unwrap() == ledger);
+    let mut state = ledger.encode();
+    assert!(Ledger::decode(&state).unwrap() == ledger);
+
+    // Few inputs are states by themselves, so what is left of this one damages a real state, a byte at a time.
+    for &[high, low, byte] in rest.as_chunks().0.iter().take(8) {
+        let at = usize::from(u16::from_be_bytes([high, low])) % state.len();
+        state[at] = byte;
+        let _ = Ledger::decode(&state);
+    }
 });
+
+fn assert_survives_the_log(proposal: &Proposal) {
+    assert!(Proposal::decode(&proposal.encode(Level::NEWEST).unwrap()).unwrap() == *proposal);
+}
