@@ -85,7 +85,11 @@ struct State {
     intakes: BTreeMap<Arc<str>, Intake>,
     weather: Weather,
     calls: BTreeMap<&'static str, usize>,
+    calls_by: BTreeMap<Arc<str>, Calls>,
 }
+
+/// How often one process has called each address and method.
+pub type Calls = BTreeMap<(Arc<str>, &'static str), usize>;
 
 /// The links between processes, by name. Cuts outlast restarts.
 pub struct Net {
@@ -184,6 +188,10 @@ impl Net {
     /// How many calls of each method have been made.
     pub fn calls(&self) -> BTreeMap<&'static str, usize> {
         self.state.lock().calls.clone()
+    }
+
+    pub fn calls_by(&self, name: &str) -> Calls {
+        self.state.lock().calls_by.get(name).cloned().unwrap_or_default()
     }
 
     fn is_open(&self, from: &Arc<str>, to: &Arc<str>) -> bool {
@@ -331,6 +339,8 @@ pub(crate) async fn call(
     let weather = {
         let mut state = net.state.lock();
         *state.calls.entry(method).or_default() += 1;
+        let own = state.calls_by.entry(caller.name().clone()).or_default();
+        *own.entry((address.clone(), method)).or_default() += 1;
         state.weather
     };
     if net.dice.chance(weather.duplication) {

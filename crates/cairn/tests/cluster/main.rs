@@ -10,6 +10,7 @@ mod client_memory;
 mod collection;
 mod confinement;
 mod consolidation;
+mod costs;
 mod dev;
 mod disks;
 mod faults;

@@ -3,6 +3,7 @@
 mod admission;
 mod changes;
 mod collection;
+mod costs;
 mod cut_off;
 mod going_back;
 mod health;
