@@ -109,7 +109,7 @@ fn run(job: Job) -> Result<bool> {
             Ok(true)
         }
         Job::Swap { disk } => disk::swap_for_empty(&disk).map(|()| true),
-        Job::Check { records } => check::run(&records),
+        Job::Check { records } => check::run(&records, false),
     }
 }
 

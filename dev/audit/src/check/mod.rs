@@ -19,8 +19,9 @@ use self::{facts::Facts, verdict::Verdict};
 use crate::record::{self, Record};
 
 /// Prints the verdict, and says whether every promise was tested and kept.
-pub fn run(folders: &[PathBuf]) -> Result<bool> {
-    let verdict = judge(&record::read_all(folders)?);
+pub fn run(folders: &[PathBuf], is_short: bool) -> Result<bool> {
+    let mut verdict = judge(&record::read_all(folders)?);
+    verdict.is_short = is_short;
     print!("{verdict}");
     Ok(verdict.passed())
 }

@@ -138,6 +138,21 @@ fn a_sound_record_passes_and_an_empty_one_does_not() {
 }
 
 #[test]
+fn a_short_run_is_excused_only_what_it_left_to_chance() {
+    let passes = |record: Record| {
+        let mut verdict = judge(&[record]);
+        [false, true].map(|is_short| {
+            verdict.is_short = is_short;
+            verdict.passed()
+        })
+    };
+    let events = sound_record().into_iter().map(|(_, event)| event);
+    assert_eq!(passes(events.filter(|event| !matches!(event, Event::Rewound)).collect()), [false, true]);
+    assert_eq!(passes(with("backup", &backed_up("t", "other", Ending::Succeeded))), [false, false]);
+    assert_eq!(passes(Vec::new()), [false, false]);
+}
+
+#[test]
 fn each_claim_can_fail() {
     let wrong_bytes = || restored(Ending::Succeeded, "wrong", 0);
     let broke = |how: &str| backed_up("t", "s", Ending::Broke(how.into()));

@@ -43,8 +43,24 @@ claims! {
     GarbageGoes: "-- with every snapshot forgotten, collection empties the index",
 }
 
+/// These take a rare draw, or a fault at the right moment, which a run of a minute or two may not meet.
+const TESTED_BY_CHANCE: &[Claim] = &[
+    Claim::PatchedRestores,
+    Claim::LongPatchedRestores,
+    Claim::ResumedRestores,
+    Claim::RewoundIsSafe,
+    Claim::PresentIsReadable,
+    Claim::StoredIsIndexed,
+    Claim::IndexOnlyGrows,
+    Claim::SpanningIsSafe,
+    Claim::DiscardedGoes,
+    Claim::RotIsMended,
+];
+
 #[derive(Default)]
 pub struct Verdict {
+    /// The run was too short to demand that every claim was tested.
+    pub is_short: bool,
     trials: BTreeMap<Claim, u64>,
     pub violations: BTreeMap<Claim, Vec<String>>,
     counts: BTreeMap<String, u64>,
@@ -63,9 +79,11 @@ impl Verdict {
         *self.counts.entry(what.into()).or_default() += amount;
     }
 
-    /// A claim that was never put to the test doesn't pass.
+    /// A claim that was never put to the test doesn't pass, unless a short run left it to chance.
     pub fn passed(&self) -> bool {
-        self.violations.is_empty() && self.trials.len() == CLAIMS.len()
+        let is_excused = |claim| self.is_short && TESTED_BY_CHANCE.contains(claim);
+        self.violations.is_empty()
+            && CLAIMS.iter().all(|(claim, _)| self.trials.contains_key(claim) || is_excused(claim))
     }
 }
 
@@ -83,6 +101,10 @@ impl fmt::Display for Verdict {
                 writeln!(out, "{:>27} {violation}", "!")?;
             }
         }
-        writeln!(out, "{}", if self.passed() { "PASSED" } else { "FAILED" })
+        match (self.passed(), self.violations.is_empty()) {
+            (true, _) => writeln!(out, "PASSED"),
+            (false, true) => writeln!(out, "FAILED: a claim was never tested"),
+            (false, false) => writeln!(out, "FAILED: a claim was broken"),
+        }
     }
 }

@@ -71,6 +71,8 @@ impl Actor {
     fn command(&self, credential: &Path, cache: &Path) -> Command {
         let mut command = Command::new(&self.cairn);
         command.arg("--json").arg("--config").arg(credential).arg("--cache-dir").arg(cache);
+        // By default no file of so short a run would be old enough to be skipped, or for a backup to carry on in it.
+        command.env("CAIRN_SETTLE_SECONDS", "1");
         command
     }
 

@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashSet,
+    fs,
     path::PathBuf,
     sync::atomic::{AtomicBool, Ordering},
     thread::sleep,
@@ -80,7 +81,10 @@ impl Keeper {
     pub fn close(&self) -> Result<()> {
         let is_settled =
             |status: Status| status.healthy && status.unsettled_writers == 0 && !status.collecting;
-        wait_until(|| Ok(self.actor.status()?.is_some_and(is_settled)))?;
+        // A cluster that has lost a pack has failed the audit, and won't become healthy by waiting.
+        wait_until(|| {
+            Ok(self.actor.status()?.is_some_and(|status| status.lost_packs > 0 || is_settled(status)))
+        })?;
         self.actor.recorder.note(Event::Closing)?;
         let snapshots = self.actor.list()?;
         self.dump()?;
@@ -93,6 +97,13 @@ impl Keeper {
         self.actor.list()?;
         self.dump()?;
         self.actor.recorder.note(Event::Emptied)
+    }
+
+    /// Makes sure that a listed snapshot needs a pack which is erasure-coded.
+    pub fn back_up_a_full_pack(&self) -> Result<()> {
+        let source = self.actor.scratch()?;
+        fs::write(source.path().join("noise"), files::noise(9 << 20))?;
+        self.actor.finish_backup(self.actor.start_backup(source.path(), None, &[])?).map(drop)
     }
 
     /// Reading everything finds the rot, which the nodes must then mend.

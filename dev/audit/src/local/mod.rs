@@ -39,6 +39,9 @@ pub struct Options {
     /// With a short one, frozen backups are evicted. With a long one, they outlast several faults
     #[arg(long, default_value = "4s")]
     lease: String,
+    /// Passes though some claims that take a rare draw were never tested. A broken claim still fails the run
+    #[arg(long)]
+    short: bool,
     /// Ends by removing more shards than the code bears, so the check must fail
     #[arg(long)]
     plant_loss: bool,
@@ -83,8 +86,9 @@ pub fn run(options: &Options) -> Result<bool> {
     )?;
     faults::rot_two(&mut cluster, &recorder)?;
     if options.plant_loss {
+        keeper.back_up_a_full_pack()?;
         faults::plant_loss(&mut cluster)?;
     }
     keeper.close()?;
-    check::run(&[places.records])
+    check::run(&[places.records], options.short)
 }
