@@ -53,6 +53,8 @@ struct Listed {
     lv_layout: String,
     lv_permissions: String,
     lv_device_open: String,
+    lv_suspended: String,
+    lv_inactive_table: String,
     lv_dm_path: String,
     origin: String,
     origin_uuid: String,
@@ -60,7 +62,7 @@ struct Listed {
 
 impl Listed {
     const FIELDS: &str = "--options=vg_name,vg_uuid,lv_name,lv_uuid,lv_layout,lv_permissions,lv_device_open,\
-                          lv_dm_path,origin,origin_uuid";
+                          lv_suspended,lv_inactive_table,lv_dm_path,origin,origin_uuid";
 
     /// `selection` is in the language of lvmreport(7).
     fn select(selection: &str) -> Result<Vec<Self>> {
@@ -148,7 +150,11 @@ impl Volume {
         if !was_mounted {
             // If `lvcreate` itself was killed, the origin may still be frozen. `lvremove` would wait for that, or thaw
             // its devices in the wrong order, which fails the host's writes.
-            for origin in self.find_again()? {
+            // Otherwise a refresh would only freeze it once more, and use up the time that the unit gives its clean-up.
+            let is_unsettled = |origin: &Listed| {
+                origin.lv_suspended == "1" || origin.lv_inactive_table == "1" || snapshot.origin.is_empty()
+            };
+            for origin in self.find_again()?.into_iter().filter(is_unsettled) {
                 change(&["lvchange", "--refresh", &origin.full_name()])?;
             }
             if snapshot.may_have_been_written() {
