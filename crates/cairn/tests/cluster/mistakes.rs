@@ -172,6 +172,7 @@ fn a_script_tells_failures_apart_by_their_codes() -> Result<()> {
         (&host, "bakup", "usage"),
         (&missing, "status", "bad_credential"),
         (admin, "host remove web", "not_confirmed"),
+        (admin, "undelete --host absent", "no_such_host"),
         // The leader makes these errors, so their codes have crossed the network.
         (admin, &format!("forget {id}"), "held"),
         (admin, "operator revoke absent", "no_such_operator"),
@@ -181,6 +182,8 @@ fn a_script_tells_failures_apart_by_their_codes() -> Result<()> {
     admin.json(&["host", "revoke", "web"])?;
     assert_eq!(code(&host, "snapshots")?, "revoked");
     cluster.freeze(0);
-    assert_eq!(code(admin, "snapshots")?, "no_cluster");
+    for words in ["snapshots", "level", "recover"] {
+        assert_eq!(code(admin, words)?, "no_cluster", "{words}");
+    }
     Ok(())
 }

@@ -236,7 +236,7 @@ impl Inquest {
             if loading.is_empty() {
                 ensure!(
                     !testimonies.is_empty(),
-                    Unavailable,
+                    NoCluster,
                     "no node answers; start those that are left, and name any that the credential lacks with --node"
                 );
                 match fetch_inventories(env, &testimonies).await {

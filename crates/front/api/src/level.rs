@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cairn_core::{Level, Result, ensure, error};
+use cairn_core::{ErrorCode, Level, Result, ensure, error};
 use cairn_env::{Access, Endpoint, Env, Rpc};
 use cairn_ledger::{
     Command, LedgerClient,
@@ -98,7 +98,11 @@ impl Survey {
         let answers = join_all(seeds.iter().map(|seed| ask(env, seed, &GetLevels))).await;
         let fullest =
             answers.into_iter().max_by_key(|answer| answer.as_ref().ok().map(|said| said.members.len()));
-        let Levels { mut level, mut client_level, members, .. } = fullest.expect("a client has a seed")?;
+        let fullest = fullest.expect("a client has a seed").map_err(|error| match error.code {
+            ErrorCode::Unavailable => error.with_code(ErrorCode::NoCluster),
+            _ => error,
+        });
+        let Levels { mut level, mut client_level, members, .. } = fullest?;
         ensure!(
             !members.is_empty(),
             Unavailable,

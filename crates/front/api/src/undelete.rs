@@ -6,7 +6,6 @@ use cairn_core::{Level, Result, SnapshotId, Timestamp, ensure};
 use cairn_env::Access;
 use cairn_ledger::{
     Command, Forgotten, LedgerClient,
-    queries::ListHosts,
     team::{GetLock, ListForgotten},
 };
 use serde::Serialize;
@@ -14,6 +13,7 @@ use serde::Serialize;
 use crate::{
     Call,
     host_labels::HostLabels,
+    hosts,
     json::{as_seconds, as_text},
 };
 
@@ -106,10 +106,10 @@ async fn read_trash(call: &Call, host: Option<&str>) -> Result<(LedgerClient, Ve
 
 /// What a fill or a recovery has listed again of a removed host. To undelete that takes the removal back.
 async fn listed_though_removed(ledger: &LedgerClient, name: String) -> Result<Vec<SnapshotId>> {
-    let hosts = ledger.ask(ListHosts).await?;
-    let Some(host) = hosts.iter().find(|host| host.name == name && host.is_removed) else {
+    let host = hosts::find(ledger, &name).await?;
+    if !host.is_removed {
         return Ok(Vec::new());
-    };
+    }
     let listed = ledger.snapshots(Some(name.clone()), SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
     let own = Vec::from_iter(listed.iter().filter(|(it, _)| it.host == host.id).map(|(it, _)| it.id));
     ensure!(

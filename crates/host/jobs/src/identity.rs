@@ -183,7 +183,7 @@ pub async fn wait_for_place(run: &Run<'_>) -> Result<Cluster> {
     let (keys, cluster) = (run.runner.keys()?, run.runner.connection.cluster()?);
     // The job's `before` may be what opens the way to the cluster.
     let map = tokio::time::timeout(PATIENCE_OF_A_JOB, cluster.ledger.refresh_map()).await;
-    if map.map_err(|_| error!(Unavailable, "no node answers"))??.settings.policy.max_backups > 0 {
+    if map.map_err(|_| error!(NoCluster, "no node answers"))??.settings.policy.max_backups > 0 {
         let (observer, verbosity) = (Arc::new(Counters::default()), run.job.options.verbosity);
         let _following =
             run.runner.listener.follow(Progress { cluster: &cluster, observer, source: None, verbosity });
