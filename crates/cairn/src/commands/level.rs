@@ -50,7 +50,8 @@ fn text(Shown { level, client_level, held, nodes, old_hosts, .. }: &Shown) -> St
         _ if old_hosts.is_empty() => String::new(),
         true => format!(
             "Level 5 waits for these hosts, which last ran a release before 0.4.0: {names}\n\
-                     Upgrade each and let it back up, or revoke it. `cairn level raise --clients` cuts them off.\n\n"
+                     Upgrade each and let it back up, or revoke it. `cairn level raise --clients` cuts them off,\n\
+                     but hosts of 0.4.0 then need upgrading too before they can restore.\n\n"
         ),
         false => format!("These hosts are refused until they run 0.4.0 or later: {names}\n\n"),
     };

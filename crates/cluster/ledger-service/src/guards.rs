@@ -1,9 +1,9 @@
 //! What the leader refuses before it logs a command. The state machine can't: what it does with a released command
 //! never changes (rule 24).
 
-use cairn_core::{Build, Level, Principal, Result, ensure};
+use cairn_core::{Build, Level, OperatorRole, Principal, Result, ensure};
 use cairn_ledger::{
-    Command, Ledger, Role, Snapshot,
+    Command, Host, Ledger, OperatorSpec, Role, Snapshot,
     fleet::GetSeries,
     messages::{LeaderRpc, ToLeader},
     queries::ListSnapshots,
@@ -72,7 +72,7 @@ pub(crate) fn too_old() -> cairn_core::Error {
     )
 }
 
-/// Refuses a check or a recovery by 0.4.0.
+/// Refuses what 0.4.0 would get wrong at level 5, such as a check or a recovery.
 pub(crate) fn check_knows_level_5(sender: Level) -> Result<()> {
     ensure!(
         sender >= Level::FIFTH,
@@ -134,6 +134,12 @@ fn check_build(ledger: &Ledger, peer: Principal, build: &Build, command: &Comman
         | Command::Distrust(_)
         | Command::Halt
             if peer == Principal::Admin && ledger.level() >= Level::FIFTH =>
+        {
+            check_knows_level_5(build.level)?
+        }
+        // It would write a credential with the key of the host's name, which opens none of its snapshots.
+        Command::AddOperator(OperatorSpec { role: OperatorRole::Restore(host), .. })
+            if ledger.hosts().get(*host).is_some_and(Host::has_own_key) =>
         {
             check_knows_level_5(build.level)?
         }

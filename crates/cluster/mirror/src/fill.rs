@@ -87,6 +87,7 @@ async fn go_on(
     if ledger.refresh_map().await?.level >= Level::FOURTH {
         inherit(cluster, site, &manifest).await?;
     }
+    check_has_keys(cluster, site, &manifest).await?;
     let (copier, mut parts) =
         (Copier::new(cluster, mirror, Pass::First).await?, site.rows::<PackRow>(&manifest.packs));
     while let Some(mut packs) = parts.try_next().await? {
@@ -177,6 +178,18 @@ pub async fn missed_protections(cluster: &Cluster, mirror: &Mirror) -> Result<BT
 /// The last that the mirror has heard from the cluster's predecessors.
 pub(crate) async fn legacy(cluster: &Cluster, site: &Site, manifest: &Manifest) -> Result<Remnant> {
     site.latest_remnant_for(Some(cluster.ledger.map().await?.ledger), manifest).await
+}
+
+/// The `cairn init` of 0.4.0 drops the hosts' own keys, and the cluster would then refuse their backups.
+async fn check_has_keys(cluster: &Cluster, site: &Site, manifest: &Manifest) -> Result<()> {
+    let (hosts, old) = (cluster.ledger.ask(ListHosts).await?, legacy(cluster, site, manifest).await?.hosts);
+    ensure!(
+        !hosts.iter().any(|host| old.get(host.id).is_some_and(|original| host.has_lost_keys_of(original))),
+        Invalid,
+        "an older release of Cairn made this cluster, and left out the keys of the mirror's hosts; upgrade the nodes, \
+         empty them, and run this release's `cairn init --mirror`"
+    );
+    Ok(())
 }
 
 async fn inherit(cluster: &Cluster, site: &Site, manifest: &Manifest) -> Result<()> {

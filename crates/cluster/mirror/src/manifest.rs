@@ -42,6 +42,7 @@ pub struct Manifest {
     /// Only this ledger and its successors may push to the mirror.
     pub ledger: LedgerId,
     pub last_writer: WriterId,
+    /// The highest level that any host may have written.
     pub client_level: Level,
     /// The time at the remnant's age, by the clock that the rows are dated by.
     pub time: Timestamp,

@@ -8,10 +8,10 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Build, ErrorKind, LedgerId, Level, Result, SnapshotId, SourceId};
+use cairn_core::{Build, ErrorKind, LedgerId, Level, OperatorRole, Result, SnapshotId, SourceId};
 use cairn_env::{Access, Rpc};
 use cairn_ledger::{
-    ClusterMap, Command, LedgerClient, Policy, Role,
+    ClusterMap, Command, LedgerClient, OperatorSpec, Policy, Role,
     changes::{Change, GetTicket},
     level::{GetLevels, Hold, Raise},
     messages::{LeaderRpc, Routed, Submit, Succeed, ToLeader},
@@ -52,7 +52,7 @@ async fn submit_at(level: Level, ledger: &LedgerClient, command: Command) -> Res
     ledger.ask(request(level, command)).await?.outcome.map(drop)
 }
 
-async fn read_at(level: Level, ledger: &LedgerClient) -> Result<()> {
+pub async fn read_at(level: Level, ledger: &LedgerClient) -> Result<()> {
     let open = Command::Open { nonce: ledger.env().random(), role: Role::Reader { snapshot: None } };
     submit_at(level, ledger, open).await
 }
@@ -139,6 +139,11 @@ fn the_release_before_forgets_nothing_changes_no_policy_and_continues_no_series_
             expect_told_to_upgrade(change_at(Level::FOURTH, command).await);
         }
         assert_eq!(cluster.ledger().settings().policy, policy);
+
+        let role = OperatorRole::Restore(cluster.ledger().snapshots().get(snapshot).unwrap().host);
+        let desk = OperatorSpec { nonce: 1, name: "desk".into(), role, folder: None, valid_for: None };
+        expect_told_to_upgrade(change_at(Level::FOURTH, Command::AddOperator(desk.clone())).await);
+        change_at(Level::NEWEST, Command::AddOperator(desk)).await?;
 
         let source = cluster.ledger().snapshots().get(snapshot).unwrap().record.source;
         let (_process, connection) = host.connect();

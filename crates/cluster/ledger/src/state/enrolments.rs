@@ -58,6 +58,16 @@ impl Host {
         self.enrolment.keys().map(move |key| Owner { host, credential, enrolment, key })
     }
 
+    /// Whether it has a key that doesn't follow from its name. It then writes records of level 5, whatever other hosts may write.
+    pub fn has_own_key(&self) -> bool {
+        !self.enrolment.has_only_key_of_name()
+    }
+
+    /// Whether this is `original` as a release before level 5 copies it, which is without its keys.
+    pub fn has_lost_keys_of(&self, original: &Self) -> bool {
+        self.id == original.id && self.name == original.name && original.has_own_key() && !self.has_own_key()
+    }
+
     pub(super) fn relabel(&mut self, label: String) {
         let name = std::mem::replace(&mut self.name, label);
         self.enrolment.name_in_records.get_or_insert(name);

@@ -14,7 +14,7 @@ use cairn_core::{
     Context, ErrorKind, IdRange, Level, ObjectId, Result, SegmentRef, Timestamp, ensure, error,
 };
 use cairn_index::MAX_SEGMENT_ENTRIES;
-use cairn_ledger::{Command, Horizon, Lease, Ledger, Pushed, Replica, Role, View};
+use cairn_ledger::{Command, Horizon, Host, Lease, Ledger, Pushed, Replica, Role, View};
 use cairn_mark::{Coordinator, ENDLESS, Enlistment, GiveWay};
 use cairn_reader::Cluster;
 use cairn_upkeep::clock::agreed_time;
@@ -251,11 +251,17 @@ impl Attempt<'_> {
         };
         remnant.horizon = Some(horizon);
         remnant.note_manifest(&url, number);
+        // Hosts of 0.4.0 keep the clients' level down, but its fill would take these hosts' snapshots for damaged.
+        let has_own_keys = remnant.hosts.iter().any(Host::has_own_key);
         let manifest = Manifest {
             number,
             ledger: remnant.map.ledger,
             last_writer,
-            client_level: remnant.map.client_level,
+            client_level: remnant.map.client_level.max(if has_own_keys {
+                Level::FIFTH
+            } else {
+                Level::FIRST
+            }),
             time: Timestamp(now.0 + age.until(remnant.age).as_millis() as u64),
             delay,
             index,

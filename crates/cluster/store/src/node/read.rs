@@ -158,7 +158,13 @@ impl Store {
             matches!(peer, Principal::Host { id, .. } if wrote == Some(id))
         };
         let is_open = !header.is_closed || peer.is_trusted() || is_its_own();
-        ensure!(is_open, Denied, "pack {} holds trees, which are served only by name", header.object.id);
+        // Later releases then ask by name, so only the user of 0.4.0 reads this, after the words "entries are lost".
+        ensure!(
+            is_open,
+            Denied,
+            "pack {} isn't damaged, but Cairn 0.4.0 can't read its trees; upgrade it on this machine",
+            header.object.id
+        );
         Ok(())
     }
 }

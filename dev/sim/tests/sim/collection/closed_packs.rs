@@ -14,7 +14,9 @@ async fn assert_closed(cluster: &TestCluster, owner: &Host, other: &Host, tree: 
     let (objects, pack) = (&connection.objects, place.pack);
     let stored = cluster.admin.objects.read(pack, place.range()).await?;
 
-    assert_eq!(objects.read(pack, place.range()).await.unwrap_err().kind, ErrorKind::Denied);
+    // This is all that 0.4.0 tries, so the refusal tells its user what to do.
+    let refusal = objects.read(pack, place.range()).await.unwrap_err();
+    assert!(refusal.is(ErrorKind::Denied) && refusal.message.contains("upgrade it"), "{refusal}");
     assert_eq!(objects.read_pack_header(pack).await.unwrap_err().kind, ErrorKind::Denied);
     assert_eq!(objects.read_variants(pack, place.range()).await.unwrap_err().kind, ErrorKind::Denied);
     let guess = stored.to_vec();

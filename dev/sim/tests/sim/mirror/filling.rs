@@ -1,4 +1,4 @@
-//! Filling a cluster that is held at an earlier level.
+//! Filling a cluster that is held at an earlier level, or that an earlier release made.
 
 use std::{
     sync::{
@@ -8,13 +8,28 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::Level;
-use cairn_ledger::{Command, MirrorSchedule, Recovery};
+use cairn_core::{Level, Result};
+use cairn_ledger::{Command, Ledger, MirrorSchedule, Recovery};
 use cairn_mirror::{Mirror, Site, push::Options};
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use parking_lot::Mutex;
 
 use super::{Memory, URL};
+
+/// One node, which supports the level that `build` has at its start.
+fn blueprint(bucket: &Memory, build: &Arc<AtomicU8>) -> Blueprint {
+    let (bucket, build) = (bucket.clone(), build.clone());
+    let configure = Arc::new(move |config: &mut cairn_node::Config| {
+        config.buckets = Some(Arc::new(bucket.clone()));
+        config.ledger.newest_level = Level(build.load(Relaxed));
+    });
+    Blueprint { configure, ..Blueprint::new(1) }
+}
+
+async fn open(bucket: &Memory, cluster: &TestCluster) -> Result<Arc<Mirror>> {
+    let site = Site::open(&cluster.admin.env, Arc::new(bucket.clone()), &URL.parse()?, None, false).await?;
+    Mirror::open(site).await
+}
 
 #[test]
 fn a_fill_at_the_third_level_copies_all_and_names_the_protections_that_it_cannot_take_over() {
@@ -26,21 +41,53 @@ fn a_push_at_the_fourth_level_waits_until_the_fill_has_taken_over_what_it_had_mi
     fill_at_the_third_level(true);
 }
 
+#[test]
+fn a_mirror_of_hosts_with_own_keys_stops_an_older_fill_and_fills_no_cluster_that_lacks_those_keys() {
+    let (bucket, founding, build) = (Memory::default(), Mutex::new(None), Arc::new(AtomicU8::new(4)));
+    let blueprint = || blueprint(&bucket, &build);
+    let open = async |cluster: &TestCluster| open(&bucket, cluster).await;
+    World::run(1, async |world| {
+        let cluster = TestCluster::start_at(Level::FOURTH, &world, blueprint()).await;
+        let ledger = &cluster.admin.ledger;
+        let (_process, old) = cluster.enrol("old").await.connect();
+        crate::old_programs::read_at(Level::FOURTH, &old.ledger).await.unwrap();
+        build.store(5, Relaxed);
+        cluster.restart(cluster.machines()[0].id);
+        let has_risen = async || cluster.leader().is_some() && cluster.ledger().level() == Level::FIFTH;
+        cluster.until("the level has risen", has_risen).await;
+        let push = async || {
+            let (address, access, delay, bytes_per_second) = (URL.parse().unwrap(), None, None, None);
+            let options = Options { address, access, delay, bytes_per_second, purge: false, anew: false };
+            cairn_mirror::push::push(ledger, options, |_| {}).await.unwrap();
+            open(&cluster).await.unwrap()
+        };
+        assert_eq!(push().await.manifest().client_level, Level::FOURTH);
+
+        cluster.enrol("new").await.back_up(&Tree::of(0..2)).await.unwrap();
+        let mirror = push().await;
+        assert_eq!(cluster.ledger().map().client_level, Level::FOURTH);
+        assert_eq!(mirror.manifest().client_level, Level::FIFTH);
+        let remnant = mirror.site.remnant(&mirror.manifest()).await.unwrap();
+        *founding.lock() = Some((remnant, mirror.manifest().last_writer));
+    });
+    World::run(2, async |world| {
+        let (remnant, last_writer) = founding.lock().take().unwrap();
+        // Level 4 has no place for the keys.
+        let found = |new: Ledger| {
+            let founded = new.founded_at(Level::FOURTH).awaiting_fill(remnant, last_writer).unwrap();
+            Ledger::decode(&founded.encode()).unwrap()
+        };
+        let cluster = TestCluster::start_from(found, &world, blueprint());
+        cluster.until("it leads", async || cluster.leader().is_some()).await;
+        let filled = cairn_mirror::fill(&cluster.admin, &open(&cluster).await.unwrap(), |_| {}).await;
+        assert!(filled.is_err_and(|error| error.message.contains("`cairn init --mirror`")));
+    });
+}
+
 fn fill_at_the_third_level(rises: bool) {
     let (bucket, founding, build) = (Memory::default(), Mutex::new(None), Arc::new(AtomicU8::new(3)));
-    let blueprint = || {
-        let (bucket, build) = (bucket.clone(), build.clone());
-        let configure = Arc::new(move |config: &mut cairn_node::Config| {
-            config.buckets = Some(Arc::new(bucket.clone()));
-            config.ledger.newest_level = Level(build.load(Relaxed));
-        });
-        Blueprint { configure, ..Blueprint::new(1) }
-    };
-    let open = async |cluster: &TestCluster| {
-        let site =
-            Site::open(&cluster.admin.env, Arc::new(bucket.clone()), &URL.parse()?, None, false).await?;
-        Mirror::open(site).await
-    };
+    let blueprint = || blueprint(&bucket, &build);
+    let open = async |cluster: &TestCluster| open(&bucket, cluster).await;
     let later = || [Command::RevokeHost("web1".into()), Command::SetLock(Duration::from_secs(3600))];
     World::run(1, async |world| {
         let cluster = TestCluster::start_at(Level::THIRD, &world, blueprint()).await;
@@ -59,9 +106,7 @@ fn fill_at_the_third_level(rises: bool) {
     });
     World::run(2, async |world| {
         let (remnant, last_writer) = founding.lock().take().unwrap();
-        let found = |new: cairn_ledger::Ledger| {
-            new.founded_at(Level::THIRD).awaiting_fill(remnant, last_writer).unwrap()
-        };
+        let found = |new: Ledger| new.founded_at(Level::THIRD).awaiting_fill(remnant, last_writer).unwrap();
         let cluster = TestCluster::start_from(found, &world, blueprint());
         cluster.until("it leads", async || cluster.leader().is_some()).await;
         let mirror = open(&cluster).await.unwrap();
