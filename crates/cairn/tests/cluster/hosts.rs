@@ -177,3 +177,67 @@ fn a_recovery_without_any_ledger_keeps_enrolments_and_revocations() -> Result<()
     idle.snapshot(&files)?;
     expect_refusal(&stolen, &["snapshots"], "revoked")
 }
+
+#[test]
+fn each_former_holder_of_a_name_has_a_label_of_its_own_which_commands_take() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url), mut snapshots) = (cluster.admin(), in_folder(&cluster), Vec::new());
+    for seed in 1..=2 {
+        let holder = with_credential(&cluster, admin, "add", "web", "web.toml")?;
+        snapshots.push(holder.snapshot(&source(&cluster, seed, 1)?)?);
+        push(admin, &url, &[])?;
+        admin.run(&["host", "remove", "web", "--yes"])?.ok()?;
+    }
+    with_credential(&cluster, admin, "add", "web", "web.toml")?;
+    // This tells the mirror of the third holder, while it still lists the second one's snapshot.
+    admin.run(&["host", "revoke", "web"])?.ok()?;
+    assert_eq!(ids(admin, &["undelete", "--list", "--host", "web (former 2)"])?, snapshots[..1]);
+    assert_eq!(ids(admin, &["snapshots", "--mirror", &url, "--host", "web (former)"])?, snapshots[1..]);
+
+    let filled = made_for(&url, admin)?;
+    let admin = filled.admin();
+    admin.run(&["mirror", "fill", &url])?.ok()?;
+    admin.run(&["ls", "latest", "--host", "web (former)"])?.ok()?;
+    admin.run(&["hold", "add", "case", "--host", "web (former)"])?.ok()?;
+    expect_refusal(admin, &["host", "remove", "web (former)", "--yes"], "case")?;
+    admin.run(&["hold", "release", "case"])?.ok()?;
+    admin.run(&["host", "remove", "web (former)", "--yes"])?.ok()?;
+    assert_eq!(ids(admin, &["snapshots"])?, [""; 0]);
+
+    // Whoever has the next label must not be taken for the host that comes back.
+    admin.add_host("web-2")?;
+    let taken_back = admin.run(&["undelete", "--host", "web (former)"])?.ok()?;
+    assert!(taken_back.stderr.contains("now listed as web-3"), "{taken_back:?}");
+    let returned = admin.add_host("web-3")?;
+    assert_eq!(ids(&returned, &["snapshots"])?, snapshots[1..]);
+    returned.run(&["ls", "latest", "--host", "web-3"])?.ok()?;
+    expect_refusal(&returned, &["ls", "latest", "--host", "web-2"], "only its own")
+}
+
+#[test]
+fn a_fill_stops_no_host_for_the_waste_in_the_mirrors_packs() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, web, (_, url), files) =
+        (cluster.admin(), cluster.host("web")?, in_folder(&cluster), cluster.path("files"));
+    (0..12).try_for_each(|n| write(&files.join(n.to_string()), &noise(n, 300_000)))?;
+    let first = web.snapshot(&files)?;
+    (6..12).try_for_each(|n| fs::remove_file(files.join(n.to_string())))?;
+    web.snapshot(&files)?;
+    push(admin, &url, &["--delay", "0s"])?;
+    admin.run(&["forget", &first])?.ok()?;
+    admin.run(&["gc", "--purge"])?.ok()?;
+    admin.run(&["host", "set", "web", "--quota", "2500KB"])?.ok()?;
+    (0..2).try_for_each(|_| push(admin, &url, &[]).map(drop))?;
+
+    let filled = made_for(&url, admin)?;
+    assert_eq!(filled.admin().json(&["mirror", "fill", &url])?["forgotten"], 0);
+    let usage = filled.admin().json(&["host", "usage"])?;
+    assert!(usage[0]["stored_bytes"].as_u64() > Some(2_500_000), "{usage}");
+    let web = filled.admin().add_host("web")?;
+    write(&files.join("small"), &noise(20, 100_000))?;
+    web.snapshot(&files)?;
+
+    filled.admin().run(&["gc", "--purge"])?.ok()?;
+    write(&files.join("large"), &noise(21, 1_000_000))?;
+    expect_refusal(&web, &["backup", text(&files)], "quota")
+}

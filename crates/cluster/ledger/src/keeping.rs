@@ -29,7 +29,7 @@ pub struct HostUsage {
     pub forgotten: u64,
     /// The size of the files in the newest snapshot of each series, as the host reported it.
     pub newest_bytes: u64,
-    /// How much of what is stored doesn't count against the quota, since a fill may have copied it for the trash.
+    /// How much of what is stored doesn't count against the quota, since a fill may have copied it for the trash, or as waste.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub excused_bytes: u64,
 }
@@ -43,10 +43,10 @@ impl Query for GetUsage {
         let (hosts, snapshots) = (ledger.hosts(), ledger.snapshots());
         let mut forgotten = std::collections::BTreeMap::<HostId, u64>::new();
         snapshots.forgotten().for_each(|old| *forgotten.entry(old.snapshot.host).or_default() += 1);
-        let usage = |id: HostId| {
+        let usage = |(id, name): (HostId, String)| {
             let newest = snapshots.sources(id).filter_map(|source| snapshots.newest(id, source));
             let usage = HostUsage {
-                name: hosts.label_of(id),
+                name,
                 stored_bytes: ledger.charges().of(id),
                 excused_bytes: ledger.charges().fill_allowance_of(id),
                 quota_bytes: hosts.get(id).and_then(|host| host.quota),
@@ -57,6 +57,7 @@ impl Query for GetUsage {
             let is_enrolled = hosts.get(id).is_some_and(|host| !host.is_removed);
             (is_enrolled || usage.stored_bytes + usage.snapshots + usage.forgotten > 0).then_some(usage)
         };
-        Ok(hosts.iter().map(|host| host.id).chain([HostId(0)]).filter_map(usage).collect())
+        let all = hosts.labelled().into_iter().map(|host| (host.id, host.name));
+        Ok(all.chain([(HostId(0), crate::Hosts::ADMIN.into())]).filter_map(usage).collect())
     }
 }

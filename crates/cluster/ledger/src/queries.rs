@@ -41,8 +41,7 @@ leader_rpc!(ListHosts, "ledger.hosts", Monitors, Vec<Host>);
 
 impl Query for ListHosts {
     fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Vec<Host>> {
-        let hosts = ledger.hosts();
-        Ok(hosts.iter().map(|host| hosts.labelled(host)).collect())
+        Ok(ledger.hosts().labelled())
     }
 }
 
@@ -105,7 +104,7 @@ pub fn host_meant(ledger: &Ledger, peer: Principal, name: Option<&str>) -> Resul
             ensure!(is_own, Denied, "host {own} may list only its own snapshots");
             Some(peer.host())
         }
-        Some(name) => Some(ledger.hosts().id_of(name)?),
+        Some(name) => Some(ledger.hosts().id_of_label(name)?),
         None => (!peer.sees_all_hosts()).then(|| peer.host()),
     })
 }

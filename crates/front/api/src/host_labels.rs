@@ -25,11 +25,19 @@ impl HostLabels {
     pub async fn of_mirror(connection: &Connection, mirror: &Mirror) -> Result<Self> {
         let sees_all = connection.credential()?.may(Access::Monitors);
         let Some(known) = mirror.hosts().await.filter(|_| sees_all) else { return Ok(Self::default()) };
-        Ok(Self(known.hosts.iter().map(|host| (host.id, known.hosts.labelled(host))).collect()))
+        Ok(Self(known.hosts.labelled().into_iter().map(|host| (host.id, host)).collect()))
     }
 
     pub fn of<'a>(&'a self, snapshot: &'a Snapshot) -> &'a str {
         self.0.get(&snapshot.host).map_or(&snapshot.record.host, |host| &host.name)
+    }
+
+    /// The old and the new label of each former host that has been taken back since `earlier`.
+    pub fn taken_back_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = (&'a str, &'a str)> {
+        earlier.0.values().filter_map(|old| {
+            let new = self.0.get(&old.id).filter(|new| !new.is_removed && new.name != old.name)?;
+            Some((old.name.as_str(), new.name.as_str()))
+        })
     }
 
     /// The keys that `credential` has to a host's notes and jobs' names. If it has none, these open nothing.

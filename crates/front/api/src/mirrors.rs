@@ -95,12 +95,13 @@ pub async fn snapshots(
     let hosts = if name.is_some() { mirror.hosts().await } else { None };
     // A mirror may not have heard of this host yet, and would then go by its name.
     let own_enrolment = credential.keyring()?.owner.map(|owner| owner.enrolment);
+    let meant = hosts.zip(name).and_then(|(hosts, name)| hosts.host_meant(reader, name));
     let is_wanted = |row: &SnapshotRow| {
         if own_enrolment.is_some_and(|own| own != row.record.owner().and_then(|owner| owner.enrolment)) {
             return false;
         }
         let is_of = |name| match hosts {
-            Some(hosts) => hosts.host_meant(reader, name) == Some(hosts.owner_of(row.host, &row.record)),
+            Some(hosts) => meant == Some(hosts.owner_of(row.host, &row.record)),
             None if is_admin => row.record.host == name,
             None => row.host == reader.host(),
         };

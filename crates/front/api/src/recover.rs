@@ -234,8 +234,8 @@ fn describe(plan: &Plan) -> String {
     lines.push(match plan.listed_snapshots {
         Some(count) => format!("The old ledger last listed {count} snapshots. They are kept, with its hosts and settings."),
         None => format!(
-            "No node remembers the old ledger, so every host must be added again. The code will be {code}, and \
-             the chunk size {}.",
+            "No node remembers the old ledger, so every operator must be added again, and each host that `cairn host list` \
+             then lacks, or that is refused. The code will be {code}, and the chunk size {}.",
             units::bytes((*chunk_bytes).into())
         ),
     });

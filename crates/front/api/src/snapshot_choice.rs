@@ -50,7 +50,8 @@ impl Which {
             Invalid,
             "say whose latest snapshot with --host"
         );
-        credential.check_has_keys_of(self.host.as_deref())?;
+        // The ledger says whether `host` is this credential's, since it may have been given another label.
+        credential.check_has_keys_of(self.host.as_deref().filter(|_| !credential.has_keys()))?;
         let mut wanted = Wanted { job: self.job.as_deref(), ..Wanted::default() };
         match purpose {
             Purpose::Browse(paths) | Purpose::Restore(paths) => wanted.paths = paths,

@@ -11,7 +11,7 @@ use cairn_ledger::{
 use serde::Serialize;
 
 use crate::{
-    Call,
+    Call, Topic,
     host_labels::HostLabels,
     hosts,
     json::{as_seconds, as_text},
@@ -67,7 +67,7 @@ pub async fn undelete(call: &Call, request: Request) -> Result<Undeleted> {
         Invalid,
         "name a snapshot or a host to undelete"
     );
-    let (ledger, trash, _) = read_trash(call, request.host.as_deref()).await?;
+    let (ledger, trash, labels) = read_trash(call, request.host.as_deref()).await?;
     let mut ids = BTreeSet::new();
     for text in &request.ids {
         let matches = |old: &&Forgotten| old.snapshot.id.to_string().starts_with(&text.to_lowercase());
@@ -92,6 +92,10 @@ pub async fn undelete(call: &Call, request: Request) -> Result<Undeleted> {
         );
     }
     ledger.submit(Command::Undelete(ids.iter().copied().collect())).await?;
+    // The admin needs the new label to enrol the host again, and the likely guess may be another host's.
+    for (old, new) in HostLabels::of_cluster(call).await?.taken_back_since(&labels) {
+        call.note(Topic::NameReused, format!("{old} is now listed as {new}"));
+    }
     Ok(Undeleted { undeleted: ids.into_iter().collect() })
 }
 

@@ -139,7 +139,7 @@ impl Ledger {
         let (bare, touched) = match command {
             Command::Forget(ids) => (Command::Forget(Vec::new()), self.hosts_of(ids, false)),
             Command::RemoveHost(name) => {
-                let own = self.hosts.named(name).into_iter().flat_map(|host| self.snapshots.of_host(host.id));
+                let own = self.host_labelled(name).into_iter().flat_map(|host| self.snapshots.of_host(host));
                 let ids = own.map(|snapshot| snapshot.id).collect();
                 return vec![event(command.clone(), Some((name.clone(), ids)))];
             }

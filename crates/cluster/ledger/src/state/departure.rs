@@ -17,7 +17,7 @@ impl Remnant {
     /// The host whose snapshots `reader` means by `name`. A host means its own.
     pub fn host_meant(&self, reader: Principal, name: &str) -> Option<HostId> {
         if reader.sees_all_hosts() {
-            return self.hosts.id_of(name).ok();
+            return self.hosts.id_of_label(name).ok();
         }
         // A recovery without a ledger may have given the host another id since the last push.
         let is_later = Lineage::generation_of_host(reader.host()) > Lineage::generation_at(self.position);
@@ -42,13 +42,22 @@ impl Hosts {
 }
 
 impl Ledger {
+    /// The host that a command means. Below level 5 no command can mean a former one.
+    pub(super) fn host_labelled(&self, label: &str) -> Result<HostId> {
+        if self.level() >= Level::FIFTH { self.hosts.id_of_label(label) } else { self.hosts.id_of(label) }
+    }
+
     /// Its snapshots go through the trash like any others, so the lock covers them.
     pub(super) fn remove_host(&mut self, time: Timestamp, name: &str) -> Result<()> {
-        let id = self.hosts.id_of(name)?;
+        let id = self.host_labelled(name)?;
         let snapshots: Vec<_> = self.snapshots.of_host(id).map(|snapshot| snapshot.id).collect();
         self.check_not_held(&snapshots)?;
         let is_held = self.holds().0.values().any(|hold| hold.hosts.contains(&id));
         ensure!(!is_held, Invalid, "host {name} is under a hold; see `cairn hold list`");
+        if self.hosts.get(id).is_some_and(|host| !self.hosts.has_its_name(host)) {
+            // It was removed before it lost its name, and a fill or a recovery has listed its snapshots again.
+            return self.forget(time, &snapshots);
+        }
         self.hosts.named_mut(name)?;
         if self.level() >= Level::FOURTH {
             let own = self.writers().filter(|writer| writer.owner.host() == id).map(|writer| writer.id);
@@ -157,7 +166,7 @@ impl Ledger {
         }
     }
 
-    /// Once its name has gone to a newcomer, no command could remove such a host again, or take its removal back.
+    /// Snapshots that a removed host still lists would otherwise be overlooked, and never be freed.
     pub(super) fn check_removal_is_complete(&self, name: &str) -> Result<()> {
         let removed = self.hosts.named(name).filter(|host| host.is_removed);
         ensure!(

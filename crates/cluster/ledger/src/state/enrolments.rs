@@ -201,8 +201,9 @@ impl Hosts {
         self.list_under_its_name(id);
     }
 
-    /// Whether [`Hosts::give_name`] can have labelled a host of this name so.
+    /// Whether [`Hosts::give_name`] or [`Hosts::labels`] can have labelled a host of this name so.
     pub(super) fn may_be_label_of(label: &str, name: &str) -> bool {
+        let label = label.split_once(" (former").map_or(label, |(name, _)| name);
         let number = label.strip_prefix(&format!("{name:.240}-"));
         label == name
             || number.is_some_and(|number| number.split('-').all(|part| part.parse::<u32>().is_ok()))

@@ -60,6 +60,8 @@ impl Ledger {
                 has_news = true;
             }
         }
+        // A pack of the mirror may be mostly waste, so this holds for a host with nothing in the trash too.
+        self.hosts.iter().for_each(|host| self.charges.allow_all_of(host.id));
         if is_top_up && has_news {
             // That has the damage assessed again.
             self.epoch.0 += 1;
@@ -90,7 +92,6 @@ impl Ledger {
             // The grace period and the lock begin anew, since only this ledger's own count of time can be trusted.
             let (since, locked_until) = (self.age, self.age.after(self.lock.in_force(self.age)));
             self.put_in_trash(Forgotten { snapshot, time, since, unlisted: committed, locked_until });
-            self.charges.allow_all_of(host);
         }
     }
 

@@ -105,20 +105,44 @@ impl Hosts {
         self.get(id).map_or(Self::ADMIN, |host| &host.name)
     }
 
-    /// The name to show, which tells a host from a later one that was given its name.
-    pub fn label_of(&self, id: HostId) -> String {
-        let name = self.name_of(id);
-        let is_former = self.named(name).is_some_and(|holder| holder.id != id);
-        if is_former { format!("{name} (former)") } else { name.into() }
+    /// Each host with the name to show, newest first. The last to have had a name before its holder is `NAME (former)`, the one
+    /// before that `NAME (former 2)`, and so on.
+    pub fn labels(&self) -> impl Iterator<Item = (&Host, String)> {
+        let mut counts = BTreeMap::<&str, u32>::new();
+        self.hosts.values().rev().map(move |host| {
+            let name = &host.name;
+            if self.named(name).is_none_or(|holder| holder.id == host.id) {
+                return (host, name.clone());
+            }
+            match counts.entry(name).and_modify(|count| *count += 1).or_insert(1) {
+                1 => (host, format!("{name} (former)")),
+                count => (host, format!("{name} (former {count})")),
+            }
+        })
     }
 
-    /// The host under the name to show.
-    pub fn labelled(&self, host: &Host) -> Host {
-        let (mut shown, label) = (host.clone(), self.label_of(host.id));
-        if label != host.name {
-            shown.relabel(label);
-        }
-        shown
+    pub fn label_of(&self, id: HostId) -> String {
+        self.labels().find(|(host, _)| host.id == id).map_or(Self::ADMIN.into(), |(_, label)| label)
+    }
+
+    /// As [`Hosts::id_of`], but it takes a former host's label too.
+    pub fn id_of_label(&self, wanted: &str) -> Result<HostId> {
+        self.id_of(wanted).or_else(|unknown| {
+            self.labels().find(|(_, label)| label == wanted).map(|(host, _)| host.id).ok_or(unknown)
+        })
+    }
+
+    /// The hosts under the names to show, oldest first.
+    pub fn labelled(&self) -> Vec<Host> {
+        let mut all = Vec::from_iter(self.labels().map(|(host, label)| {
+            let mut shown = host.clone();
+            if label != host.name {
+                shown.relabel(label);
+            }
+            shown
+        }));
+        all.reverse();
+        all
     }
 
     /// Whether its name still means it.

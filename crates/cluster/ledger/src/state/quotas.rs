@@ -33,8 +33,9 @@ pub struct Charges {
     /// make a backup fail.
     #[serde(with = "super::cautious")]
     copied: OrdMap<HostId, u64>,
-    /// What doesn't count against a host's quota, since a fill may have copied it only for forgotten snapshots. Without a
-    /// mark nobody can tell how much that is. So it begins as all that the fill copied, and shrinks by whatever is freed.
+    /// What doesn't count against a host's quota, since a fill may have copied it only for forgotten snapshots, or as waste.
+    /// Without a mark nobody can tell how much that is. So it begins as all that the fill copied, and shrinks by
+    /// whatever is freed.
     #[n(4)]
     pub(super) fill_allowances: BTreeMap<HostId, u64>,
 }
@@ -55,7 +56,9 @@ impl Charges {
     }
 
     pub(super) fn allow_all_of(&mut self, host: HostId) {
-        self.fill_allowances.insert(host, self.of(host));
+        if let charged @ 1.. = self.of(host) {
+            self.fill_allowances.insert(host, charged);
+        }
     }
 
     /// A pack counts once for each host. Says whether this is that time.

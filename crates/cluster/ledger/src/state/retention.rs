@@ -297,7 +297,7 @@ impl Ledger {
         snapshots: Vec<SnapshotId>,
     ) -> Result<()> {
         check_name(&name)?;
-        let host = host.map(|host| self.hosts.id_of(&host)).transpose()?;
+        let host = host.map(|host| self.host_labelled(&host)).transpose()?;
         for &id in &snapshots {
             let is_listed = self.snapshots.get(id).is_some();
             ensure!(

@@ -159,9 +159,9 @@ impl Ledger {
 
     /// A fill or a recovery lists a removed host's snapshots again. To undelete one takes the removal back.
     pub(super) fn removed_host_of_listed(&self, id: SnapshotId) -> Option<HostId> {
-        let host = self.snapshots.get(id)?.host;
-        let holder = self.hosts.named(self.hosts.name_of(host))?;
-        (self.level() >= Level::FOURTH && holder.id == host && holder.is_removed).then_some(host)
+        let host = self.hosts.get(self.snapshots.get(id)?.host)?;
+        let least_level = if self.hosts.has_its_name(host) { Level::FOURTH } else { Level::FIFTH };
+        (self.level() >= least_level && host.is_removed).then_some(host.id)
     }
 
     pub(super) fn keep_lock_of_listed(&mut self, id: SnapshotId, locked_until: Age) {

@@ -132,6 +132,7 @@ impl Attempt<'_> {
                 may_date: !is_recovering && (aim == Aim::Send || options.purge),
             };
             let listing = Listing::of(&ledger, &view, &old_snapshots, clock, aim == Aim::Send);
+            listing.renumber_hosts(&ledger, &mut old_snapshots);
             (age, delay, clock, listing, is_recovering, ledger.collection().map(|round| round.collector))
         };
         let mut workers = enlistment.begin::<Pushing>(cluster, replica, lease.writer(), &view).await?;

@@ -44,6 +44,17 @@ impl Listing {
         listing
     }
 
+    /// A recovery without a ledger may have given a host another number. The rows that only the mirror has follow the listed ones
+    /// that had the same number, or their host couldn't find them.
+    pub fn renumber_hosts(&self, ledger: &Ledger, old: &mut [SnapshotRow]) {
+        let unknown = old.iter().filter(|row| ledger.hosts().get(row.host).is_none());
+        let numbers: BTreeMap<_, _> =
+            unknown.filter_map(|row| Some((row.host, self.rows.get(&row.record.id())?.host))).collect();
+        for row in old {
+            row.host = numbers.get(&row.host).copied().unwrap_or(row.host);
+        }
+    }
+
     pub fn roots(&self, are_new: bool) -> Vec<(SnapshotId, ChunkId)> {
         let listed = self.rows.iter().map(|(id, row)| (*id, row.record.root));
         let all = listed.chain(self.protected.iter().map(|(id, root)| (*id, *root)));

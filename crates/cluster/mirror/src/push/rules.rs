@@ -194,6 +194,16 @@ mod tests {
         SnapshotRow { record, host: HostId(1), bytes: 0, forgotten: None }
     }
 
+    #[test]
+    fn a_forgotten_row_follows_its_host_to_the_number_that_a_recovery_gave_it() {
+        let under = |host, number| SnapshotRow { host: HostId(host), ..row(number) };
+        let (mut old, listed) = ([under(1, 1), under(1, 2), under(2, 3)], under(70, 2));
+        let rows = [(listed.record.id(), listed)].into();
+        let listing = crate::push::listing::Listing { rows, ..Default::default() };
+        listing.renumber_hosts(&cairn_ledger::Ledger::default(), &mut old);
+        assert_eq!(old.map(|row| row.host.0), [70, 70, 2]);
+    }
+
     proptest! {
         /// Each night any snapshots are listed, also ones that were forgotten before, and the cluster may have lost some
         /// chunks of those that the mirror has. Any of the others are protected, the wall clock jumps, and some pushes
