@@ -70,6 +70,8 @@ codes! {
     OverQuota = "over_quota", Denied;
     /// An operator stopped the backup with `cairn host stop`.
     Stopped = "stopped", Denied;
+    /// The ledger has halted, or a recovery or a fill has yet to end.
+    NeedsRecovery = "needs_recovery", Denied;
     /// The credential, or the keys of a bucket, don't allow this.
     Denied = "denied", Denied;
     /// The cluster has no room for new data.

@@ -6,8 +6,8 @@ use std::{
 };
 
 use cairn_core::{
-    Build, Epoch, GroupId, LedgerId, Level, NodeId, ObjectId, Position, Principal, Result, SnapshotId,
-    WriterId, ensure, error,
+    Build, Epoch, ErrorCode, GroupId, LedgerId, Level, NodeId, ObjectId, Position, Principal, Result,
+    SnapshotId, WriterId, ensure, error,
 };
 use cairn_env::{Access, Endpoint, Env, Rpc, rpc, wire};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -121,11 +121,13 @@ impl<R> ToLeader<R> {
     /// Call it on the leader. Trying again would not help the caller, whose writers and tickets went with its ledger.
     pub fn check_ledger(&self, ours: LedgerId) -> Result<()> {
         let theirs = self.ledger.unwrap_or(ours);
-        ensure!(
-            theirs == ours,
-            Denied,
-            "this command began with ledger {theirs}, but the cluster's is {ours}, as after `cairn recover`; run it again"
-        );
+        if theirs != ours {
+            let refusal = error!(
+                Denied,
+                "this command began with ledger {theirs}, but the cluster's is {ours}, as after `cairn recover`; run it again"
+            );
+            return Err(refusal.with_code(ErrorCode::Stale));
+        }
         Ok(())
     }
 }

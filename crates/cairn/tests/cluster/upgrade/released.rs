@@ -136,6 +136,8 @@ fn a_recovered_cluster_keeps_its_large_shards_and_shows_its_new_level_and_versio
 fn a_halted_ledger_stays_halted_and_is_recovered_with_the_same_ids() -> Result<()> {
     let mut released = Released::open("level1-halted")?;
     assert_eq!(released.cluster.admin().json(&["status"])?["halted"], true);
+    let refusal = released.host.run(&["snapshots", "--json"])?.stderr;
+    assert!(refusal.contains(r#""code":"needs_recovery""#), "{refusal}");
     released.cluster.admin().run(&["recover", "--yes"])?.ok()?;
     released.expect_restores(&[])?;
     released.expect_lives_on("only")

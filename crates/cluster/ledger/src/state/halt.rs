@@ -129,7 +129,7 @@ impl Ledger {
     pub fn check_not_halted(&self) -> Result<()> {
         ensure!(
             !self.is_halted(),
-            Denied,
+            NeedsRecovery,
             "the ledger has halted, because nodes came back with old disks or a recovery has begun; the admin must run `cairn recover`"
         );
         Ok(())

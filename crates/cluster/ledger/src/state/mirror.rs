@@ -344,7 +344,7 @@ impl Ledger {
     pub(super) fn check_not_awaiting_fill(&self) -> Result<()> {
         ensure!(
             !self.mirroring.awaits_fill,
-            Denied,
+            NeedsRecovery,
             "the cluster is being filled from a mirror; try again once `cairn mirror fill` has ended, which the admin must run \
              again if it was stopped"
         );

@@ -13,8 +13,8 @@ use std::{
 };
 
 use cairn_core::{
-    Epoch, HostId, LedgerId, Level, NodeId, Numbered, ObjectId, ObjectRef, Position, Principal, Result,
-    SnapshotId, Timestamp, WriterId, ensure, error,
+    Epoch, ErrorCode, HostId, LedgerId, Level, NodeId, Numbered, ObjectId, ObjectRef, Position, Principal,
+    Result, SnapshotId, Timestamp, WriterId, ensure, error,
 };
 use cairn_format::snapshot::SnapshotRecord;
 use serde::{Deserialize, Serialize};
@@ -459,11 +459,13 @@ impl Ledger {
 
     pub fn check_not_recovering(&self) -> Result<()> {
         self.check_not_halted()?;
-        ensure!(
-            self.recovery.is_none(),
-            Invalid,
-            "the ledger was recovered, and deletes nothing until a check has passed; run `cairn recover`"
-        );
+        if self.recovery.is_some() {
+            let refusal = error!(
+                Invalid,
+                "the ledger was recovered, and deletes nothing until a check has passed; run `cairn recover`"
+            );
+            return Err(refusal.with_code(ErrorCode::NeedsRecovery));
+        }
         Ok(())
     }
 
@@ -472,7 +474,7 @@ impl Ledger {
         self.check_not_awaiting_fill()?;
         ensure!(
             !matches!(self.recovery, Some(Recovery::Adopting { .. })),
-            Denied,
+            NeedsRecovery,
             "the cluster is being recovered, and hasn't found all its data yet; try again once `cairn recover` has \
              ended, which the admin must run again if it was stopped"
         );
