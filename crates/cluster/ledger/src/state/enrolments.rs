@@ -163,13 +163,25 @@ impl Hosts {
         let own = self.get_mut(id).expect("it was just found");
         own.include(other);
         let own = own.clone();
-        if self.has_its_name(&own) {
-            if !has_its_name && own.revoked {
-                self.get_mut(id).expect("it was just found").is_removed = true;
+        let is_relabelled_there =
+            id == other.id && other.name != other.name_in_records() && own.name == own.name_in_records();
+        if is_relabelled_there && has_its_name && !own.is_removed && self.named(&other.name).is_none() {
+            // People know it by that label, and its old name may be another host's there.
+            if self.has_its_name(&own) {
                 self.free_name(&own.name);
-            } else if id != other.id && other.revoked {
-                self.revoke(&own.name).expect("it has that name");
             }
+            self.get_mut(id).expect("it was just found").relabel(other.name.clone());
+            self.list_under_its_name(id);
+        } else if !self.has_its_name(&own) {
+            // A host that is let in must have a label by which it can be revoked.
+            if !own.is_removed {
+                self.give_name(id);
+            }
+        } else if !has_its_name && own.revoked {
+            self.get_mut(id).expect("it was just found").is_removed = true;
+            self.free_name(&own.name);
+        } else if id != other.id && other.revoked {
+            self.revoke(&own.name).expect("it has that name");
         }
         id
     }

@@ -176,3 +176,26 @@ fn a_fill_keeps_each_rows_host_whatever_its_writer() {
     new.admin(Command::FillSnapshots { writer: opened.writer, snapshots: vec![row] });
     assert_eq!(new.0.hosts.label_of(new.0.snapshots.get(id).unwrap().host), "alice (former)");
 }
+
+#[test]
+fn a_merge_gives_a_former_host_that_one_side_took_back_its_label_there() {
+    for is_reused_before_split in [true, false] {
+        let mut old = Bench::small();
+        let (_, snapshot) = old.back_up(ALICE);
+        let mut recovered = old.successor(7).end_recovery();
+        old.admin(Command::RemoveHost("alice".into()));
+        let newcomer = old.credential_for("alice", 1, false);
+        if is_reused_before_split {
+            recovered = old.successor(7).end_recovery();
+        }
+        old.admin(Command::Undelete(vec![snapshot]));
+        let returned = old.credential_for("alice-2", 2, false);
+
+        let mut merged = recovered.successor(8);
+        merged.0.inherit(&old.0.remnant(), &old.0.inventory(), Timestamp(0));
+        let mut merged = merged.end_recovery();
+        assert_eq!([returned.id, newcomer.id].map(|id| merged.0.hosts.label_of(id)), ["alice-2", "alice"]);
+        merged.admin(Command::RevokeHost("alice-2".into()));
+        assert_eq!([&returned, &newcomer].map(|host| merged.lets_in(host)), [false, true]);
+    }
+}
