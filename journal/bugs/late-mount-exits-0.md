@@ -8,4 +8,7 @@ Found by an independent test, by a model.
 
 **Fix.** The walk records the mounts that it enters. A lasting mount that came during the backup and wasn't entered is named, unless it is left out anyway, belongs to an automounter, or is local and has nothing to save.
 
-**Test.** `displacing::a_disk_that_is_mounted_after_its_turn_is_named_unless_it_has_nothing_to_save`.
+At first that passed over any path that had a mount when the backup began, so a disk that was mounted over it, or in its place, still went unnamed. Mounts are now compared by their kind, source and folder.
+On Btrfs such a mount is named also if it came before its turn, since its files show another device than the table.
+
+**Test.** `displacing::a_disk_that_is_mounted_after_its_turn_is_named_unless_it_has_nothing_to_save`, and `a_disk_that_takes_another_mounts_place_after_its_turn_is_named`.

@@ -18,8 +18,8 @@ const MOST_BYTES: usize = 256 << 10;
 pub struct Met {
     gaps: Mutex<Paths<()>>,
     mounts: Mutex<Paths<Option<u64>>>,
-    /// The folders that the walk has listed and found to be the tops of mounts.
-    entered: Mutex<BTreeSet<PathBuf>>,
+    /// The folders that the walk has listed and found to be the tops of mounts, each with its last device.
+    entered: Mutex<BTreeMap<PathBuf, u64>>,
     /// The mount points at which the walk found only the folder beneath.
     away: Mutex<BTreeSet<PathBuf>>,
 }
@@ -57,15 +57,17 @@ impl Met {
         self.mounts.lock().add(path, identity);
     }
 
-    pub fn note_entered(&self, point: PathBuf) {
-        self.entered.lock().insert(point);
+    pub fn note_entered(&self, point: PathBuf, device: u64) {
+        self.entered.lock().insert(point, device);
     }
 
     /// Whether the walk went past `point` without seeing what is mounted there now, though nothing told it to keep out.
-    pub fn has_missed(&self, point: &Path) -> bool {
+    /// Give the mount's `device` if the walk may have entered another there.
+    pub fn has_missed(&self, point: &Path, device: Option<u64>) -> bool {
         let gaps = self.gaps.lock();
         let is_gap = |above: &Path| gaps.listed.contains_key(above.as_os_str().as_encoded_bytes());
-        !self.entered.lock().contains(point) && !point.ancestors().any(is_gap)
+        let is_it = |entered: &u64| device.is_none_or(|device| device == *entered);
+        !self.entered.lock().get(point).is_some_and(is_it) && !point.ancestors().any(is_gap)
     }
 
     pub fn note_away(&self, point: PathBuf) {

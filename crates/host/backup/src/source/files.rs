@@ -20,7 +20,7 @@ use cairn_format::{
 };
 use cairn_source::{
     filter::Filter,
-    mounts::{Mounts, Role, Table},
+    mounts::{Mounts, Role, Row, Table},
     selection::Selection,
     stand_ins::StandIns,
 };
@@ -251,11 +251,22 @@ impl Files {
             table.holding(point).is_some_and(|row| row.point == point && !row.has_server())
                 && named.is_some_and(|named| self.filter.finds_nothing_in(named, point))
         };
+        // A disk that is mounted again may get another device number, so that doesn't tell two mounts apart.
+        let successor_at = |point: &Path| {
+            let [old, new] = [self.mounts.table(), table]
+                .map(|table| table.holding(point).filter(|row| row.point == point));
+            let is_another = |(old, new): &(&Row, &Row)| {
+                old.kind != "autofs"
+                    && (&old.kind, &old.source, &old.root) != (&new.kind, &new.source, &new.root)
+            };
+            old.zip(new).filter(is_another).map(|(_, new)| new.device)
+        };
         let is_late = |point: &&PathBuf| {
-            !before.contains_key(*point)
+            let successor = successor_at(point);
+            (successor.is_some() || !before.contains_key(*point))
                 && !table.is_automounted(point)
                 && self.leads_into(point)
-                && self.met.has_missed(point)
+                && self.met.has_missed(point, successor)
                 && !is_bare(point)
         };
         let lasting = now.mounts.iter().filter(|(_, is_passing)| !is_passing);

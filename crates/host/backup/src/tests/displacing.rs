@@ -182,6 +182,23 @@ fn a_disk_that_is_mounted_after_its_turn_is_named_unless_it_has_nothing_to_save(
 }
 
 #[test]
+fn a_disk_that_takes_another_mounts_place_after_its_turn_is_named() {
+    let Some(mut rig) = Rig::with("mount") else { return };
+    rig.run(
+        "mkdir disk; touch disk/file; mount -t tmpfs x $M; ln -s $PWD $M/work; cd $M; mkdir a b c m z; touch m/file
+        for point in a b c z; do mount -t tmpfs x $point; done",
+    );
+    let top = rig.host.path("");
+    let mounts = "umount b; for point in a b z; do mkdir work/disk/$point; touch work/disk/$point/file
+        mount --bind work/disk/$point $point; done";
+    at_step(&mut rig.host, 0, &top, mounts);
+    let late = ["a", "b"]
+        .map(|name| format!("{name}: can't be read: it was mounted after the backup had passed it"));
+    assert_eq!(rig.host.back_up().flaws, late);
+    assert!(rig.host.saved_names().contains(&"z/file".into()));
+}
+
+#[test]
 fn a_file_that_moves_is_saved_in_its_folder_and_in_a_view_of_it() {
     let Some(mut rig) = Rig::with("mount") else { return };
     rig.run(

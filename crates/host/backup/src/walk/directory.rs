@@ -167,7 +167,7 @@ impl<'a> Worker<'_, 'a> {
         let (device, has_server) = (folder.status.device, folder.ground().has_foreign_clock());
         let is_border = is_mount || device != above.status.device;
         if is_border {
-            self.scope.met.note_entered(folder.path());
+            self.scope.met.note_entered(folder.path(), device);
         }
         self.moves.note_border(folder, is_border.then_some(Border { device, is_mount, has_server }));
         if is_mount && has_server && self.is_automounted(&folder.path()) {
