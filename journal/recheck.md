@@ -18,6 +18,9 @@ and all of a server's, asks for each saved file's size and mtime, and reads what
 What the recheck gives up may have moved elsewhere, so that is a setback, and a second search follows. A local file that has only grown is spared that. The recheck is owed again after any later setback, and
 after any change to a server's folder, where a moved file can't be told from a written one. After eight setbacks the folders are named.
 
+The recheck can be dodged like any look, and the search has left new versions and large new files to it. So if a name may have left a folder during it, the search goes on, and passes over only what was born
+after the recheck began ([the bug](bugs/new-version-dodges-recheck.md)). On a busy host that adds at least one sweep and four quick looks.
+
 | Option | Why not |
 |---|---|
 | Recheck in the first sweep | It saves a visit, but misses a file that dodges the first look and is copied later |
@@ -30,7 +33,7 @@ None of those was built.
 
 ## The price
 
-A backup with a search makes one more visit and a `stat` for each file, and reads each file that has changed since its turn again, without patches. One with a share always has a search. A file that is replaced all the time costs a second search, where it
+A backup with a search makes one more visit and a `stat` for each file, and reads each file that has changed since its turn again, [as a change of the saved version](bugs/recheck-reads-image-whole.md). One with a share always has a search. A file that is replaced all the time costs a second search, where it
 used to cost three sweeps. Not timed with a release build. The unoptimised test that changes a tree without pause on ext4 went from 30 s to over 150 s for one seed, since its tree grows for as long as the backup lasts.
 
 Of 3,000 files in 100 folders, with a log that grew every 10 ms, six backups in each case all exited 0, as those of 0.4.0 did. The `stat` calls of one more, with the new build unoptimised:
@@ -46,8 +49,9 @@ The files had just been made, so 0.4.0 took each for a possible copy in every sw
 ## Where no fix can exist
 
 - **A cache inside a FUSE program** that outlasts the backup gives the same answers whether or not a file has moved.
-- **Two trees with equal sizes and times throughout** that swap names on a share without ctimes differ only in their bytes. Any change to a folder could be that, so closing it means reading all below that folder
-  twice. Only the files directly in a changed folder are.
+- **A tree that takes a deleted one's place, with equal sizes and times throughout,** differs only in its bytes on a share without ctimes. Any change to a folder could be that, so closing it means reading all below that
+  folder again. One change an hour to a share's top would then keep a backup of several hours from ever settling. So only the files directly in a changed folder are read again, and the *twins* further below. Two trees that swap, or
+  one that is moved aside for another, are met twice, which makes their files twins. A table of 2 MiB finds those.
 - **The last look is itself a look.** What it gives up is followed by its inode, but can be copied over a saved file and removed in turn. Another recheck would have the same gap, and with a file that is replaced all the time none would be the last.
 
 A volume's snapshot has none of these.

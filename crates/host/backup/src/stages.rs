@@ -97,7 +97,8 @@ impl<'a> Setup<'a> {
             ..
         } = *self;
         let report = &Report::new(self.observer);
-        let parent = &ParentSnapshot { parent: self.parent, destination, cache, report };
+        let parent =
+            &ParentSnapshot { parent: self.parent, destination, cache, reloaded: None.into(), report };
         if let Some(signatures) = signatures {
             let must_clean = self.parent.is_some() && days.is_cleaning_due();
             signatures.prepare(

@@ -9,6 +9,7 @@ use cairn_format::{
     chunk::{Chunk, ChunkKind, ChunkRef},
     tree::{Content, Entry, Extent, Kind, Region},
 };
+use parking_lot::RwLock;
 
 use super::{
     cache::{Block, FileCache},
@@ -24,6 +25,8 @@ pub struct ParentSnapshot<'a> {
     pub parent: Option<Parent>,
     pub destination: Option<&'a dyn Destination>,
     pub cache: Option<&'a FileCache>,
+    /// See [`Self::reload_cache`].
+    pub reloaded: RwLock<Option<FileCache>>,
     pub report: &'a Report<'a>,
 }
 
@@ -39,8 +42,15 @@ impl ParentSnapshot<'_> {
         chunks.into_iter().zip(held).filter_map(|(chunk, is_held)| is_held.then_some(chunk.id))
     }
 
+    /// From now on, the nodes that this pass has made so far can be read like the parent's. The cluster can't give them
+    /// back until their packs are full.
+    pub fn reload_cache(&self) {
+        *self.reloaded.write() = self.cache.and_then(|cache| cache.reload().ok());
+    }
+
     pub fn old_node(&self, reference: ChunkRef) -> Option<Chunk> {
-        self.cache.and_then(|cache| cache.get(&reference)).or_else(|| {
+        let reloaded = || self.reloaded.read().as_ref()?.get(&reference);
+        self.cache.and_then(|cache| cache.get(&reference)).or_else(reloaded).or_else(|| {
             let destination = self.destination.filter(|_| !self.report.is_stopped())?;
             let node = destination.fetch(&[reference]).pop()?;
             self.cache.inspect(|cache| self.download_below(&node, destination, cache));

@@ -1,6 +1,6 @@
 //! A file that is removed before its turn may live on under a name that was saved too early.
 
-use std::io::Write;
+use std::{io::Write, os::unix::fs::FileExt};
 
 use super::{
     displacing::{at_each_step, at_step, saved_marks},
@@ -63,6 +63,22 @@ fn two_files_with_the_same_size_and_times_that_swap_names_are_both_saved() {
 }
 
 #[test]
+fn two_trees_that_differ_only_in_their_bytes_and_swap_names_are_both_saved() {
+    for swap in ["exchange a z", "mv a previous; mv z a"] {
+        everywhere(|host, top| {
+            let plant = "mkdir -p a/lib m z/lib; echo 1 >a/lib/code; echo m >m/file; echo 2 >z/lib/code
+                touch -d 2020-01-01 ?/lib/code ?/lib a z";
+            shell(top, plant).unwrap();
+            at_step(host, 1, top, swap);
+            let outcome = host.back_up();
+            assert_eq!(outcome.flaws, [""; 0]);
+            assert!(["1", "2"].iter().all(|&mark| saved_marks(host).contains(&mark.into())), "{swap}");
+            assert_eq!(outcome.read.iter().filter(|name| *name == "file").count(), 1);
+        });
+    }
+}
+
+#[test]
 fn a_file_that_dodges_many_looks_and_is_then_edited_and_moved_over_a_saved_one_is_saved() {
     let mut host = Host::new();
     ["a/bait", "final/report", "z/draft"].iter().for_each(|name| host.write(name, name));
@@ -81,6 +97,68 @@ fn a_file_that_dodges_many_looks_and_is_then_edited_and_moved_over_a_saved_one_i
     });
     assert_eq!(host.back_up().flaws, [""; 0]);
     assert!(saved_marks(&host).contains(&"z/draft".into()));
+}
+
+#[test]
+fn a_new_version_that_waited_for_the_recheck_and_moves_during_it_is_saved() {
+    for copy in ["cp z/draft z/new; mv z/new m/report", "cp z/draft m/report"] {
+        for (len, filed) in [(100, "a/new"), (300 << 10, "a/new"), (100, "a/first")] {
+            let mut host = Host::new();
+            host.write("z/draft", noise(1, len));
+            ["a/first", "a/log", "m/report", "n/bait"].iter().for_each(|name| host.write(name, name));
+            let top = host.path("");
+            at_each_step(&mut host, move |step| {
+                let script = match step {
+                    3 => format!("sleep 0.02; {copy}; rm z/draft; echo line >>a/log"),
+                    4 => format!("sleep 0.02; mv m/report {filed}"),
+                    _ => return,
+                };
+                shell(&top, &script).unwrap();
+            });
+            assert_eq!(host.back_up().flaws, [""; 0]);
+            assert!(
+                host.saved().values().any(|entry| host.content(entry) == noise(1, len)),
+                "{copy}, {len}, {filed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_file_that_the_recheck_reads_again_is_stored_as_a_change_of_its_saved_version() {
+    const LEN: usize = 1200 << 10;
+    for is_changed_before in [false, true] {
+        let (mut host, mut bytes) = (Host::new(), noise(1, LEN));
+        // The last snapshot has the table as patches.
+        for at in [0, 1] {
+            bytes.chunks_exact_mut(1301).for_each(|row| row[at] ^= 1);
+            host.write("a/table", &bytes);
+            host.back_up();
+        }
+        if is_changed_before {
+            bytes[LEN / 2] ^= 1;
+            host.write("a/table", &bytes);
+        }
+        ["m/bait", "z/session"].iter().for_each(|name| host.write(name, name));
+        let (top, table) =
+            (host.path(""), fs::File::options().write(true).open(host.path("a/table")).unwrap());
+        at_each_step(&mut host, move |step| {
+            if step == usize::from(is_changed_before) {
+                table.write_all_at(b"row", 5000).unwrap();
+                shell(&top, "rm z/session").unwrap();
+            }
+        });
+        host.store.data_bytes.store(0, Relaxed);
+        let outcome = host.back_up();
+        assert_eq!((&outcome.flaws[..], outcome.fetches), (&[][..], 0));
+        assert_eq!(
+            outcome.read.iter().filter(|name| *name == "table").count(),
+            1 + usize::from(is_changed_before)
+        );
+        host.assert_saved();
+        let offered = host.store.data_bytes.load(Relaxed) as usize;
+        assert!(offered < LEN / 50, "{offered}");
+    }
 }
 
 #[test]

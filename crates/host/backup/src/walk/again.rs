@@ -19,14 +19,14 @@ use super::{
 use crate::{folder::Folder, report::Flaw};
 use cairn_source::inspect::{self, Status};
 
-/// From this look on, large files that were created during the backup are left to the recheck. They could
-/// arrive faster than they are read.
+/// From this look on, large files that were created during the backup are left to the recheck and the sweep after it.
+/// They could arrive faster than they are read.
 const LOOKS_FOR_NEW_FILES: u32 = 4;
 
 pub enum Verdict<'a> {
     /// The name's entry, if it is to have one.
     Settled(Option<Entry>),
-    /// Reads it. The entry is that of the same folder in the last look.
+    /// Reads it. The entry is what the last look has of the same folder, or the version that a file succeeds.
     Read(Seen<'a>, Option<Entry>),
 }
 
@@ -81,7 +81,7 @@ impl<'a> Worker<'_, 'a> {
         drop(subject);
         if is_the_same {
             if self.is_due_for_recheck(folder, &old)
-                && (old.differs_from(&seen.status) || self.may_be_look_alike(site, &seen.status))
+                && (old.differs_from(&seen.status) || self.may_be_look_alike(site, name, &seen.status))
             {
                 return self.read_again(site, old, seen);
             }
@@ -107,11 +107,15 @@ impl<'a> Worker<'_, 'a> {
     }
 
     /// Whether another file with the same size and mtime may have taken this one's name. A server that gives the mtime
-    /// for a ctime, and numbers its inodes by path, shows that only in the folder's stamp.
-    fn may_be_look_alike(&self, site: &Site, status: &Status) -> bool {
-        status.stamp.ctime <= status.mtime()
-            && site.folder.ground().has_foreign_clock()
-            && self.moves.has_changed_on_server(site.folder)
+    /// for a ctime, and numbers its inodes by path, shows that only in the folder's stamp, or for a whole tree in that of a
+    /// folder above.
+    fn may_be_look_alike(&self, site: &Site, name: &[u8], status: &Status) -> bool {
+        let has_changed = |folder: &Folder| self.moves.has_changed_on_server(folder);
+        let may_be_in_other_tree = || {
+            self.moves.twins.may_have_twin(site.folder, name, status) && site.folder.chain().any(has_changed)
+        };
+        site.folder.ground().has_foreign_clock()
+            && (status.stamp.ctime <= status.mtime() && has_changed(site.folder) || may_be_in_other_tree())
             && !self.stages.trust.is_vouched_for(status.device)
             && !numbers_by_file(site.directory)
     }
@@ -125,8 +129,15 @@ impl<'a> Worker<'_, 'a> {
         let has_grown = seen.status.size > old.entry.size()
             && old.stamp.is_some_and(|stamp| stamp.inode == seen.status.stamp.inode)
             && !site.folder.ground().has_foreign_clock();
-        self.give_up(site.folder, old.entry, has_grown);
-        Verdict::Read(seen, None)
+        self.displace(site.folder, old.entry, has_grown, seen)
+    }
+
+    /// In a recheck, the saved version offers its regions and signatures, as the parent's does in the first look.
+    fn displace(&self, folder: &Folder, old: Entry, is_old_safe: bool, seen: Seen<'a>) -> Verdict<'a> {
+        let is_file = seen.status.file_type == FileType::RegularFile && matches!(old.kind, Kind::File(_));
+        let forerunner = (is_file && self.moves.look == Look::Recheck).then(|| old.clone());
+        self.give_up(folder, old, is_old_safe);
+        Verdict::Read(seen, forerunner)
     }
 
     fn see_again(&self, site: &Site<'_, 'a>, name: &[u8], hint: Hint) -> Sight<'a> {
@@ -166,7 +177,7 @@ impl<'a> Worker<'_, 'a> {
         let is_saved = || site.was_saved && self.is_saved_elsewhere(site.folder, name, &seen.status);
         let is_too_late = || {
             self.is_too_late_for(&seen.status)
-                && self.moves.pass_start.birth_of(site.directory, name) == Birth::After
+                && self.moves.new_since.birth_of(site.directory, name) == Birth::After
         };
         if seen.status.file_type != FileType::Directory && (is_saved() || is_too_late()) {
             self.moves.note_caught(site.folder, seen.status.stamp.inode);
@@ -176,7 +187,7 @@ impl<'a> Worker<'_, 'a> {
     }
 
     fn is_too_late_for(&self, new_file: &Status) -> bool {
-        self.moves.look != Look::Recheck
+        ![self.moves.look, self.moves.last_look].contains(&Look::Recheck)
             && self.moves.number >= LOOKS_FOR_NEW_FILES
             && new_file.size > SMALL_FILE_BYTES
     }
@@ -209,7 +220,7 @@ impl<'a> Worker<'_, 'a> {
         let may_wait = self.moves.look != Look::Recheck;
         let is_new_version = || {
             old.may_have_become(folder, status)
-                || match self.moves.pass_start.birth_of(site.directory, name) {
+                || match self.moves.new_since.birth_of(site.directory, name) {
                     Birth::Before => false,
                     Birth::After => true,
                     // It counts as new if it doesn't last until the next look.
@@ -222,8 +233,7 @@ impl<'a> Worker<'_, 'a> {
             self.moves.note_caught(folder, status.stamp.inode);
             return Verdict::Settled(Some(old.entry));
         }
-        self.give_up(folder, old.entry, is_old_safe);
-        Verdict::Read(seen, None)
+        self.displace(folder, old.entry, is_old_safe, seen)
     }
 
     /// Takes an entry, and all below it, out of the snapshot's totals.

@@ -66,6 +66,9 @@ impl<'a> Worker<'_, 'a> {
         if self.moves.may_have_moved(status.stamp.ctime) {
             self.moves.set_file_home(folder, &entry.name, status);
         }
+        if folder.ground().has_foreign_clock() {
+            self.moves.twins.note_saved(folder, &entry.name, status);
+        }
         self.moves.note_caught(folder, status.stamp.inode);
     }
 

@@ -6,7 +6,7 @@
 //! all. If [`super::departures`] can't rule that out, the doubt is named. See `journal/moving-names.md`.
 //!
 //! A file that was removed before it was read may live on in a copy or a new version, under a name that was saved too
-//! early. So a search ends with a [`Look::Recheck`]. See `journal/recheck.md`.
+//! early. So a search has a [`Look::Recheck`], and ends with that unless a name may have dodged it. See `journal/recheck.md`.
 
 /// A file that moves all the time dodges about one look in three.
 const FIRST_QUICK_LOOKS: u32 = 16;
@@ -37,6 +37,8 @@ pub enum Look {
 pub struct Outcome {
     /// A folder changed between the start of the look and its own turn.
     pub was_disturbed: bool,
+    /// The same, but not on a server, where any folder that is listed counts as disturbed.
+    pub was_disturbed_locally: bool,
     /// A folder was found to have changed for the first time.
     pub found_new_change: bool,
     /// Something saved had to make way, and may live on elsewhere. Earlier looks count for nothing then.
@@ -69,7 +71,7 @@ pub struct Schedule {
     /// Whether to stop once the quick looks are over.
     is_ending: bool,
     has_chased: bool,
-    /// The last setback was that of a recheck, and no server's folder has changed since. On a server, a file that has
+    /// There has been a recheck. No other look has had a setback since, and no server's folder has changed since. On a server, a file that has
     /// taken another's name can't be told from one that was written to.
     has_rechecked: bool,
     /// What the search had come to when the recheck began.
@@ -81,13 +83,16 @@ impl Schedule {
         self.has_rechecked = (look == Look::Recheck || self.has_rechecked && !outcome.had_setback)
             && !outcome.found_change_on_server;
         if outcome.had_setback {
-            *self =
-                Self { setbacks: self.setbacks + 1, has_rechecked: self.has_rechecked, ..Self::default() };
-            return if self.setbacks > MOST_SETBACKS { Next::GiveUp } else { Next::Look(Look::Sweep) };
+            *self = Self { setbacks: self.setbacks, has_rechecked: self.has_rechecked, ..Self::default() };
+            return self.search_again();
         }
         match look {
             Look::First if !outcome.was_disturbed => return Next::Proved,
             Look::Sweep if !outcome.was_disturbed => return self.end_search(Next::Proved),
+            // What the search left to the recheck may have moved to a folder that has had its turn.
+            Look::Recheck if outcome.was_disturbed_locally || outcome.found_change_on_server => {
+                return self.search_again();
+            }
             Look::Recheck => return self.result.expect("a recheck follows a search"),
             Look::First => return Next::Look(Look::Sweep),
             Look::Sweep => {
@@ -103,10 +108,15 @@ impl Schedule {
         }
         match self.quick_looks_left {
             0 if self.is_ending && !outcome.is_in_doubt => self.end_search(Next::Searched),
-            0 if self.sweeps == MOST_SWEEPS_IN_DOUBT => Next::Doubted,
+            0 if self.sweeps >= MOST_SWEEPS_IN_DOUBT => Next::Doubted,
             0 => Next::Look(Look::Sweep),
             _ => Next::Look(Look::Quick),
         }
+    }
+
+    fn search_again(&mut self) -> Next {
+        self.setbacks += 1;
+        if self.setbacks > MOST_SETBACKS { Next::GiveUp } else { Next::Look(Look::Sweep) }
     }
 
     fn end_search(&mut self, result: Next) -> Next {
@@ -127,6 +137,8 @@ fn a_still_tree_takes_one_look_and_no_tree_takes_very_many() {
     let busy = Outcome { was_disturbed: true, ..Outcome::default() };
     assert_eq!(run(Outcome::default()), (Next::Proved, 1));
     assert_eq!(run(busy), (Next::Searched, 24));
+    assert_eq!(run(Outcome { was_disturbed_locally: true, ..busy }), (Next::Searched, 29));
+    assert_eq!(run(Outcome { found_change_on_server: true, ..busy }), (Next::GiveUp, 72));
     assert_eq!(run(Outcome { found_new_change: true, ..busy }), (Next::Searched, 39));
     assert_eq!(run(Outcome { has_fugitive: true, ..busy }), (Next::Searched, 56));
     assert_eq!(run(Outcome { is_in_doubt: true, ..busy }), (Next::Doubted, 53));

@@ -35,6 +35,7 @@ mod shelf;
 mod sight;
 mod stream;
 mod threads;
+mod twins;
 mod whereabouts;
 mod worker;
 
@@ -217,6 +218,10 @@ impl Walk<'_> {
         thread::sleep(Duration::from_micros(1000 + u64::from(self.moves.number) * 1237 % 3000));
         self.moves.begin(look);
         self.old_trees.begin_later_look();
+        if look == Look::Recheck {
+            // It compares each file that it reads with the version that is saved.
+            self.stages.parent.reload_cache();
+        }
         let Counters { files, bytes, .. } = self.stages.report.observer.counters();
         let totals = [files, bytes].map(|counter| (counter, counter.load(Relaxed)));
         let root = self.look(Some(last))?;

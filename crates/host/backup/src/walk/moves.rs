@@ -21,6 +21,7 @@ use super::{
     identity::{Border, Identity, Saved},
     looks::{Look, Outcome},
     moment::{Birth, Moment},
+    twins::Twins,
 };
 use crate::folder::Folder;
 use cairn_source::{
@@ -47,11 +48,15 @@ type Place = u64;
 
 pub struct Moves {
     pub look: Look,
+    pub last_look: Look,
     /// The looks before this one.
     pub number: u32,
     /// The sweeps so far, with this one.
     sweeps: u32,
     pub pass_start: Moment,
+    /// The start of the pass, or of its last recheck. A file that is younger may be passed over.
+    pub new_since: Moment,
+    pub twins: Twins,
     look_start: Moment,
     watches_all: bool,
     hasher: RandomState,
@@ -120,9 +125,12 @@ impl Moves {
         let state = Mutex::new(State { departures: Departures::new(now), ..State::default() });
         Self {
             look: Look::First,
+            last_look: Look::First,
             number: 0,
             sweeps: 0,
             pass_start: now,
+            new_since: now,
+            twins: Twins::default(),
             look_start: now,
             watches_all: false,
             hasher,
@@ -156,6 +164,7 @@ impl Moves {
         }
         (state.restless, state.newborn) = Default::default();
         let knows_the_way = !state.ways.has_overflowed;
+        self.last_look = self.look;
         self.look = if look == Look::Quick && !knows_the_way { Look::Sweep } else { look };
         if self.look != Look::Quick {
             self.sweeps += 1;
@@ -164,6 +173,9 @@ impl Moves {
         }
         state.departures.begin_look(self.number + 1, self.look != Look::Quick);
         (self.number, self.look_start) = (self.number + 1, Moment::now());
+        if look == Look::Recheck {
+            self.new_since = self.look_start;
+        }
     }
 
     /// The files that were listed again and again and never saved.
@@ -315,6 +327,7 @@ impl Moves {
         state.changed.set(self.place_of(folder), stamp);
         if is_disturbing {
             state.outcome.was_disturbed = true;
+            state.outcome.was_disturbed_locally |= !folder.ground().has_foreign_clock();
             state
                 .restless
                 .row(self.place_of(folder), MOST_PATHS)

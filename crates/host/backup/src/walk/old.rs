@@ -41,8 +41,6 @@ pub struct OldTrees<'a> {
     stages: &'a Stages<'a>,
     /// The cluster can't give back a new node until its pack is full.
     new: Mutex<NewNodes>,
-    /// The file cache, loaded again to take in the new nodes that didn't fit in memory.
-    reloaded: Option<FileCache>,
     is_first_look: bool,
     has_lost_node: AtomicBool,
     /// For the entries that have been read and not yet taken.
@@ -61,7 +59,6 @@ impl<'a> OldTrees<'a> {
         Self {
             stages,
             new: Mutex::default(),
-            reloaded: None,
             is_first_look: true,
             has_lost_node: false.into(),
             shelf: Shelf::new(stages.parent.cache.map(FileCache::folder)),
@@ -81,8 +78,9 @@ impl<'a> OldTrees<'a> {
 
     pub fn begin_later_look(&mut self) {
         self.is_first_look = false;
-        if let Some(cache) = self.stages.parent.cache.filter(|_| self.new.get_mut().has_overflowed) {
-            (self.reloaded, self.new) = (cache.reload().ok(), Mutex::default());
+        if self.stages.parent.cache.is_some() && self.new.get_mut().has_overflowed {
+            self.stages.parent.reload_cache();
+            self.new = Mutex::default();
         }
     }
 
@@ -92,10 +90,7 @@ impl<'a> OldTrees<'a> {
     }
 
     pub fn chunk(&self, reference: ChunkRef) -> Option<Chunk> {
-        let new = || {
-            let in_memory = self.new.lock().nodes.get(&reference.id).cloned();
-            in_memory.or_else(|| self.reloaded.as_ref()?.get(&reference))
-        };
+        let new = || self.new.lock().nodes.get(&reference.id).cloned();
         match self.is_first_look {
             true => self.stages.parent.old_node(reference),
             false if self.has_lost_node() => None,
