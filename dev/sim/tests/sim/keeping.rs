@@ -137,3 +137,35 @@ fn a_pack_that_is_sent_again_around_a_dead_node_counts_once_against_the_quota() 
         assert!(output.retries() > 0);
     });
 }
+
+/// One of the nodes counts a host's uploads for the others, and each takes its turn at being cut off from the leader.
+#[test]
+fn a_node_that_has_not_heard_of_a_raised_quota_refuses_nothing() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(7)).await;
+        // Two hosts have different counting nodes, so one of those doesn't lead.
+        for name in ["web", "db"] {
+            let (_process, host) = cluster.enrol(name).await.connect();
+            let set = async |bytes| {
+                submit(&cluster, Command::SetQuota { host: name.into(), bytes: Some(bytes) }).await.unwrap();
+            };
+            for lagging in cluster.machines() {
+                let leader = cluster.leader().unwrap().id;
+                if lagging.id == leader {
+                    continue;
+                }
+                set(1).await;
+                sleep(Duration::from_secs(1)).await;
+                world.net().partition(&[format!("node{leader}")], &[format!("node{}", lagging.id)]);
+                set(1 << 30).await;
+                let lease = Lease::open(&host.ledger, Role::Backup { source: SourceId(1) }).await.unwrap();
+                let mut pack = PackBuilder::default();
+                pack.push(ChunkId([1; 32]), &[0; 100_000], Default::default());
+                ObjectWriter::new(&host.objects, &lease, None).put_pack(pack).await.unwrap();
+                lease.close().await.unwrap();
+                world.net().heal();
+                cluster.until_healthy().await;
+            }
+        }
+    });
+}

@@ -196,7 +196,7 @@ impl Store {
         self.check_quota(CountUpload { by: peer, header: *header, abandoned_bytes }).await.map(|()| role)
     }
 
-    fn lagging(&self) -> Error {
+    pub(super) fn lagging(&self) -> Error {
         error!(Unavailable, "node {} hasn't heard of this writer, its groups or its end", self.replica.node())
     }
 }
