@@ -1,0 +1,25 @@
+# Collection filled the store while leaders were killed
+
+**Found by** an independent check of a record under faults, by a model: 32 backups were refused with "the store is full" during a change from 1+2 to 3+3. Another
+test by a model repeated it.
+
+**How it showed.** Seven nodes of 300 MB held 880 MB at 1+2. The code was set to 3+3, `gc` ran in a loop, and the leader was killed and restarted again and again for 40 s.
+
+| The pause before each kill | Most in use | Backups refused |
+|---|---|---|
+| No kills | 1,369 MB | 0 of 112 |
+| 1.2 s | 1,293 MB | 0 of 92 |
+| 0.5 s | 1,983 MB | 2 of 15 |
+| 0.5 s, again | 1,912 MB | 0 of 157 |
+
+**Cause.** A batch gets a quarter of the free space, which counts each copy once. But a worker that is killed leaves its uncommitted copies on all nodes until its
+lease runs out, and the next attempt copies the same chunks again. In the last run 49 attempts went on from the copying, and 67 writers were evicted. Use rose steadily, and fell in steps.
+
+**Wrong guesses.** The change of the code only supplies much to copy, and first adds a fourth copy of everything, which is 280 MB here. Without `gc` nothing else grew. Nor did
+the uploads of crashed backups, which are copied outside the batches only for a narrower code.
+
+**Fix.** A node that has restarted closes the writers of its earlier jobs as soon as it has caught up, and the nodes then remove their shards.
+
+**What is left.** A node that stays down leaves one step's copies for a lease. Copies that were committed after the last bookmark are made again, and the next round frees them.
+
+**Test.** `collection::resumption::a_node_that_restarts_gives_up_its_uncommitted_copies_without_waiting_for_the_lease`.
