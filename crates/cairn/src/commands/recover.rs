@@ -18,7 +18,7 @@ pub struct Args {
     /// Replace even a ledger that works, to take in nodes that have returned since the last recovery
     #[arg(long)]
     anew: bool,
-    /// These nodes are switched off, and stay so until they can reach the others. Needed unless most of the nodes answer
+    /// These nodes are switched off, and stay so until they can reach the others. Needed unless most of the nodes answer. An address will do for a name
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     gone: Vec<String>,
     /// Also ask this node. Needed for nodes that neither the credential nor any ledger names, and to take drained ones back

@@ -349,6 +349,8 @@ impl LedgerService {
         };
         let reports = ledger.map().members().filter_map(latest).collect();
         let (map, growth) = (ledger.map().clone(), ledger.growth().bytes_per_day());
-        Status { summary, map, leader: self.settings.node, voters, is_seated, reports, growth }
+        let declared_gone =
+            map.members().map(|node| node.id).filter(|&node| ledger.is_declared_gone(node)).collect();
+        Status { summary, map, leader: self.settings.node, voters, is_seated, reports, growth, declared_gone }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_core::NodeId;
+use cairn_core::{Level, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, Group, NodeCondition, Slot, messages::Status, policy};
@@ -69,8 +69,28 @@ impl Status {
         })
     }
 
-    /// What the ledger can lose now, and still commit.
+    /// What the ledger can lose now, and still confirm backups. From level 5 that takes most of all members too (rule 43).
     pub fn ledger_margin(&self) -> Option<Margin> {
+        let of_voters = self.voters_margin()?;
+        if self.map.level < Level::FIFTH {
+            return Some(of_voters);
+        }
+        let (answering, counted) = self.counted_members();
+        let of_members = Margin::of(&self.map, answering.into_iter().map(|node| [node]), counted / 2 + 1)?;
+        Some(of_voters.min(of_members))
+    }
+
+    /// Of the members that aren't declared gone: those that the leader hears from, and how many there are in all.
+    pub fn counted_members(&self) -> (Vec<NodeId>, usize) {
+        let counted =
+            self.map.members().map(|node| node.id).filter(|node| !self.declared_gone.contains(node));
+        let (answering, silent): (Vec<_>, Vec<_>) = counted.partition(|node| self.reports.contains_key(node));
+        let count = answering.len() + silent.len();
+        (answering, count)
+    }
+
+    /// What the ledger can lose now, and still have a leader.
+    pub fn voters_margin(&self) -> Option<Margin> {
         let can_vote = |node: &&NodeId| self.reports.get(node).is_some_and(|report| report.caught_up);
         Margin::of(
             &self.map,

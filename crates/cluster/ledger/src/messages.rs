@@ -325,6 +325,9 @@ pub struct Status {
     pub reports: BTreeMap<NodeId, NodeReport>,
     /// By how many bytes a day the groups have been growing, parity included.
     pub growth: Option<u64>,
+    /// The members that don't count towards most of them, by the admin's word.
+    #[serde(default)]
+    pub declared_gone: Vec<NodeId>,
 }
 
 impl Status {

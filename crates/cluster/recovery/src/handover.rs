@@ -48,6 +48,7 @@ impl Plan {
         let testimonies = testimonies.into_iter().map(|said| (said.node, said)).collect();
         let inquest = Inquest {
             testimonies,
+            silent_seeds: Default::default(),
             inventory: halted.inventory(),
             others: Vec::new(),
             highest_level: halted.level(),

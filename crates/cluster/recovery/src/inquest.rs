@@ -217,6 +217,8 @@ impl Witness {
 /// What the nodes that answer have said.
 pub struct Inquest {
     pub(super) testimonies: BTreeMap<NodeId, Testimony>,
+    /// The addresses that the admin's credential or command names, and at which nothing answers.
+    pub(super) silent_seeds: BTreeSet<Arc<str>>,
     /// From the node whose copy of a ledger is the newest.
     pub(super) inventory: Inventory,
     /// The copies that may know something which the newest doesn't: those of other ledgers, and the ends of the logs.
@@ -231,7 +233,7 @@ impl Inquest {
     /// out would give up what only it holds.
     pub async fn hold(env: &Env, seeds: Vec<Endpoint>) -> Result<Self> {
         loop {
-            let (testimonies, mut loading) = ask_around(env, seeds.clone()).await?;
+            let Answers { testimonies, mut loading, silent_seeds } = ask_around(env, &seeds).await?;
             loading.extend(check_the_removed(env, &testimonies).await?);
             if loading.is_empty() {
                 ensure!(
@@ -245,7 +247,14 @@ impl Inquest {
                         let (inventory, others) = fetched?;
                         let highest_level = highest_level(env, &testimonies).await;
                         let time = env.wall_clock();
-                        return Ok(Self { testimonies, inventory, others, highest_level, time });
+                        return Ok(Self {
+                            testimonies,
+                            silent_seeds,
+                            inventory,
+                            others,
+                            highest_level,
+                            time,
+                        });
                     }
                 }
             }
@@ -385,17 +394,24 @@ async fn fetch_inventory(env: &Env, node: Endpoint, newest: &Remnant) -> Result<
     Ok(rest)
 }
 
-/// Returns what the nodes say, and those that are loading.
-async fn ask_around(
-    env: &Env,
-    mut unasked: Vec<Endpoint>,
-) -> Result<(BTreeMap<NodeId, Testimony>, Vec<Endpoint>)> {
+struct Answers {
+    testimonies: BTreeMap<NodeId, Testimony>,
+    loading: Vec<Endpoint>,
+    silent_seeds: BTreeSet<Arc<str>>,
+}
+
+async fn ask_around(env: &Env, seeds: &[Endpoint]) -> Result<Answers> {
+    let mut unasked = seeds.to_vec();
+    let mut silent_seeds = BTreeSet::from_iter(seeds.iter().map(|seed| seed.address.clone()));
     let (mut testimonies, mut asked, mut loading) =
         (BTreeMap::<_, Testimony>::new(), BTreeSet::new(), Vec::new());
     while !unasked.is_empty() {
         let round = unasked.drain(..).filter(|node| asked.insert(node.address.clone()));
         for (answer, node) in join_all(round.map(async |node| (env.call(&node, &Examine).await, node))).await
         {
+            if answer.is_ok() {
+                silent_seeds.remove(&node.address);
+            }
             match answer {
                 Ok(Some(testimony)) => {
                     let named = testimony
@@ -422,7 +438,7 @@ async fn ask_around(
             }
         }
     }
-    Ok((testimonies, loading))
+    Ok(Answers { testimonies, loading, silent_seeds })
 }
 
 /// The members of the ledgers that `newest` replaced, and that have gone on since. Only their voters keep a copy.

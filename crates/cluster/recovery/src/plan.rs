@@ -175,9 +175,9 @@ impl Plan {
     }
 
     /// Takes the admin's word that the nodes of these names are gone, and counts the others.
-    pub(super) fn without(mut self, inquest: &Inquest, gone: &[String]) -> Result<Self> {
-        let gone = inquest.silent_of(self.ledger.map(), gone)?;
-        self.lack_of_nodes = inquest.check_most_answer(&self.ledger, &gone).err();
+    pub(super) fn without(mut self, inquest: &Inquest, names: &[String]) -> Result<Self> {
+        let gone = inquest.silent_of(self.ledger.map(), names)?;
+        self.lack_of_nodes = inquest.check_most_answer(&self.ledger, &gone, names).err();
         self.ledger.declare_gone(gone);
         Ok(self)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use cairn_core::{Context, ErrorKind, NodeId, Result, ensure, error};
 use cairn_env::{Endpoint, Env};
-use cairn_ledger::{ClusterMap, Electorate, Ledger, successors::Seal};
+use cairn_ledger::{ClusterMap, Electorate, Ledger, Node, NodeSpec, successors::Seal};
 use futures::future::try_join_all;
 
 use super::{Inquest, inquest::Testimony};
@@ -26,44 +26,68 @@ impl Inquest {
     pub(super) fn silent_of(&self, map: &ClusterMap, names: &[String]) -> Result<BTreeSet<NodeId>> {
         let mut named = BTreeSet::new();
         for name in names {
-            let node = map.named(name).or_else(|| map.nodes.iter().find(|node| node.spec.name == *name));
-            let unknown = || {
-                error!(
-                    NoSuchNode,
-                    "no node is called {name:?}; `cairn recover` alone shows those that don't answer"
-                )
-            };
-            named.insert(node.ok_or_else(unknown)?.id);
+            let is_meant = |node: &&Node| node.spec.name == *name || *node.spec.address == **name;
+            let node = map.named(name).or_else(|| map.members().chain(&map.nodes).find(is_meant));
+            ensure!(
+                node.is_some() || self.silent_seeds.contains(name.as_str()),
+                NoSuchNode,
+                "no node is called {name:?}; `cairn recover` alone shows those that don't answer"
+            );
+            named.extend(node.map(|node| node.id));
         }
         named.retain(|node| !self.testimonies.contains_key(node));
         Ok(named)
     }
 
-    /// Refuses unless most of the nodes answer, leaving out those that are `gone`. That must hold of the old ledger, which could
-    /// otherwise go on, and of its successor, which could otherwise confirm nothing.
-    pub(super) fn check_most_answer(&self, successor: &Ledger, gone: &BTreeSet<NodeId>) -> Result<()> {
+    /// Refuses unless most of the nodes answer, leaving out those that are `gone`, which the admin called by these `names`. That must
+    /// hold of the old ledger, which could otherwise go on, and of its successor, which could otherwise confirm nothing. It must also
+    /// hold of the seeds, since the nodes that answer may have empty disks, or old ones from before the cluster grew.
+    pub(super) fn check_most_answer(
+        &self,
+        successor: &Ledger,
+        gone: &BTreeSet<NodeId>,
+        names: &[String],
+    ) -> Result<()> {
         let answers = |node| self.testimonies.contains_key(&node);
-        for mut electorate in self.electorate().cloned().into_iter().chain([successor.electorate()]) {
+        let without_gone = |mut electorate: Electorate| {
             electorate.nodes.retain(|node, _| !gone.contains(node));
-            if electorate.nodes.is_empty() || electorate.is_most(answers) {
-                continue;
-            }
-            let silent = electorate.names_of_others(answers);
-            let named = gone
-                .iter()
-                .filter_map(|&node| successor.map().node(node))
-                .map(|node| node.spec.name.as_str());
-            return Err(error!(
-                TooFewNodes,
-                "only {} of {} nodes answer, and the others could go on confirming backups that the new ledger would lack. \
-                 Start them, or run this where it reaches them. If they are switched off, and stay so until they can reach \
-                 the nodes that answer, add --gone {}",
-                electorate.nodes.len() - silent.len(),
-                electorate.nodes.len(),
-                Vec::from_iter(named.chain(silent)).join(",")
-            ));
-        }
-        Ok(())
+            electorate
+        };
+        let (old, new) = (self.electorate().cloned().map(without_gone), without_gone(successor.electorate()));
+        let seeded = self.with_unknown_seeds(&new, successor.map(), names);
+        let all = || [&seeded].into_iter().chain(&old).chain([&new]);
+        let Some(short) = all().find(|it| !it.nodes.is_empty() && !it.is_most(answers)) else {
+            return Ok(());
+        };
+        let silent = all().flat_map(|electorate| electorate.names_of_others(answers));
+        let to_name = BTreeSet::from_iter(names.iter().map(String::as_str).chain(silent));
+        Err(error!(
+            TooFewNodes,
+            "only {} of {} nodes answer, and the others could go on confirming backups that the new ledger would lack. \
+             Start them, or run this where it reaches them. If they are switched off, and stay so until they can reach \
+             the nodes that answer, add --gone {}",
+            short.nodes.keys().filter(|&&node| answers(node)).count(),
+            short.nodes.len(),
+            Vec::from_iter(to_name).join(",")
+        ))
+    }
+
+    /// Adds a node, called by its address, for each silent seed that no node knows and that isn't among the `gone`. Those may be the
+    /// very nodes whose addresses are forgotten, so these are left out.
+    fn with_unknown_seeds(&self, electorate: &Electorate, map: &ClusterMap, gone: &[String]) -> Electorate {
+        let copies = self.testimonies.values().flat_map(|said| &said.remnant).map(|copy| &copy.map);
+        let known = copies.chain([map]).flat_map(|map| &map.nodes).map(|node| &*node.spec.address);
+        let known = BTreeSet::from_iter(known.chain(gone.iter().map(String::as_str)));
+        let unknown =
+            self.silent_seeds.iter().filter(|address| !known.contains(&***address)).map(|address| NodeSpec {
+                name: address.to_string(),
+                address: address.clone(),
+                domain: String::new(),
+            });
+        let mut seeded = electorate.clone();
+        seeded.nodes.retain(|_, spec| *spec.address != *NodeSpec::NO_ADDRESS);
+        seeded.nodes.extend((0..=u32::MAX).rev().map(NodeId).zip(unknown));
+        seeded
     }
 
     /// Seals every node that answers, and returns what they say then. It has all that the old ledger ever confirms.

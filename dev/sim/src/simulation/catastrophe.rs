@@ -32,7 +32,7 @@ pub async fn lose_a_rack(run: &Run) {
 
     let status = until_healthy(run).await;
     let rack = dice.pick(racks).expect("there is a rack");
-    if [status.margin(), status.ledger_margin()]
+    if [status.margin(), status.voters_margin()]
         .iter()
         .all(|margin| margin.is_some_and(|margin| margin.domains > 0))
     {

@@ -240,3 +240,56 @@ fn commits_share_their_rounds_and_in_a_large_cluster_ask_nobody() {
         });
     }
 }
+
+/// Two nodes that are emptied, or have disks from a cluster of three, can't know that they are two of seven. The credential does.
+#[test]
+fn nodes_that_have_forgotten_the_others_are_not_taken_for_most() {
+    for is_emptied in [true, false] {
+        World::run(1, async |world| {
+            let cluster = TestCluster::start(&world, copies(3)).await;
+            let pair = [NodeId(1), NodeId(2)];
+            let images = pair.map(|node| cluster.machine(node).drive.image());
+            for _ in 0..4 {
+                let added = cluster.add_node().await.unwrap();
+                cluster.until("it has joined", async || cluster.ledger().map().is_active(added)).await;
+            }
+            cluster.until_healthy().await;
+            let others = Vec::from_iter((3..=7).map(NodeId));
+            world.net().partition(&[names(&pair), vec!["rescuer.*".into()]].concat(), &names(&others));
+            stop(&cluster, &pair);
+            for (node, image) in pair.into_iter().zip(&images) {
+                let machine = cluster.machine(node);
+                machine.disks.iter().for_each(|disk| disk.wipe());
+                if is_emptied { machine.drive.wipe() } else { machine.drive.roll_back(image) }
+            }
+            start(&cluster, &pair).await;
+
+            let refusal = cluster.recover_with(wish(false, &[])).await.unwrap_err();
+            assert!(refusal.message.starts_with("only 2 of 7 nodes"), "{refusal}");
+            stop(&cluster, &others);
+            let advice = refusal.message.rsplit_once("--gone ").unwrap().1;
+            let gone = advice.split(',').map(String::from).collect();
+            assert_eq!(cluster.recover_with(Wish { anew: false, gone }).await, Ok(vec![]));
+        });
+    }
+}
+
+#[test]
+fn the_ledger_is_said_to_bear_only_losses_that_leave_most_of_the_nodes() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, copies(9)).await;
+        let nodes = voters_first(&cluster).await;
+        let bears = async || {
+            sleep(SECOND * 5).await;
+            let status = cluster.admin.ledger.ask(GetStatus).await.unwrap();
+            status.ledger_margin().map(|margin| margin.nodes)
+        };
+        assert_eq!(bears().await, Some(2));
+        stop(&cluster, &nodes[5..]);
+        assert_eq!(bears().await, Some(0), "all voters are up, and each is needed");
+        stop(&cluster, &nodes[4..5]);
+        assert_eq!(bears().await, None);
+        assert_eq!(cluster.recover_with(wish(false, &nodes[4..])).await, Ok(vec![]));
+        assert_eq!(bears().await, Some(1));
+    });
+}

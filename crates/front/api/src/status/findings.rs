@@ -95,8 +95,8 @@ pub(super) fn all(redundancy: &Redundancy, outlook: &Outlook, mirroring: &Mirror
         add(Concern::Recovering, "nothing is deleted until `cairn recover` has ended well".into());
     }
     // The leader knows that a node is silent before the ledger says so.
-    let up = status.map.members().filter(|node| node.up && status.reports.contains_key(&node.id)).count();
-    let members = status.map.members().count();
+    let (answering, members) = status.counted_members();
+    let up = answering.len();
     if status.map.level >= Level::FIFTH && up * 2 <= members {
         add(
             Concern::TooFewNodes,
