@@ -34,7 +34,7 @@ enum Drill {
     EveryDiskOld,
     /// Every machine goes back. Nothing proves it, and the admin recovers as the guide says
     EveryMachineOld,
-    /// The admin doesn't, so a host's cache names packs whose numbers were given out again
+    /// The admin does so only once a host is refused, whose cache names packs with numbers that were given out again
     EveryMachineOldUnnoticed,
     /// As many disks, nodes or racks lose their shards as `status` has just said can be borne
     Margins,

@@ -35,11 +35,18 @@ pub fn every_disk(cairn: &Path, dir: &Path) -> Result<()> {
 pub fn every_machine(cairn: &Path, dir: &Path, is_noticed: bool) -> Result<()> {
     let (mut scene, _) = copy_and_go_on(cairn, dir)?;
     restart(&mut scene.cluster, NODES, |node| replace_with_copy(node, &node.with_extension("old")))?;
-    if is_noticed {
-        // Unlike `recover`, it waits for the nodes to start.
-        scene.cluster.succeed::<Health>(&["status"])?;
-        scene.cluster.succeed::<IgnoredAny>(&["recover", "--anew", "--yes"])?;
+    // Unlike `recover`, it waits for the nodes to start.
+    scene.cluster.succeed::<Health>(&["status"])?;
+    if !is_noticed {
+        // The second host knows of nothing later, and takes the number of the writer that was lost.
+        scene.complete.push(scene.hosts[1].back_up(&scene.cluster)?);
+        let (backup, _) = scene.hosts[0].start_backup(&scene.cluster)?.finish::<IgnoredAny>()?;
+        ensure!(
+            matches!(&backup, Ending::Failed(why) if why.contains("--anew")),
+            "the host whose last snapshot is gone wasn't refused: {backup:?}"
+        );
     }
+    scene.cluster.succeed::<IgnoredAny>(&["recover", "--anew", "--yes"])?;
     finish(scene)
 }
 
