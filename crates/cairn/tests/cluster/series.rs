@@ -395,6 +395,7 @@ fn a_pipe_expires_nothing_until_it_is_trusted() -> Result<()> {
         r#"echo $RANDOM | "$@" srv /dev/stdin"#,
         r#"echo $RANDOM | "$@" --stdin-from-command -- cat"#,
         r#""$@" <(echo $RANDOM)"#,
+        r#""$@" --stdin-from-command -- cat <(echo $RANDOM) </dev/null"#,
     ] {
         let (cluster, host) = one_host()?;
         write(&cluster.path("srv/rows"), b"rows")?;

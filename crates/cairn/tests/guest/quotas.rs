@@ -13,12 +13,9 @@ fn one_sites_quota_costs_the_others_no_file() -> Result<()> {
         fill good; cairn backup /sites; fill spoilt; cp /sites/a/table /run/table")?;
     let said = host.sh("cairn restore latest / --path /sites 2>&1 || echo exit $?")?;
     assert!(
-        said.contains("/sites/a/table") && said.contains("a quota") && said.ends_with("exit 1\n"),
+        said.contains("/sites/a/table") && said.contains("a quota") && said.ends_with("exit 1"),
         "{said}"
     );
-    assert_eq!(
-        host.sh("cmp /run/table /sites/a/table; ls -A /sites/a; sort -u /sites/b/*")?,
-        "table\ngood\n"
-    );
+    assert_eq!(host.sh("cmp /run/table /sites/a/table; ls -A /sites/a; sort -u /sites/b/*")?, "table\ngood");
     Ok(())
 }

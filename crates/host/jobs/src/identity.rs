@@ -60,7 +60,8 @@ pub fn of_source(run: &Run<'_>, env: &Env, keys: &HostKeys, source: &Source) -> 
     let mut job = describe(run, env, keys, source.paths())?;
     let is_descriptor = |path: &Vec<u8>| names_a_descriptor(Path::new(OsStr::from_bytes(path)));
     let has_pipe = || job.paths.iter().any(is_descriptor) || source.has_pipe();
-    let is_fed = || if job.is_stream { job.command.is_some() && may_have_input() } else { has_pipe() };
+    let is_given_input = |command: &Command| command.words.iter().any(is_descriptor) || may_have_input();
+    let is_fed = || if job.is_stream { job.command.as_ref().is_some_and(is_given_input) } else { has_pipe() };
     job.doubt = match job.name {
         None => (job.is_stream || has_pipe()).then_some(Doubt::Unnamed),
         Some(_) => (!run.job.options.trust_pipe && is_fed()).then_some(Doubt::Pipe),

@@ -33,6 +33,7 @@ pub enum Place {
     /// An `exit` or an `exec` ends its subshell without running the trap.
     DroppedExit,
     TrapReplaced,
+    Arithmetic,
     Unparsed,
 }
 
@@ -44,7 +45,8 @@ impl fmt::Display for Place {
             Self::Negated => "as bash goes on after a command with `!`; write `if`",
             Self::Background => "as bash doesn't look at how a command in the background ends; run it in the foreground",
             Self::DroppedExit => "as bash drops the status of this substitution; assign it to a variable first",
-            Self::TrapReplaced => "as the script has an ERR trap of its own; use an EXIT trap",
+            Self::TrapReplaced => "as the script has an ERR trap of its own, or `set +E`; use an EXIT trap",
+            Self::Arithmetic => "as bash goes on after an error in arithmetic once `shopt` has changed its syntax; use `(( ))`",
             Self::Unparsed => "as Cairn can't follow its syntax; put it in a file, and run that",
         })
     }
@@ -92,7 +94,18 @@ pub fn find(text: &str) -> BTreeMap<usize, Place> {
     if let (true, Some(line)) = (search.replaces_trap, search.relies_on_trap) {
         search.found.entry(line).or_insert(Place::TrapReplaced);
     }
+    if changes_syntax(text) {
+        let has_arithmetic = |(_, line): &(usize, &str)| line.contains("$((");
+        for (number, _) in (1..).zip(text.lines()).filter(has_arithmetic) {
+            search.found.entry(number).or_insert(Place::Arithmetic);
+        }
+    }
     search.found
+}
+
+/// Whether the script may change how bash parses its later lines, so that it can't be run as one command.
+pub fn changes_syntax(text: &str) -> bool {
+    ["extglob", "expand_aliases"].iter().any(|option| text.contains(option))
 }
 
 #[derive(Default)]
@@ -290,10 +303,23 @@ impl Search {
         if is_redirected || name.is_some_and(|name| !INFALLIBLE.contains(&name)) {
             self.may_fail(scope);
         }
+        // The text that these are given is a script too.
+        let first = command.suffix.iter().flat_map(|suffix| &suffix.0).find_map(|item| match item {
+            Item::Word(word) if word.value != "--" => {
+                word.value.strip_prefix(['"', '\''])?.strip_suffix(['"', '\''])
+            }
+            _ => None,
+        });
+        match (name, first) {
+            (Some("eval"), Some(text)) => self.program(text, scope),
+            (Some("trap"), Some(text)) => self.program(text, Scope::OUTERMOST),
+            _ => {}
+        }
         match name {
             Some("exit") if has_word("0") => {}
             Some("exit" | "exec") if !scope.exit_is_seen => self.note(Place::DroppedExit),
             Some("trap") if has_word("ERR") => self.replaces_trap = true,
+            Some("set") if sets_option(command, 'E', "errtrace") == Some(false) => self.replaces_trap = true,
             // Such a name may turn out to be that of any function.
             Some(name) if name == "eval" || name.contains(['$', '`', '"', '\'', '\\']) => {
                 Vec::from_iter(self.functions.keys().cloned()).iter().for_each(|name| self.call(name, scope));
@@ -402,14 +428,18 @@ fn arguments(command: &SimpleCommand) -> impl Iterator<Item = &str> {
     })
 }
 
-/// Whether it turns `-e` on or off, if it does either.
 fn sets_errexit(command: &SimpleCommand) -> Option<bool> {
+    sets_option(command, 'e', "errexit")
+}
+
+/// Whether it turns that option of `set` on or off, if it does either.
+fn sets_option(command: &SimpleCommand, letter: char, option: &str) -> Option<bool> {
     command.word_or_name.as_ref().filter(|name| name.value == "set")?;
     let (mut is_on, mut turns_on) = (None, true);
     for word in arguments(command).take_while(|word| *word != "--") {
         let letters = word.strip_prefix(['-', '+']);
         turns_on = letters.map_or(turns_on, |_| word.starts_with('-'));
-        if letters.map_or(word == "errexit", |letters| letters.contains('e')) {
+        if letters.map_or(word == option, |letters| letters.contains(letter)) {
             is_on = Some(turns_on);
         }
     }

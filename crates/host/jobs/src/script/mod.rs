@@ -71,8 +71,7 @@ impl Script {
     /// After an error in arithmetic, bash goes on with the next of its outermost commands, and no trap runs. So there should be
     /// only one. But bash parses that before it runs any of it, so the text must be whole, and not change how bash parses.
     fn as_one_command(&self) -> String {
-        let changes_syntax = ["extglob", "expand_aliases"].iter().any(|option| self.text.contains(option));
-        match changes_syntax || !hidden::find(&self.text).is_empty() {
+        match hidden::changes_syntax(&self.text) || !hidden::find(&self.text).is_empty() {
             true => self.text.clone(),
             false => format!("{{ :; {}\n\n}}", self.text),
         }

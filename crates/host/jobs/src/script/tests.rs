@@ -64,6 +64,23 @@ fn in_any_two_forms_a_failure_fails_the_script_or_its_line_is_doubted() {
 }
 
 #[test]
+fn a_failure_in_quoted_code_or_beyond_the_traps_reach_is_doubted() {
+    for text in [
+        "trap 'cat /none && echo on; echo on' EXIT",
+        "eval \"cat /none && echo on; echo on\"",
+        "echo $(eval 'exit 3')",
+        "set +E\necho $(cat /none)",
+        "set +o errtrace\necho $(cat /none)",
+        "shopt -s extglob\necho $((1 / 0))\necho on",
+    ] {
+        let script = script(text);
+        assert!(run(&script).is_some() && !script.doubts().is_empty(), "{text}");
+    }
+    let sound = script("trap \"rm -f '$file'; cd / && echo end\" EXIT\neval \"$(echo x=1)\"\neval 'echo $x'");
+    assert_eq!((sound.doubts(), run(&sound)), (vec![], Some("1\nend\n".into())));
+}
+
+#[test]
 fn sound_scripts_are_not_doubted_and_print_what_bash_prints() {
     for (text, expected) in [
         ("cd /etc && echo a && echo b", "a\nb\n"),
