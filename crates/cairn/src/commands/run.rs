@@ -51,8 +51,9 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     if let Err(error) = cairn_sys::launcher::start() {
         tracing::debug!(%error, "going on without a launcher");
     }
-    let warn = |cause| console.hear(Notice::Trouble(cause));
-    let is_clean = args.check || cairn_volumes::remove_leftovers(&args.state_dir).map_err(warn).is_ok();
+    let leftovers = if args.check { Vec::new() } else { cairn_volumes::remove_leftovers(&args.state_dir) };
+    let is_clean = leftovers.is_empty();
+    leftovers.into_iter().for_each(|cause| console.hear(Notice::Trouble(cause)));
     if args.clean {
         return Ok(if is_clean { Exit::Complete } else { Exit::Failed });
     }

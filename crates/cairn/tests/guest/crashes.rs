@@ -76,7 +76,12 @@ fn a_snapshot_that_0_4_0_left_is_kept_once_the_host_may_have_written_to_it() -> 
         anyhow::Ok(())
     };
     clean()?;
-    host.sh("umount /data")?;
+
+    // No other leftover hides the one that is in use.
+    leave("cairn-snapshot-second")?;
+    let said = host.run("umount /var/lib/cairn-jobs/cairn-snapshot-second; cairn run --clean")?.stderr;
+    assert!(said.contains("booted is in use") && said.contains("second is writable"), "{said}");
+    host.sh("lvremove --yes vg/cairn-snapshot-second; umount /data")?;
     clean()?;
     host.restart()?;
     assert_eq!(owner_of_uuid(&host, "/dev/vg/data")?, "vg-data");
@@ -87,6 +92,22 @@ fn a_snapshot_that_0_4_0_left_is_kept_once_the_host_may_have_written_to_it() -> 
     host.sh("lvrename vg data old; lvrename vg cairn-snapshot-booted data; cairn run --clean
         lvchange --setactivationskip=n vg/data; lvchange --activate=y vg/data; mount /dev/vg/data /data")?;
     assert_eq!((&*host.sh("cat /data/file")?, &*left_over(&host)?), ("order", ""));
+    Ok(())
+}
+
+#[test]
+fn a_snapshot_that_lvm_only_began_is_removed() -> Result<()> {
+    let Some(host) = host_with_group()? else { return Ok(()) };
+    host.sh("lvcreate --yes --size 64m --name data vg")?;
+    format(&host, "ext4", "/dev/vg/data", "/data")?;
+    // LVM can't freeze a volume that is frozen already, as by a hypervisor's agent.
+    write_job(&host, &["/data"], "before = 'fsfreeze -f /data'\nafter_snapshot = 'fsfreeze -u /data'")?;
+    assert!(host.run_jobs(1)?["reason"].to_string().contains("suspend"));
+    assert_eq!(left_over(&host)?, "");
+    assert_eq!(host.sh("echo later >/data/file; dmsetup info -c --noheadings -o name")?, "vg-data");
+    write_job(&host, &["/data"], "")?;
+    host.run_jobs(0)?;
+    assert_eq!(host.saved("/data/file")?, "later\n");
     Ok(())
 }
 

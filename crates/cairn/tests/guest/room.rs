@@ -1,6 +1,7 @@
 //! A snapshot that runs out of room costs the host no write, and the backup says what happened.
 
 use anyhow::Result;
+use cairn_guest::Host;
 
 use crate::{flaws, format, host_with_group, left_over, write_job};
 
@@ -96,5 +97,52 @@ fn a_job_stops_before_its_snapshot_fills_a_btrfs_or_a_datasets_quota() -> Result
         assert!(said.starts_with("1\n") && said.contains("running out of room"), "{said}");
         assert_eq!(left_over(&host)?, "");
     }
+    Ok(())
+}
+
+/// Runs a job, and starts `holder` while its snapshot is mounted. That lives on, and its process is in `/run/holder`.
+fn run_beside(host: &Host, top: &str, holder: &str) -> Result<String> {
+    let hook = "touch /run/made; until [ -e /run/held ]; do sleep 0.1; done";
+    write_job(host, &[top], &format!("after_snapshot = '{hook}'"))?;
+    host.sh(
+        "rm -f /run/{made,held,code}; { cairn run >/run/said 2>&1 && code=0 || code=$?; echo $code >/run/code; } &",
+    )?;
+    host.wait_until("[ -e /run/made -o -e /run/code ]")?;
+    host.sh(&format!("{holder} sh -c 'touch /run/held; exec sleep 3000' & echo $! >/run/holder"))?;
+    host.wait_until("[ -s /run/code ]")?;
+    let said = host.sh("cat /run/code /run/said")?;
+    write_job(host, &[top], "")?;
+    Ok(said)
+}
+
+#[test]
+fn a_container_that_starts_during_a_job_does_not_keep_its_snapshot() -> Result<()> {
+    let Some(host) = host_with_group()? else { return Ok(()) };
+    host.sh("modprobe zfs; zpool create tank /dev/vdc; lvcreate --yes --size 64m --name data vg")?;
+    format(&host, "ext4", "/dev/vg/data", "/data")?;
+    for top in ["/data", "/tank"] {
+        host.sh(&format!("echo rows >{top}/file"))?;
+        let said = run_beside(&host, top, "unshare --mount --propagation=private")?;
+        assert!(said.starts_with("0\n"), "{said}");
+        assert_eq!(left_over(&host)?, "");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_thin_snapshot_that_cannot_be_removed_takes_no_room() -> Result<()> {
+    let Some(host) = host_with_group()? else { return Ok(()) };
+    host.sh("lvcreate --size 60m --thin vg/pool --virtualsize 56m --name data --errorwhenfull=y")?;
+    format(&host, "ext4", "/dev/vg/data", "/data")?;
+    host.sh("head -c 36M /dev/urandom >/run/table; cp /run/table /data; sync")?;
+    let said = run_beside(&host, "/data", "env --chdir $(echo /var/lib/cairn-jobs/cairn-snapshot-*/)")?;
+    assert!(said.starts_with("1\n") && said.contains("is still there"), "{said}");
+    // Even after a snapshot has gone, a first write takes a new block, and the old one is free only after a sync.
+    host.sh("for at in {0..8}; do
+        dd if=/run/table of=/data/table bs=4M count=1 skip=$at seek=$at conv=notrunc,fdatasync oflag=direct
+    done")?;
+    host.sh("kill $(</run/holder)")?;
+    host.wait_until("cairn run --clean")?;
+    assert_eq!(left_over(&host)?, "");
     Ok(())
 }

@@ -136,11 +136,10 @@ impl Run<'_> {
         };
         self.leash.end_command().await;
         self.place = None;
-        let removed = snapshots.remove();
+        let mut failures = snapshots.remove();
         let result =
             saved.as_ref().map_or("failed", |report| if report.is_complete { "saved" } else { "incomplete" });
-        let undone = self.undo(&self.job.after, result).await;
-        let failures = Vec::from_iter([removed, undone].into_iter().filter_map(Result::err));
+        failures.extend(self.undo(&self.job.after, result).await.err());
         // A service that `before` has stopped mustn't wait for a cluster that doesn't answer.
         for cause in unnoted.iter().chain(&failures) {
             identity::note_failure(self, cause).await;

@@ -196,10 +196,11 @@ impl Snapshots {
         made
     }
 
-    /// What can't be removed stays noted, for [`remove_leftovers`].
-    pub fn remove(self) -> Result<()> {
+    /// What can't be removed stays noted, for [`remove_leftovers`]. Says why each of those is there.
+    #[must_use]
+    pub fn remove(self) -> Vec<Error> {
         drop((self.watcher, self.made));
-        Vec::from_iter(self.notes.iter().rev().map(Note::remove)).into_iter().collect()
+        self.notes.iter().rev().filter_map(|note| note.remove().err()).collect()
     }
 }
 

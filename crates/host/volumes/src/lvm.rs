@@ -6,7 +6,7 @@
 
 use std::{
     fs::{self, File},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::Path,
 };
 
@@ -15,7 +15,7 @@ use cairn_source::mounts::Row;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    mapper::Device,
+    mapper::{self, Device},
     tools::{self, run, run_to_its_end},
 };
 
@@ -140,13 +140,23 @@ impl Volume {
         tools::mount(&self.file_system, &self.mount_options, &made.lv_dm_path, folder)
     }
 
-    /// Removes as much of it as there is.
+    /// Removes as much of it as there is. Nothing watches one that stays, so a thin one then loses its blocks.
     pub fn remove_snapshot(&self, name: &str, folder: &str) -> Result<()> {
+        self.unmount_and_remove(name, folder).inspect_err(|_| {
+            if let Err(cause) = give_up_if_thin(name) {
+                tracing::warn!("can't free the room of {name}: {}", cairn_core::escape(&cause.message));
+            }
+        })
+    }
+
+    fn unmount_and_remove(&self, name: &str, folder: &str) -> Result<()> {
         // One that was still mounted there was made to the end, and the machine hasn't restarted since.
         let was_mounted = tools::unmount(folder)?;
         tools::wait_for_survivor(folder.as_ref())?;
         let Some(snapshot) = find(name)? else { return self.ensure_group_is_there() };
         let change = |words: &[&str]| run_to_its_end(words, folder.as_ref()).map(drop);
+        let refresh = |origin: &Listed| change(&["lvchange", "--refresh", &origin.full_name()]);
+        let mut unrefreshed = Vec::new();
         if !was_mounted {
             // If `lvcreate` itself was killed, the origin may still be frozen. `lvremove` would wait for that, or thaw
             // its devices in the wrong order, which fails the host's writes.
@@ -155,13 +165,20 @@ impl Volume {
                 origin.lv_suspended == "1" || origin.lv_inactive_table == "1" || snapshot.origin.is_empty()
             };
             for origin in self.find_again()?.into_iter().filter(is_unsettled) {
-                change(&["lvchange", "--refresh", &origin.full_name()])?;
+                let Err(cause) = refresh(&origin) else { continue };
+                // It also fails while a snapshot that was only begun holds on to a layer of the origin.
+                if self.find_again()?.iter().any(|origin| origin.lv_suspended == "1") {
+                    return Err(cause);
+                }
+                unrefreshed.push(origin);
             }
             if snapshot.may_have_been_written() {
                 return self.keep(&snapshot, &change);
             }
         }
-        change(&["lvremove", "--yes", &snapshot.full_name()])
+        tools::unmount_elsewhere(folder);
+        change(&["lvremove", "--yes", &snapshot.full_name()])?;
+        unrefreshed.iter().try_for_each(refresh)
     }
 
     fn keep(&self, snapshot: &Listed, change: &dyn Fn(&[&str]) -> Result<()>) -> Result<()> {
@@ -207,6 +224,18 @@ impl Volume {
 /// A snapshot's name is random, so it is found also if its group has been renamed.
 fn find(name: &str) -> Result<Option<Listed>> {
     Ok(Listed::select(&format!("lv_name='{name}'"))?.pop())
+}
+
+fn give_up_if_thin(name: &str) -> Result<()> {
+    let holds_nothing = |snapshot: &Listed| snapshot.is_thin() && !snapshot.may_have_been_written();
+    let Some(Listed { lv_dm_path, .. }) = find(name)?.filter(holds_nothing) else { return Ok(()) };
+    // While it is open, its numbers can't pass to another device.
+    let open = match File::open(&lv_dm_path) {
+        // It isn't active, so no other program keeps LVM from removing it.
+        Err(cause) if cause.kind() == std::io::ErrorKind::NotFound => return Ok(()),
+        opened => opened.context(|| format!("can't open {lv_dm_path}"))?,
+    };
+    mapper::give_up(Device::of(open.metadata()?.rdev()))
 }
 
 fn has_ext_journal(file_system: &str) -> bool {

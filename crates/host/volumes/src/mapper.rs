@@ -118,6 +118,11 @@ impl Watch {
     }
 }
 
+/// Frees the blocks of a thin snapshot, unless that has been done.
+pub fn give_up(snapshot: Device) -> Result<()> {
+    Thin::parse(snapshot, &snapshot.dmsetup("table", &[])?).map_or(Ok(()), |thin| thin.give_up())
+}
+
 struct Thin {
     device: Device,
     sectors: u64,

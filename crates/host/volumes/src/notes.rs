@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Context, ErrorKind, Result};
+use cairn_core::{Context, Error, ErrorKind, Result};
 use cairn_source::filter::{SNAPSHOT_ID_BYTES, SNAPSHOT_PREFIX};
 use cairn_sys::Lockable;
 use serde::{Deserialize, Serialize};
@@ -127,13 +127,14 @@ impl Note {
     }
 }
 
-/// Removes the snapshots of runs that were killed, or cut off by a power failure.
-pub fn remove_leftovers(state_folder: &Path) -> Result<()> {
+/// Removes the snapshots of runs that were killed, or cut off by a power failure. Says why each that stays is there.
+#[must_use]
+pub fn remove_leftovers(state_folder: &Path) -> Vec<Error> {
     let paths = fs::read_dir(state_folder).into_iter().flatten().flatten().map(|entry| entry.path());
     let is_note = |path: &PathBuf| {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         name.starts_with(SNAPSHOT_PREFIX) && name.ends_with(".json")
     };
     let notes = paths.filter(is_note).filter_map(|path| Note::abandoned(&path));
-    Vec::from_iter(notes.map(|note| note?.remove())).into_iter().collect()
+    notes.filter_map(|note| note.and_then(|note| note.remove()).err()).collect()
 }

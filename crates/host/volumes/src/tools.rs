@@ -1,7 +1,7 @@
 //! Runs the programs of LVM, device-mapper and ZFS, and mounts what they have made.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Read, Seek},
     os::unix::process::CommandExt,
     path::Path,
@@ -83,6 +83,14 @@ pub fn unmount(folder: &str) -> Result<bool> {
         run(&["umount", folder])?;
     }
     Ok(is_mounted)
+}
+
+/// Unmounts `folder` in all other mount namespaces. A container that began during the job has a copy of the mount,
+/// which no `umount` here reaches. Removing the folder does, as mount_namespaces(7) describes.
+///
+/// The folder's volume must not be frozen. If this fails, the snapshot's removal names what is in its way.
+pub fn unmount_elsewhere(folder: &str) {
+    let _ = fs::remove_dir(folder).and_then(|()| fs::create_dir(folder));
 }
 
 #[test]

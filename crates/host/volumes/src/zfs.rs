@@ -13,6 +13,7 @@ pub fn make(dataset: &str, name: &str, folder: &str) -> Result<()> {
 /// Removes as much of it as there is.
 pub fn remove(dataset: &str, name: &str, folder: &str) -> Result<()> {
     tools::unmount(folder)?;
+    tools::unmount_elsewhere(folder);
     let snapshot = format!("{dataset}@{name}");
     let Err(refusal) = run(&["zfs", "destroy", &snapshot]) else { return Ok(()) };
     // It may never have been made, or its dataset may have been renamed or destroyed. Its own name is random.

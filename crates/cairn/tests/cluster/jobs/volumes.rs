@@ -16,7 +16,7 @@ const JOB: &str = r#"[[job]]
 
 const FILES: &str = "seq 100000 >large; echo old | tee late >small";
 
-/// Btrfs doesn't wait for a write to end, so there a file that changed within the hour gets no stamp. These are years old.
+/// Btrfs doesn't wait for a write to end, so there a file that has just changed gets no stamp. These are years old.
 const OLD_BTRFS: &str = r#"truncate -s 16M old-image; mkfs.ext4 -q -I 256 -d old old-image
 for name in $(ls old); do debugfs -w -R "set_inode_field $name ctime 20200101000000" old-image; done
 mount -o ro old-image old; truncate -s 600M image; mkfs.btrfs -q --rootdir old image; umount old
