@@ -11,9 +11,10 @@ test by a model repeated it.
 | 1.2 s | 1,293 MB | 0 of 92 |
 | 0.5 s | 1,983 MB | 2 of 15 |
 | 0.5 s, again | 1,912 MB | 0 of 157 |
+| 0.5 s, with the fix, twice | 1,398 and 1,361 MB | 0 of 126 |
 
 **Cause.** A batch gets a quarter of the free space, which counts each copy once. But a worker that is killed leaves its uncommitted copies on all nodes until its
-lease runs out, and the next attempt copies the same chunks again. In the last run 49 attempts went on from the copying, and 67 writers were evicted. Use rose steadily, and fell in steps.
+lease runs out, and the next attempt copies the same chunks again. In the second run at 0.5 s, 49 attempts went on from the copying, and 67 writers were evicted. Use rose steadily, and fell in steps.
 
 **Wrong guesses.** The change of the code only supplies much to copy, and first adds a fourth copy of everything, which is 280 MB here. Without `gc` nothing else grew. Nor did
 the uploads of crashed backups, which are copied outside the batches only for a narrower code.
@@ -21,5 +22,9 @@ the uploads of crashed backups, which are copied outside the batches only for a 
 **Fix.** A node that has restarted closes the writers of its earlier jobs as soon as it has caught up, and the nodes then remove their shards.
 
 **What is left.** A node that stays down leaves one step's copies for a lease. Copies that were committed after the last bookmark are made again, and the next round frees them.
+
+**Still open.** With the fix, the outside check met the refusal again, for 44 backups within 15 s. The code had gone from 2+2 to 1+2, which takes half as much room again, and faults kept one
+round from ending for 150 s. Hosts had sent 591 MB, and 2.0 to 2.2 GB of 2.9 were in use while nodes were emptied and killed several times a second. The likely cause is that
+originals, copies and garbage all stay until a batch is retired, but that wasn't traced. It has no test, since it showed once and no smaller case is known.
 
 **Test.** `collection::resumption::a_node_that_restarts_gives_up_its_uncommitted_copies_without_waiting_for_the_lease`.
