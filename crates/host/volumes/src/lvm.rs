@@ -158,6 +158,7 @@ impl Volume {
         let refresh = |origin: &Listed| change(&["lvchange", "--refresh", &origin.full_name()]);
         let mut unrefreshed = Vec::new();
         if !was_mounted {
+            thaw_store_of(&snapshot)?;
             // If `lvcreate` itself was killed, the origin may still be frozen. `lvremove` would wait for that, or thaw
             // its devices in the wrong order, which fails the host's writes.
             // Otherwise a refresh would only freeze it once more, and use up the time that the unit gives its clean-up.
@@ -224,6 +225,18 @@ impl Volume {
 /// A snapshot's name is random, so it is found also if its group has been renamed.
 fn find(name: &str) -> Result<Option<Listed>> {
     Ok(Listed::select(&format!("lv_name='{name}'"))?.pop())
+}
+
+/// A killed `lvremove` may leave the layer that stores a thick snapshot's changes suspended. LVM no longer counts it as
+/// part of the origin, so no refresh resumes it, and both the origin's writes and the next `lvremove` would wait for it.
+fn thaw_store_of(snapshot: &Listed) -> Result<()> {
+    let name = format!("{}-cow", snapshot.lv_dm_path.trim_start_matches("/dev/mapper/"));
+    // This fails if there is no such layer.
+    let state = run(&["dmsetup", "info", "--columns", "--noheadings", "--options=suspended", &name]);
+    if state.is_ok_and(|state| state.trim() == "Suspended") {
+        run(&["dmsetup", "resume", "--noudevsync", &name])?;
+    }
+    Ok(())
 }
 
 fn give_up_if_thin(name: &str) -> Result<()> {
