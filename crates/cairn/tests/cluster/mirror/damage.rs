@@ -35,6 +35,9 @@ fn check_names_each_kind_of_damaged_object_and_the_next_push_mends_it() -> Resul
     for folder in ["packs", "index", "catalogue", "manifests"] {
         for how in ["missing", "cut short", "flipped"] {
             let mut objects = files_in(&s3.folder().join(folder));
+            // Another node may have sent the trees, in a small pack of their own.
+            objects
+                .retain(|path| folder != "packs" || path.metadata().is_ok_and(|found| found.len() > 1 << 20));
             // Names begin with their manifest's number.
             objects.sort_by_key(|path| (path.file_stem().map(ToOwned::to_owned), path.extension().is_none()));
             let object = objects.pop().unwrap();
