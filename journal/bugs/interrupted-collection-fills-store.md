@@ -19,7 +19,9 @@ lease runs out, and the next attempt copies the same chunks again. In the second
 **Wrong guesses.** The change of the code only supplies much to copy, and first adds a fourth copy of everything, which is 280 MB here. Without `gc` nothing else grew. Nor did
 the uploads of crashed backups, which are copied outside the batches only for a narrower code.
 
-**Fix.** A node that has restarted closes the writers of its earlier jobs as soon as it has caught up, and the nodes then remove their shards.
+**A fix that was undone.** In the commit "Close a restarted node's earlier jobs at once", a node closed those writers as soon as it had caught up, and the nodes then removed their shards. With it the simulation's
+`garbage_is_freed_though_nodes_die_far_more_often_than_a_round_takes` failed: the round ended, but reported no retired packs. The likely cause is an older race that the new timing met, in which the coordinator dies
+between a retirement and its next bookmark, and the count is lost. That wasn't traced. Mend it, and then take the commit again. What follows was measured with it.
 
 **What is left.** A node that stays down leaves one step's copies for a lease. Copies that were committed after the last bookmark are made again, and the next round frees them.
 
@@ -27,4 +29,4 @@ the uploads of crashed backups, which are copied outside the batches only for a 
 round from ending for 150 s. Hosts had sent 591 MB, and 2.0 to 2.2 GB of 2.9 were in use while nodes were emptied and killed several times a second. The likely cause is that
 originals, copies and garbage all stay until a batch is retired, but that wasn't traced. It has no test, since it showed once and no smaller case is known.
 
-**Test.** `collection::resumption::a_node_that_restarts_gives_up_its_uncommitted_copies_without_waiting_for_the_lease`.
+**Test.** That commit has one. The bug is open, and has no expected failure.
