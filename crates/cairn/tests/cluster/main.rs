@@ -42,7 +42,10 @@ use anyhow::Result;
 use cairn_lab::harness::{ClusterSpec, LocalCluster};
 
 fn start(spec: ClusterSpec) -> Result<LocalCluster> {
-    LocalCluster::start(env!("CARGO_BIN_EXE_cairn"), spec)
+    let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_cairn"), spec)?;
+    // See `journal/bugs/new-cluster-doubts-first-parent.md`.
+    std::thread::sleep(std::time::Duration::from_millis(1500));
+    Ok(cluster)
 }
 
 fn text(path: &std::path::Path) -> &str {
