@@ -10,7 +10,7 @@ Open. Found when `renamed_mail_costs_little_and_every_reader_gives_it_back_once_
 | A pause of 1.5 s before the first | 0 | 0 |
 | A pause of 1 s between them | 0 | 0 |
 
-So the fault is older than the flaky test. A first backup of fresh files used to take long enough to hide it.
+So the fault is older than the flaky test. A first backup of fresh files took longer in 0.4.0, which probably hid it.
 
 **Cause,** by reading only. A node's first round of repair reports a gap until its recount, the leader then doubts the node's groups (rule 21), and a parent in doubt is looked up chunk by chunk. A backup that reads its
 unchanged files again just after a restart may have the same cause.
