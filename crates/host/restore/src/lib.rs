@@ -1,5 +1,6 @@
 //! Getting data back: reading a snapshot's tree, restoring it to a folder, and mounting it.
 
 pub mod mount;
+mod random;
 pub mod read;
 pub mod restore;

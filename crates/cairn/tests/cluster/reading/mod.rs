@@ -15,6 +15,7 @@ mod memory;
 mod menagerie;
 mod output;
 mod patched;
+mod random;
 mod restoring;
 pub mod rogue;
 mod stepping;

@@ -114,8 +114,8 @@ impl ChunkReader {
     ) -> Vec<Result<Located<T>>> {
         let wanted: Vec<_> = batches.iter().map(T::chunks).collect();
         let (env, ids) = (self.shared.env.clone(), wanted.concat());
-        let mut places = match env.spawn(async move { self.places_of(&ids).await }).await {
-            Ok(places) => places.into_iter().map(|places| places.first().copied()),
+        let mut places = match env.spawn(async move { self.best_places(&ids).await }).await {
+            Ok(places) => places.into_iter(),
             Err(error) => return vec![Err(error)],
         };
         let located = batches.into_iter().zip(wanted).map(|(batch, ids)| {

@@ -39,6 +39,8 @@ const LEDGER_OUTAGE: Duration = Duration::from_secs(2);
 const IN_FLIGHT_BYTES: u32 = 36 << 20;
 /// A long read is decoded by several cores, in lots of about this size.
 const LOT_BYTES: u64 = 2 << 20;
+/// So few chunks, such as a patch and its bases, are opened by the task that fetched them.
+const INLINE_CHUNKS: usize = 5;
 /// What the smallest read counts for, which bounds how many are under way.
 const LEAST_READ_BYTES: u32 = 32 << 10;
 /// How many chunks that didn't open are read from all shards at once, and how many times its length each counts for.
@@ -154,6 +156,30 @@ impl ChunkReader {
         let ids: Vec<_> = references.iter().map(|reference| reference.id).collect();
         let (keys, references) = (*keys, references.to_vec());
         self.read_with(&ids, move |number, stored| Chunk::open(&keys, &references[number], &stored)).await
+    }
+
+    /// Like [`ChunkReader::read`], for a caller that has some of the places from [`ChunkReader::best_places`]. They may
+    /// be out of date.
+    pub async fn read_at(
+        &self,
+        keys: &HostKeys,
+        references: &[ChunkRef],
+        places: Vec<Option<Place>>,
+    ) -> Result<Vec<Result<Chunk>>> {
+        let search = |(chunk, place): (&ChunkRef, Option<_>)| Search::new(chunk.id, Vec::from_iter(place));
+        let mut searches: Vec<_> = references.iter().zip(places).map(search).collect();
+        if searches.iter().any(|search| search.untried.is_empty()) {
+            self.locate(&mut searches, false).await?;
+        }
+        let opening = if references.len() <= INLINE_CHUNKS { Opening::Inline } else { Opening::Compute };
+        let (keys, references) = (*keys, references.to_vec());
+        self.search(searches, move |number, stored| Chunk::open(&keys, &references[number], &stored), opening)
+            .await
+    }
+
+    /// Where the best copy of each chunk lies now.
+    pub async fn best_places(&self, ids: &[ChunkId]) -> Result<Vec<Option<Place>>> {
+        Ok(self.places_of(ids).await?.into_iter().map(|places| places.first().copied()).collect())
     }
 
     pub async fn read_one(&self, keys: &HostKeys, reference: ChunkRef) -> Result<Chunk> {

@@ -1,8 +1,5 @@
 //! A snapshot as a read-only FUSE file system.
 
-mod browser;
-mod cache;
-mod holes;
 mod listing;
 
 use std::{
@@ -31,11 +28,8 @@ use fuser::{
 };
 use parking_lot::Mutex;
 
-use self::{
-    browser::Browser,
-    holes::{estimated_blocks, needs_counting},
-    listing::Listing,
-};
+use self::listing::Listing;
+use crate::random::{RandomReader, estimated_blocks, needs_counting};
 use crate::read::{FirstNames, Identity, Tree};
 use crate::restore::approach::{Missing, reach};
 
@@ -68,7 +62,7 @@ pub fn mount(tree: Tree, name: String, mountpoint: &Path) -> Result<Mounted> {
     };
     let env = tree.env.clone();
     let files = Files {
-        browser: Browser::new(tree),
+        reader: RandomReader::new(tree),
         inodes: Arc::new(Mutex::new([(INodeNo::ROOT, (Arc::new(root), u64::MAX / 2))].into())),
         links: Arc::default(),
         listings: Mutex::default(),
@@ -91,7 +85,7 @@ type Inodes = HashMap<INodeNo, (Arc<Entry>, u64)>;
 type Links = Mutex<FirstNames<INodeNo>>;
 
 struct Files {
-    browser: Arc<Browser>,
+    reader: Arc<RandomReader>,
     inodes: Arc<Mutex<Inodes>>,
     links: Arc<Links>,
     listings: Mutex<HashMap<FileHandle, Arc<tokio::sync::Mutex<Listing>>>>,
@@ -107,8 +101,8 @@ impl Files {
         if let Kind::Directory(node) = self.entry(inode)?.kind { Some(node) } else { None }
     }
 
-    fn answer<F: Future<Output = ()> + Send + 'static>(&self, work: impl FnOnce(Arc<Browser>) -> F) {
-        self.browser.tree.env.spawn(work(self.browser.clone())).detach();
+    fn answer<F: Future<Output = ()> + Send + 'static>(&self, work: impl FnOnce(Arc<RandomReader>) -> F) {
+        self.reader.tree.env.spawn(work(self.reader.clone())).detach();
     }
 
     /// Passes `add` each entry from `offset` on, with the next offset and its inode, until it says that it is full.
@@ -126,7 +120,7 @@ impl Files {
             return end(reply, Err(Errno::EBADF));
         };
         let links = self.links.clone();
-        self.answer(async move |browser| {
+        self.answer(async move |reader| {
             let mut listing = listing.lock().await;
             let first_needed = offset.saturating_sub(DOTS.len() as u64);
             for position in offset.. {
@@ -135,7 +129,7 @@ impl Files {
                         let dot = Entry { name: DOTS[position as usize].into(), ..(*folder).clone() };
                         add(&mut reply, position + 1, inode, &dot)
                     }
-                    Some(index) => match listing.get(&browser.tree, index, first_needed).await {
+                    Some(index) => match listing.get(&reader.tree, index, first_needed).await {
                         Ok(Some(entry)) => {
                             add(&mut reply, position + 1, inode_of(&links, inode, entry), entry)
                         }
@@ -170,10 +164,10 @@ impl Filesystem for Files {
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let Some(listing) = self.listing_of(parent) else { return reply.error(Errno::ENOTDIR) };
         let (inodes, links, name) = (self.inodes.clone(), self.links.clone(), name.as_bytes().to_vec());
-        self.answer(async move |browser| match browser.find(listing, &name).await {
+        self.answer(async move |reader| match reader.find(listing, &name).await {
             Ok(Some(entry)) => {
                 let attributes =
-                    attributes(inode_of(&links, parent, &entry), &entry, browser.blocks(&entry).await);
+                    attributes(inode_of(&links, parent, &entry), &entry, reader.blocks(&entry).await);
                 count_lookup(&inodes, attributes.ino, &entry);
                 reply.entry(&VALID_FOR, &attributes, Generation(0));
             }
@@ -194,8 +188,8 @@ impl Filesystem for Files {
 
     fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let Some(entry) = self.entry(inode) else { return reply.error(Errno::ENOENT) };
-        self.answer(async move |browser| {
-            reply.attr(&VALID_FOR, &attributes(inode, &entry, browser.blocks(&entry).await));
+        self.answer(async move |reader| {
+            reply.attr(&VALID_FOR, &attributes(inode, &entry, reader.blocks(&entry).await));
         });
     }
 
@@ -222,11 +216,11 @@ impl Filesystem for Files {
         reply: ReplyData,
     ) {
         let entry = self.entry(inode);
-        self.answer(async move |browser| {
+        self.answer(async move |reader| {
             let Some(Entry { kind: Kind::File(content), .. }) = entry.as_deref() else {
                 return reply.error(Errno::EINVAL);
             };
-            match browser.read(content, offset, len).await {
+            match reader.read(content, offset, len).await {
                 Ok(bytes) => reply.data(&bytes),
                 Err(error) => reply.error(failed(&error)),
             }
@@ -243,12 +237,15 @@ impl Filesystem for Files {
         reply: ReplyLseek,
     ) {
         let entry = self.entry(inode);
-        self.answer(async move |browser| {
+        self.answer(async move |reader| {
             let Some(Entry { kind: Kind::File(content), .. }) = entry.as_deref() else {
                 return reply.error(Errno::EINVAL);
             };
-            match browser.seek(content, offset, matches!(whence, Whence::Hole)).await {
+            let (size, wants_hole) = (content.size(), matches!(whence, Whence::Hole));
+            match reader.seek(content, offset..size, wants_hole).await {
                 Ok(Some(found)) => reply.offset(found),
+                // The file's end counts as a hole.
+                Ok(None) if wants_hole && offset < size => reply.offset(size),
                 Ok(None) => reply.error(Errno::ENXIO),
                 Err(error) => reply.error(failed(&error)),
             }

@@ -9,6 +9,7 @@ mod day;
 mod disks;
 mod faults;
 mod finds;
+mod image_reads;
 mod index;
 mod ingest;
 mod ledger;
@@ -67,6 +68,8 @@ enum Command {
     Restores(restores::Args),
     /// Time every command that reads a snapshot
     Reads(reads::Args),
+    /// Time random reads, a restore and a dump of a saved disk image, new or aged
+    ImageReads(image_reads::Args),
     /// Time `find` and `host usage` among many snapshots
     Finds(finds::Args),
     /// Back up the same new content from many hosts at once, and count what is uploaded
@@ -132,6 +135,7 @@ fn main() -> Result<()> {
         Command::Ledger(args) => ledger::run(&args),
         Command::Restores(args) => restores::run(&args),
         Command::Reads(args) => reads::run(&args),
+        Command::ImageReads(args) => image_reads::run(&args),
         Command::Finds(args) => finds::run(&args),
         Command::Crowd(args) => crowd::run(&args),
         Command::Slow(args) => slow::run(&args),

@@ -1,0 +1,42 @@
+//! What reads at random and in order cost the nodes.
+
+use std::{fs, os::unix::fs::FileExt};
+
+use anyhow::{Result, ensure};
+use cairn_lab::{
+    fleet::noise,
+    harness::{Process, Signal, wait_for},
+};
+
+use super::{Scene, text};
+
+#[test]
+fn a_read_that_jumps_fetches_only_its_own_chunks_and_reads_in_order_fetch_each_once() -> Result<()> {
+    if fs::File::options().read(true).write(true).open("/dev/fuse").is_err() {
+        eprintln!("skipped: this machine has no FUSE");
+        return Ok(());
+    }
+    let (scene, image) = (Scene::new()?, noise(1, 32 << 20));
+    scene.write("disk", &image)?;
+    scene.back_up()?;
+    let mountpoint = scene.cluster.path("mountpoint");
+    fs::create_dir(&mountpoint)?;
+    let mount = Process::start(&mut scene.host.command(&["mount", "latest", text(&mountpoint)]))?;
+    let shown = scene.beneath(&mountpoint).join("disk");
+    let costs = wait_for("the mount", || Ok(fs::File::open(&shown).ok())).and_then(|file| {
+        let before = scene.bytes_served()?;
+        for offset in (1..=16).map(|number| ((number * 13 % 32) << 20) + (512 << 10)) {
+            let mut block = [0; 4096];
+            file.read_exact_at(&mut block, offset as u64)?;
+            ensure!(block == image[offset..][..4096], "the block at {offset} differs");
+        }
+        let between = scene.bytes_served()?;
+        ensure!(fs::read(&shown)? == image, "the file differs");
+        Ok((between - before, scene.bytes_served()? - between))
+    });
+    mount.signal(Signal::INT);
+    mount.wait()?.ok()?;
+    let (at_random, in_order) = costs?;
+    assert!(at_random < 16 * (400 << 10) && in_order < 40 << 20, "{at_random} and {in_order} bytes");
+    Ok(())
+}
