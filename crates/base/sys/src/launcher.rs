@@ -55,7 +55,7 @@ pub fn spawn(mut command: Command, streams: [Option<BorrowedFd>; 3]) -> io::Resu
         return command.spawn();
     };
     let sending = launcher.sending.lock().unwrap_or_else(PoisonError::into_inner);
-    let sent = streams.map(|stream| stream.map(|stream| passing::send(&sending, &[0], Some(stream))));
+    let sent = streams.map(|stream| stream.map(|stream| passing::send(&*sending, &[0], Some(stream))));
     on_launcher(move || {
         // All that was sent is taken, whatever fails, so that none is left for the next program.
         let receive = |()| passing::receive::<1>(&launcher.receiving)?.1.ok_or(Errno::MFILE);

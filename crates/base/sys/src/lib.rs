@@ -12,7 +12,7 @@ mod lock;
 pub mod mount_table;
 mod names;
 mod pages;
-mod passing;
+pub mod passing;
 pub mod probe;
 mod project;
 mod supervisor;

@@ -33,6 +33,7 @@ mod run;
 mod snapshots;
 mod status;
 mod undelete;
+mod vm;
 mod watch_writes;
 
 use cairn_core::Result;
@@ -45,6 +46,9 @@ pub enum Command {
     Backup(Box<backup::Args>),
     /// Run this host's jobs, from /etc/cairn/jobs.toml
     Run(run::Args),
+    /// Back up and restore virtual machines
+    #[command(subcommand)]
+    Vm(vm::Args),
     /// Recreate a snapshot's files beneath a folder
     Restore(restore::Args),
     /// List snapshots, oldest first
@@ -127,6 +131,7 @@ impl Command {
         match self {
             Self::Backup(args) => backup::run(*args, context).await,
             Self::Run(args) => run::run(args, context).await,
+            Self::Vm(args) => vm::run(args, context).await,
             Self::Restore(args) => restore::run(args, context).await,
             Self::Snapshots(args) => snapshots::run(args, context).await,
             Self::Job(args) => job::run(args, context).await,

@@ -125,7 +125,7 @@ pub(crate) fn unlock(number: RawFd) {
 
 fn ask(request: Request, number: i32, file: Option<BorrowedFd>) -> Option<Result<(), Errno>> {
     let line = LINE.get()?.lock().unwrap_or_else(PoisonError::into_inner);
-    let sent = passing::send(&line, &[&[request as u8][..], &number.to_ne_bytes()].concat(), file);
+    let sent = passing::send(&*line, &[&[request as u8][..], &number.to_ne_bytes()].concat(), file);
     Some(sent.and_then(|()| passing::receive(&line)).and_then(|(answer, _)| {
         match i32::from_ne_bytes(answer) {
             0 => Ok(()),

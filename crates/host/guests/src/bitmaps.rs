@@ -1,0 +1,186 @@
+//! QEMU's dirty bitmaps, and when one may be trusted.
+//!
+//! Each backup adds a bitmap under a new name, just before its moment, and its snapshot notes that name. No bitmap is ever
+//! cleared, and no name recurs. So the bitmap that the parent names marks at least all that was written since the parent's moment.
+
+use std::{
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
+
+use cairn_core::Result;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::{
+    Order,
+    monitor::Monitor,
+    tools::{digest, random},
+};
+
+const PREFIX: &str = "cairn-";
+/// The disabled copy that an export shows.
+const CHANGES: &str = "changes";
+const FINEST_BYTES: u64 = 4096;
+/// This keeps a bitmap within 64 MiB of QEMU's memory. Only a disk of more than 2 TiB gets a coarser one for it.
+const MOST_BITS: u64 = 1 << 29;
+
+/// The top of a disk's chain of images, as QEMU describes it.
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub struct Node {
+    pub node_name: String,
+    pub ro: bool,
+    pub image: Image,
+    #[serde(default)]
+    dirty_bitmaps: Vec<Bitmap>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub struct Image {
+    filename: String,
+    pub format: String,
+    pub virtual_size: u64,
+    #[serde(default)]
+    format_specific: Value,
+    backing_image: Option<Box<Image>>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Bitmap {
+    name: String,
+    recording: bool,
+    busy: bool,
+    inconsistent: bool,
+}
+
+/// What a snapshot keeps about a disk, for the next backup. One that can't be parsed counts as none.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Note {
+    pub bitmap: String,
+    /// A digest of the size and the backing chain, which can change without marking anything.
+    chain: String,
+    /// A digest of the image file's timestamps, if the guest was stopped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stamp: Option<String>,
+}
+
+pub struct Disk {
+    /// Its file in the guest's folder of a snapshot.
+    pub file_name: String,
+    pub node: Node,
+    /// The parent's note, if that is about the same chain.
+    pub old: Option<Note>,
+    pub new: Note,
+}
+
+impl Image {
+    /// Where an image's header doesn't name its backing file as QEMU has opened it, QEMU describes the whole chain in JSON.
+    pub fn path(&self) -> PathBuf {
+        let described =
+            self.filename.strip_prefix("json:").and_then(|it| serde_json::from_str::<Value>(it).ok());
+        let mut layers = std::iter::successors(described.as_ref(), |layer| layer.get("file"));
+        layers.find_map(|layer| layer["filename"].as_str()).unwrap_or(&self.filename).into()
+    }
+
+    pub fn can_keep_bitmaps(&self) -> bool {
+        self.format == "qcow2" && self.format_specific["data"]["compat"] != "0.10"
+    }
+
+    /// Nothing writes to a backing file while it is one, so a new timestamp there means other bytes.
+    fn chain(&self, qemus_folder: &Path) -> String {
+        let describe = |image: &Image| {
+            let file = qemus_folder.join(image.path()).metadata().ok().filter(|found| found.is_file());
+            let stamp = file.map(|file| (file.len(), file.mtime(), file.mtime_nsec()));
+            (image.path(), image.format.clone(), image.virtual_size, stamp)
+        };
+        let below = std::iter::successors(self.backing_image.as_deref(), |it| it.backing_image.as_deref());
+        digest(&(self.path(), self.virtual_size, Vec::from_iter(below.map(describe))))
+    }
+}
+
+impl Node {
+    pub fn bitmaps_of_cairn(&self) -> impl Iterator<Item = &str> {
+        self.dirty_bitmaps.iter().map(|bitmap| &*bitmap.name).filter(|name| name.starts_with(PREFIX))
+    }
+
+    pub fn remove_bitmap(&self, monitor: &dyn Monitor, name: &str) -> Result<()> {
+        monitor.call("block-dirty-bitmap-remove", json!({"node": self.node_name, "name": name})).map(drop)
+    }
+}
+
+impl Disk {
+    pub fn new(name: &str, node: Node, order: &Order, qemus_folder: &Path) -> Self {
+        let (file_name, chain) = (format!("{name}.raw"), node.image.chain(qemus_folder));
+        let old = order.notes.get(&file_name).and_then(|note| serde_json::from_str::<Note>(note).ok());
+        let old = old.filter(|old| old.chain == chain);
+        Self { file_name, node, old, new: Note { bitmap: prefix_of(order) + &random(), chain, stamp: None } }
+    }
+
+    pub fn granularity(&self) -> u64 {
+        self.node.image.virtual_size.div_ceil(MOST_BITS).next_power_of_two().max(FINEST_BYTES)
+    }
+
+    /// The bitmap of all that was written since the parent's moment.
+    pub fn trusted(&self) -> Option<&str> {
+        let name = &self.old.as_ref()?.bitmap;
+        let is_sound = |it: &Bitmap| it.name == *name && it.recording && !it.inconsistent && !it.busy;
+        self.node.dirty_bitmaps.iter().any(is_sound).then_some(name)
+    }
+
+    /// The bitmaps that earlier backups of this series have left. Another series of the guest has its own.
+    pub fn earlier(&self, order: &Order) -> impl Iterator<Item = &str> {
+        let prefix = prefix_of(order);
+        self.node.bitmaps_of_cairn().filter(move |name| name.starts_with(&prefix))
+    }
+
+    /// Those of them that no backup will use.
+    pub fn useless(&self, order: &Order) -> impl Iterator<Item = &str> {
+        self.earlier(order).filter(|name| Some(*name) != self.trusted())
+    }
+
+    /// The action of a transaction that begins the new bitmap.
+    pub fn add_bitmap(&self) -> Value {
+        json!({"type": "block-dirty-bitmap-add", "data": {
+            "node": self.node.node_name, "name": self.new.bitmap, "granularity": self.granularity(),
+            "persistent": self.node.image.can_keep_bitmaps() && !self.node.ro,
+        }})
+    }
+
+    /// Exports the node `view`, which shows the disk at the moment. With `changes`, the export also has the union of those
+    /// bitmaps. The copy lies on the view, and so goes when that does.
+    pub fn export(
+        &self,
+        monitor: &dyn Monitor,
+        view: &str,
+        changes: Option<&[&str]>,
+    ) -> Result<crate::Export> {
+        let name = format!("{PREFIX}{}", random());
+        let mut export = json!({"type": "nbd", "id": name, "name": name, "node-name": view});
+        if let Some(bitmaps) = changes {
+            let sources =
+                Vec::from_iter(bitmaps.iter().map(|it| json!({"node": self.node.node_name, "name": it})));
+            let copy =
+                json!({"node": view, "name": CHANGES, "granularity": self.granularity(), "disabled": true});
+            let actions = json!([
+                {"type": "block-dirty-bitmap-add", "data": copy},
+                {"type": "block-dirty-bitmap-merge", "data": {"node": view, "target": CHANGES, "bitmaps": sources}},
+            ]);
+            monitor.call("transaction", json!({"actions": actions}))?;
+            export["bitmaps"] = json!([CHANGES]);
+        }
+        monitor.call("block-export-add", export)?;
+        Ok(crate::Export {
+            file_name: self.file_name.clone(),
+            name,
+            bitmap: changes.map(|_| CHANGES.into()),
+            note: json!(self.new).to_string(),
+        })
+    }
+}
+
+fn prefix_of(order: &Order) -> String {
+    format!("{PREFIX}{:016x}-", order.series)
+}

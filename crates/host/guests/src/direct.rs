@@ -1,0 +1,148 @@
+//! A guest that is reached through its QMP socket.
+//!
+//! QEMU is handed its scratch images and its listening socket as descriptors, so it may run as any user, and in a chroot.
+
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    os::{fd::AsFd, unix::fs::OpenOptionsExt},
+    path::PathBuf,
+    process::Command,
+    time::Duration,
+};
+
+use cairn_core::{Context, Result, error};
+use serde_json::{Value, json};
+
+use crate::{
+    bitmaps::{Disk, Node},
+    keeper::Files,
+    monitor::{Line, Monitor, PATIENCE, query, wait_until},
+    running::{Held, Hold, Listed, Machine, View, drives},
+    scratch::Scratch,
+    tools,
+};
+
+/// Of the ids of the exports, jobs and nodes that Cairn adds.
+const PREFIX: &str = "cairn-";
+const SOCKET: &str = "nbd";
+pub const AGENT_PORT: &str = "org.qemu.guest_agent.0";
+
+pub struct Direct(pub Line);
+
+impl Monitor for Direct {
+    fn call(&self, command: &str, arguments: Value) -> Result<Value> {
+        self.0.call(command, arguments)
+    }
+}
+
+impl Direct {
+    /// What `query-chardev` says of the device behind the agent's port.
+    fn agents_device(&self) -> Result<Option<Value>> {
+        for folder in ["/machine/peripheral", "/machine/peripheral-anon"] {
+            // QEMU makes each folder only for its first device.
+            let Ok(Value::Array(devices)) = self.call("qom-list", json!({"path": folder})) else { continue };
+            for port in devices.iter().filter(|device| device["type"] == "child<virtserialport>") {
+                let path = format!("{folder}/{}", port["name"].as_str().unwrap_or_default());
+                let get = |property| self.call("qom-get", json!({"path": path, "property": property}));
+                if get("name")? == AGENT_PORT {
+                    let (label, all) = (get("chardev")?, query::<Vec<Value>>(self, "query-chardev")?);
+                    return Ok(all.into_iter().find(|device| device["label"] == label));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn add_view(&self, disk: &Disk, scratch: &Scratch) -> Result<View> {
+        let id = format!("{PREFIX}{}", tools::random());
+        let path = scratch.path().join(&id);
+        let image = File::options().read(true).write(true).create_new(true).mode(0o600).open(&path)?;
+        let mut create = Command::new("qemu-img");
+        create.args(["create", "-q", "-f", "qcow2"]).arg(&path).arg(disk.node.image.virtual_size.to_string());
+        tools::run(create)?;
+        let set = self.0.ask("add-fd", json!({}), Some(image.as_fd()), PATIENCE)?["fdset-id"].take();
+        let file = json!({"driver": "file", "filename": format!("/dev/fdset/{set}"), "locking": "off"});
+        // Nothing in it is of use after a crash, so the guest's flushes needn't wait for it.
+        let node = json!({
+            "driver": "qcow2", "node-name": id, "file": file, "backing": disk.node.node_name, "cache": {"no-flush": true},
+        });
+        let added = self.call("blockdev-add", node);
+        added.and(self.call("remove-fd", json!({"fdset-id": set})))?;
+        Ok(View { job: id.clone(), node: id, scratch_image: image })
+    }
+
+    fn own(&self, listing: &str) -> Result<Vec<String>> {
+        let all: Vec<Listed> = query(self, listing)?;
+        Ok(all.into_iter().map(|listed| listed.id).filter(|id| id.starts_with(PREFIX)).collect())
+    }
+}
+
+impl Machine for Direct {
+    fn disks(&self) -> Result<BTreeMap<String, Node>> {
+        let disks = drives(self)?.filter(|(_, node, is_removable)| !(node.ro && *is_removable));
+        Ok(disks.map(|(name, node, _)| (name, node)).collect())
+    }
+
+    fn folder(&self) -> Result<PathBuf> {
+        self.0.peers_folder()
+    }
+
+    fn files(&self) -> Result<Files> {
+        Ok(Files::new())
+    }
+
+    fn has_agent(&self) -> Result<bool> {
+        Ok(self.agents_device()?.is_some_and(|device| device["frontend-open"] == true))
+    }
+
+    fn ask_agent(&self, command: &str, patience: Duration) -> Result<Value> {
+        let device = self.agents_device()?.unwrap_or_default();
+        let described = device["filename"].as_str().unwrap_or_default().trim_start_matches("disconnected:");
+        let path = described.strip_prefix("unix:").and_then(|rest| Some(rest.rsplit_once(",server")?.0));
+        let path =
+            path.ok_or_else(|| error!(Invalid, "QEMU doesn't offer the guest's agent on a Unix socket"))?;
+        let line = Line::connect(&self.folder()?.join(path), patience)
+            .context(|| format!("can't connect to the guest's agent at {path:?}"))?;
+        line.reset_parser()?;
+        line.ask(command, json!({}), None, patience)
+    }
+
+    fn prepare<'a>(&'a self, disks: &'a [Disk], scratch: &'a Scratch) -> Result<Hold<'a>> {
+        let name = format!("{PREFIX}{SOCKET}");
+        self.0.ask("getfd", json!({"fdname": name}), Some(scratch.listen(SOCKET)?.as_fd()), PATIENCE)?;
+        let started = self.call("nbd-server-start", json!({"addr": {"type": "fd", "data": {"str": name}}}));
+        if started.is_err() {
+            // With the socket open, `release` would take another program's server for Cairn's.
+            self.call("closefd", json!({"fdname": name}))?;
+        }
+        started.context(|| "Cairn needs QEMU's one NBD server")?;
+        let views = disks.iter().map(|disk| self.add_view(disk, scratch)).collect::<Result<Vec<_>>>()?;
+        Ok(Box::new(move || {
+            let copy = |(disk, view): (&Disk, &View)| {
+                json!({"type": "blockdev-backup", "data": {
+                    "job-id": view.job, "device": disk.node.node_name, "target": view.node, "sync": "none",
+                }})
+            };
+            self.call("transaction", json!({"actions": Vec::from_iter(disks.iter().zip(&views).map(copy))}))?;
+            Ok(Held { socket: scratch.socket(SOCKET), views })
+        }))
+    }
+
+    fn release(&self, scratch: &Scratch) -> Result<()> {
+        let has_own_server = Line::connect(&scratch.socket(SOCKET), PATIENCE).is_ok();
+        // This ends the exports too. Any of these may be ending by itself, so only the waits can fail.
+        if has_own_server || !self.own("query-block-exports")?.is_empty() {
+            let _ = self.call("nbd-server-stop", json!({}));
+        }
+        wait_until("the exports to end", || Ok(self.own("query-block-exports")?.is_empty()))?;
+        self.own("query-jobs")?.iter().for_each(|id| _ = self.call("job-cancel", json!({"id": id})));
+        wait_until("the jobs to end", || Ok(self.own("query-jobs")?.is_empty()))?;
+        let nodes = self.call("query-named-block-nodes", json!({"flat": true}))?;
+        let names = nodes.as_array().into_iter().flatten().filter_map(|node| node["node-name"].as_str());
+        for name in names.filter(|name| name.starts_with(PREFIX)) {
+            self.call("blockdev-del", json!({"node-name": name}))?;
+        }
+        Ok(())
+    }
+}

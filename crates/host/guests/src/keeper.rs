@@ -1,0 +1,289 @@
+//! The process that keeps a guest during its backup, and the backup's line to it.
+//!
+//! The two exchange lines of JSON. The backup sends its [`Order`], and gets a [`Moment`]. It says when it has read that, and
+//! hears whether the moment held. Then it says that it has committed. Whenever the line closes, the keeper thaws and releases
+//! the guest, and sends its last word.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::{self, BufRead, BufReader, Write},
+    net::Shutdown,
+    os::{
+        fd::AsFd,
+        unix::{net::UnixStream, process::CommandExt},
+    },
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    time::Duration,
+};
+
+use cairn_core::{Context, Error, Result, error};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{
+    Address, Guest,
+    direct::Direct,
+    libvirt::{Domain, Virsh},
+    monitor::Line,
+    running::{self, Machine},
+    scratch::Scratch,
+    stopped, tools,
+};
+
+const CLEARING_PATIENCE: Duration = Duration::from_secs(15);
+
+/// Small files, by their names.
+pub type Files = BTreeMap<String, Vec<u8>>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Order {
+    pub guest: Guest,
+    /// The guest gets a folder in this one.
+    pub scratch: PathBuf,
+    /// Each series of a guest has its own bitmaps.
+    pub series: u64,
+    /// What the parent snapshot has noted of each disk, by the name of its file.
+    pub notes: BTreeMap<String, String>,
+    pub freezes: bool,
+    /// A dry run neither freezes the guest nor changes its bitmaps.
+    pub is_dry_run: bool,
+}
+
+/// A guest as it was at one moment.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Moment {
+    /// Of the NBD server.
+    pub socket: PathBuf,
+    pub exports: Vec<Export>,
+    pub files: Files,
+    /// Whether its file systems were frozen, or why its agent failed to do that.
+    pub frozen: Result<bool>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Export {
+    /// Such as `vda.raw`.
+    pub file_name: String,
+    pub name: String,
+    /// It marks all that has been written since the parent's moment.
+    pub bitmap: Option<String>,
+    /// For the next backup's [`Order`].
+    pub note: String,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+enum Progress {
+    Read,
+    Committed,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Word {
+    Shown(Moment),
+    Held,
+    Ended { kept: Result<()>, cleared: Result<()> },
+}
+
+fn send(mut line: impl Write, message: &impl Serialize) -> io::Result<()> {
+    line.write_all(&[serde_json::to_vec(message)?, vec![b'\n']].concat())
+}
+
+fn receive<T: DeserializeOwned>(line: impl BufRead) -> Option<T> {
+    serde_json::from_str(&line.lines().next()?.ok()?).ok()
+}
+
+/// The backup's handle on its keeper. If it is dropped, the keeper still clears the guest.
+pub struct Keeper {
+    child: Child,
+    line: BufReader<UnixStream>,
+    order: Order,
+    /// It has the order, for as long as something may be left to clear.
+    reminder: PathBuf,
+    last_word: Option<(Result<()>, Result<()>)>,
+}
+
+impl Keeper {
+    /// Runs this program again as `vm keep`, which must call [`serve`].
+    pub fn start(order: Order, cache_dir: &Path) -> Result<Self> {
+        let reminder = reminders(cache_dir).join(Scratch::name_for(&order.guest));
+        let start = || -> io::Result<_> {
+            let (ours, theirs) = UnixStream::pair()?;
+            let mut command = Command::new("/proc/self/exe");
+            // In a group of its own, it outlives whatever kills the backup's group.
+            command.arg0("cairn").args(["vm", "keep"]).stderr(Stdio::null()).process_group(0);
+            let child =
+                cairn_sys::launcher::spawn(command, [Some(theirs.as_fd()), Some(theirs.as_fd()), None])?;
+            send(&ours, &(&order, &reminder))?;
+            Ok((child, BufReader::new(ours)))
+        };
+        let (child, line) = start().context(|| "can't start the process that keeps the guest")?;
+        Ok(Self { child, line, order, reminder, last_word: None })
+    }
+
+    fn hear(&mut self) -> Result<Word> {
+        let gone = || error!(Io, "the process that kept the guest has ended");
+        match receive(&mut self.line).ok_or_else(gone)? {
+            Word::Ended { kept, cleared } => {
+                Err(self.last_word.insert((kept, cleared)).0.clone().err().unwrap_or_else(gone))
+            }
+            word => Ok(word),
+        }
+    }
+
+    /// Waits until the disks are held, and the guest is thawed again.
+    pub fn moment(&mut self) -> Result<Moment> {
+        let Word::Shown(moment) = self.hear()? else { unreachable!("a keeper first shows its moment") };
+        Ok(moment)
+    }
+
+    /// Call this after the last read. Unless it succeeds, what was read may be of any later time.
+    pub fn confirm(&mut self) -> Result<()> {
+        let _ = send(self.line.get_ref(), &Progress::Read);
+        self.hear().map(drop)
+    }
+
+    /// Waits until the guest is released. Returns why the keeper gave the backup up, and why something is left over.
+    pub fn end(mut self, is_committed: bool) -> (Result<()>, Result<()>) {
+        if is_committed {
+            let _ = send(self.line.get_ref(), &Progress::Committed);
+        }
+        let _ = self.line.get_ref().shutdown(Shutdown::Write);
+        while self.hear().is_ok() {}
+        let _ = self.child.wait();
+        self.last_word.unwrap_or_else(|| (Ok(()), clear_unless_busy(&self.order, &self.reminder)))
+    }
+}
+
+/// The keeper's end of the line.
+pub struct Backup(());
+
+impl Backup {
+    fn exchange(word: &Word, expected: Progress) -> bool {
+        send(io::stdout(), word).is_ok() && receive(io::stdin().lock()) == Some(expected)
+    }
+
+    /// Returns whether the backup has read all of it.
+    pub fn read(&mut self, moment: &Moment) -> bool {
+        Self::exchange(&Word::Shown(moment.clone()), Progress::Read)
+    }
+
+    /// Says that the moment has held, and returns whether the backup is known to have committed it.
+    pub fn confirm(&mut self) -> bool {
+        Self::exchange(&Word::Held, Progress::Committed)
+    }
+}
+
+/// The work of the keeper's process. Its caller must keep signals from ending it.
+pub fn serve() -> Result<()> {
+    let (order, reminder): (Order, PathBuf) =
+        receive(io::stdin().lock()).ok_or_else(|| error!(Invalid, "only `cairn vm backup` runs this"))?;
+    let word = match Scratch::lock(&order.scratch, &order.guest) {
+        Err(cause) => Word::Ended { kept: Err(cause), cleared: Ok(()) },
+        Ok(scratch) => {
+            // Without a reminder, the guest's next backup still clears it.
+            let _ = remind(&reminder, &order);
+            let (kept, is_clear) = keep(&order, &scratch);
+            let cleared = if is_clear { scratch.empty() } else { insist_on_clearing(&order.guest, &scratch) };
+            if cleared.is_ok() {
+                let _ = fs::remove_file(&reminder);
+            }
+            Word::Ended { kept, cleared }
+        }
+    };
+    Ok(send(io::stdout(), &word)?)
+}
+
+enum Found {
+    Running(Box<dyn Machine>),
+    Stopped(Domain),
+    Gone(Error),
+}
+
+/// Finds the guest, and undoes whatever a backup has left of its freeze and its hold.
+fn find_and_clear(guest: &Guest, scratch: &Scratch) -> Result<Found> {
+    let found = match &guest.address {
+        Address::Qmp { socket } => match Line::to_monitor(socket) {
+            Err(cause) if cause.is(cairn_core::ErrorKind::NotFound) => Found::Gone(cause),
+            line => Found::Running(Box::new(Direct(line?))),
+        },
+        Address::Libvirt { uri } => match Domain::open(Virsh(uri.clone()), guest.identity()) {
+            Ok(domain) if domain.definition.is_running => Found::Running(Box::new(domain)),
+            Ok(domain) => Found::Stopped(domain),
+            Err(cause) if Virsh(uri.clone()).guests()?.iter().any(|it| it.uuid == guest.uuid) => {
+                return Err(cause);
+            }
+            Err(cause) => Found::Gone(cause),
+        },
+    };
+    if let Found::Running(machine) = &found {
+        running::clear(&**machine, scratch)?;
+    }
+    stopped::clear(scratch);
+    scratch.empty().map(|()| found)
+}
+
+/// Also returns whether the guest is known to be clear afterwards.
+fn keep(order: &Order, scratch: &Scratch) -> (Result<()>, bool) {
+    match find_and_clear(&order.guest, scratch) {
+        // Another client may be waiting for the monitor, so the guest is cleared before this connection ends.
+        Ok(Found::Running(machine)) => (
+            running::keep(&*machine, order, scratch, &mut Backup(())),
+            running::clear(&*machine, scratch).is_ok(),
+        ),
+        Ok(Found::Stopped(domain)) => (stopped::keep(&domain, order, scratch, &mut Backup(())), true),
+        Ok(Found::Gone(cause)) => (Err(cause), true),
+        Err(cause) => (Err(cause), false),
+    }
+}
+
+fn clear(guest: &Guest, scratch: &Scratch) -> Result<()> {
+    let found = find_and_clear(guest, scratch);
+    found.map(drop).context(|| format!("can't clear what a backup has left of {}", guest.name))
+}
+
+/// libvirt may be restarting just when a backup ends, and QEMU may be on its way out.
+fn insist_on_clearing(guest: &Guest, scratch: &Scratch) -> Result<()> {
+    tools::insist(CLEARING_PATIENCE, || clear(guest, scratch), || true)
+}
+
+fn clear_unless_busy(order: &Order, reminder: &Path) -> Result<()> {
+    if let Some(scratch) = Scratch::try_lock(&order.scratch, &order.guest)? {
+        clear(&order.guest, &scratch)?;
+        let _ = fs::remove_file(reminder);
+    }
+    Ok(())
+}
+
+fn reminders(cache_dir: &Path) -> PathBuf {
+    cache_dir.join("kept-guests-1")
+}
+
+fn remind(reminder: &Path, order: &Order) -> io::Result<()> {
+    use std::os::unix::fs::DirBuilderExt;
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(reminder.parent().unwrap_or(reminder))?;
+    send(fs::File::create(reminder)?, order)
+}
+
+/// Thaws and releases the guests whose keepers were killed along with their backups. Returns what failed.
+pub fn remove_leftovers(cache_dir: &Path) -> Vec<Error> {
+    let clear = |entry: fs::DirEntry| {
+        let order = receive(&fs::read(entry.path()).ok()?[..])?;
+        clear_unless_busy(&order, &entry.path()).err()
+    };
+    fs::read_dir(reminders(cache_dir)).into_iter().flatten().flatten().filter_map(clear).collect()
+}
+
+/// Removes the bitmaps of all of Cairn's series from the guest's disks, and returns how many there were.
+pub fn drop_bitmaps(guest: &Guest, scratch: &Path) -> Result<usize> {
+    let scratch = Scratch::lock(scratch, guest)?;
+    let count = match find_and_clear(guest, &scratch)? {
+        Found::Running(machine) => machine.disks()?.values().try_fold(0, |count, node| {
+            node.bitmaps_of_cairn().try_for_each(|name| node.remove_bitmap(&*machine, name))?;
+            Ok(count + node.bitmaps_of_cairn().count())
+        }),
+        Found::Stopped(domain) => stopped::drop_bitmaps(&domain, &scratch),
+        Found::Gone(cause) => Err(cause),
+    };
+    scratch.empty().and(count)
+}

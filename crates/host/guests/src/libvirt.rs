@@ -1,0 +1,184 @@
+//! A guest that is reached through `virsh`.
+//!
+//! libvirt holds the disks, so it labels the scratch images and knows that the guest is busy. Its checkpoints aren't used: they mark
+//! 64 KiB, and need qcow2. The bitmaps and the exports go through its passage to QEMU's monitor. See `journal/guests.md`.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::Command,
+    time::Duration,
+};
+
+use cairn_core::{Context, Result, error};
+use serde_json::{Value, json};
+
+use crate::{
+    Address, Guest,
+    bitmaps::{Disk, Node},
+    definition::{DefinedDisk, Definition, attribute, parse_xml},
+    keeper::Files,
+    monitor::{Monitor, outcome, query, wait_until},
+    running::{Held, Hold, Listed, Machine, View, drives},
+    scratch::Scratch,
+    tools,
+};
+
+/// A backup of libvirt's that listens at this name is Cairn's.
+const SOCKET: &str = "cairn.sock";
+
+/// It has libvirt's URI.
+pub struct Virsh(pub Option<String>);
+
+pub struct Domain {
+    pub virsh: Virsh,
+    uuid: String,
+    pub definition: Definition,
+}
+
+impl Virsh {
+    pub fn run(&self, words: &[&str]) -> Result<String> {
+        let mut command = Command::new("virsh");
+        command.arg("--quiet").args(self.0.iter().map(|uri| format!("--connect={uri}"))).args(words);
+        tools::run(command)
+    }
+
+    /// Guests are then named by their UUIDs, since `virsh` would take a name such as `101` for another guest's number.
+    pub fn guests(&self) -> Result<Vec<Guest>> {
+        let guest = |line: &str| {
+            let (uuid, name) = line.trim().split_once(' ')?;
+            let address = Address::Libvirt { uri: self.0.clone() };
+            Some(Guest { name: name.trim().into(), address, uuid: Some(uuid.into()) })
+        };
+        Ok(self.run(&["list", "--all", "--uuid", "--name"])?.lines().filter_map(guest).collect())
+    }
+}
+
+impl Domain {
+    pub fn open(virsh: Virsh, uuid: &str) -> Result<Self> {
+        let definition = Definition::parse(&virsh.run(&["dumpxml", uuid])?)?;
+        Ok(Self { virsh, uuid: uuid.into(), definition })
+    }
+
+    fn run(&self, command: &str, words: &[&str]) -> Result<String> {
+        self.virsh.run(&[&[command, &self.uuid], words].concat())
+    }
+
+    pub fn definition_now(&self) -> Result<Definition> {
+        Definition::parse(&self.run("dumpxml", &[])?)
+    }
+
+    /// The guest's private folder, which is the one place where AppArmor and SELinux let QEMU make a socket.
+    fn private_folder(&self) -> Result<PathBuf> {
+        let key = self.call("qom-get", json!({"path": "/objects/masterKey0", "property": "file"}))?;
+        let folder = key.as_str().and_then(|key| Path::new(key).parent());
+        folder.map(Into::into).ok_or_else(|| error!(Io, "can't find libvirt's folder for the guest"))
+    }
+
+    /// The scratch folder of Cairn's backup, if libvirt is running one.
+    fn held_in(&self) -> Result<Option<PathBuf>> {
+        // `virsh` fails alike if there is no backup, and if libvirt doesn't answer.
+        let Ok(xml) = self.run("backup-dumpxml", &[]) else { return self.run("domstate", &[]).map(|_| None) };
+        let document = parse_xml(&xml)?;
+        let socket = attribute(document.root_element(), "server", "socket");
+        let image = document.descendants().find_map(|disk| attribute(disk, "scratch", "file"));
+        let image = image.filter(|_| socket.is_some_and(|socket| Path::new(socket).ends_with(SOCKET)));
+        Ok(image.and_then(|image| Path::new(image).parent()).map(Into::into))
+    }
+
+    fn views(&self, images: &[(&str, PathBuf)]) -> Result<Vec<View>> {
+        let nodes = self.call("query-named-block-nodes", json!({"flat": true}))?;
+        let nodes: Vec<Node> = serde_json::from_value(nodes).unwrap_or_default();
+        let jobs: Vec<Listed> = query(self, "query-jobs")?;
+        let view = |(target, path): &(&str, PathBuf)| {
+            let node = nodes.iter().find(|node| node.image.format == "qcow2" && node.image.path() == *path);
+            let job = jobs.iter().find(|job| job.id.starts_with(&format!("backup-{target}-")));
+            let (node, job) =
+                node.zip(job).ok_or_else(|| error!(Io, "libvirt doesn't hold the disk {target}"))?;
+            let scratch_image =
+                File::options().write(true).open(path).context(|| format!("can't open {path:?}"))?;
+            Ok(View { node: node.node_name.clone(), job: job.id.clone(), scratch_image })
+        };
+        images.iter().map(view).collect()
+    }
+}
+
+impl Monitor for Domain {
+    fn call(&self, command: &str, arguments: Value) -> Result<Value> {
+        let request = json!({"execute": command, "arguments": arguments}).to_string();
+        outcome(
+            command,
+            serde_json::from_str(&self.run("qemu-monitor-command", &[&request])?).unwrap_or_default(),
+        )
+    }
+}
+
+impl Machine for Domain {
+    fn disks(&self) -> Result<BTreeMap<String, Node>> {
+        let mut nodes = BTreeMap::from_iter(drives(self)?.map(|(alias, node, _)| (alias, node)));
+        let with_node = |DefinedDisk { target, alias, .. }: &DefinedDisk| {
+            let node =
+                nodes.remove(alias).ok_or_else(|| error!(Invalid, "QEMU can't read the disk {target}"))?;
+            Ok((target.clone(), node))
+        };
+        self.definition.disks.iter().map(with_node).collect()
+    }
+
+    fn folder(&self) -> Result<PathBuf> {
+        Ok("/".into())
+    }
+
+    fn files(&self) -> Result<Files> {
+        // Without its password, a restored guest's console would be open to all.
+        let xml = self.run("dumpxml", &["--migratable", "--security-info"])?;
+        let mut files = Files::from([("definition.xml".into(), xml.into_bytes())]);
+        // libvirt makes the file at the guest's first start.
+        if let Some(path) = self.definition.nvram.as_ref().filter(|path| fs::exists(path).unwrap_or(true)) {
+            files.insert("nvram".into(), fs::read(path).context(|| format!("can't read {path:?}"))?);
+        }
+        Ok(files)
+    }
+
+    fn has_agent(&self) -> Result<bool> {
+        Ok(self.definition_now()?.has_agent)
+    }
+
+    fn ask_agent(&self, command: &str, patience: Duration) -> Result<Value> {
+        let (request, seconds) = (json!({"execute": command}).to_string(), patience.as_secs().to_string());
+        let answer = self.run("qemu-agent-command", &["--timeout", &seconds, &request])?;
+        outcome(command, serde_json::from_str(&answer).unwrap_or_default())
+    }
+
+    fn prepare<'a>(&'a self, disks: &'a [Disk], scratch: &'a Scratch) -> Result<Hold<'a>> {
+        let (socket, request) = (self.private_folder()?.join(SOCKET), scratch.path().join("backup.xml"));
+        let targets = disks.iter().map(|disk| disk.file_name.trim_end_matches(".raw"));
+        let images = Vec::from_iter(targets.map(|it| (it, scratch.path().join(format!("{it}.qcow2")))));
+        let listed = String::from_iter(images.iter().map(|(target, image)| {
+            let (target, image) = (quoted(target.as_ref()), quoted(image));
+            format!("<disk name={target} backup='yes' type='file'><scratch file={image}/></disk>")
+        }));
+        let server = format!("<server transport='unix' socket={}/>", quoted(&socket));
+        fs::write(
+            &request,
+            format!("<domainbackup mode='pull'>{server}<disks>{listed}</disks></domainbackup>"),
+        )?;
+        Ok(Box::new(move || {
+            self.run("backup-begin", &[&request.to_string_lossy()])?;
+            Ok(Held { socket, views: self.views(&images)? })
+        }))
+    }
+
+    fn release(&self, scratch: &Scratch) -> Result<()> {
+        let Some(folder) = self.held_in()? else { return Ok(()) };
+        scratch.check_abandoned(&folder)?;
+        // It may be ending by itself, so only the wait can fail.
+        let _ = self.run("domjobabort", &[]);
+        wait_until("libvirt to end its backup", || Ok(self.held_in()?.is_none()))
+    }
+}
+
+/// As the value of an attribute in XML.
+fn quoted(path: &Path) -> String {
+    format!("'{}'", path.to_string_lossy().replace('&', "&amp;").replace('<', "&lt;").replace('\'', "&apos;"))
+}

@@ -1,0 +1,145 @@
+//! Commands in JSON, as QEMU's monitor and a guest's agent both take them.
+
+use std::{
+    io::{self, BufRead, BufReader, Read, Write},
+    os::{fd::BorrowedFd, unix::net::UnixStream},
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use cairn_core::{Context, Result, error};
+use parking_lot::Mutex;
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with, sockopt};
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use crate::tools::random;
+
+/// A command may wait for the guest's writes to reach a busy disk.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+const GREETING_PATIENCE: Duration = Duration::from_secs(20);
+/// The guest chooses what its agent sends.
+const MAX_ANSWER_BYTES: u64 = 1 << 20;
+
+pub trait Monitor: Sync {
+    fn call(&self, command: &str, arguments: Value) -> Result<Value>;
+}
+
+pub fn query<T: DeserializeOwned>(monitor: &dyn Monitor, command: &str) -> Result<T> {
+    serde_json::from_value(monitor.call(command, json!({}))?)
+        .map_err(|cause| error!(Io, "QEMU's answer to {command} makes no sense: {cause}"))
+}
+
+/// What a command has returned, or else its error.
+pub fn outcome(command: &str, mut answer: Value) -> Result<Value> {
+    let returned = answer.get_mut("return").map(Value::take);
+    let reason = answer["error"]["desc"].as_str().unwrap_or("no reason was given");
+    returned.ok_or_else(|| error!(Io, "{command} failed: {reason:.500}"))
+}
+
+/// Waits for something that QEMU does in the background.
+pub fn wait_until(what: &str, mut is_done: impl FnMut() -> Result<bool>) -> Result<()> {
+    let began = Instant::now();
+    while !is_done()? {
+        cairn_core::ensure!(began.elapsed() < PATIENCE, Io, "waited in vain for {what}");
+        std::thread::sleep(Duration::from_millis(2).max(began.elapsed() / 10));
+    }
+    Ok(())
+}
+
+/// A connection to a monitor or an agent.
+pub struct Line(Mutex<BufReader<Timed>>);
+
+/// A socket whose reads all end by one deadline, however slowly the bytes come.
+struct Timed {
+    socket: UnixStream,
+    deadline: Instant,
+}
+
+impl Read for Timed {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let left = self.deadline.checked_duration_since(Instant::now()).ok_or(io::ErrorKind::WouldBlock)?;
+        self.socket.set_read_timeout(Some(left))?;
+        self.socket.read(buffer)
+    }
+}
+
+impl Line {
+    pub fn connect(path: &Path, patience: Duration) -> io::Result<Self> {
+        let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+        let socket = UnixStream::from(socket);
+        // This also bounds the wait for a place in the listener's backlog.
+        socket.set_write_timeout(Some(patience))?;
+        connect(&socket, &SocketAddrUnix::new(path)?)?;
+        Ok(Self(Mutex::new(BufReader::new(Timed { socket, deadline: Instant::now() + patience }))))
+    }
+
+    pub fn to_monitor(path: &Path) -> Result<Self> {
+        use io::ErrorKind::{ConnectionRefused, NotFound};
+        let line = match Self::connect(path, GREETING_PATIENCE) {
+            Err(cause) if matches!(cause.kind(), NotFound | ConnectionRefused) => {
+                return Err(error!(NotFound, "no QEMU listens at {path:?}; is the guest running?"));
+            }
+            connected => connected.context(|| format!("can't connect to {path:?}"))?,
+        };
+        let greeting = read_line(&mut line.0.lock())
+            .context(|| format!("{path:?} may have another client; give Cairn a monitor of its own"))?;
+        cairn_core::ensure!(greeting.get("QMP").is_some(), Invalid, "{path:?} isn't a QMP monitor");
+        line.call("qmp_capabilities", json!({}))?;
+        Ok(line)
+    }
+
+    /// The folder in which the peer's relative paths begin.
+    pub fn peers_folder(&self) -> Result<std::path::PathBuf> {
+        let peer = sockopt::socket_peercred(&self.0.lock().get_ref().socket).map_err(io::Error::from)?;
+        Ok(format!("/proc/{}/cwd", peer.pid.as_raw_nonzero()).into())
+    }
+
+    /// Sends `file` along with the command. Events, and late answers to earlier commands, are passed over.
+    pub fn ask(
+        &self,
+        command: &str,
+        arguments: Value,
+        file: Option<BorrowedFd>,
+        patience: Duration,
+    ) -> Result<Value> {
+        let (mut line, id) = (self.0.lock(), json!(random()));
+        let request = format!("{}\n", json!({"execute": command, "arguments": arguments, "id": id}));
+        let mut exchange = || -> Result<Value> {
+            let (Timed { socket, deadline }, (first, rest)) =
+                (line.get_mut(), request.as_bytes().split_at(1));
+            *deadline = Instant::now() + patience;
+            cairn_sys::passing::send(&*socket, first, file).map_err(io::Error::from)?;
+            socket.write_all(rest)?;
+            loop {
+                let answer = read_line(&mut line)?;
+                if answer.get("id") == Some(&id) {
+                    return Ok(answer);
+                }
+            }
+        };
+        outcome(command, exchange().context(|| format!("{command} failed"))?)
+    }
+
+    /// Makes an agent drop the half of a command that an earlier client has left.
+    pub fn reset_parser(&self) -> io::Result<()> {
+        self.0.lock().get_mut().socket.write_all(&[0xff])
+    }
+}
+
+impl Monitor for Line {
+    fn call(&self, command: &str, arguments: Value) -> Result<Value> {
+        self.ask(command, arguments, None, PATIENCE)
+    }
+}
+
+/// A line that isn't JSON counts as `null`.
+fn read_line(line: &mut BufReader<Timed>) -> Result<Value> {
+    let mut text = Vec::new();
+    match line.take(MAX_ANSWER_BYTES).read_until(b'\n', &mut text) {
+        Ok(0) => Err(error!(Io, "QEMU has closed the connection")),
+        Ok(_) => Ok(serde_json::from_slice(&text).unwrap_or_default()),
+        Err(cause) if cause.kind() == io::ErrorKind::WouldBlock => Err(error!(Io, "no answer came in time")),
+        Err(cause) => Err(cause.into()),
+    }
+}

@@ -1,0 +1,201 @@
+//! The backup of a running guest, which is the same with libvirt and without.
+
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    path::PathBuf,
+    sync::{OnceLock, mpsc},
+    time::Duration,
+};
+
+use cairn_core::{Error, Result, ensure};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::{
+    Moment, Order, agent,
+    bitmaps::{Disk, Node},
+    keeper::{Backup, Files},
+    monitor::{Monitor, query},
+    scratch::Scratch,
+};
+
+const LOOK_AT_ROOM_EVERY: Duration = Duration::from_millis(50);
+
+/// A running guest.
+pub trait Machine: Monitor {
+    /// By their names.
+    fn disks(&self) -> Result<BTreeMap<String, Node>>;
+    /// Where QEMU's relative paths begin.
+    fn folder(&self) -> Result<PathBuf>;
+    /// What is saved beside the disks.
+    fn files(&self) -> Result<Files>;
+    /// Whether a program in the guest has opened the agent's port.
+    fn has_agent(&self) -> Result<bool>;
+    fn ask_agent(&self, command: &str, patience: Duration) -> Result<Value>;
+    /// Does all that can be done before the guest is frozen, and returns the rest.
+    fn prepare<'a>(&'a self, disks: &'a [Disk], scratch: &'a Scratch) -> Result<Hold<'a>>;
+    /// Removes whatever there is of a hold, also of a killed backup's.
+    fn release(&self, scratch: &Scratch) -> Result<()>;
+}
+
+/// From one moment on, has QEMU copy what the guest overwrites on any of the disks.
+pub type Hold<'a> = Box<dyn FnOnce() -> Result<Held> + 'a>;
+
+pub struct Held {
+    /// Of QEMU's NBD server.
+    pub socket: PathBuf,
+    /// In the order of the disks.
+    pub views: Vec<View>,
+}
+
+/// A disk as it was at the moment.
+pub struct View {
+    pub node: String,
+    /// The job that copies to it. Once that has ended, the view shows the live disk's bytes, without any error.
+    pub job: String,
+    pub scratch_image: File,
+}
+
+/// A job or an export.
+#[derive(Deserialize)]
+pub struct Listed {
+    pub id: String,
+    #[serde(default)]
+    status: String,
+}
+
+/// The drives that have a medium, by the id of the drive, or else of its device, or else of its node.
+pub fn drives(monitor: &dyn Monitor) -> Result<impl Iterator<Item = (String, Node, bool)> + use<>> {
+    #[derive(Deserialize)]
+    struct Drive {
+        device: String,
+        #[serde(default)]
+        qdev: String,
+        removable: bool,
+        inserted: Option<Node>,
+    }
+    Ok(query::<Vec<Drive>>(monitor, "query-block")?.into_iter().filter_map(|drive| {
+        let (node, device) = (drive.inserted?, drive.qdev.trim_start_matches("/machine/peripheral/"));
+        let ids = [&*drive.device, device.split('/').next()?, &node.node_name];
+        let name = ids.into_iter().find(|id| !id.is_empty())?.into();
+        Some((name, node, drive.removable))
+    }))
+}
+
+/// Thaws the guest and releases its disks, if a backup has left it otherwise.
+pub fn clear(machine: &dyn Machine, scratch: &Scratch) -> Result<()> {
+    // An agent that doesn't answer mustn't keep the scratch images growing, with nobody to watch their room.
+    let thawed = agent::thaw(machine, scratch);
+    let released = machine.release(scratch);
+    thawed.or_else(|_| agent::insist_on_thaw(machine, scratch)).and(released)
+}
+
+/// The caller must [`clear`] the guest before this, and after it.
+pub fn keep(machine: &dyn Machine, order: &Order, scratch: &Scratch, backup: &mut Backup) -> Result<()> {
+    let folder = machine.folder()?;
+    let disks = machine.disks()?.into_iter().map(|(name, node)| Disk::new(&name, node, order, &folder));
+    let disks = Vec::from_iter(disks);
+    ensure!(!disks.is_empty(), Invalid, "the guest has no disk");
+    // A bitmap that can't be removed only costs memory, and the next backup tries again.
+    let remove = |choose: &dyn for<'d> Fn(&'d Disk) -> Vec<&'d str>| {
+        for disk in disks.iter().filter(|_| !order.is_dry_run) {
+            choose(disk).into_iter().for_each(|name| _ = disk.node.remove_bitmap(machine, name));
+        }
+    };
+    remove(&|disk| disk.useless(order).collect());
+    let was_read = show(machine, &disks, order, scratch, backup);
+    if was_read != Ok(true) {
+        remove(&|disk| vec![&disk.new.bitmap]);
+        return was_read.map(drop);
+    }
+    // The guest needn't wait for the commit. If this fails, the caller's attempt tells why.
+    let _ = machine.release(scratch);
+    // A backup that says nothing more may still have committed, so then both bitmaps stay.
+    if backup.confirm() {
+        remove(&|disk| disk.earlier(order).filter(|name| Some(*name) == disk.trusted()).collect());
+    }
+    Ok(())
+}
+
+/// Shows the backup the disks at one moment. Returns `true` if it has read them, and they were held until then.
+fn show(
+    machine: &dyn Machine,
+    disks: &[Disk],
+    order: &Order,
+    scratch: &Scratch,
+    backup: &mut Backup,
+) -> Result<bool> {
+    scratch.check_room(disks.iter().map(|disk| disk.node.image.virtual_size))?;
+    let (files, hold) = (machine.files()?, machine.prepare(disks, scratch)?);
+    let frozen = if order.is_dry_run || !order.freezes { Ok(false) } else { agent::freeze(machine, scratch) };
+    if frozen.is_err() {
+        agent::insist_on_thaw(machine, scratch)?;
+    }
+    // The new bitmaps begin before the moment, and the old ones are copied after it. So each errs only by marking too much.
+    if !order.is_dry_run {
+        machine
+            .call("transaction", json!({"actions": Vec::from_iter(disks.iter().map(Disk::add_bitmap))}))?;
+    }
+    let Held { socket, views } = hold()?;
+    watching_room(machine, disks, &views, scratch, || {
+        agent::insist_on_thaw(machine, scratch)?;
+        let export = |(disk, view): (&Disk, &View)| {
+            disk.export(machine, &view.node, disk.trusted().as_ref().map(std::slice::from_ref))
+        };
+        let exports = disks.iter().zip(&views).map(export).collect::<Result<_>>()?;
+        let moment = Moment { socket, exports, files, frozen };
+        if !backup.read(&moment) {
+            return Ok(false);
+        }
+        check_held(machine, &views, &moment).map(|()| true)
+    })
+}
+
+/// A job of libvirt's has the same id in each backup, but an export's name never recurs.
+fn check_held(machine: &dyn Machine, views: &[View], moment: &Moment) -> Result<()> {
+    let jobs: Vec<Listed> = query(machine, "query-jobs")?;
+    let exports: Vec<Listed> = query(machine, "query-block-exports")?;
+    // QEMU pauses a job for a moment now and then, and goes on copying meanwhile.
+    let runs =
+        |view: &View| jobs.iter().any(|it| it.id == view.job && ["running", "paused"].contains(&&*it.status));
+    ensure!(
+        views.iter().all(runs) && moment.exports.iter().all(|own| exports.iter().any(|it| it.id == own.name)),
+        Io,
+        "QEMU stopped holding the guest's disks while they were read, as when a job is cancelled or a disk unplugged"
+    );
+    Ok(())
+}
+
+/// Releases the guest if the scratch images run short of room during `work`, and then fails for that reason.
+fn watching_room<T>(
+    machine: &dyn Machine,
+    disks: &[Disk],
+    views: &[View],
+    scratch: &Scratch,
+    work: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    let (shortage, (stop, stopped)) = (&OnceLock::<Error>::new(), mpsc::channel::<()>());
+    let reserve =
+        |(disk, view): (&Disk, &View)| scratch.reserve(&view.scratch_image, disk.node.image.virtual_size);
+    let watch = move || {
+        loop {
+            if let Err(cause) = disks.iter().zip(views).try_for_each(reserve) {
+                shortage.get_or_init(|| cause);
+            }
+            if shortage.get().is_some() && machine.release(scratch).is_ok() {
+                // The backup may take long to notice, and the room is wanted now.
+                return views.iter().for_each(|view| _ = view.scratch_image.set_len(0));
+            }
+            if stopped.recv_timeout(LOOK_AT_ROOM_EVERY) != Err(mpsc::RecvTimeoutError::Timeout) {
+                return;
+            }
+        }
+    };
+    let done = std::thread::scope(|scope| {
+        let _stop = stop;
+        std::thread::Builder::new().spawn_scoped(scope, watch)?;
+        work()
+    });
+    shortage.get().cloned().map_or(done, Err)
+}

@@ -1,0 +1,70 @@
+//! Runs the programs of QEMU and libvirt.
+
+use std::{
+    fs::File,
+    io::{self, Read, Seek},
+    os::fd::AsFd,
+    process::{Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use cairn_core::{Context, Result, ensure};
+use rustix::fs::{MemfdFlags, memfd_create};
+
+use crate::monitor::wait_until;
+
+/// Returns what the program printed. One that doesn't end, as when libvirt hangs, is killed.
+pub fn run(mut command: Command) -> Result<String> {
+    let name = command.get_program().to_string_lossy().into_owned();
+    let (output, errors) = (capture()?, capture()?);
+    command.env("LC_ALL", "C").stdin(Stdio::null());
+    let mut child = cairn_sys::launcher::spawn(command, [None, Some(output.as_fd()), Some(errors.as_fd())])
+        .context(|| format!("can't run {name}"))?;
+    let ended = wait_until(&name, || Ok(child.try_wait()?.is_some()));
+    let status = child.kill().and_then(|()| child.wait())?;
+    ended?;
+    ensure!(status.success(), Io, "{name} failed: {}", one_line(errors)?);
+    Ok(text_of(output)?)
+}
+
+/// Tries again each second, while that is `worthwhile` and the patience lasts.
+pub fn insist(
+    patience: Duration,
+    attempt: impl Fn() -> Result<()>,
+    worthwhile: impl Fn() -> bool,
+) -> Result<()> {
+    let began = Instant::now();
+    loop {
+        match attempt() {
+            Err(_) if began.elapsed() < patience && worthwhile() => {
+                std::thread::sleep(Duration::from_secs(1))
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+pub fn capture() -> io::Result<File> {
+    Ok(memfd_create("output", MemfdFlags::CLOEXEC)?.into())
+}
+
+pub fn one_line(captured: File) -> io::Result<String> {
+    Ok(Vec::from_iter(text_of(captured)?.split_whitespace().filter(|word| *word != "error:")).join(" "))
+}
+
+fn text_of(mut captured: File) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    captured.rewind()?;
+    captured.read_to_end(&mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).into())
+}
+
+/// Sixteen hexadecimal digits.
+pub fn random() -> String {
+    format!("{:016x}", getrandom::u64().expect("the kernel gives random numbers"))
+}
+
+/// Thirty-two hexadecimal digits.
+pub fn digest(value: &impl serde::Serialize) -> String {
+    blake3::hash(&serde_json::to_vec(value).expect("it is plain data")).to_hex()[..32].into()
+}
