@@ -25,6 +25,11 @@ pub use self::{
 pub struct Image(PathBuf);
 
 impl Image {
+    /// The raw disk with Debian on it.
+    pub fn root(&self) -> PathBuf {
+        self.0.join("root")
+    }
+
     /// If it or a program is missing, this says that the test is skipped.
     pub fn find() -> Result<Option<Self>> {
         let recipe = Path::new(env!("CARGO_MANIFEST_DIR")).join("image");

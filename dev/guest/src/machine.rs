@@ -23,6 +23,7 @@ pub struct Machine {
     image: Image,
     disks: usize,
     ports: Vec<u16>,
+    options: Vec<String>,
     folder: TempDir,
 }
 
@@ -36,22 +37,30 @@ pub struct Ended {
 impl Machine {
     /// In the guest, these `ports` of 127.0.0.1 lead to the same ones outside.
     pub fn boot(image: Image, disks: usize, ports: &[u16]) -> Result<Self> {
+        Self::boot_from(&image.root(), image, disks, ports, Vec::new())
+    }
+
+    /// `root` is a raw disk's path or NBD URI, and is only read. QEMU gets the `options` after its own.
+    pub fn boot_from(
+        root: &Path,
+        image: Image,
+        disks: usize,
+        ports: &[u16],
+        options: Vec<String>,
+    ) -> Result<Self> {
         let folder = tempfile::Builder::new().prefix("cairn-guest-").tempdir()?;
         let (path, share) = (folder.path(), folder.path().join("share"));
         fs::create_dir(&share)?;
         fs::write(share.join("agent"), include_str!("../agent"))?;
         fs::write(share.join("ports"), String::from_iter(ports.iter().map(|port| format!("{port}\n"))))?;
         let mut overlay = Command::new("qemu-img");
-        overlay
-            .args(["create", "-f", "qcow2", "-F", "raw", "-b"])
-            .arg(image.0.join("root"))
-            .arg(path.join("root"));
+        overlay.args(["create", "-f", "qcow2", "-F", "raw", "-b"]).arg(root).arg(path.join("root"));
         Process::run(&mut overlay)?.ok()?;
         for disk in 0..disks {
             File::create(path.join(format!("disk{disk}")))?.set_len(DISK_BYTES)?;
         }
-        let qemu = Qemu::boot(&image, path, disks, ports).with_context(|| console(path))?.into();
-        Ok(Self { qemu, image, disks, ports: ports.into(), folder })
+        let qemu = Qemu::boot(&image, path, disks, ports, &options).with_context(|| console(path))?.into();
+        Ok(Self { qemu, image, disks, ports: ports.into(), options, folder })
     }
 
     /// The folder that the guest can read as `/share`.
@@ -92,7 +101,8 @@ impl Machine {
     pub fn cut_power(&self) -> Result<()> {
         let (mut qemu, folder) = (self.qemu.borrow_mut(), self.folder.path());
         qemu.kill();
-        *qemu = Qemu::boot(&self.image, folder, self.disks, &self.ports).with_context(|| console(folder))?;
+        *qemu = Qemu::boot(&self.image, folder, self.disks, &self.ports, &self.options)
+            .with_context(|| console(folder))?;
         Ok(())
     }
 

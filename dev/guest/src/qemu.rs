@@ -29,7 +29,13 @@ pub struct Qemu {
 
 impl Qemu {
     /// `folder` has the disks and the share. This returns once the guest is up.
-    pub fn boot(image: &Image, folder: &Path, disks: usize, ports: &[u16]) -> Result<Self> {
+    pub fn boot(
+        image: &Image,
+        folder: &Path,
+        disks: usize,
+        ports: &[u16],
+        options: &[String],
+    ) -> Result<Self> {
         // If the test's thread dies, QEMU does too.
         let mut command = Command::new("setpriv");
         command.args([
@@ -60,7 +66,7 @@ impl Qemu {
             |port| format!(",guestfwd=tcp:10.0.2.100:{port}-cmd:socat -b65536 STDIO TCP:127.0.0.1:{port}");
         let forwards = String::from_iter(ports.iter().map(forward));
         command.arg("-netdev").arg(format!("user,id=net,restrict=on{forwards}"));
-        command.args(["-device", "virtio-net-pci,netdev=net,romfile="]);
+        command.args(["-device", "virtio-net-pci,netdev=net,romfile="]).args(options);
 
         let log = File::options().create(true).append(true).open(folder.join("console"))?;
         command.current_dir(folder).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
