@@ -78,7 +78,7 @@ async fn expire(client: &LedgerClient, replica: &Replica) -> Result<()> {
         let rules = retention::stored(client).await?;
         // The schedule may have been ended since it fell due.
         let is_wanted = rules.can_expire() && replica.read().settings().policy.collect_every.is_some();
-        if is_wanted { retention::judge(client, &rules, None).await } else { Ok(Vec::new()) }
+        if is_wanted { retention::expired(client, replica, rules).await } else { Ok(Vec::new()) }
     };
     let verdicts = retention::expire(client, judge).await?;
     if !verdicts.is_empty() {

@@ -23,10 +23,8 @@ fn places(ledger: &Ledger, now: Timestamp) -> Places {
         0 => usize::MAX,
         total => total as usize,
     };
-    let running = ledger.running_backups().count();
-    let firsts = ledger.running_backups().filter(|writer| writer.parent.is_none()).count();
-    let ages: Duration = ledger.running_backups().map(|writer| now.since(writer.opened_time)).sum();
-    Places { total, running, firsts, mean_age: ages / running.max(1) as u32 }
+    let running = ledger.running();
+    Places { total, running: running.count, firsts: running.firsts, mean_age: running.mean_age(now) }
 }
 
 /// The queue of a new leader. If each held it back afresh, none might last long enough to admit anyone. So the time
@@ -65,7 +63,7 @@ impl LedgerService {
 
     pub(crate) async fn list_running(self: Arc<Self>, _: Principal, _: ListRunning) -> Result<Vec<Running>> {
         self.raft.confirm().await?;
-        let (ledger, now) = (self.replica.read(), self.env.wall_clock());
+        let (ledger, now) = (self.replica.copy(), self.env.wall_clock());
         let mut liveness = self.liveness.lock();
         let running = ledger.running_backups().map(|writer| Running {
             host: ledger.hosts().name_of(writer.owner.host()).into(),

@@ -7,7 +7,7 @@ use cairn_core::{Position, Principal, Result, ensure, error};
 use cairn_env::{Endpoint, rpc};
 use cairn_ledger::{
     Command,
-    digests::{Digest, Verdict, divergence},
+    digests::{Digest, Mark, Verdict, divergence},
     leader_rpc,
     messages::{Routed, ToLeader},
 };
@@ -19,6 +19,8 @@ use crate::LedgerService;
 
 /// How soon a difference is reported when no node has anything to delete.
 const INTERVAL: Duration = Duration::from_secs(30);
+/// How often every row is hashed, and not only those that have changed.
+const WHOLE_INTERVAL: Duration = Duration::from_secs(1800);
 /// Marks are spaced so that hashing takes about a twentieth of one core, within these bounds.
 const REST_PER_HASH: u32 = 20;
 const SHORTEST_REST: Duration = Duration::from_millis(100);
@@ -53,7 +55,12 @@ impl LedgerService {
         let mut wanted = digests.wanted.subscribe();
         // A position of one interval ago is most often covered by a mark that another node has asked for.
         let (mut earlier, mut due) = (self.replica.read().position(), Instant::now() + INTERVAL);
+        let mut hashed_all = Instant::now();
         loop {
+            if hashed_all.elapsed() > WHOLE_INTERVAL {
+                digests.hash_all_again();
+                hashed_all = Instant::now();
+            }
             let last = *digests.verdict.borrow();
             let asked =
                 async { *wanted.wait_for(|&at| at > last.position).await.expect("we hold the sender") };
@@ -85,8 +92,8 @@ impl LedgerService {
         let request = ToLeader::new(Some(self.replica.read().id()), Compare(*from));
         let answer = self.env.call(leader.as_ref().ok_or_else(no_leader)?, &request).await?;
         let Routed::Served(Agreed { position, digest }) = answer else { return Err(no_leader()) };
-        let own = self.digest_at(position).await.inspect_err(|_| *from = Position(position.0 + 1))?;
-        let differs = digest != Some(own);
+        let own = self.hashed_mark(position).await.inspect_err(|_| *from = Position(position.0 + 1))?;
+        let differs = !digest.is_some_and(|digest| own.agrees_with(&digest));
         if differs {
             tracing::error!(%position, "this node's copy of the ledger differs from the others'; it will delete nothing");
         }
@@ -103,10 +110,18 @@ impl LedgerService {
     }
 
     async fn digest_at(&self, position: Position) -> Result<Digest> {
+        let mark = self.hashed_mark(position).await?;
+        ensure!(mark.has_catalog, Unavailable, "this node lacked the catalog at position {position}");
+        Ok(mark.digest())
+    }
+
+    async fn hashed_mark(&self, position: Position) -> Result<Arc<Mark>> {
         self.replica.reach(position).await;
         let mark = self.replica.digests().mark_at(position);
         let mark = mark.ok_or_else(|| error!(NotFound, "this node has no digest for position {position}"))?;
-        Ok(self.env.blocking(move || mark.digest()).await)
+        let hashed = mark.clone();
+        self.env.blocking(move || hashed.digest()).await;
+        Ok(mark)
     }
 
     pub(crate) async fn get_digest(self: Arc<Self>, _: Principal, request: GetDigest) -> Result<Digest> {

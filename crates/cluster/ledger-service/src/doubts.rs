@@ -17,7 +17,7 @@ impl LedgerService {
         GetDoubts(packs): GetDoubts,
     ) -> Result<Doubts> {
         let groups = self.doubtful_groups().await?;
-        let ledger = self.replica.read();
+        let ledger = self.replica.copy();
         if groups.is_empty() {
             return Ok(Doubts::default());
         }
@@ -31,7 +31,7 @@ impl LedgerService {
 
     pub(crate) async fn is_in_doubt(self: Arc<Self>, _: Principal, IsInDoubt(id): IsInDoubt) -> Result<bool> {
         let groups = self.doubtful_groups().await?;
-        Ok(!groups.is_empty() && self.replica.read().may_need_groups(id, &groups))
+        Ok(!groups.is_empty() && self.read_copy(move |ledger| ledger.may_need_groups(id, &groups)).await)
     }
 
     /// A new leader has no reports yet. Waiting a moment for them spares each host the lookup of its whole parent.

@@ -19,7 +19,7 @@ impl LedgerService {
         if call.level >= Level::NEWEST {
             return Ok(());
         }
-        let ledger = self.replica.read();
+        let ledger = self.replica.copy();
         if call.is_from_before_0_4_0() && ledger.level() >= Level::FIFTH {
             return Err(too_old());
         }

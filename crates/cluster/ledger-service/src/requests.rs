@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use cairn_core::{ErrorKind, Position, Principal, Result, Timestamp, ensure, error};
 use cairn_env::Router;
 use cairn_ledger::{
-    Age, ClusterMap, Command, Lock, Outcome,
+    Age, ClusterMap, Command, Ledger, Lock, Outcome,
     fleet::{GetFleet, GetSeries, ListJobs},
     map_pieces::{GetMapChanges, MapChanges, MapPieces, PieceName},
     messages::{
@@ -31,6 +31,8 @@ const ELECTION_WAIT: Duration = Duration::from_millis(200);
 const SALVAGE_WAIT: Duration = Duration::from_secs(5);
 /// The status shows no report for a node that has been silent for this long.
 pub(crate) const REPORT_LIFE: Duration = SUSPICIOUS_SILENCE.saturating_mul(2);
+/// With fewer snapshots and hosts than this, any answer takes a millisecond or so.
+const ENTRIES_WORTH_A_THREAD: usize = 1000;
 const SUPERSEDE_POLL: Duration = Duration::from_millis(50);
 
 impl LedgerService {
@@ -88,8 +90,8 @@ impl LedgerService {
         self.on_leader(router, Self::query::<ListOperators>);
         self.on_leader(router, Self::query::<ListForgotten>);
         self.on_leader(router, Self::query::<GetAudit>);
-        self.on_leader(router, Self::query_a_copy::<cairn_ledger::keeping::GetRetention>);
-        self.on_leader(router, Self::query_a_copy::<cairn_ledger::keeping::GetUsage>);
+        self.on_leader(router, Self::query::<cairn_ledger::keeping::GetRetention>);
+        self.on_leader(router, Self::query::<cairn_ledger::keeping::GetUsage>);
         self.on_leader(router, Self::get_lock);
     }
 
@@ -224,14 +226,20 @@ impl LedgerService {
 
     async fn query<Q: Query>(self: Arc<Self>, peer: Principal, query: Q) -> Result<Q::Reply> {
         self.raft.confirm().await?;
-        query.answer(&self.replica.read(), peer)
+        self.read_copy(move |ledger| query.answer(ledger, peer)).await
     }
 
-    /// For an answer that reads every series, which commits mustn't wait for.
-    async fn query_a_copy<Q: Query>(self: Arc<Self>, peer: Principal, query: Q) -> Result<Q::Reply> {
-        self.raft.confirm().await?;
-        let ledger = self.replica.read().clone();
-        query.answer(&ledger, peer)
+    /// The one way to read more than a few entries for a caller. It reads a copy, so no commit waits. Unless the ledger is
+    /// small it does so on another thread, so no other request waits either.
+    pub(crate) async fn read_copy<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Ledger) -> T + Send + 'static,
+    ) -> T {
+        let ledger = self.replica.copy();
+        if ledger.records().count() + ledger.hosts().count() < ENTRIES_WORTH_A_THREAD {
+            return read(&ledger);
+        }
+        self.env.blocking(move || read(&ledger)).await
     }
 
     async fn get_lock(self: Arc<Self>, _: Principal, _: GetLock) -> Result<(Lock, Age)> {
@@ -287,7 +295,7 @@ impl LedgerService {
         let deadline = Instant::now() + notice + SALVAGE_WAIT;
         while Instant::now() < deadline {
             ensure!(self.status().leading.is_some(), Unavailable, "the ledger's leader has changed");
-            let is_over = |ledger: &cairn_ledger::Ledger| {
+            let is_over = |ledger: &Ledger| {
                 let mut unsettled = writers.iter().filter_map(|&id| ledger.writer(id));
                 unsettled.all(|writer| writer.closed.is_none() && !self.liveness.lock().is_doubted(writer.id))
             };
@@ -335,14 +343,13 @@ impl LedgerService {
 
     fn status_as_reported(&self) -> Status {
         let cairn_raft::Status { voters, are_voters_settled, .. } = self.status();
-        // The summary reads every snapshot, and commits would wait for a guard.
-        let ledger = self.replica.read().clone();
+        let ledger = self.replica.copy();
         let wanted = self.wanted_voters(ledger.map(), &voters.current);
         let is_seated = are_voters_settled && wanted.keys().eq(voters.current.keys());
         let voters = voters.nodes().collect();
         let mut summary = Summary::of(&ledger);
         summary.collecting |= self.replica.is_collecting();
-        summary.waiting_backups = self.liveness.lock().queue.in_order().len() as u64;
+        summary.waiting_backups = self.liveness.lock().queue.count() as u64;
         let liveness = self.liveness.lock();
         let latest = |node: &cairn_ledger::Node| {
             Some((node.id, liveness.recent_report(node.id, REPORT_LIFE)?.clone()))

@@ -65,7 +65,7 @@ impl LedgerService {
             let term = self.status().leading;
             let settings = self.replica.read().settings().clone();
             let mut liveness = Liveness::after(&self.overdue.lock(), &settings);
-            liveness.queue = admitting::first_queue(&self.replica.read(), self.env.wall_clock());
+            liveness.queue = admitting::first_queue(&self.replica.copy(), self.env.wall_clock());
             *self.liveness.lock() = liveness;
             self.replica.set_leader(term.is_some());
             // This starts the term's clock.
@@ -112,10 +112,11 @@ impl LedgerService {
     /// round may disturb writers, or go through the trash.
     fn plan_chores(&self, is_just_seated: bool, is_rare_round: bool) -> Vec<(Subject, Chore)> {
         let (voters, usage, age) = (self.status().voters, self.usage.lock().clone(), self.age());
+        let is_age_due = is_rare_round && is_age_due(&self.replica.copy(), age);
         let ledger = self.replica.read();
         let raise =
             (is_just_seated && !ledger.is_halted()).then(|| self.next_level(&ledger, Patience::Everyone));
-        let is_age_due = is_rare_round && !ledger.is_halted() && is_age_due(&ledger, age);
+        let is_age_due = is_age_due && !ledger.is_halted();
         let mut liveness = self.liveness.lock();
         let expired = liveness.expired(&ledger).into_iter();
         let mut chores: Vec<_> = expired.map(|id| (Subject::Writer(id), Chore::Evict(id))).collect();

@@ -80,7 +80,12 @@ fn main() {
     let view = timed("building the view", || pinned.into_outcome());
     println!("the view has {} bytes", cairn_env::wire::encode(&view).len());
     drop(view);
-    timed("a digest", || blake3::hash(&copy.encode()));
+    let digests = cairn_ledger::digests::Digests::default();
+    for what in ["the first digest", "the next digest, a thousand packs later"] {
+        digests.keep(&ledger);
+        timed(what, || digests.mark_at(ledger.position()).unwrap().digest());
+        fill(&mut ledger, 1);
+    }
     let state = timed("encoding the state", || copy.encode());
     println!("the state has {} bytes", state.len());
     timed("decoding it", || drop(Ledger::decode(&state)));

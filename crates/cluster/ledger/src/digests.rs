@@ -8,11 +8,11 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use cairn_core::{Position, Result, error};
+use cairn_core::{Level, Position, Result, error};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{Command, Ledger};
+use crate::{Command, Ledger, Sums};
 
 /// A node that is further behind than this asks for a new mark.
 const KEPT_MARKS: usize = 4;
@@ -43,17 +43,38 @@ impl Command {
     }
 }
 
+/// The state that was hashed last, and its sums.
+type LastHashed = Arc<Mutex<Option<(Ledger, Sums)>>>;
+
 pub struct Mark {
     position: Position,
+    pub has_catalog: bool,
     state: Mutex<Option<Ledger>>,
+    last_hashed: LastHashed,
     digest: OnceLock<Digest>,
 }
 
 impl Mark {
-    /// The first call reads the whole state. It hashes the stored form, which all builds at one level share.
+    /// The first call reads the rows that differ from those of the mark that was hashed last. Below level 5 it hashes the
+    /// whole stored form, as the releases of those levels do.
     pub fn digest(&self) -> Digest {
-        let hash = || blake3::hash(&self.state.lock().take().expect("it is taken once").encode()).into();
-        *self.digest.get_or_init(hash)
+        *self.digest.get_or_init(|| {
+            let state = self.state.lock().take().expect("it is taken once");
+            if state.level() < Level::FIFTH {
+                return blake3::hash(&state.encode()).into();
+            }
+            let mut last = self.last_hashed.lock();
+            let sums = state.sums(last.as_ref().map(|(state, sums)| (state, *sums)));
+            *last = Some((state, sums));
+            let halves = [sums.placement, sums.catalog].map(u128::to_le_bytes);
+            halves.as_flattened().try_into().expect("two sums fill a digest")
+        })
+    }
+
+    /// Whether the voters' digest confirms all that this replica has. Call [`Mark::digest`] first, where that may block.
+    pub fn agrees_with(&self, theirs: &Digest) -> bool {
+        let len = if self.has_catalog { size_of::<Digest>() } else { size_of::<u128>() };
+        self.digest()[..len] == theirs[..len]
     }
 }
 
@@ -67,6 +88,7 @@ pub struct Verdict {
 #[derive(Default)]
 pub struct Digests {
     marks: Mutex<VecDeque<Arc<Mark>>>,
+    last_hashed: Mutex<LastHashed>,
     /// Somebody waits for a comparison at this position or later.
     pub wanted: watch::Sender<Position>,
     pub verdict: watch::Sender<Verdict>,
@@ -74,13 +96,23 @@ pub struct Digests {
 
 impl Digests {
     pub fn keep(&self, ledger: &Ledger) {
-        let mark =
-            Mark { position: ledger.position(), state: Some(ledger.clone()).into(), digest: OnceLock::new() };
+        let mark = Mark {
+            position: ledger.position(),
+            has_catalog: ledger.has_catalog(),
+            last_hashed: self.last_hashed.lock().clone(),
+            state: Some(ledger.clone()).into(),
+            digest: OnceLock::new(),
+        };
         let mut marks = self.marks.lock();
         if marks.len() == KEPT_MARKS {
             marks.pop_front();
         }
         marks.push_back(Arc::new(mark));
+    }
+
+    /// Has the next mark hashed from all its rows. Only that finds a row which has been damaged in memory and not changed since.
+    pub fn hash_all_again(&self) {
+        *self.last_hashed.lock() = LastHashed::default();
     }
 
     pub fn last_mark(&self) -> Position {

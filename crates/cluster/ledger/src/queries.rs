@@ -60,7 +60,7 @@ pub struct SnapshotPage {
     pub next: Option<SnapshotId>,
 }
 
-/// Keeps a page well inside one message, and the time that it holds up commits short.
+/// Keeps a page well inside one message.
 const PAGE_BYTES: usize = 4 << 20;
 
 impl Query for ListSnapshots {
@@ -268,9 +268,7 @@ impl Summary {
             hosts: ledger.hosts().iter().filter(|host| !host.revoked).count() as u64,
             snapshots: snapshots.count() as u64,
             damaged_snapshots: snapshots.count_damaged() as u64,
-            snapshot_bytes: snapshots
-                .from(SnapshotId(0))
-                .fold(0, |sum, snapshot| sum.saturating_add(snapshot.bytes)),
+            snapshot_bytes: snapshots.bytes(),
             segments: segments.count() as u64,
             deltas: segments.iter().filter(|segment| segment.level == 0).count() as u64,
             index_entries: segments.iter().map(|segment| u64::from(segment.entries)).sum(),

@@ -76,6 +76,11 @@ impl Replica {
         self.0.ledger.read()
     }
 
+    /// The state as it is now, for whatever reads more than a few entries. No commit waits for it.
+    pub fn copy(&self) -> Ledger {
+        self.read().clone()
+    }
+
     /// Waits until the ledger satisfies `condition`.
     pub async fn until(&self, mut condition: impl FnMut(&Ledger) -> bool) {
         let mut changes = self.0.position.subscribe();

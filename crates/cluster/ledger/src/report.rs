@@ -10,7 +10,7 @@ use crate::{
     queries::Query,
 };
 
-/// Commits wait while a page is made.
+/// A job takes 7 KiB at most.
 const PAGE_JOBS: usize = 2048;
 
 /// One page of the jobs of all hosts that aren't revoked, each with its host's name. The page after the last is empty.

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use cairn_core::{LedgerId, Position, envelope::Envelope};
 use cairn_env::{Disk, Env};
-use cairn_ledger::{Remnant, Replica, Tombstones};
+use cairn_ledger::{Ledger, Remnant, Replica, Tombstones};
 use cairn_store::Disks;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -77,14 +77,14 @@ impl ForgottenNote {
     /// Start it once the replica has caught up.
     pub async fn follow(self: Arc<Self>, env: Env, replica: Replica) {
         loop {
-            let mut now = {
-                let ledger = replica.read();
-                Forgotten {
-                    position: ledger.position(),
-                    tombstones: ledger.tombstones(),
-                    ledger: ledger.id(),
-                }
+            let ledger = replica.copy();
+            let mut now = Forgotten {
+                position: ledger.position(),
+                tombstones: ledger.tombstones(),
+                ledger: ledger.id(),
             };
+            let seen = ledger.placement();
+            drop(ledger);
             let position = now.position;
             // A ledger that has gone back knows less than the note.
             let is_news = {
@@ -106,7 +106,19 @@ impl ForgottenNote {
                 self.copy_to_disks(&env, copy).await;
             }
             sleep(PAUSE).await;
-            replica.until(|ledger| ledger.last_removal() > position).await;
+            until_purge(&replica, seen).await;
         }
+    }
+}
+
+/// Most removals are of segments, and those mustn't cost a look at every tombstone.
+async fn until_purge(replica: &Replica, mut seen: Ledger) {
+    loop {
+        replica.until(|ledger| ledger.last_removal() > seen.position()).await;
+        let now = replica.read().placement();
+        if now.may_have_purged_since(&seen) {
+            return;
+        }
+        seen = now;
     }
 }

@@ -18,14 +18,19 @@ pub fn stopped() -> Error {
 
 impl Ledger {
     pub fn running_backups(&self) -> impl Iterator<Item = &Writer> {
-        self.writers().filter(|writer| writer.is_backup() && writer.closed.is_none())
+        self.writers().filter(|writer| writer.is_running_backup())
+    }
+
+    /// The same in figures, which take no pass over them.
+    pub fn running(&self) -> super::RunningBackups {
+        self.writers.running
     }
 
     /// How many more backups may begin now.
     pub fn free_places(&self) -> usize {
         match self.settings().policy.max_backups {
             0 => usize::MAX,
-            places => (places as usize).saturating_sub(self.running_backups().count()),
+            places => (places as usize).saturating_sub(self.running().count),
         }
     }
 

@@ -50,6 +50,8 @@ pub struct Audit {
     bytes: u64,
 }
 
+super::rows::rows!(Audit { placement {} catalog { 1 trails: Rows, 2 bytes: OneRow } });
+
 impl Audit {
     /// Whether this is a later record of the same history, and no admin or operator has done anything in `other` since.
     pub fn has_last_deed_of(&self, other: &Self) -> bool {

@@ -65,10 +65,12 @@ impl ClusterMap {
         self.group_for(&Layout { data_shards, nodes: nodes.to_vec(), first: GroupId(0) })
     }
 
-    pub(crate) fn group_for(&mut self, &Layout { data_shards, ref nodes, first }: &Layout) -> Group {
-        if let Some(group) =
-            self.groups.iter().skip(first.0 as usize).find(|group| group.is_on(data_shards, nodes))
-        {
+    pub(super) fn find_group(&self, &Layout { data_shards, ref nodes, first }: &Layout) -> Option<&Group> {
+        self.groups.iter().skip(first.0 as usize).find(|group| group.is_on(data_shards, nodes))
+    }
+
+    pub(crate) fn group_for(&mut self, layout @ &Layout { data_shards, ref nodes, .. }: &Layout) -> Group {
+        if let Some(group) = self.find_group(layout) {
             return group.clone();
         }
         let slots = nodes.iter().map(|&node| Slot::new(node, None)).collect();

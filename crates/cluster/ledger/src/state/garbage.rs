@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Garbage(#[serde(with = "super::cautious")] OrdMap<WriterId, Vec<(Timestamp, RoaringBitmap)>>);
 
+super::rows::rows!(Garbage { placement { 1 0: Rows } });
+
 impl Garbage {
     pub fn since(&self, pack: ObjectId) -> Option<Timestamp> {
         let noted = self.0.get(&pack.writer())?;

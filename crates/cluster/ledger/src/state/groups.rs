@@ -17,7 +17,8 @@ impl Ledger {
         // A recovery doesn't list the packs that it couldn't read, so until it has ended any group may have some.
         let groups = self.map.standing_groups().filter(|_| self.recovery.is_none());
         let mut empty: BTreeSet<GroupId> = groups.map(|group| group.id).collect();
-        let listed = self.kept_listings().map(|(_, _, group)| group);
+        let segments = self.segments.kept().map(|segment| segment.object.group);
+        let listed = segments.chain(self.snapshots().kept().map(|snapshot| snapshot.object.group));
         for used in self.packs.groups().chain(listed).chain(self.granted_groups()) {
             empty.remove(&used);
         }

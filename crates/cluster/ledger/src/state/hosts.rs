@@ -1,11 +1,12 @@
 //! Enrolled hosts.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::BTreeMap;
 
 use cairn_core::{Build, HostId, Numbered, Result, Timestamp, check_name, ensure, error};
 use cairn_format::snapshot::SnapshotRecord;
+use imbl::{OrdMap, ordmap::Entry};
 
-use super::{Enrolment, Jobs};
+use super::{Enrolment, Jobs, Shared};
 
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Host {
@@ -55,16 +56,22 @@ impl Host {
 
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Hosts {
-    hosts: BTreeMap<HostId, Host>,
+    #[serde(with = "super::cautious")]
+    hosts: OrdMap<HostId, Host>,
     /// A lost ledger may have issued any id or credential number up to this one.
     floor: u32,
-    by_name: BTreeMap<String, HostId>,
+    by_name: Shared<BTreeMap<String, HostId>>,
     #[serde(default)]
     pub(super) jobs: Jobs,
     /// For a name that was given away: each earlier holder, and the last writer that can have been theirs.
     #[n(5)]
     pub(super) former_hosts: BTreeMap<String, BTreeMap<HostId, cairn_core::WriterId>>,
 }
+
+super::rows::rows!(Hosts {
+    placement { 1 hosts: Rows, 2 floor: OneRow, 3 by_name: Rows, 5 former_hosts: OneRow }
+    catalog { 4 jobs: Rows }
+});
 
 impl Hosts {
     /// The host name that the admin's own backups go under.
@@ -151,7 +158,8 @@ impl Hosts {
     }
 
     pub(super) fn list_under_its_name(&mut self, id: HostId) {
-        self.by_name.insert(self.name_of(id).into(), id);
+        let name = self.name_of(id).into();
+        self.by_name.insert(name, id);
     }
 
     /// It can't be named until it is [listed](Self::list_under_its_name).
@@ -161,6 +169,10 @@ impl Hosts {
 
     pub(super) fn next_id(&self) -> HostId {
         HostId(self.hosts.keys().next_back().map_or(0, |last| last.0).max(self.floor) + 1)
+    }
+
+    pub fn count(&self) -> usize {
+        self.hosts.len()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Host> {

@@ -117,7 +117,11 @@ impl Job {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Jobs(BTreeMap<HostId, BTreeMap<SourceId, Job>>);
+pub struct Jobs(
+    #[serde(with = "super::cautious")] imbl::OrdMap<HostId, super::Shared<BTreeMap<SourceId, Job>>>,
+);
+
+super::rows::rows!(Jobs { placement {} catalog { 1 0: Rows } });
 
 impl Jobs {
     pub fn get(&self, host: HostId, source: SourceId) -> Option<&Job> {
@@ -129,7 +133,7 @@ impl Jobs {
     }
 
     pub fn of_host(&self, host: HostId) -> impl Iterator<Item = (SourceId, &Job)> {
-        self.0.get(&host).into_iter().flatten().map(|(&source, job)| (source, job))
+        self.0.get(&host).into_iter().flat_map(|jobs| jobs.iter()).map(|(&source, job)| (source, job))
     }
 
     pub(super) fn drop_of(&mut self, host: HostId) {

@@ -82,12 +82,12 @@ impl Ledger {
     }
 
     fn writers_of(&self, by: Principal) -> impl Iterator<Item = &Writer> {
-        self.writers().filter(move |writer| writer.owner.host() == by.host())
+        self.writers.of_host(by.host())
     }
 
     fn check_room(&self, by: Principal, record_bytes: u64, limit: u64) -> Result<()> {
-        let sizes = self.snapshots.kept_of_host(by.host()).map(|kept| kept.record.sealed.len() as u64);
-        let used: u64 = sizes.map(|bytes| bytes + SNAPSHOT_OVERHEAD_BYTES).sum();
+        let (count, sealed_bytes) = self.snapshots.size_of_host(by.host());
+        let used = sealed_bytes + count as u64 * SNAPSHOT_OVERHEAD_BYTES;
         ensure!(
             used + record_bytes <= limit,
             Invalid,

@@ -36,6 +36,21 @@ pub struct ClusterMap {
     pub is_recoding: bool,
 }
 
+super::rows::rows!(ClusterMap {
+    placement {
+        1 ledger: OneRow,
+        2 version: OneRow,
+        3 settings: Rows,
+        4 nodes: Rows,
+        5 groups: Rows,
+        6 range_bits: OneRow,
+        7 range_servers: Rows,
+        8 level: OneRow,
+        9 client_level: OneRow,
+        10 is_recoding: OneRow,
+    }
+});
+
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct NodeSpec {
     pub name: String,

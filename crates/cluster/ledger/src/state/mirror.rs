@@ -13,7 +13,7 @@ use roaring::RoaringBitmap;
 
 use super::{
     Actor, Adoption, Command, Host, Inventory, Ledger, Lock, MirrorSchedule, NamedHold, Operator, Pushed,
-    Recovery, Remnant, Retention, Rules, Scope, Snapshot,
+    Recovery, Remnant, Retention, Rules, Scope,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
@@ -305,20 +305,19 @@ impl Ledger {
         }
         let (position, began, left_out) = (self.mirroring.last_push.as_ref())
             .map_or_else(Default::default, |pushed| (pushed.position, pushed.began, pushed.left_out));
-        let is_waiting = |snapshot: &&Snapshot| {
-            snapshot.committed > position || self.known_mirrors.undeleted.contains_key(&snapshot.id)
-        };
-        let waiting = || self.snapshots.iter().filter(is_waiting);
+        let undeleted = self.known_mirrors.undeleted.keys().filter_map(|&id| self.snapshots.get(id));
+        let older = undeleted.filter(|snapshot| snapshot.committed <= position);
+        let waiting = Vec::from_iter(self.snapshots.committed_after(position).chain(older));
         // An imported snapshot is dated long before it came.
-        let first = waiting().map(|snapshot| snapshot.record.time.max(began)).min();
-        MirrorLag { snapshots: waiting().count() as u64 + left_out, since: first }
+        let first = waiting.iter().map(|snapshot| snapshot.record.time.max(began)).min();
+        MirrorLag { snapshots: waiting.len() as u64 + left_out, since: first }
     }
 
     /// Turns a new cluster's first state into that of a successor to the cluster which a mirror remembers. So the hosts'
     /// credentials keep their meaning, and new snapshots are numbered after the mirror's.
     pub fn awaiting_fill(self, mut remnant: Remnant, last_writer: WriterId) -> Result<Self> {
         remnant.note_inherited();
-        let old = std::mem::replace(&mut remnant.map, self.map);
+        let old = std::mem::replace(&mut remnant.map, self.map.into_inner());
         remnant.predecessors.insert(old.ledger);
         remnant.map.number_nodes_after(remnant.last_removed_node);
         remnant.map.settings.chunk_bytes = old.settings.chunk_bytes;

@@ -19,6 +19,7 @@ mod garbage;
 mod groups;
 mod growth;
 mod halt;
+mod halves;
 mod history;
 mod hosts;
 mod imports;
@@ -37,14 +38,18 @@ mod pushes;
 mod quotas;
 mod ranges;
 mod recoding;
+mod records;
 mod recovery;
 mod rejection;
 mod reliance;
 mod retention;
+mod rows;
 mod runs;
 mod seen;
 mod segments;
+mod series;
 mod settings;
+mod shared;
 mod snapshot;
 mod snapshots;
 mod stored;
@@ -54,6 +59,7 @@ mod tombstones;
 mod trash;
 mod view;
 mod work;
+mod writer_table;
 mod writers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -88,9 +94,11 @@ pub use self::{
     packs::{LivePacks, PackSet, Packs, WriterPacks},
     pushes::{MirrorSchedule, Pushed},
     quotas::Charges,
+    records::KeptRecords,
     recovery::{Inventory, Lineage, Recovery, Remnant},
     rejection::verdict_on,
     retention::{Holds, Keeping, NamedHold, Retention, Rules, Scope},
+    rows::Sums,
     runs::{Cause, Figures, Profile, Spent, TestRestore, WhyRead},
     seen::{Confirmed, Seen},
     segments::{Listing, Segments},
@@ -101,19 +109,24 @@ pub use self::{
     trash::{Forgotten, KeptLocks, Lock},
     view::Applied,
     work::{Acknowledgement, Adoption, Batch, Reliance, Role},
+    writer_table::RunningBackups,
     writers::Writer,
 };
+use self::{shared::Shared, writer_table::WriterTable};
 
+/// A clone shares all that is large, so it costs microseconds. A new field must keep that true, and needs a line in `halves.rs`.
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Ledger {
+    #[serde(skip)]
+    lacks_catalog: bool,
     position: Position,
     epoch: Epoch,
-    map: ClusterMap,
+    map: Shared<ClusterMap>,
     hosts: Hosts,
     /// The highest writer number issued.
     last_writer: WriterId,
     /// The writers that are open or closed. An issued number that isn't here is settled.
-    writers: BTreeMap<WriterId, Writer>,
+    writers: WriterTable,
     packs: Packs,
     segments: Segments,
     snapshots: Snapshots,
@@ -124,14 +137,14 @@ pub struct Ledger {
     lineage: Lineage,
     recovery: Option<Recovery>,
     #[serde(default)]
-    tombstones: Tombstones,
+    tombstones: Shared<Tombstones>,
     #[serde(default)]
     growth: Growth,
     #[serde(default)]
     garbage: Garbage,
     /// The backups that the admin has stopped lately.
     #[serde(default)]
-    stopped: BTreeSet<WriterId>,
+    stopped: Shared<BTreeSet<WriterId>>,
     #[serde(default)]
     mirroring: Mirroring,
     #[serde(default)]
@@ -179,6 +192,7 @@ impl Ledger {
 
     fn step(&mut self, position: Position, proposal: Proposal) -> Result<Outcome> {
         assert!(position > self.position, "the ledger went back from {} to {position}", self.position);
+        assert!(self.has_catalog(), "a command needs the catalog");
         self.position = position;
         let Proposal { by, time, command, decision, link, age } = proposal;
         self.age = self.age.max(age);
@@ -385,15 +399,14 @@ impl Ledger {
         match kind {
             ObjectKind::Pack => self.packs.is_live(id),
             ObjectKind::Segment => self.segments.is_kept(id),
-            ObjectKind::SnapshotRecord => self.snapshots.keeps_record(id),
+            ObjectKind::SnapshotRecord => self.records().snapshot_of(id).is_some(),
         }
     }
 
     /// The segments and snapshot records that nodes must keep, with their groups.
     pub fn kept_listings(&self) -> impl Iterator<Item = (ObjectKind, ObjectId, cairn_core::GroupId)> {
         let segments = self.segments.kept().map(|s| (ObjectKind::Segment, s.object.id, s.object.group));
-        let records =
-            self.snapshots.kept().map(|s| (ObjectKind::SnapshotRecord, s.object.id, s.object.group));
+        let records = self.records().iter().map(|(id, group, _)| (ObjectKind::SnapshotRecord, id, group));
         segments.chain(records)
     }
 
@@ -440,6 +453,15 @@ impl Ledger {
 
     pub fn snapshots(&self) -> &Snapshots {
         &self.snapshots
+    }
+
+    pub fn records(&self) -> &KeptRecords {
+        &self.snapshots.records
+    }
+
+    /// The epoch that the last loss of a pack began.
+    pub fn last_loss(&self) -> Epoch {
+        self.snapshots.last_loss()
     }
 
     /// The last position at which a pack was retired.

@@ -29,7 +29,7 @@ pub struct Packs {
     #[serde(with = "super::cautious")]
     live: OrdMap<WriterId, WriterPacks>,
     condemned: Arc<PackSet>,
-    lost: PackSet,
+    lost: super::Shared<PackSet>,
     /// The lost packs that can never be found again.
     rejected: PackSet,
     /// Packs that were lost while a segment was rebuilt, so that the index may lack their entries, and when that
@@ -43,6 +43,18 @@ pub struct Packs {
     #[serde(default, with = "super::cautious")]
     awaited: OrdMap<WriterId, RoaringBitmap>,
 }
+
+super::rows::rows!(Packs {
+    placement {
+        1 live: Rows,
+        2 condemned: OneRow,
+        3 lost: OneRow,
+        4 rejected: OneRow,
+        5 omitted: Rows,
+        6 withdrawn: OneRow,
+        7 awaited: Rows,
+    }
+});
 
 /// The packs that were live at one position. It shares its memory with the ledger.
 #[derive(Clone, Default)]

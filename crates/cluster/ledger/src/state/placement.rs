@@ -92,13 +92,14 @@ impl Ledger {
         let still_written: Vec<GroupId> =
             granted.filter(|g| self.map.has_moved_since(g)).map(|g| g.id).collect();
         let gone: Vec<NodeId> = self.map.gone().map(|node| node.id).collect();
-        for group in self.map.groups.iter_mut().filter(|group| !still_written.contains(&group.id)) {
+        let map = &mut *self.map;
+        for group in map.groups.iter_mut().filter(|group| !still_written.contains(&group.id)) {
             for slot in group.slots.iter_mut().filter(|slot| slot.node == node) {
                 if slot.filling.take_if(|since| *since <= as_of).is_some() {
                     // Nothing was copied from a node that is gone, so it mustn't delete its shards if it returns.
                     slot.previous.retain(|holder| gone.contains(holder));
                     slot.was_never_filled = false;
-                    self.map.version += 1;
+                    map.version += 1;
                 }
             }
         }

@@ -40,6 +40,11 @@ pub struct Charges {
     pub(super) fill_allowances: BTreeMap<HostId, u64>,
 }
 
+super::rows::rows!(Charges {
+    placement { 2 totals: Rows, 3 copied: Rows, 4 fill_allowances: Rows }
+    catalog { 1 shares: Rows }
+});
+
 impl Charges {
     pub fn of(&self, host: HostId) -> u64 {
         let [total, copied] = [&self.totals, &self.copied].map(|sums| sums.get(&host).copied().unwrap_or(0));

@@ -251,10 +251,11 @@ impl Ledger {
             stopped: _,
             lone_deeds: _,
             declared_gone: _,
+            lacks_catalog: _,
         } = self;
         Remnant {
             position: *position,
-            map: map.clone(),
+            map: ClusterMap::clone(map),
             hosts: hosts.without_jobs(),
             predecessors: lineage.predecessors.clone(),
             tombstones: self.tombstones(),
@@ -345,9 +346,14 @@ impl Ledger {
 
     /// Without those of snapshots that a recovery has brought back.
     pub fn tombstones(&self) -> Tombstones {
-        let mut tombstones = self.tombstones.clone();
+        let mut tombstones = Tombstones::clone(&self.tombstones);
         tombstones.retain(|&id| self.snapshots.get(id).is_none() && !self.snapshots.trash.contains_key(&id));
         tombstones
+    }
+
+    /// Whether [`Ledger::tombstones`] may have gained any since `earlier`. It looks only at what has changed.
+    pub fn may_have_purged_since(&self, earlier: &Self) -> bool {
+        self.tombstones != earlier.tombstones || earlier.records().dropped_by(self.records()).next().is_some()
     }
 
     pub(super) fn note_forgotten(&mut self, id: SnapshotId) {
@@ -398,7 +404,7 @@ impl Ledger {
             position,
             packs: inventory.packs.provenance(),
             garbage: inventory.garbage.clone(),
-            tombstones,
+            tombstones: tombstones.into(),
             mirroring: mirroring.for_successor(),
             age,
             lock,
@@ -409,7 +415,7 @@ impl Ledger {
             last_writer: first_writer(map.ledger, generation.into()),
             recovery: Some(Recovery::Adopting { next: ObjectId(0) }),
             lineage: Lineage { generation, predecessors, witnesses },
-            map,
+            map: map.into(),
             hosts,
             ..Self::default()
         };

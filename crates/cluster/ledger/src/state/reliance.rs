@@ -51,6 +51,8 @@ pub(super) struct Bounds {
     survivors: Arc<RoaringTreemap>,
 }
 
+super::rows::rows!(Bounds { placement {} catalog { 1 of: Rows, 2 survivors: OneRow } });
+
 impl Bounds {
     pub(super) fn has(&self, snapshot: SnapshotId) -> bool {
         self.of.contains_key(&snapshot)
@@ -163,7 +165,7 @@ impl Ledger {
         let bound = reliance.map(|reliance| {
             writer.parent.map(inherited).unwrap_or_default().with(reliance.writers, &self.packs)
         });
-        let is_parent = |id| self.writers().any(|other| other.id != writer.id && other.parent == Some(id));
+        let is_parent = |id| self.writers.with_parent(id).any(|other| other != writer.id);
         // The job's next backup doesn't follow an import, and so still needs the bound of its last one.
         let is_followed = |earlier: &&Snapshot| writer.date.is_none() || earlier.record.is_import();
         let earlier = self

@@ -85,6 +85,8 @@ pub struct NamedHold {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Holds(#[serde(with = "super::cautious")] pub OrdMap<String, NamedHold>);
 
+super::rows::rows!(Holds { placement { 1 0: Rows } });
+
 impl Holds {
     /// The name of a hold on this snapshot.
     pub fn on(&self, snapshot: &Snapshot) -> Option<&str> {
@@ -150,6 +152,8 @@ pub struct Keeping {
     #[n(3)]
     pub(super) daily_floor: Option<u32>,
 }
+
+super::rows::rows!(Keeping { placement { 1 rules: Rows, 2 holds: Rows, 3 daily_floor: OneRow } });
 
 impl Keeping {
     fn daily_floor(&self) -> u32 {

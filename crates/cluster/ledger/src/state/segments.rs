@@ -31,6 +31,10 @@ pub struct Segments {
     rewritten_entries: u64,
 }
 
+super::rows::rows!(Segments {
+    placement { 1 listed: Rows, 2 by_position: Rows, 3 pinned: Rows, 4 last_swap: OneRow, 5 rewritten_entries: OneRow }
+});
+
 impl Segments {
     pub fn count(&self) -> usize {
         self.listed.len()
@@ -108,7 +112,7 @@ impl Segments {
 
 impl Ledger {
     pub(super) fn segment_pins(&self) -> Vec<Position> {
-        self.writers.values().flat_map(|writer| writer.segments_pinned.iter().copied()).collect()
+        self.writers.with_views().flat_map(|writer| writer.segments_pinned.iter().copied()).collect()
     }
 
     pub(super) fn swap(

@@ -3,13 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{
-    Epoch, HostId, Level, Numbered, ObjectId, ObjectRef, Position, Principal, Result, SnapshotId, SourceId,
-    Timestamp, ensure,
+    Epoch, HostId, Level, Numbered, ObjectRef, Position, Principal, Result, SnapshotId, SourceId, Timestamp,
+    ensure,
 };
 use cairn_format::snapshot::SnapshotRecord;
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdMap;
 
-use super::{Batch, Forgotten, Ledger, Reliance, Role, Snapshot, Wholeness, reliance::Bounds, trash::Trash};
+use super::{
+    Batch, Forgotten, KeptRecords, Ledger, Reliance, Role, Shared, Snapshot, Wholeness,
+    reliance::Bounds,
+    series::{SeriesSummary, Summaries},
+    trash::Trash,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Snapshots {
@@ -18,15 +23,14 @@ pub struct Snapshots {
     #[serde(with = "super::cautious")]
     by_source: OrdMap<(HostId, SourceId, Position), SnapshotId>,
     /// Forgotten but pinned, each with the position that forgot it.
-    pinned: BTreeMap<SnapshotId, (Snapshot, Position)>,
-    #[serde(with = "super::cautious")]
-    records: OrdSet<ObjectId>,
+    pinned: Shared<BTreeMap<SnapshotId, (Snapshot, Position)>>,
+    pub(super) records: KeptRecords,
     last_loss: Epoch,
     assessed_loss: Epoch,
-    damaged: BTreeSet<SnapshotId>,
+    damaged: Shared<BTreeSet<SnapshotId>>,
     /// Snapshots that are whole unless a host has forged a copy. They stay so after the lost packs have been retired.
     #[serde(default)]
-    distrusted: BTreeSet<SnapshotId>,
+    distrusted: Shared<BTreeSet<SnapshotId>>,
     #[serde(default)]
     pub(super) bounds: Bounds,
     #[serde(default, with = "super::cautious")]
@@ -38,11 +42,38 @@ pub struct Snapshots {
     #[n(12)]
     #[serde(with = "super::cautious")]
     pub(super) bounds_of_hosts: OrdMap<HostId, std::sync::Arc<super::reliance::Bound>>,
+    #[serde(skip)]
+    summaries: Summaries,
+    /// The size of the listed snapshots' files.
+    #[serde(skip)]
+    bytes: u128,
 }
+
+super::rows::rows!(Snapshots {
+    placement { 4 records: Rows, 5 last_loss: OneRow }
+    catalog {
+        1 listed: Rows,
+        2 by_source: Rows,
+        3 pinned: Rows,
+        6 assessed_loss: OneRow,
+        7 damaged: OneRow,
+        8 distrusted: OneRow,
+        9 bounds: Rows,
+        10 trash: Rows,
+        11 doubts: OneRow,
+        12 bounds_of_hosts: Rows,
+    }
+    unstored { summaries, bytes }
+});
 
 impl Snapshots {
     pub fn count(&self) -> usize {
         self.listed.len()
+    }
+
+    /// The size of the listed snapshots' files, as their hosts reported it.
+    pub fn bytes(&self) -> u64 {
+        self.bytes.try_into().unwrap_or(u64::MAX)
     }
 
     /// A listed snapshot.
@@ -87,8 +118,34 @@ impl Snapshots {
     }
 
     pub fn count_of(&self, host: HostId) -> usize {
-        let range = (host, SourceId(0), Position(0))..=(host, SourceId(u64::MAX), Position(u64::MAX));
-        self.by_source.range(range).count()
+        self.summaries_of(host).map(|(_, summary)| summary.count).sum()
+    }
+
+    fn summaries_of(&self, host: HostId) -> impl Iterator<Item = (SourceId, &SeriesSummary)> {
+        let own = self.summaries.range((host, SourceId(0))..=(host, SourceId(u64::MAX)));
+        own.map(|(&(_, source), summary)| (source, summary))
+    }
+
+    /// The series that have a listed snapshot, in order.
+    pub fn all_series(&self) -> impl Iterator<Item = (HostId, SourceId)> {
+        self.summaries.keys().copied()
+    }
+
+    /// The listed snapshots that were committed after `position`. It takes one look at each series.
+    pub(super) fn committed_after(&self, position: Position) -> impl Iterator<Item = &Snapshot> {
+        let first = Position(position.0.saturating_add(1));
+        let later = self.summaries.keys().flat_map(move |&(host, source)| {
+            self.by_source.range((host, source, first)..=(host, source, Position(u64::MAX)))
+        });
+        later.map(|(_, id)| &self.listed[id])
+    }
+
+    /// How many snapshots [`Snapshots::kept_of_host`] gives, and their sealed bytes.
+    pub(super) fn size_of_host(&self, host: HostId) -> (usize, u64) {
+        let listed = self.summaries_of(host).map(|(_, summary)| (summary.count, summary.record_bytes));
+        let pinned = self.pinned.values().filter(|(snapshot, _)| snapshot.host == host);
+        let all = listed.chain(pinned.map(|(snapshot, _)| (1, snapshot.record.sealed.len() as u64)));
+        all.fold((0, 0), |sum, (count, bytes)| (sum.0 + count, sum.1 + bytes))
     }
 
     /// One series, oldest first.
@@ -100,7 +157,7 @@ impl Snapshots {
     /// The one that began last. A run that overran commits after a later one, and yet has the older files.
     /// An import counts only in a series that has nothing else.
     pub fn last_begun(&self, host: HostId, source: SourceId) -> Option<&Snapshot> {
-        self.series(host, source).max_by_key(|snapshot| snapshot.record.precedence())
+        self.get(self.summaries.get(&(host, source))?.last_begun)
     }
 
     /// The one that was committed last, and likewise.
@@ -112,12 +169,7 @@ impl Snapshots {
 
     /// The series in which the host has a listed snapshot.
     pub fn sources(&self, host: HostId) -> impl Iterator<Item = SourceId> {
-        let from = move |first: u64| {
-            let (&(owner, source, _), _) =
-                self.by_source.range((host, SourceId(first), Position(0))..).next()?;
-            (owner == host).then_some(source)
-        };
-        std::iter::successors(from(0), move |source| from(source.0.checked_add(1)?))
+        self.summaries_of(host).map(|(source, _)| source)
     }
 
     pub(super) fn kept_of_host(&self, host: HostId) -> impl Iterator<Item = &Snapshot> {
@@ -215,32 +267,63 @@ impl Snapshots {
         // The copy that such a snapshot's host verified wasn't the one that was lost.
         snapshots.retain(|&id| !self.bounds.has(id));
         let earlier = self.distrusted.iter().copied().filter(|&id| self.get_kept(id).is_some());
-        self.distrusted = earlier.chain(snapshots).collect();
-    }
-
-    pub(super) fn keeps_record(&self, id: ObjectId) -> bool {
-        self.records.contains(&id)
+        self.distrusted = BTreeSet::from_iter(earlier.chain(snapshots)).into();
     }
 
     pub(super) fn list(&mut self, snapshot: Snapshot) {
-        self.by_source.insert((snapshot.host, snapshot.record.source, snapshot.committed), snapshot.id);
-        self.records.insert(snapshot.object.id);
-        self.listed.insert(snapshot.id, snapshot);
+        let (host, source) = (snapshot.host, snapshot.record.source);
+        // A recovery may give a snapshot the place of another.
+        let has_new_place = self.by_source.insert((host, source, snapshot.committed), snapshot.id).is_none();
+        let summary = self.summaries.get(&(host, source)).filter(|_| has_new_place);
+        let summary = summary.and_then(|summary| summary.with(&snapshot, self.get(summary.last_begun)?));
+        self.records.insert(snapshot.object, snapshot.id);
+        self.bytes += u128::from(snapshot.bytes);
+        if let Some(replaced) = self.listed.insert(snapshot.id, snapshot) {
+            self.bytes -= u128::from(replaced.bytes);
+        }
+        self.summarise(host, source, summary);
+    }
+
+    /// Unless the new summary is `known`, this reads the series.
+    fn summarise(&mut self, host: HostId, source: SourceId, known: Option<SeriesSummary>) {
+        let read = || {
+            let ids = self.by_source.range((host, source, Position(0))..=(host, source, Position(u64::MAX)));
+            SeriesSummary::of(&Vec::from_iter(ids.filter_map(|(_, &id)| self.get(id))))
+        };
+        match known.or_else(read) {
+            Some(summary) => self.summaries.insert((host, source), summary),
+            None => self.summaries.remove(&(host, source)),
+        };
+    }
+
+    /// Call it once the stored fields have been decoded.
+    pub(super) fn fill_in_unstored(&mut self) {
+        let mut series = Vec::from_iter(self.by_source.keys().map(|&(host, source, _)| (host, source)));
+        series.dedup();
+        series.into_iter().for_each(|(host, source)| self.summarise(host, source, None));
+        self.bytes = self.listed.values().map(|snapshot| u128::from(snapshot.bytes)).sum();
+        let mut records = Vec::from_iter(self.kept().map(|snapshot| (snapshot.object, snapshot.id)));
+        records.sort_by_key(|(object, _)| object.id);
+        records.into_iter().for_each(|(object, snapshot)| self.records.describe(object, snapshot));
     }
 
     pub(super) fn replace_record(&mut self, id: SnapshotId, object: ObjectRef) {
         let pinned = self.pinned.get_mut(&id).map(|(snapshot, _)| snapshot);
         let trashed = self.trash.get_mut(&id).map(|old| &mut old.snapshot);
         if let Some(snapshot) = self.listed.get_mut(&id).or(pinned).or(trashed) {
-            self.records.remove(&std::mem::replace(&mut snapshot.object, object).id);
-            self.records.insert(object.id);
+            self.records.remove(std::mem::replace(&mut snapshot.object, object).id);
+            self.records.insert(object, id);
         }
     }
 
     /// Its record stays kept, so the caller must put it in the trash or pin it.
     pub(super) fn unlist(&mut self, id: SnapshotId) -> Option<Snapshot> {
         let snapshot = self.listed.remove(&id)?;
-        self.by_source.remove(&(snapshot.host, snapshot.record.source, snapshot.committed));
+        let (host, source) = (snapshot.host, snapshot.record.source);
+        let had_its_place = self.by_source.remove(&(host, source, snapshot.committed)) == Some(id);
+        self.bytes -= u128::from(snapshot.bytes);
+        let summary = self.summaries.get(&(host, source)).filter(|_| had_its_place);
+        self.summarise(host, source, summary.and_then(|summary| summary.without(&snapshot)));
         Some(snapshot)
     }
 
@@ -250,7 +333,8 @@ impl Snapshots {
 
     pub(super) fn assess(&mut self, loss: Epoch, damaged: Vec<SnapshotId>) -> Result<()> {
         ensure!(loss == self.last_loss, Stale, "another pack was lost during the assessment");
-        self.damaged = damaged.into_iter().filter(|&id| self.get_kept(id).is_some()).collect();
+        self.damaged =
+            BTreeSet::from_iter(damaged.into_iter().filter(|&id| self.get_kept(id).is_some())).into();
         self.damaged.iter().for_each(|&id| self.bounds.drop_of(id));
         self.assessed_loss = loss;
         Ok(())
@@ -334,26 +418,21 @@ impl Ledger {
         if pinned.is_empty() {
             return;
         }
-        let parents: BTreeSet<SnapshotId> =
-            self.writers.values().filter_map(|writer| writer.parent).collect();
-        let readers: Vec<_> = self
-            .writers
-            .values()
-            .flat_map(|w| w.snapshots_pinned.iter().map(|&pin| (w.owner, pin)))
-            .collect();
-        pinned.retain(|id, (snapshot, forgotten)| {
+        let pins =
+            self.writers.with_views().flat_map(|w| w.snapshots_pinned.iter().map(|&pin| (w.owner, pin)));
+        let readers = Vec::from_iter(pins);
+        let is_held = |(snapshot, forgotten): &(Snapshot, Position)| {
             let listed = snapshot.committed..*forgotten;
-            let held = parents.contains(id)
-                || readers
-                    .iter()
-                    .any(|(reader, pin)| snapshot.is_visible_to(*reader) && listed.contains(pin));
-            if !held {
-                records.remove(&snapshot.object.id);
-                damaged.remove(id);
-                bounds.drop_of(*id);
-                self.last_removal = self.position;
-            }
-            held
-        });
+            self.writers.with_parent(snapshot.id).next().is_some()
+                || readers.iter().any(|(reader, pin)| snapshot.is_visible_to(*reader) && listed.contains(pin))
+        };
+        let released = pinned.iter().filter(|(_, old)| !is_held(old)).map(|(&id, old)| (id, old.0.object.id));
+        for (id, record) in Vec::from_iter(released) {
+            pinned.remove(&id);
+            records.remove(record);
+            damaged.remove(&id);
+            bounds.drop_of(id);
+            self.last_removal = self.position;
+        }
     }
 }

@@ -40,6 +40,7 @@ impl Ledger {
 
     pub fn encode(&self) -> Vec<u8> {
         const FITS: &str = "a level's commands make only states of that level";
+        assert!(self.has_catalog(), "a stored state has its catalog");
         let format = state_format(self.level());
         match self.level() {
             Level::FIRST => format.encode(&convert::<_, level1::Ledger>(self).expect(FITS)),
@@ -51,6 +52,12 @@ impl Ledger {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let mut ledger = Self::decode_stored_fields(bytes)?;
+        ledger.snapshots.fill_in_unstored();
+        Ok(ledger)
+    }
+
+    fn decode_stored_fields(bytes: &[u8]) -> Result<Self> {
         match Self::level_of(bytes) {
             Level::FIRST => convert(&state_format(Level::FIRST).decode::<level1::Ledger>(bytes)?),
             Level::SECOND => convert(&state_format(Level::SECOND).decode::<level2::Ledger>(bytes)?),

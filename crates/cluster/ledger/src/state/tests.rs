@@ -3,6 +3,7 @@
 
 mod enrolments;
 mod fourth;
+mod halves;
 mod history;
 mod jobs;
 
@@ -62,7 +63,9 @@ impl Bench {
         for level in [proposal.level(), Level::NEWEST] {
             assert_eq!(Proposal::decode(&proposal.encode(level).unwrap()).unwrap(), proposal);
         }
+        let before = self.0.clone();
         let outcome = self.0.apply(position, proposal);
+        halves::check_step(&before, &self.0);
         assert!(outcome.is_ok() || self.0 == untouched);
         assert_eq!(Ledger::decode(&self.0.encode()).unwrap(), self.0);
         outcome.map_err(|error| error.kind)

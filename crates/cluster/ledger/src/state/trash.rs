@@ -53,6 +53,8 @@ pub struct KeptLocks {
     pub(super) rejections: OrdMap<cairn_core::ObjectId, super::rejection::Rejection>,
 }
 
+super::rows::rows!(KeptLocks { placement { 1 undeleted: Rows, 2 rejections: Rows } });
+
 impl Lock {
     /// The period that a snapshot gets if it is forgotten at `now`.
     pub fn in_force(&self, now: Age) -> Duration {

@@ -53,6 +53,10 @@ impl Writer {
         matches!(self.role, Role::Backup { .. })
     }
 
+    pub(super) fn is_running_backup(&self) -> bool {
+        self.is_backup() && self.closed.is_none()
+    }
+
     /// The series that a backup would add a snapshot to.
     pub fn series(&self) -> Option<(HostId, SourceId)> {
         let Role::Backup { source } = self.role else { return None };
@@ -110,7 +114,7 @@ impl Ledger {
     }
 
     pub fn is_settled(&self, id: WriterId) -> bool {
-        self.has_issued(id) && !self.writers.contains_key(&id)
+        self.has_issued(id) && self.writer(id).is_none()
     }
 
     /// The fence (rule 4): the writer, if it is open and `by` owns it.
@@ -127,7 +131,7 @@ impl Ledger {
     /// The open writer that an earlier request with this nonce got.
     pub(super) fn opened_with(&self, by: Principal, nonce: u64) -> Option<WriterId> {
         let is_it = |writer: &&Writer| writer.owner == by && writer.nonce == nonce && writer.closed.is_none();
-        self.writers().find(is_it).map(|writer| writer.id)
+        self.writers.of_host(by.host()).find(is_it).map(|writer| writer.id)
     }
 
     pub(super) fn writer_mut(&mut self, id: WriterId) -> &mut Writer {
@@ -149,7 +153,7 @@ impl Ledger {
         let id = match self.opened_with(by, nonce) {
             Some(id) => id,
             None => {
-                let siblings = self.writers().filter(|writer| writer.owner == by).count();
+                let siblings = self.writers.of_host(by.host()).filter(|writer| writer.owner == by).count();
                 ensure!(
                     by.is_trusted() || siblings < MAX_WRITERS_PER_HOST,
                     Invalid,
@@ -176,7 +180,12 @@ impl Ledger {
                 wholeness: self.snapshots.wholeness_as_parent(snapshot),
                 is_distrusted: self.snapshots.is_distrusted(snapshot.id),
             }),
-            predecessors: self.writers.values().filter(is_predecessor).map(|other| other.id).collect(),
+            predecessors: self
+                .writers
+                .of_host(by.host())
+                .filter(is_predecessor)
+                .map(|other| other.id)
+                .collect(),
         })))
     }
 
@@ -231,7 +240,7 @@ impl Ledger {
             history: None,
             date: None,
         };
-        self.writers.insert(id, writer);
+        self.writers.insert(writer.into());
         Ok(id)
     }
 
@@ -247,8 +256,8 @@ impl Ledger {
             None => self.map.place(id.0, avoid, is_job)?,
             Some(layouts @ [wide, copies]) if copies.data_shards == 1 => {
                 self.map.check_layouts(layouts)?;
-                let copies = self.map.group_for(copies);
-                Grant { wide: self.map.group_for(wide), copies }
+                let copies = self.group_for(copies);
+                Grant { wide: self.group_for(wide), copies }
             }
             Some(_) => return Err(error!(Unavailable, "no groups were chosen for writer {id}")),
         };
@@ -269,7 +278,7 @@ impl Ledger {
             None => self.map.place_all_over(id.0, avoid, is_job)?,
             Some(Decision { groups, .. }) => {
                 self.map.check_layouts(groups)?;
-                groups.iter().map(|layout| self.map.group_for(layout)).collect()
+                groups.iter().map(|layout| self.group_for(layout)).collect()
             }
         };
         let mut groups = Vec::new();
@@ -280,6 +289,11 @@ impl Ledger {
             }
         }
         Ok(groups)
+    }
+
+    /// Most grants name a group that is there already, and so leave the map shared with the ledger's copies.
+    fn group_for(&mut self, layout: &super::Layout) -> Group {
+        self.map.find_group(layout).cloned().unwrap_or_else(|| self.map.group_for(layout))
     }
 
     /// The writer, if it may be given more groups.
@@ -345,17 +359,17 @@ impl Ledger {
     }
 
     pub(super) fn pin(&mut self, by: Principal, id: WriterId, snapshots: bool) -> Result<View> {
-        self.open_writer(by, id)?;
-        let position = self.position;
-        let writer = self.writer_mut(id);
+        let (writer, position) = (self.open_writer(by, id)?, self.position);
         ensure!(
             writer.segments_pinned.len() < MAX_VIEWS_PER_WRITER,
             Fenced,
             "writer {id} has pinned too many views"
         );
         // An earlier pin stays, or a late repeat of this command would unpin the view that the caller is reading.
-        writer.segments_pinned.push(position);
-        writer.snapshots_pinned.extend(snapshots.then_some(position));
+        self.writers.change(id, |writer| {
+            writer.segments_pinned.push(position);
+            writer.snapshots_pinned.extend(snapshots.then_some(position));
+        });
         // The lists are filled in later, by `Applied::into_outcome`.
         Ok(View {
             position,
@@ -369,7 +383,7 @@ impl Ledger {
     }
 
     pub(super) fn close(&mut self, by: Principal, time: Timestamp, id: WriterId) -> Result<()> {
-        let Some(writer) = self.writers.get_mut(&id).filter(|writer| writer.closed.is_none()) else {
+        let Some(writer) = self.writer(id).filter(|writer| writer.closed.is_none()) else {
             return Ok(());
         };
         ensure!(writer.owner == by || by.is_trusted(), Denied, "writer {id} belongs to someone else");
@@ -378,8 +392,12 @@ impl Ledger {
             return Ok(());
         }
         // It can no longer commit a snapshot, so nothing that it pinned is needed.
-        writer.closed = Some(self.position);
-        (writer.parent, writer.pins, writer.segments_pinned, writer.snapshots_pinned) = Default::default();
+        self.writers.change(id, |writer| {
+            writer.closed = Some(self.position);
+            (writer.parent, writer.pins, writer.segments_pinned, writer.snapshots_pinned) =
+                Default::default();
+        });
+        let writer = &self.writers[&id];
         let began = writer.opened_time;
         if writer.date.is_none()
             && let Some(host) = self.hosts.get_mut(writer.owner.host())
@@ -427,7 +445,10 @@ impl Ledger {
         let Some(writer) = self.writers.remove(&id) else { return };
         self.charges.retain_live(id, &self.packs);
         for group in &writer.groups {
-            self.map.note_last_write(group, self.position);
+            // Asking first leaves the map shared with the ledger's copies.
+            if self.map.has_moved_since(group) {
+                self.map.note_last_write(group, self.position);
+            }
         }
         // From level 2 on the leader sees to this, in `policy::slots::upkeep`.
         if self.level() == Level::FIRST

@@ -14,7 +14,7 @@ use cairn_core::{
     Error, GroupId, LedgerId, NodeId, ObjectId, ObjectKind, Position, Principal, Result, WriterId,
     envelope::Envelope, error,
 };
-use cairn_ledger::{Command, Ledger, LedgerClient, LivePacks, Milestone};
+use cairn_ledger::{Command, KeptRecords, Ledger, LedgerClient, LivePacks, Milestone};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -40,19 +40,21 @@ const DISTRUSTED_FILE: &str = "distrusted-ledger";
 #[derive(Default)]
 pub struct Sweeper {
     watched: Mutex<Watched>,
-    /// The segments and snapshot records here. They are few beside the packs.
-    listings: Mutex<BTreeSet<(ObjectKind, ObjectId)>>,
+    /// The segments here. They are few beside the packs and the snapshots' records.
+    segments: Mutex<BTreeSet<ObjectId>>,
     /// The position at which the last sweep began, and how it ended. If well, what was garbage then is gone.
     swept: watch::Sender<(Position, Option<Error>)>,
     /// Ends the pause between two sweeps.
     is_awaited: Notify,
 }
 
-/// Each pack that has a shard here is in `live`, or its writer is in `writers`. So none is retired unseen.
+/// Each pack that has a shard here is in `live`, and each record in `records`, or its writer is in `writers`. So none is let
+/// go unseen.
 #[derive(Default)]
 struct Watched {
     /// As the last sweep began.
     live: LivePacks,
+    records: KeptRecords,
     /// Their shards are looked at once they have settled.
     writers: BTreeSet<WriterId>,
     /// The groups in which this node had a slot as the last sweep began, or as it stored a shard since.
@@ -197,6 +199,7 @@ impl Store {
             let (ledger, mut watched) = (self.replica.read(), self.sweeper.watched.lock());
             if !ledger.is_settled(id.writer())
                 || (header.kind == ObjectKind::Pack && !watched.live.contains(id))
+                || (header.kind == ObjectKind::SnapshotRecord && watched.records.snapshot_of(id).is_none())
             {
                 watched.writers.insert(id.writer());
             }
@@ -205,18 +208,20 @@ impl Store {
                 .groups
                 .extend(group.filter(|it| it.slot_of(self.replica.node()).is_some()).map(|it| it.id));
         }
-        if header.kind != ObjectKind::Pack {
-            self.sweeper.listings.lock().insert((header.kind, id));
+        if header.kind == ObjectKind::Segment {
+            self.sweeper.segments.lock().insert(id);
         }
     }
 
     /// Removes what has become garbage since `seen`; without that, all garbage.
     async fn sweep_once(&self, seen: Option<Seen>) -> Result<Seen> {
-        let (mut ranges, now, was_live, live, has_retired);
+        let (mut ranges, now, was_live, live, were_kept, records, has_retired);
         {
             let (ledger, mut watched) = (self.replica.read(), self.sweeper.watched.lock());
             (ranges, now, live) = (Vec::new(), Seen::of(&ledger), ledger.packs().live());
             was_live = std::mem::replace(&mut watched.live, live.clone());
+            records = ledger.records().clone();
+            were_kept = std::mem::replace(&mut watched.records, records.clone());
             let groups = ledger.map().groups.iter().filter(|it| it.slot_of(self.replica.node()).is_some());
             let groups_before = std::mem::replace(&mut watched.groups, groups.map(|it| it.id).collect());
             let has_lost_slot = !groups_before.is_subset(&watched.groups);
@@ -227,10 +232,9 @@ impl Store {
                     .map(|writer| ObjectId::new(writer, 0)..=ObjectId::new(writer, ObjectId::MAX_SEQUENCE)),
             );
             if seen.as_ref().is_none_or(|seen| ledger.last_removal() > seen.position) {
-                let mut listings = self.sweeper.listings.lock();
-                ranges.extend(
-                    listings.extract_if(.., |&(kind, id)| ledger.is_garbage(kind, id)).map(|(_, id)| id..=id),
-                );
+                let mut segments = self.sweeper.segments.lock();
+                let dropped = segments.extract_if(.., |&id| ledger.is_garbage(ObjectKind::Segment, id));
+                ranges.extend(dropped.map(|id| id..=id));
             }
             let has_spared = |seen: Seen| {
                 (has_retired && seen.ledger != Some(ledger.id())) || seen.lost_packs > now.lost_packs
@@ -240,6 +244,12 @@ impl Store {
             }
         }
         let (mut unwanted, looks_at_all) = (Vec::new(), ranges == [ALL]);
+        if looks_at_all {
+            // This sweep goes by rows that haven't changed lately, too.
+            self.replica.digests().hash_all_again();
+        } else {
+            ranges.extend(runs(were_kept.dropped_by(&records)));
+        }
         if has_retired && !looks_at_all {
             ranges.extend(self.env.compute(move || runs(was_live.retired_by(&live))).await);
         }

@@ -5,10 +5,11 @@ mod holds;
 mod rules;
 mod unproven;
 
-use cairn_core::{Result, SnapshotId, Timestamp};
+use cairn_core::{Result, SnapshotId, Timestamp, ensure};
 use cairn_format::snapshot::Public;
 use cairn_ledger::{
-    Command, LedgerClient, Retention, Scope, Snapshot, Wholeness, keeping::GetRetention, sort_by_age,
+    Command, LedgerClient, Replica, Retention, Scope, Snapshot, Wholeness, keeping::GetRetention,
+    queries::GetPosition, sort_by_age,
 };
 
 use self::rules::Dated;
@@ -38,6 +39,26 @@ pub async fn judge(
 ) -> Result<Vec<Verdict>> {
     let snapshots = ledger.snapshots(host, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
     Ok(plan(retention, snapshots, agreed_time(ledger).await?))
+}
+
+/// The verdicts on only those snapshots that expire, for the leader's schedule. It reads the node's own replica a series
+/// at a time, so it needs little memory however many snapshots stay.
+pub async fn expired(ledger: &LedgerClient, replica: &Replica, retention: Retention) -> Result<Vec<Verdict>> {
+    replica.reach(ledger.ask(GetPosition).await?).await;
+    let (state, now) = (replica.copy(), agreed_time(ledger).await?);
+    ensure!(state.has_catalog(), Unavailable, "this node no longer votes");
+    state.check_not_halted()?;
+    state.check_not_adopting()?;
+    let judge_all = move || {
+        let snapshots = state.snapshots();
+        let verdicts = snapshots.all_series().flat_map(|(host, source)| {
+            let series =
+                snapshots.series(host, source).map(|it| (it.clone(), snapshots.wholeness_as_listed(it)));
+            plan(&retention, series.collect(), now)
+        });
+        verdicts.filter(|verdict| verdict.reasons.is_empty()).collect()
+    };
+    Ok(ledger.env().compute(judge_all).await)
 }
 
 /// Judges some snapshots once more as if they were all, and keeps what either judgement keeps.

@@ -1,6 +1,6 @@
 //! Jobs as the ledger lists them, with as much of their text as the credential can decrypt.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use cairn_backup::series::{Label, job_name, name_id};
 use cairn_core::{Result, SnapshotId, SourceId, Timestamp};
@@ -31,7 +31,8 @@ pub async fn fetch(call: &Call, host: Option<String>, since: Timestamp) -> Resul
     let (credential, ledger) = (call.credential()?, call.ledger()?);
     let age = Age { now: ledger.env().wall_clock(), old_after: OLD_AFTER };
     let mut listed: Vec<(String, ListedJob)> = Vec::new();
-    if means_fleet(call, host.as_deref())? {
+    let is_fleet = means_fleet(call, host.as_deref())?;
+    if is_fleet {
         let ledger = call.ledger_of_third_level().await?;
         loop {
             let after = listed.last().map(|(_, last)| (last.host, last.source));
@@ -50,15 +51,13 @@ pub async fn fetch(call: &Call, host: Option<String>, since: Timestamp) -> Resul
         }
     }
     // The ledger has no label for a series from level 1, or one that a recovery found on the disks.
-    let snapshots =
-        match credential.has_keys() && listed.iter().any(|(_, listed)| listed.job.label.is_empty()) {
-            true => ledger.snapshots(host, SnapshotId(0)..=SnapshotId(u64::MAX)).await?,
-            false => Vec::new(),
-        };
-    let newest: HashMap<_, _> = snapshots
-        .iter()
-        .map(|(snapshot, _)| ((snapshot.host, snapshot.record.source), &snapshot.record))
-        .collect();
+    let unlabelled = listed.iter().filter(|(_, listed)| credential.has_keys() && listed.job.label.is_empty());
+    let mut newest = HashMap::new();
+    for name in BTreeSet::from_iter(unlabelled.map(|(name, _)| name)) {
+        let host = if is_fleet { Some(name.clone()) } else { host.clone() };
+        let snapshots = ledger.snapshots(host, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
+        newest.extend(snapshots.into_iter().map(|(it, _)| ((it.host, it.record.source), it.record)));
+    }
     let hosts = HostLabels::of_cluster(call).await?;
     let open = |(host, listed): (String, ListedJob)| {
         let keys = hosts.keyring_of(credential, listed.host);
