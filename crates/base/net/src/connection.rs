@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::{Notify, mpsc, oneshot},
-    time::Instant,
+    time::{Instant, timeout},
 };
 
 use crate::{
@@ -31,6 +31,9 @@ use crate::{
 /// A peer that speaks on other connections is alive, and this one has most likely lost a few packets in a row. It is
 /// given up after this many silent [`ALIVE_INTERVAL`]s. So is one on which the peer speaks, but doesn't hear us.
 const STALLED_CHECKS: u32 = 40;
+/// A connection that nobody has used for this long is closed. Each takes about 0.1 MiB at either end, and a node would
+/// otherwise end up with one to every other. A backup's checkpoints are closer together, so it keeps its own.
+const IDLE_LIMIT: Duration = Duration::from_secs(60);
 
 pub(crate) struct Request {
     /// The node that must answer, if that matters.
@@ -117,13 +120,15 @@ pub(crate) struct Connection {
 
 impl Connection {
     /// Returns a connection that takes calls at once, and the future that connects and drives it. That calls
-    /// `on_ready` after the handshake, and `on_end` before any caller hears of the end.
+    /// `on_ready` after the handshake, and `on_end` before any caller hears of the end. When the connection has been idle
+    /// for long it calls `retire`, and ends without `on_end` if that returns true.
     pub fn open(
         connector: tls::Connector,
         address: Arc<str>,
         delays: Arc<Delays>,
         on_ready: impl FnOnce(),
         on_end: impl FnOnce(&Ending),
+        retire: impl Fn() -> bool,
     ) -> (Arc<Self>, impl Future<Output = ()>) {
         let (outbox, queue) = mpsc::unbounded_channel();
         let connection = Arc::new(Self {
@@ -148,7 +153,10 @@ impl Connection {
                 Ok(addresses) => tokio::select! {
                     biased;
                     Err(error) = this.converse(&addresses, connector, queue, on_ready) => error.into(),
-                    ending = this.silence() => ending,
+                    ending = this.silence(retire) => match ending {
+                        Some(ending) => ending,
+                        None => return,
+                    },
                 },
             };
             on_end(&ending);
@@ -286,8 +294,8 @@ impl Connection {
     }
 
     /// Ends when the peer has owed an answer and been silent for too long. Counting our own wake-ups, and not time,
-    /// keeps a pause of this process from being blamed on the peer.
-    async fn silence(&self) -> Ending {
+    /// keeps a pause of this process from being blamed on the peer. It gives `None` if the connection was retired.
+    async fn silence(&self, retire: impl Fn() -> bool) -> Option<Ending> {
         // The checks in a row that found nothing new on any connection to the peer.
         let mut unheard_checks = 0;
         // A frame that hasn't reached the peer, and for how many checks in a row.
@@ -300,7 +308,7 @@ impl Connection {
             if stuck.1 >= STALLED_CHECKS
                 && stuck.1 >= self.delays.limit(&self.address, false) + STALLED_CHECKS
             {
-                return Ending::Broken("the connection has stalled".into());
+                return Some(Ending::Broken("the connection has stalled".into()));
             }
             if self.heard.swap(false, Relaxed) {
                 let trickled = self.trickle.check().max(self.peers_trickle.swap(0, Relaxed));
@@ -312,15 +320,17 @@ impl Connection {
                 unheard_checks = if is_alive { 0 } else { unheard_checks + 1 };
                 let limit = self.delays.limit(&self.address, !self.has_shaken_hands.load(Relaxed));
                 if unheard_checks >= limit {
-                    return Ending::Silent;
+                    return Some(Ending::Silent);
                 } else if silent_checks >= limit + STALLED_CHECKS {
-                    return Ending::Broken("the connection has stalled".into());
+                    return Some(Ending::Broken("the connection has stalled".into()));
                 }
             }
             while !self.unanswered.load(Relaxed) && self.calls.lock().open.is_empty() {
                 self.silent_checks.store(0, Relaxed);
                 unheard_checks = 0;
-                self.spoke.notified().await;
+                if timeout(IDLE_LIMIT, self.spoke.notified()).await.is_err() && retire() {
+                    return None;
+                }
             }
         }
     }

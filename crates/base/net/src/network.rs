@@ -39,7 +39,8 @@ const FAST_WITHIN: Duration = Duration::from_millis(100);
 /// One of the connections to a peer: its lane, and its number in that lane.
 type Strand = (Lane, u8);
 
-/// Keeps a connection to each peer for each [`Lane`], and more for heavy traffic. It opens them on first use.
+/// Keeps a connection to each peer for each [`Lane`], and more for heavy traffic. It opens them on first use, and
+/// closes them after a minute without any.
 pub struct TcpNetwork {
     this: Weak<Self>,
     drivers: Drivers,
@@ -140,16 +141,28 @@ impl TcpNetwork {
             let on_end = move |ending: &Ending| {
                 network.upgrade().inspect(|this| this.ended(peer, strand, ending));
             };
+            let (network, peer) = (self.this.clone(), address.clone());
+            let retire = move || network.upgrade().is_some_and(|this| this.retire(&peer, strand));
             let (connection, drive) = Connection::open(
                 self.connector.clone(),
                 address.clone(),
                 self.delays.clone(),
                 on_ready,
                 on_end,
+                retire,
             );
             (connection, self.drivers.spawn(strand.0, drive))
         });
         connection.clone()
+    }
+
+    /// Forgets an idle connection, unless a caller has just taken it. The next call opens a new one.
+    fn retire(&self, address: &Arc<str>, strand: Strand) -> bool {
+        let (connections, key) = (&mut self.state.lock().connections, (address.clone(), strand));
+        // One reference is this map's, and one is that of the task that drives the connection.
+        let is_unused =
+            connections.get(&key).is_some_and(|(connection, _)| Arc::strong_count(connection) == 2);
+        is_unused && connections.remove(&key).is_some()
     }
 
     fn ended(&self, address: Arc<str>, strand: Strand, ending: &Ending) {

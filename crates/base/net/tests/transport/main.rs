@@ -2,6 +2,7 @@
 
 mod crowds;
 mod flow;
+mod idle;
 mod silence;
 mod stalls;
 mod trust;
