@@ -7,12 +7,34 @@ use std::{
 
 use cairn_core::{LedgerId, NodeId, Timestamp};
 
-use crate::bookmark::{Kept, Label};
+use crate::{
+    bookmark::{Kept, Label},
+    roster::MAX_WORKERS,
+};
 
 /// Enough for a process to restart, however little there is to lose.
 const SHORTEST_WAIT: Duration = Duration::from_secs(3);
 /// A machine that is away for longer isn't just rebooting.
 const LONGEST_WAIT: Duration = Duration::from_secs(30 * 60);
+
+/// How well a node suits a run, from best to worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    /// It holds part of a bookmark, which can't be resumed without it.
+    HasMarks,
+    Sound,
+    Doubtful,
+}
+
+/// The nodes that may become workers, in their given order: all that have marks, and the best others up to a full roster.
+pub fn shortlist<T>(nodes: Vec<T>, standing: impl Fn(&T) -> Standing) -> Vec<T> {
+    let with_marks = nodes.iter().filter(|node| standing(node) == Standing::HasMarks).count();
+    let mut numbered: Vec<_> = nodes.into_iter().enumerate().collect();
+    numbered.sort_by_key(|(_, node)| standing(node));
+    numbered.truncate(MAX_WORKERS.max(with_marks));
+    numbered.sort_by_key(|&(number, _)| number);
+    numbered.into_iter().map(|(_, node)| node).collect()
+}
 
 /// What a node that is up has said of itself.
 pub struct Applicant {
@@ -140,6 +162,17 @@ mod tests {
         assert_eq!(left_out(5, &[(2, 3)], &[5]), [2, 3, 5]);
         assert_eq!(left_out(2, &[(1, 2)], &[1]), [2]);
         assert!(left_out(3, &[(1, 9)], &[1, 2, 3]).is_empty());
+    }
+
+    #[test]
+    fn the_shortlist_is_one_roster_with_every_holder_of_marks() {
+        let standing = |node: &usize| match node {
+            0 => Standing::Doubtful,
+            999 => Standing::HasMarks,
+            _ => Standing::Sound,
+        };
+        assert!(shortlist((0..1000).collect(), standing).into_iter().eq((1..MAX_WORKERS).chain([999])));
+        assert_eq!(shortlist(vec![0, 1, 2], standing), [0, 1, 2]);
     }
 
     proptest::proptest! {

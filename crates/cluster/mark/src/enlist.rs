@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::{
     bookmark::Kept,
     calls::call,
-    choice::{Applicant, Resumption, Unfit, judge, leave_out},
+    choice::{Applicant, Resumption, Standing, Unfit, judge, leave_out, shortlist},
     coordinator::Coordinator,
     job::Job,
     messages::{Enlist, For, Probe},
@@ -23,6 +23,9 @@ use crate::{
 
 /// How often to look for a worker that a bookmark needs.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// How many others each worker probes before a job's first run. In a cluster of up to 13 nodes that is every path, and
+/// in a larger one it finds a node or a rack that is cut off.
+const SAMPLED_PATHS: usize = 12;
 
 /// What the attempts at one job have learnt of the nodes. Keep it until the job ends.
 #[derive(Default)]
@@ -111,16 +114,31 @@ impl Enlistment {
     async fn find_fit<J: Job>(&mut self, cluster: &Cluster, replica: &Replica, run: WriterId) -> Result<Fit> {
         let (first_run, map) = (*self.first_run.get_or_insert(run), cluster.ledger.refresh_map().await?);
         let up: Vec<&Node> = map.members().filter(|node| node.up).collect();
-        let enlisted =
-            ask_all(cluster, replica, &up, J::PURPOSE("begin marking"), For::<J, _>::from(Enlist { run }))
-                .await;
-        let answered: Vec<&Node> = up.into_iter().filter(|node| enlisted.contains_key(&node.id)).collect();
-        let probe =
-            For::<J, _>::from(Probe(answered.iter().map(|node| (node.id, node.endpoint())).collect()));
-        let probed = ask_all(cluster, replica, &answered, J::PURPOSE("reach the other nodes"), probe).await;
-        let applicant = |(node, unreachable): (NodeId, Vec<NodeId>)| {
+        let enlist = up.iter().map(|&node| (node, For::<J, _>::from(Enlist { run }))).collect();
+        let enlisted = ask_each(cluster, replica, J::PURPOSE("begin marking"), enlist).await;
+        let disk_failure = |node: NodeId| {
             let failure = enlisted[&node].disk_failure.clone().filter(|(run, _)| *run >= first_run);
-            (node, Applicant { unreachable, disk_failure: failure.map(|(_, how)| how) })
+            failure.map(|(_, how)| how)
+        };
+        let answered = up.into_iter().filter(|node| enlisted.contains_key(&node.id)).collect();
+        let candidates = shortlist(answered, |node: &&Node| {
+            if !enlisted[&node.id].kept.labels.is_empty() {
+                Standing::HasMarks
+            } else if node.state != NodeState::Active
+                || self.left_out.contains_key(&node.id)
+                || self.barred.contains_key(&node.id)
+                || disk_failure(node.id).is_some()
+            {
+                Standing::Doubtful
+            } else {
+                Standing::Sound
+            }
+        });
+        // A broken path that the sample misses fails the first run, so later ones try every path.
+        let sample = if run == first_run { SAMPLED_PATHS } else { candidates.len() };
+        let probed = broken_paths::<J>(cluster, replica, &candidates, sample).await;
+        let applicant = |(node, unreachable): (NodeId, Vec<NodeId>)| {
+            (node, Applicant { unreachable, disk_failure: disk_failure(node) })
         };
         let applicants: BTreeMap<_, _> = probed.into_iter().map(applicant).collect();
         let describe = |(node, unfit): (NodeId, Unfit)| match unfit {
@@ -139,7 +157,7 @@ impl Enlistment {
         }
         self.left_out = left_out;
         let fit = || {
-            answered
+            candidates
                 .iter()
                 .filter(|node| applicants.contains_key(&node.id) && !self.left_out.contains_key(&node.id))
         };
@@ -157,19 +175,43 @@ impl Enlistment {
     }
 }
 
-/// The replies of those that answer. A node of another build doesn't know the request.
-async fn ask_all<R: Rpc>(
+/// Has each node probe the `sample` nodes that follow it, and says which of those it can't reach. A busy network loses
+/// a probe now and then, so a path counts as broken only if it fails again once the other probes are over.
+async fn broken_paths<J: Job>(
     cluster: &Cluster,
     replica: &Replica,
     nodes: &[&Node],
+    sample: usize,
+) -> BTreeMap<NodeId, Vec<NodeId>> {
+    let purpose = J::PURPOSE("reach the other nodes");
+    let probe = |targets: Vec<&&Node>| {
+        For::<J, _>::from(Probe(targets.iter().map(|node| (node.id, node.endpoint())).collect()))
+    };
+    let following = |at: usize| nodes.iter().cycle().skip(at + 1).take(sample.min(nodes.len())).collect();
+    let first = (0..nodes.len()).map(|at| (nodes[at], probe(following(at)))).collect();
+    let mut broken = ask_each(cluster, replica, purpose, first).await;
+
+    let mut again = Vec::new();
+    for (from, failed) in broken.extract_if(.., |_, failed| !failed.is_empty()) {
+        let targets = nodes.iter().filter(|node| failed.contains(&node.id)).collect();
+        again.extend(nodes.iter().find(|node| node.id == from).map(|&node| (node, probe(targets))));
+    }
+    broken.extend(ask_each(cluster, replica, purpose, again).await);
+    broken
+}
+
+/// The replies of those that answer. A node of another build doesn't know the request.
+async fn ask_each<R: Rpc>(
+    cluster: &Cluster,
+    replica: &Replica,
     purpose: Purpose,
-    request: R,
+    requests: Vec<(&Node, R)>,
 ) -> BTreeMap<NodeId, R::Reply> {
-    let (request, mut asking) = (&request, Vec::new());
-    for node in nodes {
+    let mut asking = Vec::new();
+    for (node, request) in requests {
         let (id, endpoint) = (node.id, node.endpoint());
         asking.push(async move {
-            let calling = call(&cluster.env, &endpoint, request, Bytes::new());
+            let calling = call(&cluster.env, &endpoint, &request, Bytes::new());
             Some((id, replica.wait_on(id, purpose, calling).await.ok()?.0))
         });
     }

@@ -119,6 +119,22 @@ fn a_round_leaves_out_nodes_that_cannot_reach_each_other_and_says_so() {
     }
 }
 
+#[test]
+fn a_round_in_a_large_cluster_probes_a_sample_and_still_gets_past_a_broken_path_outside_it() {
+    const NODES: u32 = 30;
+    scenario(Blueprint::new(NODES as _), async |cluster, host| {
+        host.back_up(&Tree::of(0..1)).await?;
+        collect_with_news(cluster).await?;
+        let probes = cluster.world.net().calls()["ledger.try_link"];
+        assert!(probes <= 12 * NODES as usize, "{probes}");
+
+        let kept = leave_garbage(cluster, &host).await?;
+        cluster.world.net().partition(&["node10"], &["node25"]);
+        collect_with_news(cluster).await?;
+        assert_collected(cluster, &host, kept).await
+    });
+}
+
 /// The leader may move a slot to a node that has died, in the moment before it notices. The slot's old node still
 /// serves every shard, but the map can't know that, and counts three slots of the group as away.
 #[test]
