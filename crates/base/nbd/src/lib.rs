@@ -1,0 +1,3 @@
+//! The Network Block Device protocol, with its "fixed newstyle" handshake. It knows nothing of snapshots.
+
+pub mod protocol;
