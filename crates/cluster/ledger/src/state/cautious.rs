@@ -54,7 +54,7 @@ impl<T: Clone + Serialize> Collection for Vector<T> {
     }
 }
 
-pub fn write_sequence<S: Serializer>(
+fn write_sequence<S: Serializer>(
     serializer: S,
     len: usize,
     mut items: impl Iterator<Item: Serialize>,

@@ -1,62 +1,91 @@
 //! The names of the snapshots' records that nodes must keep. This is all that the placement has of snapshots.
 
 use cairn_core::{GroupId, ObjectId, ObjectRef, SnapshotId};
-use imbl::{OrdMap, ordmap::DiffItem};
+use imbl::{OrdSet, ordset::DiffItem};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// A record's id and group, and its snapshot.
+type Entry = (ObjectId, GroupId, SnapshotId);
 
 /// A copy shares its memory with the ledger. Only the ids are stored, and the rest is filled in from the snapshots.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct KeptRecords(OrdMap<ObjectId, (GroupId, SnapshotId)>);
+pub struct KeptRecords {
+    entries: OrdSet<Entry>,
+    /// `MoveRecord` can give two snapshots one object, which goes once either lets go of it. No leader asks for that, but what
+    /// a command does never changes (rule 24).
+    disowned: OrdSet<ObjectId>,
+}
 
-super::rows::rows!(KeptRecords { placement { 1 0: Rows } });
+super::rows::rows!(KeptRecords { placement { 1 entries: Rows, 2 disowned: Rows } });
+
+/// The lowest entry that an id can have, and the one that it has until it is filled in.
+fn bare(id: ObjectId) -> Entry {
+    (id, GroupId(0), SnapshotId(0))
+}
 
 impl KeptRecords {
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.entries.len()
     }
 
     /// The snapshot whose record this object is, if that is kept.
     pub fn snapshot_of(&self, record: ObjectId) -> Option<SnapshotId> {
-        self.0.get(&record).map(|&(_, snapshot)| snapshot)
+        let &(id, _, snapshot) = self.entries.get_next(&bare(record))?;
+        (id == record && !self.disowned.contains(&id)).then_some(snapshot)
     }
 
     /// Those that are no longer kept `later`, in order. It looks only at what has changed.
     pub fn dropped_by<'a>(&'a self, later: &'a Self) -> impl Iterator<Item = ObjectId> + 'a {
-        self.0.diff(&later.0).filter_map(|change| match change {
-            DiffItem::Remove(&id, _) => Some(id),
-            DiffItem::Add(..) | DiffItem::Update { .. } => None,
+        self.entries.diff(&later.entries).filter_map(|change| match change {
+            DiffItem::Remove(&(id, ..)) => Some(id),
+            DiffItem::Add(_) => None,
         })
     }
 
-    pub(super) fn iter(&self) -> impl Iterator<Item = (ObjectId, GroupId, SnapshotId)> {
-        self.0.iter().map(|(&id, &(group, snapshot))| (id, group, snapshot))
+    pub(super) fn iter(&self) -> impl Iterator<Item = Entry> {
+        self.entries.iter().copied()
     }
 
     pub(super) fn insert(&mut self, object: ObjectRef, snapshot: SnapshotId) {
-        self.0.insert(object.id, (object.group, snapshot));
+        self.entries.insert((object.id, object.group, snapshot));
+        self.disowned.remove(&object.id);
     }
 
-    /// Fills in what isn't stored.
-    pub(super) fn describe(&mut self, object: ObjectRef, snapshot: SnapshotId) {
-        if let Some(known) = self.0.get_mut(&object.id) {
-            *known = (object.group, snapshot);
+    pub(super) fn remove(&mut self, object: ObjectRef, snapshot: SnapshotId) {
+        self.entries.remove(&(object.id, object.group, snapshot));
+        self.disowned.remove(&object.id);
+        if self.snapshot_of(object.id).is_some() {
+            self.disowned.insert(object.id);
         }
     }
 
-    pub(super) fn remove(&mut self, record: ObjectId) {
-        self.0.remove(&record);
+    /// Call it after decoding, with the object of every snapshot that is kept.
+    pub(super) fn fill_in(&mut self, mut kept: Vec<(ObjectRef, SnapshotId)>) {
+        kept.sort_unstable_by_key(|(object, _)| object.id);
+        let mut stored = std::mem::take(&mut self.entries).into_iter().peekable();
+        for namesakes in kept.chunk_by(|(one, _), (other, _)| one.id == other.id) {
+            let id = namesakes[0].0.id;
+            self.entries.extend(std::iter::from_fn(|| stored.next_if(|entry| entry.0 < id)));
+            self.entries.extend(namesakes.iter().map(|&(object, snapshot)| (id, object.group, snapshot)));
+            if stored.next_if(|entry| entry.0 == id).is_none() {
+                self.disowned.insert(id);
+            }
+        }
+        self.entries.extend(stored);
     }
 }
 
 impl Serialize for KeptRecords {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        super::cautious::write_sequence(serializer, self.0.len(), self.0.keys())
+        let mut ids = Vec::from_iter(self.iter().map(|(id, ..)| id).filter(|id| !self.disowned.contains(id)));
+        ids.dedup();
+        ids.serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for KeptRecords {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let ids = Vec::<ObjectId>::deserialize(deserializer)?;
-        Ok(Self(ids.into_iter().map(|id| (id, (GroupId(0), SnapshotId(0)))).collect()))
+        let entries = Vec::deserialize(deserializer)?.into_iter().map(bare).collect();
+        Ok(Self { entries, disowned: OrdSet::new() })
     }
 }

@@ -302,16 +302,14 @@ impl Snapshots {
         series.dedup();
         series.into_iter().for_each(|(host, source)| self.summarise(host, source, None));
         self.bytes = self.listed.values().map(|snapshot| u128::from(snapshot.bytes)).sum();
-        let mut records = Vec::from_iter(self.kept().map(|snapshot| (snapshot.object, snapshot.id)));
-        records.sort_by_key(|(object, _)| object.id);
-        records.into_iter().for_each(|(object, snapshot)| self.records.describe(object, snapshot));
+        self.records.fill_in(self.kept().map(|snapshot| (snapshot.object, snapshot.id)).collect());
     }
 
     pub(super) fn replace_record(&mut self, id: SnapshotId, object: ObjectRef) {
         let pinned = self.pinned.get_mut(&id).map(|(snapshot, _)| snapshot);
         let trashed = self.trash.get_mut(&id).map(|old| &mut old.snapshot);
         if let Some(snapshot) = self.listed.get_mut(&id).or(pinned).or(trashed) {
-            self.records.remove(std::mem::replace(&mut snapshot.object, object).id);
+            self.records.remove(std::mem::replace(&mut snapshot.object, object), id);
             self.records.insert(object, id);
         }
     }
@@ -426,10 +424,10 @@ impl Ledger {
             self.writers.with_parent(snapshot.id).next().is_some()
                 || readers.iter().any(|(reader, pin)| snapshot.is_visible_to(*reader) && listed.contains(pin))
         };
-        let released = pinned.iter().filter(|(_, old)| !is_held(old)).map(|(&id, old)| (id, old.0.object.id));
+        let released = pinned.iter().filter(|(_, old)| !is_held(old)).map(|(&id, old)| (id, old.0.object));
         for (id, record) in Vec::from_iter(released) {
             pinned.remove(&id);
-            records.remove(record);
+            records.remove(record, id);
             damaged.remove(&id);
             bounds.drop_of(id);
             self.last_removal = self.position;

@@ -56,7 +56,10 @@ fn a_wrong_row_changes_the_sum_of_its_own_half() {
         let theirs = damaged.sums(Some((&ledger, sums)));
         (theirs.placement != sums.placement, theirs.catalog != sums.catalog)
     };
-    assert_eq!(differing(&|ledger| ledger.snapshots.records.remove(snapshot.object.id)), (true, false));
+    assert_eq!(
+        differing(&|ledger| ledger.snapshots.records.remove(snapshot.object, snapshot.id)),
+        (true, false)
+    );
     assert_eq!(differing(&|ledger| drop(ledger.snapshots.unlist(snapshot.id))), (false, true));
 }
 
