@@ -1,0 +1,1 @@
+//! `cairn serve`: the JSON API and the web pages.
