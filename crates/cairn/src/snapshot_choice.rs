@@ -16,13 +16,16 @@ pub struct Whose {
     /// Which job's snapshot `latest` means; see `cairn job list`
     #[arg(long, value_name = "NAME")]
     job: Option<String>,
+    /// Have `latest` mean the newest snapshot from this time or earlier, such as '2026-03-01 14:00'
+    #[arg(long, value_name = "DATE", value_parser = cairn_units::parse_past_date)]
+    at: Option<cairn_core::Timestamp>,
     #[command(flatten)]
     from: FromMirror,
 }
 
 impl Whose {
     pub fn which(self, snapshot: String) -> Which {
-        Which { snapshot, host: self.host, job: self.job, mirror: self.from.mirror }
+        Which { snapshot, host: self.host, job: self.job, at: self.at, mirror: self.from.mirror }
     }
 }
 

@@ -26,7 +26,8 @@ pub struct Args {
 }
 
 pub async fn run(Args { pattern, host, job, since }: Args, context: &Context) -> Result<Exit> {
-    let Report { found, problems } = find::find(context, &Request { pattern, host, job, since }).await?;
+    let Report { found, problems } =
+        find::find(context, &Request { pattern, host, job, since, ..Request::default() }).await?;
     if context.json() || !found.is_empty() {
         let headings = ["PATH", "HOST", "JOB", "SIZE", "MODIFIED", "FIRST", "LAST", "SNAPSHOT", "NOTE"];
         context.print(&found, || output::table(headings, found.iter().map(row)))?;

@@ -6,6 +6,7 @@ use cairn_core::{HostId, OperatorRole, Result, Timestamp, escape};
 use cairn_ledger::{Actor, ClusterMap, Command, Event, Role, queries::ListHosts, team::GetAudit};
 use cairn_units as units;
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use crate::{Call, Topic, json::as_text};
 
@@ -20,9 +21,11 @@ pub struct Request {
     pub since: Option<Duration>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
+#[schema(as = AuditEvent)]
 pub struct Listed {
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
     pub time: Timestamp,
     pub by: String,
     pub kind: ActorKind,
@@ -32,7 +35,7 @@ pub struct Listed {
     pub details: Vec<String>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ActorKind {
     Admin,

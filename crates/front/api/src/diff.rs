@@ -29,7 +29,12 @@ pub struct Difference {
 
 /// In the order of paths.
 pub async fn compare(call: &Call, request: &Request) -> Result<Vec<Difference>> {
-    let (old, new) = (&request.old, &Which { snapshot: request.new.clone(), ..request.old.clone() });
+    // The date belongs to the side that says `latest`.
+    let side = |snapshot: &str, other: &str| {
+        let at = request.old.at.filter(|_| snapshot == "latest" || other != "latest");
+        Which { snapshot: snapshot.into(), at, ..request.old.clone() }
+    };
+    let (old, new) = (&side(&request.old.snapshot, &request.new), &side(&request.new, &request.old.snapshot));
     // `latest` is read second, so that it means the latest of the other snapshot's series.
     let is_swapped = old.snapshot == "latest";
     let (first, second) = if is_swapped { (new, old) } else { (old, new) };

@@ -11,6 +11,7 @@ use cairn_restore::read::{self, SnapshotPath, Version};
 use cairn_source::patterns::Patterns;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use crate::{
     Call,
@@ -32,6 +33,8 @@ pub struct Request {
     pub job: Option<String>,
     /// Only in the snapshots that were made in this long before now.
     pub since: Option<Duration>,
+    /// Only in the snapshots that were made at this time or later.
+    pub not_before: Timestamp,
 }
 
 #[derive(Default)]
@@ -42,24 +45,30 @@ pub struct Report {
 }
 
 /// One version of a file.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct Found {
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
     pub path: SnapshotPath,
     pub host: String,
     pub job: String,
     pub r#type: FileType,
     pub size: u64,
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
     pub mtime: jiff::Timestamp,
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
     pub first: Timestamp,
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
     pub last: Timestamp,
     /// The newest that has it, of those that aren't damaged if there are any.
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
     pub snapshot: SnapshotId,
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = Vec<String>)]
     pub snapshots: Vec<SnapshotId>,
     pub gone: bool,
     /// The next snapshot may have it too: it couldn't be read there.
@@ -104,6 +113,7 @@ async fn search(
     let (cluster, credential) = (call.cluster()?, call.credential()?);
     let (position, now) = (cluster.ledger.ask(GetPosition).await?, cluster.env.wall_clock());
     listed.retain(|(snapshot, _)| request.since.is_none_or(|since| now.since(snapshot.record.time) <= since));
+    listed.retain(|(snapshot, _)| snapshot.record.time >= request.not_before);
     let series_of = |(snapshot, _): &(Snapshot, Wholeness)| (snapshot.host, snapshot.record.source);
     listed.sort_by_key(series_of);
     let series: Vec<_> = listed.chunk_by(|a, b| series_of(a) == series_of(b)).collect();

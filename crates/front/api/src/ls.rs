@@ -4,6 +4,7 @@ use cairn_core::{Result, escape};
 use cairn_format::tree::{Entry, Kind, Special};
 use cairn_restore::read::{Depth, Pinned, SnapshotPath, Step, Tree, Walk};
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use crate::{
     Call, Topic,
@@ -20,9 +21,11 @@ pub struct Request {
     pub recursive: bool,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
+#[schema(as = File)]
 pub struct Listed {
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
     pub path: SnapshotPath,
     pub r#type: FileType,
     pub size: u64,
@@ -30,13 +33,15 @@ pub struct Listed {
     pub uid: u32,
     pub gid: u32,
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
     pub mtime: jiff::Timestamp,
     /// Of a symlink.
     #[serde(serialize_with = "as_text", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
     pub target: Option<Vec<u8>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum FileType {
     File,
@@ -107,7 +112,7 @@ async fn begin(tree: &Tree, request: &Request) -> Result<Walk> {
 }
 
 impl Listed {
-    fn of(folder: &SnapshotPath, entry: &Entry) -> Self {
+    pub fn of(folder: &SnapshotPath, entry: &Entry) -> Self {
         Self {
             path: folder.join(&entry.name),
             r#type: FileType::of(entry),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cairn_backup::series::{job_name, summary};
-use cairn_core::{Result, SnapshotId, SourceId, ensure, escape};
+use cairn_core::{Result, SnapshotId, SourceId, Timestamp, ensure, escape};
 use cairn_format::series::{Contents, FlawedFile, short_id};
 use cairn_mirror::{Address, Mirror};
 use cairn_restore::read::{Candidate, Choice, Latest, Pinned, SnapshotPath, Wanted};
@@ -23,6 +23,8 @@ pub struct Which {
     pub host: Option<String>,
     /// Which job's snapshot `latest` means.
     pub job: Option<String>,
+    /// Makes `latest` mean what it meant at this time.
+    pub at: Option<Timestamp>,
     /// Read this mirror instead of the cluster.
     pub mirror: Option<Address>,
 }
@@ -52,7 +54,7 @@ impl Which {
         );
         // The ledger says whether `host` is this credential's, since it may have been given another label.
         credential.check_has_keys_of(self.host.as_deref().filter(|_| !credential.has_keys()))?;
-        let mut wanted = Wanted { job: self.job.as_deref(), ..Wanted::default() };
+        let mut wanted = Wanted { job: self.job.as_deref(), at: self.at, ..Wanted::default() };
         match purpose {
             Purpose::Browse(paths) | Purpose::Restore(paths) => wanted.paths = paths,
             Purpose::Compare(series) => wanted.series = self.job.is_none().then_some(series),
@@ -128,6 +130,11 @@ impl Which {
     /// dropped, nothing that it needs is collected.
     pub async fn open(&self, call: &Call, purpose: Purpose<'_>) -> Result<Pinned> {
         let (credential, mut choice) = (call.credential()?, self.snapshot.parse::<Choice>()?);
+        ensure!(
+            self.at.is_none() || choice == Choice::Latest,
+            Invalid,
+            "an id and a date both choose the snapshot; write `latest` with the date"
+        );
         let (mirror, mut host) =
             (mirrors::open_if_named(call, self.mirror.as_ref()).await?, self.host.as_deref());
         if choice == Choice::Latest {

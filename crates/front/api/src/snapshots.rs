@@ -9,6 +9,7 @@ use cairn_ledger::Wholeness;
 use cairn_mirror::Address;
 use cairn_restore::read::SnapshotPath;
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use crate::{
     Call,
@@ -32,15 +33,19 @@ pub struct Request {
 }
 
 /// If its record doesn't decrypt, it has no paths, tags or files. One host's bad record mustn't hide the fleet's.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
+#[schema(as = Snapshot)]
 pub struct Listed {
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
     pub id: SnapshotId,
     pub host: String,
     pub job: String,
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
     pub time: Timestamp,
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = Vec<String>)]
     pub paths: Vec<Vec<u8>>,
     pub tags: Vec<String>,
     pub files: u64,
@@ -52,6 +57,7 @@ pub struct Listed {
     pub imported: bool,
     /// Only a mirror lists such a one.
     #[serde(serialize_with = "as_text", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
     pub forgotten: Option<Timestamp>,
     /// It lacks much of what an earlier one had.
     #[serde(skip)]

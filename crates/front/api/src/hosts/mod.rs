@@ -13,6 +13,7 @@ use cairn_ledger::{
     queries::ListHosts,
 };
 use serde::Serialize;
+use utoipa::ToSchema;
 
 pub use self::enrol::{AddPlan, Enrolled, Written, import, plan_add, rotate};
 use crate::{
@@ -22,21 +23,26 @@ use crate::{
     mirrors::{ANY_ID, pass_on_revocation},
 };
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
+#[schema(as = Host)]
 pub struct Listed {
     pub name: String,
     pub revoked: bool,
     pub may_import: bool,
     /// The release that it last ran, and the highest format level that this supports.
     pub version: Option<String>,
+    #[schema(value_type = Option<u32>)]
     pub level: Option<Level>,
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = Option<String>)]
     pub last_success: Option<Timestamp>,
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = Option<String>)]
     pub last_failure: Option<Timestamp>,
     pub incomplete: bool,
     pub old: bool,
     /// By the last backups of its jobs.
+    #[schema(value_type = Object)]
     pub uploaded: Uploaded,
     #[serde(skip)]
     pub trouble: Trouble,

@@ -7,11 +7,12 @@ use cairn_ledger::{
     fleet::{ListedJob, Trouble},
 };
 use serde::{Serialize, Serializer};
+use utoipa::ToSchema;
 
 use super::found::Found;
 use crate::json::as_text;
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct Job {
     pub host: String,
     /// Its name, or else its id.
@@ -35,28 +36,33 @@ pub struct Job {
 }
 
 /// A run that crashed has no figures.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct Run {
     /// When it ended.
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
     pub time: Timestamp,
     pub result: RunResult,
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = Option<String>)]
     pub snapshot: Option<SnapshotId>,
     /// The host's own words, or else what can be told without a key.
     pub reason: Option<String>,
+    #[schema(value_type = Option<String>)]
     pub cause: Option<Cause>,
     #[serde(rename = "seconds")]
+    #[schema(value_type = Option<f64>)]
     pub took: Option<Millis>,
     pub bytes: Option<u64>,
     pub bytes_uploaded: Option<u64>,
     pub bytes_read: Option<u64>,
     #[serde(rename = "spent_seconds")]
     pub spent: Option<Spent>,
+    #[schema(value_type = Option<Object>)]
     pub opened: Option<WhyRead>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum RunResult {
     Complete,
@@ -69,21 +75,28 @@ pub enum RunResult {
 pub struct Millis(pub u64);
 
 /// Where a run's time went.
-#[derive(Clone, Copy, Default, Serialize)]
+#[derive(Clone, Copy, Default, Serialize, ToSchema)]
 pub struct Spent {
+    #[schema(value_type = f64)]
     pub disk: Millis,
+    #[schema(value_type = f64)]
     pub processor: Millis,
+    #[schema(value_type = f64)]
     pub limit: Millis,
+    #[schema(value_type = f64)]
     pub nodes: Millis,
+    #[schema(value_type = f64)]
     pub turn: Millis,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct Test {
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
     pub time: Timestamp,
     pub result: TestResult,
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
     pub snapshot: SnapshotId,
     pub files: u64,
     pub bytes: u64,
@@ -91,7 +104,7 @@ pub struct Test {
     pub reason: Option<String>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum TestResult {
     Passed,

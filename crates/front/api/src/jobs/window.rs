@@ -9,6 +9,7 @@ use std::{
 use cairn_core::{Result, Timestamp};
 use cairn_ledger::{Ending, Figures, Run, queries::ListHosts};
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use super::{Millis, Spent, found, means_fleet};
 use crate::{Call, json::as_text};
@@ -22,11 +23,13 @@ pub struct WindowRequest {
 }
 
 /// Without a run, it has no beginning or end.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct Window {
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = Option<String>)]
     pub began: Option<Timestamp>,
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = Option<String>)]
     pub ended: Option<Timestamp>,
     pub seconds: Option<f64>,
     pub hosts: usize,
@@ -47,11 +50,12 @@ pub struct Window {
     pub since: Timestamp,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct SlowHost {
     pub host: String,
     pub runs: u64,
     #[serde(rename = "seconds")]
+    #[schema(value_type = f64)]
     pub took: Millis,
     pub bytes_uploaded: u64,
     /// The largest of [`Spent::parts`].

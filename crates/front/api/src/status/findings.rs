@@ -3,11 +3,12 @@
 use cairn_core::{Level, escape};
 use cairn_ledger::{Mirroring, messages::DiskReport, slowness::Part};
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use super::{Outlook, redundancy::Redundancy};
 use crate::Severity;
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Finding {
     pub concern: Concern,
     pub severity: Severity,
@@ -15,7 +16,7 @@ pub struct Finding {
     pub message: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Concern {
     /// The ledger has gone back in time, and needs a recovery.

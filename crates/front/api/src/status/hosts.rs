@@ -3,9 +3,10 @@
 use cairn_format::snapshot::Uploaded;
 use cairn_ledger::{Host, fleet::Trouble};
 use serde::Serialize;
+use utoipa::ToSchema;
 
 /// Names of hosts. A host whose backups have been failing for long is in two lists.
-#[derive(Default, Serialize)]
+#[derive(Default, Serialize, ToSchema)]
 pub struct Attention {
     pub failed: Vec<String>,
     pub incomplete: Vec<String>,

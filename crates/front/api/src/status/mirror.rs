@@ -3,15 +3,18 @@
 use cairn_core::Timestamp;
 use cairn_ledger::{MirrorLag, Mirroring};
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use crate::{json::as_text, mirrors::Schedule};
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct MirrorStanding {
     pub url: String,
     /// `None` if it is pushed by hand.
+    #[schema(value_type = Option<Object>)]
     pub schedule: Option<Schedule>,
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = Option<String>)]
     pub last_push: Option<Timestamp>,
     pub snapshots_behind: u64,
     pub lag_seconds: u64,

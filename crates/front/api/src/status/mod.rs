@@ -19,6 +19,7 @@ use cairn_ledger::{
 };
 use cairn_node::RollCall;
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use self::redundancy::Redundancy;
 pub use self::{
@@ -41,7 +42,7 @@ pub struct Request {
 }
 
 /// `docs/cli.md` says what each field means.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct Health {
     pub healthy: bool,
     /// The alarms and their advice, with what the data survives.
@@ -49,9 +50,13 @@ pub struct Health {
     pub findings: Vec<Finding>,
     pub leader: Option<String>,
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
     pub code: Code,
+    #[schema(value_type = u64)]
     pub epoch: Epoch,
+    #[schema(value_type = u32)]
     pub level: Level,
+    #[schema(value_type = u32)]
     pub client_level: Level,
     /// Some nodes or hosts support a level that the cluster doesn't use yet.
     #[serde(skip)]
@@ -85,6 +90,7 @@ pub struct Health {
     pub halted: bool,
     pub collecting: bool,
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = Option<String>)]
     pub last_collected: Option<Timestamp>,
     pub mirror: Option<MirrorStanding>,
     pub nodes: Vec<NodeRow>,
@@ -178,7 +184,7 @@ fn no_leader(silent: Option<Vec<Node>>) -> Error {
 }
 
 /// Of the nodes that are up.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct Space {
     pub used_bytes: u64,
     pub free_bytes: u64,

@@ -6,8 +6,9 @@ use cairn_ledger::{
     slowness::Part,
 };
 use serde::Serialize;
+use utoipa::ToSchema;
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct NodeRow {
     pub name: String,
     pub id: u32,
@@ -22,8 +23,10 @@ pub struct NodeRow {
     pub missing_shards: Option<u64>,
     pub version: Option<String>,
     pub ledger_differs: bool,
+    #[schema(value_type = Option<String>)]
     pub slow: Option<Part>,
     /// Empty while the node is down.
+    #[schema(value_type = Vec<Object>)]
     pub disks: Vec<DiskReport>,
 }
 

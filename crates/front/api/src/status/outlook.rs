@@ -13,8 +13,9 @@ use cairn_ledger::{
     },
 };
 use serde::Serialize;
+use utoipa::ToSchema;
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct Outlook {
     /// The room left for backups. This and the next two are `None` while a node is down.
     pub usable_bytes: Option<u64>,
@@ -28,7 +29,7 @@ pub struct Outlook {
 }
 
 /// What to add soon: `bytes`, which is as much as `nodes` or `disks` like the largest.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct Addition {
     pub bytes: u64,
     pub nodes: usize,
@@ -39,7 +40,7 @@ pub struct Addition {
 }
 
 /// Shards that a node has yet to get.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct Transfer {
     pub node: String,
     pub kind: TransferKind,
@@ -47,7 +48,7 @@ pub struct Transfer {
     pub seconds_left: Option<u64>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum TransferKind {
     Move,

@@ -6,6 +6,7 @@ use cairn_ledger::{
 };
 use cairn_units as units;
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use super::{Concern, Finding};
 use crate::json::as_text;
@@ -13,13 +14,15 @@ use crate::json::as_text;
 /// The findings name this many writers. `waiting_for` names them all.
 const WRITERS_SHOWN: usize = 10;
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct Resilience {
     /// What can be lost now without losing data. `None` if some data may be unreadable already.
     pub bears: Option<Losses>,
     /// The condition of the packs that are worst off.
+    #[schema(value_type = Object)]
     pub data: PackCondition,
     /// What can be lost now without stopping backups and restores.
+    #[schema(value_type = Option<Object>)]
     pub ledger_bears: Option<Margin>,
     pub layout_bears_domain: bool,
     /// Nodes that were drained while down, and whose return could bring back lost packs.
@@ -27,7 +30,7 @@ pub struct Resilience {
     pub waiting_for: Vec<Wait>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct Losses {
     pub disks: usize,
     pub nodes: usize,
@@ -35,13 +38,14 @@ pub struct Losses {
 }
 
 /// A host's backup, a node or a job of the cluster that holds up other work.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct Wait {
     pub host: Option<String>,
     pub node: Option<String>,
     /// What the node has yet to do.
     pub to: Option<String>,
     #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
     pub began: Timestamp,
     pub holds_up: Vec<&'static str>,
 }

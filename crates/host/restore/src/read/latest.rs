@@ -29,6 +29,8 @@ pub struct Wanted<'a> {
     pub paths: &'a [SnapshotPath],
     pub job: Option<&'a str>,
     pub series: Option<SourceId>,
+    /// Only a snapshot whose backup began at or before this time.
+    pub at: Option<cairn_core::Timestamp>,
 }
 
 /// A snapshot of the host, decrypted.
@@ -172,6 +174,15 @@ impl Wanted<'_> {
         let newest = candidates().next().ok_or_else(|| {
             let host = host.as_deref().unwrap_or("this host");
             match self.job {
+                _ if let Some(at) = self.at => {
+                    let (job, at) =
+                        (self.job.map(|job| format!(" of the job {job:?}")), cairn_units::local_time(at));
+                    error!(
+                        NoSuchSnapshot,
+                        "{host} has no snapshot{} from {at} or earlier",
+                        job.unwrap_or_default()
+                    )
+                }
                 Some(job) => {
                     error!(NoSuchSnapshot, "{host} has no snapshot of a job {job:?}; see `cairn job list`")
                 }
@@ -285,6 +296,7 @@ impl Wanted<'_> {
     fn admits(&self, candidate: &Candidate) -> bool {
         self.job.is_none_or(|job| is_called(job, candidate.private.job.as_deref(), candidate.source))
             && self.series.is_none_or(|series| series == candidate.source)
+            && self.at.is_none_or(|at| candidate.time <= at)
     }
 }
 
