@@ -1,6 +1,6 @@
 //! Who enrolled, revoked, forgot, read or changed what, and when.
 
-use std::time::Duration;
+use std::{collections::HashMap, time::Duration};
 
 use cairn_core::{HostId, OperatorRole, Result, Timestamp, escape};
 use cairn_ledger::{Actor, ClusterMap, Command, Event, Role, queries::ListHosts, team::GetAudit};
@@ -48,7 +48,7 @@ pub enum ActorKind {
 pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
     let ledger = call.ledger_of_third_level().await?;
     let (audit, map, now) = (ledger.ask(GetAudit).await?, ledger.map().await?, ledger.env().wall_clock());
-    let hosts = if request.host.is_some() { ledger.ask(ListHosts).await? } else { Vec::new() };
+    let (credential, hosts) = (call.credential()?, ledger.ask(ListHosts).await?);
     let host_id = hosts.iter().find(|host| Some(&host.name) == request.host.as_ref()).map(|host| host.id);
     let mut events = Vec::new();
     for (actor, trail) in &audit.trails {
@@ -75,8 +75,13 @@ pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
         events.extend(trail.events.iter().filter(is_wanted).map(|event| (kind, name, event)));
     }
     events.sort_by_key(|(.., event)| event.position);
+    let by_name: HashMap<_, _> = hosts.iter().map(|host| (&host.name, host)).collect();
     let listed = |(kind, name, event): (ActorKind, &str, &Event)| {
-        let (action, details) = describe(event, &map);
+        let (action, mut details) = describe(event, &map);
+        if let Command::NoteAccess { path, .. } = &event.command {
+            let host = host_of(event).and_then(|name| by_name.get(name)).copied();
+            details.extend(credential.keyring_if_any(host).open_note(path));
+        }
         Listed { time: event.time, by: name.into(), kind, action, host: host_of(event).cloned(), details }
     };
     Ok(events.into_iter().map(listed).collect())
@@ -115,6 +120,9 @@ fn describe(event: &Event, map: &ClusterMap) -> (String, Vec<String>) {
         Command::Discard { .. } => ("destroy", ids()),
         Command::Open { role: Role::Reader { snapshot: None }, .. } => ("read", vec!["any".into()]),
         Command::Open { .. } => ("read", ids()),
+        Command::NoteAccess { person, action, .. } => {
+            ("serve", [vec![action.clone(), format!("for {person}")], ids()].concat())
+        }
         Command::DismissJob { source, .. } => ("job dismiss", vec![cairn_format::series::short_id(*source)]),
         Command::ConfirmJob { source, .. } => ("job confirm", vec![cairn_format::series::short_id(*source)]),
         Command::SetDailyFloor(days) => ("policy set", vec![format!("--daily-floor {days}")]),

@@ -12,6 +12,7 @@ impl Command {
             Self::Open { role: Role::Reader { .. }, .. }
             | Self::ReadOn { .. }
             | Self::Close(_)
+            | Self::NoteAccess { .. }
             | Self::Pin { .. } => Access::Readers,
 
             Self::Open { role: Role::Backup { .. }, .. }

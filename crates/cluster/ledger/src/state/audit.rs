@@ -3,8 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use cairn_core::{HostId, Level, Numbered, Position, Principal, SnapshotId, Timestamp, numbered};
+use cairn_core::{
+    HostId, Level, Numbered, Position, Principal, Result, SnapshotId, Timestamp, ensure, numbered,
+};
 use cairn_env::Access;
+use cairn_format::snapshot::MAX_NOTE_BYTES;
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +15,8 @@ use super::{Command, Ledger, Role};
 
 /// About 80,000 events. The nightly expiry of 2,000 hosts takes 200 KB.
 const MAX_BYTES: u64 = 4 << 20;
+/// Of the person and the action in a [`Command::NoteAccess`].
+const MAX_WORD_BYTES: usize = 128;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Actor {
@@ -132,6 +137,23 @@ impl Ledger {
         }
     }
 
+    /// Nobody may put words in the record about a host that they can't read.
+    pub(super) fn check_note_of_access(
+        &self,
+        by: Principal,
+        words: [&str; 2],
+        snapshot: Option<SnapshotId>,
+        path: &[u8],
+    ) -> Result<()> {
+        let is_short = words.iter().all(|word| word.len() <= MAX_WORD_BYTES) && path.len() <= MAX_NOTE_BYTES;
+        ensure!(is_short, Invalid, "the note for the audit record is too long");
+        let Some(id) = snapshot else { return Ok(()) };
+        let is_seen =
+            self.snapshots.get_kept(id).is_some_and(|kept| by.sees_all_hosts() || kept.host == by.host());
+        ensure!(is_seen, NoSuchSnapshot, "there is no snapshot {id}; see `cairn snapshots`");
+        Ok(())
+    }
+
     /// What to record if the command succeeds. Call it before the command is carried out.
     pub(super) fn events_of(&self, by: Principal, time: Timestamp, command: &Command) -> Vec<Event> {
         if self.level() < Level::THIRD {
@@ -169,6 +191,12 @@ impl Ledger {
             &Command::ReadOn { snapshot, .. } => {
                 let read = Command::Open { nonce: 0, role: Role::Reader { snapshot: Some(snapshot) } };
                 (read, Vec::from_iter(self.snapshots.get_kept(snapshot).map(|kept| (kept.host, snapshot))))
+            }
+            Command::NoteAccess { snapshot, .. } => {
+                let of_snapshot = snapshot.and_then(|id| self.snapshots.get_kept(id)).map(|kept| kept.host);
+                let host = of_snapshot.or_else(|| (!by.sees_all_hosts()).then(|| by.host()));
+                let touched = host.map(|host| (self.hosts.name_of(host).into(), Vec::from_iter(*snapshot)));
+                return vec![event(command.clone(), touched)];
             }
             // These are steps of a longer job, and large.
             Command::Adopt { .. }

@@ -343,6 +343,15 @@ pub enum Command {
         writer: WriterId,
         snapshots: Vec<super::MirroredSnapshot>,
     },
+    /// From level 5. Tells the audit record for whom a server has used its credential. It changes nothing else.
+    NoteAccess {
+        person: String,
+        /// A word, such as `download`.
+        action: String,
+        snapshot: Option<SnapshotId>,
+        /// Encrypted under the key of the snapshot's host, or else of the sender.
+        path: Bytes,
+    },
 }
 
 impl Command {

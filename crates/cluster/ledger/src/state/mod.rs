@@ -343,6 +343,9 @@ impl Ledger {
                 return self.open(by, time, nonce, role, Some(snapshot), None);
             }
             Command::NoteLevelHold(_) => {}
+            Command::NoteAccess { person, action, snapshot, path } => {
+                self.check_note_of_access(by, [&person, &action], snapshot, &path)?
+            }
             Command::HandOnGrace { copier, originals } => self.hand_on_grace(by, copier, &originals)?,
             Command::MoveRecord { snapshot, object } => self.move_record(by, snapshot, object)?,
             Command::MarkFound(packs) => self.mark_found(&packs),

@@ -147,6 +147,7 @@ impl Command {
                 Level::FIFTH
             }
             Self::EnrolHosts(_) | Self::FillSnapshots { .. } => Level::FIFTH,
+            Self::NoteAccess { .. } => Level::FIFTH,
             _ => Level::THIRD,
         }
     }

@@ -194,7 +194,15 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Comma
     let own = dice.pick(ledger.writers())?;
     let url = format!("file:///{}", dice.below(2));
     let period = std::time::Duration::from_millis(dice.below(3) as u64 * 30);
-    let command = match dice.below(63) {
+    let command = match dice.below(64) {
+        63 => {
+            let snapshot = dice.pick(ledger.snapshots().kept()).map(|kept| kept.id);
+            let (person, action) = ("ann".into(), "download".into());
+            return Some((
+                own.owner,
+                Command::NoteAccess { person, action, snapshot, path: "sealed".into() },
+            ));
+        }
         62 => {
             let kept = dice.pick(ledger.snapshots().kept())?;
             let (id, group) = (cairn_core::ObjectId::new(own.id, 8), own.groups.first()?.id);
