@@ -1,7 +1,10 @@
 //! Reading a long sequence of chunks, such as a snapshot's, with few seeks.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cairn_core::{ChunkId, Error, Place, Result};
+use cairn_env::Disk;
 use futures::{
     Stream, StreamExt, TryStreamExt,
     stream::{self, BoxStream, FuturesUnordered, TryReadyChunksError},
@@ -9,7 +12,9 @@ use futures::{
 
 use super::{
     ChunkReader, Source,
-    schedule::{Schedule, Visit},
+    schedule::Schedule,
+    spool::Spool,
+    visits::{Visited, Visitor},
 };
 
 /// The chunks that wait in memory. A client may take 64 MiB on one core, 128 MiB on two, and 256 MiB on more.
@@ -35,11 +40,8 @@ pub struct Located<T> {
     pub withheld_bytes: u64,
 }
 
-/// The slots of a visit, and what it found for each.
-type Visited = (Vec<u64>, Result<Vec<Result<Bytes>>>);
-
 struct ReadAhead<T> {
-    reader: ChunkReader,
+    visitor: Visitor,
     located: BoxStream<'static, Result<Located<T>>>,
     schedule: Schedule<T>,
     visits: FuturesUnordered<cairn_env::Task<Visited>>,
@@ -55,6 +57,18 @@ impl ChunkReader {
         batches: impl Stream<Item = Result<T>> + Send + 'static,
     ) -> BoxStream<'static, Result<(T, Vec<Result<Bytes>>)>> {
         self.read_located_ahead(self.locate_ahead(batches))
+    }
+
+    /// The same reader, but [`ChunkReader::read_ahead`] may keep chunks in a nameless file in `scratch`, so that it
+    /// visits each pack once however far apart its chunks are wanted.
+    pub async fn spooling_to(&self, scratch: Arc<dyn Disk>) -> Self {
+        // With a window that is smaller than two packs, much of even a first backup would go through the file.
+        if self.window_bytes() < SMALL_WINDOW_BYTES {
+            return self.clone();
+        }
+        let name = format!("spool-{:016x}", self.env().random());
+        let spool = self.env().blocking(move || Spool::new(scratch, name)).await;
+        Self { spool: Some(spool.into()), ..self.clone() }
     }
 
     /// How many bytes of chunks [`ChunkReader::read_ahead`] keeps waiting.
@@ -95,9 +109,10 @@ impl ChunkReader {
         &self,
         located: BoxStream<'static, Result<Located<T>>>,
     ) -> BoxStream<'static, Result<(T, Vec<Result<Bytes>>)>> {
+        // The walk that yields the batches mustn't queue behind a window of their content.
+        let reader = Self { spool: self.spool.clone(), ..Self::over(self.shared.clone()) };
         let ahead = ReadAhead {
-            // The walk that yields the batches mustn't queue behind a window of their content.
-            reader: Self::over(self.shared.clone()),
+            visitor: Visitor::new(reader, self.window_bytes() as u32 / 4),
             located,
             schedule: Schedule::new(self.window_bytes()),
             visits: FuturesUnordered::new(),
@@ -123,19 +138,14 @@ impl ChunkReader {
         });
         located.chain(failure.map(Err)).collect()
     }
-
-    async fn visit(self, Visit { slots, chunks, needs_copying }: Visit) -> Visited {
-        let keep = move |_, stored: Bytes| Ok(if needs_copying { stored.to_vec().into() } else { stored });
-        (slots, self.read_located(chunks, keep).await)
-    }
 }
 
 impl<T: Wants> ReadAhead<T> {
     async fn next(&mut self) -> Result<Option<(T, Vec<Result<Bytes>>)>> {
         let mut may_be_ready = true;
         loop {
-            while let Some(visit) = self.schedule.next_visit() {
-                self.visits.push(self.reader.shared.env.spawn(self.reader.clone().visit(visit)));
+            while let Some(visit) = self.schedule.next_visit(self.visitor.spool_capacity()) {
+                self.visits.push(self.visitor.start(visit));
             }
             // Planning goes first, or a restore whose chunks are always ready would stop looking ahead.
             tokio::select! {

@@ -4,6 +4,8 @@ mod ahead;
 mod plan;
 mod schedule;
 mod source;
+mod spool;
+mod visits;
 
 use std::{sync::Arc, time::Duration};
 
@@ -26,7 +28,7 @@ pub use self::{
     ahead::{Located, Wants},
     source::ChunkSource,
 };
-use self::{plan::Read, source::Source};
+use self::{plan::Read, source::Source, spool::Spool};
 use crate::{Cluster, closed_packs};
 
 /// Long enough for a node's process to be restarted.
@@ -55,6 +57,7 @@ const RETRY_FACTOR: u32 = 16;
 pub struct ChunkReader {
     shared: Arc<Shared>,
     in_flight: Arc<Semaphore>,
+    spool: Option<Arc<Spool>>,
 }
 
 struct Shared {
@@ -149,7 +152,7 @@ impl ChunkReader {
 
     /// A reader with a bound on memory of its own.
     fn over(shared: Arc<Shared>) -> Self {
-        Self { shared, in_flight: Arc::new(Semaphore::new(IN_FLIGHT_BYTES as usize)) }
+        Self { shared, in_flight: Arc::new(Semaphore::new(IN_FLIGHT_BYTES as usize)), spool: None }
     }
 
     pub async fn read(&self, keys: &HostKeys, references: &[ChunkRef]) -> Result<Vec<Result<Chunk>>> {

@@ -3,6 +3,9 @@
 //! Batches leave in the order that they came. When the turn of a pack's first chunk draws near, one read takes all that
 //! is wanted of that pack within a *window* further on, and the chunks wait in memory for their batches. A *position*
 //! counts the stored bytes of all the batches before. See `journal/cold-restores.md`.
+//!
+//! What is wanted of the pack beyond the window is fetched by the same read, if the spool has room for it. Later visits
+//! then find it there.
 
 use std::collections::{BTreeMap, VecDeque, hash_map};
 
@@ -34,6 +37,7 @@ struct Slot {
     last_position: u64,
     uses: usize,
     is_leftover: bool,
+    is_spooled: bool,
     stored: Option<Result<Bytes>>,
 }
 
@@ -51,11 +55,18 @@ struct Known<T> {
     arrived: usize,
 }
 
+pub struct Wanted {
+    pub slot: u64,
+    pub id: ChunkId,
+    pub place: Option<Place>,
+}
+
 /// Chunks of one pack, or chunks that the index doesn't know.
 pub struct Visit {
-    pub slots: Vec<u64>,
-    pub chunks: Vec<(ChunkId, Option<Place>)>,
-    /// Each chunk should get a buffer of its own, as the one that it arrives in would stay alive with unwanted bytes.
+    /// These are for [`Schedule::fill`]. Some or all may be among an earlier visit's `to_spool`.
+    pub due: Vec<Wanted>,
+    pub to_spool: Vec<Wanted>,
+    /// Each due chunk should get a buffer of its own, as the one that it arrives in would stay alive with unwanted bytes.
     pub needs_copying: bool,
 }
 
@@ -78,6 +89,8 @@ pub struct Schedule<T> {
     /// Of the slots that visits have taken, all and the leftovers.
     held_bytes: u64,
     leftover_bytes: u64,
+    /// Of the unread slots that are in the spool.
+    spooled_bytes: u64,
     /// The part of the window's memory that whoever makes the batches is using.
     lent_bytes: u64,
 }
@@ -99,6 +112,7 @@ impl<T> Schedule<T> {
             turns: BTreeMap::new(),
             held_bytes: 0,
             leftover_bytes: 0,
+            spooled_bytes: 0,
             lent_bytes: 0,
         }
     }
@@ -151,6 +165,7 @@ impl<T> Schedule<T> {
             last_position,
             uses: 1,
             is_leftover: false,
+            is_spooled: false,
             stored: None,
         };
         self.end += slot.bytes();
@@ -165,7 +180,7 @@ impl<T> Schedule<T> {
     }
 
     /// The next read, if it should begin now.
-    pub fn next_visit(&mut self) -> Option<Visit> {
+    pub fn next_visit(&mut self, spool_capacity: u64) -> Option<Visit> {
         let (&first, &pack) = self.turns.first_key_value()?;
         let (start, unread) = (self.slots[&first].first_position, &self.unread[&pack]);
         let lead = self.slots[&first].batch - self.front;
@@ -182,9 +197,23 @@ impl<T> Schedule<T> {
         {
             return None;
         }
-        let room = LEFTOVER_BYTES.min(self.window_bytes / 4 - self.leftover_bytes);
+        // A visit that the spool can serve alone takes nothing more, as that would cost the nodes a read.
+        let is_on_nodes = |slot: &&u64| !self.slots[slot].is_spooled;
+        let needs_nodes = unread.range(..near).any(|slot| is_on_nodes(&slot));
+        let room =
+            if needs_nodes { LEFTOVER_BYTES.min(self.window_bytes / 4 - self.leftover_bytes) } else { 0 };
         let add = |sum: u64, slot| Some(sum + bytes(slot)).filter(|&sum| sum <= room);
         let leftover_bytes = unread.range(near..).try_fold(0, add);
+        let mut to_spool = Vec::new();
+        if needs_nodes && leftover_bytes.is_none() {
+            for &slot in unread.range(near..).filter(is_on_nodes) {
+                if self.spooled_bytes + bytes(&slot) > spool_capacity {
+                    break;
+                }
+                self.spooled_bytes += bytes(&slot);
+                to_spool.push(Wanted { slot, id: self.slots[&slot].id, place: self.slots[&slot].place });
+            }
+        }
         self.held_bytes += near_bytes + leftover_bytes.unwrap_or(0);
         self.leftover_bytes += leftover_bytes.unwrap_or(0);
 
@@ -195,12 +224,16 @@ impl<T> Schedule<T> {
             self.turns.insert(later[0], pack);
             self.unread.insert(pack, later);
         }
-        let mut visit =
-            Visit { slots: slots.into(), chunks: Vec::new(), needs_copying: near_bytes < LEFTOVER_BYTES };
-        for (index, number) in visit.slots.iter().enumerate() {
-            let slot = self.slots.get_mut(number).expect("an unread slot has a use");
+        for wanted in &to_spool {
+            self.slots.get_mut(&wanted.slot).expect("an unread slot has a use").is_spooled = true;
+        }
+        let needs_copying = near_bytes < LEFTOVER_BYTES || !to_spool.is_empty();
+        let mut visit = Visit { due: Vec::new(), to_spool, needs_copying };
+        for (index, number) in slots.into_iter().enumerate() {
+            let slot = self.slots.get_mut(&number).expect("an unread slot has a use");
             slot.is_leftover = index >= near;
-            visit.chunks.push((slot.id, slot.place));
+            self.spooled_bytes -= if slot.is_spooled { slot.bytes() } else { 0 };
+            visit.due.push(Wanted { slot: number, id: slot.id, place: slot.place });
             visit.needs_copying |= slot.last_position - start > CLOSE_BYTES;
         }
         Some(visit)
@@ -261,8 +294,19 @@ mod tests {
         most_held_bytes: u64,
     }
 
-    /// Reads chunks, each given as its number and its pack, and checks that each batch gets its own in order.
     fn run(window_bytes: u64, batch_chunks: usize, chunk_bytes: u32, wanted: &[(u32, u64)]) -> Cost {
+        run_with_spool(0, window_bytes, batch_chunks, chunk_bytes, wanted)
+    }
+
+    /// Reads chunks, each given as its number and its pack, and checks that each batch gets its own in order.
+    fn run_with_spool(
+        spool_bytes: u64,
+        window_bytes: u64,
+        batch_chunks: usize,
+        chunk_bytes: u32,
+        wanted: &[(u32, u64)],
+    ) -> Cost {
+        let mut spool = std::collections::HashSet::new();
         let chunk = |&(number, pack): &(u32, u64)| {
             let pack = ObjectRef { id: ObjectId(pack), group: GroupId(0), len: u32::MAX };
             let mut id = ChunkId([0; 32]);
@@ -280,13 +324,16 @@ mod tests {
                     None => schedule.complete(),
                 }
             }
-            while let Some(visit) = schedule.next_visit() {
-                cost.visits += usize::from(visit.chunks[0].1.is_some());
-                cost.chunks += visit.chunks.len();
-                schedule.fill(
-                    &visit.slots,
-                    visit.chunks.iter().map(|(id, _)| Ok(id.0.to_vec().into())).collect(),
-                );
+            while let Some(visit) = schedule.next_visit(spool_bytes) {
+                let fetched = visit.due.iter().filter(|wanted| !spool.remove(&wanted.slot)).count()
+                    + visit.to_spool.len();
+                assert!(visit.to_spool.iter().all(|wanted| spool.insert(wanted.slot)));
+                assert!(spool.len() as u64 * u64::from(chunk_bytes) <= spool_bytes);
+                cost.visits += usize::from(visit.due[0].place.is_some() && fetched > 0);
+                cost.chunks += fetched;
+                let (slots, stored): (Vec<_>, _) =
+                    visit.due.iter().map(|wanted| (wanted.slot, Ok(wanted.id.0.to_vec().into()))).unzip();
+                schedule.fill(&slots, stored);
             }
             cost.most_held_bytes = cost.most_held_bytes.max(schedule.held_bytes);
             let Some((batch, stored)) = schedule.pop() else { break };
@@ -296,7 +343,7 @@ mod tests {
             );
         }
         assert!(going.next().is_none() && schedule.slots.is_empty() && schedule.latest.is_empty());
-        assert_eq!((schedule.held_bytes, schedule.leftover_bytes), (0, 0));
+        assert_eq!((schedule.held_bytes, schedule.leftover_bytes, schedule.spooled_bytes), (0, 0, 0));
         let batch_bytes = batch_chunks as u64 * u64::from(chunk_bytes);
         assert!(cost.most_held_bytes <= window_bytes * 5 / 4 + 2 * batch_bytes, "{cost:?}");
         cost
@@ -321,6 +368,13 @@ mod tests {
     }
 
     #[test]
+    fn with_a_spool_the_packs_of_a_hundred_backups_are_visited_once() {
+        let wanted = aged(128 * 700, 100, 128);
+        assert!(run(WINDOW, 32, CHUNK, &wanted).visits > 700 * 8);
+        assert_eq!(run_with_spool(1 << 30, WINDOW, 32, CHUNK, &wanted).visits, 700);
+    }
+
+    #[test]
     fn a_pack_with_little_to_give_is_visited_once_however_far_apart_its_chunks_are_wanted() {
         let mut wanted = aged(128 * 100, 1, 128);
         wanted.iter_mut().step_by(100).zip(0..).for_each(|(chunk, at)| chunk.1 = 1000 + at % 10);
@@ -341,9 +395,9 @@ mod tests {
 
     proptest! {
         #[test]
-        fn any_order_is_served_within_the_memory(numbers in vec(0u32..1100, 0..2000), packs in 1u64..50, batch in 1usize..40, window in 1u64..20) {
+        fn any_order_is_served_within_the_memory(numbers in vec(0u32..1100, 0..2000), packs in 1u64..50, batch in 1usize..40, window in 1u64..20, spool in 0u64..20) {
             let wanted: Vec<_> = numbers.into_iter().map(|number| (number, u64::from(number) % packs)).collect();
-            assert!(run(window << 20, batch, CHUNK, &wanted).chunks <= wanted.len());
+            assert!(run_with_spool(spool << 20, window << 20, batch, CHUNK, &wanted).chunks <= wanted.len());
         }
     }
 }

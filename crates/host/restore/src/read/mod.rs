@@ -14,6 +14,7 @@ mod path;
 mod pin;
 mod sample;
 mod scope;
+mod spooling;
 mod tar;
 mod thin;
 mod views;
