@@ -1,9 +1,12 @@
-# A restore waits 10 to 20 minutes for a dead cluster, not five
+# A restore waited 10 to 20 minutes for a dead cluster, not five
 
-Open. Found by an independent test of the nodes under faults, by a model.
+Found by an independent test of the nodes under faults, by a model.
 
-**How it shows.** All nodes die in mid-restore and stay down. Of six restores, five gave up after 602 s and one after 1,203 s, with exit 1 and the right reason. The backup of a command's output took 630 s.
+**How it showed.** All nodes died in mid-restore and stayed down. Of six restores, five gave up after 602 s and one after 1,203 s, with exit 1 and the right reason.
 
-**Cause,** by reading. Each request to the ledger has five minutes of its own. `ChunkReader::patiently` starts its clock only when the first has failed, and then asks again.
+**Cause.** Each request to the ledger had five minutes of its own, and a failed read makes several in a row: one for the map, one for the position, and the same again for the next batch.
 
-**Why it is left.** No fix was built. One patience for all of a client's requests would do, but nodes use that client too, and no data or answer is at stake.
+**Fix.** A ledger client notes when a request has run out of patience, until the next is served. Meanwhile a command's reader tries each request for three seconds only. Nodes and backups keep a patience for each request,
+since they gain by trying again. So the backup of a command's output, which took 630 s in that test, still does.
+
+**Test.** `a_reader_waits_five_minutes_in_all_for_a_dead_cluster_and_as_long_in_the_next_outage`, in the simulation.

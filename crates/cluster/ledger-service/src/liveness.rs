@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cairn_core::{NodeId, WriterId};
-use cairn_ledger::{Ledger, Settings, messages::NodeReport, slowness::Judge};
+use cairn_ledger::{Ledger, Role, Settings, messages::NodeReport, slowness::Judge};
 
 use cairn_ledger::admission::Activity;
 
@@ -15,6 +15,10 @@ use crate::queue::Queue;
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
 /// After the leader was out of touch or has changed, every writer has this many heartbeats' time to be heard.
 const HEARTBEATS_OF_GRACE: u32 = 3;
+
+/// A reader of a forgotten snapshot is kept for so many leases. Other readers can pin their snapshots again after an
+/// eviction, but this one's may be collected meanwhile.
+const LEASES_OF_A_LAST_READER: u32 = 15;
 
 /// The writers that have missed heartbeats, each with what is left of its lease.
 pub type Overdue = Vec<(WriterId, Duration)>;
@@ -100,8 +104,18 @@ impl Liveness {
         }
         let (now, lease) = (self.now, ledger.settings().lease);
         let first = || Deadline { at: now + lease, is_doubted: false };
-        let open = ledger.writers().filter(|writer| writer.closed.is_none()).map(|writer| writer.id);
-        open.filter(|&writer| self.deadlines.entry(writer).or_insert_with(first).at < now).collect()
+        let respite = |role| match role {
+            Role::Reader { snapshot: Some(id) } if ledger.snapshots().get(id).is_none() => {
+                lease * (LEASES_OF_A_LAST_READER - 1)
+            }
+            _ => Duration::ZERO,
+        };
+        let open = ledger.writers().filter(|writer| writer.closed.is_none());
+        open.filter(|writer| {
+            self.deadlines.entry(writer.id).or_insert_with(first).at + respite(writer.role) < now
+        })
+        .map(|writer| writer.id)
+        .collect()
     }
 
     /// A report that others have overtaken is passed over. It might call a node full that no longer is.

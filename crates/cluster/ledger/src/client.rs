@@ -28,6 +28,8 @@ use crate::{
 const FIRST_CONTACT_PATIENCE: Duration = Duration::from_secs(10);
 /// How long to try once the cluster is known to exist: long enough for all its machines to reboot.
 const OUTAGE_PATIENCE: Duration = Duration::from_secs(300);
+/// How long a reader's requests try once one of them has waited out an outage in vain: enough to find a leader that is back.
+const SPENT_PATIENCE: Duration = Duration::from_secs(3);
 /// How long a request may go unanswered before we ask around whether the leader has changed.
 const FIRST_DOUBT: Duration = Duration::from_millis(250);
 /// The longest pause between attempts. It bounds what a change of leader costs beyond the election.
@@ -47,6 +49,8 @@ pub struct LedgerClient {
     excerpts: Option<Arc<Excerpts>>,
     /// See [`Self::has_fragile_change`].
     fragile: Arc<AtomicBool>,
+    /// See [`Self::waiting_once`].
+    waits_once: bool,
     /// Held while the leader is being asked for its next verdict on a slow node.
     pub(crate) listening: Arc<tokio::sync::Mutex<()>>,
 }
@@ -64,6 +68,8 @@ struct Known {
     seen_before: Seen,
     confirmed: Confirmed,
     has_answered: bool,
+    /// Whether a request has run out of patience, and none has been served since.
+    has_given_up: bool,
     /// Whom to ask while no leader is known. Requests that start together ask the same node.
     turn: usize,
 }
@@ -96,6 +102,7 @@ impl LedgerClient {
             seen_before: Seen::default(),
             confirmed: Confirmed::default(),
             has_answered: false,
+            has_given_up: false,
             turn: 0,
         };
         Self {
@@ -104,6 +111,7 @@ impl LedgerClient {
             fragile: Arc::default(),
             listening: Arc::default(),
             asking: None,
+            waits_once: false,
             excerpts: None,
         }
     }
@@ -116,6 +124,11 @@ impl LedgerClient {
     /// The client of a credential that can read only these.
     pub fn limited_to(self, excerpts: Option<Excerpts>) -> Self {
         Self { excerpts: excerpts.map(Arc::new), ..self }
+    }
+
+    /// A client whose requests share one patience for each outage. A restore makes many requests one after another.
+    pub fn waiting_once(self) -> Self {
+        Self { waits_once: true, ..self }
     }
 
     pub fn excerpts(&self) -> Option<&Excerpts> {
@@ -332,6 +345,7 @@ impl LedgerClient {
             let (leader, cause) = match reply {
                 Ok(Routed::Served(reply)) => {
                     self.known.lock().unreachable.take_if(|(address, _)| *address == target.address);
+                    self.known.lock().has_given_up = false;
                     self.note_answer(Some(target));
                     return Ok(reply);
                 }
@@ -378,9 +392,13 @@ impl LedgerClient {
             failures += 1;
             // Capped, so that time in which this process was frozen doesn't count as the cluster's outage.
             waited += began.elapsed().min(Duration::from_secs(5));
-            let patience =
-                if self.known.lock().has_answered { OUTAGE_PATIENCE } else { FIRST_CONTACT_PATIENCE };
+            let patience = match *self.known.lock() {
+                Known { has_given_up: true, .. } if self.waits_once => SPENT_PATIENCE,
+                Known { has_answered: true, .. } => OUTAGE_PATIENCE,
+                _ => FIRST_CONTACT_PATIENCE,
+            };
             if waited >= patience {
+                self.known.lock().has_given_up = true;
                 lack_of_nodes.map_or(Ok(()), Err)?;
                 return Err(error!(
                     NoCluster,

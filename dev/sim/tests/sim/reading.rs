@@ -1,6 +1,11 @@
 //! What a restore of an aged snapshot asks of the nodes.
 
+use std::time::Duration;
+
+use cairn_client::ChunkReader;
+use cairn_ledger::{Lease, Role};
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
+use tokio::time::{Instant, sleep};
 
 #[test]
 fn files_of_many_nights_in_every_folder_cost_requests_by_the_pack_and_not_by_the_folder() {
@@ -38,5 +43,53 @@ fn a_restore_waits_out_four_minutes_without_enough_nodes() {
             down().for_each(|node| cluster.restart(node));
         };
         tokio::join!(host.restore(snapshot, &tree), back).0.unwrap();
+    });
+}
+
+#[test]
+fn a_reader_waits_five_minutes_in_all_for_a_dead_cluster_and_as_long_in_the_next_outage() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
+        let (host, node) = (cluster.enrol("web1").await, cairn_core::NodeId(1));
+        let snapshot = host.back_up(&Tree::of(0..4)).await.unwrap();
+        let (_process, connection) = host.connect();
+        let lease = Lease::open(&connection.ledger, Role::Reader { snapshot: Some(snapshot) }).await.unwrap();
+        let reader = ChunkReader::for_a_command(&connection, lease.opened().position);
+        let read = |file| reader.read_one(&host.keys, Tree::file(&host.keys, file).reference);
+        cluster.machine(node).process.crash();
+        let began = Instant::now();
+        for file in 0..3 {
+            assert!(read(file).await.is_err());
+        }
+        assert!((290..330).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+
+        cluster.restart(node);
+        sleep(Duration::from_secs(10)).await;
+        cluster.machine(node).process.crash();
+        let back = async {
+            sleep(Duration::from_secs(200)).await;
+            cluster.restart(node);
+        };
+        tokio::join!(read(3), back).0.unwrap();
+    });
+}
+
+#[test]
+fn the_reader_of_a_forgotten_snapshot_keeps_it_through_a_long_silence_but_a_dead_one_lets_go() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
+        let host = cluster.enrol("web1").await;
+        let snapshot = host.back_up(&Tree::of(0..4)).await.unwrap();
+        let (process, connection) = host.connect();
+        let _lease =
+            Lease::open(&connection.ledger, Role::Reader { snapshot: Some(snapshot) }).await.unwrap();
+        cluster.forget(vec![snapshot]).await.unwrap();
+        // The cluster can't tell this from a pause or a cut.
+        process.crash();
+        for is_kept in [true, false] {
+            sleep(cluster.ledger().settings().lease * 10).await;
+            cluster.collect().await.unwrap();
+            assert_eq!(cluster.ledger().snapshots().kept().any(|kept| kept.id == snapshot), is_kept);
+        }
     });
 }

@@ -130,7 +130,11 @@ impl ChunkReader {
 
     /// The same for a restore, or whatever else a user has asked to read.
     pub fn for_a_command(cluster: &Cluster, position: Position) -> Self {
-        Self::with_patience(cluster, position, PATIENCE_OF_A_COMMAND)
+        Self::with_patience(
+            &Cluster::over(cluster.ledger.clone().waiting_once()),
+            position,
+            PATIENCE_OF_A_COMMAND,
+        )
     }
 
     /// Waits for silent nodes for about `patience`, in all.
