@@ -1,3 +1,4 @@
 //! The Network Block Device protocol, with its "fixed newstyle" handshake. It knows nothing of snapshots.
 
 pub mod protocol;
+pub mod server;

@@ -30,6 +30,7 @@ mod policy;
 mod recover;
 mod restore;
 mod run;
+mod serve_nbd;
 mod snapshots;
 mod status;
 mod undelete;
@@ -65,6 +66,8 @@ pub enum Command {
     Dump(dump::Args),
     /// Show a snapshot as a read-only file system, until interrupted
     Mount(mount::Args),
+    /// Export a saved disk read-only over NBD, until interrupted. A guest can boot from it
+    ServeNbd(serve_nbd::Args),
     /// Check that every snapshot is whole and every index entry is readable
     Check {
         #[command(flatten)]
@@ -140,6 +143,7 @@ impl Command {
             Self::Diff(args) => diff::run(args, context).await,
             Self::Dump(args) => dump::run(args, context).await,
             Self::Mount(args) => mount::run(args, context).await,
+            Self::ServeNbd(args) => serve_nbd::run(args, context).await,
             Self::Check { args, from: FromMirror { mirror: Some(url) }, .. } => {
                 check_mirror::run(&url, args, context).await
             }

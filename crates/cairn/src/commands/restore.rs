@@ -111,10 +111,16 @@ impl Args {
 }
 
 /// Shows the progress line until it is dropped, and stops the restore at a signal.
-struct Terminal<'a> {
+pub(super) struct Terminal<'a> {
     context: &'a Context,
     meter: Meter,
     _shown: Option<Shown>,
+}
+
+impl<'a> Terminal<'a> {
+    pub fn new(context: &'a Context, meter: Meter) -> Self {
+        Self { context, meter, _shown: None }
+    }
 }
 
 impl Watcher for Terminal<'_> {
@@ -132,7 +138,7 @@ impl Watcher for Terminal<'_> {
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let (meter, request) = (Meter::new(args.quiet || args.dry_run), args.into_request());
-    let terminal = Terminal { context, meter: meter.clone(), _shown: None };
+    let terminal = Terminal::new(context, meter.clone());
     let call = context.heard_by(move |notice| meter.note(&notice.to_string()));
     let restored = restore::restore(&call, &request, terminal).await?;
     context.print(&restored, || text(&restored, &request.target))?;

@@ -1,5 +1,6 @@
-//! Getting data back: reading a snapshot's tree, restoring it to a folder, and mounting it.
+//! Getting data back: reading a snapshot's tree, restoring it to a folder, mounting it, and exporting a disk of it.
 
+pub mod export;
 pub mod mount;
 mod random;
 pub mod read;

@@ -1,5 +1,7 @@
 //! `cairn vm`: virtual machines under QEMU.
 
+mod restore;
+
 use std::path::PathBuf;
 
 use cairn_core::Result;
@@ -11,6 +13,8 @@ use crate::{context::Context, exit::Exit};
 
 #[derive(clap::Subcommand)]
 pub enum Args {
+    /// Recreate a guest's disks, as sparse raw or qcow2 files, and its definition
+    Restore(restore::Args),
     /// Remove Cairn's bitmaps from a guest's disks, so that it can go back to an internal snapshot. Its next backup reads everything
     DropBitmaps(Named),
     /// Hold a guest for the backup that has started this process
@@ -46,6 +50,7 @@ impl Named {
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     match args {
+        Args::Restore(args) => restore::run(args, context).await,
         Args::DropBitmaps(named) => drop_bitmaps(named, context),
         Args::Keep => keep(),
     }

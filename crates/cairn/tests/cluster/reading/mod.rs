@@ -7,6 +7,7 @@ mod browsing;
 mod checking;
 mod choosing;
 mod covering;
+mod disks;
 mod fixture;
 mod keeping;
 mod latest;

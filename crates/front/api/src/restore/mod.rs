@@ -1,5 +1,6 @@
 //! Recreating a snapshot's files beneath a folder of this machine.
 
+pub mod guest;
 mod links;
 mod owners;
 

@@ -30,9 +30,38 @@ const BATCH_PARTS: usize = 4096;
 
 /// Writes the bytes of `file`, an entry of `folder`. It stops at the first damage.
 pub async fn write_file(tree: &Tree, folder: SnapshotPath, file: Entry, out: &mut impl Write) -> Result<()> {
+    let mut output = Output { out, owed_bytes: 0 };
+    pour_file(tree, folder, file, |part| output.write(part)).await
+}
+
+/// The same, but it passes over holes. `take` gets the other bytes in order, with their offsets.
+pub(crate) async fn read_file(
+    tree: &Tree,
+    folder: SnapshotPath,
+    file: Entry,
+    mut take: impl FnMut(u64, &[u8]) -> io::Result<()>,
+) -> Result<()> {
+    let mut offset = 0;
+    let advance = |part| {
+        offset += match part {
+            Part::Head(inline, _) => take(offset, &inline).map(|()| inline.len() as u64)?,
+            Part::Bytes(bytes) => take(offset, &bytes).map(|()| bytes.len() as u64)?,
+            Part::Zeros(len) => len,
+            Part::Unread(..) => unreachable!("a batch is read before it is written"),
+        };
+        Ok(())
+    };
+    pour_file(tree, folder, file, advance).await
+}
+
+async fn pour_file(
+    tree: &Tree,
+    folder: SnapshotPath,
+    file: Entry,
+    take: impl FnMut(Part) -> io::Result<()>,
+) -> Result<()> {
     let bare = |_: &SnapshotPath, _: &Entry| Ok(Frame { head: Vec::new(), has_content: true, padding: 0 });
-    let walk = Walk::from_entry(tree, folder, file, Depth::Content);
-    pour(tree, walk, Scope::new(&[], &[]), bare, &mut Output { out, owed_bytes: 0 }).await
+    pour(tree, Walk::from_entry(tree, folder, file, Depth::Content), Scope::new(&[], &[]), bare, take).await
 }
 
 /// Writes an archive of `path`, with holes as zeros. It stops at the first damage, and then always in the midst of a
@@ -58,7 +87,10 @@ pub async fn write_tar(
     let scope = Scope::new(backed_up, &chosen);
     let mut output = Output { out, owed_bytes: 0 };
     let poured = async {
-        pour(tree, Walk::selected(tree, &chosen, Depth::Content).await?, scope, frame, &mut output).await
+        pour(tree, Walk::selected(tree, &chosen, Depth::Content).await?, scope, frame, |part| {
+            output.write(part)
+        })
+        .await
     };
     match poured.await {
         Ok(()) => Ok(write_zeros(2 * tar::BLOCK_BYTES, output.out)?),
@@ -141,7 +173,7 @@ async fn pour(
     walk: Walk,
     scope: Scope,
     frame: impl FnMut(&SnapshotPath, &Entry) -> io::Result<Frame> + Send + 'static,
-    output: &mut Output<'_, impl Write>,
+    mut take: impl FnMut(Part) -> io::Result<()>,
 ) -> Result<()> {
     let (send, mut planned) = mpsc::channel(1);
     let planning = tree.env.spawn(plan_batches(walk, scope, frame, send));
@@ -149,7 +181,7 @@ async fn pour(
     let (send, mut batches) = mpsc::channel(BATCHES_AHEAD);
     let starting = tree.env.spawn(start_batches(tree.clone(), fetched, send));
     while let Some(batch) = batches.recv().await {
-        batch.await?.into_iter().try_for_each(|part| output.write(part))?;
+        batch.await?.into_iter().try_for_each(&mut take)?;
     }
     starting.await?;
     planning.await

@@ -11,6 +11,7 @@ mod attributes;
 mod caseless;
 mod compare;
 pub(crate) mod detour;
+mod disks;
 mod draft;
 mod durable;
 mod filling;
@@ -45,8 +46,10 @@ use cairn_env::Disk;
 use cairn_format::tree::Kind;
 use cairn_source::patterns::Patterns;
 
+pub(crate) use self::owners::local_uid;
 pub use self::{
     detour::leads_elsewhere,
+    disks::{Format, NewFile, restore_disks},
     old::Overwrite,
     owners::{Accounts, Owners},
     progress::{Notice, Problem, Progress},
