@@ -17,7 +17,7 @@ use cairn_format::{
 };
 use cairn_ledger::{Figures, Profile, Snapshot};
 use cairn_source::{
-    trust::{SettleTime, Trust},
+    trust::{SettleTime, SpotCheck, Trust},
     unchanged::Lists,
     watch,
 };
@@ -84,9 +84,16 @@ impl<'a> Reading<'a> {
         let trust =
             Trust::new(request.trusted_devices.clone(), &earlier.map(|it| it.encode()).unwrap_or_default())
                 .at_level(level)
+                .checking(self.spot_check(parent))
                 .settling_for(SettleTime::from_environment()?)
                 .sharing_closed_folders(request.shares_closed_folders);
         Ok(request.source.inform(trust))
+    }
+
+    fn spot_check(&self, parent: Option<&Snapshot>) -> SpotCheck {
+        let now = self.cluster.env.wall_clock();
+        let parent = parent.filter(|_| !self.request.job.is_import);
+        parent.map(|parent| SpotCheck::between(parent.record.time, now)).unwrap_or_default()
     }
 
     fn days(&self, parent: Option<&Snapshot>) -> Days {

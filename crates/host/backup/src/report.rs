@@ -33,6 +33,8 @@ pub enum Flaw {
     WentAway,
     /// It is saved whole, but the record of changed ranges was wrong about it. That isn't used while this file exists.
     ChangeMissed(PathBuf),
+    /// It is saved as it is now, but it had other bytes under the same stamp.
+    ChangedUnseen,
     /// The snapshot of its volume couldn't be made, or broke while it was read.
     VolumeSnapshot(Error),
 }
@@ -55,6 +57,10 @@ impl fmt::Display for Flaw {
                 f,
                 "part of it changed without the file system showing that, so recent snapshots of large files may hold old \
                  bytes; back up with --force, and check the disk. Large files are read whole until you remove {note:?}"
+            ),
+            Self::ChangedUnseen => f.write_str(
+                "its content changed though its timestamps didn't, as after a write to the raw disk or a fault of it. \
+                 It is saved as it is now; check it and the disk, and back up with --force to find any others",
             ),
             Self::VolumeSnapshot(cause) => cause.fmt(f),
             Self::ChangedWhileRead => f.write_str("changed while it was read"),
@@ -125,7 +131,7 @@ pub trait Observer: Send + Sync + 'static {
     }
 }
 
-/// All but `bytes_read` and `gauges` start again with each pass.
+/// All but `bytes_read`, `bytes_checked` and `gauges` start again with each pass.
 #[derive(Default)]
 pub struct Counters {
     /// Regular files.
@@ -133,6 +139,8 @@ pub struct Counters {
     /// Their size, as far as it is dealt with.
     pub bytes: AtomicU64,
     pub bytes_read: AtomicU64,
+    /// What the spot check read of unchanged data. It is no part of `bytes_read`.
+    pub bytes_checked: AtomicU64,
     pub flawed_files: AtomicU64,
     pub gauges: Gauges,
 }

@@ -10,6 +10,7 @@ mod file;
 mod pace;
 mod pipe;
 mod reader;
+mod spot_check;
 mod stream;
 mod sweep;
 mod unchanged;

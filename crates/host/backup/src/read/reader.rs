@@ -3,6 +3,8 @@
 use std::sync::{Arc, LazyLock};
 
 use cairn_format::tree::Extent;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use rustix::fs::FileType;
 
 use super::{content::Allowance, fetch::Fetcher, pace::Pace};
@@ -19,6 +21,8 @@ pub struct Reader<'a> {
     pub(super) fetcher: Fetcher,
     pub(super) pace: Pace<'a>,
     pub(super) allowance: LazyLock<Allowance>,
+    /// Whether the spot check found a change, for each file with several names that it has read.
+    pub(super) checked_links: Mutex<FxHashMap<(u64, u64), bool>>,
 }
 
 /// How hard a pass may read.
@@ -41,7 +45,17 @@ impl<'a> Reader<'a> {
         let fetcher = Fetcher::new(if limits.bytes_per_second.is_some() { 1 } else { limits.cores });
         let pace = Pace::new(limits.bytes_per_second, report);
         let allowance = LazyLock::new(Allowance::default as _);
-        Self { trust, cutter, report, resumption, lists, fetcher, pace, allowance }
+        Self {
+            trust,
+            cutter,
+            report,
+            resumption,
+            lists,
+            fetcher,
+            pace,
+            allowance,
+            checked_links: Mutex::default(),
+        }
     }
 }
 

@@ -107,7 +107,10 @@ impl Files {
 
     /// Returns if a pass is stuck in a mount that has fallen silent.
     pub async fn stall(&self, env: &Env, counters: &Counters) -> Error {
-        let progress = || [&counters.files, &counters.bytes_read].map(|counter| counter.load(Relaxed));
+        let progress = || {
+            [&counters.files, &counters.bytes_read, &counters.bytes_checked]
+                .map(|counter| counter.load(Relaxed))
+        };
         self.mounts.stall(env, |point| self.leads_into(point), progress).await
     }
 

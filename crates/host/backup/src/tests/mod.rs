@@ -19,6 +19,7 @@ mod selecting;
 mod settling;
 mod shapes;
 mod share;
+mod spot_checks;
 mod trusting;
 mod two_reads;
 mod unchanged;

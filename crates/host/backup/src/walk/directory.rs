@@ -387,7 +387,9 @@ impl<'a> Worker<'_, 'a> {
             let status = &seen.status;
             let is_file = status.file_type == FileType::RegularFile || seen.is_stream();
             let is_unchanged = sight::is_unchanged(self.stages, site, &name, &seen, old.as_ref());
-            if is_unchanged || (is_file && self.stages.only_counts()) {
+            if is_unchanged && sight::fails_spot_check(self.stages, site, &name, &seen, old.as_ref()) {
+                jobs.extend(self.read(site, name, seen, (None, None), run));
+            } else if is_unchanged || (is_file && self.stages.only_counts()) {
                 unread_files += u64::from(is_file);
                 unread_bytes += if is_file { status.size } else { 0 };
                 let digest = old.as_ref().and_then(|old| old.hard_link?.digest);

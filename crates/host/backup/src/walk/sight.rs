@@ -80,6 +80,21 @@ pub fn is_unchanged(stages: &Stages, site: &Site, name: &[u8], seen: &Seen, old:
     })
 }
 
+/// Whether a file that seems unchanged is found to have other bytes than `old`, which is then named as a flaw.
+pub fn fails_spot_check(stages: &Stages, site: &Site, name: &[u8], seen: &Seen, old: Option<&Entry>) -> bool {
+    let Seen { status, standing } = seen;
+    let open = || {
+        let location = standing.stand_in().map_or(name, |path| path.as_os_str().as_encoded_bytes());
+        inspect::open_file(site.directory, location, standing.follows_symlink).ok()
+    };
+    let fails =
+        !stages.only_counts() && old.is_some_and(|old| stages.reader.finds_unseen_change(status, old, open));
+    if fails {
+        stages.report.flaw(&site.folder.path_of(name), crate::report::Flaw::ChangedUnseen);
+    }
+    fails
+}
+
 impl<'a> Scope<'a> {
     pub(super) fn see(&self, site: &Site<'_, 'a>, name: &[u8], hint: Hint) -> io::Result<Sight<'a>> {
         let (filter, mounts, mut standing) = (self.filter, self.mounts, site.standing.child(name));

@@ -7,11 +7,13 @@ mod clock;
 mod file_system;
 mod server_clock;
 mod settle;
+mod spot_check;
 pub(crate) mod volume;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
+    ops::Range,
     os::fd::{AsFd, BorrowedFd},
     time::{Duration, Instant},
 };
@@ -27,7 +29,7 @@ use rustix::{fs::OFlags, thread::CapabilitySet};
 
 use self::server_clock::ServerClocks;
 pub(crate) use self::volume::btrfs_uuid;
-pub use self::{clock::Clock, file_system::FileSystem, settle::SettleTime};
+pub use self::{clock::Clock, file_system::FileSystem, settle::SettleTime, spot_check::SpotCheck};
 use super::{
     inspect::{self, Status},
     stand_ins::{Origin, StandIns},
@@ -39,6 +41,9 @@ const MOST_VOLUMES: usize = 2000;
 const MOST_UNCHECKED: usize = 2000;
 /// Raise this when a release has stamped files that it shouldn't have. Every host then reads everything once.
 const STAMP_RULES: u32 = 2;
+
+/// Files whose inodes are neighbours mostly lie together on the disk, so this many are checked by the same backup.
+const INODES_CHECKED_TOGETHER: u64 = 64;
 
 /// What can be relied on while one open file is read.
 #[derive(Clone, Copy, Default)]
@@ -112,6 +117,7 @@ pub struct Trust {
     volumes: Mutex<BTreeMap<u64, Volume>>,
     unchecked: Mutex<BTreeSet<u64>>,
     settle_time: SettleTime,
+    spot_check: SpotCheck,
     server_clocks: ServerClocks,
     /// As the folders show them. Anyone can set those times on some shares, so no file's stamp rests on them.
     folder_clocks: ServerClocks,
@@ -137,6 +143,29 @@ impl Trust {
     pub fn settling_for(self, settle_time: SettleTime) -> Self {
         let change = volume::hash(self.settle_time.0) ^ volume::hash(settle_time.0);
         Self { settle_time, privileges: self.privileges ^ change, ..self }
+    }
+
+    /// Says which of the unchanged files are read anyway.
+    pub fn checking(self, spot_check: SpotCheck) -> Self {
+        Self { spot_check, ..self }
+    }
+
+    /// What is to be read of a file whose stamp is unchanged. ZFS refuses bytes that it didn't write, and a share's stamps
+    /// count only on the user's word.
+    pub fn stripes_to_check(&self, status: &Status, stripe_bytes: u64) -> Vec<Range<u64>> {
+        let due =
+            self.spot_check.stripes(status.stamp.inode / INODES_CHECKED_TOGETHER, status.size, stripe_bytes);
+        due.filter(|_| matches!(self.kind_of(status.device), FileSystem::Local(_) | FileSystem::Overlay))
+            .collect()
+    }
+
+    /// Like [`Assurance::has_own_pages`], for a device that the pass has met.
+    pub fn has_own_pages(&self, device: u64) -> bool {
+        matches!(self.kind_of(device), FileSystem::Local(_))
+    }
+
+    fn kind_of(&self, device: u64) -> FileSystem {
+        self.devices.read().get(&device).map(|known| known.kind).unwrap_or_default()
     }
 
     /// For a fleet whose hosts trust each other. It saves each host its own copy of an application that lies in

@@ -1,0 +1,116 @@
+//! Compares a share of the files whose stamps haven't moved with what the parent snapshot holds of them (rule 28).
+
+use std::{
+    io::{self, Read},
+    ops::Range,
+    os::fd::{AsFd, OwnedFd},
+    sync::atomic::Ordering::Relaxed,
+};
+
+use cairn_format::tree::{Content, Entry, Kind};
+use cairn_source::{inspect::Status, page_cache::Medium, unchanged::list};
+
+use super::{content::FileContent, reader::Reader};
+
+/// In mean chunks, which makes 8 MiB.
+const STRIPE_CHUNKS: usize = 128;
+
+impl Reader<'_> {
+    /// Whether it is this file's turn to be checked, and it has other bytes than `old` under the same stamp.
+    /// A file that can't be read keeps its saved version.
+    pub fn finds_unseen_change(
+        &self,
+        status: &Status,
+        old: &Entry,
+        open: impl FnOnce() -> Option<OwnedFd>,
+    ) -> bool {
+        let Kind::File(saved) = &old.kind else { return false };
+        let stripe_bytes = (STRIPE_CHUNKS * self.cutter.chunker.mean_bytes()) as u64;
+        let stripes = self.trust.stripes_to_check(status, stripe_bytes);
+        if stripes.is_empty() {
+            return false;
+        }
+        if let Some(&differs) = self.checked_links.lock().get(&status.identity()) {
+            return differs;
+        }
+        let differs = open().is_some_and(|file| {
+            self.differs(file, status, saved, &stripes).unwrap_or_else(|error| {
+                tracing::warn!(%error, inode = status.stamp.inode, "an unchanged file can no longer be read");
+                false
+            })
+        });
+        if status.has_other_names {
+            self.checked_links.lock().insert(status.identity(), differs);
+        }
+        differs
+    }
+
+    fn differs(
+        &self,
+        file: OwnedFd,
+        status: &Status,
+        saved: &Content,
+        stripes: &[Range<u64>],
+    ) -> io::Result<bool> {
+        let has_stamp = |file: &dyn AsFd| {
+            Status::of(file.as_fd())
+                .is_ok_and(|now| now.device == status.device && now.is_unchanged_since(status))
+        };
+        if !has_stamp(&file) {
+            return Ok(false);
+        }
+        let mut file = Medium::new(file.into(), status)?;
+        file.has_own_pages = self.trust.has_own_pages(status.device);
+        let mut content = FileContent::new(self, file, status, status.size, true);
+        content.is_read_whole = false;
+        let mut verdicts = stripes.iter().map(|stripe| self.stripe_differs(&content, saved, stripe));
+        // An ordinary write may have come meanwhile. The next backup saves that.
+        verdicts
+            .find(|verdict| !matches!(verdict, Ok(false)))
+            .filter(|_| has_stamp(&*content.file))
+            .unwrap_or(Ok(false))
+    }
+
+    /// A region belongs to the stripe in which it begins.
+    fn stripe_differs(
+        &self,
+        content: &FileContent,
+        saved: &Content,
+        stripe: &Range<u64>,
+    ) -> io::Result<bool> {
+        let take = |bytes: &mut dyn Read, len: u64| {
+            let mut found = vec![0; len as usize];
+            self.report.observer.counters().bytes_checked.fetch_add(len, Relaxed);
+            bytes.read_exact(&mut found).map(|()| found)
+        };
+        let extent = match saved {
+            Content::Extent(extent) => *extent,
+            Content::Inline(saved) => {
+                let all = 0..saved.len() as u64;
+                let differs = |bytes: &mut dyn Read| Ok(take(bytes, all.end)? != *saved);
+                return content.read(std::slice::from_ref(&all), || false, differs);
+            }
+        };
+        let mut regions = Vec::new();
+        self.cutter.parent.visit_extents(extent, stripe.clone(), |offset, region| {
+            if stripe.contains(&offset) && region.node().is_none() && region.content_id().is_some() {
+                regions.push((offset, region.clone()));
+            }
+        });
+        for batch in regions.chunks(STRIPE_CHUNKS).take_while(|_| !self.report.is_stopped()) {
+            let mut stretches = Vec::new();
+            batch
+                .iter()
+                .for_each(|(offset, region)| list::append(&mut stretches, *offset..offset + region.len));
+            let differs = |bytes: &mut dyn Read| {
+                batch.iter().try_fold(false, |differs, (_, region)| {
+                    Ok(differs | !region.holds(&self.cutter.keys, &take(bytes, region.len)?))
+                })
+            };
+            if content.read(&stretches, || false, differs)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
