@@ -129,6 +129,20 @@ pub struct Private {
     /// `None` if the backup didn't record them.
     #[n(8)]
     pub surroundings: Option<Surroundings>,
+    /// The files that were saved as images, in layers. They lie in the folder that is the snapshot's first path.
+    #[n(9)]
+    pub disks: Vec<SavedDisk>,
+}
+
+/// What the next backup of an image must know.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
+pub struct SavedDisk {
+    /// The name of its file.
+    pub name: String,
+    /// From whoever exported the disk. It names the one bitmap that has all changes since this snapshot.
+    pub note: String,
+    /// The time, by the host's clock, up to which the sections have had their turn at being verified.
+    pub verified_until: Timestamp,
 }
 
 /// Encrypts as much of `text` as fits in a note, which nodes keep for the host and the admin. Equal contexts and texts
