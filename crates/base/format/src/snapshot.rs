@@ -141,8 +141,6 @@ pub struct SavedDisk {
     pub name: String,
     /// From whoever exported the disk. It names the one bitmap that has all changes since this snapshot.
     pub note: String,
-    /// The time, by the host's clock, up to which the sections have had their turn at being verified.
-    pub verified_until: Timestamp,
 }
 
 /// Encrypts as much of `text` as fits in a note, which nodes keep for the host and the admin. Equal contexts and texts
