@@ -1,6 +1,6 @@
 //! Requests to index servers, and among the nodes that consolidate.
 
-use cairn_core::{ChunkId, Epoch, Place, Position, WriterId};
+use cairn_core::{ChunkId, Epoch, IdRange, Place, Position, Result, SegmentRef, WriterId};
 use cairn_env::rpc;
 pub use cairn_store::messages::Suspect;
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,20 @@ pub const MAX_SEARCH: usize = 1 << 16;
 #[derive(Serialize, Deserialize)]
 pub struct Search(pub Vec<ChunkId>);
 rpc!(Search, "index.search", Readers, Vec<Vec<Place>>);
+
+/// An entry as index servers keep it, with the first half of its id.
+pub type Item = ([u8; 16], Place);
+
+/// The most segments in one [`GetSlices`].
+pub const MAX_SLICES: usize = 1024;
+
+/// Asks for each segment's entries in these ranges, which must be in order. Any node can answer.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetSlices {
+    pub segments: Vec<SegmentRef>,
+    pub ranges: Vec<IdRange>,
+}
+rpc!(GetSlices, "index.slices", Nodes, Vec<Result<Vec<Item>>>, frozen);
 
 /// Has a node carry out one job of consolidation. The reply is a position after its swap.
 #[derive(Serialize, Deserialize)]

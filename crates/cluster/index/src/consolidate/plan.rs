@@ -6,12 +6,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cairn_core::{IdRange, ObjectId, SegmentRef};
+use cairn_core::{IdRange, Level, ObjectId, SegmentRef};
+use cairn_ledger::ClusterMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     MAX_SEGMENT_ENTRIES,
     segment::{in_lots, weight},
+    server::SHARED_BITS,
     union::POOL_ENTRIES,
 };
 
@@ -36,9 +38,17 @@ const RANGE_ENTRIES: u64 = 16 << 20;
 const RANGES_PER_NODE: usize = 8;
 
 /// Index servers leave a backlog of more deltas than this to be gathered, and read their ranges of the result.
-/// The more ranges there are, the more servers would each read every delta.
+/// The more ranges there are, the more servers each read every delta, until slicers do that for them.
 pub(crate) fn delta_backlog_limit(range_bits: u8) -> usize {
-    ((16 * GATHER_DELTAS) >> range_bits).max(32)
+    (16 * GATHER_DELTAS) >> range_bits.min(SHARED_BITS)
+}
+
+/// How many deltas are gathered without waiting. Servers of 0.4.0 bear only a short backlog in an index of many ranges.
+pub(super) fn deltas_to_gather(map: &ClusterMap) -> usize {
+    match map.level >= Level::FIFTH {
+        true => GATHER_DELTAS,
+        false => ((16 * GATHER_DELTAS) >> map.range_bits).clamp(32, GATHER_DELTAS),
+    }
 }
 
 /// How many bits the servers' ranges should have, for an index of this size.
@@ -80,12 +90,8 @@ fn entries_in(segments: &[SegmentRef]) -> u64 {
 }
 
 /// The jobs that a backlog of deltas calls for.
-pub(super) fn gather(deltas: &[SegmentRef], range_bits: u8, is_overdue: bool) -> Vec<Job> {
-    let is_due = |lot: &&[SegmentRef]| {
-        is_overdue
-            || lot.len() >= GATHER_DELTAS.min(delta_backlog_limit(range_bits))
-            || entries_in(lot) >= GATHER_ENTRIES
-    };
+pub(super) fn gather(deltas: &[SegmentRef], enough: usize, is_overdue: bool) -> Vec<Job> {
+    let is_due = |lot: &&[SegmentRef]| is_overdue || lot.len() >= enough || entries_in(lot) >= GATHER_ENTRIES;
     let lots = deltas.chunks(MAX_INPUTS).flat_map(|deltas| in_lots(deltas, NODE_ENTRIES));
     let job = |lot: &[SegmentRef]| match entries_in(lot) < NODE_ENTRIES / 2 {
         true => Job::Merge { inputs: lot.to_vec(), range: IdRange::ALL, bits: 0 },
@@ -153,7 +159,7 @@ mod tests {
         fn settle(&mut self) {
             loop {
                 let (deltas, others): (Vec<_>, Vec<_>) = self.segments.values().partition(|s| s.level == 0);
-                let jobs = [gather(&deltas, 0, true), merge(others.into_iter())].concat();
+                let jobs = [gather(&deltas, GATHER_DELTAS, true), merge(others.into_iter())].concat();
                 if jobs.is_empty() {
                     return;
                 }

@@ -24,8 +24,6 @@ const CLAIMS_PER_GENERATION: usize = 900_000;
 struct Claimant {
     /// It has won a claim here, and so its claims can stand in for its deltas.
     has_claimed: bool,
-    /// When a lookup last asked for a chunk that it has claimed.
-    met: Option<Instant>,
     heard: Instant,
     is_contended: bool,
     /// A position at which its writer was no longer open, or had fallen silent.
@@ -63,7 +61,7 @@ impl Claims {
             (self.old, self.born) = (std::mem::take(&mut self.young), now);
             self.claimants.retain(|_, claimant| now - claimant.heard < GENERATION);
         }
-        let new = Claimant { has_claimed: false, met: None, heard: now, is_contended: false, ended: None };
+        let new = Claimant { has_claimed: false, heard: now, is_contended: false, ended: None };
         let claimant = self.claimants.entry(writer).or_insert(new);
         (claimant.heard, claimant.ended) = (now, None);
         let is_contended = std::mem::take(&mut claimant.is_contended);
@@ -71,20 +69,12 @@ impl Claims {
     }
 
     /// The writers that have claimed any of these keys, and so may have them in a delta.
-    pub fn meet(&mut self, keys: &[Key]) -> BTreeSet<WriterId> {
-        let holders: BTreeSet<_> = keys.iter().filter_map(|&key| self.holder(key)).collect();
-        for holder in &holders {
-            self.claimants.entry(*holder).and_modify(|claimant| claimant.met = Some(Instant::now()));
-        }
-        holders
+    pub fn holders(&self, keys: &[Key]) -> BTreeSet<WriterId> {
+        keys.iter().filter_map(|&key| self.holder(key)).collect()
     }
 
     pub fn has_claimed(&self, writer: WriterId) -> bool {
         self.claimants.get(&writer).is_some_and(|claimant| claimant.has_claimed)
-    }
-
-    pub fn was_met_within(&self, writer: WriterId, time: Duration) -> bool {
-        self.claimants.get(&writer).and_then(|claimant| claimant.met).is_some_and(|at| at.elapsed() < time)
     }
 
     fn slot(&self, key: Key) -> u64 {

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 use cairn_core::{IdRange, ObjectId, Position, WriterId};
 use cairn_ledger::{Ledger, Listing};
 
+use super::slice::is_on_demand;
+
 /// A longer backlog is left to consolidation: following it would cost time under the ledger's lock.
 const MAX_MISSING_DELTAS: usize = 1 << 14;
 
@@ -59,10 +61,12 @@ pub(super) struct Coverage {
     pub complete: Position,
     /// The same, but for segments that can't be read. Backups don't wait for those.
     pub visible: Position,
-    /// It has at some time had all but the deltas and what can't be read.
+    /// It has at some time had all but what is fetched on demand and what can't be read.
     pub is_warm: bool,
     /// `visible` is held back by a segment that this server has failed to load, so nobody should wait for it.
     pub is_hampered: bool,
+    /// It keeps a large segment that has been replaced, and can let it go only once no possible replacement is missing.
+    pub holds_large_replaced: bool,
 }
 
 fn age(listing: &Listing) -> (Position, ObjectId) {
@@ -84,6 +88,7 @@ impl Coverage {
             visible: Position(0),
             is_warm: false,
             is_hampered: false,
+            holds_large_replaced: false,
         }
     }
 
@@ -123,6 +128,16 @@ impl Coverage {
         self.missing_others.values()
     }
 
+    /// Whether a gathered segment that is fetched on demand, and was committed by `position`, has entries that it lacks.
+    pub fn lacks_gathered(&self, position: Position) -> bool {
+        self.missing_others().any(|Missing { listing, failure }| {
+            failure.is_none()
+                && listing.committed <= position
+                && listing.newest > self.visible
+                && is_on_demand(&listing.segment, self.range)
+        })
+    }
+
     pub fn holds(&self, id: ObjectId) -> bool {
         self.held.contains_key(&id)
     }
@@ -156,7 +171,9 @@ impl Coverage {
             self.complete = self.reach(self.complete, |_| true);
             self.visible = self.reach(self.visible, |missing| missing.is_loadable());
         }
-        self.is_warm |= self.is_scan_whole && self.missing_others().all(|missing| !missing.is_loadable());
+        let may_lack =
+            |missing: &Missing| !missing.is_loadable() || is_on_demand(&missing.listing.segment, self.range);
+        self.is_warm |= self.is_scan_whole && self.missing_others().all(may_lack);
         let holds_back = |missing: &Missing| {
             missing.failure == Some(Failure::Own) && missing.listing.newest > self.visible
         };
@@ -201,6 +218,10 @@ impl Coverage {
         self.held.retain(|_, held| {
             held.is_listed || missing.values().any(|missing| may_replace(&missing.listing, &held.listing))
         });
+        self.holds_large_replaced = self
+            .held
+            .values()
+            .any(|held| !held.is_listed && !is_on_demand(&held.listing.segment, self.range));
         self.held.len() < before
     }
 }

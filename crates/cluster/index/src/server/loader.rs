@@ -1,47 +1,67 @@
 //! Keeps a server's ranges loaded as the ledger moves on.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use cairn_core::{Entry, IdRange, NodeId, Result};
-use cairn_ledger::{ClusterMap, Listing};
+use cairn_core::{Epoch, IdRange, NodeId, Result};
+use cairn_ledger::{ClusterMap, Listing, Node};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until};
 
 use super::{
-    IndexServer,
+    IndexServer, State,
     coverage::{Failure, Missing},
     served::Served,
+    slice::{SHARED_BITS, is_on_demand, is_sliced},
+    slicer::slicing_range,
     table::{Source, Table},
 };
-use crate::{consolidate::delta_backlog_limit, read::is_damage, segment::weight};
+use crate::{
+    consolidate::delta_backlog_limit,
+    messages::{GetSlices, Item, MAX_SLICES},
+    read::is_damage,
+    segment::weight,
+};
 
 /// Each load holds up to 15 MiB.
 const TABLES_AT_ONCE: usize = 6;
-/// What one fetch of deltas may take. Small enough that adding it to the ranges holds up no lookup for long.
-const LOT_DELTAS: usize = 1024;
+/// Requests to slicers. Each answer has a few megabytes at most.
+const LANES_AT_ONCE: usize = 16;
+/// What one such request may take. Small enough that adding it to the ranges holds up no lookup for long.
 const LOT_ENTRIES: u64 = 1 << 17;
 /// Caps the RAM for deltas at 128 MiB, should consolidation fail.
 const MAX_RECENT_ENTRIES: usize = 2 << 20;
-/// A server reads deltas only for this long after a request. Most of the time the second server of a range
-/// gets none, and then loads only what consolidation has gathered.
+/// A server with a large share of the ranges reads deltas ahead for this long after a request. Most of the time the second
+/// server of a range gets none, and then loads only what consolidation has gathered.
 pub(super) const ALERT_FOR: Duration = Duration::from_secs(5);
 /// The pause before loading again what has failed. It doubles for as long as anything keeps failing.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
+/// At most one request for slices is under way in each lane, so retries hold up no others.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Lane {
+    /// The range whose servers are asked.
+    slicing: IdRange,
+    were_failed: bool,
+}
+
 enum Loaded {
     Table(Listing, Source, Result<Arc<Table>>),
-    Deltas { were_failed: bool, deltas: Vec<(Listing, Result<Vec<Entry>>)> },
+    Slices { lane: Lane, ranges: Vec<IdRange>, slices: Vec<(Listing, Result<Vec<Item>>)> },
 }
 
 pub(super) struct Loader {
     server: Arc<IndexServer>,
     map_version: u64,
+    epoch: Epoch,
     loads: FuturesUnordered<BoxFuture<'static, Loaded>>,
     tables_loading: BTreeSet<String>,
-    /// Whether deltas are being fetched for the first time, and whether again. Retries hold up no others.
-    deltas_loading: [bool; 2],
+    lanes_loading: BTreeSet<Lane>,
     retry_at: Instant,
     pause: Duration,
     warned: Option<Instant>,
@@ -62,9 +82,10 @@ impl Loader {
         let mut loader = Self {
             server: server.clone(),
             map_version: 0,
+            epoch: Epoch(0),
             loads: FuturesUnordered::new(),
             tables_loading: BTreeSet::new(),
-            deltas_loading: [false; 2],
+            lanes_loading: BTreeSet::new(),
             retry_at: Instant::now(),
             pause: FIRST_PAUSE,
             warned: None,
@@ -100,10 +121,19 @@ impl Loader {
             let mut before = std::mem::take(&mut state.ranges);
             for range in ranges_of(server.replica.node(), ledger.map()) {
                 let kept = before.iter().position(|served| served.range == range).map(|at| before.remove(at));
-                state.ranges.push(kept.unwrap_or_else(|| Served::new(range, server.segments.env.random())));
+                let mut served = kept.unwrap_or_else(|| Served::new(range, server.segments.env.random()));
+                let is_first = ledger.map().index_servers(range)[0].id == server.replica.node();
+                served.knows_claims_after =
+                    is_first.then(|| served.knows_claims_after.unwrap_or(ledger.last_writer()));
+                state.ranges.push(served);
             }
         }
-        state.map_version = self.map_version;
+        // Collection claims nothing, and its copies matter from the epoch in which it condemns the originals.
+        if std::mem::replace(&mut self.epoch, ledger.epoch()) != self.epoch {
+            let known = state.ranges.iter_mut().filter_map(|served| served.knows_claims_after.as_mut());
+            known.for_each(|after| *after = ledger.last_writer());
+        }
+        (state.map_version, state.position) = (self.map_version, ledger.position());
         state.ranges.iter_mut().for_each(|served| served.coverage.follow(&ledger));
         drop(ledger);
         for served in &mut state.ranges {
@@ -147,12 +177,12 @@ impl Loader {
 
     fn start_loads(&mut self) {
         let server = self.server.clone();
-        let ranges = &server.state.read().ranges;
+        let state = server.state.read();
         let may_retry = self.retry_at <= Instant::now();
         for has_failed in [false, true] {
             if !has_failed || may_retry {
-                self.start_tables(ranges, has_failed);
-                self.start_deltas(ranges, has_failed);
+                self.start_tables(&state.ranges, has_failed);
+                self.start_slices(&state, has_failed);
             }
         }
     }
@@ -163,6 +193,7 @@ impl Loader {
             for served in ranges {
                 let is_due = |missing: &&Missing| {
                     missing.failure.is_some() == has_failed
+                        && !is_sliced(&missing.listing.segment, served.range)
                         && (missing.listing.newest > served.coverage.complete) == is_news
                 };
                 for &Missing { listing, .. } in served.coverage.missing_others().filter(is_due) {
@@ -185,42 +216,66 @@ impl Loader {
         }
     }
 
-    fn start_deltas(&mut self, ranges: &[Served], were_failed: bool) {
+    /// The deltas and sliced segments to fetch now, oldest first.
+    fn due_slices(&self, state: &State, were_failed: bool) -> Vec<Listing> {
+        let ranges = &state.ranges;
         let is_alert = self.server.last_asked.lock().is_some_and(|asked| asked.elapsed() < ALERT_FOR);
+        let wants_all = were_failed || (is_alert && !state.serves_small_share());
         let has_room = ranges.iter().map(|served| served.recent.len()).sum::<usize>() < MAX_RECENT_ENTRIES;
-        if self.deltas_loading[usize::from(were_failed)] || !is_alert || !has_room {
-            return;
+        let (demanded, mut due) = (*self.server.demanded.lock(), Vec::new());
+        for served @ Served { range, coverage, .. } in ranges {
+            let wanted = if wants_all || served.is_stalled() { state.position } else { demanded };
+            let sliced = coverage.missing_others().filter(|Missing { listing, .. }| {
+                is_sliced(&listing.segment, *range)
+                    && (listing.committed <= wanted
+                        || coverage.holds_large_replaced
+                        || !is_on_demand(&listing.segment, *range))
+            });
+            let takes_deltas = has_room
+                && (coverage.missing_deltas().len() <= delta_backlog_limit(range.bits)
+                    || served.is_stalled());
+            let deltas = coverage
+                .missing_deltas()
+                .take_while(|delta| takes_deltas && delta.listing.committed <= wanted);
+            let missing = sliced.chain(deltas).filter(|missing| missing.failure.is_some() == were_failed);
+            due.extend(missing.take(MAX_SLICES).map(|missing| missing.listing));
         }
-        let needs_all = self.server.last_needed_all.lock().is_some_and(|at| at.elapsed() < ALERT_FOR);
-        let (claims, mut due) = (self.server.claims.lock(), Vec::new());
-        let is_wanted = |delta: &&Missing| {
-            needs_all
-                || !claims.has_claimed(delta.writer())
-                || claims.was_met_within(delta.writer(), ALERT_FOR)
-        };
-        for served in ranges {
-            let wanted = || served.coverage.missing_deltas().filter(is_wanted);
-            if wanted().nth(delta_backlog_limit(served.range.bits)).is_none() || served.is_stalled() {
-                let missing = wanted().filter(|missing| missing.failure.is_some() == were_failed);
-                due.extend(missing.take(LOT_DELTAS).map(|missing| missing.listing));
-            }
-        }
-        drop(claims);
         due.sort_by_key(|listing| (listing.committed, listing.segment.object.id));
         due.dedup();
-        let mut entries = 0;
-        due.retain(|listing| {
-            let fits = entries < LOT_ENTRIES;
-            entries += weight(&listing.segment);
-            fits
-        });
-        if !due.is_empty() {
-            self.deltas_loading[usize::from(were_failed)] = true;
-            let server = self.server.clone();
+        due
+    }
+
+    /// Sends one request to each slicer that has something due, and isn't being asked already.
+    fn start_slices(&mut self, state: &State, were_failed: bool) {
+        let mut lots: BTreeMap<Lane, Vec<Listing>> = BTreeMap::new();
+        for listing in self.due_slices(state, were_failed) {
+            let slicing = slicing_range(&listing.segment, state.ranges[0].range.bits);
+            lots.entry(Lane { slicing, were_failed }).or_default().push(listing);
+        }
+        for (lane, mut lot) in lots {
+            if self.lanes_loading.len() >= LANES_AT_ONCE || !self.lanes_loading.insert(lane) {
+                continue;
+            }
+            let mut entries = 0;
+            lot.retain(|listing| {
+                let fits = entries < LOT_ENTRIES;
+                entries += weight(&listing.segment);
+                fits
+            });
+            lot.truncate(MAX_SLICES);
+            let mut slicers = Vec::new();
+            if lane.slicing.bits >= SHARED_BITS {
+                let ledger = self.server.replica.read();
+                let servers = ledger.map().index_servers(lane.slicing);
+                slicers.extend(servers.into_iter().filter(|node| node.up).map(Node::endpoint));
+            }
+            let ranges: Vec<_> = state.ranges.iter().map(|served| served.range).collect();
+            let segments = lot.iter().map(|listing| listing.segment).collect();
+            let (request, slicer) =
+                (GetSlices { segments, ranges: ranges.clone() }, self.server.slicer.clone());
             self.spawn(async move {
-                let segments: Vec<_> = due.iter().map(|listing| listing.segment).collect();
-                let deltas = due.into_iter().zip(server.segments.read_whole(&segments).await).collect();
-                Loaded::Deltas { were_failed, deltas }
+                let slices = lot.into_iter().zip(slicer.fetch(&slicers, request).await).collect();
+                Loaded::Slices { lane, ranges, slices }
             });
         }
     }
@@ -243,13 +298,14 @@ impl Loader {
                     Err(error) => failures.push((listing, error)),
                 }
             }
-            Loaded::Deltas { were_failed, deltas } => {
-                self.deltas_loading[usize::from(were_failed)] = false;
-                for (listing, entries) in deltas {
-                    match entries {
-                        Ok(entries) => {
-                            ranges.iter_mut().for_each(|served| served.add_delta(&listing, &entries))
-                        }
+            Loaded::Slices { lane, ranges: asked, slices } => {
+                self.lanes_loading.remove(&lane);
+                for (listing, items) in slices {
+                    // A range that has come meanwhile isn't in the answer, and would take that for having no entries.
+                    let wanting =
+                        ranges.iter_mut().filter(|served| asked.binary_search(&served.range).is_ok());
+                    match items {
+                        Ok(items) => wanting.for_each(|served| served.add_items(&listing, &items)),
                         Err(error) => failures.push((listing, error)),
                     }
                 }

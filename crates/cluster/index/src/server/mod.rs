@@ -8,6 +8,8 @@ mod loader;
 mod reads;
 mod recent;
 mod served;
+mod slice;
+mod slicer;
 mod table;
 
 use std::{cmp::Reverse, collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
@@ -23,11 +25,13 @@ use tokio::{
 };
 
 pub use self::claims::LONGEST_CLAIM;
+pub(crate) use self::slice::SHARED_BITS;
 use self::{
     claims::Claims,
     coverage::Coverage,
     loader::{ALERT_FOR, Loader},
     served::{Probe, Served},
+    slicer::Slicer,
 };
 use crate::{
     Answer, live_places,
@@ -46,13 +50,15 @@ const LOCATE_PATIENCE: Duration = Duration::from_secs(5);
 const SEARCHES_AT_ONCE: usize = 4;
 /// A batch must wait for a thread, which on a busy machine takes as long as this many reads of a slow SSD.
 const BATCH_OVERHEAD_BLOCKS: u64 = 8;
-/// A delta is read whole. A server that would use less than one part in this many reads it only if it must.
-const WASTEFUL_READ_FACTOR: usize = 4;
+/// A server with at most one range in this many fetches a delta only when a request needs it.
+const SMALL_SHARE_DIVISOR: usize = 4;
 
 #[derive(Default)]
 struct State {
     /// The version of the map that gave this node `ranges`. Zero until the server runs.
     map_version: u64,
+    /// How far the ranges have followed the ledger.
+    position: Position,
     ranges: Vec<Served>,
 }
 
@@ -60,7 +66,7 @@ impl State {
     fn serves_small_share(&self) -> bool {
         self.ranges
             .first()
-            .is_some_and(|first| self.ranges.len() * WASTEFUL_READ_FACTOR <= 1 << first.range.bits)
+            .is_some_and(|first| self.ranges.len() * SMALL_SHARE_DIVISOR <= 1 << first.range.bits)
     }
 }
 
@@ -75,8 +81,9 @@ pub struct IndexServer {
     /// Wakes the loader.
     attention: Notify,
     last_asked: Mutex<Option<Instant>>,
-    /// When a request last came for which claims couldn't stand in for deltas.
-    last_needed_all: Mutex<Option<Instant>>,
+    /// A request has needed the segments that are fetched on demand, as far as they were committed by here.
+    demanded: Mutex<Position>,
+    slicer: Arc<Slicer>,
     damaged_files: Mutex<BTreeSet<String>>,
     claims: Mutex<Claims>,
     searches: Semaphore,
@@ -106,7 +113,8 @@ impl IndexServer {
             progress: watch::Sender::default(),
             attention: Notify::new(),
             last_asked: Mutex::default(),
-            last_needed_all: Mutex::default(),
+            demanded: Mutex::default(),
+            slicer: Arc::new(Slicer::new(Segments::new(&ledger, &objects))),
             damaged_files: Mutex::default(),
             claims: Mutex::new(Claims::new(ledger.env().random())),
             searches: Semaphore::new(SEARCHES_AT_ONCE),
@@ -114,49 +122,46 @@ impl IndexServer {
         router.on(&server, Self::lookup);
         router.on(&server, Self::locate);
         router.on(&server, Self::search);
+        router.on(&server.slicer, Slicer::serve);
         server
     }
 
     /// Loads this node's ranges and keeps them current. Call it once the replica has caught up.
     pub async fn run(self: Arc<Self>) {
-        Loader::run(self).await;
+        tokio::join!(biased; Loader::run(self.clone()), self.slicer.run());
     }
 
     async fn lookup(self: Arc<Self>, peer: Principal, request: Lookup) -> Result<Answers<Answer>> {
         let (Lookup { question, writer, epoch, claim }, deadline) =
             (request, Instant::now() + LOOKUP_PATIENCE);
+        let (keys, arrival) = self.admit(peer, &question).await?;
+        ensure!(self.replica.read().epoch() >= epoch, Unavailable, "this node hasn't applied epoch {epoch}");
         // A backup claims a chunk before it stores it. So for the few seconds until its delta is gathered, its claims say
         // whether that delta matters to a lookup. Where a claim is missing, the cost is a second upload.
         let is_lazy = claim && self.state.read().serves_small_share();
-        let keys = self.admit(peer, &question, !is_lazy).await?;
-        ensure!(self.replica.read().epoch() >= epoch, Unavailable, "this node hasn't applied epoch {epoch}");
-        let met = if is_lazy { self.claims.lock().meet(&keys) } else { BTreeSet::new() };
-        let lacks_met = |coverage: &Coverage| {
-            !met.is_empty()
-                && coverage.missing_deltas().any(|delta| delta.is_loadable() && met.contains(&delta.writer()))
-        };
-        if self.state.read().ranges.iter().any(|served| lacks_met(&served.coverage)) {
-            self.attention.notify_one();
-        }
-        let visible = |coverage: &Coverage| {
+        let met = if is_lazy { self.claims.lock().holders(&keys) } else { BTreeSet::new() };
+        let visible = |Served { coverage, knows_claims_after, .. }: &Served| {
             if !is_lazy {
                 return coverage.visible;
             }
             let claims = self.claims.lock();
-            coverage.visible_but_for(|writer| claims.has_claimed(writer) && !met.contains(&writer))
+            coverage.visible_but_for(|writer| {
+                !met.contains(&writer)
+                    && (knows_claims_after.is_some_and(|after| writer > after) || claims.has_claimed(writer))
+            })
         };
-        let is_current = |coverage: &Coverage| coverage.is_warm && visible(coverage) >= question.position;
+        // Whoever waits for another's chunk must see that one's newest delta.
+        let awaited = if met.is_empty() { question.position } else { arrival };
         let lags = |served @ Served { coverage, .. }: &Served| {
-            (coverage.is_warm || question.is_last_resort)
-                && (!is_current(coverage) || lacks_met(coverage))
-                && !served.is_stalled()
+            let is_behind = || visible(served) < awaited || coverage.lacks_gathered(arrival);
+            !served.is_stalled() && if coverage.is_warm { is_behind() } else { question.is_last_resort }
         };
-        self.wait_for_ranges(&keys, deadline, lags).await;
+        self.wait_for_ranges(&keys, arrival, deadline, lags).await;
         // Not knowing isn't "absent": of a range that it lacks, a server says only what it finds. The last one to be asked
         // may lag by the newest deltas, since uploading those few chunks again is cheaper than waiting.
-        let reach = |Served { coverage, .. }: &Served| {
-            let may_lag = question.is_last_resort && coverage.is_warm && !coverage.is_hampered;
-            (is_current(coverage) || may_lag).then(|| visible(coverage))
+        let reach = |served @ Served { coverage, .. }: &Served| {
+            let (visible, may_lag) = (visible(served), question.is_last_resort && !coverage.is_hampered);
+            (coverage.is_warm && (visible >= question.position || may_lag)).then_some(visible)
         };
         let mut findings = self.find(&keys, reach).await?;
 
@@ -192,7 +197,7 @@ impl IndexServer {
         Locate(question): Locate,
     ) -> Result<Answers<Vec<Place>>> {
         let deadline = Instant::now() + LOCATE_PATIENCE;
-        let keys = self.admit(peer, &question, true).await?;
+        let (keys, arrival) = self.admit(peer, &question).await?;
         loop {
             // A pack is retired only after its chunks' new places were committed. So the answer is complete if
             // it includes all that precedes the last retirement, and no other follows before it is filtered.
@@ -206,9 +211,10 @@ impl IndexServer {
                 is_complete(coverage) || (is_partial && coverage.is_warm && coverage.visible >= needed)
             };
             let lags = |Served { coverage, .. }: &Served| {
-                !is_ready(coverage) && (coverage.is_warm || question.is_last_resort)
+                (!is_ready(coverage) || coverage.lacks_gathered(arrival))
+                    && (coverage.is_warm || question.is_last_resort)
             };
-            self.wait_for_ranges(&keys, deadline, lags).await;
+            self.wait_for_ranges(&keys, arrival, deadline, lags).await;
             let reach = |Served { coverage, .. }: &Served| is_ready(coverage).then_some(coverage.complete);
             let findings = self.find(&keys, reach).await?;
 
@@ -238,13 +244,9 @@ impl IndexServer {
         direct::locate(&self.segments, &self.replica, &ids).await
     }
 
-    /// Checks a question, and waits until this node knows all that the caller does.
-    async fn admit(
-        &self,
-        peer: Principal,
-        question: &Question,
-        needs_all_deltas: bool,
-    ) -> Result<Arc<[Key]>> {
+    /// Checks a question, and waits until this node knows all that the caller does. Returns the keys, and the
+    /// position that the replica has then.
+    async fn admit(&self, peer: Principal, question: &Question) -> Result<(Arc<[Key]>, Position)> {
         let keys = &question.keys;
         ensure!(
             keys.len() <= MAX_BATCH && keys.is_sorted(),
@@ -254,29 +256,41 @@ impl IndexServer {
         ensure!(self.state.read().map_version > 0, Unavailable, "this node is still catching up");
         let was_alert =
             self.last_asked.lock().replace(Instant::now()).is_some_and(|at| at.elapsed() < ALERT_FOR);
-        if needs_all_deltas {
-            *self.last_needed_all.lock() = Some(Instant::now());
-        }
-        let lacks_deltas = |served: &Served| served.coverage.missing_deltas().len() > 0;
-        if (needs_all_deltas || !was_alert) && self.state.read().ranges.iter().any(lacks_deltas) {
+        if !was_alert {
             self.attention.notify_one();
         }
         let reached =
             timeout_at(Instant::now() + LEDGER_PATIENCE, self.replica.reach(question.position)).await;
         ensure!(reached.is_ok(), Unavailable, "this node lags behind the ledger");
-        self.replica.read().admit(peer)?;
-        Ok(keys.iter().copied().map(Key::from_be_bytes).collect())
+        let ledger = self.replica.read();
+        ledger.admit(peer)?;
+        Ok((keys.iter().copied().map(Key::from_be_bytes).collect(), ledger.position()))
     }
 
-    /// Waits until no range that has one of the keys lags, or else marks those as stalled.
-    async fn wait_for_ranges(&self, keys: &[Key], deadline: Instant, lags: impl Fn(&Served) -> bool) {
+    /// Waits until no range that has one of the keys lags, or else marks those as stalled. If one still lags when the loader
+    /// has followed the ledger to `arrival`, the loader is made to fetch all that it has put off.
+    async fn wait_for_ranges(
+        &self,
+        keys: &[Key],
+        arrival: Position,
+        deadline: Instant,
+        lags: impl Fn(&Served) -> bool,
+    ) {
         let is_awaited = |served: &Served| {
             lags(served) && !served.coverage.is_hampered && !served.stretch(keys).is_empty()
         };
         let mut progress = self.progress.subscribe();
         let map_version = self.replica.read().map().version;
-        let must_wait =
-            |state: &State| state.map_version < map_version || state.ranges.iter().any(is_awaited);
+        let must_wait = |state: &State| {
+            let lags = state.ranges.iter().any(is_awaited);
+            if lags
+                && state.position >= arrival
+                && std::mem::replace(&mut *self.demanded.lock(), state.position) < state.position
+            {
+                self.attention.notify_one();
+            }
+            lags || state.map_version < map_version
+        };
         while must_wait(&self.state.read()) {
             if timeout_at(deadline, progress.changed()).await.is_err() {
                 for served in self.state.write().ranges.iter_mut().filter(|served| is_awaited(served)) {

@@ -2,11 +2,14 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use cairn_core::{Entry, IdRange, ObjectId, Place, Position};
+use cairn_core::{IdRange, ObjectId, Place, Position, WriterId};
 use cairn_ledger::Listing;
 
-use super::{coverage::Coverage, recent::Recent, table::Table};
-use crate::segment::{self, Key, key_of, prefix_of};
+use super::{coverage::Coverage, recent::Recent, slice::Slice, slicer::within, table::Table};
+use crate::{
+    messages::Item,
+    segment::{self, Key, prefix_of},
+};
 
 /// One range.
 pub(super) struct Served {
@@ -14,6 +17,10 @@ pub(super) struct Served {
     pub coverage: Coverage,
     pub recent: Recent,
     pub tables: BTreeMap<ObjectId, Arc<Table>>,
+    slices: BTreeMap<ObjectId, Slice>,
+    /// Backups after this writer have brought all their claims in this range here, since this node has been its first
+    /// server for as long as they were open.
+    pub knows_claims_after: Option<WriterId>,
     /// Where `coverage.visible` stood when a caller last gave up waiting for it.
     pub gave_up_at: Option<Position>,
 }
@@ -29,7 +36,8 @@ pub(super) struct Probe {
 impl Served {
     pub fn new(range: IdRange, seed: u64) -> Self {
         let (coverage, recent) = (Coverage::new(range), Recent::new(seed));
-        Self { range, coverage, recent, tables: BTreeMap::new(), gave_up_at: None }
+        let (tables, slices) = Default::default();
+        Self { range, coverage, recent, tables, slices, knows_claims_after: None, gave_up_at: None }
     }
 
     /// Whether it has made no progress since a caller gave up on it. Later callers then don't wait.
@@ -37,13 +45,16 @@ impl Served {
         self.gave_up_at == Some(self.coverage.visible)
     }
 
-    pub fn add_delta(&mut self, listing: &Listing, entries: &[Entry]) {
-        if self.coverage.note_loaded(listing) {
-            for entry in segment::within(entries, self.range) {
-                if segment::counts(&listing.segment, entry) {
-                    self.recent.insert(listing.segment.object.id, key_of(&entry.chunk), entry.place);
-                }
-            }
+    /// Takes this range's part of a delta or a sliced segment from sorted items that include it.
+    pub fn add_items(&mut self, listing: &Listing, items: &[Item]) {
+        let (id, items) = (listing.segment.object.id, within(items, self.range));
+        if !self.coverage.note_loaded(listing) || items.is_empty() {
+            return;
+        }
+        if listing.segment.level == 0 {
+            items.iter().for_each(|&(key, place)| self.recent.insert(id, Key::from_be_bytes(key), place));
+        } else {
+            self.slices.insert(id, Slice::new(items));
         }
     }
 
@@ -65,6 +76,7 @@ impl Served {
         let any = self.coverage.release();
         if any {
             self.tables.retain(|&id, _| self.coverage.holds(id));
+            self.slices.retain(|&id, _| self.coverage.holds(id));
             self.recent.retain(|id| self.coverage.holds(id));
         }
         any
@@ -78,7 +90,8 @@ impl Served {
     /// Looks up those of the sorted keys that lie in this range.
     pub fn probe(&self, keys: &[Key], probe: &mut Probe) {
         for at in self.stretch(keys) {
-            probe.found.extend(self.recent.places_of(keys[at]).map(|place| (at, place)));
+            let sliced = self.slices.values().flat_map(|slice| slice.places_of(keys[at]));
+            probe.found.extend(self.recent.places_of(keys[at]).chain(sliced).map(|place| (at, place)));
         }
         let mut tests = Vec::with_capacity(keys.len());
         for table in self.tables.values() {

@@ -189,34 +189,6 @@ fn a_claim_that_is_kept_alive_and_never_honoured_passes_to_one_waiter() {
 }
 
 #[test]
-fn in_a_large_cluster_a_delta_is_read_only_once_a_lookup_needs_it() {
-    cairn_sim::World::run(1, async |world| {
-        let cluster = &TestCluster::start(&world, cairn_sim::Blueprint::new(12)).await;
-        cluster.admin.ledger.submit(cairn_ledger::Command::SplitRanges { bits: 5 }).await.unwrap();
-        cluster.until_healthy().await;
-        let (first, second) =
-            (Writer::backup(cluster, "first").await, Writer::backup(cluster, "second").await);
-        first.lookup(0..1000, true).await;
-        let (entries, reads) = (first.store(0..1000).await, || calls(cluster, "store.read"));
-        let before = reads();
-        second.cluster.ledger.learn_position(first.cluster.ledger.position());
-        assert_eq!(second.lookup(1000..2000, true).await.answers, [Absent; 1000]);
-        sleep(SECOND / 10).await;
-        assert_eq!(reads(), before);
-
-        let began = tokio::time::Instant::now();
-        let expected: Vec<_> = entries.iter().map(|entry| Present(entry.place)).collect();
-        assert_eq!(second.lookup(0..1000, true).await.answers, expected);
-        assert!(reads() > before && began.elapsed() < SECOND / 2);
-
-        // No claim says what this delta holds.
-        let unclaimed = populate(cluster, 5000, 1, 1).await;
-        second.cluster.ledger.learn_position(cluster.ledger().position());
-        assert_eq!(second.lookup(5000..5001, true).await.answers, [Present(unclaimed[0].place)]);
-    });
-}
-
-#[test]
 fn a_late_lookup_finds_chunks_at_the_second_server_and_claims_the_rest_at_the_first() {
     on_cluster(async |cluster| {
         let entries = populate(cluster, 0, 1, 50).await;

@@ -4,4 +4,5 @@ mod claiming;
 mod consolidating;
 mod damage;
 mod serving;
+mod split;
 mod support;

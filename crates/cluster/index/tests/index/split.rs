@@ -1,0 +1,152 @@
+//! An index whose ranges are spread over many nodes.
+
+use cairn_core::{IdRange, NodeId};
+use cairn_index::{
+    Answer::{Absent, Claimed, Present},
+    range_bits,
+};
+use cairn_ledger::Command;
+use cairn_sim::{Blueprint, TestCluster, World};
+use tokio::time::{Instant, sleep};
+
+use crate::support::*;
+
+/// Runs a test on a cluster whose index has as many ranges as it can.
+fn on_split(nodes: usize, test: impl AsyncFnOnce(&TestCluster)) {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(nodes)).await;
+        split(&cluster, range_bits(u64::MAX, nodes)).await;
+        cluster.until_healthy().await;
+        test(&cluster).await;
+    });
+}
+
+async fn split(cluster: &TestCluster, bits: u8) {
+    cluster.admin.ledger.submit(Command::SplitRanges { bits }).await.unwrap();
+}
+
+/// The nodes that slice deltas and small segments.
+fn slicers(cluster: &TestCluster) -> Vec<NodeId> {
+    let ledger = cluster.ledger();
+    let first = IdRange { bits: ledger.map().range_bits, index: 0 };
+    ledger.map().index_servers(first).iter().map(|node| node.id).collect()
+}
+
+fn fetches(cluster: &TestCluster) -> usize {
+    calls(cluster, "store.read") + calls(cluster, "index.slices")
+}
+
+#[test]
+fn small_backups_cost_no_more_fetches_than_they_have_chunks_however_many_servers_there_are() {
+    on_split(40, async |cluster| {
+        for round in 0..5 {
+            let (backup, numbers) = (Writer::job(cluster).await, 5 * round..5 * round + 5);
+            assert_eq!(backup.lookup(numbers.clone(), true).await.answers, [Absent; 5]);
+            backup.store(numbers).await;
+            sleep(5 * SECOND).await;
+        }
+        let (slices, reads) = (calls(cluster, "index.slices"), calls(cluster, "store.read"));
+        assert!(slices <= 25 && reads <= 25, "{slices} slices, {reads} reads");
+    });
+}
+
+#[test]
+fn a_segment_that_every_server_needs_is_read_from_the_store_once() {
+    on_split(16, async |cluster| {
+        let entries = populate(cluster, 0, 1, 10_000).await;
+        until_consolidated(cluster).await;
+        assert_eq!(calls(cluster, "index.slices"), 16);
+        // The gathering reads the delta's data shards, and the slicer those of the result.
+        assert_eq!(calls(cluster, "store.read"), 2 * usize::from(cluster.ledger().settings().code.data));
+        let before = fetches(cluster);
+        Writer::job(cluster).await.assert_finds(&entries).await;
+        assert_eq!(fetches(cluster), before);
+    });
+}
+
+#[test]
+fn a_delta_is_fetched_only_once_a_lookup_meets_its_claims() {
+    on_split(12, async |cluster| {
+        let first = Writer::backup(cluster, "first").await;
+        first.lookup(0..2, true).await;
+        let entries = first.store(0..2).await;
+        let second = Writer::backup(cluster, "second").await;
+        assert_eq!(second.lookup(1000..2000, true).await.answers, [Absent; 1000]);
+        sleep(SECOND / 10).await;
+        assert_eq!(fetches(cluster), 0);
+
+        let (began, expected) = (Instant::now(), [Present(entries[0].place), Present(entries[1].place)]);
+        assert_eq!(second.lookup(0..2, true).await.answers, expected);
+        assert!(calls(cluster, "index.slices") <= 2 && began.elapsed() < SECOND / 2);
+    });
+}
+
+#[test]
+fn a_waiter_finds_a_chunk_whose_delta_was_gathered_before_it_asked_again() {
+    on_split(12, async |cluster| {
+        let (first, waiter) = (Writer::job(cluster).await, Writer::job(cluster).await);
+        first.lookup(0..2, true).await;
+        assert_eq!(waiter.lookup(0..2, true).await.answers, [Claimed; 2]);
+        let entries = first.store(0..1).await;
+        first.lease.close().await.unwrap();
+        until_consolidated(cluster).await;
+        assert_eq!(waiter.lookup(0..2, true).await.answers, [Present(entries[0].place), Absent]);
+    });
+}
+
+#[test]
+fn a_server_that_has_not_seen_a_writers_claims_fetches_its_deltas() {
+    on_split(12, async |cluster| {
+        let (first, second) = (Writer::job(cluster).await, Writer::job(cluster).await);
+        first.lookup(0..1, true).await;
+        let entries = first.store(0..1).await;
+        let ledger = cluster.ledger();
+        let server = ledger.map().index_servers(IdRange::of(&id_of(0), ledger.map().range_bits))[0].id;
+        cluster.world.net().cut(second.process.name(), &format!("node{server}"));
+        let _no_gathering = cluster.world.stop_at("consolidate.opened");
+        second.cluster.ledger.learn_position(first.cluster.ledger.position());
+        assert_eq!(second.lookup(0..1, true).await.answers, [Present(entries[0].place)]);
+    });
+}
+
+#[test]
+fn the_copies_of_a_condemned_pack_are_found_at_once_though_nobody_claimed_them() {
+    on_split(12, async |cluster| {
+        let victim = populate(cluster, 0, 1, 1).await[0].place.pack.id;
+        until_consolidated(cluster).await;
+        let collector = Writer::job(cluster).await;
+        let copy = collector.store(0..1).await[0].place;
+        collector
+            .submit(Command::Condemn { collector: collector.lease.writer(), victims: [victim].into() })
+            .await;
+        assert_eq!(Writer::job(cluster).await.lookup(0..1, true).await.answers, [Present(copy)]);
+    });
+}
+
+#[test]
+fn every_entry_is_found_while_the_slicers_are_out_of_reach() {
+    on_split(12, async |cluster| {
+        for slicer in slicers(cluster) {
+            (6..=12)
+                .for_each(|node| cluster.world.net().cut(&format!("node{node}"), &format!("node{slicer}")));
+        }
+        sleep(10 * SECOND).await;
+        let mut entries = populate(cluster, 0, 1, 10_000).await;
+        until_consolidated(cluster).await;
+        entries.extend(populate(cluster, 10_000, 2, 100).await);
+        Writer::job(cluster).await.assert_locates(&entries).await;
+    });
+}
+
+#[test]
+fn a_range_that_comes_while_slices_are_on_their_way_gets_its_own() {
+    on_split(12, async |cluster| {
+        let mut stop = cluster.world.stop_at("index.slicing");
+        let entries = populate(cluster, 0, 1, 10_000).await;
+        stop.reached().await;
+        cluster.admin.ledger.submit(Command::Drain(NodeId(12))).await.unwrap();
+        sleep(SECOND).await;
+        drop(stop);
+        Writer::job(cluster).await.assert_locates(&entries).await;
+    });
+}
