@@ -25,6 +25,7 @@ mod round;
 mod shelf;
 mod single;
 mod slow;
+mod small_backups;
 mod spanning;
 mod stampede;
 mod tools;
@@ -74,6 +75,8 @@ enum Command {
     Finds(finds::Args),
     /// Back up the same new content from many hosts at once, and count what is uploaded
     Stampede(stampede::Args),
+    /// Count what one small backup costs a cluster whose index is spread over all its nodes
+    SmallBackups(small_backups::Args),
     /// Be one of many machines that fill a running cluster at once
     Ingest(ingest::Args),
     /// Be one of many machines whose hosts back up or restore at once, in a running cluster
@@ -152,6 +155,7 @@ fn main() -> Result<()> {
         Command::Aging(args) => aging::run(&args),
         Command::Spanning(args) => spanning::run(args),
         Command::Stampede(args) => stampede::run(&args),
+        Command::SmallBackups(args) => small_backups::run(&args),
         Command::Disks(args) => disks::run(&args),
         Command::Shelf(args) => shelf::run(&args),
         Command::Repair(args) => repair::run(&args),
