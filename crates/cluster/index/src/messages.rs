@@ -1,7 +1,7 @@
 //! Requests to index servers, and among the nodes that consolidate.
 
-use cairn_core::{ChunkId, Epoch, IdRange, Place, Position, Result, SegmentRef, WriterId};
-use cairn_env::rpc;
+use cairn_core::{ChunkId, Epoch, IdRange, NodeId, Place, Position, Principal, Result, SegmentRef, WriterId};
+use cairn_env::{Access, Rpc, rpc};
 pub use cairn_store::messages::Suspect;
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +21,7 @@ pub enum Answer {
 }
 
 /// The part that every question to an index server has.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Question {
     /// The first halves of the ids, in ascending order.
     pub keys: Vec<[u8; 16]>,
@@ -40,7 +40,7 @@ pub struct Answers<T> {
     pub contended: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Lookup {
     pub question: Question,
     pub writer: WriterId,
@@ -50,9 +50,50 @@ pub struct Lookup {
 rpc!(Lookup, "index.lookup", Writers, Answers<Answer>, frozen);
 
 /// Asks for every place in a live pack, lost packs last.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Locate(pub Question);
 rpc!(Locate, "index.locate", Readers, Answers<Vec<Place>>, frozen);
+
+/// A request that a node can pass on to an index server, with the methods of the two hops.
+pub trait Query: Rpc + Clone {
+    const RELAY: &'static str;
+    const RELAYED: &'static str;
+}
+
+impl Query for Lookup {
+    const RELAY: &'static str = "index.relay_lookups";
+    const RELAYED: &'static str = "index.relayed_lookup";
+}
+
+impl Query for Locate {
+    const RELAY: &'static str = "index.relay_locates";
+    const RELAYED: &'static str = "index.relayed_locate";
+}
+
+/// The most queries in one [`Relay`]. Their keys take up to 8 MiB.
+pub const MAX_RELAYED: usize = 128;
+
+/// Has a node pass each query on to its server. The reply has `None` for each that got no answer.
+#[derive(Serialize, Deserialize)]
+pub struct Relay<Q>(pub Vec<(NodeId, Q)>);
+
+impl<Q: Query> Rpc for Relay<Q> {
+    const METHOD: &'static str = Q::RELAY;
+    const ACCESS: Access = Q::ACCESS;
+    const IS_FROZEN: bool = true;
+    type Reply = Vec<Option<Q::Reply>>;
+}
+
+/// A query, and who asked it. That is only the relay's word, but a node that lied could do no more than make claims.
+#[derive(Serialize, Deserialize)]
+pub struct Relayed<Q>(pub Principal, pub Q);
+
+impl<Q: Query> Rpc for Relayed<Q> {
+    const METHOD: &'static str = Q::RELAYED;
+    const ACCESS: Access = Access::Nodes;
+    const IS_FROZEN: bool = true;
+    type Reply = Q::Reply;
+}
 
 /// The most ids in one [`Search`]. Each may read every segment, so it takes more than the other requests.
 pub const MAX_SEARCH: usize = 1 << 16;

@@ -1,6 +1,9 @@
 //! What a leader has heard from writers and nodes. None of it is in the log.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cairn_core::{NodeId, WriterId};
 use cairn_ledger::{Ledger, Role, Settings, messages::NodeReport, slowness::Judge};
@@ -34,6 +37,8 @@ pub struct Liveness {
     /// When the leader last gave everyone the benefit of the doubt.
     amnesty: Duration,
     pub activities: BTreeMap<WriterId, Activity>,
+    /// The writers that have yet to be told that others wait for their claims.
+    pub contended: BTreeSet<WriterId>,
     pub queue: Queue,
     pub judge: Judge,
 }
@@ -91,6 +96,12 @@ impl Liveness {
         self.deadlines.insert(writer, Deadline { at, is_doubted: true });
     }
 
+    /// How long ago the writer last renewed its lease, or had the chance to. A doubted one counts as long silent.
+    pub fn writer_silence(&self, writer: WriterId, lease: Duration) -> Duration {
+        let Some(deadline) = self.deadlines.get(&writer) else { return Duration::ZERO };
+        (self.now + lease).saturating_sub(deadline.at).min(self.now - self.amnesty)
+    }
+
     pub fn is_doubted(&self, writer: WriterId) -> bool {
         self.deadlines.get(&writer).is_some_and(|deadline| deadline.is_doubted)
     }
@@ -98,6 +109,7 @@ impl Liveness {
     /// The open writers whose leases have run out. A writer's first lease begins when this first sees it.
     pub fn expired(&mut self, ledger: &Ledger) -> Vec<WriterId> {
         self.deadlines.retain(|&writer, _| ledger.writer(writer).is_some());
+        self.contended.retain(|&writer| ledger.writer(writer).is_some());
         self.activities.retain(|&writer, _| ledger.writer(writer).is_some());
         for writer in ledger.running_backups().filter(|writer| ledger.is_stopped(writer.id)) {
             self.doubt(writer.id, STOP_PATIENCE);

@@ -9,8 +9,8 @@ use cairn_ledger::{
     fleet::{GetFleet, GetSeries, ListJobs},
     map_pieces::{GetMapChanges, MapChanges, MapPieces, PieceName},
     messages::{
-        GetReport, GetStatus, Heartbeat, LeaderRpc, Pulse, Report, Routed, Status, Submit, Submitted,
-        Supersede, ToLeader, WhoLeads,
+        Contend, GetReport, GetStatus, Heartbeat, LeaderRpc, Pulse, Report, Routed, Status, Submit,
+        Submitted, Supersede, ToLeader, WhoLeads,
     },
     queries::{
         Awaited, GetLosses, GetMap, GetMirroring, GetPosition, GetRecovery, HoldsUpMoves, ListAwaited,
@@ -65,6 +65,7 @@ impl LedgerService {
         self.on_leader(router, Self::change);
         self.on_leader(router, Self::is_lasting);
         self.on_leader(router, Self::heartbeat);
+        self.on_leader(router, Self::contend);
         self.on_leader(router, Self::report_activity);
         self.on_leader(router, Self::ask_turn);
         self.on_leader(router, Self::list_running);
@@ -277,7 +278,15 @@ impl LedgerService {
         if !is_stopped {
             self.liveness.lock().renew(writer, ledger.settings().lease);
         }
-        Ok(Pulse { epoch: ledger.epoch(), map_version: ledger.map().version, is_stopped })
+        let is_contended = self.liveness.lock().contended.remove(&writer);
+        Ok(Pulse { epoch: ledger.epoch(), map_version: ledger.map().version, is_stopped, is_contended })
+    }
+
+    async fn contend(self: Arc<Self>, _: Principal, Contend(writers): Contend) -> Result<Vec<Duration>> {
+        let lease = self.replica.read().settings().lease;
+        let mut liveness = self.liveness.lock();
+        liveness.contended.extend(&writers);
+        Ok(writers.into_iter().map(|writer| liveness.writer_silence(writer, lease)).collect())
     }
 
     async fn supersede(

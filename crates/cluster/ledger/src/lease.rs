@@ -11,7 +11,7 @@ use std::{
 use cairn_core::{Epoch, Error, ErrorKind, Level, NodeId, Result, SourceId, WriterId, error};
 use cairn_env::Task;
 use tokio::{
-    sync::{oneshot, watch},
+    sync::{Notify, oneshot, watch},
     time::sleep,
 };
 
@@ -48,6 +48,7 @@ struct Shared {
 struct BackupNews {
     activity: OnceLock<Box<dyn Fn() -> Activity + Send + Sync>>,
     is_stopped: watch::Sender<bool>,
+    contended: Notify,
 }
 
 impl Lease {
@@ -151,6 +152,11 @@ impl Lease {
         let _ = self.0.backup.is_stopped.subscribe().wait_for(|&is_stopped| is_stopped).await;
     }
 
+    /// Waits to hear that another backup wants a chunk that this one has claimed. Only one task may wait.
+    pub async fn until_contended(&self) {
+        self.0.backup.contended.notified().await;
+    }
+
     /// Commits a command that must follow from all those that came this way before (rule 26). If it is cancelled or
     /// fails as `Unavailable`, later ones may be fenced.
     pub async fn commit(&self, command: Command) -> Result<()> {
@@ -225,6 +231,9 @@ async fn beat(
             Ok(pulse) => {
                 if pulse.is_stopped {
                     backup.is_stopped.send_replace(true);
+                }
+                if pulse.is_contended {
+                    backup.contended.notify_one();
                 }
                 if tell.borrow().as_ref().is_ok_and(|&epoch| epoch < pulse.epoch) {
                     tell.send_modify(|news| *news = Ok(pulse.epoch));

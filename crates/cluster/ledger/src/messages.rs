@@ -272,7 +272,16 @@ pub struct Pulse {
     /// The admin wants this backup to end.
     #[serde(default)]
     pub is_stopped: bool,
+    /// Since the last heartbeat, another backup has waited for a chunk that this one has claimed.
+    #[serde(default)]
+    pub is_contended: bool,
 }
+
+/// From level 5, an index server says that others wait for chunks that these writers have claimed. Each hears of it with
+/// its next heartbeat. The answer says for how long each has sent none.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Contend(pub Vec<WriterId>);
+leader_rpc!(Contend, "ledger.contend", Nodes, Vec<std::time::Duration>);
 
 /// Says that the caller has started again, and that these writers of its own have probably crashed. The
 /// leader evicts each that misses its next two heartbeats, without waiting out the lease, and answers once

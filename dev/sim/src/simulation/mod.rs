@@ -95,6 +95,8 @@ struct Scenario {
     begins_at_level_4: bool,
     /// Whether some of their backups read pipes, and so expire nothing.
     has_pipes: bool,
+    /// Into how many ranges the index is split from the start, so that its servers fetch slices.
+    range_bits: Option<u8>,
     log_bytes: usize,
     voter_patience: Duration,
 }
@@ -120,6 +122,8 @@ impl Scenario {
             (9, 4, 2),
         ];
         let (nodes, data, parity) = shapes[dice.below(shapes.len())];
+        // Only a server with a small share of the index lets claims stand in for deltas.
+        let nodes = if seed % 10 == 9 { nodes + 8 } else { nodes };
         let collects = dice.chance(0.75);
         let racks = if nodes >= 5 && dice.chance(0.6) { one_of(&[2, 3, 3, 3, 4]) as u32 } else { u32::MAX };
         let fault_gap = dice.chance(0.95).then(|| Duration::from_secs(one_of(&[1, 3, 6])));
@@ -151,6 +155,7 @@ impl Scenario {
             keep_last: (collects && dice.chance(0.25)).then(|| 1 + dice.below(3) as u32),
             has_disaster,
             has_crowds: dice.chance(0.06),
+            range_bits: (seed % 5 == 2 || seed % 5 == 4).then_some(3 + (seed / 5 % 5) as u8),
             has_imports: seed % 4 == 1,
             begins_at_level_4,
             // Level 4 can store neither.
@@ -282,9 +287,12 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
         let scenario = Scenario::draw(seed, world.dice());
         tracing::info!("{scenario:?}");
         let cluster = match scenario.begins_at_level_4 {
-            true => rising::start_held(&world, scenario.blueprint()).await,
+            true => TestCluster::start_held_at_level_4(&world, scenario.blueprint()).await,
             false => TestCluster::start(&world, scenario.blueprint()).await,
         };
+        if let Some(bits) = scenario.range_bits {
+            cluster.admin.ledger.submit(Command::SplitRanges { bits }).await.expect("the cluster is healthy");
+        }
         // Every third storm has one host more, which keeps going back in time.
         let host_count = scenario.hosts + usize::from(scenario.fault_gap.is_some() && seed.is_multiple_of(3));
         let names: Vec<_> = (1..=host_count).map(|number| format!("host{number}")).collect();

@@ -18,23 +18,25 @@ use crate::{Blueprint, TestCluster};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// The nodes are founded as those of the release before, hold its level, and are upgraded.
-pub(super) async fn start_held(world: &World, mut blueprint: Blueprint) -> TestCluster {
-    let is_upgraded = Arc::new(AtomicBool::new(false));
-    let (is_new, configure) = (is_upgraded.clone(), blueprint.configure.clone());
-    blueprint.configure = Arc::new(move |config| {
-        configure(config);
-        config.ledger.newest_level = if is_new.load(Relaxed) { Level::NEWEST } else { Level::FOURTH };
-    });
-    let cluster = TestCluster::start_at(Level::FOURTH, world, blueprint).await;
-    for machine in cluster.machines() {
-        let node = machine.process.endpoint();
-        cluster.admin.env.call(&node, &Hold(Some(Level::FOURTH))).await.expect("the cluster is healthy");
+impl TestCluster {
+    /// The nodes are founded as those of the release before, hold its level, and are upgraded.
+    pub async fn start_held_at_level_4(world: &World, mut blueprint: Blueprint) -> TestCluster {
+        let is_upgraded = Arc::new(AtomicBool::new(false));
+        let (is_new, configure) = (is_upgraded.clone(), blueprint.configure.clone());
+        blueprint.configure = Arc::new(move |config| {
+            configure(config);
+            config.ledger.newest_level = if is_new.load(Relaxed) { Level::NEWEST } else { Level::FOURTH };
+        });
+        let cluster = TestCluster::start_at(Level::FOURTH, world, blueprint).await;
+        for machine in cluster.machines() {
+            let node = machine.process.endpoint();
+            cluster.admin.env.call(&node, &Hold(Some(Level::FOURTH))).await.expect("the cluster is healthy");
+        }
+        is_upgraded.store(true, Relaxed);
+        cluster.machines().iter().for_each(|machine| cluster.restart(machine.id));
+        cluster.until_healthy().await;
+        cluster
     }
-    is_upgraded.store(true, Relaxed);
-    cluster.machines().iter().for_each(|machine| cluster.restart(machine.id));
-    cluster.until_healthy().await;
-    cluster
 }
 
 /// The admin doesn't wait for the nodes that are down, so those come back with a state of level 4. If the storm leaves no

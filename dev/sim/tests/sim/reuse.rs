@@ -61,6 +61,35 @@ fn shared_content_is_not_downloaded_whatever_its_code_or_compression() {
 }
 
 #[test]
+fn a_stalled_backup_asks_no_index_server_and_still_publishes_what_another_waits_for() {
+    struct Unchanged(bytes::Bytes);
+    impl cairn_client::Reread for Unchanged {
+        fn reread(&self, _: u64, _: usize) -> Option<bytes::Bytes> {
+            Some(self.0.clone())
+        }
+    }
+    scenario(Blueprint::new(6), async |cluster, first| {
+        let (chunk, (process, connection)) = (Tree::file(&first.keys, 8), first.connect());
+        let stalled = Session::open(&connection, first.keys, Options::new(SourceId(2))).await?;
+        stalled.store(vec![chunk.clone().into()]).await?;
+        tokio::time::sleep(Duration::from_secs(15)).await;
+        let calls = cluster.world.net().calls_by(process.name());
+        let lookups = calls.iter().filter(|((_, method), _)| method.starts_with("index."));
+        assert_eq!(lookups.map(|(_, count)| count).sum::<usize>(), 1);
+
+        let (second, began) = (cluster.enrol("second").await, cluster.world.elapsed());
+        let waiter = Session::open(&second.connect().1, second.keys, Options::new(SourceId(2))).await?;
+        let source = std::sync::Arc::new(Unchanged(chunk.content.clone()));
+        let origin = Some(cairn_client::Origin { source, offset: 0 });
+        waiter.store(vec![cairn_client::Offer { origin, ..chunk.into() }]).await?;
+        waiter.flush().await?;
+        assert_eq!(waiter.totals().chunks_new, 0);
+        assert!(cluster.world.elapsed() - began < Duration::from_secs(3));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_forged_byte_is_found_on_either_side_of_any_shards_end() {
     // Each chunk spans two of the four data shards.
     for (forged, at) in [(0, 100), (0, 65_000), (1, 100), (1, 65_000), (2, 100), (2, 65_000)] {

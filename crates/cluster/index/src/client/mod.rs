@@ -1,6 +1,7 @@
 //! Asking the index.
 
 mod claims;
+mod relays;
 mod routing;
 
 use std::{sync::Arc, time::Duration};

@@ -5,16 +5,17 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use cairn_core::{ChunkId, IdRange, NodeId, Position, Result, error};
 use cairn_env::Rpc;
 use cairn_ledger::{ClusterMap, LedgerClient, Node};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use super::relays::Relays;
 use crate::{
-    messages::{Answers, MAX_BATCH, Question},
+    messages::{Answers, MAX_BATCH, MAX_RELAYED, Query, Question, Relay},
     segment::{Key, key_of},
 };
 
-/// More than the nodes of a large cluster, so that a batch takes one round trip.
+/// More than the servers that a host calls directly, so that a batch takes one round trip.
 const REQUESTS_AT_ONCE: usize = 128;
 /// A server is passed over for this many times as long as it took to fail. A dead one fails at once, and so is
 /// used as soon as it is back; a frozen one costs a fraction of the time.
@@ -27,6 +28,7 @@ const MAP_PATIENCE: Duration = Duration::from_secs(1);
 pub(super) struct Routing {
     ledger: LedgerClient,
     shunned_until: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
+    relays: Arc<Mutex<Relays>>,
 }
 
 /// The servers to ask about a range, in order.
@@ -37,7 +39,8 @@ type Asked = (Key, usize);
 
 impl Routing {
     pub fn new(ledger: LedgerClient) -> Self {
-        Self { ledger, shunned_until: Arc::default() }
+        let relays = Arc::new(Relays::new(ledger.env().random()).into());
+        Self { ledger, shunned_until: Arc::default(), relays }
     }
 
     pub fn stop_shunning(&self) {
@@ -53,7 +56,7 @@ impl Routing {
         request: impl Fn(Question) -> R,
     ) -> Answers<T>
     where
-        R: Rpc<Reply = Answers<T>>,
+        R: Query<Reply = Answers<T>>,
     {
         let answers = ids.iter().map(|_| None).collect();
         let mut gathered = Answers { answers, map_version: 0, contended: false };
@@ -71,19 +74,16 @@ impl Routing {
             if routes.is_empty() {
                 break;
             }
-            let mut calls = Vec::new();
+            let (mut batches, mut queries) = (Vec::new(), Vec::new());
             for (&(node, is_last_resort), asked) in &routes {
                 for asked in asked.chunks(MAX_BATCH) {
                     let keys = asked.iter().map(|(key, _)| key.to_be_bytes()).collect();
-                    let request = request(Question { keys, position, is_last_resort });
-                    let node = map.node(node).expect("the map named this server");
-                    let map = &map;
-                    calls.push(async move { (asked, self.call(map, node, &request).await) });
+                    queries.push((node, request(Question { keys, position, is_last_resort })));
+                    batches.push(asked);
                 }
             }
-            let mut replies = stream::iter(calls).buffer_unordered(REQUESTS_AT_ONCE);
-            while let Some((asked, reply)) = replies.next().await {
-                let Ok(reply) = reply else { continue };
+            for (asked, reply) in batches.into_iter().zip(self.send(&map, &queries).await) {
+                let Some(reply) = reply else { continue };
                 gathered.map_version = gathered.map_version.max(reply.map_version);
                 gathered.contended |= reply.contended;
                 asked.iter().zip(reply.answers).for_each(|(&(_, at), answer)| gathered.answers[at] = answer);
@@ -120,6 +120,30 @@ impl Routing {
             }
         }
         routes
+    }
+
+    /// Each server's reply, in order. What a relay leaves unanswered is asked directly, since the relay may be at fault.
+    async fn send<Q: Query>(&self, map: &ClusterMap, queries: &[(NodeId, Q)]) -> Vec<Option<Q::Reply>> {
+        let mut replies: Vec<_> = queries.iter().map(|_| None).collect();
+        let is_shunned = |node| self.shunned_until.lock().contains_key(&node);
+        let relay = self.relays.lock().choose(map, queries.iter().map(|(node, _)| *node), is_shunned);
+        if let Some(relay) = relay {
+            let mut calls = Vec::new();
+            for (queries, replies) in queries.chunks(MAX_RELAYED).zip(replies.chunks_mut(MAX_RELAYED)) {
+                calls.push(async move {
+                    let relayed = self.call(map, relay, &Relay(queries.to_vec())).await.unwrap_or_default();
+                    replies.iter_mut().zip(relayed).for_each(|(reply, relayed)| *reply = relayed);
+                });
+            }
+            join_all(calls).await;
+        }
+        let mut calls = Vec::new();
+        for ((node, query), reply) in queries.iter().zip(&mut replies).filter(|(_, reply)| reply.is_none()) {
+            let node = map.node(*node).expect("the map named this server");
+            calls.push(async move { *reply = self.call(map, node, query).await.ok() });
+        }
+        stream::iter(calls).buffer_unordered(REQUESTS_AT_ONCE).collect::<()>().await;
+        replies
     }
 
     async fn call<R: Rpc>(&self, map: &ClusterMap, node: &Node, request: &R) -> Result<R::Reply> {

@@ -7,6 +7,7 @@ mod filter;
 mod loader;
 mod reads;
 mod recent;
+mod relay;
 mod served;
 mod slice;
 mod slicer;
@@ -16,12 +17,12 @@ use std::{cmp::Reverse, collections::BTreeSet, ops::Range, sync::Arc, time::Dura
 
 use cairn_core::{ErrorKind, Place, Position, Principal, Result, ensure};
 use cairn_env::{Disk, Router};
-use cairn_ledger::{LedgerClient, Replica, slowness::Part};
+use cairn_ledger::{LedgerClient, Replica, messages::Contend, slowness::Part};
 use cairn_store::Objects;
 use parking_lot::{Mutex, RwLock};
 use tokio::{
     sync::{Notify, Semaphore, watch},
-    time::{Instant, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 
 pub use self::claims::LONGEST_CLAIM;
@@ -35,7 +36,7 @@ use self::{
 };
 use crate::{
     Answer, live_places,
-    messages::{Answers, Locate, Lookup, MAX_BATCH, MAX_SEARCH, Question, Search},
+    messages::{Answers, Locate, Lookup, MAX_BATCH, MAX_SEARCH, Question, Relayed, Search},
     read::Segments,
     segment::Key,
 };
@@ -46,6 +47,8 @@ const LEDGER_PATIENCE: Duration = Duration::from_secs(1);
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a locate waits in all. It is enough to load a range from nothing.
 const LOCATE_PATIENCE: Duration = Duration::from_secs(5);
+/// The least time between a server's reports of contention. It is half a heartbeat's, so each heartbeat has the news.
+const CONTENTION_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the memory that searches of the segments take.
 const SEARCHES_AT_ONCE: usize = 4;
 /// A batch must wait for a thread, which on a busy machine takes as long as this many reads of a slow SSD.
@@ -86,6 +89,8 @@ pub struct IndexServer {
     slicer: Arc<Slicer>,
     damaged_files: Mutex<BTreeSet<String>>,
     claims: Mutex<Claims>,
+    /// Signals that a lookup has met a claim.
+    contention: Notify,
     searches: Semaphore,
 }
 
@@ -117,10 +122,15 @@ impl IndexServer {
             slicer: Arc::new(Slicer::new(Segments::new(&ledger, &objects))),
             damaged_files: Mutex::default(),
             claims: Mutex::new(Claims::new(ledger.env().random())),
+            contention: Notify::new(),
             searches: Semaphore::new(SEARCHES_AT_ONCE),
         });
         router.on(&server, Self::lookup);
         router.on(&server, Self::locate);
+        router.on(&server, |server, _, Relayed(asker, lookup)| server.lookup(asker, lookup));
+        router.on(&server, |server, _, Relayed(asker, locate)| server.locate(asker, locate));
+        router.on(&server, Self::relay::<Lookup>);
+        router.on(&server, Self::relay::<Locate>);
         router.on(&server, Self::search);
         router.on(&server.slicer, Slicer::serve);
         server
@@ -128,7 +138,25 @@ impl IndexServer {
 
     /// Loads this node's ranges and keeps them current. Call it once the replica has caught up.
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(biased; Loader::run(self.clone()), self.slicer.run());
+        tokio::join!(biased; Loader::run(self.clone()), self.slicer.run(), self.report_contention());
+    }
+
+    /// Tells the leader whose claims others wait for, and hears which of those writers have fallen silent.
+    async fn report_contention(&self) {
+        loop {
+            self.contention.notified().await;
+            let writers = Vec::from_iter(std::mem::take(&mut self.claims.lock().contended));
+            if !writers.is_empty()
+                && let Ok(silences) = self.segments.ledger.ask(Contend(writers.clone())).await
+            {
+                let mut claims = self.claims.lock();
+                writers
+                    .into_iter()
+                    .zip(silences)
+                    .for_each(|(writer, time)| claims.note_silence(writer, time));
+            }
+            sleep(CONTENTION_INTERVAL).await;
+        }
     }
 
     async fn lookup(self: Arc<Self>, peer: Principal, request: Lookup) -> Result<Answers<Answer>> {
@@ -188,6 +216,9 @@ impl IndexServer {
             }
         }
         let contended = turn.is_some_and(|turn| turn.is_contended);
+        if claims.is_some_and(|claims| !claims.contended.is_empty()) {
+            self.contention.notify_one();
+        }
         Ok(Answers { answers, map_version: ledger.map().version, contended })
     }
 

@@ -26,10 +26,39 @@ fn one_writer_gets_a_new_chunk_and_hears_that_others_wait() {
 }
 
 #[test]
-fn a_claim_lapses_with_silence_and_lasts_without() {
-    on_cluster(async |cluster| {
+fn a_claim_lasts_while_its_writer_sends_heartbeats_and_lapses_without() {
+    cairn_sim::World::run(1, async |world| {
+        let mut blueprint = cairn_sim::Blueprint::new(6);
+        blueprint.settings.lease = 60 * SECOND;
+        let cluster = &TestCluster::start(&world, blueprint).await;
         let (first, second) =
             (Writer::backup(cluster, "first").await, Writer::backup(cluster, "second").await);
+        first.lookup(0..1, true).await;
+        assert!(timeout(10 * SECOND, first.lease.until_contended()).await.is_err());
+        assert_eq!(calls(cluster, "ledger.contend"), 0);
+        for _ in 0..10 {
+            assert_eq!(second.lookup(0..1, true).await.answers, [Claimed]);
+            timeout(2 * SECOND, first.lease.until_contended()).await.unwrap();
+        }
+        cluster.world.net().isolate(first.process.name());
+        let passes = async {
+            while second.lookup(0..1, true).await.answers == [Claimed] {
+                sleep(SECOND / 10).await;
+            }
+        };
+        timeout(6 * SECOND, passes).await.unwrap();
+        cluster.world.net().heal();
+        assert_eq!(first.lookup(0..1, true).await.answers, [Claimed]);
+    });
+}
+
+#[test]
+fn at_level_4_a_claim_lapses_with_silence_and_lasts_without() {
+    cairn_sim::World::run(1, async |world| {
+        let cluster = &TestCluster::start_held_at_level_4(&world, cairn_sim::Blueprint::new(6)).await;
+        let (first, second) =
+            (Writer::backup(cluster, "first").await, Writer::backup(cluster, "second").await);
+        assert!(first.cluster.index.needs_polls());
         first.lookup(0..1, true).await;
         for _ in 0..10 {
             sleep(SECOND).await;
@@ -39,6 +68,7 @@ fn a_claim_lapses_with_silence_and_lasts_without() {
         sleep(6 * SECOND).await;
         assert_eq!(second.lookup(0..1, true).await.answers, [Absent]);
         assert_eq!(first.lookup(0..1, true).await.answers, [Claimed]);
+        assert_eq!(calls(cluster, "ledger.contend"), 0);
     });
 }
 

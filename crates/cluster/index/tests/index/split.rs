@@ -150,3 +150,26 @@ fn a_range_that_comes_while_slices_are_on_their_way_gets_its_own() {
         Writer::job(cluster).await.assert_locates(&entries).await;
     });
 }
+
+#[test]
+fn in_a_large_cluster_a_host_asks_through_one_node_and_does_without_it_if_it_must() {
+    on_split(50, async |cluster| {
+        let entries = populate(cluster, 0, 1, 500).await;
+        let (backup, rival) = (Writer::backup(cluster, "web").await, Writer::backup(cluster, "rival").await);
+        backup.assert_finds(&entries).await;
+        assert_eq!(backup.lookup(500..1000, true).await.answers, [Absent; 500]);
+        assert_eq!(rival.lookup(500..1000, true).await.answers, [Claimed; 500]);
+        let calls = cluster.world.net().calls_by(backup.process.name()).into_keys();
+        let mut asked =
+            Vec::from_iter(calls.filter(|(_, method)| method.starts_with("index.")).map(|(to, _)| to));
+        asked.dedup();
+        assert_eq!(asked.len(), 1);
+
+        let machines = cluster.machines();
+        let relay = machines.iter().find(|machine| machine.process.endpoint().address == asked[0]).unwrap();
+        cluster.world.net().cut(relay.process.name(), "node30");
+        backup.assert_finds(&entries).await;
+        relay.process.crash();
+        backup.assert_finds(&entries).await;
+    });
+}

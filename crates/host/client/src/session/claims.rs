@@ -71,17 +71,43 @@ impl Shared {
         Vec::new()
     }
 
-    /// While uploads take their time, this keeps our own claims alive, and hears if another host waits on them.
+    /// Publishes our chunks early when another host waits for them. The lease's heartbeats bring that news, and keep our
+    /// claims in force.
     pub(super) async fn keep_claims(self: Arc<Self>) -> Result<()> {
-        let (index, writer) = (&self.cluster.index, self.lease.writer());
-        // No round waits for the last, or one slow server would let the claims at all the others lapse.
-        let (mut rounds, mut next) = (FuturesUnordered::new(), Instant::now() + KEEP_ALIVE_INTERVAL);
+        self.poll_old_servers().await;
+        // A slow second server mustn't keep us from hearing the next heartbeat.
+        let mut sharing = FuturesUnordered::new();
         loop {
             tokio::select! {
                 biased;
+                Some(()) = sharing.next() => {}
+                () = self.lease.until_contended() => {
+                    self.publish_soon();
+                    if sharing.is_empty() {
+                        sharing.push(self.cluster.index.note_contended(self.lease.writer()));
+                    }
+                }
+            }
+        }
+    }
+
+    fn publish_soon(&self) {
+        if self.packer.has_work() || self.checkpoints.has_work() {
+            self.checkpoints.hurry();
+        }
+    }
+
+    /// Does the heartbeats' part for as long as the index servers may be of 0.4.0.
+    async fn poll_old_servers(&self) {
+        let (index, writer) = (&self.cluster.index, self.lease.writer());
+        // No round waits for the last, or one slow server would let the claims at all the others lapse.
+        let (mut rounds, mut next) = (FuturesUnordered::new(), Instant::now() + KEEP_ALIVE_INTERVAL);
+        while index.needs_polls() {
+            tokio::select! {
+                biased;
                 Some(is_contended) = rounds.next() => {
-                    if is_contended && (self.packer.has_work() || self.checkpoints.has_work()) {
-                        self.checkpoints.hurry();
+                    if is_contended {
+                        self.publish_soon();
                     }
                 }
                 () = sleep_until(next) => {

@@ -119,6 +119,12 @@ impl Shared {
                     Answer::Claimed | Answer::Absent => None,
                 });
                 let out_of_reach = self.out_of_reach(named).await?;
+                if !out_of_reach.is_empty() {
+                    tracing::info!(
+                        packs = out_of_reach.len(),
+                        "uploading chunks again whose packs are out of reach"
+                    );
+                }
                 for (&at, answer) in open.iter().zip(lookups.answers) {
                     verdicts[at] = match answer {
                         Answer::Present(place) if out_of_reach.contains(&place.pack.id) => Verdict::Missing,
@@ -142,6 +148,7 @@ impl Shared {
                     )
                     .await
                 {
+                    tracing::info!(chunk = %ids[at], "uploading a chunk again whose copy wasn't verified");
                     verdicts[at] = Verdict::Missing;
                 }
                 // A copy that is remembered isn't verified again, so it must have been now.
