@@ -65,6 +65,7 @@ pub struct Collector {
     cluster: Cluster,
     replica: Replica,
     worker: Arc<Worker<Collection>>,
+    endings: watch::Sender<Option<Ending>>,
     jobs: Mutex<VecDeque<Job>>,
     /// Overlapping rounds are safe, but would make each other start over.
     turn: tokio::sync::Mutex<()>,
@@ -92,8 +93,8 @@ impl Collector {
         Worker::<Inspection>::start(cluster.clone(), replica.clone(), scratch.clone(), steps, router).await?;
         let worker =
             Worker::start(cluster.clone(), replica.clone(), scratch, collection::steps(), router).await?;
-        let (jobs, turn, assessing) = Default::default();
-        let collector = Arc::new(Self { cluster, replica, worker, jobs, turn, assessing });
+        let (jobs, turn, assessing, endings) = Default::default();
+        let collector = Arc::new(Self { cluster, replica, worker, jobs, turn, assessing, endings });
         router.on(&collector, Self::serve);
         router.on(&collector, Self::inspect);
         router
@@ -177,7 +178,10 @@ impl Collector {
     }
 
     fn ending_of(&self, ticket: u64) -> Option<Ending> {
-        self.worker.last_word::<Ending>().filter(|ending| ending.ticket == ticket)
+        [*self.endings.borrow(), self.worker.last_word()]
+            .into_iter()
+            .flatten()
+            .find(|end| end.ticket == ticket)
     }
 
     fn job(self: &Arc<Self>, Collect { ticket, options }: Collect, goal: Goal) -> Job {
@@ -222,6 +226,7 @@ impl Collector {
             enlistment: Default::default(),
             notices,
             broken: Default::default(),
+            endings: self.endings.clone(),
         };
         loop {
             // Another leader or job may have finished this job's round, and a second would take as long again.

@@ -18,7 +18,9 @@ use cairn_core::{Context, Error, ErrorKind, NodeId, Principal, Result, ensure, e
 use cairn_env::{Disk, Endpoint, Env, Handler, Payload, Router, Rpc};
 use cairn_index::{Consolidator, IndexServer};
 pub use cairn_ledger::genesis;
-use cairn_ledger::{ClusterMap, Command, Ledger, LedgerClient, Milestone, NodeSpec, NodeState, Replica};
+use cairn_ledger::{
+    ClusterMap, Command, Ledger, LedgerClient, Milestone, NodeSpec, NodeState, Replica, Role,
+};
 use cairn_ledger_service::{self as service, LedgerService};
 use cairn_mirror::{Buckets, push::Pusher};
 use cairn_reader::{ClosedPacks, Cluster, ReadByName};
@@ -26,7 +28,7 @@ use cairn_recovery::{ForgottenNote, RosterNote, Witness};
 pub use cairn_store::DiskFolder;
 use cairn_store::{Objects, Redundancy, Store, messages::Read};
 use cairn_upkeep::salvage;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 
 use crate::{contact::Contact, invitations::Invitations};
 pub use crate::{entrance::Entrance, roll_call::RollCall};
@@ -188,6 +190,7 @@ impl Node {
         self.witness.note_loaded(store.disks().clone(), forgotten.clone(), roster.clone());
 
         self.caught_up().await;
+        let _closing = env.spawn(self.close_earlier_jobs());
         Collector::start(cluster.clone(), replica.clone(), watched(MARKS_FOLDER).await?, &mut routes).await?;
         if let Some(buckets) = config.buckets.clone() {
             let scratch = watched(MARKS_FOLDER).await?;
@@ -214,6 +217,18 @@ impl Node {
         let mut version = 0;
         loop {
             version = ledger.learn_map(self.map_after(version).await).version;
+        }
+    }
+
+    /// Call it before any job starts. The copies that an earlier process's jobs left uncommitted would otherwise take room for a
+    /// lease, beside those of each new attempt. If a close fails, the lease still ends that writer.
+    fn close_earlier_jobs(&self) -> impl Future<Output = ()> + use<> {
+        let (me, client) = (Principal::Node(self.replica.node()), self.ledger.clone());
+        let ledger = self.replica.read();
+        let own = ledger.writers().filter(|writer| writer.owner == me && writer.role == Role::Maintenance);
+        let writers = Vec::from_iter(own.map(|writer| writer.id));
+        async move {
+            join_all(writers.into_iter().map(|writer| client.submit(Command::Close(writer)))).await;
         }
     }
 

@@ -119,7 +119,10 @@ async fn run(
         round.attempt.has_advanced = false;
         let Notes { ticket, retired, .. } = round.notes;
         let ending = Ending { ticket, progress: progress.borrow().without_totals(0), retired };
-        round.coordinator.discard_bookmarks(outcome.is_ok().then_some(ending)).await;
+        let ending = outcome.is_ok().then_some(ending);
+        // The coordinator needn't be one of the workers, which hear of the end next.
+        round.attempt.endings.send_modify(|last| *last = ending.or(*last));
+        round.coordinator.discard_bookmarks(ending).await;
     }
     outcome.map(|()| round.notes.ticket)
 }

@@ -132,7 +132,7 @@ impl AddAssign for Retired {
 }
 
 /// How a round ended.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Ending {
     /// Of the job that began it.
     pub ticket: u64,

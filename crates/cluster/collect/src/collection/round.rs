@@ -22,7 +22,7 @@ use super::{
     job::Collection,
     lifetimes::Roots,
     notes::Notes,
-    progress::{Options, Phase, Progress},
+    progress::{Ending, Options, Phase, Progress},
 };
 use crate::assessment;
 
@@ -43,6 +43,8 @@ pub struct Attempt {
     pub enlistment: Enlistment,
     pub notices: Notices,
     pub broken: Broken,
+    /// How the last round that this node coordinated has ended.
+    pub endings: watch::Sender<Option<Ending>>,
 }
 
 pub struct Round<'a> {

@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, time::Duration};
 
-use cairn_core::{NodeId, Result, SnapshotId};
+use cairn_core::{NodeId, Principal, Result, SnapshotId};
 use cairn_node::MARKS_FOLDER;
 use cairn_sim::{Backup, Blueprint, Host, Machine, TestCluster, Tree};
 use futures::future::{join_all, try_join_all};
@@ -251,6 +251,31 @@ fn the_bookmark_of_a_round_that_has_ended_starts_no_other() {
         cluster.until("that node leads", leads).await;
         sleep(FAULT_GAP * 6).await;
         assert_eq!(cluster.ledger().epoch(), epoch);
+        Ok(())
+    });
+}
+
+/// Otherwise each crash leaves copies on the disks for a lease, beside those that the next attempt makes.
+#[test]
+fn a_node_that_restarts_gives_up_its_uncommitted_copies_without_waiting_for_the_lease() {
+    let mut blueprint = Blueprint::new(6);
+    blueprint.settings.lease = Duration::from_secs(3600);
+    scenario(blueprint, async |cluster, host| {
+        leave_garbage(cluster, &host).await?;
+        let mut step = cluster.world.stop_at("collect.copy_stored");
+        let _collection = start_collection(cluster);
+        step.reached().await.crash();
+        drop(step);
+        let dead = cluster.machines().into_iter().find(|machine| machine.process.is_crashed()).unwrap().id;
+        let ledger = cluster.ledger();
+        let left = Vec::from_iter(ledger.writers().filter(|writer| writer.owner == Principal::Node(dead)));
+        assert!(!left.is_empty());
+        cluster.restart(dead);
+        cluster
+            .until("its writers have settled", async || {
+                left.iter().all(|writer| cluster.ledger().is_settled(writer.id))
+            })
+            .await;
         Ok(())
     });
 }
