@@ -5,6 +5,7 @@ use cairn_format::pack;
 
 use super::{
     domains::{crowding, rank},
+    ring::{Seat, ring},
     usage::{FULL_WEIGHT, Usage},
 };
 use crate::{ClusterMap, Group, Layout, Node, NodeState};
@@ -48,8 +49,9 @@ impl Placer<'_> {
 
     /// The wide group of `turn`, and those that follow it round the cluster. The writer has been given `own` already.
     pub fn spread(&self, turn: u64, own: &[Group]) -> Result<Vec<Layout>> {
-        let starts = (0..self.map.members().count().max(1)).step_by(self.map.settings.code.width());
-        let turn = |(lap, skipped): (usize, usize)| turn + (lap * self.map.nodes.len() + skipped) as u64;
+        let count = self.map.active().count().max(1);
+        let starts = (0..count).step_by(self.map.settings.code.width());
+        let turn = |(lap, skipped): (usize, usize)| turn + (lap * count + skipped) as u64;
         starts
             .take(SPREAD_GROUPS)
             .enumerate()
@@ -114,17 +116,26 @@ impl Placer<'_> {
     }
 
     fn choose(&self, turn: u64, use_reserve: bool) -> Result<Vec<NodeId>> {
-        let (map, count) = (self.map, self.map.nodes.len().max(1) as u64);
-        let is_usable = |node: &&Node| !self.avoid.contains(&node.id) && (use_reserve || !self.is_full(node));
-        let mut queue: Vec<&Node> = in_turn(map, turn).filter(is_usable).collect();
-        queue.sort_by_cached_key(|node| self.reluctance(node.id, turn / count));
+        let (map, code) = (self.map, self.map.settings.code);
+        let mut queue: Vec<(u64, Seat)> = (1..).zip(ring(map)).collect();
+        let count = queue.len().max(1);
+        queue.rotate_left((turn % count as u64) as usize);
+        queue.retain(|(_, Seat { node, .. })| {
+            node.up && !self.avoid.contains(&node.id) && (use_reserve || !self.is_full(node))
+        });
+        queue.sort_by_cached_key(|(place, seat)| self.reluctance(seat.node.id, turn / count as u64 + place));
+        // A domain gives its share of a group, and no more than the group can lose, while others have nodes to give.
+        let share = |size: usize| (size * code.width()).div_ceil(count).min(self.parity().max(1));
         let mut nodes = Vec::new();
-        while nodes.len() < map.settings.code.width() && !queue.is_empty() {
+        while nodes.len() < code.width() && !queue.is_empty() {
             // The first search nearly always ends at once.
-            let crowding = |&at: &usize| rank(map, &nodes, queue[at], map.settings.code.parity);
-            let apart = (0..queue.len()).find(|at| crowding(at).1 == (0, 0));
-            let best = apart.or_else(|| (0..queue.len()).min_by_key(crowding));
-            nodes.extend(best.map(|at| queue.remove(at).id));
+            let within_share = queue.iter().position(|(_, seat)| {
+                let (in_rack, in_server) = crowding(map, &nodes, seat.node);
+                in_rack < share(seat.in_rack) && in_server < share(seat.in_server)
+            });
+            let least_crowded =
+                || (0..queue.len()).min_by_key(|&at| rank(map, &nodes, queue[at].1.node, code.parity));
+            nodes.extend(within_share.or_else(least_crowded).map(|at| queue.remove(at).1.node.id));
         }
         let is_full = |node: &&Node| !use_reserve && node.up && self.is_full(node);
         let is_away = |node: &&Node| (!node.up || self.avoid.contains(&node.id)) && !self.is_full(node);
@@ -169,10 +180,11 @@ impl Placer<'_> {
     }
 
     /// A node sits out some laps of the turns, the more the less it weighs. It then goes to the back of the queue.
-    /// Drawing at random would do that too, but would hardly ever give the same group twice.
+    /// Drawing at random would do that too, but would hardly ever give the same group twice. Neighbours count
+    /// their laps from different numbers, so that they take turns.
     fn reluctance(&self, node: NodeId, lap: u64) -> u64 {
         // Three shares no factor with the number of tickets, so the laps that a node sits out lie apart.
-        let (ticket, weight) = ((lap + u64::from(node.0)) * 3 % FULL_WEIGHT, self.usage.weight(node));
+        let (ticket, weight) = (lap * 3 % FULL_WEIGHT, self.usage.weight(node));
         if ticket < weight { 0 } else { ticket * FULL_WEIGHT / weight }
     }
 }

@@ -6,6 +6,7 @@ pub mod capacity;
 pub mod domains;
 pub mod forecast;
 pub mod groups;
+mod ring;
 pub mod slots;
 #[cfg(test)]
 mod tests;

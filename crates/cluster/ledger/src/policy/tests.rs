@@ -377,3 +377,50 @@ fn the_capacity_is_that_of_the_servers_if_the_racks_are_too_few() {
     };
     assert_eq!([total(""), total("rack/")], [6 * TB; 2]);
 }
+
+/// Nodes that join rack by rack, two to a server.
+fn racks_of(code: &str, sizes: &[usize]) -> Model {
+    let rack =
+        |(rack, &size)| (0..size).map(move |node: usize| (format!("rack{rack}/{}", node / 2), 1 << 40));
+    Model::new(code, sizes.iter().enumerate().flat_map(rack))
+}
+
+#[test]
+fn equal_nodes_get_equal_shares_of_new_data_whatever_their_racks_and_their_order_of_joining() {
+    let layouts: [(_, &[usize]); 6] = [
+        ("4+2", &[8; 6]),
+        ("4+2", &[8, 8, 8, 8, 8, 1]),
+        ("4+2", &[12, 10, 8, 6, 4, 2]),
+        ("8+3", &[10; 4]),
+        ("8+3", &[10, 10, 9, 7, 4]),
+        ("8+3", &[40; 10]),
+    ];
+    for (code, sizes) in layouts {
+        let map = racks_of(code, sizes).map;
+        let mut slots = vec![0; map.nodes.len()];
+        for turn in 0..map.nodes.len() as u64 {
+            let nodes = super::groups::grant(&map, turn, &[], false).unwrap().remove(0).nodes;
+            for &node in &nodes {
+                slots[node.0 as usize - 1] += 1;
+                let (in_rack, _) = super::domains::crowding(&map, &nodes, map.node(node).unwrap());
+                assert!(in_rack <= map.settings.code.parity.into(), "{sizes:?}: {nodes:?}");
+            }
+        }
+        let fullest = f64::from(*slots.iter().max().unwrap()) / map.settings.code.width() as f64;
+        println!("{code} on {sizes:?}: {fullest:.2}");
+        assert!(fullest <= 1.2, "{code} on {sizes:?}: {slots:?}");
+    }
+}
+
+#[test]
+fn a_cluster_whose_groups_all_lie_on_the_first_nodes_of_the_racks_evens_out() {
+    let mut model = racks_of("4+2", &[8; 6]);
+    for turn in 0..96 {
+        let node = |rack: u32| NodeId(1 + rack * 8 + if rack == turn / 8 % 6 { turn % 8 } else { 0 });
+        let slots = (0..6).map(|rack| crate::Slot::new(node(rack), None)).collect();
+        model.map.groups.push(crate::Group { id: GroupId(turn), data_shards: 4, slots });
+        model.slot_bytes.insert(GroupId(turn), (1 << 40) / 100);
+    }
+    assert!(model.fills()[0] > 6.0 * model.mean_fill());
+    model.assert_evens_out();
+}
