@@ -81,6 +81,20 @@ fn repair_rebuilds_before_its_search_for_worse_cases_has_ended() {
 }
 
 #[test]
+fn a_large_repair_rebuilds_before_its_count_has_ended() {
+    on_cluster(3, "1+2", Options::default(), async |cluster| {
+        let packs = cluster.store(&[1; 1100]).await;
+        let mut counting = cluster.world.stop_at("store.counted_missing");
+        cluster.lose_shards(NodeId(3));
+        counting.reached().await;
+        cluster.until_complete(&packs).await;
+        assert!(cluster.status().await.reports[&NodeId(3)].missing_shards != Some(0));
+        drop(counting);
+        cluster.until_healthy().await;
+    });
+}
+
+#[test]
 fn a_drained_node_is_emptied_whether_alive_or_dead_and_while_it_is_written_to() {
     for is_dead in [false, true] {
         on_cluster(6, "4+2", Options::default(), async |cluster| {

@@ -1,6 +1,6 @@
 //! What the ledger wants one node to hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{GroupId, NodeId, ObjectId, ObjectKind, Position};
 use cairn_ledger::{Group, Ledger, Packs, Slot};
@@ -32,6 +32,8 @@ pub struct Duties {
     groups: BTreeMap<GroupId, (Group, u8)>,
     /// The groups in which a slot is moving away from the node.
     given: BTreeMap<GroupId, (Group, u8)>,
+    /// The node's groups, by how many of their slots the map counts on beyond those that a read takes.
+    by_spares: BTreeMap<usize, BTreeSet<GroupId>>,
     listings: Vec<Duty>,
     /// What the node lacks of the objects that weren't committed at that position.
     pub uncommitted: BTreeMap<ObjectId, Duty>,
@@ -47,7 +49,17 @@ impl Duties {
             let is_leaving = |slot: &Slot| slot.filling.is_some() && slot.previous.contains(&node);
             Some((group.id, (group.clone(), group.slots.iter().position(is_leaving)? as u8)))
         };
+        let (map, mut by_spares) = (ledger.map(), BTreeMap::<_, BTreeSet<_>>::new());
+        for group in map.groups.iter().filter(|group| group.nodes().any(|member| member == node)) {
+            let is_held = |slot: &&Slot| match slot.filling {
+                Some(_) => slot.previous.iter().any(|&giver| map.is_up(giver)),
+                None => map.is_up(slot.node),
+            };
+            let spares = group.slots.iter().filter(is_held).count().saturating_sub(group.data_shards.into());
+            by_spares.entry(spares).or_default().insert(group.id);
+        }
         Self {
+            by_spares,
             given: ledger.map().groups.iter().filter_map(given).collect(),
             position: ledger.position(),
             packs: ledger.packs().clone(),
@@ -58,18 +70,23 @@ impl Duties {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Duty> {
-        self.objects_in(&self.groups)
+        self.worst_first().flatten()
+    }
+
+    /// The objects of the groups that have lost most by the map, then those of the next worst, and so on.
+    pub fn worst_first(&self) -> impl Iterator<Item = impl Iterator<Item = Duty>> {
+        self.by_spares.values().map(|groups| self.objects_in(move |group| groups.contains(&group)))
     }
 
     /// The objects of the slots that are moving away. The node doesn't rebuild them, but is counted on to have them.
     pub fn given(&self) -> impl Iterator<Item = Duty> {
-        self.objects_in(&self.given)
+        self.objects_in(|group| self.given.contains_key(&group))
     }
 
-    fn objects_in(&self, groups: &BTreeMap<GroupId, (Group, u8)>) -> impl Iterator<Item = Duty> {
-        let packs = self.packs.in_groups(|group| groups.contains_key(&group));
+    fn objects_in(&self, is_wanted: impl Fn(GroupId) -> bool + Copy) -> impl Iterator<Item = Duty> {
+        let packs = self.packs.in_groups(is_wanted);
         let others = self.listings.iter().chain(self.uncommitted.values()).copied();
-        let others = others.filter(|duty| groups.contains_key(&duty.group));
+        let others = others.filter(move |duty| is_wanted(duty.group));
         others.chain(packs.map(|(id, group)| Duty { kind: ObjectKind::Pack, id, group }))
     }
 

@@ -4,33 +4,25 @@
 mod duties;
 mod evening;
 mod handover;
+mod pass;
 mod rebuild;
 mod round;
 mod sharing;
 mod unsettled;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{GroupId, ObjectId, Position, Result, WriterId};
-use cairn_ledger::{Command, Group, Ledger, PackSet};
-use tokio::time::{Instant, sleep, sleep_until};
+use cairn_ledger::{Group, Ledger, PackSet};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::{
     duties::{Duties, Duty},
-    round::Rounds,
+    pass::Pass,
     unsettled::Unsettled,
 };
 use super::Store;
-use crate::{
-    Redundancy, ShardHeader,
-    disks::{Basis, Cursors},
-    messages::MAX_BATCH,
-    pace::Pace,
-};
+use crate::{Redundancy, ShardHeader, disks::Cursors, messages::MAX_BATCH, pace::Pace};
 
 /// While work is left undone, the pause between passes doubles from the first of these to the second.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
@@ -49,23 +41,6 @@ struct Prompt {
     lost_packs: usize,
 }
 
-/// One go through the node's duties.
-struct Pass<'a> {
-    store: &'a Arc<Store>,
-    basis: Basis,
-    pace: &'a Pace,
-    duties: Duties,
-    /// The groups whose slots were already moving here when this life began.
-    earlier_moves: &'a BTreeSet<GroupId>,
-    unsettled: &'a mut Unsettled,
-    /// How many shards may yet be rebuilt.
-    pending: u64,
-    /// How many of the shards that it is giving away the node may have lost, and their new nodes don't have yet.
-    unhanded: u64,
-    /// The objects that can't be rebuilt, unless a lost disk returns.
-    gone: BTreeMap<ObjectId, Duty>,
-}
-
 impl Store {
     /// Runs for one `life` of the disks.
     pub(super) async fn repair(self: Arc<Self>, life: u64) {
@@ -74,7 +49,7 @@ impl Store {
         let mut unsettled = Unsettled::at_start(&self.replica.read(), self.replica.node());
         // Until a recovery has adopted everything, this node would count too few duties, and call its slots filled.
         self.replica.until(|ledger| ledger.check_not_adopting().is_ok()).await;
-        let filling = self.prompt(&self.replica.read()).filling;
+        let filling = self.filling(&self.replica.read());
         let earlier_moves: BTreeSet<GroupId> = filling.into_iter().map(|(group, _)| group).collect();
         // A disk that returns may bring any number of spare copies.
         let mut spares = self.disks.search_for_spares(..);
@@ -88,24 +63,11 @@ impl Store {
                 (self.prompt(&ledger), Duties::of(&ledger, self.replica.node()), writers)
             };
             unsettled.search(&self).await;
-            let began = Instant::now();
             let rotten = self.disks.unsound();
             duties.add_uncommitted(unsettled.lacking().chain(rotten.iter().copied().map(Duty::from)));
             duties.add_uncommitted(self.disks.stranded(&writers).into_iter().map(Duty::from));
-            let pending = duties.count(|duty| self.needs_mending(&duties, duty)).await;
-            let rest = (began.elapsed() * REST_PER_SCAN).clamp(SHORTEST_PAUSE, LONGEST_PAUSE * REST_PER_SCAN);
-            let unhanded = self.count_unhanded(&duties).await;
-            let pass = Pass {
-                store: &self,
-                basis,
-                pace: &pace,
-                duties,
-                earlier_moves: &earlier_moves,
-                unsettled: &mut unsettled,
-                pending,
-                unhanded,
-                gone: BTreeMap::new(),
-            };
+            let pass = Pass { store: &self, basis, pace: &pace, duties, earlier_moves: &earlier_moves };
+            let mut scan = Duration::ZERO;
             // A pass can take days. It mustn't go on copying a slot that has since been given to another node.
             let has_moved_on = |ledger: &Ledger| {
                 let is_here = |group: &Group| group.nodes().any(|node| node == self.replica.node());
@@ -113,9 +75,10 @@ impl Store {
             };
             let outcome = tokio::select! {
                 biased;
-                outcome = pass.run() => outcome,
+                outcome = pass.run(&mut unsettled, &mut scan) => outcome,
                 () = self.replica.until(has_moved_on) => Ok(false),
             };
+            let rest = (scan * REST_PER_SCAN).clamp(SHORTEST_PAUSE, LONGEST_PAUSE * REST_PER_SCAN);
             let tidied = self.disks.remove_spare_copies(&mut spares).await;
             let tidied = tidied.and(self.remove_replaced_copies(&rotten).await);
             let may_search = tidied.is_ok();
@@ -123,7 +86,12 @@ impl Store {
                 outcome.and_then(|is_done| tidied.map(|()| is_done && self.disks.unsound().is_empty()));
             let is_done =
                 outcome.inspect_err(|error| tracing::warn!(%error, "can't repair")).unwrap_or(false);
-            sleep(rest).await;
+            // A slot that moves here may be one that has just been lost.
+            let has_new_slot = |ledger: &Ledger| {
+                self.filling(ledger).iter().any(|slot| prompt.filling.binary_search(slot).is_err())
+            };
+            sleep(SHORTEST_PAUSE).await;
+            let _ = timeout(rest - SHORTEST_PAUSE, self.replica.until(has_new_slot)).await;
             let retry_at = Instant::now() + pause;
             let may_even = is_done && self.replica.report(|report| report.disks.len() > 1);
             pause = loop {
@@ -193,84 +161,20 @@ impl Store {
         true
     }
 
-    fn prompt(&self, ledger: &Ledger) -> Prompt {
+    /// The slots that are moving here, in the order of their groups.
+    fn filling(&self, ledger: &Ledger) -> Vec<(GroupId, Position)> {
         let node = self.replica.node();
         let filling =
             |group: &Group| Some((group.id, group.slots.iter().find(|slot| slot.node == node)?.filling?));
+        ledger.map().groups.iter().filter_map(filling).collect()
+    }
+
+    fn prompt(&self, ledger: &Ledger) -> Prompt {
         let writers = ledger.writers().map(|writer| writer.id);
         Prompt {
-            filling: ledger.map().groups.iter().filter_map(filling).collect(),
+            filling: self.filling(ledger),
             earlier_writers: writers.take_while(|&id| self.disks.opened_earlier(id)).collect(),
             lost_packs: ledger.packs().lost().len(),
         }
-    }
-}
-
-impl Pass<'_> {
-    /// Whether nothing is left to try again.
-    async fn run(mut self) -> Result<bool> {
-        let (store, mut is_only_filling, mut stuck_groups) = (self.store, false, BTreeSet::new());
-        if self.pending > 0 {
-            // No backup relies on a lost pack, so its shards don't count.
-            let duties = &self.duties;
-            let is_gap = |duty: Duty| {
-                !duties.is_moving(duty)
-                    && !store.holds(duties, duty)
-                    && !duties.packs.lost().contains(&duty.id)
-            };
-            is_only_filling =
-                self.unhanded == 0 && duties.count(is_gap).await == 0 && self.givers_have_the_rest().await;
-            self.report(is_only_filling);
-            store.env.step("store.counted_missing").await;
-            // Without a disk to write to, it would only read the others' shards again and again.
-            if store.disks.can_store() {
-                let outcome = Rounds::new(store, self.basis, self.pace, duties, self.pending).run().await?;
-                outcome.dealt_with.into_iter().for_each(|id| self.unsettled.forget(id));
-                self.gone = outcome.gone;
-            }
-            // Rounds may meet an object twice or never, as nodes come and go, so only a recount is exact.
-            let is_lacking = |duty: Duty| {
-                !store.holds(duties, duty) && !store.replica.read().is_garbage(duty.kind, duty.id)
-            };
-            let is_owed = |duty: Duty| {
-                let is_owed = !self.gone.contains_key(&duty.id) && is_lacking(duty);
-                stuck_groups.extend((is_owed && duties.is_moving(duty)).then_some(duty.group));
-                is_owed
-            };
-            let gone = self.gone.values().copied().filter(|&duty| is_lacking(duty));
-            self.pending = store.count_left_behind(duties, gone).await + duties.count(is_owed).await;
-        }
-        store.replica.report(|report| report.stuck_groups = stuck_groups.into_iter().collect());
-        self.report(is_only_filling && self.pending > 0);
-        if self.pending == 0 && self.duties.is_filling() {
-            store
-                .ledger
-                .submit(Command::Filled { node: store.replica.node(), as_of: self.duties.position })
-                .await?;
-            store.env.step("store.filled").await;
-        }
-        let lost = self.duties.packs.lost();
-        Ok(self.pending + self.unhanded == 0
-            && self.unsettled.is_searched()
-            && self.gone.is_empty()
-            && !lost.iter().any(|&id| self.duties.packs.may_be_found(id)))
-    }
-
-    /// Whether all that this node lacks of its moving slots is still on the nodes that had them. What was written since
-    /// a move began came only here, and may have gone with a disk.
-    async fn givers_have_the_rest(&self) -> bool {
-        let (store, duties) = (self.store, &self.duties);
-        let is_in_doubt = |duty: &Duty| {
-            self.earlier_moves.contains(&duty.group)
-                && !store.holds(duties, *duty)
-                && !duties.packs.lost().contains(&duty.id)
-        };
-        store.are_complete(duties.iter().filter(is_in_doubt)).await
-    }
-
-    fn report(&self, is_only_filling: bool) {
-        let missing = self.pending + self.unhanded;
-        let missing = (missing > 0 || self.unsettled.is_searched()).then_some(missing);
-        self.store.disks.report_missing(self.basis, missing, Some(is_only_filling));
     }
 }

@@ -12,7 +12,11 @@ use std::{
 
 use cairn_core::{ObjectId, Result};
 use cairn_ledger::Command;
-use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::ready,
+    stream::{self, BoxStream, FuturesUnordered},
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -39,7 +43,7 @@ const SCATTERED_OBJECTS: usize = 1 << 19;
 const SHORTEST_SAMPLE: Duration = Duration::from_millis(250);
 
 /// Once a round has had nothing to mend for this long, the next one's objects get the disks.
-const IDLE_PATIENCE: Duration = Duration::from_secs(10);
+const IDLE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// The rounds of one pass.
 pub struct Rounds<'a> {
@@ -55,7 +59,9 @@ pub struct Rounds<'a> {
 #[derive(Default)]
 struct Tally {
     outcome: Outcome,
-    pending: u64,
+    /// How many shards the pass has to rebuild, once it has counted and reported them, and how many it has dealt with.
+    counted: Option<u64>,
+    counted_off: u64,
     mended_bytes: u64,
     /// The fewest spare shards of any object that this round has met, other than its own.
     next: Option<usize>,
@@ -75,20 +81,18 @@ pub struct Outcome {
 }
 
 impl<'a> Rounds<'a> {
-    pub fn new(
-        store: &'a Arc<Store>,
-        basis: Basis,
-        pace: &'a Pace,
-        duties: &'a Duties,
-        pending: u64,
-    ) -> Self {
+    pub fn new(store: &'a Arc<Store>, basis: Basis, pace: &'a Pace, duties: &'a Duties) -> Self {
         let disks = store.replica.report(|report| report.disks.len()).max(1) as u32;
         let room = Allowance::new((disks * MEBIBYTES_PER_DISK).min(MOST_MEBIBYTES));
-        let tally = Mutex::new(Tally { pending, ..Tally::default() });
-        Self { store, basis, pace, duties, room, began: Instant::now(), tally }
+        Self { store, basis, pace, duties, room, began: Instant::now(), tally: Mutex::default() }
     }
 
-    pub async fn run(self) -> Result<Outcome> {
+    /// From now on the rounds keep the node's report up to date.
+    pub fn count_down_from(&self, pending: u64) {
+        self.tally.lock().counted = Some(pending);
+    }
+
+    pub async fn run(&self) -> Result<Outcome> {
         let mut round = Some(0);
         while let Some(spares) = round {
             tokio::select! {
@@ -98,40 +102,43 @@ impl<'a> Rounds<'a> {
             }
             round = self.tally.lock().next.take();
         }
-        Ok(self.tally.into_inner().outcome)
+        Ok(std::mem::take(&mut self.tally.lock().outcome))
     }
 
     async fn round(&self, spares: usize) -> Result<()> {
-        let (stuck, mut duties) = (&self.tally.lock().stuck.clone(), self.duties.iter());
+        let stuck = &self.tally.lock().stuck.clone();
         // A round can take days. If another failure has left some objects worse off, they come first.
         let goes_on = || self.tally.lock().next.is_none_or(|next| next > spares);
-        while goes_on()
-            && let needy = self.next_scattered(&mut duties).await
-            && !needy.is_empty()
-        {
-            let pages = (0..needy.len()).step_by(MAX_BATCH).take_while(|_| goes_on()).map(Ok);
-            let mend =
-                |from: usize| self.mend_page(&needy[from..needy.len().min(from + MAX_BATCH)], spares, stuck);
-            stream::iter(pages).try_for_each_concurrent(PAGES_AT_ONCE, mend).await?;
-        }
-        Ok(())
+        let pages = self.pages().take_while(|_| ready(goes_on())).map(Ok).boxed();
+        let mend = |page: Vec<Duty>| async move { self.mend_page(&page, spares, stuck).await };
+        pages.try_for_each_concurrent(PAGES_AT_ONCE, mend).await
     }
 
     /// Whatever this fails at, or is stopped in, the next round meets again.
     async fn mend_ahead(&self) -> Result<()> {
-        let (mut duties, mut idle_at) = (self.duties.iter(), None);
-        self.until_idle(&mut idle_at).await;
-        while let needy = self.next_scattered(&mut duties).await
-            && !needy.is_empty()
-        {
-            for page in needy.chunks(MAX_BATCH) {
-                let spares = self.until_idle(&mut idle_at).await;
-                let mut due = self.survey(page).await?;
-                due.retain(|(_, state)| state.spares() == spares);
-                self.mend_all(due).await?;
-            }
+        let turns = stream::unfold(None, |mut idle_at| async move {
+            Some((self.until_idle(&mut idle_at).await, idle_at))
+        });
+        let mend = |(spares, page): (usize, Vec<Duty>)| async move {
+            let mut due = self.survey(&page).await?;
+            due.retain(|(_, state)| state.spares() == spares);
+            self.mend_all(due).await.map(drop)
+        };
+        turns.zip(self.pages()).map(Ok).boxed().try_for_each_concurrent(PAGES_AT_ONCE, mend).await
+    }
+
+    /// The objects that need mending, beginning with the groups that have lost most.
+    fn pages(&self) -> BoxStream<'_, Vec<Duty>> {
+        let mut ranks = Vec::new();
+        for duties in self.duties.worst_first() {
+            let lots = stream::unfold(duties, move |mut duties| async move {
+                let needy = self.next_scattered(&mut duties).await;
+                let pages = Vec::from_iter(needy.chunks(MAX_BATCH).map(<[Duty]>::to_vec));
+                (!pages.is_empty()).then(|| (stream::iter(pages), duties))
+            });
+            ranks.push(lots.flatten().boxed());
         }
-        Ok(())
+        stream::iter(ranks).flatten().boxed()
     }
 
     /// Waits until the round has had nothing to mend for a while, and gives the next round's number of spare shards.
@@ -243,8 +250,9 @@ impl<'a> Rounds<'a> {
         let pending = {
             let mut tally = self.tally.lock();
             tally.outcome.dealt_with.extend(self.duties.uncommitted.contains_key(&id).then_some(id));
-            tally.pending = tally.pending.saturating_sub(1);
-            tally.pending
+            tally.counted_off += 1;
+            let Some(counted) = tally.counted else { return };
+            counted.saturating_sub(tally.counted_off)
         };
         // Only the recount at the end may say that nothing is missing.
         self.store.disks.report_missing(self.basis, Some(pending.max(1)), None);
