@@ -42,10 +42,7 @@ use anyhow::Result;
 use cairn_lab::harness::{ClusterSpec, LocalCluster};
 
 fn start(spec: ClusterSpec) -> Result<LocalCluster> {
-    let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_cairn"), spec)?;
-    // See `journal/bugs/new-cluster-doubts-first-parent.md`.
-    std::thread::sleep(std::time::Duration::from_millis(1500));
-    Ok(cluster)
+    LocalCluster::start(env!("CARGO_BIN_EXE_cairn"), spec)
 }
 
 fn text(path: &std::path::Path) -> &str {

@@ -311,6 +311,9 @@ pub struct Doubts {
     /// Whether any of those groups has a live pack or a listed segment.
     pub touch_stored_data: bool,
     pub packs: Vec<(ObjectId, GroupId)>,
+    /// Some of the groups are in doubt only because nodes that are up have yet to count their shards.
+    #[serde(default)]
+    pub await_counts: bool,
 }
 
 /// From level 3: whether this snapshot may need something in a group that is in doubt.

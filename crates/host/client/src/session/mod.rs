@@ -217,6 +217,7 @@ impl Session {
         let opened = lease.opened();
         let mut parent = opened.parent.clone();
         if let Some(parent) = &mut parent {
+            doubts = reach::await_counts(ledger, doubts).await?;
             if reach::is_in_doubt(ledger, parent, &doubts).await? {
                 parent.wholeness = Wholeness::Unassessed;
             } else if parent.wholeness == Wholeness::Unassessed

@@ -47,6 +47,20 @@ pub(super) async fn is_in_doubt(ledger: &LedgerClient, parent: &Parent, doubts: 
         && (ledger.map().await?.level < Level::THIRD || ledger.ask(IsInDoubt(parent.snapshot.id)).await?))
 }
 
+/// Nodes that have just started count their shards first. Waiting for that, for a lease at most, costs a backup less than
+/// distrusting its parent.
+pub(super) async fn await_counts(ledger: &LedgerClient, mut doubts: Doubts) -> Result<Doubts> {
+    let began = Instant::now();
+    while doubts.await_counts
+        && doubts.touch_stored_data
+        && began.elapsed() < ledger.map().await?.settings.lease
+    {
+        sleep(began.elapsed().clamp(POLL_INTERVAL / 10, POLL_INTERVAL)).await;
+        doubts = ledger.ask(GetDoubts(Vec::new())).await?;
+    }
+    Ok(doubts)
+}
+
 impl Shared {
     /// Keeps the doubts current, so that a backup stops uploading stored chunks once their nodes are back.
     pub(super) async fn follow_doubts(self: Arc<Self>) -> Result<()> {

@@ -226,6 +226,28 @@ fn restore_without_a_segment(without_servers: bool) {
     });
 }
 
+#[test]
+fn a_backup_that_begins_as_the_cluster_restarts_waits_for_the_nodes_to_count_and_trusts_its_parent() {
+    each_seed(3, async |world| {
+        let (cluster, host) = backed_up(&world, &Tree::of(0..20)).await;
+        let source = cluster.ledger().snapshots().kept().next().unwrap().record.source;
+        cluster.machines().iter().for_each(|machine| machine.process.crash());
+        let mut stops = [(); 9].map(|()| world.stop_at("store.counting"));
+        cluster.machines().iter().for_each(|machine| cluster.restart(machine.id));
+        for stop in &mut stops {
+            stop.reached().await;
+        }
+        let (_process, connection) = host.connect();
+        let counting = async move {
+            sleep(ms(5000)).await;
+            drop(stops);
+        };
+        let (session, ()) =
+            tokio::join!(Session::open(&connection, host.keys, Options::new(source)), counting);
+        assert_eq!(session.unwrap().parent().unwrap().wholeness, cairn_ledger::Wholeness::Whole);
+    });
+}
+
 /// The nodes are up, and their repair has yet to tell the ledger which packs are lost.
 #[test]
 fn a_backup_uploads_again_what_lay_on_disks_that_were_replaced() {
