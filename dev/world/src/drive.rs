@@ -511,7 +511,8 @@ impl Disk for OpenFolder {
         Ok(self.handle.reading()?.folder(&self.path).find(name)?.lock().cached.len)
     }
 
-    fn read_uncached(&self, name: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    fn read_uncached(&self, name: &str, range: std::ops::Range<u64>) -> io::Result<bytes::Bytes> {
+        let (mut buffer, offset) = (vec![0; (range.end - range.start) as usize], range.start);
         let inode = self.handle.opening()?.folder(&self.path).find(name)?;
         self.handle.reading()?.begin_read(name)?;
         self.handle.reading()?.arm.read(Arc::as_ptr(&inode).addr(), offset, buffer.len());
@@ -519,8 +520,8 @@ impl Disk for OpenFolder {
         if medium.len.saturating_sub(offset) < buffer.len() as u64 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        medium.read(buffer, offset);
-        Ok(())
+        medium.read(&mut buffer, offset);
+        Ok(buffer.into())
     }
 }
 

@@ -45,7 +45,7 @@ pub trait Disk: Send + Sync {
     /// A file's size. It needs no descriptor.
     fn size_of(&self, name: &str) -> io::Result<u64>;
     /// Like [`File::read_at`], but from the medium itself, so that a good copy in the page cache hides no damage.
-    fn read_uncached(&self, name: &str, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    fn read_uncached(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
 
     /// The whole of a file, or `None` if it isn't there.
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {

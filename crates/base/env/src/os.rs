@@ -228,17 +228,20 @@ impl Disk for OsDisk {
         Ok(self.0.join(name).metadata()?.len())
     }
 
-    fn read_uncached(&self, name: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    fn read_uncached(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         /// The kernel keeps a folio that lies only partly in the range, and none is larger than this.
         const FOLIO_BYTES: u64 = 2 << 20;
-        let (path, end) = (self.0.join(name), offset + buffer.len() as u64);
+        let (path, Range { start: offset, end }) = (self.0.join(name), range);
         // A file system may accept `O_DIRECT` and use the cache all the same, as ext4 does with `data=journal`.
         let (file, start) = (fs::File::open(&path)?, offset - offset % FOLIO_BYTES);
         let len = NonZero::new(end.next_multiple_of(FOLIO_BYTES) - start);
         rustix::fs::fadvise(&file, start, len, Advice::DontNeed)?;
         match direct::read(&path, offset..end) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => file.read_exact_at(buffer, offset),
-            read => read.map(|bytes| buffer.copy_from_slice(&bytes)),
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                let mut bytes = vec![0; (end - offset) as usize];
+                file.read_exact_at(&mut bytes, offset).map(|()| bytes.into())
+            }
+            read => read,
         }
     }
 }
@@ -329,11 +332,9 @@ fn an_uncached_read_takes_any_range_and_fails_past_the_end() -> io::Result<()> {
         (OsDisk::named(folder.path()), (0..10_000).map(|at| (at % 251) as u8).collect::<Vec<_>>());
     disk.replace("file", &bytes)?;
     for range in [0..0, 0..4096, 1..2, 4095..8193, 9000..10_000] {
-        let mut buffer = vec![0; range.len()];
-        disk.read_uncached("file", &mut buffer, range.start as u64)?;
-        assert_eq!(buffer, bytes[range]);
+        assert_eq!(disk.read_uncached("file", range.start as u64..range.end as u64)?, bytes[range]);
     }
-    let past_the_end = disk.read_uncached("file", &mut [0; 2], 9999).map_err(|error| error.kind());
+    let past_the_end = disk.read_uncached("file", 9999..10_001).map_err(|error| error.kind());
     assert_eq!(past_the_end, Err(io::ErrorKind::UnexpectedEof));
     Ok(())
 }

@@ -88,7 +88,7 @@ impl Disk for Watched<dyn Disk> {
         mount_id() -> io::Result<u64>;
         holes_free_space() -> io::Result<bool>;
         size_of(name: &str) -> io::Result<u64>;
-        read_uncached(name: &str, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+        read_uncached(name: &str, range: Range<u64>) -> io::Result<Bytes>;
         read(name: &str) -> io::Result<Option<Vec<u8>>>;
         replace(name: &str, bytes: &[u8]) -> io::Result<()>;
     }

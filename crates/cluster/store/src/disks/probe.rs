@@ -53,6 +53,6 @@ fn write(folder: &dyn Disk) -> Result<()> {
     let file = folder.open_or_create(PROBE_FILE);
     let written = file.and_then(|file| file.write_at(PROBE, 0).and_then(|()| file.sync()));
     written.map_err(from_io).context(|| "it takes no writes")?;
-    let read = folder.read_uncached(PROBE_FILE, &mut [0; PROBE.len()], 0);
+    let read = folder.read_uncached(PROBE_FILE, 0..PROBE.len() as u64).map(drop);
     read.map_err(from_io).context(|| "it can't read what it has written")
 }

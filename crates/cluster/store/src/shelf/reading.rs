@@ -74,16 +74,16 @@ impl Body<'_> {
                     swept
                 });
             }
-            let frames = if let Some(swept) = &swept {
-                swept[(start - sweep.start) as usize..(end - sweep.start) as usize].to_vec()
-            } else {
-                let mut frames = vec![0; (end - start) as usize];
-                match &file {
-                    Some(file) => file.read_at(&mut frames, start),
-                    None => self.folder.read_uncached(&self.file, &mut frames, start),
+            let frames = match (&swept, &file) {
+                (Some(swept), _) => {
+                    swept[(start - sweep.start) as usize..(end - sweep.start) as usize].to_vec()
                 }
-                .map_err(unreadable)?;
-                frames
+                (None, Some(file)) => {
+                    let mut frames = vec![0; (end - start) as usize];
+                    file.read_at(&mut frames, start).map_err(unreadable)?;
+                    frames
+                }
+                (None, None) => self.folder.read_uncached(&self.file, start..end).map_err(unreadable)?.into(),
             };
             let payload = header.unframe(frames, &run)?;
             while let Some(range) = wanted.next_if(|range| range.end <= run.end) {

@@ -272,9 +272,8 @@ impl Log {
         self.roll.check_disk()
     }
 
-    pub fn read_uncached(&self, name: VolumeName, range: Range<u64>) -> io::Result<Vec<u8>> {
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        self.folder.read_uncached(&name.file(), &mut bytes, range.start).map(|()| bytes)
+    pub fn read_uncached(&self, name: VolumeName, range: Range<u64>) -> io::Result<Bytes> {
+        self.folder.read_uncached(&name.file(), range)
     }
 
     pub fn body(&self, name: VolumeName, record_offset: u64) -> Body<'_> {

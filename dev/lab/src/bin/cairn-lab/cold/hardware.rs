@@ -102,9 +102,8 @@ impl Spindle {
         };
         let file = File::open(self.folder.join("volumes").join(&name))?;
         let len = file.metadata()?.len();
-        let mut tail = vec![0; len.min(2 << 20) as usize];
-        let offset = len - tail.len() as u64;
-        volumes.read_uncached(&name, &mut tail, offset)?;
+        let offset = len.saturating_sub(2 << 20);
+        let tail = volumes.read_uncached(&name, offset..len)?;
         let start = offset + tail.iter().rposition(|&byte| byte != 0).map_or(0, |last| last as u64 + 1);
         Ok(rustix::fs::seek(&file, SeekFrom::Hole(start)).map_or(0, |end| end - start))
     }
