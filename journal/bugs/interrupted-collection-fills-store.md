@@ -19,9 +19,11 @@ lease runs out, and the next attempt copies the same chunks again. In the second
 **Wrong guesses.** The change of the code only supplies much to copy, and first adds a fourth copy of everything, which is 280 MB here. Without `gc` nothing else grew. Nor did
 the uploads of crashed backups, which are copied outside the batches only for a narrower code.
 
-**A fix that was undone.** In the commit "Close a restarted node's earlier jobs at once", a node closed those writers as soon as it had caught up, and the nodes then removed their shards. With it the simulation's
-`garbage_is_freed_though_nodes_die_far_more_often_than_a_round_takes` failed: the round ended, but reported no retired packs. The likely cause is an older race that the new timing met, in which the coordinator dies
-between a retirement and its next bookmark, and the count is lost. That wasn't traced. Mend it, and then take the commit again. What follows was measured with it.
+**Fix.** A restarted node closes its earlier life's writers as soon as it has caught up, and the nodes then remove their shards.
+
+**A second bug, which the fix brought out.** The simulation's `garbage_is_freed_though_nodes_die_far_more_often_than_a_round_takes` then ended with no retired packs reported, though 4,230 were.
+A round's totals reached its caller through the last word that each worker is told. The leader that finished this round was no worker of it. A coordinator now keeps the ending itself, and the same run,
+with the same 67 faults, reports all 4,230.
 
 **What is left.** A node that stays down leaves one step's copies for a lease. Copies that were committed after the last bookmark are made again, and the next round frees them.
 
@@ -29,4 +31,4 @@ between a retirement and its next bookmark, and the count is lost. That wasn't t
 round from ending for 150 s. Hosts had sent 591 MB, and 2.0 to 2.2 GB of 2.9 were in use while nodes were emptied and killed several times a second. The likely cause is that
 originals, copies and garbage all stay until a batch is retired, but that wasn't traced. It has no test, since it showed once and no smaller case is known.
 
-**Test.** That commit has one. The bug is open, and has no expected failure.
+**Test.** The fix has one in the simulation's `collection/resumption.rs`.

@@ -1,20 +1,17 @@
-# A backup just after a cluster's start doesn't trust its parent
+# A backup just after a cluster's start didn't trust its parent
 
-Open. Found when `renamed_mail_costs_little_and_every_reader_gives_it_back_once_its_first_snapshots_are_collected` failed in 38 of 96 runs.
+**Found** twice: by an independent test, by a model, in which a backup began as the cluster restarted; and when
+`renamed_mail_costs_little_and_every_reader_gives_it_back_once_its_first_snapshots_are_collected` failed in 38 of 96 runs.
 
-**How it shows.** Two backups of 2,000 files follow each other as soon as `cairn dev` is ready. The second receives 35 kB in place of 1, and sends its listings whole: 163 kB in place of 30. Its snapshot is sound.
+**How it showed.** Of 171 MiB in 60,000 unchanged files, backups that began within 0.3 s of the restart read 107 to 127 MiB again, in six of six. On a new cluster, a second backup sent its listings
+whole: 163 kB in place of 30, in 9 of 12 runs of 0.4.0. The snapshots were sound.
 
-| Second backups that did so, of 12 | 0.4.0 | 0.5.0 |
-|---|---|---|
-| Both at once | 9 | 8 |
-| A pause of 1.5 s before the first | 0 | 0 |
-| A pause of 1 s between them | 0 | 0 |
+**Cause.** A node counts as whole only once it has counted its shards, so until then its groups are in doubt (rule 21). The leader waited for each node's first report, but that comes before the count.
+A backup judges its parent once, so a doubt of half a second cost it the whole night.
 
-So the fault is older than the flaky test. A first backup of fresh files took longer in 0.4.0, which probably hid it.
+**Wrong guesses.** That repair reported a gap which wasn't there; and the walk's later looks, which cost only a kilobyte more.
 
-**Cause,** by reading only. A node's first round of repair reports a gap until its recount, the leader then doubts the node's groups (rule 21), and a parent in doubt is looked up chunk by chunk. A backup that reads its
-unchanged files again just after a restart may have the same cause.
+**Fix.** The leader says whether a doubt only awaits a count (`Doubts::await_counts`). A backup with a parent then waits, for a lease at most. A longer wait on the leader wouldn't do: a large node counts
+for longer than a request may take. A node that has counted and lacks shards delays nobody.
 
-**Wrong guess.** The walk's later looks, which a folder that is touched during the backup brings on, cost only a kilobyte more.
-
-**Test.** There is no expected failure, as it is a race. The tests of commands wait 1.5 s after a cluster's start; remove that wait with the fix.
+**Test.** The simulation's `a_backup_that_begins_as_the_cluster_restarts_waits_for_the_nodes_to_count_and_trusts_its_parent`.
