@@ -5,4 +5,5 @@ pub mod fleet;
 pub mod harness;
 pub mod manifest;
 pub mod parallel;
+pub mod qcow;
 pub mod spindle;

@@ -74,7 +74,12 @@ impl Tree {
         let script =
             Chunk::data(keys, encode_patch((&whole, &content), &[(base.reference, len - 1)], &matches));
         let patch = Patch { content: whole.id, bases: vec![base.reference], history: History::default() };
-        let region = Region { len: len as u64, chunk: Some(script.reference), patch: Some(Arc::new(patch)) };
+        let region = Region {
+            len: len as u64,
+            chunk: Some(script.reference),
+            patch: Some(Arc::new(patch)),
+            overlay: None,
+        };
         let (mut builder, mut chunks) = (FileBuilder::default(), Vec::new());
         builder.push(keys, region, &mut chunks);
         builder.finish(keys, &mut chunks);

@@ -17,6 +17,7 @@ mod faults;
 mod fleet;
 mod holes;
 mod hosts;
+mod images;
 mod jobs;
 mod keeping;
 mod library;

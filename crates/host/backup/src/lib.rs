@@ -9,6 +9,7 @@ mod access;
 mod coverage;
 mod cut;
 mod folder;
+pub mod image;
 mod mount_points;
 mod pass;
 mod profile;

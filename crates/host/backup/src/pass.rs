@@ -8,7 +8,7 @@ use std::{
 
 use cairn_client::{
     Cluster, Totals,
-    passes::{self, Attempt},
+    passes::{self, Attempt, Parent},
 };
 use cairn_core::{Error, Level, Result, SourceId, Timestamp, WriterId};
 use cairn_format::{
@@ -28,6 +28,7 @@ use crate::{
         Days,
         signatures::{self, Signatures},
     },
+    image::{Images, Outset},
     profile::Stopwatch,
     read::{Limits, Pipes},
     report::{Counters, Observer},
@@ -96,6 +97,21 @@ impl<'a> Reading<'a> {
         parent.map(|parent| SpotCheck::between(parent.record.time, now)).unwrap_or_default()
     }
 
+    /// The parent, if the pass may build on it. Images are told what its record says of them.
+    fn take_parent(&self, attempt: &Attempt) -> Option<Parent> {
+        let Request { keys, reread, ref source, .. } = *self.request;
+        let pinned = attempt.session.parent().map(|parent| &parent.snapshot);
+        let record = pinned.and_then(|parent| parent.record.open_all(&keys).ok());
+        let record = record.map(|(details, private)| (details, private.unwrap_or_default()));
+        // Only images can build on layers, and they can build on nothing else.
+        let has_images = record.as_ref().is_some_and(|(_, private)| !private.disks.is_empty());
+        if let Some(images) = source.as_images() {
+            *images.outset.lock() =
+                Outset { parent: record, is_forced: reread, spot_check: self.spot_check(pinned) };
+        }
+        attempt.parent().filter(|_| !reread && has_images == source.as_images().is_some())
+    }
+
     fn days(&self, parent: Option<&Snapshot>) -> Days {
         let day = |time: Timestamp| (time.0 / 86_400_000) as u32;
         let today = day(self.cluster.env.wall_clock());
@@ -160,7 +176,8 @@ impl passes::Source for Reading<'_> {
         let (public, private) =
             job.additions(&keys, series, (opened.writer, opened.time), details, found, flaws);
         self.observer.losses(&private.contents.losses);
-        Ok((public, private))
+        let disks = self.request.source.as_images().map(Images::saved_disks).unwrap_or_default();
+        Ok((public, Private { disks, ..private }))
     }
 
     async fn read(&self, attempt: &Arc<Attempt>) -> Result<Details> {
@@ -168,7 +185,7 @@ impl passes::Source for Reading<'_> {
         let (writer, totals) = (attempt.session.lease().writer(), Totals::default());
         *self.last_pass.lock() = Some(LastPass { attempt: Arc::downgrade(attempt), writer, totals });
         let remote = Arc::new(Remote::new(attempt.clone(), self.observer.clone()));
-        let parent = attempt.parent().filter(|_| !reread);
+        let parent = self.take_parent(attempt);
         let map = self.cluster.ledger.map().await?;
         self.cluster.env.step("backup.pass_begins").await;
         let (chunk_bytes, level) = (map.settings.chunk_bytes, map.client_level);
@@ -184,7 +201,7 @@ impl passes::Source for Reading<'_> {
         let mut survey = self.request.series.survey(&keys, &self.request.job, source.layout(), pinned);
         let (trust, days) = (self.trust(pinned, level)?, self.days(pinned));
         let is_import = self.request.job.is_import;
-        let has_patches = base_cache_bytes != Some(0);
+        let has_patches = base_cache_bytes != Some(0) && source.as_images().is_none();
         let parent_source = pinned.map(|parent| cached_as(parent.record.source, parent.record.is_import()));
         // Counting the totals brings the parent's listings into the cache, even if nothing is taken from them.
         let must_clean = reread || (parent.is_some() && days.is_cleaning_due());

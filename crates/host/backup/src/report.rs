@@ -35,6 +35,8 @@ pub enum Flaw {
     ChangeMissed(PathBuf),
     /// It is saved as it is now, but it had other bytes under the same stamp.
     ChangedUnseen,
+    /// The disk is saved whole, but it had changed where its bitmap marked nothing.
+    BitmapMissedChange,
     /// The snapshot of its volume couldn't be made, or broke while it was read.
     VolumeSnapshot(Error),
 }
@@ -61,6 +63,10 @@ impl fmt::Display for Flaw {
             Self::ChangedUnseen => f.write_str(
                 "its content changed though its timestamps didn't, as after a write to the raw disk or a fault of it. \
                  It is saved as it is now; check it and the disk, and back up with --force to find any others",
+            ),
+            Self::BitmapMissedChange => f.write_str(
+                "part of it changed without its bitmap showing that, so its earlier snapshots may hold old bytes. This one \
+                 was read whole, and is right; find out what wrote to the image",
             ),
             Self::VolumeSnapshot(cause) => cause.fmt(f),
             Self::ChangedWhileRead => f.write_str("changed while it was read"),

@@ -62,7 +62,7 @@ pub async fn backup(
     let cache_disk = OsDisk::at(&cache_folder)
         .inspect_err(|error| tracing::warn!(%error, folder = ?cache_folder, "going on without a cache"))
         .ok();
-    let progress = (!request.dry_run && request.source.can_be_read_again()).then(|| {
+    let progress = (!request.dry_run && request.source.as_files().is_some()).then(|| {
         Arc::new(Progress::new(
             &cache_folder,
             cached_as(request.series.source, request.job.is_import),

@@ -47,7 +47,8 @@ pub async fn visit(check: &Reading, sets: &mut Sets, gaps: &mut Gaps) -> Result<
                 ))
             };
             let batch: Vec<_> = std::iter::from_fn(|| stack.pop()).filter(is_new).take(BATCH_NODES).collect();
-            let nodes = batch.iter().map(|&(key_number, node)| (check.keys[&key_number], node)).collect();
+            let nodes =
+                batch.iter().map(|(key_number, node)| (check.keys[key_number], node.clone())).collect();
             let reader = check.reader.clone();
             reads.push(
                 check
@@ -57,7 +58,7 @@ pub async fn visit(check: &Reading, sets: &mut Sets, gaps: &mut Gaps) -> Result<
             );
         }
         let Some((expanded, batch)) = reads.next().await else { return patches.verify(check, gaps).await };
-        for (&(key_number, node), expanded) in batch.iter().zip(expanded?).rev() {
+        for (&(key_number, ref node), expanded) in batch.iter().zip(expanded?).rev() {
             let parent = fingerprint(&node.reference());
             let (below, children, patched) = match expanded {
                 Ok(expanded) => expanded.expect("every node is wanted"),

@@ -81,6 +81,7 @@ pub async fn series_of(run: &Run<'_>, job: &Job, ledger: &LedgerClient, keys: &K
 pub fn warnings(job: &Job, series: &Series) -> Vec<String> {
     let name = job.name.as_deref().unwrap_or_default();
     let why = series.doubt(job).map(|doubt| match doubt {
+        Doubt::Unnamed if job.is_stream && job.command.is_none() => "it has no job name; add --job NAME".into(),
         Doubt::Unnamed if job.is_stream => "its command has no job name; add --job NAME".into(),
         Doubt::Unnamed => "it reads a pipe and has no job name; run the dump with --job NAME --stdin-from-command".into(),
         Doubt::Pipe if job.is_stream => "its command may read a pipe or a file that Cairn can't check; add </dev/null \

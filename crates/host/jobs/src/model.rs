@@ -30,6 +30,11 @@ pub enum Input {
         save_as: PathBuf,
     },
     Dump(Dump),
+    /// A disk that is saved in this folder of the snapshot.
+    Nbd {
+        folder: PathBuf,
+        export: cairn_backup::image::Export,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -42,6 +42,8 @@ pub struct Report {
     pub flaws: Vec<NamedFlaw>,
     pub left_out: Vec<String>,
     pub emptied: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub disks: Vec<cairn_backup::image::DiskReport>,
     /// Whether the snapshot has all that its source has.
     #[serde(skip)]
     pub is_complete: bool,
@@ -76,6 +78,7 @@ impl<'a> Run<'a> {
     pub fn paths(&self) -> Vec<PathBuf> {
         let paths = match &self.job.input {
             Input::Files(files) => [&files.paths[..], &self.listed].concat(),
+            Input::Nbd { folder, .. } => vec![folder.clone()],
             Input::Command { save_as, .. } => vec![Path::new("/").join(save_as)],
             Input::Dump(dump) => vec![dump.names.path().into()],
         };
@@ -104,6 +107,7 @@ impl<'a> Run<'a> {
                 self.take_listed(files, listed)?;
                 self.source_of_files(files, filter, StandIns::default())
             }
+            Input::Nbd { folder, export } => Source::images(folder, Arc::new(export.clone())),
             Input::Command { words, save_as } => {
                 ensure!(!words.is_empty(), Invalid, "there is no command to run");
                 let mut command = Command::new(&words[0]);
@@ -204,6 +208,7 @@ impl<'a> Run<'a> {
             uploaded: totals.uploaded,
             retries: totals.retries,
             flawed_files,
+            disks: request.source.disk_reports(),
             flaws: watcher.take_flaws(),
             left_out: watcher.take_left_out(),
             emptied: losses.iter().map(|loss| cairn_core::exact_text(&loss.path)).collect(),

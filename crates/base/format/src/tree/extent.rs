@@ -6,8 +6,9 @@ use cairn_core::{ChunkId, Result, error};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    History, MAX_BASES, Patch, Region, Tag,
+    History, MAX_BASES, Patch, Region, Span, Tag,
     levels::{Fanout, Levels, Link},
+    overlay,
 };
 use crate::{
     chunk::{Chunk, ChunkKind, ChunkRef, MAX_CONTENT_BYTES},
@@ -38,8 +39,14 @@ impl Extent {
         self.chunk.filter(|chunk| chunk.kind == ChunkKind::Tree)
     }
 
-    /// Decodes this extent's tree chunk into regions whose lengths add up to this one's: two or more, or one patch.
+    /// Decodes this extent's tree chunk into regions whose lengths add up to this one's: two or more, one patch,
+    /// or what a layer of an image gives.
     pub fn parts(&self, node: &Chunk) -> Result<Vec<Region>> {
+        if Tag::Layer.marks(node) {
+            return overlay::parts(&(*self).into(), node);
+        } else if Tag::Sections.marks(node) {
+            return Ok(Span::parts(node, self.len)?.into_iter().map(|span| span.extent.into()).collect());
+        }
         let rows: Vec<(u64, Row)> = if Tag::Patched.marks(node) {
             Tag::Patched.decode(node)?
         } else {
@@ -126,7 +133,7 @@ pub struct FileBuilder(Levels<Region>);
 impl FileBuilder {
     pub fn push(&mut self, keys: &HostKeys, region: impl Into<Region>, nodes: &mut Vec<Chunk>) {
         let region = region.into();
-        assert!(region.len > 0);
+        assert!(region.len > 0 && region.overlay.is_none());
         self.0.push(keys, region, nodes);
     }
 

@@ -2,15 +2,19 @@
 //!
 //! A snapshot's root is the [`DirectoryNode`] of `/`. A directory is a search tree of such nodes, with its
 //! [`Entry`]s in the leaves. A big file is a tree of [`Extent`]s. Both split where their content says so,
-//! which keeps every node small and lets one change rewrite only the nodes above it.
+//! which keeps every node small and lets one change rewrite only the nodes above it. An image
+//! is a tree of [`Span`]s, with a chain of [`Layer`]s for each section.
 
 mod amendment;
 mod directory;
 mod entry;
 mod extent;
+mod layer;
 mod levels;
+mod overlay;
 mod patch;
 mod row;
+mod sections;
 #[cfg(test)]
 mod tests;
 
@@ -19,7 +23,12 @@ use cairn_core::{Result, ensure, envelope};
 pub use directory::{Branch, DirectoryBuilder, DirectoryNode};
 pub use entry::{Content, Entry, HardLink, Kind, Special, Stamp, Time, Xattr};
 pub use extent::{Extent, FileBuilder, SMALL_HOLE_BYTES};
+pub use layer::{
+    BLOCK_BYTES, Below, BlockChunk, BlockMap, Layer, MAX_DEPTH, Print, SECTION_BLOCKS, SECTION_BYTES, Slot,
+};
+pub use overlay::Overlay;
 pub use patch::{History, MAX_BASES, Match, Patch, Region, apply as apply_patch, encode_patch};
+pub use sections::{ImageBuilder, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -39,6 +48,10 @@ enum Tag {
     Patched = b'P' as isize,
     /// Entries, as their difference from another node's.
     Amended = b'A' as isize,
+    /// The sections of an image.
+    Sections = b'S' as isize,
+    /// Some blocks of one such section.
+    Layer = b'L' as isize,
 }
 
 impl Tag {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use cairn_core::{ChunkId, Result, ensure, envelope, error};
 use serde::{Deserialize, Serialize};
 
-use super::Extent;
+use super::{Extent, Overlay, overlay};
 use crate::{
     chunk::{Chunk, ChunkKind, ChunkRef, MAX_CONTENT_BYTES, Sharing},
     keys::HostKeys,
@@ -26,6 +26,9 @@ pub struct Region {
     pub chunk: Option<ChunkRef>,
     /// If this is set, `chunk` is a data chunk that says how to make the region's bytes from the bases.
     pub patch: Option<Arc<Patch>>,
+    /// If this is set, the region is part of an image, and `chunk` alone doesn't give its bytes: that is the next layer,
+    /// or the first of several data chunks.
+    pub overlay: Option<Arc<Overlay>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,38 +63,47 @@ pub struct History {
 
 impl From<Extent> for Region {
     fn from(Extent { len, chunk }: Extent) -> Self {
-        Self { len, chunk, patch: None }
+        Self { len, chunk, patch: None, overlay: None }
     }
 }
 
 impl Region {
-    /// `None` for a patch.
+    /// `None` if the chunk alone doesn't give its bytes.
     pub fn extent(&self) -> Option<Extent> {
-        self.patch.is_none().then_some(Extent { len: self.len, chunk: self.chunk })
+        (self.patch.is_none() && self.overlay.is_none())
+            .then_some(Extent { len: self.len, chunk: self.chunk })
     }
 
     /// The tree chunk to pass to [`Region::parts`], if this region is a list of shorter ones.
     pub fn node(&self) -> Option<ChunkRef> {
-        self.extent()?.node()
+        self.chunk.filter(|chunk| chunk.kind == ChunkKind::Tree)
     }
 
     pub fn parts(&self, node: &Chunk) -> Result<Vec<Self>> {
-        Extent { len: self.len, chunk: self.chunk }.parts(node)
+        match self.overlay {
+            Some(_) => overlay::parts(self, node),
+            None => Extent { len: self.len, chunk: self.chunk }.parts(node),
+        }
     }
 
-    /// What must be read for this region: nothing for a hole, a chunk, or a patch and then its bases.
+    /// What must be read for this region: nothing for a hole, a chunk, a patch and then its bases, or the chunks with its blocks.
     pub fn chunks(&self) -> impl Iterator<Item = ChunkRef> {
-        self.chunk.into_iter().chain(self.patch.iter().flat_map(|patch| patch.bases.iter().copied()))
+        let bases = self.patch.iter().flat_map(|patch| patch.bases.iter().copied());
+        let others = self.blocks().into_iter().flat_map(|overlay| &overlay.map.chunks[1..]);
+        self.chunk.into_iter().chain(bases).chain(others.map(|chunk| chunk.reference))
     }
 
-    /// The id of the region's chunk, or the one that it would have without its patch.
+    /// The id of the region's chunk, or the one that it would have without its patch. Regions with an overlay may
+    /// have equal bytes under different ids.
     pub fn content_id(&self) -> Option<ChunkId> {
-        self.patch.as_ref().map(|patch| patch.content).or(self.chunk.map(|chunk| chunk.id))
+        let of_overlay = self.overlay.as_ref().map(|overlay| overlay.id);
+        self.patch.as_ref().map(|patch| patch.content).or(of_overlay).or(self.chunk.map(|chunk| chunk.id))
     }
 
-    /// Whether these are the bytes of a region that is neither a hole nor a list.
+    /// Whether these are the bytes of a region that is neither a hole nor a list. With an overlay that can't be told.
     pub fn holds(&self, keys: &HostKeys, bytes: &[u8]) -> bool {
         bytes.len() as u64 == self.len
+            && self.overlay.is_none()
             && match &self.patch {
                 Some(patch) => patch.names(keys, bytes),
                 None => self.chunk.is_some_and(|chunk| chunk.names(keys, bytes)),
@@ -102,6 +114,10 @@ impl Region {
     /// [`Region::chunks`], also if it fails.
     pub fn bytes(&self, keys: &HostKeys, read: &mut impl Iterator<Item = Result<Chunk>>) -> Result<Bytes> {
         let mut next = || read.next().expect("each of a region's chunks was asked for");
+        if let Some(overlay) = self.blocks() {
+            let chunks = Vec::from_iter(self.chunks().map(|_| next()));
+            return overlay.bytes(self.len, &chunks.into_iter().collect::<Result<Vec<_>>>()?);
+        }
         let (own, len) = (next(), self.len);
         let bases: Vec<_> = self.chunks().skip(1).map(|_| next().map(|base| base.content)).collect();
         let (own, bases) = (own?, bases.into_iter().collect::<Result<Vec<_>>>()?);
@@ -236,7 +252,8 @@ mod tests {
         let history = History { first_day: 5, patches: 2, stored_bytes: 9, is_due: true };
         let content = ChunkRef::of_data(&KEYS, NEW).id;
         let patch = Patch { content, bases: bases.iter().map(|base| base.reference).collect(), history };
-        let region = Region { len: 15, chunk: Some(script.reference), patch: Some(Arc::new(patch)) };
+        let region =
+            Region { len: 15, chunk: Some(script.reference), patch: Some(Arc::new(patch)), overlay: None };
         let (mut builder, mut nodes) = (FileBuilder::default(), Vec::new());
         builder.push(&KEYS, region.clone(), &mut nodes);
         let (file, mut node) = (builder.finish(&KEYS, &mut nodes).unwrap(), nodes.remove(0));
@@ -256,7 +273,7 @@ mod tests {
                 let (script, content) = (patch_against(&bases), sharing.name(&KEYS, NEW).id);
                 let names = bases.iter().map(|base| base.reference).collect();
                 let patch = Some(Arc::new(Patch { content, bases: names, history: History::default() }));
-                let region = Region { len: 15, chunk: Some(script.reference), patch };
+                let region = Region { len: 15, chunk: Some(script.reference), patch, overlay: None };
                 region.bytes(&KEYS, &mut [script].into_iter().chain(bases).map(Ok))
             };
             assert_eq!(read(bases(b"ABCdefgh")).unwrap(), NEW);

@@ -103,9 +103,22 @@ pub fn summary(report: &Report) -> String {
     let [total, read, new, sent] =
         [report.bytes_total, report.bytes_read, report.bytes_new, report.bytes_sent].map(units::bytes);
     let source = format!("{} files, {total}; read {read}, {new} of it new", report.files);
+    let disks = String::from_iter(report.disks.iter().map(disk_line));
     match &report.snapshot {
-        Some(id) => format!("snapshot {id} saved: {source}; sent {sent}"),
-        None => format!("dry run, nothing saved: {source}"),
+        Some(id) => format!("{disks}snapshot {id} saved: {source}; sent {sent}"),
+        None => format!("{disks}dry run, nothing saved: {source}"),
+    }
+}
+
+fn disk_line(disk: &cairn_backup::image::DiskReport) -> String {
+    let [read, changed, checked] =
+        [disk.bytes_read, disk.bytes_changed, disk.bytes_checked].map(units::bytes);
+    let name = cairn_core::escape(&disk.name);
+    match disk.read_whole {
+        Some(reason) => format!("{name}: read whole, as {reason}; {changed} had changed\n"),
+        None => format!(
+            "{name}: read {read} that its bitmap marks, and {checked} to check that; {changed} had changed\n"
+        ),
     }
 }
 

@@ -1,6 +1,7 @@
 //! `cairn backup`.
 
 mod console;
+mod nbd;
 mod options;
 mod systemd;
 
@@ -19,10 +20,22 @@ pub use self::{
 };
 use crate::{context::Context, exit::Exit, units};
 
+/// The options that only files and folders can have.
+const FILE_OPTIONS: [&str; 8] = [
+    "exclude",
+    "exclude_file",
+    "exclude_caches",
+    "exclude_if_present",
+    "exclude_larger_than",
+    "files_from",
+    "one_file_system",
+    "read_from",
+];
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Files and folders to back up; with --stdin-from-command, the command and its arguments
-    #[arg(required_unless_present = "files_from", value_name = "PATH")]
+    #[arg(required_unless_present_any = ["files_from", "nbd"], value_name = "PATH")]
     paths: Vec<OsString>,
     /// Also back up the paths in a file, one a line or each ended by a zero byte; `-` is standard input
     #[arg(long, value_name = "FILE")]
@@ -55,10 +68,7 @@ pub struct Args {
     #[arg(long, value_name = "PATH", conflicts_with = "force")]
     trust_timestamps: Vec<PathBuf>,
     /// Run a command, given after `--`, and save its output. If it fails or prints nothing, no snapshot is saved
-    #[arg(long, conflicts_with_all = [
-        "exclude", "exclude_file", "exclude_caches", "exclude_if_present", "exclude_larger_than", "files_from",
-        "one_file_system", "read_from",
-    ])]
+    #[arg(long, conflicts_with_all = FILE_OPTIONS)]
     stdin_from_command: bool,
     /// Save a command's output even if it is empty
     #[arg(long)]
@@ -70,11 +80,13 @@ pub struct Args {
     #[arg(long, value_name = "NAME", requires = "stdin_from_command")]
     stdin_filename: Option<PathBuf>,
     #[command(flatten)]
+    image: nbd::NbdOptions,
+    #[command(flatten)]
     common: CommonOptions,
 }
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
-    back_up(args.into_job(), context).await
+    back_up(args.into_job()?, context).await
 }
 
 /// Runs a job from the command line, and prints its report.
@@ -96,15 +108,17 @@ impl Args {
         let listed = self.files_from.first().map(|_| Path::new("/"));
         let paths = self.paths.iter().map(Path::new).chain(folders).chain(listed);
         !self.stdin_from_command
+            && self.image.nbd.is_none()
             && (cairn_source::mounts::may_reach_fuse(paths) || !cairn_sys::inherited_locks().is_empty())
     }
 
-    fn into_job(self) -> Job {
-        let input = match self.stdin_from_command {
-            true => {
+    fn into_job(self) -> Result<Job> {
+        let input = match self.image.into_input(&self.paths)? {
+            Some(image) => image,
+            None if self.stdin_from_command => {
                 Input::Command { words: self.paths, save_as: self.stdin_filename.unwrap_or("stdin".into()) }
             }
-            false => Input::Files(Files {
+            None => Input::Files(Files {
                 paths: self.paths.into_iter().map(PathBuf::from).collect(),
                 files_from: self.files_from,
                 read_from: self.read_from,
@@ -124,7 +138,7 @@ impl Args {
             trust_pipe: self.trust_pipe,
             ..Options::default()
         };
-        self.common.into_job(input, options)
+        Ok(self.common.into_job(input, options))
     }
 }
 

@@ -75,7 +75,8 @@ fn a_patch_that_gives_wrong_bytes_is_named_by_a_restore_and_by_a_check_of_the_da
         let (whole, copy) = (ChunkRef::of_data(&keys, &new), Match { range: 128..5000, base: 0, from: 128 });
         let script = Chunk::data(&keys, encode_patch((&whole, &new), &[(base.reference, 5000)], &[copy]));
         let patch = Patch { content: whole.id, bases: vec![base.reference], history: History::default() };
-        let region = Region { len: 5000, chunk: Some(script.reference), patch: Some(Arc::new(patch)) };
+        let region =
+            Region { len: 5000, chunk: Some(script.reference), patch: Some(Arc::new(patch)), overlay: None };
         let mut builder = FileBuilder::default();
         builder.push(&keys, region, &mut rogue.chunks);
         rogue.chunks.push(script);

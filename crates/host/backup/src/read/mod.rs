@@ -17,6 +17,7 @@ mod unchanged;
 
 pub use self::{
     file::{OpenFile, Part},
+    pace::Pace,
     pipe::Pipes,
     reader::{Limits, Reader, Wanted},
 };

@@ -35,7 +35,7 @@ impl<'a> Pace<'a> {
         Paced { source, pace: self }
     }
 
-    fn pay(&self, bytes: usize) {
+    pub fn pay(&self, bytes: usize) {
         let Some(rate) = self.bytes_per_second else { return };
         let mut paid_at = self.paid_at.lock();
         *paid_at = Instant::now().checked_sub(MOST_CREDIT).map_or(*paid_at, |early| early.max(*paid_at));

@@ -19,7 +19,7 @@ pub struct Reader<'a> {
     /// Without them every changed file is read whole.
     pub(super) lists: Option<&'a Lists>,
     pub(super) fetcher: Fetcher,
-    pub(super) pace: Pace<'a>,
+    pub pace: Pace<'a>,
     pub(super) allowance: LazyLock<Allowance>,
     /// Whether the spot check found a change, for each file with several names that it has read.
     pub(super) checked_links: Mutex<FxHashMap<(u64, u64), bool>>,

@@ -28,6 +28,7 @@ use cairn_format::{
 };
 use cairn_ledger::{Intent, LedgerClient, Snapshot, Wholeness};
 
+pub(crate) use self::totals::Finder;
 pub use self::{
     machine::this_machine,
     survey::{Layout, Survey},

@@ -6,6 +6,7 @@ use std::{
     io::Read,
     os::unix::ffi::OsStrExt,
     path::{Component, Path, PathBuf},
+    sync::Arc,
 };
 
 use cairn_core::{Error, Result, ensure};
@@ -21,9 +22,11 @@ use parking_lot::Mutex;
 
 use self::files::Files;
 use crate::{
+    image::{DiskReport, Disks, Images},
     report::Counters,
     series::{Layout, Survey},
     stages::Stages,
+    store::{Inventory, Outboxes, ParentSnapshot},
     walk::{self, Streams, Walked},
 };
 
@@ -36,6 +39,7 @@ pub struct Source {
 enum Kind {
     Files(Box<Files>),
     Stream(Mutex<Streams>),
+    Images(Box<Images>),
 }
 
 impl Source {
@@ -64,6 +68,15 @@ impl Source {
 
     /// The same, or a folder of such files.
     pub fn streams(path: &Path, streams: Streams) -> Result<Self> {
+        Self::saved_as(path, Kind::Stream(Mutex::new(streams)))
+    }
+
+    /// A `folder`, counted from `/`, with the disks and files of one [`Moment`](crate::image::Moment).
+    pub fn images(folder: &Path, disks: Arc<dyn Disks>) -> Result<Self> {
+        Self::saved_as(folder, Kind::Images(Images::new(disks).into()))
+    }
+
+    fn saved_as(path: &Path, kind: Kind) -> Result<Self> {
         let absolute: PathBuf = Path::new("/").join(path).components().collect();
         let is_plain = |part| matches!(part, Component::Normal(_));
         ensure!(
@@ -71,7 +84,12 @@ impl Source {
             Invalid,
             "{path:?} can't name a file in a snapshot; use a name such as dump.sql"
         );
-        Ok(Self { paths: vec![absolute], kind: Kind::Stream(Mutex::new(streams)) })
+        Ok(Self { paths: vec![absolute], kind })
+    }
+
+    /// What the backup's last pass did with each disk.
+    pub fn disk_reports(&self) -> Vec<DiskReport> {
+        self.as_images().map(Images::reports).unwrap_or_default()
     }
 
     /// Absolute, and sorted.
@@ -93,14 +111,14 @@ impl Source {
     pub fn measure_bytes(&self) -> Option<u64> {
         match &self.kind {
             Kind::Files(files) => files.measure_bytes(),
-            Kind::Stream(_) => None,
+            Kind::Stream(_) | Kind::Images(_) => None,
         }
     }
 
-    /// Whether another pass, or a later run that resumes this one, would find the same data.
+    /// Whether another pass can be made.
     pub(crate) fn can_be_read_again(&self) -> bool {
         match self.kind {
-            Kind::Files(_) => true,
+            Kind::Files(_) | Kind::Images(_) => true,
             Kind::Stream(_) => false,
         }
     }
@@ -119,7 +137,21 @@ impl Source {
                 let walked = walk::save_streams(stages, &self.paths[0], &mut streams.lock())?;
                 conclude(&walked, stages, survey).map(|()| walked.root)
             }
+            Kind::Images(images) => {
+                // An inventory of the parent would list each unchanged chunk.
+                let no_parent = ParentSnapshot { parent: None, reloaded: None.into(), ..*stages.parent };
+                let inventory = &Inventory::of(&no_parent);
+                let outboxes =
+                    &Outboxes { inventory, spares: stages.outboxes.spares.clone(), ..*stages.outboxes };
+                let stages = &Stages { inventory, outboxes, ..*stages };
+                let walked = walk::save_folder(stages, &self.paths[0], images.save(stages, &self.paths[0])?);
+                conclude(&walked, stages, survey).map(|()| walked.root)
+            }
         }
+    }
+
+    pub(crate) fn as_images(&self) -> Option<&Images> {
+        if let Kind::Images(images) = &self.kind { Some(images) } else { None }
     }
 
     /// `None` for a source that lies in no file system, and so has no mounts, links or timestamps.

@@ -31,7 +31,7 @@ pub struct ParentSnapshot<'a> {
 }
 
 impl ParentSnapshot<'_> {
-    fn trusts_parent(&self) -> bool {
+    pub fn trusts_parent(&self) -> bool {
         self.parent.is_some_and(|parent| parent.is_whole)
     }
 

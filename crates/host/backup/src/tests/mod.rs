@@ -2,6 +2,7 @@
 
 mod changes;
 mod displacing;
+mod images;
 mod linking;
 mod mapping;
 mod mounting;

@@ -70,7 +70,7 @@ use self::{
 };
 pub use self::{
     scope::Scope,
-    stream::{Streams, save_streams},
+    stream::{Streams, save_folder, save_streams},
 };
 use crate::{
     report::{Counters, Flaw},

@@ -28,13 +28,13 @@ pub enum Streams {
 pub fn save_streams<'a>(stages: &'a Stages<'a>, path: &Path, streams: &mut Streams) -> Result<Walked<'a>> {
     let mut dumps = Vec::new();
     let names: Vec<&[u8]> = path.iter().skip(1).map(OsStrExt::as_bytes).collect();
-    let (mut outbox, mut trees) = (stages.outboxes.open(), OldTrees::new(stages));
+    let (mut outbox, trees) = (stages.outboxes.open(), OldTrees::new(stages));
     let old = old_kind(stages, &trees, &names);
     let read = |outbox: &mut Outbox<'a>, old: Option<Kind>, stream: &mut Box<dyn Read + Send>| {
         let content = stages.reader.read_stream(outbox, old.and_then(|old| old.extent()), stream, false);
         content.map(Kind::File).inspect(|_| stages.report.count(1, 0))
     };
-    let mut kind = match streams {
+    let kind = match streams {
         Streams::One(stream) => read(&mut outbox, old, stream).context(|| "no snapshot was saved")?,
         Streams::Many(streams) => {
             let mut old =
@@ -60,14 +60,32 @@ pub fn save_streams<'a>(stages: &'a Stages<'a>, path: &Path, streams: &mut Strea
             Kind::Directory(folder(stages, &trees, &mut outbox, files))
         }
     };
+    Ok(Walked { dumps, ..save_at(stages, trees, outbox, path, kind) })
+}
+
+/// Builds a tree in which the absolute `path` is a folder of these `files`, which are saved already and sorted by name.
+pub fn save_folder<'a>(stages: &'a Stages<'a>, path: &Path, files: Vec<(Vec<u8>, Kind)>) -> Walked<'a> {
+    let (mut outbox, trees) = (stages.outboxes.open(), OldTrees::new(stages));
+    let kind = Kind::Directory(folder(stages, &trees, &mut outbox, files));
+    save_at(stages, trees, outbox, path, kind)
+}
+
+/// Makes the folders that lead to `path`.
+fn save_at<'a>(
+    stages: &Stages,
+    mut trees: OldTrees<'a>,
+    mut outbox: Outbox,
+    path: &Path,
+    mut kind: Kind,
+) -> Walked<'a> {
     let mut root = None;
-    for name in names.into_iter().rev() {
+    for name in path.ancestors().filter_map(Path::file_name).map(OsStrExt::as_bytes) {
         kind = Kind::Directory(*root.insert(folder(stages, &trees, &mut outbox, vec![(name.into(), kind)])));
     }
     drop(outbox);
     let root = root.expect("the path has a name");
     trees.begin_later_look();
-    Ok(Walked { root, held_still: true, dumps, trees })
+    Walked { root, held_still: true, dumps: Vec::new(), trees }
 }
 
 /// `entries` are sorted by name.

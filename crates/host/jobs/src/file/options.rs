@@ -45,6 +45,9 @@ pub fn apply(word: &str, files: &mut Files, options: &mut Options) -> Result<(),
         "--limit-read" => word.once(&mut options.limit_read, values::limit)?,
         "--base-cache" => word.once(&mut options.base_cache, parse_bytes)?,
         "--dry-run" => return Err("a job must save something; try it with `cairn backup --dry-run`".into()),
+        "--nbd" | "--bitmap" | "--next-bitmap" | "--exported-bitmap" | "--marked-only" => {
+            return Err(format!("whatever exports the disk must run `cairn backup {name}` itself"));
+        }
         "--job" => return Err("write the job's `name` in place of --job".into()),
         "--stdin-from-command" | "--stdin-filename" => {
             return Err(format!("write `dump` and `save_as` in place of {name}"));

@@ -63,7 +63,7 @@ impl RandomReader {
     /// The list of a region's parts, or `None` if it has none. The read begins at once.
     pub(super) fn list(&self, region: &Region) -> Option<Read<Arc<List>>> {
         let (node, mut lists) = (region.node()?, self.lists.lock());
-        if let Some(known) = lists.get((node, region.len), 0).filter(|read| !has_failed(read)) {
+        if let Some(known) = lists.get(super::key_of(region), 0).filter(|read| !has_failed(read)) {
             return Some(known);
         }
         let (tree, whole) = (self.tree.clone(), region.clone());
@@ -74,7 +74,7 @@ impl RandomReader {
             Ok(Arc::new(List { parts, places: Places::Unused.into() }))
         });
         let read = read.shared();
-        lists.insert((node, region.len), read.clone(), 1);
+        lists.insert(super::key_of(region), read.clone(), 1);
         Some(read)
     }
 

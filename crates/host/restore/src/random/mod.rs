@@ -46,7 +46,7 @@ const AHEAD_TASKS: usize = 128;
 type Read<T> = Shared<Task<Result<T>>>;
 type PieceRead = Shared<BoxFuture<'static, Result<Bytes>>>;
 /// A node, and the length that its parent gives it.
-type ListKey = (ChunkRef, u64);
+type ListKey = PieceKey;
 /// Equal for pieces with equal bytes, in whatever file.
 type PieceKey = (Option<ChunkRef>, Option<ChunkId>, u64);
 

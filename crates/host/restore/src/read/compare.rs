@@ -42,7 +42,11 @@ pub async fn has_same_bytes(trees: [&Tree; 2], files: [&Content; 2]) -> Result<b
             }
             // Shared chunks are named by their content alone.
             (Unread(a @ Region { chunk: Some(x), .. }), Unread(b @ Region { chunk: Some(y), .. }))
-                if a.len == b.len && !x.is_private() && !y.is_private() =>
+                if a.len == b.len
+                    && !x.is_private()
+                    && !y.is_private()
+                    && a.overlay.is_none()
+                    && b.overlay.is_none() =>
             {
                 a.content_id() == b.content_id()
             }

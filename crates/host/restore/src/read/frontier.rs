@@ -102,7 +102,7 @@ impl Frontier {
                     size_of::<Step>() + if let Step::Entry(entry) = &**step { entry.weight() } else { 0 }
                 }
                 Item::Unread(node) => {
-                    nodes.push(**node);
+                    nodes.push((**node).clone());
                     UNREAD_BYTES
                 }
             };
@@ -133,7 +133,7 @@ impl Frontier {
                 self.items.push_back(item);
                 continue;
             };
-            match (answers.next(), **node) {
+            match (answers.next(), (**node).clone()) {
                 (None | Some(Ok(None)), _) => self.items.push_back(item),
                 (Some(Ok(Some(Listed::Entries(entries)))), _) => {
                     entries.into_iter().for_each(|e| self.push_entry(e))
@@ -145,7 +145,9 @@ impl Frontier {
                     parts.into_iter().for_each(|p| self.push_region(p))
                 }
                 (Some(Err(error)), Node::Listing(_)) => self.push_step(Step::LostEntries(error)),
-                (Some(Err(error)), Node::Extents(_, len)) => self.push_step(Step::LostPiece(len, error)),
+                (Some(Err(error)), Node::Extents(_, region)) => {
+                    self.push_step(Step::LostPiece(region.len, error))
+                }
             }
         }
     }

@@ -8,14 +8,14 @@ use cairn_core::Result;
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     keys::HostKeys,
-    tree::{Amendment, Content, DirectoryNode, Entry, Extent, Kind, Region},
+    tree::{Amendment, Content, DirectoryNode, Entry, Kind, Region},
 };
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub enum Node {
     Listing(ChunkRef),
-    /// The parts of so many bytes of a file.
-    Extents(ChunkRef, u64),
+    /// The parts of a region of a file.
+    Extents(ChunkRef, Region),
 }
 
 pub enum Listed {
@@ -33,19 +33,17 @@ pub enum Decoded {
 impl Node {
     /// `None` for a hole or a data chunk.
     pub fn of_region(region: &Region) -> Option<Self> {
-        Some(Self::Extents(region.node()?, region.len))
+        Some(Self::Extents(region.node()?, region.clone()))
     }
 
-    pub fn reference(self) -> ChunkRef {
+    pub fn reference(&self) -> ChunkRef {
         let (Self::Listing(reference) | Self::Extents(reference, _)) = self;
-        reference
+        *reference
     }
 
-    pub fn decode(self, chunk: &Chunk) -> Result<Decoded> {
+    pub fn decode(&self, chunk: &Chunk) -> Result<Decoded> {
         Ok(Decoded::Listed(match self {
-            Self::Extents(reference, len) => {
-                Listed::Extents(Extent { len, chunk: Some(reference) }.parts(chunk)?)
-            }
+            Self::Extents(_, region) => Listed::Extents(region.parts(chunk)?),
             Self::Listing(_) => match DirectoryNode::decode(chunk)? {
                 DirectoryNode::Entries(entries) => Listed::Entries(entries),
                 DirectoryNode::Amended(leaf) => return Ok(Decoded::Amended(leaf)),
@@ -89,7 +87,7 @@ pub async fn read_nodes<T: Send + 'static>(
     let shared = Arc::new((wanted, take));
     let calls = shared.clone();
     let open = move |number: usize, stored: Bytes| {
-        let ((wanted, take), (keys, node)) = (&*calls, nodes[number]);
+        let ((wanted, take), (keys, node)) = (&*calls, nodes[number].clone());
         if !wanted(number) {
             return Ok(Read::Done(None));
         }

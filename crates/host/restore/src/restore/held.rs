@@ -91,7 +91,7 @@ pub struct Held {
 /// Whether [`Held`] can describe the write. Its other names would wait for a file that has several.
 pub fn may_hold(write: &Write) -> bool {
     let is_plain = |piece: &Piece| {
-        matches!(piece, Piece::Hole(_)) || piece.region().is_some_and(|region| region.patch.is_none())
+        matches!(piece, Piece::Hole(_)) || piece.region().is_some_and(|region| region.extent().is_some())
     };
     matches!(write, Write::Whole(Destination { original: None, is_named: false, .. }, pieces) if pieces.iter().all(is_plain))
 }

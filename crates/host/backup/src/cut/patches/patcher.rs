@@ -393,7 +393,12 @@ impl<'s, 'a> Patcher<'s, 'a> {
             return None;
         }
         outbox.push_data(reference, &script, None, Nature { life: Life::Short, is_change: true });
-        Some(Region { len: new.content.len() as u64, chunk: Some(reference), patch: Some(Arc::new(patch)) })
+        Some(Region {
+            len: new.content.len() as u64,
+            chunk: Some(reference),
+            patch: Some(Arc::new(patch)),
+            overlay: None,
+        })
     }
 }
 

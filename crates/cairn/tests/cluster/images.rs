@@ -1,0 +1,106 @@
+//! `cairn backup --nbd`, against QEMU's server.
+
+use anyhow::Result;
+use cairn_lab::{
+    harness::{ClusterSpec, LocalCluster, Process, Signal},
+    qcow::{Qcow, SAVED_AS},
+};
+
+const SIZE: u64 = 20 << 20;
+
+fn start() -> Result<(LocalCluster, Qcow)> {
+    let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_cairn"), ClusterSpec::nodes(1))?;
+    // See `journal/bugs/new-cluster-doubts-first-parent.md`.
+    std::thread::sleep(std::time::Duration::from_millis(1500));
+    let image = Qcow::create(cluster.path("image"), &format!("qemu-img create -q -f qcow2 disk {SIZE}"))?;
+    image.write(&[(0, 9 << 20)]).map(|()| (cluster, image))
+}
+
+#[test]
+fn every_kept_snapshot_restores_after_random_writes_killed_backups_and_collections() -> Result<()> {
+    let (cluster, mut image) = start()?;
+    let (host, mut rng, mut kept) =
+        (cluster.host("hypervisor")?, fastrand::Rng::with_seed(1), Vec::<String>::new());
+    for round in 0..12 {
+        image.write(&Vec::from_iter(
+            (0..1 << rng.u32(1..7)).map(|_| (rng.u64(..SIZE / 512 - 16) * 512, rng.usize(1..16) * 512)),
+        ))?;
+        image.sh(&format!("qemu-io -d unmap -c 'discard -q {} 128k' disk", rng.u64(..100) << 16))?;
+        if round % 4 == 2 {
+            image.back_up(&host, |command| {
+                cluster.hooks().arm("backup.pack_stored")?;
+                let backup = Process::start(command)?;
+                cluster.hooks().reached("backup.pack_stored")?;
+                backup.signal(Signal::KILL);
+                let killed = backup.wait();
+                cluster.hooks().disarm("backup.pack_stored").and(killed)
+            })?;
+            continue;
+        }
+        // Its bitmap then says too little about the snapshot before it.
+        if round == 8 {
+            cluster.admin().run(&["forget", "--yes", &kept.pop().unwrap()])?.ok()?;
+        }
+        let report = image.back_up(&host, Process::run)?.ok()?.json()?;
+        let expected =
+            [(0, "no_parent"), (8, "no_bitmap")].into_iter().find(|(at, _)| *at == round).map(|(_, why)| why);
+        assert_eq!(report["disks"][0]["read_whole"].as_str(), expected, "{report}");
+        assert!(round == 0 || report["bytes_new"].as_u64() < Some(1 << 20), "{report}");
+        assert!(expected.is_some() || report["bytes_read"].as_u64() < Some(1 << 20), "{report}");
+        let snapshot = report["snapshot"].as_str().unwrap();
+        image.sh(&format!("qemu-img convert disk {snapshot}"))?;
+        kept.push(snapshot.into());
+        if round % 6 == 5 {
+            cluster.admin().run(&["forget", "--yes", &kept.remove(0), &kept.remove(1)])?.ok()?;
+            cluster.admin().run(&["gc", "--grace", "0s"])?.ok()?;
+        }
+    }
+    cluster.admin().run(&["check", "--read-data"])?.ok()?;
+    for snapshot in &kept {
+        image.expect_restores(&host, snapshot, snapshot)?;
+        let dumped = host.command(&["dump", snapshot, SAVED_AS]).output()?;
+        assert!(dumped.stdout == std::fs::read(image.folder.join(snapshot))?);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_bitmap_that_cannot_be_trusted_is_refused_where_nothing_else_can_be_read() -> Result<()> {
+    let (cluster, mut image) = start()?;
+    let host = cluster.host("hypervisor")?;
+    let marked_only = |command: &mut std::process::Command| Process::run(command.arg("--marked-only"));
+    image.back_up(&host, Process::run)?.ok()?;
+    image.write(&[(4096, 4096)])?;
+    let snapshot = image.back_up(&host, marked_only)?.snapshot()?;
+    image.expect_restores(&host, &snapshot, "disk")?;
+    image.sh("qemu-img resize -q disk +1M")?;
+    let refused = image.back_up(&host, marked_only)?;
+    assert!(refused.code != Some(0) && (refused.stdout + &refused.stderr).contains("its size has changed"));
+    Ok(())
+}
+
+#[test]
+fn a_job_may_change_between_an_image_and_a_stream_of_the_same_bytes() -> Result<()> {
+    let (cluster, mut image) = start()?;
+    let (host, raw) = (cluster.host("hypervisor")?, image.folder.join("raw"));
+    for offset in [4096, 5 << 20] {
+        image.back_up(&host, Process::run)?.ok()?;
+        image.write(&[(offset, 4096)])?;
+        let snapshot = image.back_up(&host, Process::run)?.snapshot()?;
+        image.expect_restores(&host, &snapshot, "disk")?;
+        image.sh("qemu-img convert disk raw")?;
+        let words = [
+            "backup",
+            "--json",
+            "--job=guest",
+            "--stdin-filename",
+            SAVED_AS,
+            "--stdin-from-command",
+            "--",
+            "cat",
+        ];
+        let snapshot = Process::run(host.command(&words).arg(&raw))?.snapshot()?;
+        image.expect_restores(&host, &snapshot, "disk")?;
+    }
+    Ok(())
+}

@@ -1,0 +1,150 @@
+//! Saves one disk: by its bitmap if nothing speaks against that, and otherwise by reading all of it.
+
+use std::{
+    ops::Range,
+    sync::{atomic::Ordering::Relaxed, mpsc},
+    thread,
+    time::Duration,
+};
+
+use cairn_core::{Result, ensure};
+use cairn_format::{
+    series::Totals,
+    tree::{BLOCK_BYTES, Extent, ImageBuilder, SECTION_BYTES},
+};
+use cairn_nbd::{client::Client, protocol::context};
+use cairn_source::trust::SpotCheck;
+
+use super::{
+    Disk, DiskReport, Reason,
+    old::OldImage,
+    scan::{ALLOCATION, BITMAP, Batch, Scan, Section},
+    section::Saver,
+};
+use crate::stages::Stages;
+
+/// For each answer of the server, whose disk may be very busy.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct DiskPass<'a> {
+    pub stages: &'a Stages<'a>,
+    pub disk: &'a Disk,
+    /// The parent's version, which is `None` if that was empty. The error says why the parent has none.
+    pub earlier: Result<Option<Extent>, Reason>,
+    pub spot_check: SpotCheck,
+    pub can_read_unmarked: bool,
+}
+
+/// The image, or why the bitmap doesn't suffice to make it.
+type Attempt = Result<Option<Extent>, Reason>;
+
+impl DiskPass<'_> {
+    pub fn save(&self) -> Result<(Option<Extent>, DiskReport)> {
+        let may_read_all = self.can_read_unmarked || self.disk.bitmap.is_none();
+        let bitmap = self.disk.bitmap.as_ref().map(|name| format!("{}{name}", context::DIRTY_BITMAP));
+        let mut contexts = [None; 2];
+        (contexts[BITMAP], contexts[ALLOCATION]) =
+            (bitmap.as_deref(), may_read_all.then_some(context::ALLOCATION));
+        let mut client = Client::connect(&self.disk.address, &contexts, PATIENCE)?;
+        let (name, bytes, read_whole) = (self.disk.name.clone(), client.size_bytes(), self.doubt(&client));
+        let mut report = DiskReport { name, bytes, read_whole, ..DiskReport::default() };
+        let stripes =
+            Vec::from_iter(self.spot_check.stripes(0, bytes, SECTION_BYTES).filter(|_| may_read_all));
+        let counters = self.stages.report.observer.counters();
+        let bytes_before = counters.bytes.load(Relaxed);
+        let image = loop {
+            if let Some(reason) = report.read_whole {
+                ensure!(
+                    may_read_all,
+                    Invalid,
+                    "{reason}, and only marked blocks can be read; back up without a bitmap"
+                );
+            }
+            match self.attempt(&mut client, &stripes, &mut report)? {
+                Ok(image) => break image,
+                Err(reason) => {
+                    assert!(report.read_whole.replace(reason).is_none(), "a whole read leaves no doubt")
+                }
+            }
+            counters.bytes.store(bytes_before, Relaxed);
+        };
+        let read = &mut *counters.gauges.read.lock();
+        let Totals { files, bytes } = match report.read_whole {
+            None => &mut read.changed,
+            Some(Reason::NoParent | Reason::Forced) => &mut read.new,
+            Some(_) => &mut read.in_doubt,
+        };
+        (*files, *bytes) = (*files + 1, *bytes + report.bytes_read);
+        Ok((image, report))
+    }
+
+    /// What speaks against the bitmap before anything is read.
+    fn doubt(&self, client: &Client) -> Option<Reason> {
+        match self.earlier {
+            Err(reason) => Some(reason),
+            Ok(_) if !self.stages.parent.trusts_parent() => Some(Reason::ParentInDoubt),
+            Ok(earlier) if earlier.map_or(0, |image| image.len) != client.size_bytes() => {
+                Some(Reason::Resized)
+            }
+            Ok(_) if self.disk.bitmap.is_none() => Some(Reason::NoBitmap),
+            Ok(_) => (!client.has_context(BITMAP)).then_some(Reason::BitmapNotExported),
+        }
+    }
+
+    fn attempt(
+        &self,
+        client: &mut Client,
+        stripes: &[Range<u64>],
+        report: &mut DiskReport,
+    ) -> Result<Attempt> {
+        let uses_bitmap = report.read_whole.is_none();
+        (report.bytes_marked, report.bytes_changed) = (uses_bitmap.then_some(0), 0);
+        let (scan, (sender, batches)) =
+            (Scan { client, uses_bitmap, stripes, pace: &self.stages.reader.pace }, mpsc::sync_channel(1));
+        thread::scope(|scope| {
+            let scanning = thread::Builder::new().spawn_scoped(scope, || scan.run(sender))?;
+            let attempt = self.build(batches, report);
+            // Either failure ends the batches early, and then the image is cut short.
+            scanning.join().expect("the scan doesn't panic")?;
+            self.stages.report.verdict().map(|()| attempt)
+        })
+    }
+
+    fn build(&self, batches: mpsc::Receiver<Batch>, report: &mut DiskReport) -> Attempt {
+        let Stages { keys, parent, outboxes, .. } = *self.stages;
+        let old = OldImage::new(parent, self.earlier.ok().flatten());
+        let print_key = keys.host.derive("block print", &[]);
+        let mut saver = Saver { keys, print_key, parent, old, outbox: outboxes.open(), bytes_changed: 0 };
+        let store_lists = |saver: &mut Saver, lists| {
+            saver.outbox.push_nodes(lists, |id| parent.trusts_parent() && saver.old.lists.contains(id));
+        };
+        let (mut builder, mut lists) = (ImageBuilder::default(), Vec::new());
+        for batch in batches.into_iter().take_while(|_| !self.stages.report.is_stopped()) {
+            let mut rest = &batch.bytes[..];
+            for section in &batch.sections {
+                let bytes =
+                    rest.split_off(..section.read().count() * BLOCK_BYTES).expect("each block was read");
+                self.count(section, report);
+                builder.push(&keys, saver.save(section, bytes)?, &mut lists);
+            }
+            store_lists(&mut saver, std::mem::take(&mut lists));
+        }
+        let image = builder.finish(&keys, &mut lists);
+        store_lists(&mut saver, lists);
+        report.bytes_changed = saver.bytes_changed;
+        Ok(image)
+    }
+
+    fn count(&self, section: &Section, report: &mut DiskReport) {
+        let [marked, read, checked] =
+            [section.marked, section.marked.without(&section.zeros), section.read().without(&section.marked)]
+                .map(|blocks| (blocks.count() * BLOCK_BYTES) as u64);
+        report.bytes_marked = report.bytes_marked.map(|sum| sum + marked);
+        report.bytes_read += read;
+        report.bytes_checked += checked;
+        let counters = self.stages.report.observer.counters();
+        counters.bytes_read.fetch_add(read, Relaxed);
+        counters.bytes_checked.fetch_add(checked, Relaxed);
+        self.stages.report.count(0, section.len);
+    }
+}

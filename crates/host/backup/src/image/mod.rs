@@ -1,0 +1,180 @@
+//! Disk images as a source. They are read over NBD, and only where a dirty bitmap marks them.
+//!
+//! [`disk`] decides whether the bitmap can be used. [`scan`] reads what it marks, and the sections that the spot check wants.
+//! [`section`] stores the changed blocks as a layer over the [`old`] ones. A section without either costs no more than its row
+//! in the list of sections.
+
+mod blocks;
+mod disk;
+mod export;
+mod old;
+mod report;
+mod scan;
+mod section;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ffi::OsStr,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use cairn_core::{Context, Level, Result, ensure};
+use cairn_format::{
+    snapshot::{Details, Private, SavedDisk},
+    tree::{Extent, Kind},
+};
+pub use cairn_nbd::client::Address;
+use cairn_source::trust::SpotCheck;
+use parking_lot::Mutex;
+
+use self::disk::DiskPass;
+pub use self::{
+    export::Export,
+    report::{DiskReport, Reason},
+};
+use crate::{report::Flaw, series::Finder, stages::Stages};
+
+/// Every node keeps a snapshot's record in memory.
+const MAX_NOTE_BYTES: usize = 1024;
+
+/// Whoever holds the disks still. Its calls may block.
+pub trait Disks: Send + Sync {
+    /// Is called once for each pass, when the backup has its place and its parent. `notes` has the [`Disk::note`] of each of
+    /// the parent's disks, by name. It is empty if the parent can't be relied on.
+    fn open(&self, notes: &BTreeMap<String, String>) -> Result<Moment>;
+    /// Is called after the last read, and before the commit. It fails unless all that was read was of that moment.
+    fn confirm(&self) -> Result<()>;
+    /// Whether an export with a bitmap also has the blocks that aren't marked. If not, the bitmap can't be checked.
+    fn can_read_unmarked(&self) -> bool {
+        true
+    }
+}
+
+/// What one snapshot holds, all in one folder.
+pub struct Moment {
+    pub disks: Vec<Disk>,
+    /// The names and contents of small files.
+    pub files: Vec<(String, Vec<u8>)>,
+}
+
+pub struct Disk {
+    /// Of its file in the snapshot.
+    pub name: String,
+    pub address: Address,
+    /// The name of an exported bitmap that marks all changes since the parent, according to the parent's note.
+    pub bitmap: Option<String>,
+    /// Is stored with the snapshot, for the next [`Disks::open`].
+    pub note: String,
+}
+
+/// What a pass must know besides its [`Stages`].
+#[derive(Default)]
+pub(crate) struct Outset {
+    /// The parent's record.
+    pub parent: Option<(Details, Private)>,
+    pub is_forced: bool,
+    pub spot_check: SpotCheck,
+}
+
+pub(crate) struct Images {
+    disks: Arc<dyn Disks>,
+    /// It is set before each pass.
+    pub outset: Mutex<Outset>,
+    /// From the last pass.
+    saved: Mutex<Vec<(SavedDisk, DiskReport)>>,
+}
+
+impl Images {
+    pub fn new(disks: Arc<dyn Disks>) -> Self {
+        Self { disks, outset: Mutex::default(), saved: Mutex::default() }
+    }
+
+    pub fn reports(&self) -> Vec<DiskReport> {
+        self.saved.lock().iter().map(|(_, report)| report.clone()).collect()
+    }
+
+    /// For the snapshot's record.
+    pub fn saved_disks(&self) -> Vec<SavedDisk> {
+        self.saved.lock().iter().map(|(disk, _)| disk.clone()).collect()
+    }
+
+    /// Returns the entries of `folder`, sorted by name.
+    pub fn save<'a>(&self, stages: &'a Stages<'a>, folder: &Path) -> Result<Vec<(Vec<u8>, Kind)>> {
+        ensure!(
+            stages.cutter.level >= Level::FIFTH,
+            Invalid,
+            "hosts can't write format level 5 yet, which a disk image needs; ask the admin to see `cairn level`"
+        );
+        let outset = std::mem::take(&mut *self.outset.lock());
+        let noted = outset
+            .parent
+            .iter()
+            .flat_map(|(_, private)| &private.disks)
+            .filter(|_| stages.parent.trusts_parent());
+        let moment = self.disks.open(&noted.map(|disk| (disk.name.clone(), disk.note.clone())).collect())?;
+        moment.check()?;
+        let (mut entries, mut saved) = (BTreeMap::new(), Vec::new());
+        let (spot_check, can_read_unmarked) = (outset.spot_check, self.disks.can_read_unmarked());
+        for disk @ Disk { name, note, .. } in &moment.disks {
+            stages.report.observer.reading(&|| folder.join(name));
+            let pass = DiskPass {
+                stages,
+                disk,
+                earlier: outset.earlier(stages, name),
+                spot_check,
+                can_read_unmarked,
+            };
+            let (image, report) = pass.save().context(|| format!("can't save the disk {name:?}"))?;
+            if report.read_whole == Some(Reason::ChangeMissed) {
+                stages.report.flaw(&folder.join(name), Flaw::BitmapMissedChange);
+            }
+            entries.insert(name, image.into());
+            saved.push((SavedDisk { name: name.clone(), note: note.clone() }, report));
+        }
+        self.disks.confirm()?;
+        let mut outbox = stages.outboxes.open();
+        for (name, bytes) in &moment.files {
+            entries.insert(name, stages.reader.read_stream(&mut outbox, None, &mut &bytes[..], false)?);
+        }
+        stages.report.count(entries.len() as u64, 0);
+        *self.saved.lock() = saved;
+        Ok(entries.into_iter().map(|(name, content)| (name.as_bytes().into(), Kind::File(content))).collect())
+    }
+}
+
+impl Moment {
+    fn check(&self) -> Result<()> {
+        let mut names = BTreeSet::new();
+        for name in self.disks.iter().map(|disk| &disk.name).chain(self.files.iter().map(|(name, _)| name)) {
+            let is_plain = Path::new(name).file_name() == Some(name.as_ref()) && !name.contains('\0');
+            ensure!(
+                is_plain && names.insert(name),
+                Invalid,
+                "{name:?} can't name a file in a snapshot, or names two"
+            );
+        }
+        let fits = self.disks.iter().all(|disk| disk.note.len() <= MAX_NOTE_BYTES);
+        ensure!(fits, Invalid, "a bitmap's name may have {MAX_NOTE_BYTES} bytes at most");
+        Ok(())
+    }
+}
+
+impl Outset {
+    fn earlier(&self, stages: &Stages, name: &str) -> Result<Option<Extent>, Reason> {
+        let absence = if self.is_forced { Reason::Forced } else { Reason::NoParent };
+        let ((details, private), parent) = self.parent.as_ref().zip(stages.parent.parent).ok_or(absence)?;
+        let folder = details
+            .paths
+            .first()
+            .filter(|_| private.disks.iter().any(|disk| disk.name == name))
+            .ok_or(absence)?;
+        // The folder had another name if the guest has been renamed.
+        let path = PathBuf::from(OsStr::from_bytes(folder)).join(name);
+        match Finder::new(parent.root).find(&|node| stages.parent.old_node(node), &path) {
+            Some(Some(Kind::File(content))) => Ok(content.extent()),
+            _ => Err(Reason::ParentInDoubt),
+        }
+    }
+}

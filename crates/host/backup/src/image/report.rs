@@ -1,0 +1,51 @@
+//! What a backup says of each disk.
+
+use std::fmt;
+
+use serde::Serialize;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct DiskReport {
+    pub name: String,
+    /// Its size.
+    pub bytes: u64,
+    /// What its bitmap marks, if that was used.
+    pub bytes_marked: Option<u64>,
+    /// Without `bytes_checked`.
+    pub bytes_read: u64,
+    /// What was read only to check the bitmap.
+    pub bytes_checked: u64,
+    /// The blocks that were saved as changed.
+    pub bytes_changed: u64,
+    /// Why no bitmap was used.
+    pub read_whole: Option<Reason>,
+}
+
+/// Why all of a disk is read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    NoParent,
+    Forced,
+    ParentInDoubt,
+    Resized,
+    NoBitmap,
+    BitmapNotExported,
+    UnmarkedZeros,
+    ChangeMissed,
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::NoParent => "it has no earlier snapshot",
+            Self::Forced => "--force was given",
+            Self::ParentInDoubt => "its last snapshot may be damaged or out of reach",
+            Self::Resized => "its size has changed",
+            Self::NoBitmap => "no bitmap is known to have all changes since its last snapshot",
+            Self::BitmapNotExported => "its export lacks the bitmap",
+            Self::UnmarkedZeros => "some of it has become zeros without its bitmap showing that",
+            Self::ChangeMissed => "some of it has changed without its bitmap showing that",
+        })
+    }
+}

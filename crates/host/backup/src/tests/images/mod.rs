@@ -1,0 +1,176 @@
+//! Backups of disk images.
+
+mod guest;
+
+use cairn_core::Timestamp;
+use cairn_format::tree::{BLOCK_BYTES, MAX_DEPTH};
+use cairn_source::trust::SpotCheck;
+
+use self::guest::Guest;
+use super::*;
+use crate::image::Reason;
+
+const MIB: usize = 1 << 20;
+
+/// Its first half holds data, and it has had one backup.
+fn saved_guest(len: usize) -> Guest {
+    let mut guest = Guest::new(len);
+    guest.drive.lock().write(0..len / BLOCK_BYTES / 2);
+    assert_eq!(guest.back_up().unwrap().read_whole, Some(Reason::NoParent));
+    assert_eq!(guest.drive.lock().served_bytes, len as u64 / 2);
+    guest
+}
+
+/// The spot check of one of six backups a day.
+fn spot_check(round: u64) -> SpotCheck {
+    let [parent, now] = [round, round + 1].map(|round| Timestamp(round * 4 * 3_600_000));
+    SpotCheck::between(parent, now)
+}
+
+#[test]
+fn every_history_of_writes_failures_losses_and_collections_restores() {
+    for seed in 0..4 {
+        fastrand::seed(seed);
+        let mut guest = Guest::new(9 * MIB + 512);
+        for _ in 0..60 {
+            let mut drive = guest.drive.lock();
+            for _ in 0..1 << fastrand::u32(..7) {
+                let start = fastrand::usize(..drive.marked.len());
+                let blocks = start..start + fastrand::choice([1, 1, 1, 1, 1, 1, 2, 9, 40]).unwrap();
+                match fastrand::u32(..200) {
+                    0 => drive.zero(start..start + 3000, false),
+                    1..40 => drive.zero(blocks, fastrand::bool()),
+                    _ => drive.write(blocks),
+                }
+            }
+            if fastrand::u32(..8) == 0 {
+                let len = drive.bytes.len();
+                drive.resize(fastrand::usize(..=len / BLOCK_BYTES) * BLOCK_BYTES);
+                drive.resize(fastrand::choice([len, len, 700, 4 * MIB, 9 * MIB + 512, 37 * MIB]).unwrap());
+            }
+            let is_torn = fastrand::u32(..8) == 0;
+            (drive.lacks_bitmap, drive.is_torn) = (fastrand::u32(..12) == 0, is_torn);
+            drop(drive);
+            if let Some(parent) = guest.parent.as_mut().filter(|_| fastrand::u32(..12) == 0) {
+                guest.store.chunks.lock().retain(|id, _| id.prefix() % 8 != 0);
+                parent.is_whole = false;
+            }
+            if fastrand::u32(..4) == 0 {
+                guest.cache = tempfile::tempdir().unwrap();
+            }
+            guest.spot_check = spot_check(fastrand::u64(..168));
+            assert_eq!(guest.back_up().is_err(), is_torn, "seed {seed}");
+            if !is_torn {
+                assert_eq!(guest.flaws, [""; 0], "seed {seed}");
+                guest.collect();
+                guest.compare();
+            }
+        }
+    }
+}
+
+#[test]
+fn scattered_writes_cost_little_more_than_their_bytes_however_old_the_image_is() {
+    const BLOCKS: usize = 16 * MIB / BLOCK_BYTES;
+    fastrand::seed(1);
+    let mut guest = Guest::new(16 * MIB);
+    guest.drive.lock().write(0..BLOCKS);
+    guest.back_up().unwrap();
+    for month in 0..4 {
+        let (before, mut changed_bytes) = (guest.stored_bytes(), 0);
+        for round in 0..168 {
+            (0..BLOCKS / 200)
+                .map(|_| fastrand::usize(..BLOCKS))
+                .for_each(|block| guest.drive.lock().write(block..block + 1));
+            let marked_bytes =
+                guest.drive.lock().marked.iter().filter(|&&is_marked| is_marked).count() * BLOCK_BYTES;
+            guest.spot_check = spot_check(round);
+            let checked_bytes = guest.back_up().unwrap().bytes_checked;
+            assert_eq!(guest.drive.lock().served_bytes - checked_bytes, marked_bytes as u64);
+            changed_bytes += marked_bytes;
+            let cached_bytes: u64 = guest
+                .cache
+                .path()
+                .read_dir()
+                .unwrap()
+                .map(|file| file.unwrap().metadata().unwrap().len())
+                .sum();
+            if round % 20 == 0 {
+                eprintln!("cache {}", cached_bytes as f64 / (16 * MIB) as f64);
+            }
+        }
+        let added = (guest.stored_bytes() - before) as f64 / changed_bytes as f64;
+        guest.collect();
+        let kept = guest.stored_bytes() as f64 / (16 * MIB) as f64;
+        eprintln!(
+            "month {month}: added {added:.2} times the changes; the snapshot holds {kept:.2} times its size"
+        );
+        assert!(added < 1.5 && kept < 2.0);
+        assert!(guest.compare() <= 2 + usize::from(MAX_DEPTH));
+    }
+}
+
+#[test]
+fn an_idle_disk_is_not_read_and_needs_none_of_its_layers() {
+    let mut guest = saved_guest(44 * MIB);
+    let (image, offered) = (guest.image(), guest.store.offered.load(Relaxed));
+    guest.store.chunks.lock().retain(|_, chunk| !chunk.content.starts_with(b"\x01L"));
+    guest.cache = tempfile::tempdir().unwrap();
+    assert_eq!(guest.back_up().unwrap().read_whole, None);
+    assert_eq!((guest.drive.lock().served_bytes, guest.image()), (0, image));
+    assert!(guest.store.offered.load(Relaxed) - offered <= 3, "two folders and the definition");
+
+    guest.drive.lock().write(7..8);
+    assert_eq!(guest.back_up().unwrap().read_whole, Some(Reason::ParentInDoubt));
+    guest.compare();
+}
+
+#[test]
+fn a_coarse_or_lost_bitmap_and_a_new_size_store_only_the_changed_blocks() {
+    let mut guest = saved_guest(24 * MIB);
+    for reason in [None, Some(Reason::BitmapNotExported), Some(Reason::Resized)] {
+        let (before, mut drive) = (guest.stored_bytes(), guest.drive.lock());
+        for cell in (0..3000).step_by(32) {
+            drive.write(cell + 3..cell + 4);
+            drive.marked[cell..cell + 16].fill(true);
+        }
+        drive.lacks_bitmap = reason == Some(Reason::BitmapNotExported);
+        drive.resize(if reason == Some(Reason::Resized) { 40 * MIB } else { 24 * MIB });
+        drop(drive);
+        let report = guest.back_up().unwrap();
+        assert_eq!((report.read_whole, report.bytes_changed), (reason, 94 * BLOCK_BYTES as u64));
+        assert!(guest.stored_bytes() - before < 100 * BLOCK_BYTES);
+        guest.compare();
+    }
+}
+
+#[test]
+fn shrinking_and_growing_back_shows_in_the_map_of_zeros() {
+    let mut guest = saved_guest(20 * MIB);
+    [9, 20].into_iter().for_each(|size| guest.drive.lock().resize(size * MIB));
+    assert_eq!(guest.back_up().unwrap().read_whole, Some(Reason::UnmarkedZeros));
+    guest.compare();
+}
+
+#[test]
+fn the_spot_check_finds_a_change_that_was_not_marked_and_then_all_others() {
+    let mut guest = saved_guest(16 * MIB);
+    [5, 1500, 4000].into_iter().for_each(|block| guest.drive.lock().write(block..block + 1));
+    guest.drive.lock().marked.fill(false);
+    let reason = (0..168).find_map(|round| {
+        guest.spot_check = spot_check(round);
+        guest.back_up().unwrap().read_whole
+    });
+    assert_eq!((reason, guest.flaws.len()), (Some(Reason::ChangeMissed), 1));
+    guest.compare();
+}
+
+#[test]
+fn only_a_whole_parent_names_a_bitmap() {
+    let mut guest = saved_guest(MIB);
+    guest.back_up().unwrap();
+    assert_eq!(guest.drive.lock().notes, ["next"]);
+    guest.parent.as_mut().unwrap().is_whole = false;
+    assert_eq!(guest.back_up().unwrap().read_whole, Some(Reason::ParentInDoubt));
+    assert!(guest.drive.lock().notes.is_empty());
+}
