@@ -58,6 +58,16 @@ codes! {
     NoSuchNode = "no_such_node", NotFound;
     /// No operator has that name.
     NoSuchOperator = "no_such_operator", NotFound;
+    /// `cairn serve` knows no account of that name.
+    NoSuchAccount = "no_such_account", NotFound;
+    /// The account has no task with that id, or no longer.
+    NoSuchTask = "no_such_task", NotFound;
+    /// A request to `cairn serve` has no token, or one that is wrong, has expired or was revoked.
+    BadToken = "bad_token", Denied;
+    /// The account has a restore under way, or the caller has too many requests.
+    Busy = "busy", Unavailable;
+    /// An archive or an undo point would pass its limit.
+    TooLarge = "too_large", Invalid;
     /// Something else is missing, such as a lost pack or an object of a mirror.
     NotFound = "not_found", NotFound;
     /// The credential file is missing, unreadable or damaged.

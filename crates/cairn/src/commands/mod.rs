@@ -30,6 +30,7 @@ mod policy;
 mod recover;
 mod restore;
 mod run;
+mod serve;
 mod serve_nbd;
 mod snapshots;
 mod status;
@@ -68,6 +69,8 @@ pub enum Command {
     Mount(mount::Args),
     /// Export a saved disk read-only over NBD, until interrupted. A guest can boot from it
     ServeNbd(serve_nbd::Args),
+    /// Let customers, panels and operators browse and restore, by a JSON API and web pages
+    Serve(serve::Args),
     /// Check that every snapshot is whole and every index entry is readable
     Check {
         #[command(flatten)]
@@ -142,6 +145,7 @@ impl Command {
             Self::Find(args) => find::run(args, context).await,
             Self::Diff(args) => diff::run(args, context).await,
             Self::Dump(args) => dump::run(args, context).await,
+            Self::Serve(args) => serve::run(args, context).await,
             Self::Mount(args) => mount::run(args, context).await,
             Self::ServeNbd(args) => serve_nbd::run(args, context).await,
             Self::Check { args, from: FromMirror { mirror: Some(url) }, .. } => {
@@ -188,8 +192,9 @@ impl Command {
         }
     }
 
-    /// Whether the command runs a node, which takes every core and logs what it does.
+    /// Whether the command runs a node or the API, which take every core and log what they do.
     pub fn is_server(&self) -> bool {
         matches!(self, Self::Node(args) if args.runs_node())
+            || matches!(self, Self::Serve(args) if args.runs_server())
     }
 }

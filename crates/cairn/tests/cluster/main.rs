@@ -33,6 +33,7 @@ mod recovery;
 mod resuming;
 mod roles;
 mod series;
+mod serve;
 mod sources;
 mod storage;
 mod teams;

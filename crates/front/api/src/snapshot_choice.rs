@@ -40,6 +40,16 @@ pub enum Purpose<'a> {
 }
 
 impl Which {
+    pub fn choice(&self) -> Result<Choice> {
+        let choice = self.snapshot.parse()?;
+        ensure!(
+            self.at.is_none() || choice == Choice::Latest,
+            Invalid,
+            "an id and a date both choose the snapshot; write `latest` with the date"
+        );
+        Ok(choice)
+    }
+
     async fn find_latest(
         &self,
         call: &Call,
@@ -129,12 +139,7 @@ impl Which {
     /// Pins the snapshot, and warns of what it lacks. Until [`Pinned::release`] is called, or for a lease after it is
     /// dropped, nothing that it needs is collected.
     pub async fn open(&self, call: &Call, purpose: Purpose<'_>) -> Result<Pinned> {
-        let (credential, mut choice) = (call.credential()?, self.snapshot.parse::<Choice>()?);
-        ensure!(
-            self.at.is_none() || choice == Choice::Latest,
-            Invalid,
-            "an id and a date both choose the snapshot; write `latest` with the date"
-        );
+        let (credential, mut choice) = (call.credential()?, self.choice()?);
         let (mirror, mut host) =
             (mirrors::open_if_named(call, self.mirror.as_ref()).await?, self.host.as_deref());
         if choice == Choice::Latest {

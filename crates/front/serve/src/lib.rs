@@ -1,1 +1,125 @@
-//! `cairn serve`: the JSON API and the web pages.
+//! `cairn serve`: the JSON API and the web pages. It can do what its credential can, and lends a part of that to each caller.
+//!
+//! A request has a [`caller`], who gets a [`reading::Scope`]: one account's folder, or all that the credential opens.
+//! The [`routes`] and the [`pages`] only render what a scope gives. This process never opens a customer's files. Each
+//! restore is one of the [`tasks`], and runs in a [`worker`] process that has the customer's ids.
+
+mod accounts;
+mod caller;
+mod failure;
+mod listening;
+mod pages;
+mod reading;
+mod records;
+mod routes;
+mod tasks;
+mod text;
+pub mod tokens;
+pub mod worker;
+
+use std::{ffi::OsString, fs::File, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+
+use axum::{Router, extract::DefaultBodyLimit, middleware};
+use cairn_api::Call;
+use cairn_core::{Result, error, escape_path};
+
+use crate::{accounts::Accounts, caller::Places, listening::Listeners, tasks::Tasks, tokens::Tokens};
+pub use crate::{listening::Tls, tasks::UndoLimits};
+
+/// Enough for a restore that names a thousand paths.
+const MAX_BODY_BYTES: usize = 256 << 10;
+/// How often expired tokens, tasks and undo points are removed.
+const SWEEP_EVERY: Duration = Duration::from_secs(600);
+
+pub struct Settings {
+    /// Holds the accounts, tokens, tasks and undo points.
+    pub state_dir: PathBuf,
+    pub socket: Option<PathBuf>,
+    pub listen: Option<SocketAddr>,
+    pub tls: Option<Tls>,
+    pub max_archive_bytes: u64,
+    pub undo: UndoLimits,
+    /// The arguments that make this program call [`worker::run`] with the same credential.
+    pub worker_arguments: Vec<OsString>,
+}
+
+/// What all requests share.
+struct Shared {
+    call: Call,
+    settings: Settings,
+    accounts: Accounts,
+    tokens: Tokens,
+    tasks: Tasks,
+    places: Places,
+    jobs: pages::JobsCache,
+}
+
+/// A server whose sockets are open, and that answers once it is run.
+pub struct Server {
+    shared: Arc<Shared>,
+    listeners: Listeners,
+    _lock: File,
+}
+
+impl Server {
+    /// It needs no node, so that it can say what is wrong while the cluster is down.
+    pub async fn open(call: Call, settings: Settings) -> Result<Self> {
+        listening::check(settings.listen, settings.tls.is_some())?;
+        call.credential()?;
+        let state = &settings.state_dir;
+        let (accounts, tokens) = (Accounts::open(state)?, Tokens::open(state)?);
+        let lock = File::create(state.join("lock"))?;
+        lock.try_lock().map_err(|_| {
+            error!(
+                Invalid,
+                "another server uses {}; stop it, or give this one its own --state-dir",
+                escape_path(state)
+            )
+        })?;
+        // Or a worker might make the cache, which would then be a customer's.
+        let _ = cairn_env::OsDisk::at(call.cache_dir());
+        let (tasks, listeners) = (Tasks::open(state, settings.undo)?, Listeners::open(&settings).await?);
+        let shared = Arc::new(Shared {
+            call,
+            settings,
+            accounts,
+            tokens,
+            tasks,
+            places: Places::default(),
+            jobs: Default::default(),
+        });
+        Ok(Self { shared, listeners, _lock: lock })
+    }
+
+    /// Where it listens, unless that is only the local socket.
+    pub fn url(&self) -> Option<String> {
+        self.listeners.url()
+    }
+
+    /// Answers until `stop` ends, and then cancels the tasks that are under way.
+    pub async fn run(self, stop: impl Future<Output = ()>) {
+        let shared = &self.shared;
+        let router = Router::new()
+            .merge(routes::all())
+            .merge(pages::all())
+            .fallback(failure::no_such_route)
+            .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+            .layer(middleware::from_fn(failure::finish))
+            .with_state(shared.clone());
+        let sweep = async {
+            loop {
+                if let Err(error) = shared.tokens.sweep().and(shared.tasks.sweep(&shared.accounts)) {
+                    tracing::warn!(%error, "can't remove what has expired");
+                }
+                shared.call.finish();
+                tokio::time::sleep(SWEEP_EVERY).await;
+            }
+        };
+        tokio::select! {
+            () = self.listeners.serve(router) => {}
+            () = sweep => {}
+            () = stop => {}
+        }
+        shared.tasks.cancel_all().await;
+    }
+}

@@ -42,6 +42,11 @@ impl Connection {
         }
     }
 
+    /// The credential file, unless it is the default one.
+    pub fn config(&self) -> Option<&std::path::Path> {
+        self.config.as_deref()
+    }
+
     pub fn credential(&self) -> Result<&Credential> {
         let load = || match &self.config {
             Some(path) => Credential::load(path),

@@ -83,6 +83,11 @@ pub struct Intent {
 }
 
 impl Job {
+    /// Whether older runs may have made room for these.
+    pub fn may_have_dropped_runs(&self) -> bool {
+        self.runs.len() >= RUNS_KEPT
+    }
+
     /// When its last run failed, if it did.
     pub fn failure(&self) -> Option<Timestamp> {
         self.runs.last().filter(|run| run.ending == Ending::Failed).map(|run| run.time)

@@ -3,6 +3,7 @@
 //! Each operation takes the name of a host. `None` is a host's own jobs, or for the admin and operators the whole fleet's.
 
 mod found;
+mod periods;
 mod reply;
 mod test;
 mod window;
@@ -16,6 +17,7 @@ use serde::Serialize;
 use self::found::Found;
 pub use self::{
     found::means_fleet,
+    periods::{Period, periods},
     reply::{Job, Millis, Run, RunResult, Spent, Test, TestResult},
     test::{TestRequest, Tested, test},
     window::{SlowHost, Window, WindowRequest, window},

@@ -19,7 +19,7 @@ pub struct Resilience {
     /// What can be lost now without losing data. `None` if some data may be unreadable already.
     pub bears: Option<Losses>,
     /// The condition of the packs that are worst off.
-    #[schema(value_type = Object)]
+    #[schema(value_type = String)]
     pub data: PackCondition,
     /// What can be lost now without stopping backups and restores.
     #[schema(value_type = Option<Object>)]

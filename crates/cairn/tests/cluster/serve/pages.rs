@@ -1,0 +1,100 @@
+//! The web pages, as a customer and an operator use them.
+
+use super::{
+    browser::{Browser, ENTER},
+    *,
+};
+
+#[test]
+fn a_customer_gets_a_deleted_folder_back_and_undoes_that() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    let (browser, token) =
+        (Browser::start()?, site.server.token(json!({ "person": "Ann", "account": "ann" }))?);
+    browser.open(&site.server.url)?;
+    browser.press("Token", &format!("mistyped{ENTER}"))?;
+    browser.see("This token is wrong")?;
+    browser.press("Token", &format!("{token}{ENTER}"))?;
+    browser.see("no backup of this folder yet")?;
+
+    site.shell(ANN, r"cd home/ann/www; touch '<h1>loud&amp;.html' $'two\nlines'")?;
+    site.back_up()?;
+    let saved = site.state_of("ann/www")?;
+    site.shell(ANN, "cd home/ann/www; rm -r photos two*")?;
+    let deleted = site.state_of("ann/www")?;
+    browser.press("Backups", ENTER)?;
+    browser.see("Restore points")?;
+    browser.press("homes", ENTER)?;
+    browser.see("mail/")?;
+    browser.press("www/", ENTER)?;
+    assert!(browser.see("photos/")?.contains("<h1>loud&amp;.html"));
+    browser.press("Select photos", " ")?;
+    browser.press("Select two", " ")?;
+    browser.press("Restore selected", ENTER)?;
+    browser.see("How should it be restored")?;
+    site.hold_next_restore()?;
+    browser.press("Put the files back", ENTER)?;
+    browser.see("Restore is under way")?;
+    site.cluster.hooks().reached(MIDWAY)?;
+    site.cluster.hooks().release(MIDWAY)?;
+    browser.see("Restore finished")?;
+    assert_eq!(site.state_of("ann/www")?, saved);
+    browser.press("Undo this", ENTER)?;
+    browser.see("Undo finished")?;
+    assert_eq!(site.state_of("ann/www")?, deleted);
+    browser.press("Back to the backups", ENTER)?;
+    browser.see("Recent restores")?;
+    browser.press("Find a file", &format!("cat{ENTER}"))?;
+    browser.see("cat.jpg")?;
+
+    // Another site's form comes with the cookie, but without the proof.
+    let with_cookie = |method, route: &str| {
+        let (mut curl, form) = (
+            Command::new("curl"),
+            format!("request_id=1&snapshot=latest&mode=merge&path={}", site.home("ann")),
+        );
+        curl.args([
+            "--cookie",
+            &format!("cairn_token={token}"),
+            "--data",
+            &form,
+            &format!("{}{route}", site.server.url),
+        ]);
+        Answer::of(&mut curl, method, &Value::Null).map(|answer| answer.status)
+    };
+    assert_eq!((with_cookie("POST", "/restores")?, with_cookie("GET", "/v1/points")?), (403, 401));
+    for route in ["/jobs", "/hosts", "/hosts/web1", "/accounts", "/points?account=bob"] {
+        assert_eq!(with_cookie("GET", route)?, 403, "{route}");
+    }
+    browser.press("Sign out", ENTER)?;
+    browser.see("Sign in")?;
+    assert_eq!(with_cookie("GET", "/points")?, 401);
+    Ok(())
+}
+
+#[test]
+fn an_operator_finds_why_a_job_failed() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (web, db) = (cluster.host("web1")?, cluster.host("db1")?);
+    cairn_lab::fleet::write(&cluster.path("data/file"), b"content")?;
+    web.snapshot(&cluster.path("data"))?;
+    let back_up = || db.start_backup(&cluster.path("data"), &["--job", "orders"])?.wait();
+    back_up()?.ok()?;
+    fs::remove_dir_all(cluster.path("data"))?;
+    assert!(back_up()?.ok().is_err());
+    let reason = word(&db.json(&["job", "show", "orders"])?["runs"][1]["reason"]);
+    assert!(reason.contains("data"), "{reason}");
+
+    let (server, browser) =
+        (Server::start(cluster.admin(), cluster.path("console"), &[])?, Browser::start()?);
+    browser.open(&server.url)?;
+    browser.press("Token", &format!("{}{ENTER}", server.staff_token(&["Olga"])?))?;
+    let overview = browser.see("Failed and late jobs")?;
+    assert!(overview.contains(&reason) && !overview.contains("web1"), "{overview}");
+    browser.press("db1", ENTER)?;
+    browser.see("Host db1")?;
+    browser.press("orders", ENTER)?;
+    assert!(browser.see("Recent runs")?.contains(&reason));
+    browser.press("Hosts", ENTER)?;
+    browser.see("Find a host")?;
+    Ok(())
+}

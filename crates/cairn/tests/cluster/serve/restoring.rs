@@ -1,0 +1,148 @@
+//! Restores, their undo points, and the faults that may end them.
+
+use cairn_lab::harness::signal;
+use rustix::process::Signal;
+
+use super::*;
+
+#[test]
+fn each_mode_does_what_it_says_and_is_undone_exactly() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(ANN, r"cd home/ann/www; mkdir -p deep/er locked was_folder; touch deep/er/{-x,$'a\n\\101\xff'} was_folder/a was_file locked/a; chmod 555 locked")?;
+    site.back_up()?;
+    let saved = site.state_of("ann/www")?;
+    let script = r"cd home/ann/www; chmod 755 locked; rm -r deep was_* locked/a; chmod 555 locked; chmod 700 photos
+        echo defaced >index.html; setfattr -n user.note -v 1 index.html; mkdir -p was_file/in new/sub; ln -s ../mail was_folder
+        echo 1 >was_file/in/b; echo 2 >new/sub/$'-\\n\xfe'; truncate -s 64M new/sparse; mkfifo new/pipe";
+    site.shell(ANN, script)?;
+    let (spoilt, mail) = (site.state_of("ann")?, site.state_of("ann/mail")?);
+
+    for (mode, index, has_new) in
+        [("missing", "defaced\n", true), ("merge", "welcome\n", true), ("replace", "welcome\n", false)]
+    {
+        let task = site.restore(mode, mode, "ann/www")?;
+        assert_eq!(fs::read_to_string(site.home("ann/www/index.html"))?, index, "{task}");
+        assert_eq!(
+            (fs::exists(site.home("ann/www/new"))?, fs::exists(site.home("ann/www/deep/er/-x"))?),
+            (has_new, true),
+            "{task}"
+        );
+        assert_eq!(site.state_of("ann/mail")?, mail);
+        if mode == "replace" {
+            assert_eq!(
+                (word(&task["state"]), site.state_of("ann/www")?),
+                ("done".into(), saved.clone()),
+                "{task}"
+            );
+        }
+        let (restored, undo) = (site.state_of("ann")?, site.undo(&task)?);
+        assert_eq!(
+            (word(&undo["state"]), site.state_of("ann")?),
+            ("done".into(), spoilt.clone()),
+            "{mode}: {undo}"
+        );
+        let redo = site.undo(&undo)?;
+        assert_eq!(site.state_of("ann")?, restored, "{mode}: {redo}");
+        site.undo(&redo)?;
+    }
+    let tasks = site.server.get(As::User(ANN), "/v1/tasks")?.json()?;
+    assert_eq!(
+        tasks.as_array().context("no list")?.iter().filter(|task| task["can_undo"] == true).count(),
+        5
+    );
+    assert_eq!(each(&site.web.json(&["snapshots"])?, "id").len(), 1);
+
+    let (before, task) = (site.state_of("ann/www")?, site.restore("copy", "beside", "ann/www")?);
+    assert_eq!(
+        (site.state_of("ann/restored-*/ann/www")?, site.state_of("ann/www")?),
+        (saved, before),
+        "{task}"
+    );
+    Ok(())
+}
+
+#[test]
+fn a_restore_has_only_the_customers_rights() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.back_up()?;
+    site.shell(ANN, "cd home/ann; rm -r www; ln -s ../bob www")?;
+    site.shell(0, "cd home/ann; rm mail/1; chown root:root mail; chmod 775 mail")?;
+    let bobs = site.state_of("bob")?;
+    for path in ["ann/www/index.html", "ann/mail/1"] {
+        let request = json!({ "request_id": path, "snapshot": "latest", "paths": [site.home(path)], "mode": "replace", "without_undo": true });
+        let task = site
+            .server
+            .ended(&site.server.send(ROOT, "POST", "/v1/restores?account=ann", request)?.json()?)?;
+        assert_eq!(
+            (site.state_of("bob")?, site.state_of("ann/mail")?),
+            (bobs.clone(), String::new()),
+            "{task}"
+        );
+        assert!(task["state"] != "done" || fs::exists(site.home(path))?, "{task}");
+    }
+    Ok(())
+}
+
+#[test]
+fn nothing_is_overwritten_that_the_undo_point_could_not_hold() -> Result<()> {
+    let Some(site) = Site::start(&["--max-undo", "1MiB"])? else { return Ok(()) };
+    site.shell(ANN, "head -c 2M /dev/urandom >home/ann/www/unchanged")?;
+    site.back_up()?;
+    site.shell(ANN, "echo small >home/ann/www/index.html")?;
+    assert_eq!(site.restore("1", "merge", "ann")?["can_undo"], true);
+    site.shell(ANN, "head -c 2M /dev/urandom >home/ann/www/index.html")?;
+    let (before, task) = (site.state_of("ann")?, site.restore("2", "merge", "ann")?);
+    assert_eq!(
+        json!([task["error"]["code"], task["can_undo"], task["has_written"]]),
+        json!(["too_large", false, false])
+    );
+    assert_eq!((site.state_of("ann")?, site.shell(0, "ls state/undo | wc -l")?), (before, "2\n".into()));
+
+    site.shell(ANN, "cd home/ann; mv mail moved; ln -s moved mail; echo newer >moved/1")?;
+    assert_eq!(site.restore("3", "merge", "ann/mail/1")?["error"]["code"], "invalid");
+    assert_eq!(fs::read_to_string(site.home("ann/moved/1"))?, "newer\n");
+    Ok(())
+}
+
+#[test]
+fn a_restore_that_is_broken_off_says_so_can_be_undone_and_is_not_run_twice() -> Result<()> {
+    let Some(mut site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(ANN, "head -c 1M /dev/urandom >home/ann/www/large")?;
+    site.back_up()?;
+    site.shell(ANN, "cd home/ann/www; echo changed >large; echo new >new")?;
+    let before = site.state_of("ann")?;
+    for (fault, state) in [("cancel", "cancelled"), ("worker", "failed"), ("server", "failed")] {
+        let hooks = site.cluster.hooks();
+        site.hold_next_restore()?;
+        let (task, worker) = (site.ask_restore(fault, "replace", "ann/www")?.json()?, hooks.reached(MIDWAY)?);
+        assert!(!fs::exists(site.home("ann/www/new"))?);
+        assert!(
+            site.shell(ANN, &format!("cat /proc/{worker}/maps")).is_err(),
+            "the customer can read the host's key"
+        );
+        assert_eq!(site.ask_restore(fault, "replace", "ann/www")?.json()?["id"], task["id"]);
+        assert_eq!(site.ask_restore(fault, "merge", "ann/www")?.refusal(), "400 invalid");
+        assert_eq!(site.ask_restore("other", "merge", "ann/mail")?.refusal(), "429 busy");
+        match fault {
+            "cancel" => drop(site.server.send(
+                As::User(ANN),
+                "POST",
+                &format!("/v1/tasks/{}/cancel", word(&task["id"])),
+                Value::Null,
+            )?),
+            "worker" => signal(worker, Signal::KILL),
+            _ => {
+                site.server.process.0.kill().and_then(|()| site.server.process.0.wait())?;
+                wait_for("the worker's end", || Ok(fs::read_link(format!("/proc/{worker}/exe")).err()))?;
+                site.server = Server::start(&site.web, site.folder.path().into(), &[])?;
+            }
+        }
+        let ended = site.server.ended(&task)?;
+        hooks.release(MIDWAY)?;
+        assert_eq!(json!([ended["state"], ended["has_written"]]), json!([state, true]), "{ended}");
+        assert_eq!(site.undo(&ended)?["state"], "done");
+        assert_eq!(site.ask_restore(fault, "replace", "ann/www")?.json()?["state"], state);
+        assert_eq!(site.state_of("ann")?, before, "{fault}");
+    }
+    Ok(())
+}

@@ -1,0 +1,121 @@
+//! Errors as HTTP replies, and the headers and the time limit that every reply has.
+
+use std::time::Duration;
+
+use axum::{
+    Json,
+    extract::Request,
+    http::{HeaderValue, StatusCode, header},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use cairn_core::{Error, ErrorKind, error};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{caller::Caller, pages};
+
+/// Until the head of the reply. A download may then take longer.
+const TIME_LIMIT: Duration = Duration::from_secs(60);
+/// No page has a script, or loads anything from elsewhere.
+const CONTENT_POLICY: &str = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; base-uri 'none'; frame-ancestors 'none'";
+
+pub type Reply<T> = Result<T, Failure>;
+
+#[derive(Clone)]
+pub struct Failure(pub StatusCode, pub Error);
+
+#[derive(Serialize, ToSchema)]
+pub struct Failed {
+    error: Reason,
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct Reason {
+    /// One of the manual's error codes, such as `no_such_path`.
+    pub code: String,
+    /// For people. Its wording may change.
+    pub message: String,
+}
+
+impl From<Error> for Reason {
+    fn from(error: Error) -> Self {
+        Self { code: error.code.name().into(), message: error.message }
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let status = match error.kind {
+            ErrorKind::Invalid => StatusCode::BAD_REQUEST,
+            ErrorKind::Denied => StatusCode::FORBIDDEN,
+            ErrorKind::NotFound => StatusCode::NOT_FOUND,
+            ErrorKind::Stale => StatusCode::CONFLICT,
+            ErrorKind::Full => StatusCode::INSUFFICIENT_STORAGE,
+            ErrorKind::Unavailable | ErrorKind::Fenced | ErrorKind::Removed => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
+            ErrorKind::Corrupt | ErrorKind::Io | ErrorKind::Newer => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        match error.code {
+            cairn_core::ErrorCode::BadToken => Self(StatusCode::UNAUTHORIZED, error),
+            cairn_core::ErrorCode::Busy => Self(StatusCode::TOO_MANY_REQUESTS, error),
+            _ => Self(status, error),
+        }
+    }
+}
+
+/// [`finish`] gives it a body, since only that knows whether a program or a person has asked.
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        (self.0, axum::Extension(self.1)).into_response()
+    }
+}
+
+pub async fn no_such_route(_: Caller) -> Failure {
+    error!(NotFound, "there is nothing at this address; /v1/openapi.json describes the API").into()
+}
+
+pub fn is_api(path: &str) -> bool {
+    path == "/v1" || path.starts_with("/v1/")
+}
+
+/// Surrounds every route.
+pub async fn finish(request: Request, next: Next) -> Response {
+    let is_api = is_api(request.uri().path());
+    let mut response = tokio::time::timeout(TIME_LIMIT, next.run(request)).await.unwrap_or_else(|_| {
+        Failure::from(error!(Unavailable, "the backup store didn't answer within a minute; try again"))
+            .into_response()
+    });
+    let status = response.status();
+    if status.is_client_error() || status.is_server_error() {
+        let error = error_of(response).await;
+        response = match is_api {
+            true => (status, Json(Failed { error: error.into() })).into_response(),
+            false => (status, pages::failed(status, &error)).into_response(),
+        };
+    }
+    let challenge = (status == StatusCode::UNAUTHORIZED).then_some((header::WWW_AUTHENTICATE, "Bearer"));
+    let always = [
+        (header::CONTENT_SECURITY_POLICY, CONTENT_POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CACHE_CONTROL, "no-store"),
+        (header::REFERRER_POLICY, "no-referrer"),
+    ];
+    for (name, value) in always.into_iter().chain(challenge) {
+        response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
+    }
+    response
+}
+
+/// The router refuses a malformed request by itself, in plain text.
+async fn error_of(mut response: Response) -> Error {
+    if let Some(error) = response.extensions_mut().remove() {
+        return error;
+    }
+    let status = response.status();
+    match axum::body::to_bytes(response.into_body(), 4096).await {
+        Ok(text) if !text.is_empty() => error!(Invalid, "{}", String::from_utf8_lossy(&text)),
+        _ => error!(Invalid, "{status}"),
+    }
+}

@@ -1,0 +1,205 @@
+//! The hosts, each one's history and usage, and this host's accounts.
+
+use std::time::Duration;
+
+use axum::extract::{Path, Query};
+use cairn_api::{
+    hosts,
+    jobs::{self, Job, RunResult, TestResult},
+    snapshots,
+};
+use cairn_env::Access;
+use cairn_units::bytes;
+use maud::{Html, html};
+use serde::Deserialize;
+
+use super::{
+    files::{folder_link, search_form},
+    layout::{Page, Reload, badge, host_link, link, moment, page, table, text},
+};
+use crate::{caller::Caller, failure::Reply, reading::Scope};
+
+const ROWS_SHOWN: usize = 200;
+
+#[derive(Deserialize)]
+pub struct Narrowing {
+    /// A part of a host's name.
+    #[serde(default)]
+    name: String,
+    /// A job's id.
+    job: Option<String>,
+}
+
+pub fn job_badges(job: &Job) -> Html {
+    let test_failed = job.test.as_ref().is_some_and(|test| test.result == TestResult::Failed);
+    badges([
+        (job.failed, "bad", "failed"),
+        (test_failed, "bad", "test failed"),
+        (job.incomplete, "warn", "incomplete"),
+        (job.old, "warn", "late"),
+        (job.mixed, "warn", "mixed"),
+        (job.dismissed, "", "dismissed"),
+    ])
+}
+
+/// Those that apply, or else that all is well.
+fn badges<const N: usize>(states: [(bool, &str, &str); N]) -> Html {
+    html! {
+        @for (_, tone, word) in states.iter().filter(|state| state.0) { (badge(tone, word)) }
+        @if !states.iter().any(|state| state.0) { (badge("good", "ok")) }
+    }
+}
+
+/// Why a job needs a look.
+pub fn why(job: &Job) -> String {
+    let of_run = job.runs.last().and_then(|run| run.reason.as_deref());
+    let of_test = job.test.as_ref().and_then(|test| test.reason.as_deref());
+    let late = job.old.then_some("it has not succeeded on time; check the host and its timer");
+    let mixed = job.mixed.then_some("its dumps may differ; see `cairn job confirm`");
+    Vec::from_iter([of_run, of_test, late, mixed].into_iter().flatten()).join("\n")
+}
+
+pub async fn list(caller: Caller, Query(Narrowing { name, .. }): Query<Narrowing>) -> Reply<Page> {
+    let mut hosts = hosts::list(caller.fleet()?).await?;
+    hosts.retain(|host| host.name.contains(name.trim()));
+    hosts.sort_by_cached_key(|host| {
+        let is_well = !host.old && !host.incomplete && host.last_success.is_some();
+        (host.revoked, host.last_failure.is_none(), is_well, host.name.clone())
+    });
+    let rows = hosts.iter().take(ROWS_SHOWN).map(|host| {
+        [
+            html! { a href=(host_link(&host.name)) { (host.name) } },
+            badges([
+                (host.revoked, "", "revoked"),
+                (host.last_failure.is_some(), "bad", "failed"),
+                (host.incomplete, "warn", "incomplete"),
+                (host.old, "warn", "late"),
+                (host.last_success.is_none(), "warn", "no backup"),
+            ]),
+            text(host.last_success.map_or("Never".into(), moment)),
+            text(bytes(host.uploaded.sum())),
+            text(host.version.as_deref().unwrap_or_default()),
+        ]
+    });
+    let content = html! {
+        form.line role="search" {
+            label for="name" { "Find a host" }
+            input #name type="search" name="name" value=(name);
+            button { "Search" }
+        }
+        (table(["Host", "State", "Last backup", "Last upload", "Release"], rows, "There is no such host. The admin enrols one with `cairn host add`."))
+        @if hosts.len() > ROWS_SHOWN { p.quiet { "These are " (ROWS_SHOWN) " of " (hosts.len()) " hosts, with the troubled ones first. Search for any other." } }
+    };
+    Ok(page(Some(&caller), "Hosts", Reload::Never, content))
+}
+
+/// With a job, only that one's history.
+pub async fn show(
+    caller: Caller,
+    Path(name): Path<String>,
+    Query(Narrowing { job, .. }): Query<Narrowing>,
+) -> Reply<Page> {
+    let (call, scope, host) = (caller.fleet()?, caller.scope(None)?, Some(name.clone()));
+    let (credential, filter) =
+        (call.credential()?, jobs::Filter { job: job.clone(), ..jobs::Filter::default() });
+    let mut jobs = jobs::list(call, host.clone(), &filter).await?;
+    jobs.sort_by_cached_key(|job| (!job.failed, why(job).is_empty(), job.job.clone()));
+    let usage =
+        if credential.may(Access::Monitors) { hosts::usage(call, Some(&name)).await?.pop() } else { None };
+    let latest = job.is_none().then_some(1);
+    let snapshots =
+        snapshots::list(call, &snapshots::Request { host, job: job.clone(), latest, ..Default::default() })
+            .await?;
+    let snapshots = snapshot_table(&scope, &snapshots, credential.has_keys());
+    if let (Some(_), Some(job)) = (job, jobs.first()) {
+        let content = html! {
+            p { (job_badges(job)) "On " a href=(host_link(&name)) { (name) } " " span.quiet { (job.paths) } }
+            h2 { "Recent runs" } (run_table(job))
+            h2 { "Snapshots" } (snapshots)
+        };
+        return Ok(page(Some(&caller), &format!("Job {}", job.job), Reload::Never, content));
+    }
+    let rows = jobs.iter().map(|job| {
+        [
+            html! { a href=(link(&scope, &host_link(&name), &[("job", &job.id)])) { (job.job) } },
+            job_badges(job),
+            text(job.runs.last().map_or("Never".into(), |run| moment(run.time))),
+            text(
+                job.runs
+                    .iter()
+                    .rfind(|run| run.snapshot.is_some())
+                    .and_then(|run| run.bytes)
+                    .map(bytes)
+                    .unwrap_or_default(),
+            ),
+            text(why(job)),
+        ]
+    });
+    let content = html! {
+        @if let Some(usage) = usage {
+            dl.tiles {
+                div { dt { "Stored" } dd { (bytes(usage.stored_bytes)) } }
+                div { dt { "Quota" } dd { (usage.quota_bytes.map_or("None".into(), bytes)) } }
+                div { dt { "Size of its files" } dd { (bytes(usage.newest_bytes)) } }
+                div { dt { "Snapshots" } dd { (usage.snapshots) } }
+            }
+        }
+        h2 { "Jobs and guests" }
+        (table(["Job", "State", "Last run", "Size", "Reason"], rows, "This host has not run a backup yet."))
+        h2 { "Each job's newest snapshot" }
+        (snapshots)
+        @if credential.has_keys() { (search_form(&scope, Some(&name), "")) }
+    };
+    Ok(page(Some(&caller), &format!("Host {name}"), Reload::Never, content))
+}
+
+fn run_table(job: &Job) -> Html {
+    let rows = job.runs.iter().rev().map(|run| {
+        [
+            text(moment(run.time)),
+            badges([
+                (run.result == RunResult::Failed, "bad", "failed"),
+                (run.result == RunResult::Incomplete, "warn", "incomplete"),
+            ]),
+            text(run.took.map(|took| cairn_units::period(Duration::from_millis(took.0))).unwrap_or_default()),
+            text(run.bytes_uploaded.map(bytes).unwrap_or_default()),
+            text(run.reason.as_deref().unwrap_or_default()),
+        ]
+    });
+    table(["Ended", "Result", "Took", "Uploaded", "Reason"], rows, "No run is recorded.")
+}
+
+fn snapshot_table(scope: &Scope, snapshots: &[snapshots::Listed], can_open: bool) -> Html {
+    let rows = snapshots.iter().rev().take(ROWS_SHOWN).map(|snapshot| {
+        let (id, time) = (snapshot.id.to_string(), moment(snapshot.time));
+        [
+            html! { @if can_open { a href=(folder_link(scope, &id, &scope.top())) { (time) } } @else { (time) } },
+            text(&snapshot.job),
+            badges([(snapshot.damaged, "bad", "damaged"), (snapshot.incomplete, "warn", "incomplete")]),
+            text(bytes(snapshot.bytes)),
+            text(id),
+        ]
+    });
+    html! {
+        (table(["Made", "Job", "State", "Size", "Id"], rows, "There is no snapshot."))
+        @if snapshots.len() > ROWS_SHOWN { p.quiet { "These are the newest " (ROWS_SHOWN) " of " (snapshots.len()) "." } }
+    }
+}
+
+pub async fn accounts(caller: Caller) -> Reply<Page> {
+    caller.fleet()?;
+    let rows = caller.server.accounts.all()?.into_iter().map(|account| {
+        [
+            html! { a href={ "/points?account=" (account.name) } { (account.name) } },
+            badges([(account.check_is_current().is_err(), "bad", "closed")]),
+            text(&account.owner.folder.0),
+            text(moment(account.owner.since.0)),
+        ]
+    });
+    let content = table(
+        ["Account", "State", "Folder", "Its owner's since"],
+        rows,
+        "No account is registered. The panel registers them through the API.",
+    );
+    Ok(page(Some(&caller), "Accounts", Reload::Never, content))
+}

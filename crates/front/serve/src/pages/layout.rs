@@ -1,0 +1,132 @@
+//! What all pages share.
+
+use cairn_core::Timestamp;
+use cairn_env::Access;
+use maud::{DOCTYPE, Html, html};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+
+use super::form;
+use crate::{caller::Caller, reading::Scope};
+
+pub type Page = axum::response::Html<String>;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reload {
+    Never,
+    /// The page shows something that is under way.
+    Soon,
+}
+
+pub fn page(caller: Option<&Caller>, title: &str, reload: Reload, content: Html) -> Page {
+    let markup = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                @if reload == Reload::Soon { meta http-equiv="refresh" content="3"; }
+                title { (title) " – Cairn" }
+                link rel="icon" href="data:,";
+                link rel="stylesheet" href="/style.css";
+            }
+            body {
+                a.skip href="#main" { "Skip to the content" }
+                header {
+                    a.brand href="/" { "Cairn" }
+                    @if let Some(caller) = caller { (navigation(caller)) }
+                }
+                main #main { h1 { (title) } (content) }
+            }
+        }
+    };
+    axum::response::Html(markup.into_string())
+}
+
+fn navigation(caller: &Caller) -> Html {
+    html! {
+        nav aria-label="Main" {
+            @if let Ok(credential) = caller.fleet().and_then(|call| call.credential()) {
+                a href="/" { "Overview" }
+                @if credential.may(Access::Monitors) {
+                    a href="/hosts" { "Hosts" }
+                } @else {
+                    a href=(host_link(credential.name())) { "This host" }
+                    a href="/accounts" { "Accounts" }
+                }
+            } @else {
+                a href="/points" { "Backups" }
+            }
+        }
+        form method="post" action="/logout" {
+            (form::proof(caller))
+            span.quiet { (caller.grant.person) }
+            button { "Sign out" }
+        }
+    }
+}
+
+/// An address with a query. Staff who act for an account go on doing so there.
+pub fn link(scope: &Scope, path: &str, query: &[(&str, &str)]) -> String {
+    let account = scope.customer.iter().map(|customer| ("account", customer.account.name.as_str()));
+    let query = serde_urlencoded::to_string(Vec::from_iter(account.chain(query.iter().copied())));
+    format!("{path}?{}", query.expect("pairs of texts always encode"))
+}
+
+pub fn host_link(name: &str) -> String {
+    format!("/hosts/{}", utf8_percent_encode(name, NON_ALPHANUMERIC))
+}
+
+/// In the server's time zone.
+pub fn date(time: Timestamp, format: &str) -> String {
+    let time = i64::try_from(time.0).ok().and_then(|millis| jiff::Timestamp::from_millisecond(millis).ok());
+    time.map_or("an unknown time".into(), |time| {
+        time.to_zoned(jiff::tz::TimeZone::system()).strftime(format).to_string()
+    })
+}
+
+pub fn moment(time: Timestamp) -> String {
+    date(time, "%-d %b %Y, %H:%M %Z")
+}
+
+pub fn count(number: u64, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+/// An error's message, which begins in lower case.
+pub fn sentence(message: &str) -> String {
+    let mut letters = message.trim_end_matches('.').chars();
+    format!("{}{}.", letters.next().unwrap_or(' ').to_uppercase(), letters.as_str())
+}
+
+/// `tone` is `good`, `warn` or `bad`. The word says the same, for those who can't see the colour.
+pub fn badge(tone: &str, word: &str) -> Html {
+    html! { span class={ "badge " (tone) } { (word) } " " }
+}
+
+/// On a narrow screen each row becomes a card, in which the cells have their headings.
+pub fn table<const N: usize>(
+    headings: [&str; N],
+    rows: impl IntoIterator<Item = [Html; N]>,
+    if_empty: &str,
+) -> Html {
+    let rows = Vec::from_iter(rows);
+    html! {
+        @if rows.is_empty() { p.empty { (if_empty) } } @else {
+            table {
+                thead { tr { @for heading in headings { th scope="col" { (heading) } } } }
+                tbody { @for row in rows {
+                    tr { @for (cell, heading) in row.iter().zip(headings) { td data-label=(heading) { (cell) } } }
+                } }
+            }
+        }
+    }
+}
+
+pub fn text(value: impl ToString) -> Html {
+    html! { (value.to_string()) }
+}
+
+/// A part of a page that may fail while the rest is shown.
+pub fn or_failure(part: cairn_core::Result<Html>) -> Html {
+    part.unwrap_or_else(|error| html! { p.note.bad role="alert" { (sentence(&error.message)) } })
+}

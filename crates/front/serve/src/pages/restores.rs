@@ -1,0 +1,202 @@
+//! Confirming a restore, watching it, and undoing it.
+
+use axum::{
+    extract::{Path, Query},
+    response::Redirect,
+};
+use cairn_api::snapshot_choice::Which;
+use cairn_core::error;
+use maud::{Html, html};
+
+use super::{
+    files::folder_link,
+    form::{self, Posted, hidden},
+    layout::{Page, Reload, badge, count, link, moment, page, sentence, table, text},
+};
+use crate::{
+    caller::Caller,
+    failure::Reply,
+    reading::Scope,
+    routes::ForAccount,
+    tasks::{Mode, Restore, State, Task, Undo},
+};
+
+/// Each with its field's value, its name and what it does. The first is the default.
+const MODES: [(Mode, &str, &str, &str); 4] = [
+    (
+        Mode::Merge,
+        "merge",
+        "Put the files back",
+        "Deleted files return, and changed files get their old contents. Files that you have added since stay.",
+    ),
+    (Mode::Missing, "missing", "Bring back only deleted files", "No file that exists now is changed."),
+    (
+        Mode::Replace,
+        "replace",
+        "Make it exactly as it was",
+        "As the first, and files that were added since are deleted, new mail included.",
+    ),
+    (
+        Mode::Beside,
+        "beside",
+        "Restore a copy",
+        "The files go into a new folder, and nothing else is changed.",
+    ),
+];
+
+pub async fn confirm(posted: Posted) -> Reply<Page> {
+    let (scope, paths) = (posted.scope()?, Vec::from_iter(posted.paths()?.into_iter().map(|path| path.0)));
+    let first = paths
+        .first()
+        .ok_or_else(|| error!(Invalid, "nothing is selected; go back, and tick a file or a folder"))?;
+    let snapshot = scope
+        .choose(&Which { snapshot: posted.field("snapshot").into(), ..Which::default() }, &paths)
+        .await?;
+    let id = snapshot.id.to_string();
+    let content = html! {
+        p { "From the backup of " strong { (moment(snapshot.record.time)) } ":" }
+        ul { @for path in &paths { li { (path) } } }
+        form method="post" action="/restores" {
+            (form::fields_of(&scope))
+            (hidden("snapshot", &id))
+            @for path in &paths { (hidden("path", &form::path_value(path))) }
+            fieldset {
+                legend { "How should it be restored?" }
+                @for (mode, value, name, effect) in MODES {
+                    label.choice {
+                        input type="radio" name="mode" value=(value) checked[mode == MODES[0].0];
+                        span { strong { (name) } small.quiet { (effect) } }
+                    }
+                }
+            }
+            p { "Whatever is overwritten or deleted is saved first, so that you can undo the restore for up to a week." }
+            (without_undo())
+            div.actions {
+                button.primary { "Restore" }
+                a.button href=(folder_link(&scope, &id, &first.parent().max(scope.top()))) { "Back" }
+            }
+        }
+    };
+    Ok(page(Some(&scope.caller), "Restore", Reload::Never, content))
+}
+
+fn without_undo() -> Html {
+    html! {
+        details {
+            summary { "More options" }
+            label.choice {
+                input type="checkbox" name="without_undo";
+                span { "Go without an undo point" small.quiet { "For when there is too much to save. What is overwritten is then lost." } }
+            }
+        }
+    }
+}
+
+fn task_link(scope: &Scope, task: &Task) -> String {
+    link(scope, &format!("/tasks/{}", task.id), &[])
+}
+
+pub async fn begin(posted: Posted) -> Reply<Redirect> {
+    let chosen = MODES.iter().find(|(_, value, ..)| *value == posted.field("mode"));
+    let request = Restore {
+        request_id: posted.field("request_id").into(),
+        snapshot: posted.field("snapshot").into(),
+        at: None,
+        paths: posted.paths()?,
+        mode: chosen.ok_or_else(|| error!(Invalid, "choose how it should be restored"))?.0,
+        without_undo: !posted.field("without_undo").is_empty(),
+    };
+    let scope = posted.scope()?;
+    Ok(Redirect::to(&task_link(&scope, &scope.restore(request).await?)))
+}
+
+pub async fn cancel(Path(id): Path<String>, posted: Posted) -> Reply<Redirect> {
+    let scope = posted.scope()?;
+    scope.caller.check_may_change()?;
+    Ok(Redirect::to(&task_link(&scope, &scope.caller.server.tasks.cancel(scope.customer()?, &id)?)))
+}
+
+pub async fn undo(Path(id): Path<String>, posted: Posted) -> Reply<Redirect> {
+    let (scope, without_undo) = (posted.scope()?, !posted.field("without_undo").is_empty());
+    let request = Undo { request_id: posted.field("request_id").into(), without_undo };
+    Ok(Redirect::to(&task_link(&scope, &scope.undo(&id, request).await?)))
+}
+
+/// Its tone, and its state in words.
+fn standing(task: &Task) -> (&'static str, String) {
+    let (tone, words) = match task.progress.state {
+        State::Queued => ("warn", "is waiting for its turn"),
+        State::Preparing => ("warn", "is being prepared"),
+        State::Restoring => ("warn", "is under way"),
+        State::Done => ("good", "finished"),
+        State::Incomplete => ("warn", "finished with problems"),
+        State::Failed => ("bad", "failed"),
+        State::Cancelled => ("warn", "was cancelled"),
+    };
+    (tone, format!("{} {words}", if task.undoes.is_some() { "Undo" } else { "Restore" }))
+}
+
+pub fn list(scope: &Scope, tasks: &[Task]) -> Html {
+    let rows = tasks.iter().take(10).map(|task| {
+        let (tone, words) = standing(task);
+        let what = html! {
+            @for path in task.paths.iter().take(1) { (path.0) }
+            @if task.paths.len() > 1 { " and " (task.paths.len() - 1) " more" }
+        };
+        [
+            html! { a href=(task_link(scope, task)) { (moment(task.created.0)) } },
+            what,
+            text(&task.person),
+            badge(tone, &words),
+        ]
+    });
+    table(["Begun", "Files", "By", "Result"], rows, "")
+}
+
+pub async fn task(caller: Caller, Path(id): Path<String>, Query(query): Query<ForAccount>) -> Reply<Page> {
+    let scope = caller.scope(query.account.as_deref())?;
+    let task = caller.server.tasks.get(scope.customer()?, &id)?;
+    let (progress, may_change) = (&task.progress, !caller.grant.read_only);
+    let is_broken_off = matches!(progress.state, State::Failed | State::Cancelled);
+    let can_stop = !progress.has_ended() && (task.undoes.is_none() || !progress.has_written);
+    let content = html! {
+        @if let Some(reason) = &progress.error { p.note.bad role="alert" { (sentence(&reason.message)) } }
+        @if is_broken_off && progress.has_written { p.note.warn { "Some files may have been changed already." } }
+        @if progress.state == State::Cancelled && !progress.has_written { p.note.good { "No file was changed." } }
+        @if !progress.has_ended() {
+            @let total = progress.total_bytes.filter(|_| progress.has_written);
+            progress aria-label="Progress" value=[total.map(|_| progress.bytes)] max=[total] {}
+            p.quiet { "This page updates itself. You can close it, and the work goes on." }
+        }
+        @if progress.has_written && !is_broken_off {
+            p.note.good[progress.state == State::Done] role="status" {
+                (count(progress.files, "file")) " in place"
+                @if task.undoes.is_none() { " (" (cairn_units::bytes(progress.bytes)) ")" }
+                @if progress.deleted > 0 { ", and " (count(progress.deleted, "item")) " removed" } "."
+            }
+        }
+        p {
+            @if task.undoes.is_some() { "Back to how it was before the files were last changed here:" }
+            @else { "From the backup of " strong { (moment(task.snapshot_time.0)) } ":" }
+        }
+        ul { @for path in &task.paths { li { (path.0) } } }
+        @if let Some(target) = &task.target { p { "The copy's folder is " strong { (target.0) } "." } }
+        @if progress.problem_count > 0 {
+            h2 { (count(progress.problem_count, "problem")) }
+            ul { @for problem in &progress.problems { li { (problem) } } }
+        }
+        @if may_change && can_stop {
+            form method="post" action={ "/tasks/" (task.id) "/cancel" } { (form::fields_of(&scope)) button { "Cancel" } }
+        }
+        @if may_change && task.can_undo {
+            form method="post" action={ "/tasks/" (task.id) "/undo" } {
+                (form::fields_of(&scope))
+                div.actions { button { "Undo this" } }
+                (without_undo())
+            }
+        }
+        p { a href=(link(&scope, "/points", &[])) { "Back to the backups" } }
+    };
+    let reload = if progress.has_ended() { Reload::Never } else { Reload::Soon };
+    Ok(page(Some(&caller), &standing(&task).1, reload, content))
+}

@@ -1,0 +1,85 @@
+//! Signing in and out, and the page for a request that failed.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Form,
+    extract::State,
+    http::{StatusCode, header},
+    response::{IntoResponse, Redirect, Response},
+};
+use cairn_core::Error;
+use maud::html;
+use serde::Deserialize;
+
+use super::{
+    form::Posted,
+    layout::{Page, Reload, page, sentence},
+};
+use crate::{
+    Shared,
+    caller::{COOKIE, Caller},
+    failure::Reply,
+    listening::Peer,
+    tokens::Role,
+};
+
+#[derive(Deserialize)]
+pub struct Login {
+    token: String,
+}
+
+pub async fn login_page() -> Page {
+    login_form("")
+}
+
+fn login_form(problem: &str) -> Page {
+    let content = html! {
+        @if !problem.is_empty() { p.note.bad role="alert" { (sentence(problem)) } }
+        p { "Open your backups from your hosting panel, or enter a token that you were given." }
+        form.line method="post" action="/login" {
+            label for="token" { "Token" }
+            input #token type="password" name="token" required autofocus autocomplete="off";
+            button.primary { "Sign in" }
+        }
+    };
+    page(None, "Sign in", Reload::Never, content)
+}
+
+/// A panel's own page may post here.
+pub async fn log_in(
+    State(server): State<Arc<Shared>>,
+    Extension(peer): Extension<Peer>,
+    Form(login): Form<Login>,
+) -> Reply<Response> {
+    let secret = login.token.trim();
+    Caller::with_token(&server, secret)?;
+    let secure = if peer == Peer::Encrypted { "; Secure" } else { "" };
+    let cookie = format!("{COOKIE}={secret}; Path=/; HttpOnly; SameSite=Lax{secure}");
+    Ok(([(header::SET_COOKIE, cookie)], Redirect::to("/")).into_response())
+}
+
+pub async fn log_out(Posted { caller, .. }: Posted) -> Reply<Response> {
+    // A customer's token was made for this visit.
+    if caller.grant.role == Role::Customer {
+        caller.server.tokens.revoke(&crate::text::digest(&caller.secret))?;
+    }
+    Ok(([(header::SET_COOKIE, format!("{COOKIE}=; Path=/; Max-Age=0"))], Redirect::to("/login"))
+        .into_response())
+}
+
+pub fn failed(status: StatusCode, error: &Error) -> Page {
+    let title = match status {
+        StatusCode::UNAUTHORIZED => return login_form(&error.message),
+        StatusCode::FORBIDDEN => "That isn't allowed",
+        StatusCode::NOT_FOUND => "That wasn't found",
+        StatusCode::SERVICE_UNAVAILABLE => "The backups can't be reached just now",
+        _ => "That didn't work",
+    };
+    let content = html! {
+        p.note.bad role="alert" { (sentence(&error.message)) }
+        p { a href="/" { "Back to the start" } }
+        p.quiet { "Error code: " (error.code.name()) }
+    };
+    page(None, title, Reload::Never, content)
+}

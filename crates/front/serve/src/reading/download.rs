@@ -1,0 +1,115 @@
+//! A file's bytes, or a folder as a tar archive. A browser only ever saves these, and never shows them.
+
+use std::{
+    io::{self, BufWriter, Write},
+    time::Duration,
+};
+
+use axum::{
+    body::Body,
+    http::header,
+    response::{AppendHeaders, IntoResponse, Response},
+};
+use bytes::Bytes;
+use cairn_api::snapshot_choice::Which;
+use cairn_core::{Result, ensure, error};
+use cairn_format::tree::{Entry, Kind};
+use cairn_restore::read::{Pinned, SnapshotPath, write_file, write_tar};
+use futures::stream;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use tokio::{runtime::Handle, sync::mpsc, task};
+
+use super::{Scope, rights::Survey};
+
+const PIECE_BYTES: usize = 256 << 10;
+const PIECES_AHEAD: usize = 4;
+/// A reader that takes no piece for this long loses its download, and frees its place and its snapshot.
+const STALL_LIMIT: Duration = Duration::from_secs(120);
+/// The least that an entry takes in an archive, so that empty files count too.
+const HEAD_BYTES: u64 = 512;
+
+impl Scope {
+    pub async fn download(self, which: &Which, path: SnapshotPath) -> Result<Response> {
+        let (opened, entry) = self.open("download", which, &path).await?;
+        let file = match entry {
+            None | Some(Entry { kind: Kind::Directory(_), .. }) => None,
+            file @ Some(Entry { kind: Kind::File(_), .. }) => file,
+            Some(_) => return Err(error!(Invalid, "{path} is neither a file nor a folder")),
+        };
+        let mut name = String::from_utf8_lossy(path.components().last().unwrap_or(b"snapshot")).into_owned();
+        if file.is_none() {
+            self.check_archive(&opened, &path).await?;
+            name += ".tar";
+        }
+        let headers = [
+            (header::CONTENT_TYPE, "application/octet-stream".into()),
+            (
+                header::CONTENT_DISPOSITION,
+                format!("attachment; filename*=UTF-8''{}", utf8_percent_encode(&name, NON_ALPHANUMERIC)),
+            ),
+            (header::CONTENT_SECURITY_POLICY, "default-src 'none'; sandbox".into()),
+        ];
+        let length = AppendHeaders(file.as_ref().map(|file| (header::CONTENT_LENGTH, file.size())));
+        let (sender, pieces) = mpsc::channel(PIECES_AHEAD);
+        let writing = task::spawn_blocking(move || {
+            let written = Handle::current().block_on(write(&opened, &path, file, Pipe(sender)));
+            drop(self);
+            written.inspect_err(|error| tracing::warn!(%error, %path, "a download ended early"))
+        });
+        // A failure breaks the connection off, so that no client takes a part for the whole.
+        let body = stream::try_unfold((pieces, writing), |(mut pieces, writing)| async move {
+            match pieces.recv().await {
+                Some(piece) => Ok(Some((piece, (pieces, writing)))),
+                None => writing.await?.map(|()| None).map_err(io::Error::other),
+            }
+        });
+        Ok((headers, length, Body::from_stream(body)).into_response())
+    }
+
+    async fn check_archive(&self, pinned: &Pinned, path: &SnapshotPath) -> Result<()> {
+        let most = self.caller.server.settings.max_archive_bytes;
+        let is_large = |survey: &Survey| survey.bytes.saturating_add(survey.entries * HEAD_BYTES) > most;
+        let is_refused = |survey: &Survey| is_large(survey) || !survey.closed.is_empty();
+        let survey = Survey::of(self.owner(), &pinned.tree, std::slice::from_ref(path), is_refused).await?;
+        if let Some(closed) = survey.closed.first() {
+            return Err(error!(
+                Denied,
+                "{closed} belonged to another user, so this folder can't be downloaded whole; download its parts, or restore it"
+            ));
+        }
+        ensure!(
+            !is_large(&survey),
+            TooLarge,
+            "an archive of {path} would pass the limit of {}; download its parts, or restore it",
+            cairn_units::bytes(most)
+        );
+        Ok(())
+    }
+}
+
+async fn write(pinned: &Pinned, path: &SnapshotPath, file: Option<Entry>, pipe: Pipe) -> Result<()> {
+    let mut out = BufWriter::with_capacity(PIECE_BYTES, pipe);
+    match file {
+        Some(file) => write_file(&pinned.tree, path.parent(), file, &mut out).await?,
+        None => write_tar(&pinned.tree, &pinned.covered_paths().await?, path.clone(), &mut out).await?,
+    }
+    Ok(out.flush()?)
+}
+
+struct Pipe(mpsc::Sender<Bytes>);
+
+impl Write for Pipe {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let piece = &bytes[..bytes.len().min(PIECE_BYTES)];
+        // This blocks within a poll, where Tokio's budget for the task would never be renewed.
+        let sending =
+            task::coop::unconstrained(self.0.send_timeout(Bytes::copy_from_slice(piece), STALL_LIMIT));
+        futures::executor::block_on(sending)
+            .map_err(|_| io::Error::other("the client has stopped reading"))?;
+        Ok(piece.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

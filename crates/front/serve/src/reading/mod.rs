@@ -1,0 +1,182 @@
+//! Reading snapshots for a caller. Every read goes through a [`Scope`], which confines it and puts it in the audit record.
+
+mod download;
+mod listing;
+mod points;
+pub mod rights;
+mod search;
+
+use std::{ops::Deref, sync::Arc};
+
+use cairn_api::{
+    Call, Severity,
+    snapshot_choice::{Purpose, Which},
+};
+use cairn_core::{Level, Result, SnapshotId, ensure, error};
+use cairn_format::{snapshot::seal_note, tree::Entry};
+use cairn_ledger::{Command, Snapshot, Wholeness, queries::GetPosition};
+use cairn_reader::ChunkReader;
+use cairn_restore::read::{Choice, Pinned, SnapshotPath, Tree, Wanted};
+use parking_lot::Mutex;
+
+pub use self::{
+    listing::{Folder, MAX_PAGE},
+    points::Point,
+    search::Matches,
+};
+use crate::{
+    accounts::{Account, Owner},
+    caller::Caller,
+};
+
+#[derive(Clone)]
+pub struct Customer {
+    pub account: Account,
+    /// The account's folder, or the part of it that the token opens.
+    pub folder: SnapshotPath,
+}
+
+#[derive(Clone)]
+pub struct Scope {
+    pub caller: Caller,
+    /// `None` is all that the credential opens.
+    pub customer: Option<Customer>,
+    call: Call,
+    warnings: Arc<Mutex<Vec<String>>>,
+}
+
+/// Releases its snapshot also when the request is dropped.
+struct Opened(Option<Pinned>);
+
+impl Deref for Opened {
+    type Target = Pinned;
+
+    fn deref(&self) -> &Pinned {
+        self.0.as_ref().expect("only dropping takes it")
+    }
+}
+
+impl Drop for Opened {
+    fn drop(&mut self) {
+        if let Some(pinned) = self.0.take() {
+            tokio::spawn(pinned.release());
+        }
+    }
+}
+
+impl Scope {
+    pub fn new(caller: Caller, customer: Option<Customer>) -> Self {
+        let warnings = Arc::new(Mutex::new(Vec::new()));
+        let heard = warnings.clone();
+        // A notice may name any of the host's paths.
+        let may_hear = customer.is_none();
+        let call = caller.server.call.heard_by(move |notice| {
+            heard.lock().extend((may_hear && notice.severity > Severity::Info).then_some(notice.message))
+        });
+        Self { caller, customer, call, warnings }
+    }
+
+    pub fn customer(&self) -> Result<&Customer> {
+        self.customer.as_ref().ok_or_else(|| error!(Invalid, "say for which account, with `?account=NAME`"))
+    }
+
+    /// Where browsing begins.
+    pub fn top(&self) -> SnapshotPath {
+        self.customer.as_ref().map_or_else(SnapshotPath::root, |customer| customer.folder.clone())
+    }
+
+    fn owner(&self) -> Option<&Owner> {
+        self.customer.as_ref().map(|customer| &customer.account.owner)
+    }
+
+    /// The snapshots that were begun since the account became its owner's, oldest first.
+    async fn snapshots_of(&self, owner: &Owner, choice: Choice) -> Result<Vec<(Snapshot, Wholeness)>> {
+        let mut listed = self.call.ledger()?.snapshots(None, choice.ids()).await?;
+        listed.retain(|(snapshot, _)| snapshot.record.time >= owner.since.0);
+        Ok(listed)
+    }
+
+    async fn reader(&self) -> Result<ChunkReader> {
+        let cluster = self.call.cluster()?;
+        Ok(ChunkReader::for_a_command(&cluster, cluster.ledger.ask(GetPosition).await?))
+    }
+
+    /// Without a pin, for a look at a few folders.
+    fn tree_of(&self, snapshot: &Snapshot, reader: &ChunkReader) -> Result<Tree> {
+        let keys = self.call.credential()?.keys_for(&snapshot.record)?;
+        let root = snapshot.record.open(&keys)?.root;
+        Ok(Tree { env: reader.env().clone(), reader: reader.clone(), keys, root })
+    }
+
+    /// The snapshot that a customer means, among those that they may open.
+    pub async fn choose(&self, which: &Which, paths: &[SnapshotPath]) -> Result<Snapshot> {
+        let Customer { account, folder } = self.customer()?;
+        if let Some(outside) = paths.iter().find(|path| !folder.contains(path)) {
+            return Err(error!(Denied, "{outside} lies outside {folder}"));
+        }
+        let choice = which.choice()?;
+        let listed =
+            self.snapshots_of(&account.owner, choice).await?.into_iter().map(|(snapshot, _)| snapshot);
+        let mut listed =
+            Vec::from_iter(listed.filter(|snapshot| which.at.is_none_or(|at| snapshot.record.time <= at)));
+        ensure!(!listed.is_empty(), NoSuchSnapshot, "account {} has no such restore point", account.name);
+        if choice == Choice::Latest {
+            let (credential, wanted) =
+                (self.call.credential()?, Wanted { paths, job: which.job.as_deref(), ..Wanted::default() });
+            let latest = wanted
+                .find_among(listed.clone(), self.reader().await?, None, |record| credential.keys_for(record));
+            let id = latest.await?.chosen.id;
+            listed.retain(|snapshot| snapshot.id == id);
+        }
+        choice.pick(listed, None)
+    }
+
+    /// Pins a snapshot, finds the entry at `path`, which is `None` for `/`, and records that.
+    async fn open(
+        &self,
+        action: &str,
+        which: &Which,
+        path: &SnapshotPath,
+    ) -> Result<(Opened, Option<Entry>)> {
+        let (paths, credential) = (std::slice::from_ref(path), self.call.credential()?);
+        let opened = Opened(Some(match self.customer {
+            None => which.open(&self.call, Purpose::Browse(paths)).await?,
+            Some(_) => {
+                let id = self.choose(which, paths).await?.id;
+                Pinned::open(&self.call.cluster()?, id, |record| credential.keys_for(record)).await?
+            }
+        }));
+        let entry = match self.owner() {
+            None => opened.tree.resolve(path).await?.pop(),
+            Some(owner) => Some(rights::reach(owner, &opened.tree, path).await?),
+        };
+        self.record(action, Some(&opened.snapshot), &path.to_string()).await?;
+        Ok((opened, entry))
+    }
+
+    /// Names the person and the path in the log, and from level 5 in the cluster's audit record. What can't be recorded
+    /// isn't done.
+    pub async fn record(&self, action: &str, snapshot: Option<&Snapshot>, path: &str) -> Result<()> {
+        let (credential, ledger, person) =
+            (self.call.credential()?, self.call.ledger()?, &self.caller.grant.person);
+        let id: Option<SnapshotId> = snapshot.map(|snapshot| snapshot.id);
+        tracing::info!(person, path, snapshot = id.map(tracing::field::display), "{action}");
+        if ledger.map().await?.level < Level::FIFTH {
+            return Ok(());
+        }
+        let keys = match snapshot {
+            Some(snapshot) => credential.keys_for(&snapshot.record)?,
+            None => *credential.keyring()?,
+        };
+        // A credential for one folder lacks the host's key, and the nodes mustn't learn the path.
+        let path = if keys.is_for_excerpts() {
+            Default::default()
+        } else {
+            seal_note(&keys, ledger.env().random(), path)
+        };
+        ledger
+            .submit(Command::NoteAccess { person: person.clone(), action: action.into(), snapshot: id, path })
+            .await?;
+        Ok(())
+    }
+}

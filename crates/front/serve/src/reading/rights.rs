@@ -1,0 +1,113 @@
+//! What a customer may read of their folder in a snapshot. The backup read it as root, so it may hold what they never
+//! could open: a file of root's, a hard link to a neighbour's, or a mount.
+
+use cairn_core::{Result, ensure};
+use cairn_format::{
+    acl::{self, ACCESS_ACL, Rule},
+    tree::{Entry, Kind},
+};
+use cairn_restore::read::{Depth, SnapshotPath, Step, Tree, Walk};
+
+use crate::accounts::Owner;
+
+const READ: u16 = 4;
+const SEARCH: u16 = 1;
+/// Each becomes a pattern that a restore leaves out.
+const MAX_CLOSED: usize = 1000;
+
+/// The kernel's rule, except that owners may read whatever is theirs, since they could change its mode.
+fn allows(owner: &Owner, entry: &Entry, wanted: u16) -> bool {
+    if entry.uid == owner.uid {
+        return true;
+    }
+    let of_mode = |class, shift: u16| Rule { class, id: None, rights: entry.permissions >> shift & 7 };
+    let rules = match entry.xattrs.iter().find(|xattr| xattr.name == ACCESS_ACL.as_bytes()) {
+        Some(stored) => acl::rules(&stored.value).unwrap_or_default(),
+        None => vec![of_mode("group", 3), of_mode("other", 0)],
+    };
+    let of_class = |class| rules.iter().filter(move |rule| rule.class == class);
+    let mask = of_class("mask").next().map_or(7, |rule| rule.rights);
+    let grants = |rule: &Rule| rule.rights & mask & wanted == wanted;
+    let is_member = |gid| gid == owner.gid || owner.groups.contains(&gid);
+    let mut groups = of_class("group").filter(|rule| is_member(rule.id.unwrap_or(entry.gid))).peekable();
+    match of_class("user").find(|rule| rule.id == Some(owner.uid)) {
+        Some(own) => grants(own),
+        None if groups.peek().is_some() => groups.any(grants),
+        None => of_class("other").any(|rule| rule.rights & wanted == wanted),
+    }
+}
+
+pub fn may_read(owner: &Owner, entry: &Entry) -> bool {
+    match entry.kind {
+        Kind::Directory(_) => allows(owner, entry, READ | SEARCH),
+        Kind::File(_) => allows(owner, entry, READ),
+        Kind::Symlink(_) | Kind::Special(_) => true,
+    }
+}
+
+/// The entry at a path in the owner's folder, if they may read it. No symlink is followed.
+pub async fn reach(owner: &Owner, tree: &Tree, path: &SnapshotPath) -> Result<Entry> {
+    // One step at a time, or an error would tell which names a closed folder has.
+    let mut reached = owner.folder.0.clone();
+    ensure!(reached.contains(path), Denied, "{path} lies outside {reached}");
+    let mut ahead = path.components().skip(owner.folder.0.components().count());
+    loop {
+        let entry = tree.resolve(&reached).await?.pop().expect("no account's folder is /");
+        let next = ahead.next();
+        let is_passed = next.is_some() && matches!(entry.kind, Kind::Directory(_));
+        let is_open = if is_passed { allows(owner, &entry, SEARCH) } else { may_read(owner, &entry) };
+        ensure!(is_open, Denied, "{reached} belonged to another user, and this account couldn't read it");
+        match next {
+            Some(name) => reached.push(name),
+            None => return Ok(entry),
+        }
+    }
+}
+
+/// What lies at and below some paths.
+#[derive(Default)]
+pub struct Survey {
+    pub entries: u64,
+    pub bytes: u64,
+    /// What the owner may not read. Neither these nor their contents are counted.
+    pub closed: Vec<SnapshotPath>,
+}
+
+impl Survey {
+    /// It stops early once `is_enough`. A folder that can't be listed fails it, as what that holds would go unjudged.
+    pub async fn of(
+        owner: Option<&Owner>,
+        tree: &Tree,
+        paths: &[SnapshotPath],
+        is_enough: impl Fn(&Self) -> bool,
+    ) -> Result<Self> {
+        let (mut walk, mut survey) = (Walk::selected(tree, paths, Depth::Entries).await?, Self::default());
+        while !is_enough(&survey)
+            && let Some(step) = walk.next().await?
+        {
+            if survey.closed.last().is_some_and(|closed| closed.contains(walk.folder())) {
+                continue;
+            }
+            match step {
+                Step::LostEntries(error) => return Err(error),
+                Step::Entry(entry) if owner.is_none_or(|owner| may_read(owner, &entry)) => {
+                    survey.entries += 1;
+                    survey.bytes = survey.bytes.saturating_add(entry.size());
+                }
+                Step::Entry(entry) => {
+                    let path = walk.folder().join(&entry.name);
+                    let is_asked = paths.iter().any(|asked| asked.contains(&path));
+                    survey.closed.extend(is_asked.then_some(path));
+                    ensure!(
+                        survey.closed.len() <= MAX_CLOSED,
+                        Denied,
+                        "over {MAX_CLOSED} of these files belonged to other users, such as {}; choose less, or ask the admin",
+                        survey.closed[0]
+                    );
+                }
+                _ => {}
+            }
+        }
+        Ok(survey)
+    }
+}

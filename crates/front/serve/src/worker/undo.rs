@@ -1,0 +1,317 @@
+//! The undo point: what a restore is about to change, kept on this host.
+//!
+//! It is two files that only the server can open. `ID.tar` has those of the paths that existed, as GNU tar writes them.
+//! `ID.paths` lists them all, so that an undo also knows what to remove: [`MAGIC`], then for each path a byte for its
+//! [`Form`], its bytes and a NUL, and then [`END`]. The list is written last, and both are synced before anything changes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, File, Permissions},
+    io::{self, ErrorKind::NotFound, Read, Write},
+    os::unix::fs::{FileExt, MetadataExt, PermissionsExt},
+    path::PathBuf,
+    process::{ChildStdout, Command, Stdio},
+    thread,
+};
+
+use cairn_api::diff::Difference;
+use cairn_core::{Context, Result, ensure, error};
+use cairn_restore::read::{Change, SnapshotPath};
+use serde::{Deserialize, Serialize};
+
+use super::Follower;
+use crate::text::local;
+
+const MAGIC: &[u8] = b"cairn undo point 1\0";
+/// No path's record begins so, and it follows a NUL.
+const END: &[u8] = b".\0";
+
+/// The path of its files, without their endings.
+#[derive(Serialize, Deserialize)]
+pub struct UndoPoint(pub PathBuf);
+
+/// What lay at a path.
+#[derive(Clone, Copy, PartialEq)]
+#[repr(u8)]
+enum Form {
+    Absent = b'-',
+    Folder = b'd',
+    Other = b'f',
+}
+
+pub struct Draft {
+    archive: File,
+    list: File,
+    max_bytes: u64,
+}
+
+pub struct Saved {
+    archive: File,
+    forms: BTreeMap<SnapshotPath, Form>,
+}
+
+impl UndoPoint {
+    fn files(&self) -> [PathBuf; 2] {
+        ["paths", "tar"].map(|ending| self.0.with_extension(ending))
+    }
+
+    pub fn is_whole(&self) -> bool {
+        let tail = || {
+            let (list, mut tail) = (File::open(&self.files()[0]).ok()?, [0; END.len() + 1]);
+            list.read_exact_at(&mut tail, list.metadata().ok()?.len().checked_sub(END.len() as u64 + 1)?)
+                .ok()?;
+            Some(tail)
+        };
+        tail().is_some_and(|tail| tail[0] == 0 && &tail[1..] == END)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.files().iter().filter_map(|file| file.metadata().ok()).map(|found| found.len()).sum()
+    }
+
+    pub fn remove(&self) -> Result<()> {
+        self.files().iter().try_for_each(|file| match fs::remove_file(file) {
+            Err(error) if error.kind() != NotFound => Err(error.into()),
+            _ => Ok(()),
+        })
+    }
+
+    pub(super) fn create(&self, max_bytes: u64) -> Result<Draft> {
+        let [list, archive] = self.files().map(File::create);
+        File::open(self.0.with_file_name(""))?.sync_all()?;
+        Ok(Draft { archive: archive?, list: list?, max_bytes })
+    }
+
+    pub(super) fn open(&self) -> Result<Saved> {
+        let [list, archive] = self.files();
+        let (list, archive) =
+            (fs::read(list).context(|| "the undo point is no longer kept")?, File::open(archive)?);
+        let record = |record: &[u8]| {
+            let (&form, path) = record.strip_suffix(b"\0")?.split_first()?;
+            let form =
+                [Form::Absent, Form::Folder, Form::Other].into_iter().find(|known| *known as u8 == form);
+            SnapshotPath::parse(path).ok().zip(form)
+        };
+        let records = list.strip_prefix(MAGIC).and_then(|rest| rest.strip_suffix(END));
+        let forms =
+            records.and_then(|records| records.split_inclusive(|&byte| byte == 0).map(record).collect());
+        Ok(Saved {
+            archive,
+            forms: forms.ok_or_else(|| error!(Corrupt, "the undo point's list is damaged"))?,
+        })
+    }
+}
+
+/// Refuses a restore that would write through a symlink, to places that an undo knows nothing of.
+pub fn check_follows_no_link(
+    home: &SnapshotPath,
+    changes: &[Difference],
+    unentered: &[SnapshotPath],
+) -> Result<()> {
+    let replaced = changes.iter().filter(|it| it.change == Change::Type).map(|it| &it.path);
+    let dead_ends = BTreeSet::from_iter(replaced.chain(unentered));
+    for folder in BTreeSet::from_iter(changes.iter().map(|it| it.path.parent())) {
+        let mut reached = home.clone();
+        for name in folder.components().skip(home.components().count()) {
+            reached.push(name);
+            if dead_ends.contains(&reached) {
+                break;
+            }
+            ensure!(
+                !local(&reached).is_symlink(),
+                Invalid,
+                "{reached} is a symlink now; remove it, or restore a copy"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// What a dry run names, with all that lies in the folders that would go.
+pub fn paths_touched_by(changes: Vec<Difference>) -> Result<BTreeSet<SnapshotPath>> {
+    let goes = |it: &&Difference| matches!(it.change, Change::Removed | Change::Type);
+    let mut going = Vec::from_iter(changes.iter().filter(goes).map(|it| it.path.clone()));
+    let mut paths = BTreeSet::from_iter(changes.into_iter().map(|it| it.path));
+    while let Some(folder) = going.pop() {
+        if local(&folder).symlink_metadata().is_ok_and(|found| found.is_dir()) {
+            for entry in fs::read_dir(local(&folder)).context(|| &folder)? {
+                let path = folder.join(entry?.file_name().as_encoded_bytes());
+                going.extend(paths.insert(path.clone()).then_some(path));
+            }
+        }
+    }
+    Ok(paths)
+}
+
+/// What lies now at each of the `paths`, and at the folders between them and `home`. Nothing lies behind a symlink.
+fn look(home: &SnapshotPath, paths: &BTreeSet<SnapshotPath>) -> Result<BTreeMap<SnapshotPath, Form>> {
+    let mut forms = BTreeMap::from([(home.clone(), Form::Folder)]);
+    for path in paths.iter().filter(|path| home.contains(path)) {
+        let (mut reached, mut form) = (home.clone(), Form::Folder);
+        for name in path.components().skip(home.components().count()) {
+            reached.push(name);
+            if let Some(known) = forms.get(&reached) {
+                form = *known;
+                continue;
+            }
+            form = match (form == Form::Folder).then(|| local(&reached).symlink_metadata()) {
+                None => Form::Absent,
+                Some(Err(error)) if error.kind() == NotFound => Form::Absent,
+                Some(Err(error)) => return Err(error).context(|| &reached),
+                Some(Ok(found)) if found.is_dir() => Form::Folder,
+                Some(Ok(_)) => Form::Other,
+            };
+            forms.insert(reached.clone(), form);
+        }
+    }
+    Ok(forms)
+}
+
+/// The mode of a folder that this user owns.
+fn own_mode(folder: &SnapshotPath) -> Option<u32> {
+    let found = local(folder).symlink_metadata().ok()?;
+    (found.uid() == rustix::process::geteuid().as_raw()).then(|| found.mode() & 0o7777)
+}
+
+impl Draft {
+    pub(super) fn save(
+        mut self,
+        home: &SnapshotPath,
+        paths: BTreeSet<SnapshotPath>,
+        follower: &Follower,
+    ) -> Result<()> {
+        if paths.is_empty() {
+            return Ok(());
+        }
+        let (mut list, mut names) = (MAGIC.to_vec(), Vec::new());
+        for (path, form) in look(home, &paths)? {
+            list.extend([&[form as u8], path.relative(), b"\0"].concat());
+            // Another user's folder on the way could not be given its time back.
+            if form != Form::Absent && (form == Form::Other || own_mode(&path).is_some()) {
+                names.extend([b".", &path.relative()[home.relative().len()..], b"\0"].concat());
+            }
+        }
+        list.extend(END);
+        let keep = |mut archive: ChildStdout| {
+            let mut bytes = list.len() as u64;
+            while let copied @ 1.. = io::copy(&mut archive.by_ref().take(1 << 20), &mut self.archive)? {
+                bytes += copied;
+                follower.ensure_wanted()?;
+                ensure!(
+                    bytes <= self.max_bytes,
+                    TooLarge,
+                    "it would pass its limit of {}",
+                    cairn_units::bytes(self.max_bytes)
+                );
+            }
+            Ok(self.archive.sync_all()?)
+        };
+        let options = [
+            "--create",
+            "--format=posix",
+            "--sparse",
+            "--no-recursion",
+            "--null",
+            "--no-unquote",
+            "--files-from=-",
+        ];
+        let saved = tar(home, &options, &names[..], keep).and_then(|(code, said)| {
+            // With 1, a file was written to while it was read, as a log may always be.
+            ensure!(
+                matches!(code, Some(0 | 1)),
+                Io,
+                "{}",
+                said.first().map_or("tar was killed", String::as_str)
+            );
+            self.list.write_all(&list)?;
+            Ok(self.list.sync_all()?)
+        });
+        saved.map_err(|mut error| {
+            error.message = format!(
+                "nothing was changed, as the undo point can't be saved: {error}. Choose less, restore a copy, or go without an undo point"
+            );
+            error
+        })
+    }
+}
+
+impl Saved {
+    pub(super) fn paths(&self) -> BTreeSet<SnapshotPath> {
+        self.forms.keys().cloned().collect()
+    }
+
+    /// It can't be cancelled, as that would leave a file half written. If it is killed, running it again completes it.
+    pub(super) fn put_back(self, home: &SnapshotPath, follower: &Follower) -> Result<()> {
+        let (now, bytes) = (look(home, &self.paths())?, self.archive.metadata()?.len());
+        follower.progress.lock().total_bytes = Some(bytes);
+        // The archive gives a read-only folder its mode back.
+        for (folder, _) in now.iter().filter(|(_, form)| **form == Form::Folder) {
+            if let Some(mode) = own_mode(folder).filter(|mode| mode & 0o700 != 0o700) {
+                fs::set_permissions(local(folder), Permissions::from_mode(mode | 0o700))
+                    .context(|| folder)?;
+            }
+        }
+        for (path, &form) in now.iter().rev().filter(|(path, form)| self.forms.get(path) != Some(form)) {
+            let removed = match form {
+                Form::Absent => continue,
+                // A folder that has gained other files since stays, with those.
+                Form::Folder => fs::remove_dir(local(path)),
+                Form::Other => fs::remove_file(local(path)),
+            };
+            match removed {
+                Ok(()) => follower.progress.lock().deleted += 1,
+                Err(error) => follower.progress.lock().add_problem(format!("{path}: not removed: {error}")),
+            }
+        }
+        let options = [
+            "--extract",
+            "--preserve-permissions",
+            "--same-owner",
+            "--delay-directory-restore",
+            "--warning=no-timestamp",
+        ];
+        let (code, said) = tar(home, &options, self.archive, |_| Ok(()))?;
+        ensure!(code == Some(0) || code.is_some() && !said.is_empty(), Io, "tar was killed; undo it again");
+        rustix::fs::syncfs(File::open(local(home))?).map_err(io::Error::from)?;
+        let mut progress = follower.progress.lock();
+        said.into_iter().for_each(|line| progress.add_problem(line));
+        progress.files = self.forms.values().filter(|form| **form == Form::Other).count() as u64;
+        progress.bytes = bytes;
+        Ok(())
+    }
+}
+
+/// Runs GNU tar in `home`, and returns its exit code and its complaints.
+fn tar(
+    home: &SnapshotPath,
+    options: &[&str],
+    mut input: impl Read + Send,
+    take_output: impl FnOnce(ChildStdout) -> Result<()>,
+) -> Result<(Option<i32>, Vec<String>)> {
+    let mut command = Command::new("tar");
+    command
+        .args(["--file=-", "--numeric-owner", "--xattrs", "--acls"])
+        .args(options)
+        .current_dir(local(home));
+    // The customer can read this process's environment.
+    command.env_clear().env("PATH", "/usr/bin:/bin");
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().context(|| "can't run GNU tar")?;
+    let pipes = child.stdin.take().zip(child.stdout.take()).zip(child.stderr.take());
+    let ((mut stdin, stdout), mut stderr) = pipes.expect("all three are pipes");
+    let mut said = Vec::new();
+    let taken = thread::scope(|scope| {
+        // Input that ends early makes tar complain.
+        scope.spawn(move || io::copy(&mut input, &mut stdin));
+        scope.spawn(|| {
+            stderr
+                .by_ref()
+                .take(64 << 10)
+                .read_to_end(&mut said)
+                .and_then(|_| io::copy(&mut stderr, &mut io::sink()))
+        });
+        take_output(stdout).inspect_err(|_| _ = child.kill())
+    });
+    let status = child.wait()?;
+    taken.map(|()| (status.code(), String::from_utf8_lossy(&said).lines().map(String::from).collect()))
+}
