@@ -1,5 +1,5 @@
 //! How much of each pack is live. Each worker joins its marks against its stretch of the index, and adds up in an array.
-//! Then it sends each sum to the worker that keeps that pack.
+//! Then it sends each sum to the worker that keeps that pack. In a very large store it sends each entry's part at once.
 
 use std::sync::Arc;
 
@@ -16,6 +16,9 @@ use super::{
 
 /// Keeps the parcels to a few megabytes.
 const SUMS_SENT_AT_ONCE: usize = 1 << 18;
+/// The array then takes 768 MiB. A store with more packs has so many workers that each meets a pack only a few times, so
+/// adding up first would save little.
+const MOST_PACKS_IN_ARRAY: usize = 64 << 20;
 
 /// A [`Usage`] in twelve bytes, since a worker has one for every pack.
 #[derive(Clone, Copy, Default)]
@@ -67,6 +70,14 @@ impl Step<Collection> for Tally {
 
     async fn run(self, share: Arc<Share<Collection>>) -> Result<Vec<Stretch>> {
         share.note_mark_ended();
+        if share.table().count() > MOST_PACKS_IN_ARRAY {
+            let send = |share: &Share<Collection>, slice: Slice, parcels: &mut [Parcel<Collection>]| {
+                let worths = worths(&slice, &slice.marks(share)?.merged(), &share.table());
+                address(share, parcels, single_usages(slice.entries(), worths));
+                Ok(())
+            };
+            return self.0.for_each_slice(&share, send).await;
+        }
         let sums = Arc::new(Mutex::new(vec![Sum::default(); share.table().count()]));
         let shared_sums = sums.clone();
         let tally = move |share: &Share<Collection>, slice: Slice, _: &mut [Parcel<Collection>]| {
@@ -85,15 +96,30 @@ impl Step<Collection> for Tally {
             let usages: Vec<_> =
                 sums.iter().zip(&mut packs).filter_map(|(sum, pack)| sum.usage(pack)).collect();
             let send = |share: &Share<Collection>, parcels: &mut [Parcel<Collection>]| {
-                usages
-                    .into_iter()
-                    .for_each(|usage| parcels[share.roster().keeper(usage.pack)].job.usage.push(usage));
+                address(share, parcels, usages);
                 Ok(())
             };
             share.pace.run(share.route(send)).await?;
         }
         Ok(rest)
     }
+}
+
+/// What each entry adds to its pack's usage.
+fn single_usages(entries: &[Entry], worths: Vec<Worth>) -> impl Iterator<Item = Usage> {
+    entries.iter().zip(worths).filter_map(|(entry, worth)| {
+        let mut sum = Sum::default();
+        sum.add(entry, worth);
+        sum.usage(entry.place.pack.id)
+    })
+}
+
+fn address(
+    share: &Share<Collection>,
+    parcels: &mut [Parcel<Collection>],
+    usages: impl IntoIterator<Item = Usage>,
+) {
+    usages.into_iter().for_each(|usage| parcels[share.roster().keeper(usage.pack)].job.usage.push(usage));
 }
 
 /// One for each of the slice's entries.
@@ -111,4 +137,24 @@ fn worths(slice: &Slice, marks: &[u64], table: &PackTable) -> Vec<Worth> {
         }
     }
     worths
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn a_keeper_gets_the_same_usage_from_single_entries_as_from_their_sum(
+        chunks in proptest::collection::vec((0..1u32 << 20, 0..3usize), 1..50),
+    ) {
+        use cairn_core::{ChunkId, GroupId, ObjectRef, Place};
+        let pack = ObjectRef { id: ObjectId(7), group: GroupId(0), len: 64 << 20 };
+        let describe = |(len, worth): (u32, usize)| {
+            let entry = Entry { chunk: ChunkId([0; 32]), place: Place { pack, offset: 0, len } };
+            (entry, [Worth::Kept, Worth::Spare, Worth::Garbage][worth])
+        };
+        let (entries, worths): (Vec<_>, Vec<_>) = chunks.into_iter().map(describe).unzip();
+        let (mut sum, mut keeper) = (Sum::default(), super::usage::Usages::default());
+        entries.iter().zip(&worths).for_each(|(entry, &worth)| sum.add(entry, worth));
+        keeper.add(single_usages(&entries, worths).collect());
+        assert!(keeper.0.into_values().eq(sum.usage(pack.id)));
+    }
 }
