@@ -40,6 +40,8 @@ pub(super) const ALERT_FOR: Duration = Duration::from_secs(5);
 /// The pause before loading again what has failed. It doubles for as long as anything keeps failing.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// Looking for stray files goes through every table, of which a large index gives each server tens of thousands.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// At most one request for slices is under way in each lane, so retries hold up no others.
@@ -68,6 +70,7 @@ pub(super) struct Loader {
     /// Every file that may be on the disk.
     files: BTreeSet<String>,
     may_have_stray_files: bool,
+    sweep_at: Instant,
 }
 
 fn ranges_of(node: NodeId, map: &ClusterMap) -> Vec<IdRange> {
@@ -91,6 +94,7 @@ impl Loader {
             warned: None,
             files: files.into_iter().collect(),
             may_have_stray_files: true,
+            sweep_at: Instant::now(),
         };
         loop {
             let position = server.replica.read().position();
@@ -107,6 +111,7 @@ impl Loader {
                 () = news => {}
                 () = server.attention.notified() => {}
                 () = sleep_until(retry_at), if retry_at > Instant::now() => {}
+                () = sleep_until(loader.sweep_at), if loader.may_have_stray_files => {}
             }
         }
     }
@@ -151,7 +156,8 @@ impl Loader {
 
     async fn remove_stray_files(&mut self) {
         let mut stray = BTreeSet::new();
-        if std::mem::take(&mut self.may_have_stray_files) {
+        if self.sweep_at <= Instant::now() && std::mem::take(&mut self.may_have_stray_files) {
+            self.sweep_at = Instant::now() + SWEEP_INTERVAL;
             stray = &self.files - &self.tables_loading;
             for served in &self.server.state.read().ranges {
                 for table in served.tables.values() {

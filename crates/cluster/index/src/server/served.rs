@@ -16,7 +16,8 @@ pub(super) struct Served {
     pub range: IdRange,
     pub coverage: Coverage,
     pub recent: Recent,
-    pub tables: BTreeMap<ObjectId, Arc<Table>>,
+    /// By each table's range, widest first, and its segment.
+    pub tables: BTreeMap<(IdRange, ObjectId), Arc<Table>>,
     slices: BTreeMap<ObjectId, Slice>,
     /// Backups after this writer have brought all their claims in this range here, since this node has been its first
     /// server for as long as they were open.
@@ -60,13 +61,13 @@ impl Served {
 
     pub fn add_table(&mut self, listing: &Listing, table: &Arc<Table>) {
         if self.coverage.note_loaded(listing) {
-            self.tables.insert(listing.segment.object.id, table.clone());
+            self.tables.insert((table.range, listing.segment.object.id), table.clone());
         }
     }
 
     /// Forgets a table that failed a read, so that it is fetched again.
     pub fn drop_table(&mut self, table: &Arc<Table>) {
-        for (id, _) in self.tables.extract_if(.., |_, held| Arc::ptr_eq(held, table)) {
+        for ((_, id), _) in self.tables.extract_if(.., |_, held| Arc::ptr_eq(held, table)) {
             self.coverage.note_lost(id);
         }
     }
@@ -75,7 +76,7 @@ impl Served {
     pub fn release(&mut self) -> bool {
         let any = self.coverage.release();
         if any {
-            self.tables.retain(|&id, _| self.coverage.holds(id));
+            self.tables.retain(|&(_, id), _| self.coverage.holds(id));
             self.slices.retain(|&id, _| self.coverage.holds(id));
             self.recent.retain(|id| self.coverage.holds(id));
         }
@@ -87,6 +88,15 @@ impl Served {
         segment::stretch(keys, self.range, |&key| prefix_of(key))
     }
 
+    /// The sizes of the tables' ranges, each once.
+    fn table_bits(&self) -> impl Iterator<Item = u8> {
+        let from = |bits| {
+            let first = self.tables.range((IdRange { bits, index: 0 }, ObjectId(0))..).next();
+            first.map(|((range, _), _)| range.bits)
+        };
+        std::iter::successors(from(0), move |bits| from(bits + 1))
+    }
+
     /// Looks up those of the sorted keys that lie in this range.
     pub fn probe(&self, keys: &[Key], probe: &mut Probe) {
         for at in self.stretch(keys) {
@@ -94,9 +104,19 @@ impl Served {
             probe.found.extend(self.recent.places_of(keys[at]).chain(sliced).map(|place| (at, place)));
         }
         let mut tests = Vec::with_capacity(keys.len());
-        for table in self.tables.values() {
-            let stretch = segment::stretch(keys, table.range, |&key| prefix_of(key));
-            tests.extend(stretch.map(|at| (table, at, table.filter_block(keys[at]))));
+        // A range of a large index has hundreds of tables, and a request has keys for only a few.
+        for bits in self.table_bits() {
+            let mut rest = self.stretch(keys);
+            while !rest.is_empty() {
+                let range =
+                    IdRange { bits, index: (prefix_of(keys[rest.start]) >> 32 >> (32 - bits)) as u32 };
+                let end =
+                    rest.start + segment::stretch(&keys[rest.clone()], range, |&key| prefix_of(key)).end;
+                for (_, table) in self.tables.range((range, ObjectId(0))..=(range, ObjectId(u64::MAX))) {
+                    tests.extend((rest.start..end).map(|at| (table, at, table.filter_block(keys[at]))));
+                }
+                rest.start = end;
+            }
         }
         // Each block is a cache miss. In a loop this short, the processor waits for dozens at once.
         std::hint::black_box(tests.iter().fold(0, |sum, (.., block)| sum ^ block.first_word()));

@@ -37,7 +37,7 @@ pub async fn index(store: &Cluster, history: History, planned: Arc<Ledger>, part
             place: Place { pack, offset: (chunk % CHUNKS_A_PACK) as u32 * len, len },
         }
     };
-    write_index(store, history.chunks(), part, false, entry).await
+    write_index(store, history.chunks(), part, false, 0, entry).await
 }
 
 /// Makes the series' snapshots, in order.

@@ -41,6 +41,9 @@ pub struct Args {
     /// Write segments that span all ids, as backups do, and let consolidation sort them into ranges
     #[arg(long)]
     pub unsorted: bool,
+    /// Write at least two to this power segments, as a much larger index has
+    #[arg(long, default_value_t = 0)]
+    pub segment_bits: u8,
 }
 
 pub fn parse_part(text: &str) -> Result<(u64, u64)> {
@@ -53,8 +56,10 @@ pub fn parse_part(text: &str) -> Result<(u64, u64)> {
 pub async fn run(args: &Args) -> Result<()> {
     let (cluster, began) = (&connect(&args.config)?, Instant::now());
     let pack = anchor(cluster, &args.config).await?;
-    write_index(cluster, args.entries, args.part, args.unsorted, move |number| entry_of(number, pack))
-        .await?;
+    write_index(cluster, args.entries, args.part, args.unsorted, args.segment_bits, move |number| {
+        entry_of(number, pack)
+    })
+    .await?;
     println!("written in {:.1} s", began.elapsed().as_secs_f64());
     if args.part.1 == 1 {
         let ended = until_consolidated(cluster).await?;
@@ -76,13 +81,14 @@ pub async fn write_index(
     entries: u64,
     part: (u64, u64),
     unsorted: bool,
+    fewest_bits: u8,
     entry: impl Fn(u64) -> Entry + Clone + Send + 'static,
 ) -> Result<()> {
     let nodes = cluster.ledger.map().await?.members().count();
     // Servers would otherwise load the index anew at each doubling.
     cluster.ledger.submit(Command::SplitRanges { bits: cairn_index::range_bits(entries, nodes) }).await?;
 
-    let bits = leaf_bits(entries);
+    let bits = leaf_bits(entries).max(fewest_bits);
     ensure!(bits <= 16, "that is too many entries");
     let shares = (part.0..1 << bits).step_by(part.1 as usize);
     let writes = shares.map(|share| {

@@ -26,7 +26,14 @@ pub async fn run(args: &Args) -> Result<()> {
     let mut local = LocalCluster::start(crate::cairn_binary()?, ClusterSpec::nodes(1))?;
     let config = local.admin().config.clone();
     let (cluster, empty_bytes) = (&connect(&config)?, resident_bytes(local.node_pid(0))?);
-    fill::run(&fill::Args { config, entries: args.entries, part: (0, 1), unsorted: args.unsorted }).await?;
+    fill::run(&fill::Args {
+        config,
+        entries: args.entries,
+        part: (0, 1),
+        unsorted: args.unsorted,
+        segment_bits: 0,
+    })
+    .await?;
     let per_chunk = |pid| Ok::<_, anyhow::Error>((resident_bytes(pid)? - empty_bytes) / args.entries as f64);
     // A node returns freed memory every few seconds.
     tokio::time::sleep(Duration::from_secs(6)).await;
