@@ -18,7 +18,7 @@ use cairn_core::Place;
 use cairn_ledger::Packs;
 
 pub use self::{
-    client::{IndexClient, Lookups},
+    client::{IndexClient, Lookups, Patience},
     consolidate::{Consolidator, range_bits},
     messages::Answer,
     segment::MAX_SEGMENT_ENTRIES,

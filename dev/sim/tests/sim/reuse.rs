@@ -90,6 +90,29 @@ fn a_stalled_backup_asks_no_index_server_and_still_publishes_what_another_waits_
 }
 
 #[test]
+fn a_copy_whose_nodes_are_silent_for_a_minute_is_not_sent_again_while_the_leader_is_slow_too() {
+    scenario(Blueprint::new(6), async |cluster, first| {
+        let (chunks, second, net) = (large_files(&first), cluster.enrol("second").await, cluster.world.net());
+        offer(cluster, &first, &chunks).await?;
+        let (process, connection) = second.connect();
+        let options = Options { verify_reuse: true, ..Options::new(SourceId(2)) };
+        let session = Session::open(&connection, second.keys, options).await?;
+        let server = cluster.ledger().map().index_servers(cairn_core::IdRange::ALL)[0].id;
+        let reached = [server, cluster.leader().expect("there is a leader").id];
+        for machine in cluster.machines().iter().filter(|machine| !reached.contains(&machine.id)) {
+            net.cut(process.name(), machine.process.name());
+        }
+        net.set_link(process.name(), Link { bytes_per_second: 1 << 30, delay: Duration::from_millis(250) });
+        session.store(chunks.into_iter().map(Into::into).collect()).await?;
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        net.heal();
+        session.flush().await?;
+        assert_eq!(session.totals().chunks_new, 0);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_forged_byte_is_found_on_either_side_of_any_shards_end() {
     // Each chunk spans two of the four data shards.
     for (forged, at) in [(0, 100), (0, 65_000), (1, 100), (1, 65_000), (2, 100), (2, 65_000)] {

@@ -1,17 +1,19 @@
 //! Asking the index.
 
 mod claims;
+mod patience;
 mod relays;
 mod routing;
 
 use std::{sync::Arc, time::Duration};
 
 use cairn_core::{ChunkId, Epoch, ErrorKind, Place, Position, Result, WriterId, error};
-use cairn_env::{Env, Outage};
+use cairn_env::Env;
 use cairn_ledger::{ClusterMap, LedgerClient};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
+pub use self::patience::Patience;
 use self::{
     claims::{SLOW, Stakes, second_server},
     routing::Routing,
@@ -24,18 +26,6 @@ use crate::{
 /// The pause before asking the servers again. They have already waited for their ranges to load, so this
 /// only has to outlast a change of the map.
 const LOCATE_PAUSE: Duration = Duration::from_millis(200);
-
-/// How long lookups wait for servers that are silent. Overloaded ones look dead for a few seconds, and if 300
-/// hosts then uploaded everything, they would stay overloaded.
-const LOOKUP_PATIENCE: Duration = Duration::from_secs(10);
-
-/// While the leader takes longer than this to answer, too, the servers' silence is taken for overload, and the wait
-/// for them starts afresh.
-const PROMPT_ANSWER: Duration = Duration::from_millis(300);
-/// A lookup that has waited this long asks the leader. By then a range's second server has had its turn.
-const SUSPECT_OVERLOAD_AFTER: Duration = Duration::from_secs(4);
-/// No lookup waits longer than this, overload or not.
-const OVERLOAD_PATIENCE: Duration = Duration::from_secs(300);
 
 pub struct Lookups {
     /// One for each id, in the order asked.
@@ -50,7 +40,7 @@ pub struct IndexClient {
     routing: Routing,
     env: Env,
     ledger: LedgerClient,
-    outage: Arc<Mutex<Outage>>,
+    patience: Arc<Patience>,
     stakes: Arc<Mutex<Stakes>>,
 }
 
@@ -59,8 +49,8 @@ impl IndexClient {
         Self {
             routing: Routing::new(ledger.clone()),
             env,
+            patience: Arc::new(Patience::new(ledger.clone())),
             ledger,
-            outage: Arc::new(Outage::new(LOOKUP_PATIENCE).into()),
             stakes: Arc::default(),
         }
     }
@@ -101,22 +91,16 @@ impl IndexClient {
             }
             if open.is_empty() {
                 if has_waited {
-                    self.outage.lock().end();
+                    self.patience.renew();
                 }
                 return lookups;
             } else if was_hedged {
                 continue;
             }
-            if (SUSPECT_OVERLOAD_AFTER..OVERLOAD_PATIENCE).contains(&began.elapsed())
-                && !matches!(timeout(PROMPT_ANSWER, self.ledger.refresh_map()).await, Ok(Ok(_)))
-            {
-                self.outage.lock().end();
-            }
-            let Some(pause) = self.outage.lock().pause(Instant::now()) else {
+            if !self.patience.wait(began).await {
                 tracing::info!(chunks = open.len(), "no index server answers, so these count as absent");
                 return lookups;
-            };
-            tokio::time::sleep(pause).await;
+            }
             self.routing.stop_shunning();
             has_waited = true;
         }

@@ -148,7 +148,6 @@ impl Shared {
                     )
                     .await
                 {
-                    tracing::info!(chunk = %ids[at], "uploading a chunk again whose copy wasn't verified");
                     verdicts[at] = Verdict::Missing;
                 }
                 // A copy that is remembered isn't verified again, so it must have been now.

@@ -182,6 +182,8 @@ struct Shared {
     reach: Reach,
     objects: ObjectWriter,
     reader: ChunkReader,
+    /// For the nodes that verify other writers' copies.
+    patience: cairn_index::Patience,
     work: Work,
     /// A permit for each byte of content that waits in memory.
     memory: Arc<Semaphore>,
@@ -200,9 +202,6 @@ struct Shared {
 /// well inside a client's 128 MiB on two cores and 256 MiB on many.
 const MEMORY_BYTES_PER_CORE: usize = 4 << 20;
 const MAX_MEMORY_BYTES: usize = 16 << 20;
-
-/// How long to wait for silent nodes that hold a copy to verify, before uploading another.
-const VERIFY_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Session {
     pub async fn open(cluster: &Cluster, keys: HostKeys, options: Options) -> Result<Self> {
@@ -236,7 +235,8 @@ impl Session {
         let map = ledger.map().await?;
         let shared = Arc::new(Shared {
             objects: ObjectWriter::new(&cluster.objects, &lease, options.limit_bytes_per_second),
-            reader: ChunkReader::with_patience(cluster, opened.position, VERIFY_PATIENCE),
+            reader: ChunkReader::with_patience(cluster, opened.position, Duration::ZERO),
+            patience: cairn_index::Patience::new(cluster.ledger.clone()),
             work: Work::new(cluster.env.clone()),
             memory: Arc::new(Semaphore::new(memory_bytes)),
             memory_bytes,

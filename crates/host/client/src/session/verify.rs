@@ -14,6 +14,7 @@ use cairn_format::{
 use cairn_ledger::PackSet;
 use cairn_store::messages::Parity;
 use futures::{StreamExt, future::join, stream};
+use tokio::time::Instant;
 
 use super::{Origin, Shared};
 
@@ -73,11 +74,22 @@ impl Shared {
         };
         let packs: BTreeSet<_> = found.iter().filter(is_due).map(|(_, place)| place.pack).collect();
         let verify = |pack: ObjectRef| async move {
+            let (began, mut has_waited) = (Instant::now(), false);
             loop {
                 match self.cluster.objects.verify_parity(pack, false).await {
-                    Ok(Parity::Agrees) => return None,
-                    Err(error) if error.is(ErrorKind::Unavailable) && self.reader.wait().await => {}
-                    _ => return Some(pack.id),
+                    Ok(parity) => {
+                        if has_waited {
+                            self.patience.renew();
+                        }
+                        return (parity != Parity::Agrees).then_some(pack.id);
+                    }
+                    Err(error) if error.is(ErrorKind::Unavailable) && self.patience.wait(began).await => {
+                        has_waited = true;
+                    }
+                    Err(error) => {
+                        tracing::info!(%error, "uploading chunks again whose parity wasn't verified");
+                        return Some(pack.id);
+                    }
                 }
             }
         };
@@ -115,6 +127,7 @@ impl Shared {
         if untried.is_empty() {
             return unverified;
         }
+        let (began, mut has_waited) = (Instant::now(), false);
         loop {
             let wanted = Vec::from_iter(untried.iter().map(|&(at, _)| chunks[at].reference()));
             let entries = Vec::from_iter(
@@ -139,7 +152,15 @@ impl Shared {
             if let Some(error) = forgery {
                 tracing::warn!(%error, "uploading a good copy of a stored chunk; have the admin run `cairn check --read-data`");
             }
-            if untried.is_empty() || !self.reader.wait().await {
+            if untried.is_empty() {
+                if has_waited {
+                    self.patience.renew();
+                }
+                return unverified;
+            }
+            has_waited = true;
+            if !self.patience.wait(began).await {
+                tracing::info!(chunks = untried.len(), "uploading chunks again whose nodes don't answer");
                 unverified.extend(untried.into_iter().map(|(at, _)| at));
                 return unverified;
             }
