@@ -68,7 +68,7 @@ fn run(cli: Cli) -> Result<Exit> {
     cli.command.start_supervisor();
     let runtime = match cli.command.is_server() {
         true => runtime::for_node()?,
-        false => runtime::for_client(matches!(cli.command, Command::Backup(_) | Command::Run(_)))?,
+        false => runtime::for_client(cli.command.is_backup())?,
     };
     let context = Context::new(cli.options);
     let mut exit = runtime.block_on(cli.command.run(&context));

@@ -192,6 +192,10 @@ impl Command {
         }
     }
 
+    pub fn is_backup(&self) -> bool {
+        matches!(self, Self::Backup(_) | Self::Run(_) | Self::Vm(vm::Args::Backup(_) | vm::Args::Keep))
+    }
+
     /// Whether the command runs a node or the API, which take every core and log what they do.
     pub fn is_server(&self) -> bool {
         matches!(self, Self::Node(args) if args.runs_node())

@@ -25,7 +25,7 @@ pub struct Args {
     /// Pay no heed to the jobs' `hours` and `stop_at`
     #[arg(long)]
     now: bool,
-    /// Only remove the snapshots of volumes that a killed run has left. Every run begins with that
+    /// Only release the guests, and remove the snapshots of volumes, that a killed run has left. Every run begins with that
     #[arg(long, conflicts_with_all = ["names", "check"])]
     clean: bool,
     /// Note there which jobs are saved, and pass over those when run again
@@ -51,7 +51,14 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     if let Err(error) = cairn_sys::launcher::start() {
         tracing::debug!(%error, "going on without a launcher");
     }
-    let leftovers = if args.check { Vec::new() } else { cairn_volumes::remove_leftovers(&args.state_dir) };
+    let clean = || {
+        [
+            cairn_guests::remove_leftovers(&context.cache_dir()),
+            cairn_volumes::remove_leftovers(&args.state_dir),
+        ]
+        .concat()
+    };
+    let leftovers = if args.check { Vec::new() } else { clean() };
     let is_clean = leftovers.is_empty();
     leftovers.into_iter().for_each(|cause| console.hear(Notice::Trouble(cause)));
     if args.clean {

@@ -67,6 +67,17 @@ pub struct Note {
     pub stamp: Option<String>,
 }
 
+/// Who may write to a disk.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Writers {
+    /// Only those who mark its bitmaps.
+    AllMark,
+    /// Other guests too, whose writes this QEMU doesn't see.
+    Several,
+    /// It is read-only for the guest, like a backing file.
+    NotTheGuest,
+}
+
 pub struct Disk {
     /// Its file in the guest's folder of a snapshot.
     pub file_name: String,
@@ -90,14 +101,20 @@ impl Image {
     }
 
     /// Nothing writes to a backing file while it is one, so a new timestamp there means other bytes.
-    fn chain(&self, qemus_folder: &Path) -> String {
+    fn chain(&self, writers: Writers, qemus_folder: &Path) -> String {
         let describe = |image: &Image| {
             let file = qemus_folder.join(image.path()).metadata().ok().filter(|found| found.is_file());
             let stamp = file.map(|file| (file.len(), file.mtime(), file.mtime_nsec()));
             (image.path(), image.format.clone(), image.virtual_size, stamp)
         };
-        let below = std::iter::successors(self.backing_image.as_deref(), |it| it.backing_image.as_deref());
-        digest(&(self.path(), self.virtual_size, Vec::from_iter(below.map(describe))))
+        let first = if writers == Writers::NotTheGuest { Some(self) } else { self.backing_image.as_deref() };
+        let below = std::iter::successors(first, |it| it.backing_image.as_deref());
+        digest(&(
+            self.path(),
+            self.virtual_size,
+            writers == Writers::Several,
+            Vec::from_iter(below.map(describe)),
+        ))
     }
 }
 
@@ -112,10 +129,10 @@ impl Node {
 }
 
 impl Disk {
-    pub fn new(name: &str, node: Node, order: &Order, qemus_folder: &Path) -> Self {
-        let (file_name, chain) = (format!("{name}.raw"), node.image.chain(qemus_folder));
+    pub fn new(name: &str, node: Node, writers: Writers, order: &Order, qemus_folder: &Path) -> Self {
+        let (file_name, chain) = (format!("{name}.raw"), node.image.chain(writers, qemus_folder));
         let old = order.notes.get(&file_name).and_then(|note| serde_json::from_str::<Note>(note).ok());
-        let old = old.filter(|old| old.chain == chain);
+        let old = old.filter(|old| old.chain == chain && writers != Writers::Several);
         Self { file_name, node, old, new: Note { bitmap: prefix_of(order) + &random(), chain, stamp: None } }
     }
 
@@ -160,15 +177,17 @@ impl Disk {
         let name = format!("{PREFIX}{}", random());
         let mut export = json!({"type": "nbd", "id": name, "name": name, "node-name": view});
         if let Some(bitmaps) = changes {
-            let sources =
-                Vec::from_iter(bitmaps.iter().map(|it| json!({"node": self.node.node_name, "name": it})));
             let copy =
                 json!({"node": view, "name": CHANGES, "granularity": self.granularity(), "disabled": true});
-            let actions = json!([
-                {"type": "block-dirty-bitmap-add", "data": copy},
-                {"type": "block-dirty-bitmap-merge", "data": {"node": view, "target": CHANGES, "bitmaps": sources}},
-            ]);
-            monitor.call("transaction", json!({"actions": actions}))?;
+            // QEMU 7.2 crashes if it is asked to merge an empty list.
+            let merges = bitmaps.iter().map(|name| {
+                json!({"type": "block-dirty-bitmap-merge", "data": {
+                    "node": view, "target": CHANGES, "bitmaps": [{"node": self.node.node_name, "name": name}],
+                }})
+            });
+            let actions =
+                std::iter::once(json!({"type": "block-dirty-bitmap-add", "data": copy})).chain(merges);
+            monitor.call("transaction", json!({"actions": Vec::from_iter(actions)}))?;
             export["bitmaps"] = json!([CHANGES]);
         }
         monitor.call("block-export-add", export)?;

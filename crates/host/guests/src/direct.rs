@@ -2,23 +2,17 @@
 //!
 //! QEMU is handed its scratch images and its listening socket as descriptors, so it may run as any user, and in a chroot.
 
-use std::{
-    collections::BTreeMap,
-    fs::File,
-    os::{fd::AsFd, unix::fs::OpenOptionsExt},
-    path::PathBuf,
-    process::Command,
-    time::Duration,
-};
+use std::{collections::BTreeMap, os::fd::AsFd, path::PathBuf, time::Duration};
 
 use cairn_core::{Context, Result, error};
 use serde_json::{Value, json};
 
 use crate::{
-    bitmaps::{Disk, Node},
+    bitmaps::Disk,
+    drives::{Drive, drives},
     keeper::Files,
     monitor::{Line, Monitor, PATIENCE, query, wait_until},
-    running::{Held, Hold, Listed, Machine, View, drives},
+    running::{Held, Hold, Listed, Machine, View},
     scratch::Scratch,
     tools,
 };
@@ -56,11 +50,7 @@ impl Direct {
 
     fn add_view(&self, disk: &Disk, scratch: &Scratch) -> Result<View> {
         let id = format!("{PREFIX}{}", tools::random());
-        let path = scratch.path().join(&id);
-        let image = File::options().read(true).write(true).create_new(true).mode(0o600).open(&path)?;
-        let mut create = Command::new("qemu-img");
-        create.args(["create", "-q", "-f", "qcow2"]).arg(&path).arg(disk.node.image.virtual_size.to_string());
-        tools::run(create)?;
+        let image = scratch.create_image(&id, disk.node.image.virtual_size)?;
         let set = self.0.ask("add-fd", json!({}), Some(image.as_fd()), PATIENCE)?["fdset-id"].take();
         let file = json!({"driver": "file", "filename": format!("/dev/fdset/{set}"), "locking": "off"});
         // Nothing in it is of use after a crash, so the guest's flushes needn't wait for it.
@@ -79,9 +69,12 @@ impl Direct {
 }
 
 impl Machine for Direct {
-    fn disks(&self) -> Result<BTreeMap<String, Node>> {
-        let disks = drives(self)?.filter(|(_, node, is_removable)| !(node.ro && *is_removable));
-        Ok(disks.map(|(name, node, _)| (name, node)).collect())
+    fn disks(&self, skipped: &[String]) -> Result<BTreeMap<String, Drive>> {
+        let disks = drives(self)?.into_iter().filter(|drive| !(drive.node.ro && drive.is_removable));
+        Ok(disks
+            .filter(|drive| !skipped.contains(&drive.id))
+            .map(|drive| (drive.id.clone(), drive))
+            .collect())
     }
 
     fn folder(&self) -> Result<PathBuf> {
@@ -130,9 +123,9 @@ impl Machine for Direct {
     }
 
     fn release(&self, scratch: &Scratch) -> Result<()> {
-        let has_own_server = Line::connect(&scratch.socket(SOCKET), PATIENCE).is_ok();
+        let has_own_server = || Line::connect(&scratch.socket(SOCKET), PATIENCE).is_ok();
         // This ends the exports too. Any of these may be ending by itself, so only the waits can fail.
-        if has_own_server || !self.own("query-block-exports")?.is_empty() {
+        if !self.own("query-block-exports")?.is_empty() || has_own_server() {
             let _ = self.call("nbd-server-stop", json!({}));
         }
         wait_until("the exports to end", || Ok(self.own("query-block-exports")?.is_empty()))?;

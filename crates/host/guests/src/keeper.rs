@@ -18,7 +18,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Context, Error, Result, error};
+use cairn_core::{Context, Error, ErrorKind, Result, error};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -45,6 +45,7 @@ pub struct Order {
     pub series: u64,
     /// What the parent snapshot has noted of each disk, by the name of its file.
     pub notes: BTreeMap<String, String>,
+    pub skipped_disks: Vec<String>,
     pub freezes: bool,
     /// A dry run neither freezes the guest nor changes its bitmaps.
     pub is_dry_run: bool,
@@ -106,7 +107,8 @@ pub struct Keeper {
 impl Keeper {
     /// Runs this program again as `vm keep`, which must call [`serve`].
     pub fn start(order: Order, cache_dir: &Path) -> Result<Self> {
-        let reminder = reminders(cache_dir).join(Scratch::name_for(&order.guest));
+        let reminder =
+            reminders(cache_dir).join(tools::digest(&(order.scratch.as_os_str(), order.guest.identity())));
         let start = || -> io::Result<_> {
             let (ours, theirs) = UnixStream::pair()?;
             let mut command = Command::new("/proc/self/exe");
@@ -204,7 +206,7 @@ enum Found {
 fn find_and_clear(guest: &Guest, scratch: &Scratch) -> Result<Found> {
     let found = match &guest.address {
         Address::Qmp { socket } => match Line::to_monitor(socket) {
-            Err(cause) if cause.is(cairn_core::ErrorKind::NotFound) => Found::Gone(cause),
+            Err(cause) if cause.is(ErrorKind::NotFound) => Found::Gone(cause),
             line => Found::Running(Box::new(Direct(line?))),
         },
         Address::Libvirt { uri } => match Domain::open(Virsh(uri.clone()), guest.identity()) {
@@ -233,6 +235,8 @@ fn keep(order: &Order, scratch: &Scratch) -> (Result<()>, bool) {
         ),
         Ok(Found::Stopped(domain)) => (stopped::keep(&domain, order, scratch, &mut Backup(())), true),
         Ok(Found::Gone(cause)) => (Err(cause), true),
+        // Another backup has the guest, and what there is to clear is that one's.
+        Err(cause) if cause.is(ErrorKind::Unavailable) => (Err(cause), true),
         Err(cause) => (Err(cause), false),
     }
 }
@@ -278,10 +282,12 @@ pub fn remove_leftovers(cache_dir: &Path) -> Vec<Error> {
 pub fn drop_bitmaps(guest: &Guest, scratch: &Path) -> Result<usize> {
     let scratch = Scratch::lock(scratch, guest)?;
     let count = match find_and_clear(guest, &scratch)? {
-        Found::Running(machine) => machine.disks()?.values().try_fold(0, |count, node| {
-            node.bitmaps_of_cairn().try_for_each(|name| node.remove_bitmap(&*machine, name))?;
-            Ok(count + node.bitmaps_of_cairn().count())
-        }),
+        Found::Running(machine) => {
+            machine.disks(&[])?.values().map(|drive| &drive.node).try_fold(0, |count, node| {
+                node.bitmaps_of_cairn().try_for_each(|name| node.remove_bitmap(&*machine, name))?;
+                Ok(count + node.bitmaps_of_cairn().count())
+            })
+        }
         Found::Stopped(domain) => stopped::drop_bitmaps(&domain, &scratch),
         Found::Gone(cause) => Err(cause),
     };

@@ -8,6 +8,7 @@ mod agent;
 mod bitmaps;
 mod definition;
 mod direct;
+mod drives;
 mod guest;
 mod keeper;
 mod libvirt;

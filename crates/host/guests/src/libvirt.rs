@@ -6,6 +6,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
+    os::unix::fs::{MetadataExt, fchown},
     path::{Path, PathBuf},
     process::Command,
     time::Duration,
@@ -18,9 +19,10 @@ use crate::{
     Address, Guest,
     bitmaps::{Disk, Node},
     definition::{DefinedDisk, Definition, attribute, parse_xml},
+    drives::{Drive, drives},
     keeper::Files,
     monitor::{Monitor, outcome, query, wait_until},
-    running::{Held, Hold, Listed, Machine, View, drives},
+    running::{Held, Hold, Listed, Machine, View},
     scratch::Scratch,
     tools,
 };
@@ -78,8 +80,10 @@ impl Domain {
 
     /// The scratch folder of Cairn's backup, if libvirt is running one.
     fn held_in(&self) -> Result<Option<PathBuf>> {
-        // `virsh` fails alike if there is no backup, and if libvirt doesn't answer.
-        let Ok(xml) = self.run("backup-dumpxml", &[]) else { return self.run("domstate", &[]).map(|_| None) };
+        if !self.run("domjobinfo", &[])?.contains("Backup") {
+            return Ok(None);
+        }
+        let xml = self.run("backup-dumpxml", &[])?;
         let document = parse_xml(&xml)?;
         let socket = attribute(document.root_element(), "server", "socket");
         let image = document.descendants().find_map(|disk| attribute(disk, "scratch", "file"));
@@ -87,20 +91,19 @@ impl Domain {
         Ok(image.and_then(|image| Path::new(image).parent()).map(Into::into))
     }
 
-    fn views(&self, images: &[(&str, PathBuf)]) -> Result<Vec<View>> {
+    /// `images` has each disk's target, and its scratch image with the path.
+    fn views(&self, images: Vec<(&str, File, PathBuf)>) -> Result<Vec<View>> {
         let nodes = self.call("query-named-block-nodes", json!({"flat": true}))?;
         let nodes: Vec<Node> = serde_json::from_value(nodes).unwrap_or_default();
         let jobs: Vec<Listed> = query(self, "query-jobs")?;
-        let view = |(target, path): &(&str, PathBuf)| {
-            let node = nodes.iter().find(|node| node.image.format == "qcow2" && node.image.path() == *path);
+        let view = |(target, scratch_image, path)| {
+            let node = nodes.iter().find(|node| node.image.format == "qcow2" && node.image.path() == path);
             let job = jobs.iter().find(|job| job.id.starts_with(&format!("backup-{target}-")));
             let (node, job) =
                 node.zip(job).ok_or_else(|| error!(Io, "libvirt doesn't hold the disk {target}"))?;
-            let scratch_image =
-                File::options().write(true).open(path).context(|| format!("can't open {path:?}"))?;
             Ok(View { node: node.node_name.clone(), job: job.id.clone(), scratch_image })
         };
-        images.iter().map(view).collect()
+        images.into_iter().map(view).collect()
     }
 }
 
@@ -115,14 +118,14 @@ impl Monitor for Domain {
 }
 
 impl Machine for Domain {
-    fn disks(&self) -> Result<BTreeMap<String, Node>> {
-        let mut nodes = BTreeMap::from_iter(drives(self)?.map(|(alias, node, _)| (alias, node)));
-        let with_node = |DefinedDisk { target, alias, .. }: &DefinedDisk| {
-            let node =
-                nodes.remove(alias).ok_or_else(|| error!(Invalid, "QEMU can't read the disk {target}"))?;
-            Ok((target.clone(), node))
+    fn disks(&self, skipped: &[String]) -> Result<BTreeMap<String, Drive>> {
+        let mut all = BTreeMap::from_iter(drives(self)?.into_iter().map(|drive| (drive.id.clone(), drive)));
+        let with_drive = |DefinedDisk { target, alias, .. }: &DefinedDisk| {
+            let unreadable =
+                || error!(Invalid, "QEMU can't read the disk {target}; leave it out with --skip-disk");
+            Ok((target.clone(), all.remove(alias).ok_or_else(unreadable)?))
         };
-        self.definition.disks.iter().map(with_node).collect()
+        self.definition.disks.iter().filter(|disk| !skipped.contains(&disk.target)).map(with_drive).collect()
     }
 
     fn folder(&self) -> Result<PathBuf> {
@@ -151,21 +154,28 @@ impl Machine for Domain {
     }
 
     fn prepare<'a>(&'a self, disks: &'a [Disk], scratch: &'a Scratch) -> Result<Hold<'a>> {
-        let (socket, request) = (self.private_folder()?.join(SOCKET), scratch.path().join("backup.xml"));
-        let targets = disks.iter().map(|disk| disk.file_name.trim_end_matches(".raw"));
-        let images = Vec::from_iter(targets.map(|it| (it, scratch.path().join(format!("{it}.qcow2")))));
-        let listed = String::from_iter(images.iter().map(|(target, image)| {
-            let (target, image) = (quoted(target.as_ref()), quoted(image));
-            format!("<disk name={target} backup='yes' type='file'><scratch file={image}/></disk>")
-        }));
+        let folder = self.private_folder()?;
+        let (socket, request) = (folder.join(SOCKET), scratch.path().join("backup.xml"));
+        let (qemu, mut images, mut listed) = (folder.metadata()?, Vec::new(), String::new());
+        for Disk { file_name, node, .. } in disks {
+            let target = file_name.trim_end_matches(".raw");
+            let name = format!("{target}.qcow2");
+            let (image, path) =
+                (scratch.create_image(&name, node.image.virtual_size)?, scratch.path().join(name));
+            // Not every libvirt changes owners itself, and not every user may. If neither does, libvirt says so.
+            let _ = fchown(&image, Some(qemu.uid()), None);
+            let (name, file) = (quoted(target.as_ref()), quoted(&path));
+            listed += &format!("<disk name={name} backup='yes' type='file'><scratch file={file}/></disk>");
+            images.push((target, image, path));
+        }
         let server = format!("<server transport='unix' socket={}/>", quoted(&socket));
         fs::write(
             &request,
             format!("<domainbackup mode='pull'>{server}<disks>{listed}</disks></domainbackup>"),
         )?;
         Ok(Box::new(move || {
-            self.run("backup-begin", &[&request.to_string_lossy()])?;
-            Ok(Held { socket, views: self.views(&images)? })
+            self.run("backup-begin", &[&request.to_string_lossy(), "--reuse-external"])?;
+            Ok(Held { socket, views: self.views(images)? })
         }))
     }
 

@@ -14,7 +14,8 @@ use serde_json::{Value, json};
 
 use crate::{
     Moment, Order, agent,
-    bitmaps::{Disk, Node},
+    bitmaps::Disk,
+    drives::Drive,
     keeper::{Backup, Files},
     monitor::{Monitor, query},
     scratch::Scratch,
@@ -25,7 +26,7 @@ const LOOK_AT_ROOM_EVERY: Duration = Duration::from_millis(50);
 /// A running guest.
 pub trait Machine: Monitor {
     /// By their names.
-    fn disks(&self) -> Result<BTreeMap<String, Node>>;
+    fn disks(&self, skipped: &[String]) -> Result<BTreeMap<String, Drive>>;
     /// Where QEMU's relative paths begin.
     fn folder(&self) -> Result<PathBuf>;
     /// What is saved beside the disks.
@@ -65,24 +66,6 @@ pub struct Listed {
     status: String,
 }
 
-/// The drives that have a medium, by the id of the drive, or else of its device, or else of its node.
-pub fn drives(monitor: &dyn Monitor) -> Result<impl Iterator<Item = (String, Node, bool)> + use<>> {
-    #[derive(Deserialize)]
-    struct Drive {
-        device: String,
-        #[serde(default)]
-        qdev: String,
-        removable: bool,
-        inserted: Option<Node>,
-    }
-    Ok(query::<Vec<Drive>>(monitor, "query-block")?.into_iter().filter_map(|drive| {
-        let (node, device) = (drive.inserted?, drive.qdev.trim_start_matches("/machine/peripheral/"));
-        let ids = [&*drive.device, device.split('/').next()?, &node.node_name];
-        let name = ids.into_iter().find(|id| !id.is_empty())?.into();
-        Some((name, node, drive.removable))
-    }))
-}
-
 /// Thaws the guest and releases its disks, if a backup has left it otherwise.
 pub fn clear(machine: &dyn Machine, scratch: &Scratch) -> Result<()> {
     // An agent that doesn't answer mustn't keep the scratch images growing, with nobody to watch their room.
@@ -94,8 +77,12 @@ pub fn clear(machine: &dyn Machine, scratch: &Scratch) -> Result<()> {
 /// The caller must [`clear`] the guest before this, and after it.
 pub fn keep(machine: &dyn Machine, order: &Order, scratch: &Scratch, backup: &mut Backup) -> Result<()> {
     let folder = machine.folder()?;
-    let disks = machine.disks()?.into_iter().map(|(name, node)| Disk::new(&name, node, order, &folder));
-    let disks = Vec::from_iter(disks);
+    let drives = machine.disks(&order.skipped_disks)?;
+    let disk = |(name, drive): (String, Drive)| {
+        let writers = drive.writers(machine, &name)?;
+        Ok(Disk::new(&name, drive.node, writers, order, &folder))
+    };
+    let disks = drives.into_iter().map(disk).collect::<Result<Vec<_>>>()?;
     ensure!(!disks.is_empty(), Invalid, "the guest has no disk");
     // A bitmap that can't be removed only costs memory, and the next backup tries again.
     let remove = |choose: &dyn for<'d> Fn(&'d Disk) -> Vec<&'d str>| {
@@ -126,7 +113,6 @@ fn show(
     scratch: &Scratch,
     backup: &mut Backup,
 ) -> Result<bool> {
-    scratch.check_room(disks.iter().map(|disk| disk.node.image.virtual_size))?;
     let (files, hold) = (machine.files()?, machine.prepare(disks, scratch)?);
     let frozen = if order.is_dry_run || !order.freezes { Ok(false) } else { agent::freeze(machine, scratch) };
     if frozen.is_err() {

@@ -9,11 +9,12 @@ use std::{
     os::{
         fd::AsRawFd,
         unix::{
-            fs::{DirBuilderExt, MetadataExt, PermissionsExt},
+            fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt},
             net::UnixListener,
         },
     },
     path::{Path, PathBuf},
+    process::Command,
 };
 
 use cairn_core::{Context, Result, ensure, error};
@@ -23,7 +24,10 @@ use rustix::{
     process::geteuid,
 };
 
-use crate::{Guest, tools::digest};
+use crate::{
+    Guest,
+    tools::{self, digest},
+};
 
 /// More than a fast disk takes between two looks and the end of the copying.
 const RESERVE_BYTES: u64 = 1 << 30;
@@ -41,13 +45,9 @@ pub struct Scratch {
 }
 
 impl Scratch {
-    pub fn name_for(guest: &Guest) -> String {
-        format!("cairn-{}", &digest(&guest.identity())[..16])
-    }
-
     /// `None` while another backup has it.
     pub fn try_lock(parent: &Path, guest: &Guest) -> Result<Option<Self>> {
-        let path = std::path::absolute(parent)?.join(Self::name_for(guest));
+        let path = std::path::absolute(parent)?.join(format!("cairn-{}", &digest(&guest.identity())[..16]));
         let lock = || -> Result<_> {
             loop {
                 [parent, &path].into_iter().try_for_each(make_passable)?;
@@ -94,9 +94,15 @@ impl Scratch {
         UnixListener::bind(self.socket(name)).context(|| format!("can't make a socket in {:?}", self.path))
     }
 
-    /// Fails unless the file system can spare the reserves for disks of these sizes.
-    pub fn check_room(&self, disk_bytes: impl Iterator<Item = u64>) -> Result<()> {
-        self.check_spare(disk_bytes.map(|bytes| largest_image(bytes).min(RESERVE_BYTES)).sum())
+    /// An empty qcow2 image for a disk of that size, with its reserve.
+    pub fn create_image(&self, name: &str, disk_bytes: u64) -> Result<File> {
+        self.check_spare(0)?;
+        let path = self.path.join(name);
+        let image = File::options().read(true).write(true).create_new(true).mode(0o600).open(&path)?;
+        let mut create = Command::new("qemu-img");
+        create.args(["create", "-q", "-f", "qcow2"]).arg(&path).arg(disk_bytes.to_string());
+        tools::run(create)?;
+        self.reserve(&image, disk_bytes).map(|()| image)
     }
 
     /// Keeps the reserve ahead of the scratch image of a disk of that size.

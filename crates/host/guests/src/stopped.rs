@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use crate::{
     Moment, Order,
-    bitmaps::{Disk, Node},
+    bitmaps::{Disk, Node, Writers},
     definition::{DefinedDisk, Layer, Place},
     keeper::Backup,
     libvirt::Domain,
@@ -111,9 +111,11 @@ fn stamp(path: &Path) -> Result<String> {
 pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Backup) -> Result<()> {
     let (_daemon, line) = start_daemon(scratch)?;
     let (mut exports, mut stamps) = (Vec::new(), Vec::new());
-    for defined in &domain.definition.disks {
-        let look =
-            || open(domain, &line, defined).map(|node| Disk::new(&defined.target, node, order, "/".as_ref()));
+    for defined in domain.definition.disks.iter().filter(|disk| !order.skipped_disks.contains(&disk.target)) {
+        let look = || {
+            open(domain, &line, defined)
+                .map(|node| Disk::new(&defined.target, node, Writers::AllMark, order, "/".as_ref()))
+        };
         let mut disk = look()?;
         let path = disk.node.image.path();
         let mut before = stamp(&path)?;

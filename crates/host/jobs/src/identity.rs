@@ -170,7 +170,8 @@ fn describe(run: &Run<'_>, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> R
         lists: files.files_from.iter().map(list).collect(),
         tags: given.tags.clone(),
         options,
-        is_stream: run.job.files().is_none(),
+        is_stream: !matches!(run.job.input, Input::Files(_) | Input::Guest(..) | Input::Guests(_)),
+        guest: if let Input::Guest(guest, _) = &run.job.input { Some(guest.identity().into()) } else { None },
         labels: given.labels.clone(),
         command,
         doubt: None,
@@ -193,6 +194,12 @@ pub async fn wait_for_place(run: &Run<'_>) -> Result<Cluster> {
         cluster.keep_place(series.source).await?;
     }
     Ok(cluster)
+}
+
+/// The id that the run's series would begin with. It is the same for all runs of a series, and needs no cluster.
+pub fn first_series_id(run: &Run<'_>) -> Result<cairn_core::SourceId> {
+    let keys = run.runner.keys()?;
+    Ok(as_given(run, run.runner.connection.ledger()?.env(), &keys)?.source(&keys))
 }
 
 /// The job as far as it can be told without a look at the disk.

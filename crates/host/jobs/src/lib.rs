@@ -5,6 +5,7 @@
 mod clock;
 mod dumps;
 pub mod file;
+mod guests;
 mod identity;
 mod listener;
 mod model;
@@ -22,6 +23,7 @@ mod watcher;
 pub use self::{
     clock::{Hours, StopTime, stop_at},
     dumps::Names,
+    guests::{GuestOutcome, Guests, Holding},
     listener::{Listener, Notice, Progress},
     model::{Dump, Files, Input, Job, Options, Snapshot, Verbosity},
     night::{Night, NightReport, Verdict},

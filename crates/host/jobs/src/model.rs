@@ -35,6 +35,10 @@ pub enum Input {
         folder: PathBuf,
         export: cairn_backup::image::Export,
     },
+    /// A virtual machine.
+    Guest(cairn_guests::Guest, crate::Holding),
+    /// This alone saves many snapshots: one of each guest.
+    Guests(crate::Guests),
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

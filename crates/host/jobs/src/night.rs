@@ -61,7 +61,13 @@ impl Night<'_> {
                     _ = run.note(cause.clone()) => {}
                 }
             }
-            Outcome { job: job.label().into(), result, reason: Some(cause.message), backup: None }
+            Outcome {
+                job: job.label().into(),
+                result,
+                reason: Some(cause.message),
+                backup: None,
+                guests: Vec::new(),
+            }
         };
         let (mut outcomes, mut may_mend) = (Vec::new(), false);
         for job in &self.jobs {
@@ -76,7 +82,7 @@ impl Night<'_> {
                 // A late `after` might clear away what has come since the snapshot.
                 (Some(Some(failure)), _) => {
                     let reason = Some(format!("an earlier try saved it, but then {failure}"));
-                    Outcome { job: name, result: Ending::Failed, reason, backup: None }
+                    Outcome { job: name, result: Ending::Failed, reason, backup: None, guests: Vec::new() }
                 }
                 (None, _) if is_signalled() => {
                     may_mend = true;
@@ -96,7 +102,7 @@ impl Night<'_> {
                     if !is_signalled() {
                         tries.unfinished.remove(&name);
                     }
-                    tries.saved.extend(outcome.backup.as_ref().map(|_| (name, outcome.reason.clone())));
+                    tries.saved.extend(outcome.is_saved().then(|| (name, outcome.reason.clone())));
                     tries.write(self.tries, listener);
                     outcome
                 }

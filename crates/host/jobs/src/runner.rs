@@ -36,10 +36,31 @@ pub struct Outcome {
     pub result: Ending,
     pub reason: Option<String>,
     pub backup: Option<Report>,
+    /// A job of guests has these in place of a backup of its own.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub guests: Vec<crate::GuestOutcome>,
+}
+
+impl Outcome {
+    pub(crate) fn of(job: String, saved: Result<Report>) -> Self {
+        let result = match &saved {
+            Ok(report) if report.is_complete => Ending::Saved,
+            Ok(_) => Ending::Incomplete,
+            Err(cause) if cause.code == ErrorCode::OutOfTime => Ending::OutOfTime,
+            Err(_) => Ending::Failed,
+        };
+        let reason = saved.as_ref().err().map(|cause| cause.message.clone());
+        Self { job, result, reason, backup: saved.ok(), guests: Vec::new() }
+    }
+
+    /// Whether the job has made all its snapshots.
+    pub(crate) fn is_saved(&self) -> bool {
+        self.backup.is_some() || self.result <= Ending::Incomplete
+    }
 }
 
 /// Gives the reason, once the job must stop.
-type Stop = Shared<BoxFuture<'static, Error>>;
+pub(crate) type Stop = Shared<BoxFuture<'static, Error>>;
 
 pub struct Runner<'a> {
     pub connection: &'a Connection,
@@ -62,9 +83,18 @@ impl Runner<'_> {
 
     /// Makes the backup of a job that has no scripts and no snapshots of volumes. `stop` gives the reason, if it must end early.
     pub async fn back_up(&self, job: &Job, stop: impl Future<Output = Error>) -> Result<Report> {
-        let is_plain = job.scripts().next().is_none() && job.snapshot().is_none();
-        ensure!(is_plain, Invalid, "a job with commands or snapshots of volumes must be run as a whole");
+        let is_plain = job.scripts().next().is_none()
+            && job.snapshot().is_none()
+            && !matches!(job.input, Input::Guests(_));
+        ensure!(
+            is_plain,
+            Invalid,
+            "a job with commands, guests or snapshots of volumes must be run as a whole"
+        );
         self.keys()?;
+        if let Input::Guest(guest, holding) = &job.input {
+            return self.back_up_guest(job, guest.clone(), holding, stop).await;
+        }
         let mut run = Run::new(self, job);
         match run.plain_source() {
             Ok(source) => run.save(source, stop).await,
@@ -80,6 +110,11 @@ impl Runner<'_> {
         stop: impl Future<Output = Error> + Send + 'static,
     ) -> Outcome {
         let (mut run, stop) = (Run::new(self, job), stop.boxed().shared());
+        match &job.input {
+            Input::Guests(guests) => return self.run_guests(job, guests, &stop).await,
+            Input::Guest(..) => return Outcome::of(job.label().into(), self.back_up(job, stop).await),
+            _ => {}
+        }
         let turn = async {
             // `before` must not stop a service that `after` could never start again.
             job.scripts()
@@ -102,17 +137,15 @@ impl Runner<'_> {
             Ok(_turn) => run.save_and_undo(state_dir, &stop).await,
             Err(cause) => (Err(run.note(cause).await), Vec::new()),
         };
-        let result = match &saved {
-            _ if !failures.is_empty() => Ending::Failed,
-            Ok(report) if report.is_complete => Ending::Saved,
-            Ok(_) => Ending::Incomplete,
-            Err(cause) if cause.code == ErrorCode::OutOfTime => Ending::OutOfTime,
-            Err(_) => Ending::Failed,
-        };
         let mut causes = saved.as_ref().err().into_iter().chain(&failures);
         let reason = causes.next().map(|cause| cause.message.clone());
         causes.for_each(|cause| run.tell(Notice::FurtherFailure(cause.clone())));
-        Outcome { job: job.label().into(), result, reason, backup: saved.ok() }
+        let outcome = Outcome::of(job.label().into(), saved);
+        Outcome {
+            result: if failures.is_empty() { outcome.result } else { Ending::Failed },
+            reason,
+            ..outcome
+        }
     }
 
     pub(crate) fn leash(&self) -> Leash {
@@ -209,7 +242,7 @@ impl Run<'_> {
     }
 }
 
-async fn unless_stopped<T>(work: impl Future<Output = Result<T>>, stop: &Stop) -> Result<T> {
+pub(crate) async fn unless_stopped<T>(work: impl Future<Output = Result<T>>, stop: &Stop) -> Result<T> {
     tokio::select! {
         done = work => done,
         cause = stop.clone() => Err(cause),

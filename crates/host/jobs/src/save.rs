@@ -44,6 +44,9 @@ pub struct Report {
     pub emptied: Vec<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub disks: Vec<cairn_backup::image::DiskReport>,
+    /// Whether a guest's file systems were frozen. Any other backup lacks it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub frozen: Option<bool>,
     /// Whether the snapshot has all that its source has.
     #[serde(skip)]
     pub is_complete: bool,
@@ -81,6 +84,8 @@ impl<'a> Run<'a> {
             Input::Nbd { folder, .. } => vec![folder.clone()],
             Input::Command { save_as, .. } => vec![Path::new("/").join(save_as)],
             Input::Dump(dump) => vec![dump.names.path().into()],
+            Input::Guest(guest, _) => vec![Path::new("/").join(&guest.name)],
+            Input::Guests(_) => Vec::new(),
         };
         let absolute = |path| Some(std::path::absolute(path).ok()?.components().collect());
         paths.iter().filter_map(absolute).collect::<BTreeSet<_>>().into_iter().collect()
@@ -115,7 +120,7 @@ impl<'a> Run<'a> {
                 let child = Child::new(&format!("{:?}", words[0]), command, &self.leash);
                 Source::streams(save_as, Streams::One(dumps::Output::of(self.job, [child])))
             }
-            Input::Dump(_) => unreachable!("the runner prepares the dumps"),
+            Input::Dump(_) | Input::Guest(..) | Input::Guests(_) => unreachable!("the runner prepares these"),
         }
     }
 
@@ -212,6 +217,7 @@ impl<'a> Run<'a> {
             flaws: watcher.take_flaws(),
             left_out: watcher.take_left_out(),
             emptied: losses.iter().map(|loss| cairn_core::exact_text(&loss.path)).collect(),
+            frozen: None,
             // A folder that is truly empty has been saved in full. An unmounted one still has its files somewhere.
             is_complete: flawed_files == 0 && losses.iter().all(|loss| loss.unmounted.is_none()),
         }

@@ -5,6 +5,7 @@ mod cluster;
 mod hooks;
 mod metrics;
 mod process;
+mod qemu;
 
 use std::time::{Duration, Instant};
 
@@ -16,6 +17,7 @@ pub use self::{
     hooks::Hooks,
     metrics::scrape,
     process::{Finished, Process, Signal, signal},
+    qemu::Qemu,
 };
 
 /// Long enough for two busy cores. It only ever ends a wait that has gone wrong.

@@ -6,13 +6,17 @@ use std::path::PathBuf;
 
 use cairn_core::Result;
 use cairn_guests::{Address, Guest};
+use cairn_jobs::{Holding, Input, Options};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::backup::{CommonOptions, back_up};
 use crate::{context::Context, exit::Exit};
 
 #[derive(clap::Subcommand)]
 pub enum Args {
+    /// Back up all of a guest's disks at one moment, and read only what has changed
+    Backup(Box<Backup>),
     /// Recreate a guest's disks, as sparse raw or qcow2 files, and its definition
     Restore(restore::Args),
     /// Remove Cairn's bitmaps from a guest's disks, so that it can go back to an internal snapshot. Its next backup reads everything
@@ -38,6 +42,20 @@ pub struct Named {
     scratch: Option<PathBuf>,
 }
 
+#[derive(clap::Args)]
+pub struct Backup {
+    #[command(flatten)]
+    named: Named,
+    /// Don't have the guest's agent freeze its file systems. The disks are then saved as after a power cut
+    #[arg(long)]
+    no_freeze: bool,
+    /// Leave out the disk with this target or id
+    #[arg(long, value_name = "DISK")]
+    skip_disk: Vec<String>,
+    #[command(flatten)]
+    common: CommonOptions,
+}
+
 impl Named {
     fn guest(&self) -> Guest {
         let address = match self.qmp.clone() {
@@ -50,6 +68,14 @@ impl Named {
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     match args {
+        Args::Backup(args) => {
+            let Backup { named, no_freeze, skip_disk, common } = *args;
+            let input = Input::Guest(
+                named.guest(),
+                Holding { scratch: named.scratch, skipped_disks: skip_disk, freezes: !no_freeze },
+            );
+            back_up(common.into_job(input, Options::default()), context).await
+        }
         Args::Restore(args) => restore::run(args, context).await,
         Args::DropBitmaps(named) => drop_bitmaps(named, context),
         Args::Keep => keep(),

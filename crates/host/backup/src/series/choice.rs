@@ -1,6 +1,6 @@
 //! Which series a backup belongs to, and which snapshot is its parent.
 //!
-//! A job is what its user said: the machine, the name, the tags, and a command that was given on the command line. Without a
+//! A job is what its user said: the machine, the name, the tags, a guest, and a command that was given on the command line. Without a
 //! name it is the exact paths and options. Nothing else decides a series. The parent only saves work, so it may come from any
 //! series of the host.
 
@@ -168,7 +168,9 @@ impl Job {
             let is_numbered = matches!((&details.paths[..], &self.paths[..]), ([old], [new]) if without_digits(old).eq(without_digits(new)));
             let (is_here, is_namesake) = (private.machine == self.machine, private.job == self.name);
             let is_same = recipes.contains(&private.recipe);
-            (shared > 0 || is_numbered).then_some((shared > 0, is_here, shared, is_namesake, is_same))
+            // A guest's snapshots mustn't keep the data of an earlier guest of its name alive.
+            let is_of_use = (shared > 0 || is_numbered) && (is_same || self.guest.is_none());
+            is_of_use.then_some((shared > 0, is_here, shared, is_namesake, is_same))
         };
         let alike = all.iter().filter_map(|history| Some((likeness(last(history))?, history)));
         alike.max_by_key(|(likeness, _)| *likeness).map(|(_, history)| history)
@@ -193,6 +195,9 @@ impl Job {
 
     /// Everything but the machine, the name and the paths that tells one job from another.
     pub(super) fn recipe(&self, keys: &HostKeys) -> u64 {
+        if let Some(guest) = &self.guest {
+            return hash(keys, "recipe of a guest", &(BTreeSet::from_iter(&self.tags), guest));
+        }
         let options = self.name.is_none().then_some(&self.options);
         let command = self.command.as_ref().map(|command| (&command.words, &command.folder));
         hash(keys, "recipe 5", &(BTreeSet::from_iter(&self.tags), command, options))
@@ -203,7 +208,8 @@ impl Job {
         hash(keys, "recipe apart", &self.recipe(keys))
     }
 
-    fn source(&self, keys: &HostKeys) -> SourceId {
+    /// The id of a series that this job begins.
+    pub fn source(&self, keys: &HostKeys) -> SourceId {
         let paths = self.name.is_none().then_some(&self.paths);
         SourceId(hash(keys, "series 5", &(&self.machine, &self.name, self.recipe(keys), paths)))
     }

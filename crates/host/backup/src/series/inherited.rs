@@ -19,6 +19,9 @@ pub fn source(job: &Job, keys: &HostKeys) -> SourceId {
 
 /// Whether `past`, which has the job's machine and name, also has the rest of what makes the job.
 pub fn has_recipe(job: &Job, keys: &HostKeys, past: &Past) -> bool {
+    if job.guest.is_some() {
+        return false;
+    }
     // A pipe's recipe had the command lines of its callers, and the second pipe of a night got a tag.
     let is_counter =
         |tag: &str| tag.strip_prefix("pipe-").is_some_and(|number| number.parse::<u32>().is_ok());

@@ -54,6 +54,8 @@ pub struct Job {
     /// The options that decide what is left out of the paths.
     pub options: Vec<Vec<u8>>,
     pub is_stream: bool,
+    /// The UUID of the virtual machine that it saves, or else that machine's name.
+    pub guest: Option<String>,
     /// A command of the file of jobs isn't here, so that it can be edited.
     pub command: Option<Command>,
     /// Why its source makes a snapshot that expires nothing.

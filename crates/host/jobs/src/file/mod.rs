@@ -1,5 +1,6 @@
 //! Reads the file of jobs. Every mistake that can be seen in it is found here, with its line, before anything runs.
 
+mod guests;
 mod options;
 #[cfg(test)]
 mod tests;
@@ -58,6 +59,10 @@ struct Written {
     save_as: Text,
     for_each: Texts,
     for_each_from: Commands,
+    guests: Text,
+    skip: Texts,
+    scratch: Text,
+    freeze: Option<Spanned<bool>>,
 }
 
 /// Fails if the file has a mistake that leaves its meaning in doubt.
@@ -155,6 +160,7 @@ impl Written {
             )?;
         }
         let input = match &self.dump {
+            _ if let Some(guests) = self.guests(&files, &header)? => guests,
             Some(_) if self.snapshot => return Err(lacks("either `dump` or `snapshot`, not both")),
             Some(_) if self.unnamed_series => {
                 return Err(lacks("either `dump` or `unnamed_series`, not both"));

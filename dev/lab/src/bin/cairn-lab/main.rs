@@ -9,6 +9,7 @@ mod day;
 mod disks;
 mod faults;
 mod finds;
+mod guests;
 mod image_reads;
 mod index;
 mod ingest;
@@ -71,6 +72,8 @@ enum Command {
     Reads(reads::Args),
     /// Time random reads, a restore and a dump of a saved disk image, new or aged
     ImageReads(image_reads::Args),
+    /// Time the job that saves every guest of a hypervisor, after scattered writes
+    Guests(guests::Args),
     /// Time `find` and `host usage` among many snapshots
     Finds(finds::Args),
     /// Back up the same new content from many hosts at once, and count what is uploaded
@@ -139,6 +142,7 @@ fn main() -> Result<()> {
         Command::Restores(args) => restores::run(&args),
         Command::Reads(args) => reads::run(&args),
         Command::ImageReads(args) => image_reads::run(&args),
+        Command::Guests(args) => guests::run(&args),
         Command::Finds(args) => finds::run(&args),
         Command::Crowd(args) => crowd::run(&args),
         Command::Slow(args) => slow::run(&args),

@@ -1,0 +1,171 @@
+//! Whatever has happened to a disk, its backup has its bytes. It reads little only where a bitmap can be trusted.
+
+use anyhow::Result;
+use cairn_lab::harness::{Process, wait_for};
+use serde_json::json;
+
+use crate::rig::{HELD, KIB, MIB, Qemu, Rig, bytes_read};
+
+const DISK: &[&str] = &["a.qcow2"];
+
+/// A guest that has been saved once.
+pub fn saved_guest(rig: &Rig) -> Result<Qemu> {
+    rig.image("a.qcow2")?;
+    let qemu = rig.boot("g", DISK, &[])?;
+    assert_eq!(rig.save("g", DISK)?, 8 * MIB);
+    Ok(qemu)
+}
+
+#[test]
+fn only_the_written_blocks_are_read_and_all_disks_are_of_one_moment() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let disks = &["a.qcow2", "b.raw"];
+    disks.iter().try_for_each(|file| rig.image(file))?;
+    let qemu = rig.boot("g", disks, &[])?;
+    assert_eq!(rig.save("g", disks)?, 16 * MIB);
+    assert_eq!(rig.save("g", disks)?, 0);
+    qemu.io("a", &["write -P 1 1M 512", "write -P 2 20M 4k"])?;
+    qemu.io("b", &["write -P 3 3M 4k"])?;
+    assert_eq!(rig.save("g", disks)?, 12 * KIB);
+    qemu.io("a", &["discard 4M 1M", "write -z 6M 4k", "write -P 4 0 4k"])?;
+
+    rig.sh("cp a.qcow2 a.then; cp b.raw b.then")?;
+    let backup = rig.back_up_until("g", HELD)?;
+    ["a", "b"].iter().try_for_each(|drive| qemu.io(drive, &["write -P 5 0 8k"]))?;
+    rig.cluster.hooks().release(HELD)?;
+    rig.restore(&backup.wait()?.ok()?.json()?)?;
+    rig.sh("qemu-img compare -F raw a.then restored/g/a.raw; cmp b.then restored/g/b.raw")?;
+    assert_eq!(rig.save("g", disks)?, 16 * KIB);
+    assert!(qemu.is_released()? && qemu.bitmaps()?.len() == 2);
+    assert_eq!(rig.sh("ls scratch")?, "");
+
+    // Only qcow2 keeps a bitmap across a clean stop, and it also marks what is written while the guest is off.
+    qemu.io("a", &["write -P 6 2M 4k"])?;
+    qemu.quit()?;
+    rig.sh("qemu-io -c 'write -P 7 5M 4k' a.qcow2; qemu-io -f raw -c 'write -P 7 5M 4k' b.raw")?;
+    let _qemu = rig.boot("g", disks, &[])?;
+    assert_eq!(rig.save("g", disks)?, 8 * MIB + 8 * KIB);
+    Ok(())
+}
+
+#[test]
+fn a_bitmap_that_is_gone_inconsistent_or_disabled_is_not_trusted() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let mut qemu = saved_guest(&rig)?;
+    for (pattern, was_stored) in [(1, false), (2, true)] {
+        if was_stored {
+            qemu.quit()?;
+            qemu = rig.boot("g", DISK, &[])?;
+        }
+        qemu.io("a", &[&format!("write -P {pattern} 1M 4k")])?;
+        drop(qemu);
+        qemu = rig.boot("g", DISK, &[])?;
+        assert_eq!((rig.save("g", DISK)?, qemu.bitmaps()?.len()), (8 * MIB, 1));
+    }
+    qemu.call("block-dirty-bitmap-disable", json!({"node": "a", "name": qemu.bitmaps()?[0]}))?;
+    qemu.io("a", &["write -P 3 1M 4k"])?;
+    assert_eq!((rig.save("g", DISK)?, rig.save("g", DISK)?), (8 * MIB, 0));
+    Ok(())
+}
+
+#[test]
+fn changes_that_mark_nothing_are_saved() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    saved_guest(&rig)?.quit()?;
+    for change in [
+        "cp a.qcow2 old; qemu-io -c 'write -P 1 3M 4k' a.qcow2",
+        "cp old a.qcow2",
+        "qemu-img resize --shrink a.qcow2 4M; qemu-img resize a.qcow2 64M",
+        "qemu-img resize a.qcow2 80M",
+        "head -c 10M /dev/urandom >base; qemu-img rebase -u -b base -F raw a.qcow2",
+        "head -c 10M /dev/urandom >base",
+        "qemu-img convert -O qcow2 old a.qcow2",
+    ] {
+        rig.sh(change)?;
+        let qemu = rig.boot("g", DISK, &[])?;
+        rig.save("g", DISK).map_err(|cause| cause.context(change))?;
+        qemu.quit()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_external_snapshot_with_an_empty_bitmap_of_the_same_name_hides_nothing() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let qemu = saved_guest(&rig)?;
+    qemu.io("a", &["write -P 1 1M 4k"])?;
+    let name = qemu.bitmaps()?.remove(0);
+    // This is what libvirt does.
+    qemu.call("blockdev-snapshot-sync", json!({"device": "a", "snapshot-file": "top"}))?;
+    qemu.call("block-dirty-bitmap-add", json!({"node": "a", "name": name, "persistent": true}))?;
+    assert_eq!((rig.save("g", DISK)?, rig.save("g", DISK)?), (8 * MIB, 0));
+    Ok(())
+}
+
+#[test]
+fn a_guest_goes_back_to_an_internal_snapshot_once_its_bitmaps_are_dropped() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let qemu = saved_guest(&rig)?;
+    assert_eq!(qemu.human("savevm early")?, "");
+    qemu.io("a", &["write -P 1 1M 4k"])?;
+    assert_eq!(rig.save("g", DISK)?, 4 * KIB);
+    assert!(qemu.human("loadvm early")?.contains("bitmaps"));
+    assert_eq!(Process::run(&mut rig.command("drop-bitmaps", "g", &[]))?.ok()?.json()?["removed"], 1);
+    assert_eq!(qemu.human("loadvm early")?, "");
+    assert_eq!(rig.save("g", DISK)?, 8 * MIB);
+    Ok(())
+}
+
+#[test]
+fn neither_another_job_nor_a_dry_run_costs_a_series_its_bitmap() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let qemu = saved_guest(&rig)?;
+    for offset in ["1M", "2M"] {
+        qemu.io("a", &[&format!("write -P 1 {offset} 4k")])?;
+        rig.expect_saved(&rig.back_up("g", &["--job=other"])?, "g", DISK)?;
+    }
+    let bitmaps = qemu.bitmaps()?;
+    assert_eq!(bytes_read(&rig.back_up("g", &["--dry-run"])?), 8 * KIB);
+    assert_eq!((qemu.bitmaps()?, rig.save("g", DISK)?), (bitmaps, 8 * KIB));
+    assert_eq!((bytes_read(&rig.back_up("g", &["--force"])?), qemu.bitmaps()?.len()), (8 * MIB, 2));
+    Ok(())
+}
+
+#[test]
+fn a_series_and_its_bitmap_follow_a_guest_that_migrates_within_a_group() -> Result<()> {
+    let Some(mut rig) = Rig::start()? else { return Ok(()) };
+    let (uuid, group) = (["-uuid", "11111111-2222-3333-4444-555555555555"], ["--machine=pool"]);
+    rig.image("a.qcow2")?;
+    let source = rig.boot("g", DISK, &uuid)?;
+    let first = rig.back_up("g", &group)?;
+    source.io("a", &["write -P 1 1M 4k"])?;
+    let target = rig.boot("there", DISK, &[&uuid[..], &["-incoming", "unix:moving"]].concat())?;
+    source.call("migrate", json!({"uri": "unix:moving"}))?;
+    wait_for("the migration", || {
+        Ok((target.call("query-status", json!({}))?["running"] == true).then_some(()))
+    })?;
+    source.quit()?;
+    target.io("a", &["write -P 2 2M 4k"])?;
+
+    rig.sh("mv there.qmp g.qmp")?;
+    rig.host.cache = rig.cluster.path("cache-there");
+    let second = rig.back_up("g", &group)?;
+    assert_eq!((&second["job"], bytes_read(&second)), (&first["job"], 8 * KIB));
+    rig.expect_saved(&second, "g", DISK)
+}
+
+#[test]
+fn a_disk_that_others_can_write_to_is_not_judged_by_its_bitmap() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let disks = &["shared.raw", "fixed.raw"];
+    disks.iter().try_for_each(|file| rig.image(file))?;
+    let options = "-drive file=shared.raw,format=raw,id=shared,if=none -device virtio-blk-pci,drive=shared,share-rw=on \
+        -drive file=fixed.raw,format=raw,id=fixed,if=virtio,readonly=on";
+    let _qemu = rig.boot("g", &[], &Vec::from_iter(options.split(' ')))?;
+    rig.save("g", disks)?;
+    rig.sh("for disk in shared fixed; do echo other | dd of=$disk.raw conv=notrunc; done")?;
+    assert_eq!(rig.save("g", disks)?, 16 * MIB);
+    let report = rig.back_up("g", &["--skip-disk=shared", "--allow-empty"])?;
+    assert_eq!((bytes_read(&report), &report["files"]), (0, &json!(1)));
+    Ok(())
+}

@@ -1,0 +1,110 @@
+//! A backup that fails or is killed saves nothing wrong, leaves nothing behind, and never fails the guest's writes.
+
+use anyhow::Result;
+use cairn_lab::harness::{Process, Signal, signal, wait_for};
+use serde_json::json;
+
+use crate::{
+    bitmaps::saved_guest,
+    rig::{HELD, KIB, Rig, keeper_of},
+};
+
+const DISK: &[&str] = &["a.qcow2"];
+
+#[test]
+fn a_backup_fails_if_qemu_drops_its_job_or_ends() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let qemu = saved_guest(&rig)?;
+    qemu.io("a", &["write -P 1 1M 4k"])?;
+    let backup = rig.back_up_until("g", HELD)?;
+    qemu.call("job-cancel", json!({"id": qemu.call("query-jobs", json!({}))?[0]["id"]}))?;
+    qemu.io("a", &["write -P 2 1M 8k"])?;
+    rig.expect_failure(backup, "stopped holding")?;
+    assert!(qemu.is_released()? && qemu.bitmaps()?.len() == 1);
+    assert_eq!(rig.save("g", DISK)?, 8 * KIB);
+
+    let backup = rig.back_up_until("g", HELD)?;
+    drop(qemu);
+    rig.expect_failure(backup, "")?;
+    assert_eq!(rig.sh("ls scratch")?, "");
+    Ok(())
+}
+
+#[test]
+fn a_killed_backup_releases_its_guest_and_the_next_reads_only_the_changes() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let qemu = saved_guest(&rig)?;
+    for (pattern, step) in [(1, HELD), (2, "backup.record_stored"), (3, "backup.finished")] {
+        qemu.io("a", &[&format!("write -P {pattern} 1M 4k")])?;
+        let backup = rig.back_up_until("g", step)?;
+        qemu.io("a", &[&format!("write -P 1{pattern} 1M 8k")])?;
+        rig.sh(&format!("kill -KILL -- -{}", backup.pid()))?;
+        backup.wait()?;
+        rig.cluster.hooks().release(step)?;
+        wait_for("the keeper", || Ok(rig.sh("ls scratch")?.is_empty().then_some(())))?;
+        assert!(qemu.is_released()?, "{step}");
+        assert_eq!((rig.save("g", DISK)?, qemu.bitmaps()?.len()), (8 * KIB, 1), "{step}");
+    }
+    Ok(())
+}
+
+#[test]
+fn what_a_killed_keeper_left_is_cleared_by_its_backup_or_the_next() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let qemu = saved_guest(&rig)?;
+    let backup = rig.back_up_until("g", HELD)?;
+    signal(keeper_of(&backup)?, Signal::KILL);
+    rig.expect_failure(backup, "")?;
+    assert!(qemu.is_released()?);
+
+    let backup = rig.back_up_until("g", HELD)?;
+    signal(keeper_of(&backup)?, Signal::KILL);
+    drop(backup);
+    qemu.io("a", &["write -P 1 1M 4k"])?;
+    assert!(!qemu.is_released()?);
+    assert_eq!((rig.save("g", DISK)?, qemu.bitmaps()?.len(), qemu.is_released()?), (4 * KIB, 1, true));
+    Ok(())
+}
+
+#[test]
+fn another_programs_nbd_server_is_left_running() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let qemu = saved_guest(&rig)?;
+    qemu.call("nbd-server-start", json!({"addr": {"type": "unix", "data": {"path": "theirs"}}}))?;
+    let ended = Process::run(&mut rig.command("backup", "g", &[]))?;
+    assert!(ended.code == Some(1) && ended.stderr.contains("NBD server"), "{ended:?}");
+    qemu.call("nbd-server-stop", json!({})).map(drop)
+}
+
+struct Mounted<'a>(&'a Rig);
+
+impl Drop for Mounted<'_> {
+    fn drop(&mut self) {
+        let _ = self.0.sh("umount --lazy scratch");
+    }
+}
+
+#[test]
+fn a_full_scratch_disk_fails_the_backup_and_not_the_guests_writes() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    if rig.sh("mount --mkdir -t tmpfs -o size=100M scratch scratch").is_err() {
+        eprintln!("skipped: it takes the right to mount");
+        return Ok(());
+    }
+    let (_mounted, qemu) = (Mounted(&rig), saved_guest(&rig)?);
+    let backup = rig.back_up_until("g", HELD)?;
+    // The guest writes before the keeper can have seen that the disk is full.
+    let keeper = keeper_of(&backup)?;
+    signal(keeper, Signal::STOP);
+    rig.sh("! cat /dev/zero >scratch/filler")?;
+    qemu.io("a", &["write -P 1 0 4M"])?;
+    signal(keeper, Signal::CONT);
+    wait_for("the keeper", || Ok(qemu.is_released()?.then_some(())))?;
+    rig.sh("qemu-io -r -U -c 'read -P 1 0 4M' a.qcow2")?;
+    rig.expect_failure(backup, "lacks room")?;
+
+    assert!(Process::run(&mut rig.command("backup", "g", &[]))?.stderr.contains("lacks room"));
+    rig.sh("rm scratch/filler")?;
+    assert_eq!(rig.save("g", DISK)?, 4096 * KIB);
+    Ok(())
+}

@@ -1,0 +1,69 @@
+//! The job that saves every guest.
+
+use std::{collections::BTreeMap, fs};
+
+use anyhow::Result;
+use cairn_lab::harness::Process;
+use serde_json::Value;
+
+use crate::{
+    libvirt::Libvirt,
+    rig::{KIB, MIB, Rig, bytes_read},
+};
+
+/// Returns the exit code, and each guest's outcome.
+fn run_job(rig: &Rig, lines: &str) -> Result<(Option<i32>, BTreeMap<String, Value>)> {
+    let job = format!("[[job]]\nname = 'guests'\nscratch = {:?}\n{lines}", rig.folder.join("scratch"));
+    fs::write(rig.folder.join("jobs.toml"), job)?;
+    let mut command = rig.host.command(&["run", "--json", "--jobs=jobs.toml", "--state-dir=state"]);
+    let ended = Process::run(command.current_dir(&rig.folder))?;
+    let guests = ended.json()?[0]["guests"].as_array().cloned().unwrap_or_default();
+    Ok((ended.code, guests.into_iter().map(|it| (it["guest"].as_str().unwrap().into(), it)).collect()))
+}
+
+#[test]
+fn each_guest_has_its_own_series_and_one_failure_stops_no_other() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let boot = |name: &str, number: u32| {
+        let image = format!("{name}.qcow2");
+        rig.image(&image)?;
+        rig.boot(name, &[&image], &["-uuid", &format!("{number:08}-0000-0000-0000-000000000000")])
+    };
+    // The last two have no UUID.
+    let (a, b, c, _d) = (boot("a", 1)?, boot("b", 2)?, boot("c", 0)?, boot("d", 0)?);
+    let lines = format!("guests = '{}/*.qmp'", rig.folder.display());
+    let (code, first) = run_job(&rig, &lines)?;
+    assert_eq!((code, first.len()), (Some(0), 4), "{first:?}");
+    let series = || Ok::<_, anyhow::Error>(rig.host.json(&["job", "list"])?.as_array().map(Vec::len));
+    assert_eq!(series()?, Some(4));
+
+    // The next customer gets the name and even the image, with its bitmap.
+    drop(a);
+    b.quit()?;
+    let _b = rig.boot("b", &["b.qcow2"], &["-uuid", "00000003-0000-0000-0000-000000000000"])?;
+    c.io("c", &["write -P 1 1M 4k"])?;
+    let (code, second) = run_job(&rig, &lines)?;
+    assert!(code == Some(1) && second["a"]["result"] == "failed", "{second:?}");
+    for (name, bytes) in [("b", 8 * MIB), ("c", 4 * KIB), ("d", 0)] {
+        assert_eq!(bytes_read(&second[name]["backup"]), bytes, "{name}");
+        rig.expect_saved(&second[name]["backup"], name, &[&format!("{name}.qcow2")])?;
+    }
+    assert_eq!(series()?, Some(5));
+    assert_eq!(run_job(&rig, &format!("{lines}\nskip = ['a']"))?.0, Some(0));
+    assert_eq!(run_job(&rig, &lines.replace(".qmp", ".typo"))?.0, Some(1));
+    Ok(())
+}
+
+#[test]
+fn a_job_saves_libvirts_running_and_stopped_guests_whatever_their_names() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    // The running guest gets the number 1.
+    let guests = [("web shop", "vda.qcow2"), ("1", "vdb.qcow2")];
+    guests.iter().try_for_each(|(name, image)| libvirt.define(name, &[image]))?;
+    libvirt.rig.sh("virsh start 'web shop'")?;
+    let (code, outcomes) = run_job(&libvirt.rig, "guests = 'libvirt'")?;
+    assert_eq!(code, Some(0), "{outcomes:?}");
+    guests
+        .iter()
+        .try_for_each(|(name, image)| libvirt.rig.expect_saved(&outcomes[*name]["backup"], name, &[image]))
+}

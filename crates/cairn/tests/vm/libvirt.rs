@@ -1,0 +1,148 @@
+//! Guests of a libvirt daemon that the test has started, with its own sockets and folders.
+
+use std::{fs, process::Command};
+
+use anyhow::Result;
+use cairn_lab::harness::{Process, Signal, signal, wait_for};
+
+use crate::rig::{HELD, KIB, MIB, Rig, has, keeper_of};
+
+/// Dropping it ends the daemon and its guests.
+pub struct Libvirt {
+    pub rig: Rig,
+    _daemon: Process,
+}
+
+impl Libvirt {
+    pub fn start() -> Result<Option<Self>> {
+        let (true, Some(mut rig)) = (has("libvirtd virsh qemu-storage-daemon")?, Rig::start()?) else {
+            return Ok(None);
+        };
+        let home = rig.folder.join("l");
+        fs::create_dir_all(home.join("libvirt"))?;
+        fs::write(home.join("libvirt/qemu.conf"), "stdio_handler = \"file\"\nmax_core = 0\n")?;
+        let mut command = Command::new("setpriv");
+        // Root's daemon would use the machine's own folders.
+        if rustix::process::geteuid().is_root() {
+            command.args(["--reuid=nobody", "--regid=nogroup", "--clear-groups"]);
+            rig.sh("chmod a+x ..; chown -R nobody .")?;
+        }
+        command.args(["--pdeathsig=KILL", "/usr/sbin/libvirtd"]);
+        command
+            .envs(["HOME", "XDG_RUNTIME_DIR", "XDG_CONFIG_HOME", "XDG_CACHE_HOME"].map(|name| (name, &home)));
+        let daemon = Process::start(&mut command)?;
+        let uri = format!("qemu+unix:///session?socket={}/libvirt/libvirt-sock", home.display());
+        rig.host
+            .variables
+            .extend([("LIBVIRT_DEFAULT_URI".into(), uri), ("LIBVIRT_AUTOSTART".into(), "0".into())]);
+        wait_for("libvirt", || Ok(rig.sh("virsh list").ok()))?;
+        Ok(Some(Self { rig, _daemon: daemon }))
+    }
+
+    /// Each image is named after its target.
+    pub fn define(&self, name: &str, images: &[&str]) -> Result<()> {
+        let mut disks = String::new();
+        for file in images {
+            let ((target, format), path) = (file.split_once('.').unwrap(), self.rig.folder.join(file));
+            self.rig.image(file)?;
+            disks += &format!(
+                "<disk type='file'><driver name='qemu' type='{format}'/><source file={path:?}/><target dev='{target}'/></disk>"
+            );
+        }
+        let xml = format!(
+            "<domain type='qemu'><name>{name}</name><memory unit='MiB'>32</memory><os><type arch='x86_64'>hvm</type></os>\
+             <devices>{disks}<disk type='file' device='cdrom'><target dev='hdc'/></disk></devices></domain>"
+        );
+        fs::write(self.rig.folder.join("guest.xml"), xml)?;
+        self.rig.sh(&format!("chmod a+rw {}; virsh define guest.xml", images.join(" "))).map(drop)
+    }
+
+    /// Writes 4 KiB to the running guest's `vda`.
+    fn write(&self, pattern: u8, offset: &str) -> Result<()> {
+        let io =
+            "virsh qemu-monitor-command g --hmp qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend";
+        self.rig.sh(&format!("{io} '\"write -P {pattern} {offset} 4k\"'; {io} flush")).map(drop)
+    }
+
+    fn is_released(&self) -> Result<bool> {
+        Ok(self.rig.sh("virsh domjobinfo g")?.contains("None") && self.rig.sh("ls scratch")?.is_empty())
+    }
+}
+
+impl Drop for Libvirt {
+    fn drop(&mut self) {
+        let _ = self.rig.sh("virsh list --uuid | xargs -rn1 virsh destroy");
+    }
+}
+
+const DISKS: &[&str] = &["vda.qcow2", "hda.raw"];
+
+#[test]
+fn a_guest_of_libvirt_is_saved_by_its_blocks_whether_it_runs_or_not() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    let rig = &libvirt.rig;
+    libvirt.define("g", DISKS)?;
+    rig.sh("virsh start g")?;
+    assert_eq!(rig.save("g", DISKS)?, 16 * MIB);
+    libvirt.write(1, "1M")?;
+    assert_eq!((rig.save("g", DISKS)?, libvirt.is_released()?), (4 * KIB, true));
+
+    // The raw disk loses its bitmap with QEMU. While the guest is off, its timestamps vouch for it.
+    libvirt.write(2, "2M")?;
+    rig.sh("virsh destroy --graceful g")?;
+    assert_eq!((rig.save("g", DISKS)?, rig.save("g", DISKS)?), (8 * MIB + 4 * KIB, 0));
+    rig.sh("qemu-io -c 'write -P 3 3M 4k' vda.qcow2; qemu-io -f raw -c 'write -P 3 3M 4k' hda.raw")?;
+    assert_eq!(rig.save("g", DISKS)?, 8 * MIB + 4 * KIB);
+    let backup = rig.back_up_until("g", HELD)?;
+    rig.sh("qemu-io -c 'write -P 4 3M 4k' vda.qcow2")?;
+    rig.expect_failure(backup, "changed while it was read")?;
+    let backup = rig.back_up_until("g", HELD)?;
+    rig.sh("virsh start g")?;
+    rig.expect_failure(backup, "was started")?;
+    libvirt.write(5, "5M")?;
+    assert_eq!(rig.save("g", DISKS)?, 8 * MIB + 8 * KIB);
+
+    libvirt.write(6, "6M")?;
+    rig.sh("virsh destroy --graceful g; virsh start g")?;
+    libvirt.write(7, "7M")?;
+    rig.sh("kill -KILL $(<l/libvirt/qemu/run/g.pid); until virsh domstate g | grep off; do sleep 0.1; done")?;
+    assert_eq!(rig.save("g", DISKS)?, 16 * MIB);
+    assert_eq!(Process::run(&mut rig.command("drop-bitmaps", "g", &[]))?.ok()?.json()?["removed"], 1);
+    assert!(!rig.sh("qemu-img info vda.qcow2")?.contains("bitmaps"));
+    rig.sh("virsh undefine g; virsh define restored/g/definition.xml; virsh start g").map(drop)
+}
+
+#[test]
+fn libvirts_job_ends_with_cairns_backup_and_with_no_other() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    let rig = &libvirt.rig;
+    libvirt.define("g", DISKS)?;
+    rig.sh("virsh start g")?;
+    rig.back_up("g", &[])?;
+    libvirt.write(1, "1M")?;
+
+    let backup = rig.back_up_until("g", HELD)?;
+    let second =
+        Process::run(rig.host.command(&["vm", "backup", "g", "--scratch=other"]).current_dir(&rig.folder))?;
+    assert!(second.stderr.contains("another backup") && !libvirt.is_released()?, "{second:?}");
+    rig.sh("virsh domjobabort g")?;
+    rig.expect_failure(backup, "")?;
+
+    drop(rig.back_up_until("g", HELD)?);
+    rig.cluster.hooks().release(HELD)?;
+    wait_for("the keeper", || Ok(libvirt.is_released()?.then_some(())))?;
+
+    let backup = rig.back_up_until("g", HELD)?;
+    signal(keeper_of(&backup)?, Signal::KILL);
+    drop(backup);
+    libvirt.write(2, "2M")?;
+    assert_eq!((rig.save("g", DISKS)?, libvirt.is_released()?), (8 * KIB, true));
+
+    rig.sh(
+        "echo \"<domainbackup mode='pull'><server transport='unix' socket='$PWD/s'/></domainbackup>\" >theirs
+        virsh backup-begin g theirs",
+    )?;
+    assert_eq!(Process::run(&mut rig.command("backup", "g", &[]))?.code, Some(1));
+    assert!(rig.sh("virsh domjobinfo g")?.contains("Backup"));
+    Ok(())
+}

@@ -1,0 +1,195 @@
+//! The backup of a virtual machine, and the job that makes one for each guest of a hypervisor.
+
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
+
+use cairn_backup::{
+    Source,
+    image::{Address, Disk, Disks, Moment},
+};
+use cairn_core::{Error, Result, ensure};
+use cairn_env::Env;
+use cairn_guests::{Export, Guest, Hypervisor, Keeper, Order};
+use futures::StreamExt;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use crate::{
+    Ending, Input, Job, Listener, Notice, Options, Outcome, Report, Runner, Verbosity, identity,
+    runner::{Stop, unless_stopped},
+    save::Run,
+};
+
+/// One guest reads while the other waits for its agent or its commit. More would pass a host's two cores and 256 MiB.
+const GUESTS_AT_ONCE: usize = 2;
+
+/// How a guest is held during its backup.
+#[derive(Clone, Debug)]
+pub struct Holding {
+    pub scratch: Option<PathBuf>,
+    pub skipped_disks: Vec<String>,
+    pub freezes: bool,
+}
+
+/// Every guest of a hypervisor.
+#[derive(Clone, Debug)]
+pub struct Guests {
+    pub hypervisor: Hypervisor,
+    /// Each is `GUEST`, or `GUEST/DISK`.
+    pub skipped: Vec<String>,
+    pub holding: Holding,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct GuestOutcome {
+    pub guest: String,
+    #[serde(flatten)]
+    pub outcome: Outcome,
+}
+
+/// Starts a keeper for each pass. So a guest is held only once its backup has a place in the cluster.
+struct GuestsDisks {
+    order: Order,
+    cache_dir: PathBuf,
+    env: Env,
+    listener: Arc<dyn Listener>,
+    keeper: Mutex<Option<Keeper>>,
+    was_frozen: Mutex<bool>,
+}
+
+impl GuestsDisks {
+    /// Fails if the keeper gave the backup up.
+    fn end(&self, is_committed: bool) -> Result<()> {
+        let Some(keeper) = self.keeper.lock().take() else { return Ok(()) };
+        let (kept, cleared) = keeper.end(is_committed);
+        cleared.unwrap_or_else(|cause| self.listener.hear(Notice::Trouble(cause)));
+        kept
+    }
+}
+
+impl Disks for GuestsDisks {
+    fn open(&self, notes: &BTreeMap<String, String>) -> Result<Moment> {
+        self.end(false)?;
+        let keeper = Keeper::start(Order { notes: notes.clone(), ..self.order.clone() }, &self.cache_dir)?;
+        let moment = self.keeper.lock().insert(keeper).moment()?;
+        *self.was_frozen.lock() = moment.frozen == Ok(true);
+        if let Err(cause) = moment.frozen {
+            let name = &self.order.guest.name;
+            let message = format!("{name} is saved as after a power cut, since it wasn't frozen: {cause}");
+            self.listener.hear(Notice::Trouble(Error { message, ..cause }));
+        }
+        futures::executor::block_on(self.env.step("guest.held"));
+        let disk = |Export { file_name, name, bitmap, note }| Disk {
+            name: file_name,
+            address: Address::unix(&moment.socket, name),
+            bitmap,
+            note,
+        };
+        Ok(Moment {
+            disks: moment.exports.into_iter().map(disk).collect(),
+            files: Vec::from_iter(moment.files),
+        })
+    }
+
+    fn confirm(&self) -> Result<()> {
+        self.keeper.lock().as_mut().map_or_else(|| Err(cairn_client::passes::interrupted()), Keeper::confirm)
+    }
+}
+
+impl Runner<'_> {
+    /// `job` gives the name and the options.
+    pub(crate) async fn back_up_guest(
+        &self,
+        job: &Job,
+        guest: Guest,
+        holding: &Holding,
+        stop: impl Future<Output = Error>,
+    ) -> Result<Report> {
+        let (env, cache_dir) = (self.connection.ledger()?.env().clone(), self.connection.cache_dir());
+        let mut stop = std::pin::pin!(stop);
+        let find = async {
+            let guest = env.blocking(move || guest.identified()).await?;
+            let job = Job { input: Input::Guest(guest.clone(), holding.clone()), ..job.clone() };
+            Ok::<_, Error>((identity::first_series_id(&Run::new(self, &job))?.0, job, guest))
+        };
+        let (series, job, guest) = tokio::select! {
+            biased;
+            cause = &mut stop => return Err(cause),
+            found = find => found?,
+        };
+        let order = Order {
+            guest,
+            scratch: std::path::absolute(
+                holding.scratch.clone().unwrap_or_else(|| cairn_guests::default_scratch(&cache_dir)),
+            )?,
+            series,
+            notes: BTreeMap::new(),
+            skipped_disks: holding.skipped_disks.clone(),
+            freezes: holding.freezes,
+            is_dry_run: job.options.dry_run,
+        };
+        let (listener, (keeper, was_frozen)) = (self.listener.clone(), Default::default());
+        let disks =
+            Arc::new(GuestsDisks { order, cache_dir, env: env.clone(), listener, keeper, was_frozen });
+        let mut run = Run::new(self, &job);
+        let saved = run.save(Source::images(&run.paths()[0], disks.clone())?, stop).await;
+        env.blocking(move || {
+            // The keeper knows better than the reader why an export has failed.
+            disks.end(saved.is_ok())?;
+            Ok(Report { frozen: Some(*disks.was_frozen.lock()), ..saved? })
+        })
+        .await
+    }
+
+    /// Each guest has its own series, and its own outcome. The job's is the worst of them.
+    pub(crate) async fn run_guests(&self, job: &Job, guests: &Guests, stop: &Stop) -> Outcome {
+        let found = match self.list(guests.clone(), stop).await {
+            Ok(found) => found,
+            Err(cause) => return Outcome::of(job.label().into(), Err(cause)),
+        };
+        let share =
+            |limit: Option<u64>| limit.map(|all| all.div_ceil(GUESTS_AT_ONCE.min(found.len()) as u64));
+        let given = job.options.clone();
+        let options = Options {
+            limit_read: share(given.limit_read),
+            limit_upload: share(given.limit_upload),
+            // Their lines of progress would overwrite each other.
+            verbosity: if given.verbosity == Verbosity::Normal { Verbosity::Quiet } else { given.verbosity },
+            ..given
+        };
+        let each = &Job { options, ..job.clone() };
+        let save = |guest: Guest| async move {
+            let name = guest.name.clone();
+            let own = guests
+                .skipped
+                .iter()
+                .filter_map(|it| Some(it.strip_prefix(&name)?.strip_prefix('/')?.into()));
+            let holding = Holding { skipped_disks: own.collect(), ..guests.holding.clone() };
+            let saved = self.back_up_guest(each, guest, &holding, stop.clone()).await;
+            let outcome = Outcome::of(job.label().into(), saved);
+            self.listener
+                .job_ended(&Outcome { job: format!("{}, {name:?}", job.label()), ..outcome.clone() });
+            GuestOutcome { guest: name, outcome }
+        };
+        let mut guests: Vec<_> =
+            futures::stream::iter(found).map(save).buffer_unordered(GUESTS_AT_ONCE).collect().await;
+        guests.sort_by(|one, other| one.guest.cmp(&other.guest));
+        let unsaved = guests.iter().filter(|guest| guest.outcome.backup.is_none()).count();
+        Outcome {
+            job: job.label().into(),
+            result: guests.iter().map(|guest| guest.outcome.result).max().unwrap_or(Ending::Saved),
+            reason: (unsaved > 0)
+                .then(|| format!("guests that weren't saved: {unsaved} of {}", guests.len())),
+            backup: None,
+            guests,
+        }
+    }
+
+    async fn list(&self, Guests { hypervisor, skipped, .. }: Guests, stop: &Stop) -> Result<Vec<Guest>> {
+        let ledger = self.connection.ledger()?;
+        let mut found = unless_stopped(ledger.env().blocking(move || hypervisor.guests()), stop).await?;
+        found.retain(|guest| !skipped.contains(&guest.name));
+        // A mistyped pattern or URI mustn't pass for a backup.
+        ensure!(!found.is_empty(), NotFound, "there is no guest to save; check the job's `guests`");
+        Ok(found)
+    }
+}
