@@ -41,6 +41,26 @@ pub struct Job {
     /// Its user has said that the dumps which 0.4.0 kept apart under this job are one thing.
     #[n(8)]
     pub is_confirmed: bool,
+    /// As its last backup stated it.
+    #[n(9)]
+    pub schedule: Option<JobSchedule>,
+}
+
+/// How often a job is meant to run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Numbered)]
+pub struct JobSchedule {
+    pub period_seconds: u32,
+    /// The part of each day that lies outside the job's hours.
+    pub pause_seconds: u32,
+}
+
+impl JobSchedule {
+    /// How long after its last snapshot the job counts as stopped. One that runs hourly or more often may miss two runs,
+    /// and a rarer one may be late by two hours or half its period.
+    pub fn late_after(self) -> Duration {
+        let [period, pause] = [self.period_seconds, self.pause_seconds].map(u64::from);
+        Duration::from_secs(pause + period + (2 * 3600).clamp(period / 2, 2 * period))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Numbered)]
@@ -80,6 +100,8 @@ pub struct Intent {
     /// From level 3, the date of an import.
     #[serde(default)]
     pub date: Option<Timestamp>,
+    #[n(7)]
+    pub schedule: Option<JobSchedule>,
 }
 
 impl Job {
@@ -98,6 +120,9 @@ impl Job {
         let successes = self.runs.iter().filter(|run| run.ending != Ending::Failed);
         let times: Vec<_> = successes.map(|run| run.time).collect();
         let (Some(first), Some(&last)) = (self.first_success, times.last()) else { return false };
+        if let Some(schedule) = self.schedule {
+            return now.since(last) > schedule.late_after();
+        }
         let longest_gap = times.windows(2).map(|pair| pair[1].since(pair[0])).max().unwrap_or_default();
         times.len() >= RUNS_FOR_RHYTHM
             && last.since(first) >= old_after
@@ -229,8 +254,12 @@ impl Ledger {
         if let Outcome::Opened(opened) = &opened {
             self.writer_mut(opened.writer).date = intent.date;
         }
+        let states_schedule = self.level() >= Level::FIFTH && intent.date.is_none();
         if let Some(job) = self.job_that_runs(by.host(), source) {
             (job.label, job.name) = (intent.label, intent.name.or(job.name));
+            if states_schedule {
+                job.schedule = intent.schedule;
+            }
         }
         self.move_rules_to_name(by.host(), source);
         Ok(opened)

@@ -86,7 +86,7 @@ pub use self::{
     hosts::{Host, Hosts},
     imports::sort_by_age,
     inheritance::LOST_LEDGER_HOLD,
-    jobs::{Ending, Intent, Job, Jobs, Run},
+    jobs::{Ending, Intent, Job, JobSchedule, Jobs, Run},
     map::{ClusterMap, Group, Node, NodeSpec, NodeState, Slot},
     mirror::{Horizon, KnownMirror, KnownMirrors, MirrorLag, Mirroring, Uploaders},
     operators::{Operator, OperatorSpec, Operators},

@@ -133,6 +133,19 @@ fn a_job_is_overdue_by_its_own_rhythm() {
 }
 
 #[test]
+fn a_job_with_a_schedule_is_overdue_within_a_few_periods_of_its_first_snapshot() {
+    for (period, pause, last_quiet_hour) in [(1, 0, 3), (4, 0, 6), (24, 0, 36), (1, 14, 17)] {
+        let mut ledger = Bench::small().0;
+        let schedule = Some(JobSchedule { period_seconds: period * 3600, pause_seconds: pause * 3600 });
+        let open = open_backup(1, Intent { schedule, ..Intent::default() });
+        let Ok(Outcome::Opened(opened)) = apply(&mut ledger, 0, open) else { panic!() };
+        apply(&mut ledger, 0, finish(&opened)).unwrap();
+        let age = |hour: u64| Age { now: Timestamp(hour * 3_600_000), old_after: Duration::MAX };
+        assert_eq!((0..100).rfind(|&hour| !ledger.fleet(age(hour))[0].1.is_old), Some(last_quiet_hour));
+    }
+}
+
+#[test]
 fn a_backup_may_pin_only_a_listed_snapshot_of_its_own_host() {
     let mut bench = Bench::small();
     let [own, forgotten, foreign] = [ALICE, ALICE, BOB].map(|host| bench.back_up(host).1);
