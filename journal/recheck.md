@@ -19,7 +19,7 @@ What the recheck gives up may have moved elsewhere, so that is a setback, and a 
 after any change to a server's folder, where a moved file can't be told from a written one. After eight setbacks the folders are named.
 
 The recheck can be dodged like any look, and the search has left new versions and large new files to it. So if a name may have left a folder during it, the search goes on, and passes over only what was born
-after the recheck began ([the bug](bugs/new-version-dodges-recheck.md)). On a busy host that adds at least one sweep and four quick looks.
+after the recheck began ([the bug](bugs/new-version-dodges-recheck.md)). Only a sweep from the recheck on can then prove that nothing is missing ([the bug](bugs/copy-dodges-every-look.md)).
 
 | Option | Why not |
 |---|---|

@@ -44,10 +44,7 @@ fn a_copy_that_is_finished_after_its_turn_is_saved_whole_whatever_its_dates() {
             );
             shell(top, &plant).unwrap();
             at_step(host, 1, top, finish);
-            // On a busy machine a second thread may have the original open by then. See `journal/bugs/removed-while-read-is-named.md`.
-            let mut flaws = host.back_up().flaws;
-            flaws.retain(|flaw| !flaw.starts_with("video: can't be read: No such file"));
-            assert_eq!(flaws, [""; 0]);
+            assert_eq!(host.back_up().flaws, [""; 0]);
             let saved = host.content(&host.saved()[Path::new("a/video")]);
             assert_eq!(saved, b"the whole video\n", "{finish}, {copy}, {original}");
         });
@@ -195,4 +192,39 @@ fn a_log_is_read_once_more_only_if_a_folder_changed_before_its_turn() {
         let count = |name: &str| outcome.read.iter().filter(|read| *read == name).count();
         assert_eq!((count("log"), count("other")), (times, 1));
     }
+}
+
+#[test]
+fn a_file_that_is_removed_or_renamed_once_it_is_open_is_no_flaw() {
+    for (change, lasts) in [("rm z/mail", false), ("mv z/mail a", true)] {
+        everywhere(|host, top| {
+            shell(top, "mkdir a z; echo mail >z/mail").unwrap();
+            at_step(host, 0, top, change);
+            let outcome = host.back_up();
+            assert_eq!(outcome.flaws, [""; 0]);
+            assert!(!lasts || saved_marks(host).contains(&"mail".into()));
+            assert_eq!(
+                outcome.totals.1,
+                host.saved().values().map(|entry| host.content(entry).len() as u64).sum::<u64>()
+            );
+        });
+    }
+}
+
+#[test]
+fn a_copy_that_is_renamed_ahead_of_every_look_is_saved_or_named() {
+    let mut host = Host::new();
+    ["a/bait", "z/draft"].iter().for_each(|name| host.write(name, name));
+    let top = host.path("");
+    // Each folder has a new file to read once it is listed. The copy then moves in, from the one that is listed next.
+    at_each_step(&mut host, move |step| {
+        let [here, next] = [step % 2, (step + 1) % 2].map(|side| ["a", "z"][side]);
+        let script = match step {
+            0 => "sleep 0.02; cp z/draft a/copy; rm z/draft; touch z/new".into(),
+            _ => format!("mv {next}/copy {here}/copy; touch {next}/new{step}"),
+        };
+        shell(&top, &script).unwrap();
+    });
+    let flaws = host.back_up().flaws;
+    assert!(!flaws.is_empty() || saved_marks(&host).contains(&"z/draft".into()));
 }

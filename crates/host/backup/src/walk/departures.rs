@@ -106,8 +106,8 @@ pub struct Departures {
     just_arrived: FxHashMap<i32, Arrival>,
     /// The names that old folders have left, and in which sweeps. A folder may take a mover along.
     left_by_folders: FxHashMap<Name, Sweeps>,
-    /// Without it, no file is known to be new.
-    pass_start: Option<Moment>,
+    /// A file that is younger needn't be saved. Without it, no file is known to be new.
+    pub new_since: Option<Moment>,
     /// What has left a name in this look, by the cookie that its arrival will have. `None` is saved.
     under_way: FxHashMap<u32, Option<u64>>,
     /// The cookies that were left over from the last look.
@@ -124,8 +124,8 @@ pub struct Departures {
 }
 
 impl Departures {
-    pub fn new(pass_start: Moment) -> Self {
-        Self { pass_start: Some(pass_start), ..Self::default() }
+    pub fn new(new_since: Moment) -> Self {
+        Self { new_since: Some(new_since), ..Self::default() }
     }
 
     /// Call after each listing, or on finding that none is needed. Only this kernel may write to the folder.
@@ -193,10 +193,10 @@ impl Departures {
     }
 
     fn rule_out_swaps(&mut self) {
-        let Some(pass_start) = self.pass_start else { return };
+        let Some(new_since) = self.new_since else { return };
         for (&watch, arrival) in &mut self.just_arrived {
             arrival.is_old =
-                !matches!(self.whereabouts.look_up(watch, &arrival.name, pass_start), Found::Unknown);
+                !matches!(self.whereabouts.look_up(watch, &arrival.name, new_since), Found::Unknown);
         }
         self.read_events();
         self.just_arrived.retain(|_, arrival| !arrival.is_old);
@@ -222,7 +222,7 @@ impl Departures {
 
     fn look_up_movers(&mut self) {
         self.last_looked_up = self.last_mover;
-        let Some(pass_start) = self.pass_start else { return };
+        let Some(new_since) = self.new_since else { return };
         let is_due = |mover: &u64| self.movers.get(mover).is_some_and(|mover| !mover.was_looked_up);
         self.asked_for = self
             .names
@@ -231,7 +231,7 @@ impl Departures {
             .map(|(name, mover)| (name.clone(), *mover))
             .collect();
         for name in Vec::from_iter(self.asked_for.keys().cloned()) {
-            let found = self.whereabouts.look_up(name.0, &name.1, pass_start);
+            let found = self.whereabouts.look_up(name.0, &name.1, new_since);
             self.read_events();
             let Some(number) = self.asked_for.remove(&name) else { continue };
             let Some(mover) = self.movers.get_mut(&number) else { continue };

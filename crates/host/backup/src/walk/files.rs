@@ -3,12 +3,16 @@
 use std::{
     io, mem,
     ops::Range,
-    os::{fd::BorrowedFd, unix::ffi::OsStringExt},
-    sync::Arc,
+    os::{
+        fd::{AsFd, BorrowedFd, OwnedFd},
+        unix::ffi::OsStringExt,
+    },
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use cairn_format::tree::{Entry, Extent, Kind};
 use parking_lot::Mutex;
+use rustix::io::Errno;
 
 use super::{
     found::Found,
@@ -72,11 +76,15 @@ impl<'a> Worker<'_, 'a> {
         self.moves.note_caught(folder, status.stamp.inode);
     }
 
-    fn finish(&mut self, found: &Found, file: &OpenFile<'a>, parts: io::Result<Vec<Part>>) -> Option<Entry> {
+    fn finish(&mut self, found: &Found, file: &OpenFile<'a>, parts: Vec<io::Result<Part>>) -> Option<Entry> {
         let Found { folder, name, .. } = found;
         let _subject = self.attend(folder, name);
-        let finished = parts.and_then(|parts| file.finish(&mut self.outbox, &parts));
-        let (entry, flaw) = finished.map_err(|cause| self.flaw(folder, name, cause.into())).ok()?;
+        let counted_bytes = parts.iter().flatten().map(|part| part.content.size()).sum();
+        let finished = io::Result::from_iter(parts).and_then(|mut parts: Vec<Part>| {
+            parts.sort_by_key(|part| part.range.start);
+            file.finish(&mut self.outbox, &parts)
+        });
+        let (entry, flaw) = finished.map_err(|cause| self.abandon(found, counted_bytes, cause)).ok()?;
         if let Some(flaw) = flaw {
             self.flaw(folder, name, flaw);
         } else if file.status().has_other_names && !found.standing.follows_symlink {
@@ -85,6 +93,27 @@ impl<'a> Worker<'_, 'a> {
         self.stages.report.count(1, 0);
         self.note_saved(folder, file.status(), &entry);
         Some(entry)
+    }
+
+    /// For a file that failed once it was open. A server may know nothing more of one that has been removed or renamed, and
+    /// that is no flaw.
+    fn abandon(&self, found: &Found, counted_bytes: u64, cause: io::Error) {
+        let Found { folder, name, status, standing, .. } = found;
+        self.stages.report.observer.counters().bytes.fetch_sub(counted_bytes, Relaxed);
+        let is_gone = |directory: Arc<OwnedFd>| {
+            let now = Status::fresh_at(directory.as_fd(), standing.location(name), standing.follows_symlink);
+            matches!(now, Err(Errno::NOENT))
+        };
+        if !matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::StaleNetworkFileHandle)
+            || !folder.descriptor().is_ok_and(is_gone)
+        {
+            return self.flaw(folder, name, cause.into());
+        }
+        if self.moves.look == Look::Recheck {
+            // Its saved version may have been given up.
+            self.moves.note_setback(folder, name);
+        }
+        self.unreadable(folder, name, *standing, status, Errno::NOENT);
     }
 
     /// The entry of a file that this pass has read already. What a symlink leads to may have to be more private.
@@ -154,7 +183,7 @@ impl<'a> Worker<'_, 'a> {
         let file = self.open_file(&found)?;
         self.hand.expect(FILE_NANOSECONDS + file.size() / BYTES_PER_NANOSECOND);
         let part = self.read_part(&found, &file, 0..file.size());
-        self.finish(&found, &file, part.map(|part| vec![part]))
+        self.finish(&found, &file, vec![part])
     }
 
     pub fn open_big_file(&mut self, slot: Slot<'a>, found: Found<'a>) {
@@ -207,9 +236,7 @@ impl<'a> Worker<'_, 'a> {
         }
         let (slot, read) = (state.slot.take().expect("one section is the last"), mem::take(&mut state.read));
         drop(state);
-        let mut parts: io::Result<Vec<Part>> = read.into_iter().collect();
-        parts.iter_mut().for_each(|parts| parts.sort_by_key(|part| part.range.start));
-        let entry = self.finish(&big.found, file, parts);
+        let entry = self.finish(&big.found, file, read);
         self.pass_on(big.turn.filter(|_| has_other_names));
         self.with_tools(|tools| slot.fill(entry, tools));
     }

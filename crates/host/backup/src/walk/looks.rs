@@ -66,6 +66,8 @@ pub enum Next {
 #[derive(Default)]
 pub struct Schedule {
     sweeps: u32,
+    /// Those prove nothing about what the recheck has missed.
+    sweeps_before_recheck: u32,
     setbacks: u32,
     quick_looks_left: u32,
     /// Whether to stop once the quick looks are over.
@@ -91,6 +93,7 @@ impl Schedule {
             Look::Sweep if !outcome.was_disturbed => return self.end_search(Next::Proved),
             // What the search left to the recheck may have moved to a folder that has had its turn.
             Look::Recheck if outcome.was_disturbed_locally || outcome.found_change_on_server => {
+                self.sweeps_before_recheck = self.sweeps;
                 return self.search_again();
             }
             Look::Recheck => return self.result.expect("a recheck follows a search"),
@@ -108,7 +111,7 @@ impl Schedule {
         }
         match self.quick_looks_left {
             0 if self.is_ending && !outcome.is_in_doubt => self.end_search(Next::Searched),
-            0 if self.sweeps >= MOST_SWEEPS_IN_DOUBT => Next::Doubted,
+            0 if self.sweeps - self.sweeps_before_recheck >= MOST_SWEEPS_IN_DOUBT => Next::Doubted,
             0 => Next::Look(Look::Sweep),
             _ => Next::Look(Look::Quick),
         }

@@ -158,6 +158,12 @@ impl Moves {
             state.departures.start_over();
             state.must_list_again = true;
         }
+        if look == Look::Recheck {
+            // A file that was made since the pass began may be the only copy of an older one. So the proof starts again.
+            self.new_since = Moment::now();
+            state.departures.start_over();
+            state.departures.new_since = Some(self.new_since);
+        }
         // Earlier looks have passed over new files in the folders that changed.
         if mem::take(&mut state.must_list_again) || look == Look::Recheck {
             state.changed.rows.values_mut().for_each(|stamp| *stamp = None);
@@ -173,9 +179,6 @@ impl Moves {
         }
         state.departures.begin_look(self.number + 1, self.look != Look::Quick);
         (self.number, self.look_start) = (self.number + 1, Moment::now());
-        if look == Look::Recheck {
-            self.new_since = self.look_start;
-        }
     }
 
     /// The files that were listed again and again and never saved.

@@ -37,7 +37,7 @@ struct Watched {
 
 pub enum Found {
     Nothing,
-    /// A file that was made during the pass.
+    /// A file that was made since the pass began, or its last recheck.
     New,
     /// It may be older. The handle will show whether it still has a name.
     File(OwnedFd),
@@ -69,14 +69,14 @@ impl Whereabouts {
     }
 
     /// What has this name now. When it returns, the events that gave it the name have been queued.
-    pub fn look_up(&self, watch: i32, name: &[u8], pass_start: Moment) -> Found {
+    pub fn look_up(&self, watch: i32, name: &[u8], new_since: Moment) -> Found {
         let Some(folder) = self.open(watch) else { return Found::Unknown };
         let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let is_file =
             |file: &OwnedFd| Status::of(file.as_fd()).is_ok_and(|it| it.file_type != FileType::Directory);
         let found = match fs::openat(&folder, name, flags, Mode::empty()) {
             Err(Errno::NOENT) => Found::Nothing,
-            Ok(file) if is_file(&file) => match pass_start.birth_of(folder.as_fd(), name) {
+            Ok(file) if is_file(&file) => match new_since.birth_of(folder.as_fd(), name) {
                 Birth::After => Found::New,
                 Birth::Before | Birth::Unknown(_) => Found::File(file),
             },
