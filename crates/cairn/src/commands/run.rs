@@ -6,7 +6,7 @@ use std::{
 };
 
 use cairn_core::{Result, ensure};
-use cairn_jobs::{Job, Listener, Night, NightReport, Notice, Verdict, file};
+use cairn_jobs::{Job, Listener, Night, NightReport, Notice, Timetable, Verdict, file};
 
 use super::backup::{Console, HostOptions, signalled};
 use crate::{context::Context, exit::Exit, logging};
@@ -25,13 +25,19 @@ pub struct Args {
     /// Pay no heed to the jobs' `hours` and `stop_at`
     #[arg(long)]
     now: bool,
+    /// Run only the jobs without `every`
+    #[arg(long, conflicts_with_all = ["check", "clean"])]
+    nightly: bool,
+    /// Run only the jobs with `every` whose turn has come
+    #[arg(long, conflicts_with_all = ["check", "clean", "nightly", "now", "tries"])]
+    due: bool,
     /// Only release the guests, and remove the snapshots of volumes, that a killed run has left. Every run begins with that
     #[arg(long, conflicts_with_all = ["names", "check"])]
     clean: bool,
     /// Note there which jobs are saved, and pass over those when run again
     #[arg(long, value_name = "FILE")]
     tries: Option<PathBuf>,
-    /// Where snapshots of volumes are noted and mounted
+    /// Where snapshots of volumes are noted and mounted, and the last runs of jobs with `every`
     #[arg(long, value_name = "DIR", env = "CAIRN_STATE_DIR", default_value = "/var/lib/cairn-jobs")]
     state_dir: PathBuf,
     #[command(flatten)]
@@ -70,15 +76,18 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     if args.check {
         return report_check(&jobs, &console, context);
     }
+    let runner = console.runner(context);
+    let timetable = args.due.then(|| runner.keys().map(|keys| Timetable::read(&args.state_dir, &keys)));
     let night = Night {
         jobs,
+        timetable: timetable.transpose()?,
         state_dir: &args.state_dir,
         tries: args.tries.as_deref(),
         ignores_hours: args.now,
         // Whoever sits at a terminal sees what wasn't run.
         reports_skipped_jobs: !io::stdin().is_terminal(),
     };
-    let NightReport { outcomes, verdict } = night.run(&console.runner(context), signalled()).await?;
+    let NightReport { outcomes, verdict } = night.run(&runner, signalled()).await?;
     let printed = console.printed().and(context.print(&outcomes, String::new));
     match verdict {
         Verdict::Saved if is_clean => printed.map(|()| Exit::Complete),
@@ -102,6 +111,7 @@ fn chosen_jobs(args: &Args) -> Result<Vec<Job>> {
         );
     }
     jobs.retain(|job| args.names.is_empty() || args.names.iter().any(|name| name == job.label()));
+    jobs.retain(|job| !args.nightly || job.every.is_none());
     jobs.iter_mut().for_each(|job| args.host.fill_in(&mut job.options));
     Ok(jobs)
 }

@@ -178,6 +178,7 @@ fn describe(run: &Run<'_>, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> R
         accepted: accepted.chain(everything).collect::<Result<_>>()?,
         time: given.time.unwrap_or_else(|| env.wall_clock()),
         is_import: given.time.is_some(),
+        schedule: run.job.every.map(|period| period.within(run.job.hours)),
     })
 }
 

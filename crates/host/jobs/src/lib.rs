@@ -15,6 +15,7 @@ mod process;
 mod runner;
 mod save;
 mod script;
+mod timetable;
 mod tries;
 mod turn;
 pub mod values;
@@ -31,5 +32,6 @@ pub use self::{
     runner::{Ending, Outcome, Runner},
     save::Report,
     script::Script,
+    timetable::{Period, Timetable},
     watcher::NamedFlaw,
 };

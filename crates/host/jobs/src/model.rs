@@ -4,7 +4,7 @@ use std::{ffi::OsString, path::PathBuf, time::Duration};
 
 use cairn_core::Timestamp;
 
-use crate::{Hours, Names, Script, StopTime};
+use crate::{Hours, Names, Period, Script, StopTime};
 
 /// One run of it saves one snapshot.
 #[derive(Clone, Debug)]
@@ -17,6 +17,8 @@ pub struct Job {
     pub before: Vec<Script>,
     pub after: Vec<Script>,
     pub hours: Option<Hours>,
+    /// Without it, the job runs each night.
+    pub every: Option<Period>,
     /// Whether its series goes by its paths and options, as if it had no name.
     pub has_unnamed_series: bool,
 }
@@ -120,6 +122,7 @@ impl Job {
             before: Vec::new(),
             after: Vec::new(),
             hours: None,
+            every: None,
             has_unnamed_series: false,
         }
     }

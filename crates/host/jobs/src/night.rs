@@ -6,7 +6,7 @@ use cairn_core::{Error, Result, error};
 use futures::FutureExt;
 use jiff::{Timestamp, Zoned, tz::TimeZone};
 
-use crate::{Ending, Job, Notice, Outcome, Runner, StopTime, save::Run, stop_at, tries::Tries};
+use crate::{Ending, Job, Notice, Outcome, Runner, StopTime, Timetable, save::Run, stop_at, tries::Tries};
 
 /// How long a run that was told to stop goes on telling the cluster of the jobs that it leaves undone.
 const LAST_WORDS: Duration = Duration::from_secs(5);
@@ -17,6 +17,8 @@ pub struct Night<'a> {
     pub state_dir: &'a Path,
     /// A file that notes which jobs are saved, so that another try passes over them.
     pub tries: Option<&'a Path>,
+    /// With it, only the jobs that are due run.
+    pub timetable: Option<Timetable>,
     pub ignores_hours: bool,
     /// Whether the cluster hears of a job that isn't started. A person who started the run may only have come at the wrong hour.
     pub reports_skipped_jobs: bool,
@@ -48,6 +50,9 @@ impl Night<'_> {
         runner.keys()?;
         let (listener, mut tries) = (&*runner.listener, Tries::read(self.tries));
         tries.write(self.tries, listener);
+        if let Some(timetable) = &self.timetable {
+            self.jobs = timetable.due(self.jobs, &Zoned::now());
+        }
         self.jobs.sort_by_key(|job| tries.unfinished.contains(job.label()));
         let signal = signal.boxed().shared();
         let is_signalled = || signal.clone().now_or_never().is_some();
@@ -97,7 +102,14 @@ impl Night<'_> {
                 (None, Some(end)) => {
                     tries.unfinished.insert(name.clone());
                     tries.write(self.tries, listener);
+                    let began = Timestamp::now().as_second();
+                    self.timetable
+                        .iter_mut()
+                        .for_each(|timetable| timetable.note(job, began, false, listener));
                     let outcome = runner.run(job, self.state_dir, stop_at(signal.clone(), Some(end))).await;
+                    if let Some(timetable) = self.timetable.as_mut().filter(|_| outcome.is_saved()) {
+                        timetable.note(job, began, true, listener);
+                    }
                     may_mend |= outcome.result == Ending::Failed;
                     if !is_signalled() {
                         tries.unfinished.remove(&name);

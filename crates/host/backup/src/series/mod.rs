@@ -26,7 +26,7 @@ use cairn_format::{
     snapshot::{Details, Private, Public, SnapshotRecord, open_note, seal_note},
     surroundings::Surroundings,
 };
-use cairn_ledger::{Intent, LedgerClient, Snapshot, Wholeness};
+use cairn_ledger::{Intent, JobSchedule, LedgerClient, Snapshot, Wholeness};
 
 pub(crate) use self::totals::Finder;
 pub use self::{
@@ -65,6 +65,7 @@ pub struct Job {
     /// The date of an import's snapshot.
     pub time: Timestamp,
     pub is_import: bool,
+    pub schedule: Option<JobSchedule>,
 }
 
 /// A command that was given on the command line.
@@ -167,6 +168,7 @@ impl Job {
             record_bytes,
             name,
             date: self.is_import.then_some(self.time),
+            schedule: self.schedule.filter(|_| series.level >= Level::FIFTH),
             ..Intent::default()
         })
     }

@@ -51,6 +51,7 @@ struct Written {
     plain_bash: bool,
     unnamed_series: bool,
     hours: Text,
+    every: Text,
     stop_at: Text,
     snapshot: bool,
     snapshot_size: Text,
@@ -203,6 +204,7 @@ impl Written {
             before: scripts("before", &self.before)?,
             after: scripts("after", &self.after)?,
             hours: value(&self.hours, str::parse)?,
+            every: value(&self.every, str::parse)?,
             has_unnamed_series: self.unnamed_series,
         })
     }

@@ -24,6 +24,8 @@ fn each_mistake_is_found_on_its_line() {
         ("[[job]]\nname = 'b'\ndump = 'x'\nsave_as = '/x'\none_file_system = true", "reads no files"),
         ("stop_at = '6pm'", "time of day"),
         ("hours = '22:00'", "22:00-06:00"),
+        ("every = '7min'", "multiple of 5 minutes"),
+        ("every = 'hourly'", "such as 15min, 1h"),
         ("for_each = ['x']", "`dump`"),
         ("after_snapshot = 'x'", "`snapshot = true`"),
         ("[[job]]\nname = 'a'\npaths = ['/b']", "same name"),

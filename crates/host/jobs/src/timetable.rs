@@ -1,0 +1,160 @@
+//! When the jobs that have a period are due.
+//!
+//! Time is cut into periods, which begin at another moment on each machine, and a job runs once in each. A timer asks every
+//! [`TICK`]. See `journal/schedules.md`.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, DirBuilder},
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+    str::FromStr,
+    time::Duration,
+};
+
+use cairn_backup::series::this_machine;
+use cairn_credentials::settings_file;
+use cairn_format::keys::HostKeys;
+use cairn_ledger::JobSchedule;
+use jiff::Zoned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Hours, Job, Listener, Notice};
+
+/// The seconds between two starts of `cairn-periodic.timer`.
+const TICK: i64 = 300;
+const LONGEST_PERIOD: Duration = Duration::from_secs(14 * 86_400);
+/// A job that has failed is tried again after a quarter of its period, or after this many ticks.
+const MOST_TICKS_TO_RETRY: i64 = 6;
+/// The number is the version of its format.
+const FILE_NAME: &str = "timetable-1.json";
+
+/// How often a job runs.
+#[derive(Clone, Copy, Debug)]
+pub struct Period {
+    ticks: i64,
+}
+
+impl FromStr for Period {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let period = cairn_units::parse_duration_up_to(LONGEST_PERIOD, text).unwrap_or_default();
+        let ticks = period.as_secs() as i64 / TICK;
+        (ticks > 0 && period == Duration::from_secs((ticks * TICK) as u64))
+            .then_some(Self { ticks })
+            .ok_or_else(|| "write a multiple of 5 minutes, up to 14 days, such as 15min, 1h or 7d".into())
+    }
+}
+
+impl Period {
+    /// What the cluster is told, so that it can flag a job that has stopped.
+    pub(crate) fn within(self, hours: Option<Hours>) -> JobSchedule {
+        let pause =
+            hours.map_or(0, |hours| hours.end.duration_until(hours.start).as_secs().rem_euclid(86_400));
+        JobSchedule { period_seconds: (self.ticks * TICK) as u32, pause_seconds: pause as u32 }
+    }
+}
+
+pub struct Timetable {
+    state_dir: PathBuf,
+    /// By how many ticks this machine's periods are shifted, which spreads a fleet evenly over any period.
+    shift: i64,
+    last_runs: BTreeMap<String, LastRun>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct LastRun {
+    began_second: i64,
+    is_saved: bool,
+}
+
+impl Timetable {
+    /// If its file is missing or damaged, every job is due.
+    pub fn read(state_dir: &Path, keys: &HostKeys) -> Self {
+        let text = fs::read(state_dir.join(FILE_NAME)).unwrap_or_default();
+        let shift = i64::from(keys.source(&[this_machine(keys).into_bytes()]).0 as u32);
+        Self {
+            state_dir: state_dir.into(),
+            shift,
+            last_runs: serde_json::from_slice(&text).unwrap_or_default(),
+        }
+    }
+
+    /// The jobs to run now. Those whose last run saved nothing go last, as they may hang again.
+    pub(crate) fn due(&self, mut jobs: Vec<Job>, now: &Zoned) -> Vec<Job> {
+        jobs.retain(|job| self.is_due(job, now));
+        jobs.sort_by_key(|job| self.last_runs.get(job.label()).is_some_and(|last| !last.is_saved));
+        jobs
+    }
+
+    fn is_due(&self, job: &Job, now: &Zoned) -> bool {
+        let Some(Period { ticks }) = job.every else { return false };
+        let is_owed = |last: &LastRun| {
+            let [then, now] =
+                [last.began_second, now.timestamp().as_second()].map(|second| second / TICK + self.shift);
+            // Any other period counts, so that a clock which was once ahead can't keep the job from running.
+            then / ticks != now / ticks
+                || !last.is_saved && (now - then).abs() >= (ticks / 4).clamp(1, MOST_TICKS_TO_RETRY)
+        };
+        job.hours.is_none_or(|hours| hours.contain(now.time()))
+            && self.last_runs.get(job.label()).is_none_or(is_owed)
+    }
+
+    /// Call before a run too, since it may be killed.
+    pub(crate) fn note(&mut self, job: &Job, began_second: i64, is_saved: bool, listener: &dyn Listener) {
+        self.last_runs.insert(job.label().into(), LastRun { began_second, is_saved });
+        self.last_runs.retain(|_, last| last.began_second.abs_diff(began_second) <= LONGEST_PERIOD.as_secs());
+        let text = serde_json::to_string(&self.last_runs).expect("it is plain data");
+        // If the folder can't be made, the write says why.
+        let _ = DirBuilder::new().recursive(true).mode(0o700).create(&self.state_dir);
+        if let Err(cause) = settings_file::write_private(&self.state_dir.join(FILE_NAME), &text) {
+            listener.hear(Notice::Trouble(cause));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_format::keys::Key;
+    use jiff::{Timestamp, tz::TimeZone};
+
+    use super::*;
+    use crate::{Files, Input, Options};
+
+    /// The minutes at which a job starts, if the timer asks at each of `minutes`.
+    fn starts(every: &str, hours: &str, is_saved: bool, minutes: impl IntoIterator<Item = i64>) -> Vec<i64> {
+        let mut job = Job::new(Some("a".into()), Input::Files(Files::default()), Options::default());
+        (job.every, job.hours) = (every.parse().ok(), hours.parse().ok());
+        let mut timetable = Timetable { state_dir: PathBuf::new(), shift: 2, last_runs: BTreeMap::new() };
+        let runs = |minute: &i64| {
+            let began_second = minute * 60;
+            let is_due = timetable
+                .is_due(&job, &Timestamp::from_second(began_second).unwrap().to_zoned(TimeZone::UTC));
+            timetable.last_runs.extend(is_due.then(|| ("a".into(), LastRun { began_second, is_saved })));
+            is_due
+        };
+        minutes.into_iter().filter(runs).collect()
+    }
+
+    #[test]
+    fn a_job_runs_once_in_each_period_within_its_hours_and_sooner_after_a_failure() {
+        let until = |end| (0..end).step_by(5);
+        assert_eq!(starts("1h", "", true, until(180)), [0, 50, 110, 170]);
+        assert_eq!(starts("1h", "01:30-03:00", true, until(1440)), [90, 110, 170]);
+        assert_eq!(starts("1h", "", false, until(70)), [0, 15, 30, 45, 50, 65]);
+        assert_eq!(starts("5m", "", true, until(15)), [0, 5, 10]);
+        assert_eq!(starts("", "", true, until(1440)), [0; 0]);
+        assert_eq!(starts("1h", "", true, [9000, 0, 5, 50]), [9000, 0, 50], "the clock was set back");
+    }
+
+    #[test]
+    fn a_fleet_is_spread_over_the_whole_period() {
+        let mut hosts = [0; 12];
+        for number in 0..=255 {
+            let keys = HostKeys::new(Key([number; 32]), Key([number; 32]));
+            hosts[Timetable::read(Path::new("/nonexistent"), &keys).shift as usize % 12] += 1;
+        }
+        assert!(hosts.iter().all(|count| (1..64).contains(count)), "{hosts:?}");
+    }
+}
