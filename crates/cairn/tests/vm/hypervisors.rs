@@ -36,6 +36,12 @@ fn each_guest_has_its_own_series_and_one_failure_stops_no_other() -> Result<()> 
     assert_eq!((code, first.len()), (Some(0), 4), "{first:?}");
     let series = || Ok::<_, anyhow::Error>(rig.host.json(&["job", "list"])?.as_array().map(Vec::len));
     assert_eq!(series()?, Some(4));
+    let failures = |reason| {
+        let jobs = rig.host.json(&["job", "list"])?;
+        anyhow::Ok(
+            jobs.as_array().into_iter().flatten().filter(|job| job.to_string().contains(reason)).count(),
+        )
+    };
 
     // The next customer gets the name and even the image, with its bitmap.
     drop(a);
@@ -48,9 +54,10 @@ fn each_guest_has_its_own_series_and_one_failure_stops_no_other() -> Result<()> 
         assert_eq!(bytes_read(&second[name]["backup"]), bytes, "{name}");
         rig.expect_saved(&second[name]["backup"], name, &[&format!("{name}.qcow2")])?;
     }
-    assert_eq!(series()?, Some(5));
+    assert_eq!((series()?, failures("no QEMU listens")?), (Some(5), 1));
     assert_eq!(run_job(&rig, &format!("{lines}\nskip = ['a']"))?.0, Some(0));
     assert_eq!(run_job(&rig, &lines.replace(".qmp", ".typo"))?.0, Some(1));
+    assert_eq!((series()?, failures("no guest to save")?), (Some(5), 5));
     Ok(())
 }
 

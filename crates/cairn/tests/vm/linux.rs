@@ -16,6 +16,7 @@ done";
 const HOOK: &str = "#!/bin/sh
 echo $1 >>/run/hooked
 while [ $1 = freeze ] && [ -e /run/stall ]; do sleep 0.1; done
+[ ! -e /run/refuse ]
 ";
 
 fn boot(rig: &Rig, image: Image) -> Result<Machine> {
@@ -79,6 +80,11 @@ fn a_writing_guest_is_saved_with_every_synced_file_and_is_always_thawed() -> Res
         assert!(["0", "1"].contains(&lead.trim()), "the disks are {lead} files apart");
         keeps_writing()?;
     }
+
+    machine.sh("touch /run/refuse")?;
+    let refused = Process::run(&mut rig.command("backup", "g", &[]))?.ok()?;
+    assert!(refused.json()?["frozen"] == false && refused.stderr.contains("power cut"), "{refused:?}");
+    machine.sh("rm /run/refuse")?;
 
     for kills_keeper in [false, true] {
         machine.sh("rm /run/hooked; touch /run/stall")?;

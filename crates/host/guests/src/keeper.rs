@@ -15,14 +15,14 @@ use std::{
     },
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use cairn_core::{Context, Error, ErrorKind, Result, error};
+use cairn_core::{Context, Error, ErrorKind, Result, ensure, error};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Address, Guest,
+    Address, Guest, agent,
     direct::Direct,
     libvirt::{Domain, Virsh},
     monitor::Line,
@@ -31,7 +31,7 @@ use crate::{
     stopped, tools,
 };
 
-const CLEARING_PATIENCE: Duration = Duration::from_secs(15);
+const CLEAR_AGAIN_EVERY: Duration = Duration::from_secs(3);
 
 /// Small files, by their names.
 pub type Files = BTreeMap<String, Vec<u8>>;
@@ -152,7 +152,10 @@ impl Keeper {
         }
         let _ = self.line.get_ref().shutdown(Shutdown::Write);
         while self.hear().is_ok() {}
-        let _ = self.child.wait();
+        // One that couldn't clear the guest goes on trying.
+        if !matches!(self.last_word, Some((_, Err(_)))) {
+            let _ = self.child.wait();
+        }
         self.last_word.unwrap_or_else(|| (Ok(()), clear_unless_busy(&self.order, &self.reminder)))
     }
 }
@@ -180,20 +183,25 @@ impl Backup {
 pub fn serve() -> Result<()> {
     let (order, reminder): (Order, PathBuf) =
         receive(io::stdin().lock()).ok_or_else(|| error!(Invalid, "only `cairn vm backup` runs this"))?;
-    let word = match Scratch::lock(&order.scratch, &order.guest) {
-        Err(cause) => Word::Ended { kept: Err(cause), cleared: Ok(()) },
+    let (kept, cleared) = match Scratch::lock(&order.scratch, &order.guest) {
+        Err(cause) => (Err(cause), Ok(())),
         Ok(scratch) => {
             // Without a reminder, the guest's next backup still clears it.
             let _ = remind(&reminder, &order);
-            let (kept, is_clear) = keep(&order, &scratch);
-            let cleared = if is_clear { scratch.empty() } else { insist_on_clearing(&order.guest, &scratch) };
-            if cleared.is_ok() {
-                let _ = fs::remove_file(&reminder);
-            }
-            Word::Ended { kept, cleared }
+            let (kept, is_released) = keep(&order, &scratch);
+            let released =
+                if is_released { scratch.empty() } else { find_and_clear(&order.guest, &scratch).map(drop) };
+            (kept, conclude(released, &order.guest, &scratch, &reminder))
         }
     };
-    Ok(send(io::stdout(), &word)?)
+    let (mut is_clear, began) = (cleared.is_ok(), Instant::now());
+    let _ = send(io::stdout(), &Word::Ended { kept, cleared });
+    // An agent may still be busy, or libvirt may be restarting. The backup and its job don't wait for that.
+    while !is_clear && began.elapsed() < agent::THAW_PATIENCE {
+        std::thread::sleep(CLEAR_AGAIN_EVERY);
+        is_clear = !order.scratch.exists() || clear_unless_busy(&order, &reminder).is_ok();
+    }
+    Ok(())
 }
 
 enum Found {
@@ -225,7 +233,7 @@ fn find_and_clear(guest: &Guest, scratch: &Scratch) -> Result<Found> {
     scratch.empty().map(|()| found)
 }
 
-/// Also returns whether the guest is known to be clear afterwards.
+/// Also returns whether the guest is known to be released afterwards.
 fn keep(order: &Order, scratch: &Scratch) -> (Result<()>, bool) {
     match find_and_clear(&order.guest, scratch) {
         // Another client may be waiting for the monitor, so the guest is cleared before this connection ends.
@@ -241,22 +249,22 @@ fn keep(order: &Order, scratch: &Scratch) -> (Result<()>, bool) {
     }
 }
 
-fn clear(guest: &Guest, scratch: &Scratch) -> Result<()> {
-    let found = find_and_clear(guest, scratch);
-    found.map(drop).context(|| format!("can't clear what a backup has left of {}", guest.name))
-}
-
-/// libvirt may be restarting just when a backup ends, and QEMU may be on its way out.
-fn insist_on_clearing(guest: &Guest, scratch: &Scratch) -> Result<()> {
-    tools::insist(CLEARING_PATIENCE, || clear(guest, scratch), || true)
+/// Removes the reminder, if the guest is released and thawed.
+fn conclude(released: Result<()>, guest: &Guest, scratch: &Scratch, reminder: &Path) -> Result<()> {
+    let name = &guest.name;
+    released.context(|| format!("can't release {name} from its backup"))?;
+    ensure!(
+        !agent::may_be_frozen(scratch),
+        Io,
+        "{name} may still be frozen, since its agent doesn't thaw it"
+    );
+    let _ = fs::remove_file(reminder);
+    Ok(())
 }
 
 fn clear_unless_busy(order: &Order, reminder: &Path) -> Result<()> {
-    if let Some(scratch) = Scratch::try_lock(&order.scratch, &order.guest)? {
-        clear(&order.guest, &scratch)?;
-        let _ = fs::remove_file(reminder);
-    }
-    Ok(())
+    let Some(scratch) = Scratch::try_lock(&order.scratch, &order.guest)? else { return Ok(()) };
+    conclude(find_and_clear(&order.guest, &scratch).map(drop), &order.guest, &scratch, reminder)
 }
 
 fn reminders(cache_dir: &Path) -> PathBuf {

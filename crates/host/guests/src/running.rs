@@ -22,6 +22,7 @@ use crate::{
 };
 
 const LOOK_AT_ROOM_EVERY: Duration = Duration::from_millis(50);
+const THAW_AGAIN_EVERY: Duration = Duration::from_secs(1);
 
 /// A running guest.
 pub trait Machine: Monitor {
@@ -66,12 +67,10 @@ pub struct Listed {
     status: String,
 }
 
-/// Thaws the guest and releases its disks, if a backup has left it otherwise.
+/// Tries to thaw the guest, and releases its disks, if a backup has left it otherwise.
 pub fn clear(machine: &dyn Machine, scratch: &Scratch) -> Result<()> {
-    // An agent that doesn't answer mustn't keep the scratch images growing, with nobody to watch their room.
-    let thawed = agent::thaw(machine, scratch);
-    let released = machine.release(scratch);
-    thawed.or_else(|_| agent::insist_on_thaw(machine, scratch)).and(released)
+    let _ = agent::thaw(machine, scratch);
+    machine.release(scratch)
 }
 
 /// The caller must [`clear`] the guest before this, and after it.
@@ -115,23 +114,20 @@ fn show(
 ) -> Result<bool> {
     let (files, hold) = (machine.files()?, machine.prepare(disks, scratch)?);
     let frozen = if order.is_dry_run || !order.freezes { Ok(false) } else { agent::freeze(machine, scratch) };
-    if frozen.is_err() {
-        agent::insist_on_thaw(machine, scratch)?;
-    }
     // The new bitmaps begin before the moment, and the old ones are copied after it. So each errs only by marking too much.
-    if !order.is_dry_run {
-        machine
-            .call("transaction", json!({"actions": Vec::from_iter(disks.iter().map(Disk::add_bitmap))}))?;
-    }
-    let Held { socket, views } = hold()?;
+    let actions = Vec::from_iter(disks.iter().filter(|_| !order.is_dry_run).map(Disk::add_bitmap));
+    let held = machine.call("transaction", json!({"actions": actions})).and_then(|_| hold());
+    let Held { socket, views } = held.inspect_err(|_| _ = agent::thaw(machine, scratch))?;
     watching_room(machine, disks, &views, scratch, || {
-        agent::insist_on_thaw(machine, scratch)?;
+        let thawed = agent::thaw(machine, scratch);
+        let frozen = frozen.and_then(|frozen| thawed.map(|()| frozen));
         let export = |(disk, view): (&Disk, &View)| {
             disk.export(machine, &view.node, disk.trusted().as_ref().map(std::slice::from_ref))
         };
         let exports = disks.iter().zip(&views).map(export).collect::<Result<_>>()?;
         let moment = Moment { socket, exports, files, frozen };
-        if !backup.read(&moment) {
+        let thaw_again = || agent::thaw(machine, scratch).is_ok();
+        if !repeating(THAW_AGAIN_EVERY, thaw_again, || backup.read(&moment))? {
             return Ok(false);
         }
         check_held(machine, &views, &moment).map(|()| true)
@@ -161,27 +157,31 @@ fn watching_room<T>(
     scratch: &Scratch,
     work: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
-    let (shortage, (stop, stopped)) = (&OnceLock::<Error>::new(), mpsc::channel::<()>());
+    let shortage = OnceLock::<Error>::new();
     let reserve =
         |(disk, view): (&Disk, &View)| scratch.reserve(&view.scratch_image, disk.node.image.virtual_size);
-    let watch = move || {
-        loop {
-            if let Err(cause) = disks.iter().zip(views).try_for_each(reserve) {
-                shortage.get_or_init(|| cause);
-            }
-            if shortage.get().is_some() && machine.release(scratch).is_ok() {
-                // The backup may take long to notice, and the room is wanted now.
-                return views.iter().for_each(|view| _ = view.scratch_image.set_len(0));
-            }
-            if stopped.recv_timeout(LOOK_AT_ROOM_EVERY) != Err(mpsc::RecvTimeoutError::Timeout) {
-                return;
-            }
+    let look = || {
+        if let Err(cause) = disks.iter().zip(views).try_for_each(reserve) {
+            shortage.get_or_init(|| cause);
         }
+        let is_released = shortage.get().is_some() && machine.release(scratch).is_ok();
+        if is_released {
+            // The backup may take long to notice, and the room is wanted now.
+            views.iter().for_each(|view| _ = view.scratch_image.set_len(0));
+        }
+        is_released
     };
-    let done = std::thread::scope(|scope| {
-        let _stop = stop;
-        std::thread::Builder::new().spawn_scoped(scope, watch)?;
-        work()
-    });
-    shortage.get().cloned().map_or(done, Err)
+    let done = repeating(LOOK_AT_ROOM_EVERY, look, work)?;
+    shortage.into_inner().map_or(done, Err)
+}
+
+/// During `work`, another thread calls `step` until that says that it is done.
+fn repeating<T>(pause: Duration, step: impl Fn() -> bool + Send, work: impl FnOnce() -> T) -> Result<T> {
+    std::thread::scope(|scope| {
+        let (_stop, stopped) = mpsc::channel::<()>();
+        let repeat =
+            move || while !step() && stopped.recv_timeout(pause) == Err(mpsc::RecvTimeoutError::Timeout) {};
+        std::thread::Builder::new().spawn_scoped(scope, repeat)?;
+        Ok(work())
+    })
 }

@@ -135,11 +135,13 @@ impl Scratch {
         )
     }
 
-    /// Call this only once the guest is thawed and released.
+    /// Call this only once the guest is released. The note of a freeze stays.
     pub fn empty(&self) -> Result<()> {
         for entry in fs::read_dir(&self.path)? {
             let path = entry?.path();
-            if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+            if !path.ends_with(crate::agent::FROZEN) {
+                if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+            }
         }
         Ok(())
     }

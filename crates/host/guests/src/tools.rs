@@ -5,7 +5,6 @@ use std::{
     io::{self, Read, Seek},
     os::fd::AsFd,
     process::{Command, Stdio},
-    time::{Duration, Instant},
 };
 
 use cairn_core::{Context, Result, ensure};
@@ -25,23 +24,6 @@ pub fn run(mut command: Command) -> Result<String> {
     ended?;
     ensure!(status.success(), Io, "{name} failed: {}", one_line(errors)?);
     Ok(text_of(output)?)
-}
-
-/// Tries again each second, while that is `worthwhile` and the patience lasts.
-pub fn insist(
-    patience: Duration,
-    attempt: impl Fn() -> Result<()>,
-    worthwhile: impl Fn() -> bool,
-) -> Result<()> {
-    let began = Instant::now();
-    loop {
-        match attempt() {
-            Err(_) if began.elapsed() < patience && worthwhile() => {
-                std::thread::sleep(Duration::from_secs(1))
-            }
-            outcome => return outcome,
-        }
-    }
 }
 
 pub fn capture() -> io::Result<File> {

@@ -5,8 +5,9 @@ use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 use cairn_backup::{
     Source,
     image::{Address, Disk, Disks, Moment},
+    series::GuestSeries,
 };
-use cairn_core::{Error, Result, ensure};
+use cairn_core::{Error, ErrorCode, Result, ensure};
 use cairn_env::Env;
 use cairn_guests::{Export, Guest, Hypervisor, Keeper, Order};
 use futures::StreamExt;
@@ -57,12 +58,12 @@ struct GuestsDisks {
 }
 
 impl GuestsDisks {
-    /// Fails if the keeper gave the backup up.
-    fn end(&self, is_committed: bool) -> Result<()> {
-        let Some(keeper) = self.keeper.lock().take() else { return Ok(()) };
+    /// Fails if the keeper gave the backup up. Returns whether the guest is thawed and released.
+    fn end(&self, is_committed: bool) -> Result<bool> {
+        let Some(keeper) = self.keeper.lock().take() else { return Ok(true) };
         let (kept, cleared) = keeper.end(is_committed);
-        cleared.unwrap_or_else(|cause| self.listener.hear(Notice::Trouble(cause)));
-        kept
+        let is_clear = cleared.map_err(|cause| self.listener.hear(Notice::Trouble(cause))).is_ok();
+        kept.map(|()| is_clear)
     }
 }
 
@@ -106,16 +107,26 @@ impl Runner<'_> {
     ) -> Result<Report> {
         let (env, cache_dir) = (self.connection.ledger()?.env().clone(), self.connection.cache_dir());
         let mut stop = std::pin::pin!(stop);
-        let find = async {
-            let guest = env.blocking(move || guest.identified()).await?;
-            let job = Job { input: Input::Guest(guest.clone(), holding.clone()), ..job.clone() };
-            Ok::<_, Error>((identity::first_series_id(&Run::new(self, &job))?.0, job, guest))
-        };
-        let (series, job, guest) = tokio::select! {
+        let of = |guest: &Guest| Job { input: Input::Guest(guest.clone(), holding.clone()), ..job.clone() };
+        let unidentified = of(&guest);
+        let found = tokio::select! {
             biased;
-            cause = &mut stop => return Err(cause),
-            found = find => found?,
+            cause = &mut stop => Err(cause),
+            found = async { env.blocking(move || guest.identified()).await } => found,
         };
+        let guest = match found {
+            Ok(guest) => guest,
+            // Whoever has stopped the job shouldn't wait while the cluster is told of each guest.
+            Err(cause) if [ErrorCode::Interrupted, ErrorCode::OutOfTime].contains(&cause.code) => {
+                return Err(cause);
+            }
+            Err(cause) => {
+                identity::note_failure_of_guests(&Run::new(self, &unidentified), &cause).await;
+                return Err(cause);
+            }
+        };
+        let job = of(&guest);
+        let series = identity::first_series_id(&Run::new(self, &job))?.0;
         let order = Order {
             guest,
             scratch: std::path::absolute(
@@ -134,17 +145,22 @@ impl Runner<'_> {
         let saved = run.save(Source::images(&run.paths()[0], disks.clone())?, stop).await;
         env.blocking(move || {
             // The keeper knows better than the reader why an export has failed.
-            disks.end(saved.is_ok())?;
-            Ok(Report { frozen: Some(*disks.was_frozen.lock()), ..saved? })
+            let (is_clear, report) = (disks.end(saved.is_ok())?, saved?);
+            Ok(Report {
+                frozen: Some(*disks.was_frozen.lock()),
+                is_complete: is_clear && report.is_complete,
+                ..report
+            })
         })
         .await
     }
 
     /// Each guest has its own series, and its own outcome. The job's is the worst of them.
     pub(crate) async fn run_guests(&self, job: &Job, guests: &Guests, stop: &Stop) -> Outcome {
-        let found = match self.list(guests.clone(), stop).await {
+        let run = Run::new(self, job);
+        let found = match unless_stopped(list(&run, guests.clone()), stop).await {
             Ok(found) => found,
-            Err(cause) => return Outcome::of(job.label().into(), Err(cause)),
+            Err(cause) => return Outcome::of(job.label().into(), Err(run.note(cause).await)),
         };
         let share =
             |limit: Option<u64>| limit.map(|all| all.div_ceil(GUESTS_AT_ONCE.min(found.len()) as u64));
@@ -183,13 +199,20 @@ impl Runner<'_> {
             guests,
         }
     }
+}
 
-    async fn list(&self, Guests { hypervisor, skipped, .. }: Guests, stop: &Stop) -> Result<Vec<Guest>> {
-        let ledger = self.connection.ledger()?;
-        let mut found = unless_stopped(ledger.env().blocking(move || hypervisor.guests()), stop).await?;
-        found.retain(|guest| !skipped.contains(&guest.name));
-        // A mistyped pattern or URI mustn't pass for a backup.
-        ensure!(!found.is_empty(), NotFound, "there is no guest to save; check the job's `guests`");
-        Ok(found)
-    }
+/// The guest that has waited longest comes first, so that a job which keeps running out of time starves none. New guests
+/// come last, since a first backup may take hours.
+async fn list(run: &Run<'_>, Guests { hypervisor, skipped, .. }: Guests) -> Result<Vec<Guest>> {
+    let mut found = run.runner.connection.ledger()?.env().blocking(move || hypervisor.guests()).await?;
+    found.retain(|guest| !skipped.contains(&guest.name));
+    // A mistyped pattern or URI mustn't pass for a backup.
+    ensure!(!found.is_empty(), NotFound, "there is no guest to save; check the job's `guests`");
+    // If the cluster doesn't answer, this fails once in place of each guest.
+    let known = identity::series_of_guests(run).await?;
+    found.sort_by_cached_key(|guest| {
+        let last_saved = GuestSeries::named(&known, &guest.name).and_then(|series| series.last_saved);
+        (last_saved.is_none(), last_saved)
+    });
+    Ok(found)
 }

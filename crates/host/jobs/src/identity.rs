@@ -10,7 +10,7 @@ use std::{
 
 use cairn_backup::{
     Counters, Source, names_a_descriptor,
-    series::{Command, Job, Series, this_machine},
+    series::{Command, GuestSeries, Job, Series, this_machine},
 };
 use cairn_client::{Cluster, passes};
 use cairn_core::{Context as _, Error, Result, ensure, error};
@@ -212,6 +212,9 @@ fn as_given(run: &Run<'_>, env: &Env, keys: &HostKeys) -> Result<Job> {
 /// Tells the cluster of a failure outside a job's passes, as when its disk is gone. A command that has no name and has never
 /// worked is more likely a slip of the hand, and isn't recorded.
 pub async fn note_failure(run: &Run<'_>, cause: &Error) {
+    if let Input::Guests(_) = run.job.input {
+        return note_failure_of_guests(run, cause).await;
+    }
     let (Ok(keys), Ok(ledger)) = (&run.runner.keys(), &run.runner.connection.ledger()) else { return };
     let note = async {
         let (job, known) = (as_given(run, ledger.env(), keys).ok()?, run.series.0.lock().clone());
@@ -230,6 +233,35 @@ pub async fn note_failure(run: &Run<'_>, cause: &Error) {
     }
     let patience = if run.job.name.is_some() { PATIENCE_OF_A_JOB } else { PATIENCE };
     if tokio::time::timeout(patience, note).await.ok().flatten().is_none() && run.job.name.is_some() {
+        run.tell(Notice::FailureUnreported);
+    }
+}
+
+pub async fn series_of_guests(run: &Run<'_>) -> Result<Vec<GuestSeries>> {
+    let (keys, ledger) = (run.runner.keys()?, run.runner.connection.ledger()?);
+    as_given(run, ledger.env(), &keys)?.series_of_guests(&ledger, &keys).await
+}
+
+/// For a hypervisor that couldn't say which guests it has, or who one of them is. The failure goes to the series that there
+/// are, since no later success would clear it from a new one.
+pub async fn note_failure_of_guests(run: &Run<'_>, cause: &Error) {
+    let note = async {
+        let (keys, ledger) = (run.runner.keys().ok()?, run.runner.connection.ledger().ok()?);
+        let all = series_of_guests(run).await.ok()?;
+        let failed = match &run.job.input {
+            Input::Guest(guest, _) => std::slice::from_ref(GuestSeries::named(&all, &guest.name)?),
+            _ => &all,
+        };
+        for GuestSeries { source, label, .. } in failed {
+            passes::note_failure(&ledger, &keys, *source, label.clone(), None, cause).await.then_some(())?;
+        }
+        failed.first().map(drop)
+    };
+    let patience = if run.job.name.is_some() { PATIENCE_OF_A_JOB } else { PATIENCE };
+    if !run.job.options.dry_run
+        && tokio::time::timeout(patience, note).await != Ok(Some(()))
+        && run.job.name.is_some()
+    {
         run.tell(Notice::FailureUnreported);
     }
 }

@@ -3,6 +3,7 @@
 
 mod choice;
 mod ending;
+mod guests;
 mod inherited;
 mod losses;
 mod machine;
@@ -30,6 +31,7 @@ use cairn_ledger::{Intent, JobSchedule, LedgerClient, Snapshot, Wholeness};
 
 pub(crate) use self::totals::Finder;
 pub use self::{
+    guests::GuestSeries,
     machine::this_machine,
     survey::{Layout, Survey},
 };
