@@ -142,7 +142,7 @@ fn libvirts_job_ends_with_cairns_backup_and_with_no_other() -> Result<()> {
         "echo \"<domainbackup mode='pull'><server transport='unix' socket='$PWD/s'/></domainbackup>\" >theirs
         virsh backup-begin g theirs",
     )?;
-    assert_eq!(Process::run(&mut rig.command("backup", "g", &[]))?.code, Some(1));
+    assert!(Process::run(&mut rig.command("backup", "g", &[]))?.stderr.contains("libvirt is busy"));
     assert!(rig.sh("virsh domjobinfo g")?.contains("Backup"));
     Ok(())
 }

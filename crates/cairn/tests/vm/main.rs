@@ -1,8 +1,8 @@
 //! Tests that back up virtual machines under real QEMU and libvirt, and compare each backup with `qemu-img`.
 
 mod bitmaps;
+mod booted;
 mod faults;
 mod hypervisors;
 mod libvirt;
-mod linux;
 mod rig;

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Context, Result, error};
+use cairn_core::{Context, Result, ensure, error};
 use serde_json::{Value, json};
 
 use crate::{
@@ -154,6 +154,13 @@ impl Machine for Domain {
     }
 
     fn prepare<'a>(&'a self, disks: &'a [Disk], scratch: &'a Scratch) -> Result<Hold<'a>> {
+        // libvirt would wait half a minute for its other job, with the guest frozen.
+        let is_idle = self.run("domjobinfo", &[])?.contains("None");
+        ensure!(
+            is_idle,
+            Io,
+            "libvirt is busy with the guest, as during a migration or another program's backup"
+        );
         let folder = self.private_folder()?;
         let (socket, request) = (folder.join(SOCKET), scratch.path().join("backup.xml"));
         let (qemu, mut images, mut listed) = (folder.metadata()?, Vec::new(), String::new());
