@@ -16,7 +16,7 @@ libfuzzer_sys::fuzz_target!(|input: (&[u8], &[u8], &str)| {
     let (one, two, line) = input;
     let mut record = record::Record::new(0, 1 << 20);
     record.mark();
-    record.note_write(trace::sectors_of(line).unwrap_or_default());
+    record.note_write(trace::event_of(line).map_or(0..0, |(_, sectors)| sectors));
     if let Ok((mark, ranges)) = envelope::decode::<(record::Mark, Vec<Range<u64>>)>(one, "a question") {
         for range in ranges {
             assert!(record.unwritten(mark, &range).iter().all(|part| part.end <= range.end - range.start));
@@ -25,5 +25,5 @@ libfuzzer_sys::fuzz_target!(|input: (&[u8], &[u8], &str)| {
     if let Some((one, two)) = Saved::decode(one).zip(Saved::decode(two)) {
         assert!(one.list.common(&two.list).flat_map(|place| [place.start, place.end()]).is_sorted());
     }
-    assert!(trace::sectors_of(line).is_none_or(|sectors| sectors.start <= sectors.end));
+    assert!(trace::event_of(line).is_none_or(|(_, sectors)| sectors.start <= sectors.end));
 });

@@ -35,3 +35,11 @@ pub fn image_of(folder: &Path) -> Option<PathBuf> {
     let line = fs::read(folder.join("loop/backing_file")).ok()?;
     Some(OsStr::from_bytes(line.strip_suffix(b"\n").unwrap_or(&line)).into())
 }
+
+pub(crate) fn is_linux_at_least(major: u32, minor: u32) -> bool {
+    let system = rustix::system::uname();
+    let release = system.release().to_string_lossy();
+    let mut numbers =
+        release.split(|letter: char| !letter.is_ascii_digit()).map(|number| number.parse().ok());
+    (numbers.next().flatten(), numbers.next().flatten()) >= (Some(major), Some(minor))
+}

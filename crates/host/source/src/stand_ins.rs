@@ -26,6 +26,7 @@ use crate::{
     inspect,
     mounts::{Mount, Mounts},
     trust::Clock,
+    watch::Mark,
 };
 
 #[derive(Clone, Default)]
@@ -88,11 +89,13 @@ impl Held {
 }
 
 #[derive(Clone)]
-pub(crate) struct Origin {
+pub struct Origin {
     /// While this is open, the volume stays in the mount that it had when the snapshot was made.
-    pub folder: Arc<File>,
+    pub(crate) folder: Arc<File>,
     /// From just before the snapshot.
-    pub clock: Clock,
+    pub(crate) clock: Clock,
+    /// Likewise, in the record of the volume's writes.
+    pub(crate) mark: Option<Mark>,
 }
 
 impl StandIn {
@@ -144,15 +147,21 @@ impl StandIns {
         Ok(())
     }
 
-    /// The folder `snapshot` lies in a snapshot of the volume that holds `origin`, made after `clock` was read (rule 28).
-    pub fn count_as_origin(&mut self, snapshot: &Path, origin: &Path, clock: Clock) -> Result<()> {
+    /// The folder `snapshot` lies in a snapshot of the volume that holds `origin`, made after `clock` and `mark` (rules 28 and 30).
+    pub fn count_as_origin(
+        &mut self,
+        snapshot: &Path,
+        origin: &Path,
+        clock: Clock,
+        mark: Option<Mark>,
+    ) -> Result<()> {
         let device = snapshot.metadata().context(|| format!("the snapshot of {origin:?} lacks it"))?.dev();
         // A user may have put a pipe or a link to a device there by now.
         let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY;
         let folder =
             inspect::open(CWD, origin.as_os_str().as_encoded_bytes(), flags).map_err(io::Error::from);
         let folder = File::from(folder.context(|| format!("can't open {origin:?}"))?).into();
-        self.origins.insert(device, Origin { folder, clock });
+        self.origins.insert(device, Origin { folder, clock, mark });
         Ok(())
     }
 

@@ -25,6 +25,7 @@ use cairn_core::{Context, Error, Result, error};
 use cairn_source::{
     stand_ins::{Held, StandIns},
     trust::Clock,
+    watch::{self, Mark},
 };
 use cairn_sys::btrfs::file_system_id;
 use futures::channel::oneshot;
@@ -51,6 +52,8 @@ pub struct Snapshots {
 struct Made {
     /// Only for LVM.
     watch: Option<Watch>,
+    /// From before it was made, if its origin's writes are recorded.
+    mark: Option<Mark>,
     top: Arc<OwnedFd>,
     /// Where its files are saved.
     paths: Vec<PathBuf>,
@@ -78,7 +81,7 @@ impl Snapshots {
             let made = self.snapshot_of(&within, size_bytes)?;
             let folder = Held::beneath(made.top.clone(), &within.rest);
             let folder = folder.context(|| format!("the snapshot of {real:?} lacks it"))?;
-            stand_ins.count_as_origin(&folder.path(), real, before)?;
+            stand_ins.count_as_origin(&folder.path(), real, before, made.mark)?;
             made.paths.push(path.into());
             Result::<Held>::Ok(folder)
         };
@@ -170,12 +173,14 @@ impl Snapshots {
             .context(|| format!("can't note a snapshot in {:?}", self.state_folder))?;
         let make = || -> Result<Made> {
             let (name, folder) = (&note.snapshot.name, &note.snapshot.folder);
+            let mut mark = None;
             let top = match volume {
                 Volume::Btrfs(_) => {
                     let shelf = Shelf::make(shelf_home.expect("it was opened above"), name)?;
                     note.shelf.insert(shelf).put_snapshot_of(top)?
                 }
                 Volume::Lvm(volume) => {
+                    mark = watch::mark(&watch::socket(), volume.device);
                     volume.make_snapshot(name, folder, size_bytes)?;
                     btrfs::open_real(folder.as_ref())?
                 }
@@ -186,7 +191,7 @@ impl Snapshots {
             };
             let watch = || Watch::begin(Device::of(rustix::fs::fstat(&top).map_err(io::Error::from)?.st_dev));
             let watch = matches!(volume, Volume::Lvm(_)).then(watch).transpose()?;
-            Ok(Made { watch, top: top.into(), paths: Vec::new() })
+            Ok(Made { watch, mark, top: top.into(), paths: Vec::new() })
         };
         let made = make();
         // Nothing watches what a failure has left, so that goes at once.

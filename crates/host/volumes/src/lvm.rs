@@ -34,6 +34,8 @@ pub struct Volume {
     /// What its snapshot is mounted with.
     #[serde(skip)]
     mount_options: String,
+    #[serde(skip)]
+    pub device: u64,
 }
 
 /// A group that was cloned has a new id, but its volumes keep theirs.
@@ -115,6 +117,7 @@ impl Volume {
             file_system: mount.kind.clone(),
             ids: Some(Ids { group: found.vg_uuid, volume: found.lv_uuid }),
             mount_options: mount_options(mount),
+            device: rustix::fs::makedev(major, minor),
         })
     }
 

@@ -73,7 +73,7 @@ impl<'a> Unchanged<'a> {
     pub fn of(reader: &'a Reader<'a>, file: &File, status: &Status, old: Option<Extent>) -> Option<Self> {
         let is_worthwhile = status.size >= reader.cutter.chunker.section_bytes() && !status.has_other_names;
         let lists = reader.lists.filter(|_| is_worthwhile)?;
-        let comparison = lists.compare(file, status, old, reader.trust.is_vouched_for(status.device))?;
+        let comparison = lists.compare(file, status, old, reader.trust)?;
         let (suspects, has_missed, fetched) = Default::default();
         Some(Self { reader, comparison, suspects, has_missed, old, size: status.size, fetched })
     }

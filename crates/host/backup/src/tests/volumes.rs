@@ -104,7 +104,7 @@ fn a_file_gets_no_stamp_from_a_snapshot_that_was_begun_in_its_tick() {
     let later = cairn_source::trust::Clock::default();
     let reads = [too_early, later, later].map(|clock| {
         let mut stand_ins = StandIns::default();
-        stand_ins.count_as_origin(&host.path(""), &host.path(""), clock).unwrap();
+        stand_ins.count_as_origin(&host.path(""), &host.path(""), clock, None).unwrap();
         host.trust = Some(Trust::new(Vec::new(), &host.uptime).reading(&stand_ins));
         host.back_up().read.len()
     });

@@ -284,6 +284,11 @@ impl Trust {
         self.devices.read().get(&device).is_none_or(|known| known.kind == FileSystem::Unknown)
     }
 
+    /// The volume of which this device is a snapshot that Cairn made.
+    pub fn origin(&self, device: u64) -> Option<&Origin> {
+        self.origins.get(&device)
+    }
+
     pub fn is_vouched_for(&self, device: u64) -> bool {
         self.vouched_for.contains(&device)
     }

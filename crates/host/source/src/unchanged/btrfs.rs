@@ -20,11 +20,7 @@ const EXTENT_FIELDS_AT: [usize; 4] = [0, 21, 37, 45];
 
 /// From Linux 6.1, syncing by FIEMAP also waits until the items of what it wrote are in the tree.
 pub fn is_kernel_recent() -> bool {
-    let system = rustix::system::uname();
-    let release = system.release().to_string_lossy();
-    let mut numbers =
-        release.split(|letter: char| !letter.is_ascii_digit()).map(|number| number.parse().ok());
-    (numbers.next().flatten(), numbers.next().flatten()) >= (Some(6u32), Some(1u32))
+    crate::device::is_linux_at_least(6, 1)
 }
 
 /// The file must have been synced. Items newer than the `committed` generation are left out, since the same

@@ -14,7 +14,7 @@ use std::{
     fs::{self, File},
     io,
     ops::Range,
-    os::fd::AsFd,
+    os::{fd::AsFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
     sync::OnceLock,
 };
@@ -29,7 +29,7 @@ use self::{
 };
 use crate::{
     inspect::Status,
-    trust::{FileSystem, volume},
+    trust::{FileSystem, Trust, volume},
     watch::{self, Mark},
 };
 
@@ -57,6 +57,8 @@ pub struct Comparison<'a> {
     lists: &'a Lists,
     way: Way,
     status: Status,
+    /// The one whose writes are recorded. It is not the file's own if that lies in a snapshot of LVM.
+    device: u64,
     /// The mount, the inode and the time of its birth.
     subject: u64,
     old: Option<Saved>,
@@ -81,32 +83,43 @@ impl Lists {
     }
 
     /// Ask before the file's first read. `None` if nothing can be known about its changes, now or next time.
-    /// `is_vouched_for` says that the user trusts its file system across mounts.
     pub fn compare(
         &self,
         file: &File,
         status: &Status,
         old: Option<Extent>,
-        is_vouched_for: bool,
+        trust: &Trust,
     ) -> Option<Comparison<'_>> {
         let FileSystem::Local(kind @ ("btrfs" | "ext4" | "xfs")) = FileSystem::of(file.as_fd()) else {
             return None;
         };
         // An unmounted disk can be written by another machine, or be put back to an earlier image.
-        let mount = volume::mount_of(file.as_fd())?;
-        let way = (*self.ways.lock().entry(mount).or_insert_with(|| self.way(file, kind, status)))?;
+        let own_mount = volume::mount_of(file.as_fd())?;
+        // A snapshot of LVM has its origin's addresses, and holds what had landed there by some time after the mark.
+        let origin = trust.origin(status.device).filter(|_| kind != "btrfs");
+        let (mount, device) = match origin {
+            Some(origin) => (volume::mount_of(origin.folder.as_fd())?, origin.folder.metadata().ok()?.dev()),
+            None => (own_mount, status.device),
+        };
+        let find_way = || match origin {
+            Some(origin) => origin.mark.map(|mark| Way::Sectors { mark }),
+            None => self.way(file, kind, status),
+        };
+        let way = (*self.ways.lock().entry(own_mount).or_insert_with(find_way))?;
         if *self.is_refused.get_or_init(|| self.read_refusal())
-            || (kind != "btrfs" && !sectors::is_written_in_place(file, kind, status.device)?)
+            || (kind != "btrfs" && !sectors::is_written_in_place(file, kind, device)?)
         {
             return None;
         }
         // Only Btrfs can tell what was written while it was away.
-        let uuid = (is_vouched_for && kind == "btrfs").then(|| volume::btrfs_uuid(file.as_fd())).flatten();
+        let uuid = (trust.is_vouched_for(status.device) && kind == "btrfs")
+            .then(|| volume::btrfs_uuid(file.as_fd()))
+            .flatten();
         let subject =
             volume::hash((uuid.ok_or(mount), status.stamp.inode, file.metadata().ok()?.created().ok()));
         let (new, unchanged) = Default::default();
         let mut comparison =
-            Comparison { lists: self, way, status: *status, subject, old: None, new, unchanged };
+            Comparison { lists: self, way, status: *status, device, subject, old: None, new, unchanged };
         comparison.old = old.and_then(|old| Saved::load(&self.folder, &comparison.key(old)));
         let new = comparison.list(file, true)?;
         comparison.unchanged = comparison.unchanged_in(&new).unwrap_or_default();
@@ -171,8 +184,9 @@ impl Comparison<'_> {
     fn unchanged_in(&self, new: &List) -> Option<Vec<Range<u64>>> {
         let old = self.old.as_ref()?;
         let common = old.list.common(new);
-        if let Way::Sectors { .. } = self.way {
-            return sectors::unwritten(&self.lists.socket, self.status.device, old.mark?, common);
+        if let Way::Sectors { mark } = self.way {
+            // A snapshot may be older than the version that it is compared with.
+            return sectors::unwritten(&self.lists.socket, self.device, mark.earlier(old.mark?)?, common);
         }
         let mut unchanged = Vec::new();
         common.for_each(|place| list::append(&mut unchanged, place.start..place.end()));
@@ -212,6 +226,10 @@ impl Comparison<'_> {
 
     /// The ranges that are unchanged even now.
     pub fn unchanged_now(&self, file: &File) -> Vec<Range<u64>> {
+        if self.device != self.status.device {
+            // Later writes to the origin don't reach its snapshot.
+            return self.unchanged.clone();
+        }
         self.list(file, true).and_then(|list| self.unchanged_in(&list)).unwrap_or_default()
     }
 

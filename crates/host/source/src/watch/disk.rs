@@ -20,6 +20,8 @@ pub struct Disk {
     /// The major and the minor number.
     pub numbers: (u32, u32),
     pub bytes: u64,
+    /// It passes its writes on to other devices, as LVM, software RAID and dm-crypt do.
+    pub is_stacked: bool,
     /// The kernel gives each new medium another.
     sequence: Option<u64>,
 }
@@ -35,23 +37,18 @@ impl Disk {
             folder.pop();
         }
         let (name, text) = (folder.file_name().unwrap_or_default().display(), |file| text(&folder, file));
-        // Such a device passes writes on without making requests of them, and counts them at other moments.
+        let [has_queue, is_mapper, is_raid] = ["mq", "dm", "md"].map(|part| folder.join(part).exists());
+        let is_stacked = is_mapper || is_raid;
         ensure!(
-            folder.join("mq").exists() && !folder.join("dm").exists(),
+            has_queue != is_stacked,
             Invalid,
-            "{name} is made of other devices, as with LVM, software RAID, encryption or multipath"
+            "{name} is a multipath device, or of a kind whose writes can't be traced"
         );
-        // Such writes would reach neither the trace nor the count.
-        ensure!(device::is_own(&folder), Invalid, "{name} may be written by another machine or program");
-        let is_only_for_root = |image: fs::Metadata| image.uid() == 0 && image.mode() & 0o022 == 0;
-        ensure!(
-            device::image_of(&folder).is_none_or(|image| image.metadata().is_ok_and(is_only_for_root)),
-            Invalid,
-            "{name} shows a file that others than root may write to"
-        );
+        ensure_no_other_writer(&folder)?;
         ensure!(text("queue/zoned").is_err() || text("queue/zoned")? == "none", Invalid, "{name} is zoned");
+        // Device-mapper used to count whatever this setting said.
         ensure!(
-            text("queue/iostats")? == "1",
+            text("queue/iostats")? == "1" || is_mapper && !device::is_linux_at_least(6, 4),
             Invalid,
             "{name} doesn't count its writes; set its queue/iostats to 1"
         );
@@ -60,7 +57,7 @@ impl Disk {
             numbers.split_once(':').and_then(|(major, minor)| major.parse().ok().zip(minor.parse().ok()));
         let numbers = numbers.ok_or_else(|| error!(Invalid, "{name} has no device number"))?;
         let (bytes, sequence) = (number(&folder, "size")? * SECTOR_BYTES, number(&folder, "diskseq").ok());
-        Ok((Self { folder, numbers, bytes, sequence }, start))
+        Ok((Self { folder, numbers, bytes, is_stacked, sequence }, start))
     }
 
     pub fn is_still_there(&self) -> bool {
@@ -68,12 +65,41 @@ impl Disk {
     }
 }
 
+/// Another's writes to this disk, or to any beneath it, would reach neither the trace nor the count.
+fn ensure_no_other_writer(folder: &Path) -> Result<()> {
+    let name = folder.file_name().unwrap_or_default().display();
+    ensure!(device::is_own(folder), Invalid, "{name} may be written by another machine or program");
+    let is_only_for_root = |image: fs::Metadata| image.uid() == 0 && image.mode() & 0o022 == 0;
+    ensure!(
+        device::image_of(folder).is_none_or(|image| image.metadata().is_ok_and(is_only_for_root)),
+        Invalid,
+        "{name} shows a file that others than root may write to"
+    );
+    // LVM adds and removes devices beneath a volume for each snapshot and move, so one that has just gone is no fault.
+    let beneath = fs::read_dir(folder.join("slaves")).into_iter().flatten().flatten();
+    beneath.filter_map(|link| link.path().canonicalize().ok()).try_for_each(|mut disk| {
+        if disk.join("partition").exists() {
+            disk.pop();
+        }
+        ensure_no_other_writer(&disk)
+    })
+}
+
 /// The sectors written and discarded, from a disk's open `stat` file.
 pub fn sectors_changed(stat: &File) -> Option<u64> {
+    sum_of_columns(stat, &[6, 13])
+}
+
+/// From a disk's open `inflight` file.
+pub fn writes_in_flight(in_flight: &File) -> Option<u64> {
+    sum_of_columns(in_flight, &[1])
+}
+
+fn sum_of_columns(file: &File, columns: &[usize]) -> Option<u64> {
     let mut text = [0; 512];
-    let len = stat.read_at(&mut text, 0).ok()?;
+    let len = file.read_at(&mut text, 0).ok()?;
     let fields = Vec::from_iter(str::from_utf8(&text[..len]).ok()?.split_whitespace());
-    Some(fields.get(6)?.parse::<u64>().ok()?.wrapping_add(fields.get(13)?.parse().ok()?))
+    columns.iter().try_fold(0u64, |sum, &column| Some(sum.wrapping_add(fields.get(column)?.parse().ok()?)))
 }
 
 fn text(folder: &Path, name: &str) -> Result<String> {
@@ -88,41 +114,37 @@ fn number(folder: &Path, name: &str) -> Result<u64> {
 }
 
 #[test]
-fn a_partition_lies_on_its_disk_and_stacked_or_shared_devices_are_refused() {
+fn a_partition_lies_on_its_disk_and_what_others_may_write_to_is_refused() {
     let sys = tempfile::tempdir().unwrap();
-    let write = |name: String, text: &str| {
-        fs::create_dir_all(sys.path().join(&name).parent().unwrap()).unwrap();
+    let write = |name: &str, text: &str| {
+        fs::create_dir_all(sys.path().join(name).parent().unwrap()).unwrap();
         fs::write(sys.path().join(name), text).unwrap();
     };
-    for disk in ["sda", "md0", "dm-0", "dm-1", "zoned", "silent", "session1/sdb", "virtual/nbd0"] {
-        for (name, text) in [("dev", "8:0\n"), ("size", "99\n"), ("queue/iostats", "1\n")] {
-            write(format!("{disk}/{name}"), text);
+    let kinds = "sda/mq md0/md dm-0/dm dm-1/dm multipath/dm multipath/mq zoned/mq silent/mq session1/sdb/mq virtual/nbd0/mq zram0/x";
+    for (disk, kind) in kinds.split(' ').filter_map(|name| name.rsplit_once('/')) {
+        for (name, text) in [(kind, ""), ("dev", "8:0\n"), ("size", "99\n"), ("queue/iostats", "1\n")] {
+            write(&format!("{disk}/{name}"), text);
         }
     }
-    [
-        "sda/mq",
-        "sda/sda1/partition",
-        "dm-0/dm",
-        "dm-1/dm",
-        "dm-1/mq",
-        "zoned/mq",
-        "silent/mq",
-        "session1/sdb/mq",
-        "virtual/nbd0/mq",
-        "md0/md0p1/partition",
-    ]
-    .into_iter()
-    .for_each(|name| write(name.into(), ""));
-    [
-        ("sda/sda1/start", "63"),
-        ("md0/md0p1/start", "1"),
-        ("zoned/queue/zoned", "host-managed"),
-        ("silent/queue/iostats", "0"),
-    ]
-    .into_iter()
-    .for_each(|(name, text)| write(name.into(), text));
-    let start = |name: &str| Disk::under(&sys.path().join(name)).ok().map(|(_, start)| start);
-    assert_eq!(["sda", "sda/sda1"].map(start), [Some(0), Some(63 * 512)]);
-    assert_eq!(["md0", "md0/md0p1", "dm-0", "dm-1", "zoned", "silent"].map(start), [None; 6]);
-    assert_eq!(["session1/sdb", "virtual/nbd0"].map(start), [None; 2]);
+    for partition in ["sda/sda1", "md0/md0p1", "session1/sdb/sdb1"] {
+        ["partition", "start"].iter().for_each(|name| write(&format!("{partition}/{name}"), "63"));
+    }
+    write("zoned/queue/zoned", "host-managed");
+    write("silent/queue/iostats", "0");
+    let stack = |above: &str, beneath: &str| {
+        let folder = sys.path().join(above).join("slaves");
+        fs::create_dir_all(&folder).unwrap();
+        std::os::unix::fs::symlink(sys.path().join(beneath), folder.join(beneath.replace('/', "-"))).unwrap();
+    };
+    [("md0", "sda/sda1"), ("dm-0", "md0/md0p1"), ("dm-1", "dm-0")]
+        .iter()
+        .for_each(|(above, beneath)| stack(above, beneath));
+    let start = |name: &str| Disk::under(&sys.path().join(name)).ok().map(|(_, start)| start / 512);
+    assert_eq!(["sda", "sda/sda1", "md0", "md0/md0p1", "dm-1"].map(start), [0, 63, 0, 63, 0].map(Some));
+    assert_eq!(
+        ["multipath", "zoned", "silent", "session1/sdb", "virtual/nbd0", "zram0"].map(start),
+        [None; 6]
+    );
+    stack("md0", "session1/sdb/sdb1");
+    assert_eq!(["md0", "dm-1"].map(start), [None; 2]);
 }

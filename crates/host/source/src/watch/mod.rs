@@ -1,10 +1,12 @@
 //! The service that records which sectors are written, and the questions that a backup asks it.
 //!
 //! It watches a [`disk`] from the first question about it. The kernel's [`trace`] gives each write, and the [`record`]
-//! keeps when. Before every answer, the sectors seen must equal the disk's own count. The record is in memory only, so
+//! keeps when. On LVM, RAID and dm-crypt a write is traced before it lands, and is among the [`open_writes`] until then.
+//! Before every answer, the sectors seen must equal the disk's own count. The record is in memory only, so
 //! whatever goes wrong, the answer is that nothing is known to be unwritten. See `journal/changed-extents.md`.
 
 mod disk;
+mod open_writes;
 mod record;
 mod service;
 pub mod trace;
@@ -54,7 +56,7 @@ enum Answer {
     Unwritten(Vec<Vec<Range<u64>>>),
 }
 
-/// Every write that completes from now on comes after this mark.
+/// Every write that lands from now on comes after this mark.
 pub fn mark(socket: &Path, device: u64) -> Option<Mark> {
     if let Answer::Mark(mark) = ask(socket, device, Question::Mark)? { Some(mark) } else { None }
 }

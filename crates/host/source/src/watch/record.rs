@@ -17,6 +17,13 @@ pub struct Mark {
     number: u16,
 }
 
+impl Mark {
+    /// `None` if the record was broken between the two.
+    pub fn earlier(self, other: Self) -> Option<Self> {
+        (self.record == other.record).then(|| Self { number: self.number.min(other.number), ..self })
+    }
+}
+
 pub struct Record {
     newest: Mark,
     grain_bytes: u64,

@@ -18,13 +18,20 @@ use cairn_core::{Context, Result, envelope, error};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use super::{Answer, Question, Request, disk::Disk, receive, trace, watched::Watched};
+use super::{
+    Answer, Question, Request,
+    disk::Disk,
+    receive, trace,
+    watched::{PATIENCE, Watched},
+};
 use crate::trust::volume;
 
 /// A core would have to complete 400,000 writes a second to fill its buffer in this time.
 const PAUSE: Duration = Duration::from_millis(50);
 /// How often a disk that has gone is looked for.
 const PAUSES_BETWEEN_LOOKS: u64 = 100;
+/// How often a stacked device is tried for an idle moment.
+const PAUSES_BETWEEN_TRIES: u64 = 10;
 
 pub struct Service {
     listener: UnixListener,
@@ -73,6 +80,9 @@ impl Service {
                         round % PAUSES_BETWEEN_LOOKS != 0 || watched.disk.is_still_there()
                     });
                     disks.values_mut().for_each(Watched::drain);
+                    if round % PAUSES_BETWEEN_TRIES == 0 {
+                        disks.values_mut().for_each(Watched::use_idle_moment);
+                    }
                 }
             });
             let pause = Timespec::try_from(PAUSE).expect("it is short");
@@ -108,7 +118,7 @@ impl Service {
             tracing::info!(disk = ?folder, "recording writes");
         }
         let watched = disks.get_mut(&folder).expect("it is watched by now");
-        let record = watched.checked()?;
+        let record = watched.checked(PATIENCE)?;
         match question {
             Question::Unwritten(mark, ranges) => {
                 let on_disk = ranges
