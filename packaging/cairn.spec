@@ -57,8 +57,9 @@ set -- remove
 %dir /etc/cairn
 %config(noreplace) /etc/cairn/*
 /usr/lib/systemd/system/cairn-*
-/usr/lib/systemd/system/multi-user.target.wants/cairn-clean.service
-/usr/lib/udev/rules.d/12-cairn-snapshots.rules
+/usr/lib/systemd/system/multi-user.target.wants/cairn-*
+/usr/lib/systemd/system-shutdown/cairn-seal-root
+/usr/lib/udev/rules.d/*-cairn-*.rules
 /usr/share/bash-completion/completions/cairn
 /usr/share/fish/vendor_completions.d/cairn.fish
 /usr/share/zsh/site-functions/_cairn

@@ -108,9 +108,28 @@ impl Machine {
 
     /// Has systemd shut the guest down, and boots it again.
     pub fn restart(&self) -> Result<()> {
-        self.qemu.borrow_mut().send("systemctl poweroff")?;
-        self.qemu.borrow().wait_for_end().with_context(|| console(self.folder.path()))?;
+        self.shut_down()?;
         self.cut_power()
+    }
+
+    /// Like [`Self::restart`], but in between another system boots, runs the script, and loses its power. It has the
+    /// guest's disks under their usual names, and the guest's root after those.
+    pub fn restart_after_rescue(&self, script: &str) -> Result<()> {
+        self.shut_down()?;
+        let disks =
+            (0..self.disks).map(|disk| (format!("disk{disk}"), "raw")).chain([("root".into(), "qcow2")]);
+        let drive = |(name, format): (String, &str)| {
+            let path = self.folder.path().join(name);
+            ["-drive".into(), format!("file={},format={format},if=virtio,cache=unsafe", path.display())]
+        };
+        let (image, drives) = (Image(self.image.0.clone()), disks.flat_map(drive).collect());
+        Self::boot_from(&image.root(), image, 0, &[], drives)?.sh(script)?;
+        self.cut_power()
+    }
+
+    fn shut_down(&self) -> Result<()> {
+        self.qemu.borrow_mut().send("systemctl poweroff")?;
+        self.qemu.borrow().wait_for_end().with_context(|| console(self.folder.path()))
     }
 }
 

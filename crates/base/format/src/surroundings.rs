@@ -87,7 +87,7 @@ pub struct Omissions {
 pub struct Volume {
     /// Changes whenever the volume is mounted anew.
     pub mount: u64,
-    /// The same, except that an overlay keeps it while its layers stay mounted.
+    /// The same, except that a sealed volume keeps it across a restart, and an overlay while its layers keep theirs.
     pub life: u64,
 }
 

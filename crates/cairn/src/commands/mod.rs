@@ -30,6 +30,7 @@ mod policy;
 mod recover;
 mod restore;
 mod run;
+mod seal;
 mod serve;
 mod serve_nbd;
 mod snapshots;
@@ -127,6 +128,9 @@ pub enum Command {
     ManPages(man_pages::Args),
     /// Record which sectors are written, so that backups read only the changed parts of large files
     WatchWrites(watch_writes::Args),
+    /// Prove that a restart was clean. The packaged units do this
+    #[command(hide = true, subcommand)]
+    Seal(seal::Step),
     /// Turn an early release's backup.conf into a file of jobs. The package does this
     #[command(hide = true)]
     ConvertBackupConf(convert_backup_conf::Args),
@@ -174,6 +178,7 @@ impl Command {
             Self::Demo(args) => demo::run(args, context).await,
             Self::Completions(args) => completions::run(args),
             Self::ManPages(args) => man_pages::run(args),
+            Self::Seal(step) => seal::run(step),
             Self::WatchWrites(args) => watch_writes::run(args).await,
             Self::ConvertBackupConf(args) => convert_backup_conf::run(args),
         }

@@ -4,6 +4,7 @@ mod crashes;
 mod finding;
 mod nights;
 mod quotas;
+mod record;
 mod room;
 mod zfs;
 

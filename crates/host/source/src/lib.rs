@@ -16,6 +16,7 @@ pub mod mounts;
 pub mod page_cache;
 pub mod patterns;
 pub mod prefetch;
+pub mod seal;
 pub mod selection;
 pub mod spindle;
 pub mod stand_ins;

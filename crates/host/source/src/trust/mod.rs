@@ -1,7 +1,7 @@
 //! Decides how far a file system's word can be taken: that a file is unchanged, how long it is, and where its
 //! holes are. Only what is known to be sound is believed. The rest is found out by reading.
 //!
-//! A stamp counts only on the same [`volume`], in the same mount, and for a backup with the same privileges.
+//! A stamp counts only on the same [`volume`], in the same mount or across a seal, and for a backup with the same privileges.
 
 mod clock;
 mod file_system;

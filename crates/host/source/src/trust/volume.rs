@@ -2,7 +2,7 @@
 //!
 //! Clones share inode numbers, and a crash can keep an overwrite but lose its ctime: `fdatasync` doesn't save that.
 //! Nothing tells afterwards which files those are, so a stamp counts only on the [`Volume`] where it was taken.
-//! No file system proves that its last mount ended cleanly. See `journal/bugs/ext4-cut-after-note-is-trusted.md`.
+//! Only a [`seal`] carries a volume's life from one mount to the next.
 
 use std::{
     fs,
@@ -17,7 +17,7 @@ use cairn_format::surroundings::Volume;
 use rustix::fs::{AtFlags, OFlags, StatxFlags, fstat, fstatvfs, statx};
 
 use super::FileSystem;
-use crate::{device, inspect, mounts::Table};
+use crate::{device, inspect, mounts::Table, seal};
 
 /// From Linux 6.8. Unlike the plain mount id, it is never used again.
 const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
@@ -32,7 +32,7 @@ pub fn of(file: BorrowedFd) -> Option<Volume> {
     // Each subvolume of Btrfs, and each dataset of ZFS, has an id of its own.
     let volume = |mount: u64| {
         let id = hash((fstatvfs(file).ok()?.f_fsid, mount));
-        Some(Volume { mount: id, life: id })
+        Some(Volume { mount: id, life: seal::life_of(id).unwrap_or(id) })
     };
     match FileSystem::of(file) {
         FileSystem::Local(_) => mount_of(file).or_else(|| one_mount(file)).and_then(volume),

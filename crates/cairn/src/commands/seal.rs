@@ -1,0 +1,45 @@
+//! `cairn seal`, whose steps the packaged units take at shutdown and at boot.
+
+use cairn_core::Result;
+use cairn_source::seal;
+
+use crate::{exit::Exit, output};
+
+#[derive(clap::Subcommand)]
+pub enum Step {
+    /// At shutdown: list the volumes that are mounted
+    Note,
+    /// After they are unmounted: seal those that are clean
+    Close,
+    /// After every process has ended: seal the root
+    CloseRoot,
+    /// At boot, before they are mounted: compare the volumes with their seals
+    Check {
+        /// Only the volume with this UUID
+        uuid: Option<String>,
+    },
+    /// After they are mounted: let backups go on trusting those that passed
+    Open,
+}
+
+pub fn run(step: Step) -> Result<Exit> {
+    match step {
+        Step::Note => seal::note()?,
+        Step::Close => seal::close()?,
+        Step::CloseRoot => seal::close_root()?,
+        Step::Check { uuid } => seal::check(uuid.as_deref())?,
+        Step::Open => {
+            for (device, is_carried) in seal::open()? {
+                output::note(&match is_carried {
+                    true => {
+                        format!("{device} is as it was sealed, so backups will read only its changed files")
+                    }
+                    false => {
+                        format!("{device} has no unbroken seal, so its stamps count only within this mount")
+                    }
+                });
+            }
+        }
+    }
+    Ok(Exit::Complete)
+}

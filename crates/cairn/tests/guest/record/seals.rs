@@ -1,0 +1,54 @@
+//! Stamps outlast a clean restart, and nothing else.
+
+use anyhow::Result;
+use cairn_guest::Host;
+
+use super::{back_up_exactly, format_for_good, host_with_units};
+
+/// Each has one file, of a size by which the bytes read show whether it was among them. The first lies on the root.
+const FOLDERS: [&str; 7] =
+    ["root", "ext4", "xfs", "ext4-visited", "xfs-visited", "ext4-failed", "xfs-failed"];
+
+/// Overwrites the file, and has its file system stop before the new ctime is saved.
+const OVERWRITE_AND_CRASH: &str =
+    r#"crash() { xfs_io -x -d -c "pwrite -S $((RANDOM % 255 + 1)) 0 4096" -c shutdown $1/file; }"#;
+
+fn folders_read(host: &Host) -> Result<Vec<&'static str>> {
+    let blocks = back_up_exactly(host, "/srv", "")? / 4096;
+    Ok((0..).zip(FOLDERS).filter(|(bit, _)| blocks >> bit & 1 == 1).map(|(_, folder)| folder).collect())
+}
+
+#[test]
+fn only_volumes_that_were_unmounted_cleanly_and_left_alone_keep_their_stamps() -> Result<()> {
+    let Some(host) = host_with_units()? else { return Ok(()) };
+    host.sh("vgcreate vg /dev/vdb; mkdir /srv/root")?;
+    for (bit, name) in FOLDERS.iter().enumerate() {
+        if bit > 0 {
+            host.sh(&format!("lvcreate --yes --size 320m --name {name} vg"))?;
+            format_for_good(
+                &host,
+                name.split('-').next().unwrap(),
+                &format!("/dev/vg/{name}"),
+                &format!("/srv/{name}"),
+            )?;
+        }
+        host.sh(&format!("head -c {} /dev/urandom >/srv/{name}/file", 4096 << bit))?;
+    }
+    assert_eq!(folders_read(&host)?, FOLDERS);
+    host.restart()?;
+    assert_eq!(folders_read(&host)?, [""; 0]);
+
+    host.sh(&format!("{OVERWRITE_AND_CRASH}; crash /srv/ext4-failed; crash /srv/xfs-failed"))?;
+    host.restart_after_rescue(&format!(
+        "{OVERWRITE_AND_CRASH}; vgchange --activate y
+        for name in ext4-visited xfs-visited; do mount /dev/vg/$name /mnt; crash /mnt; umount /mnt; done"
+    ))?;
+    assert_eq!(folders_read(&host)?, FOLDERS[3..]);
+
+    host.restart_after_rescue(&format!("{OVERWRITE_AND_CRASH}; mount /dev/vdf /mnt; crash /mnt/srv/root"))?;
+    assert_eq!(folders_read(&host)?, ["root"]);
+
+    host.cut_power()?;
+    assert_eq!(folders_read(&host)?, FOLDERS);
+    Ok(())
+}
