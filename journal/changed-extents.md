@@ -59,8 +59,7 @@ bounded. The service needs no settings, since it starts on a disk when a backup 
 the count stands still, and wants the same difference three times. With eight writers at 53,000 writes a second, 282 checks took 6 ms at the median and 150 ms at worst, and
 none gave up the record. A service that was paused for 170,000 writes gave it up.
 
-**Partitions, LVM and RAID.** Every test runs in a partition. The kernel at hand had neither device-mapper nor md, so nothing could be shown there, and such
-devices are refused; only a made-up sysfs tests that. They complete bios, not requests, so they would need `block_bio_complete` and another proof of the count.
+**Partitions, LVM and RAID.** Every test runs in a partition. Stacked devices were refused at first, and have [an entry of their own](stacked-devices.md).
 
 ## Figures
 

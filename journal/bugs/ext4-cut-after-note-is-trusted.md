@@ -17,3 +17,5 @@ before too, since it leaves no note. Only the script shows the bug, as the code 
 **Cost.** The first backup after each restart reads all of an ext4, as in 0.2.0. **Rejected on paper.** The flag for
 recovery and the journal's sequence are reset by `fsck` and the mount before any unit runs. Remounting read-only at the
 note would be exact, but fails while the journal's daemon has files open.
+
+A note that is taken after the unmount has no such gap, and has since removed that cost: see [seals](../seals.md).

@@ -15,7 +15,8 @@ rest checks all of it, and names a miss. The lists of 0.3.0 are passed over.
 
 **Cost.** One whole reading each time that a large file comes to rest. **Still so.** With the service, which is off by
 default, a file that changes every night can hide such a write from up to 27 backups. A write beneath a file that has no
-ordinary write is never seen, since no timestamp moves. Btrfs is left as it was, since its checksums refuse such bytes.
+ordinary write is found by a [spot check](../spot-checks.md), within 28 days of hourly backups or 224 of nightly ones
+(`a_raw_write_to_a_file_at_rest_is_saved_and_named_within_28_days`). Btrfs is left as it was, since its checksums refuse such bytes.
 
 Open, for a file that changes every night, and no fix is possible while ranges go unread. Take two nights that differ only in a write to the image from
 outside. It passes through no part of this kernel, so the trace, the disk's counters, the extents and the timestamps are the same on both. Ext4 and XFS keep no
@@ -23,4 +24,4 @@ checksums of data. Only the bytes differ, so a backup that tells the nights apar
 Reading a larger share would only shorten the wait. The script in `dev/open-bugs` shows the first stale night.
 
 The same holds without the service for a file that is otherwise at rest, and for a write through a file that was opened by XFS handle: nothing but the bytes differs, so only reading every file
-every time would find it. That is `--force`. The service stays off by default, and the manual states the limit under "Which files are read".
+every time would find it at once. That is `--force`. The service stays off by default, and the manual states the limit under "Which files are read".

@@ -1,0 +1,38 @@
+# Carrying stamps across a clean restart
+
+## The problem
+
+A crash can keep an overwrite and lose its ctime, so each new mount made a host read everything: 17 minutes for 500 GB at 500 MB/s.
+[An earlier attempt](bugs/ext4-cut-after-note-is-trusted.md) took its note while the volume was mounted, and we concluded that no proof exists. One does, after the unmount.
+
+## The proof
+
+| What must hold | ext4 | XFS |
+|---|---|---|
+| The mount that ended is the one whose stamps we have | Its count of mounts is as noted at the start of the shutdown, and the kernel has logged no mount | The kernel has logged no mount since that note |
+| It ended cleanly | It has a journal that needs no recovery, and no errors | The log ends with an unmount, and no mount has cleared the blocks ahead since |
+| Nobody mounted it before this boot saw it | The superblock is the same, byte for byte | So are the superblock and the 2 MiB ahead of the log's head, which each mount rewrites |
+| It has been mounted just once since | The count is one higher, and this mount is writable | The kernel has logged one mount |
+
+The third look comes before `fsck`, from an early unit or from udev, whichever sees the device first.
+
+**The root** is mounted before anything of ours runs. Its seal is written into it by the last hook of the shutdown, when no service is left and it is read-only and clean.
+That takes a short writable remount. An older image of the root has no seal, and any other writable mount raises the count. XFS has no such count, so a root on XFS would
+need code in the initramfs and a place for the seal on another volume. It is left out.
+
+## What was rejected
+
+| Idea | Why not |
+|---|---|
+| Only the count of mounts, for data volumes too | An image from the middle of the last mount has the same count, and is as after a crash |
+| Only XFS's record of an unmount | A mount that crashes before its first write to the log leaves the record of the unmount before |
+| Btrfs | A mount that overwrites a `+C` file and crashes leaves no trace |
+| Carrying the record of writes | The service doesn't run during the unmount, `fsck` and the early boot, and the device's count starts again. Nothing would show a write in those gaps |
+
+## What stays unseen
+
+- A write to the unmounted device, as by `dd` or `debugfs`. [Spot checks](spot-checks.md) bound that.
+- XFS doesn't flush the blocks that a mount rewrites. If another system overwrites a file, never syncs, and loses its power, a disk's cache could keep that write and lose all 2 MiB from before it.
+  The backup then has the file's last synced content.
+- Another hook of the shutdown that overwrites a file of the root during the remount, if the power fails within that moment.
+- Another machine that mounts a shared XFS in the seconds between our unmount and the seal, or between the check and our mount, and crashes.
