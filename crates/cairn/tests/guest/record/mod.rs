@@ -42,7 +42,12 @@ fn back_up(host: &Host, folder: &str, more: &str) -> Result<u64> {
         &format!("[[job]]\nname = 'job{name}'\npaths = ['{folder}']\n{more}\n"),
     )?;
     host.wait_until("[ -S /run/cairn-writes/socket ]")?;
-    Ok(host.run_jobs(0)?["backup"]["bytes_read"].as_u64().unwrap())
+    let outcome = host.run_jobs(0)?;
+    eprintln!(
+        "{}",
+        host.sh("journalctl -qb -o cat -u cairn-writes -u 'cairn-seal*' --cursor-file=/run/shown")?
+    );
+    Ok(outcome["backup"]["bytes_read"].as_u64().unwrap())
 }
 
 /// Prints a checksum of each file below the current folder.

@@ -24,11 +24,11 @@ fn writes_that_are_split_delayed_or_untraced_are_all_saved() -> Result<()> {
     let Some(host) = host_with_units()? else { return Ok(()) };
     host.sh("dmsetup create top --table '0 400000 linear /dev/vdb 0'")?;
     format(&host, "ext4 -b 4096", "/dev/mapper/top", "/data")?;
-    // Pages 100 to 163 stay where they lie, but the way there leads through two devices that hold writes back.
+    // Pages 100 to 163 stay where they lie, but the way there leads through two devices that hold writes back, though no flushes.
     host.sh(&format!(
         r#"{MAKE_TABLE}; at=$(($(debugfs -R 'bmap table 400' /dev/mapper/top) * 8))
         for gate in 0 1; do
-            start=$((at + gate * 1024)); dmsetup create gate$gate --table "0 1024 delay /dev/vdb $start 0 /dev/vdb $start 3000000"
+            start=$((at + gate * 1024)); dmsetup create gate$gate --table "0 1024 delay /dev/vdb $start 0 /dev/vdb $start 3000000 /dev/vdb $start 0"
         done
         printf '%s\n' "0 $at linear /dev/vdb 0" "$at 1024 linear /dev/mapper/gate0 0" "$((at + 1024)) 1024 linear /dev/mapper/gate1 0" \
             "$((at + 2048)) $((400000 - at - 2048)) linear /dev/vdb $((at + 2048))" | dmsetup reload top
