@@ -288,7 +288,12 @@ impl TestCluster {
         let map = ledger.refresh_map().await.expect("the ledger answers");
         let command = if map.level >= cairn_core::Level::FIFTH {
             let key = cairn_format::keys::KeyId::new(u128::from(self.admin.env.random()).to_le_bytes());
-            Command::EnrolHosts(vec![cairn_ledger::NewHost { name: name.into(), key, rotate }])
+            Command::EnrolHosts(vec![cairn_ledger::NewHost {
+                name: name.into(),
+                key,
+                rotate,
+                note_key: None,
+            }])
         } else {
             Command::AddHosts(vec![name.into()])
         };

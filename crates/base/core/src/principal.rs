@@ -31,14 +31,24 @@ pub enum OperatorRole {
     Restore(HostId),
     /// Runs the cluster, and reads no backup.
     Manage,
+    /// From level 5. As a monitor, and reads the snapshots of the hosts in this group.
+    Support(u32),
+    /// From level 5. As a monitor, and enrols new hosts into this group.
+    Enrol(u32),
 }
 
 impl OperatorRole {
+    pub fn host_group(self) -> Option<u32> {
+        if let Self::Support(group) | Self::Enrol(group) = self { Some(group) } else { None }
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Monitor => "monitor",
             Self::Restore(_) => "restore",
             Self::Manage => "manage",
+            Self::Support(_) => "support",
+            Self::Enrol(_) => "enrol",
         }
     }
 }
@@ -55,8 +65,8 @@ impl Principal {
 
     /// Whether it may list the snapshots and jobs of every host.
     pub fn sees_all_hosts(self) -> bool {
-        self.is_trusted()
-            || matches!(self.operator_role(), Some(OperatorRole::Monitor | OperatorRole::Manage))
+        use OperatorRole::{Enrol, Manage, Monitor, Support};
+        self.is_trusted() || matches!(self.operator_role(), Some(Monitor | Manage | Support(_) | Enrol(_)))
     }
 
     /// The host that this principal backs up as, or restores for.

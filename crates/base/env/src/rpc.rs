@@ -16,7 +16,7 @@ pub enum Access {
     Anyone,
     /// Whoever has a certificate, a monitor too. Never use it for a change or for stored bytes.
     Members,
-    /// `Writers`, and operators who restore.
+    /// `Writers`, and operators who restore or support.
     Readers,
     /// Hosts, the admin and nodes.
     Writers,
@@ -33,6 +33,8 @@ pub enum Access {
     /// The admin and nodes.
     Trusted,
     Nodes,
+    /// Operators who enrol, and the admin.
+    Enrollers,
     Admin,
 }
 
@@ -44,7 +46,10 @@ impl Access {
         match self {
             Self::Anyone => true,
             Self::Members => peer != Principal::Stranger,
-            Self::Readers => Self::Writers.admits(peer) || matches!(role, Some(OperatorRole::Restore(_))),
+            Self::Readers => {
+                Self::Writers.admits(peer)
+                    || matches!(role, Some(OperatorRole::Restore(_) | OperatorRole::Support(_)))
+            }
             Self::Writers => is_host || peer.is_trusted(),
             Self::Monitors => peer.sees_all_hosts(),
             Self::ManagersAndHosts => manages || is_host,
@@ -52,6 +57,7 @@ impl Access {
             Self::ManagersAndLeader => manages || is_node,
             Self::Leader | Self::Trusted => peer.is_trusted(),
             Self::Nodes => is_node,
+            Self::Enrollers => peer == Principal::Admin || matches!(role, Some(OperatorRole::Enrol(_))),
             Self::Admin => peer == Principal::Admin,
         }
     }

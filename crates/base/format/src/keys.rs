@@ -26,6 +26,21 @@ impl Key {
         Self(hasher.finalize().into())
     }
 
+    /// From the admin's key.
+    pub fn of_group(&self, group: u32) -> Self {
+        self.derive("host group", &group.to_le_bytes())
+    }
+
+    /// From a group's key.
+    pub fn of_issuer(&self, issuer: u32) -> Self {
+        self.derive("issuer", &issuer.to_le_bytes())
+    }
+
+    /// From the admin's key. See [`KeyId::mask`].
+    pub fn of_watchers(&self) -> Self {
+        self.derive("watchers", &[])
+    }
+
     pub(crate) fn cipher(&self) -> LessSafeKey {
         LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &self.0).expect("AES-256 takes 32 bytes"))
     }
@@ -40,7 +55,7 @@ impl std::fmt::Debug for Key {
 /// Names one key of one host. It is no secret: the key follows from it only with the key of its group or its issuer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Numbered)]
 pub struct KeyId {
-    /// The key of a group derives all keys that name it, later ones included. So far every host is in group 0.
+    /// The key of a group derives all keys that name it, later ones included.
     pub group: u32,
     /// The key of an issuer derives only the keys that it has issued. Zero is the admin.
     pub issuer: u32,
@@ -54,11 +69,16 @@ impl KeyId {
     }
 
     /// The key depends on whose it is, so a host that claims another's key id is given a key that opens nothing.
-    fn derive(self, admin: &Key, host_name: &str, enrolment: Option<Self>) -> Key {
-        let group = admin.derive("host group", &self.group.to_le_bytes());
-        let issuer = group.derive("issuer", &self.issuer.to_le_bytes());
+    pub fn derive(self, issuer: &Key, host_name: &str, enrolment: Option<Self>) -> Key {
         let enrolment = enrolment.map(|first| first.random);
         issuer.derive("host key", &envelope::encode(&(host_name, enrolment, self.random)))
+    }
+
+    /// Hides this key's [`HostKeys::note_key`] from all who lack the watchers' key, or reveals it again. No id is drawn twice,
+    /// so each pad is used once.
+    pub fn mask(self, watchers: &Key, note_key: Key) -> Key {
+        let pad = watchers.derive("note key pad", &self.random);
+        Key(std::array::from_fn(|at| note_key.0[at] ^ pad.0[at]))
     }
 }
 
@@ -84,12 +104,14 @@ pub struct HostKeys {
     pub naming: Key,
     /// What a record that is sealed with these keys says of its host.
     pub owner: Option<Owner>,
+    /// Set for someone who may read the host's notes and nothing else.
+    pub only_note_key: Option<Key>,
 }
 
 impl HostKeys {
     /// The keys of a host that has only ever had this one.
     pub const fn new(fleet: Key, host: Key) -> Self {
-        Self { fleet, host, naming: host, owner: None }
+        Self { fleet, host, naming: host, owner: None, only_note_key: None }
     }
 
     /// The keys that follow from a name.
@@ -101,7 +123,11 @@ impl HostKeys {
     pub fn derive_for(admin: &Key, host_name: &str, owner: Option<Owner>) -> Self {
         let of_name = Self::derive(admin, host_name);
         let Some(Owner { enrolment, key, .. }) = owner else { return of_name };
-        let derive = |id: Option<KeyId>| id.map_or(of_name.host, |id| id.derive(admin, host_name, enrolment));
+        let derive = |id: Option<KeyId>| {
+            id.map_or(of_name.host, |id| {
+                id.derive(&admin.of_group(id.group).of_issuer(id.issuer), host_name, enrolment)
+            })
+        };
         Self { host: derive(key), naming: derive(enrolment), owner, ..of_name }
     }
 
@@ -112,6 +138,11 @@ impl HostKeys {
 
     pub fn is_for_excerpts(&self) -> bool {
         self.host == Key([0; 32])
+    }
+
+    /// Protects jobs' names and reasons. It opens no snapshot.
+    pub fn note_key(&self) -> Key {
+        self.only_note_key.unwrap_or_else(|| self.host.derive("note", &[]))
     }
 
     /// The id of [`HostKeys::host`].

@@ -148,11 +148,11 @@ pub struct SavedDisk {
 pub fn seal_note(keys: &HostKeys, context: u64, text: &str) -> Bytes {
     let text = &text[..text.floor_char_boundary(MAX_NOTE_BYTES - NONCE_LEN - MAX_TAG_LEN)];
     let digest = keys.host.derive("note nonce", &[&context.to_le_bytes(), text.as_bytes()].concat());
-    encrypt(keys.host.derive("note", &[]), digest, &[], text.into()).into()
+    encrypt(keys.note_key(), digest, &[], text.into()).into()
 }
 
 pub fn open_note(keys: &HostKeys, sealed: &[u8]) -> Option<String> {
-    String::from_utf8(decrypt(keys.host.derive("note", &[]), &[], sealed)?).ok()
+    String::from_utf8(decrypt(keys.note_key(), &[], sealed)?).ok()
 }
 
 /// `digest` is a keyed hash of all that is protected, so the nonce repeats only when that does.

@@ -69,6 +69,12 @@ impl Authority {
             Principal::Operator { id, role: OperatorRole::Restore(host) } => {
                 format!("restore-{id}-{host}.cairn")
             }
+            Principal::Operator {
+                id,
+                role: role @ (OperatorRole::Support(group) | OperatorRole::Enrol(group)),
+            } => {
+                format!("{}-{id}-{group}.cairn", role.name())
+            }
             Principal::Operator { id, role } => format!("{}-{id}.cairn", role.name()),
             Principal::Stranger => panic!("a stranger has no certificate"),
         };
@@ -133,6 +139,8 @@ pub(crate) fn principal_of(certificate: &CertificateDer<'_>) -> Option<Principal
         ["monitor", id] => operator(id, OperatorRole::Monitor)?,
         ["restore", id, host] => operator(id, OperatorRole::Restore(HostId(host.parse().ok()?)))?,
         ["manage", id] => operator(id, OperatorRole::Manage)?,
+        ["support", id, group] => operator(id, OperatorRole::Support(group.parse().ok()?))?,
+        ["enrol", id, group] => operator(id, OperatorRole::Enrol(group.parse().ok()?))?,
         _ => return None,
     })
 }

@@ -55,11 +55,13 @@ impl crate::messages::LeaderRpc for Change {
 impl Command {
     /// Whether it goes in a [`Change`]. The steps of a longer job don't: the ledger knows whose turn it is.
     pub fn is_change(&self) -> bool {
-        matches!(self.access(), Access::Admin | Access::Managers | Access::ManagersAndLeader)
-            && !matches!(
-                self,
-                Self::Adopt { .. } | Self::Fill { .. } | Self::FillSnapshots { .. } | Self::Verified { .. }
-            )
+        matches!(
+            self.access(),
+            Access::Admin | Access::Enrollers | Access::Managers | Access::ManagersAndLeader
+        ) && !matches!(
+            self,
+            Self::Adopt { .. } | Self::Fill { .. } | Self::FillSnapshots { .. } | Self::Verified { .. }
+        )
     }
 
     /// Whether it alters what an expiry or a change of the policy goes by.

@@ -215,6 +215,7 @@ impl Credential {
             fleet: Key(fleet.0),
             host: Key(key.own.0),
             naming: Key(all[0].own.0),
+            only_note_key: None,
             owner: Some(Owner {
                 host: principal.host(),
                 credential,

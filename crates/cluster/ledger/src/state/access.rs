@@ -50,11 +50,12 @@ impl Command {
             // A hold and the floor must outlast a leak of an operator's credential.
             Self::SetDailyFloor(_) | Self::ReleaseHold(_) => Access::Admin,
 
+            Self::EnrolHosts(_) => Access::Enrollers,
+
             // These go with a certificate, or with a check of every host's data, and so need the admin key.
             Self::Init { .. }
             | Self::AddOperator(_)
             | Self::AddHosts(_)
-            | Self::EnrolHosts(_)
             | Self::InviteNode(_)
             | Self::Verified { .. }
             | Self::ScheduleMirror(_)

@@ -207,9 +207,11 @@ impl Ledger {
                 return Vec::new();
             }
             _ => {
-                use Access::{Admin, Managers, ManagersAndHosts, ManagersAndLeader};
-                let is_deed =
-                    matches!(command.access(), Admin | Managers | ManagersAndHosts | ManagersAndLeader);
+                use Access::{Admin, Enrollers, Managers, ManagersAndHosts, ManagersAndLeader};
+                let is_deed = matches!(
+                    command.access(),
+                    Admin | Enrollers | Managers | ManagersAndHosts | ManagersAndLeader
+                );
                 return Vec::from_iter(is_deed.then(|| event(command.clone(), None)));
             }
         };

@@ -7,7 +7,7 @@ use std::{
 
 use cairn_core::{HostId, Level, Numbered, Principal, Result, check_name, ensure};
 use cairn_format::{
-    keys::{KeyId, Owner},
+    keys::{Key, KeyId, Owner},
     snapshot::SnapshotRecord,
 };
 
@@ -24,6 +24,9 @@ pub struct Enrolment {
     pub name_in_records: Option<String>,
     /// A recovery made this host up for records that name none, so its number is not the one in the host's certificate.
     pub is_guessed: bool,
+    /// See [`NewHost::note_key`].
+    #[n(5)]
+    pub note_keys: BTreeMap<KeyId, Key>,
 }
 
 /// A request for a host's credential.
@@ -34,6 +37,9 @@ pub struct NewHost {
     pub key: KeyId,
     /// Whether to revoke the host's earlier credentials. The host must then be known.
     pub rotate: bool,
+    /// What opens the jobs' names and reasons under this key, [masked](KeyId::mask) for the operators who may read those.
+    #[n(4)]
+    pub note_key: Option<Key>,
 }
 
 impl Enrolment {
@@ -56,6 +62,11 @@ impl Host {
     pub fn owners(&self) -> impl Iterator<Item = Owner> {
         let (host, credential, enrolment) = (self.id, self.credential, self.enrolment.id);
         self.enrolment.keys().map(move |key| Owner { host, credential, enrolment, key })
+    }
+
+    /// The group that its newest key names. A key that follows from the name counts as of group 0.
+    pub fn group(&self) -> u32 {
+        self.enrolment.keys().last().flatten().map_or(0, |key| key.group)
     }
 
     /// Whether it has a key that doesn't follow from its name. It then writes records of level 5, whatever other hosts may write.
@@ -92,6 +103,7 @@ impl Host {
         // The last key must stay that of the credential which counts.
         let at = if is_later { keys.len() } else { keys.len().saturating_sub(1) };
         keys.splice(at..at, lacking);
+        self.enrolment.note_keys.extend(&other.enrolment.note_keys);
         if is_later && self.id == other.id {
             (self.credential, self.revoked) = (other.credential, other.revoked);
             self.is_removed &= self.revoked;
@@ -251,7 +263,7 @@ impl Hosts {
 
 impl Ledger {
     /// Returns each host as its new credential must have it.
-    pub(super) fn enrol_hosts(&mut self, wanted: Vec<NewHost>) -> Result<Vec<Host>> {
+    pub(super) fn enrol_hosts(&mut self, by: Principal, wanted: Vec<NewHost>) -> Result<Vec<Host>> {
         for NewHost { name, rotate, .. } in &wanted {
             Hosts::check_name(name)?;
             self.check_removal_is_complete(name)?;
@@ -264,10 +276,13 @@ impl Ledger {
                 );
             }
         }
+        if let Principal::Operator { id, .. } = by {
+            return self.enrol_as_operator(id, wanted);
+        }
         Ok(wanted.into_iter().map(|host| self.enrol_host(host)).collect())
     }
 
-    fn enrol_host(&mut self, NewHost { name, key, rotate }: NewHost) -> Host {
+    fn enrol_host(&mut self, NewHost { name, key, rotate, note_key }: NewHost) -> Host {
         let known = self.hosts.named(&name).filter(|host| !host.is_removed);
         let is_new = known.is_none();
         // A revoked credential may be in the wrong hands, so its key must open nothing that is yet to come.
@@ -284,6 +299,7 @@ impl Ledger {
             host.enrolment.id = Some(key);
         }
         host.enrolment.later_keys.extend(gets_key.then_some(key));
+        host.enrolment.note_keys.extend((is_new || gets_key).then_some(key).zip(note_key));
         host.clone()
     }
 

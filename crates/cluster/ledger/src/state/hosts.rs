@@ -66,10 +66,13 @@ pub struct Hosts {
     /// For a name that was given away: each earlier holder, and the last writer that can have been theirs.
     #[n(5)]
     pub(super) former_hosts: BTreeMap<String, BTreeMap<HostId, cairn_core::WriterId>>,
+    /// The last id that is set aside for an operator who enrols.
+    #[n(6)]
+    pub(super) last_reserved: u32,
 }
 
 super::rows::rows!(Hosts {
-    placement { 1 hosts: Rows, 2 floor: OneRow, 3 by_name: Rows, 5 former_hosts: OneRow }
+    placement { 1 hosts: Rows, 2 floor: OneRow, 3 by_name: Rows, 5 former_hosts: OneRow, 6 last_reserved: OneRow }
     catalog { 4 jobs: Rows }
 });
 
@@ -168,7 +171,10 @@ impl Hosts {
     }
 
     pub(super) fn next_id(&self) -> HostId {
-        HostId(self.hosts.keys().next_back().map_or(0, |last| last.0).max(self.floor) + 1)
+        HostId(
+            self.hosts.keys().next_back().map_or(0, |last| last.0).max(self.floor).max(self.last_reserved)
+                + 1,
+        )
     }
 
     pub fn count(&self) -> usize {
@@ -190,6 +196,7 @@ impl Hosts {
             by_name: self.by_name.clone(),
             jobs: Jobs::default(),
             former_hosts: self.former_hosts.clone(),
+            last_reserved: self.last_reserved,
         }
     }
 

@@ -13,6 +13,7 @@ mod decision;
 mod departure;
 mod doubts;
 mod electorate;
+mod enrollers;
 mod enrolments;
 mod filling;
 mod garbage;
@@ -251,7 +252,7 @@ impl Ledger {
                 self.free_names(&names);
                 return self.hosts.add(names).map(Outcome::Hosts);
             }
-            Command::EnrolHosts(hosts) => return self.enrol_hosts(hosts).map(Outcome::Enrolled),
+            Command::EnrolHosts(hosts) => return self.enrol_hosts(by, hosts).map(Outcome::Enrolled),
             Command::RemoveHost(name) => self.remove_host(time, &name)?,
             Command::AllowImports { host, is_allowed } => {
                 self.hosts.named_mut(&host)?.may_import = is_allowed

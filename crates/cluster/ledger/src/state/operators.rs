@@ -32,6 +32,9 @@ pub struct Operator {
     pub added: Timestamp,
     since: Age,
     pub revoked: bool,
+    /// If they enrol: the first of the [`Operator::HOSTS_TO_ENROL`] ids that their hosts get.
+    #[n(6)]
+    pub first_host: Option<HostId>,
 }
 
 impl Operator {
@@ -159,6 +162,8 @@ impl Ledger {
             Invalid,
             "operator {name} has a credential already; end it with `cairn operator revoke`, or choose another name"
         );
+        let first_host =
+            matches!(spec.role, OperatorRole::Enrol(_)).then(|| self.hosts.ids_to_reserve()).transpose()?;
         if operators.all.len() >= MAX_OPERATORS {
             let spent = operators.iter().find(|known| !counts(known)).map(|known| known.id);
             let full = || error!(Invalid, "there are {MAX_OPERATORS} operators already; revoke one");
@@ -167,7 +172,10 @@ impl Ledger {
         // A successor at level 2 had nowhere to note the floor of its operators.
         operators.skip_to(if is_fourth { self.hosts.floor() } else { 0 });
         operators.last += 1;
-        let operator = Operator { id: operators.last, spec, added: time, since: age, revoked: false };
+        let operator =
+            Operator { id: operators.last, spec, added: time, since: age, revoked: false, first_host };
+        self.hosts.last_reserved =
+            operator.reserved_hosts().last().map_or(self.hosts.last_reserved, |id| id.0);
         let principal = operator.principal();
         operators.all.insert(operator.id, operator);
         Ok(principal)

@@ -213,9 +213,19 @@ impl Ledger {
             }
             Role::Reader { snapshot: Some(id) } => {
                 let in_trash = || parent.and(self.snapshots.trash.get(&id)).map(|old| &old.snapshot);
-                let visible =
-                    self.snapshots.get(id).or_else(in_trash).is_some_and(|it| it.is_visible_to(owner));
+                let found = self.snapshots.get(id).or_else(in_trash);
+                let visible = found.is_some_and(|it| it.is_visible_to(owner));
                 ensure!(visible, NoSuchSnapshot, "there is no snapshot {id}; see `cairn snapshots`");
+                if let Some(cairn_core::OperatorRole::Support(group)) = owner.operator_role() {
+                    let is_member = found
+                        .and_then(|it| self.hosts.get(it.host))
+                        .is_some_and(|host| host.group() == group);
+                    ensure!(
+                        is_member,
+                        Denied,
+                        "the host of snapshot {id} is not in this credential's group {group}"
+                    );
+                }
                 Some(id)
             }
             Role::Reader { snapshot: None } | Role::Maintenance => None,

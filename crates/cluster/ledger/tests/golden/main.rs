@@ -218,7 +218,12 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Comma
         61 => {
             let key = cairn_format::keys::KeyId::new([dice.below(256) as u8; 16]);
             let name = format!("keyed{}", dice.below(2));
-            Command::EnrolHosts(vec![cairn_ledger::NewHost { name, key, rotate: dice.chance(0.3) }])
+            Command::EnrolHosts(vec![cairn_ledger::NewHost {
+                name,
+                key,
+                rotate: dice.chance(0.3),
+                note_key: None,
+            }])
         }
         60 => Command::CountAgain(dice.pick(map.members())?.id),
         59 => Command::DeclareGone(vec![dice.pick(map.members())?.id]),

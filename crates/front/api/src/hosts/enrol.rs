@@ -138,7 +138,8 @@ async fn enrol_in_ledger(ledger: &LedgerClient, names: Vec<String>, rotate: bool
     let level = ledger.refresh_map().await?.level;
     let outcome = if level >= Level::FIFTH {
         let draw = || KeyId::new(*credential::random_secret().first_chunk().expect("a secret has 32 bytes"));
-        let hosts = names.iter().map(|name| NewHost { name: name.clone(), key: draw(), rotate });
+        let hosts =
+            names.iter().map(|name| NewHost { name: name.clone(), key: draw(), rotate, note_key: None });
         ledger.submit(Command::EnrolHosts(hosts.collect())).await?
     } else {
         ensure!(

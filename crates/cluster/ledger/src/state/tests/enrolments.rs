@@ -24,7 +24,7 @@ fn sealed(opened: &Opened, owner: Option<Owner>) -> SnapshotRecord {
 
 impl Bench {
     fn credential_for(&mut self, name: &str, key: u8, rotate: bool) -> Host {
-        let wanted = NewHost { name: name.into(), key: KeyId::new([key; 16]), rotate };
+        let wanted = NewHost { name: name.into(), key: KeyId::new([key; 16]), rotate, note_key: None };
         let Outcome::Enrolled(mut hosts) = self.admin(Command::EnrolHosts(vec![wanted])) else { panic!() };
         hosts.remove(0)
     }
