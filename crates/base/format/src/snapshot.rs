@@ -132,6 +132,17 @@ pub struct Private {
     /// The files that were saved as images, in layers. They lie in the folder that is the snapshot's first path.
     #[n(9)]
     pub disks: Vec<SavedDisk>,
+    /// The next backup checks that their backing files are saved, without reading them again.
+    #[n(10)]
+    pub thin_images: Vec<ThinImage>,
+}
+
+/// A qcow2 image that was saved as a plain file, and needs another file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
+pub struct ThinImage {
+    pub path: Vec<u8>,
+    /// As its header names it.
+    pub backing_file: Vec<u8>,
 }
 
 /// What the next backup of an image must know.
