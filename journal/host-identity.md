@@ -37,16 +37,20 @@ next credential. So a key also depends on the host's name and id, and a recovery
 
 ## Roles without the admin's key
 
-Neither is built. The ids have their places, so neither needs a new format of records, keys or hosts' credentials.
+The ids had their places, so none of these needed a new format of records, keys or hosts' credentials. Groups are numbers, since a name would need a table that outlasts every recovery, or a hash that may collide.
 
-**A role that opens a group of hosts.** Its credential has one or more group keys. From a record's key id it derives the key of any host in the group, also of one that is enrolled or rotated later. The ledger lets it list
-and pin the hosts whose newest key names its group. A host joins or leaves a group by a rotation. The group then opens the snapshots from that moment on, and its former group goes on having the keys to the earlier ones.
+**A role that opens a group of hosts.** Its credential has one or more group keys. From a record's key id it derives the key of any host in the group, also of one that is enrolled or rotated later. It lists all hosts, as a monitor does, so that one credential
+can run the console. The ledger lets it pin the hosts whose newest key names its group. Hosts from below level 5 count as group 0, and their keys are copied into the credential. A host joins or leaves a group by a rotation. The group then opens the snapshots from that moment on, and its former group goes on having the keys to the earlier ones.
 To shut out a leaked group key, rotate its hosts into a new group number. Series are named by a host's first key, which may be of another group, so such a role takes jobs' names from the records and labels.
 
 **A role that enrols hosts.** Its credential has the fleet's secret and, for each group that it may enrol into, the issuer key for its own operator number, which is never issued twice. It draws ids that name that number, and the
 ledger refuses any other. It can derive the keys that it issued, which it has seen anyway, and no others. The nodes serve it no stored bytes. It can't write a whole ring for a host whose earlier keys another issued, so `host add` for
-such a host stays with the admin or the group. It also needs to have certificates signed. Today's authority allows no intermediate, and changing that would change every machine's file. So the admin signs a stock of hosts'
-certificates for reserved numbers when the role is made, and the ledger lets one in only once it has enrolled that number, as it does now. That takes one more command, and no change to what is stored for a host.
+such a host stays with the admin. It also needs to have certificates signed. Today's authority allows no intermediate, and changing that would change every machine's file. So the admin signs a stock of hosts'
+certificates for reserved numbers when the role is made, and the ledger lets one in only once it has enrolled that number, as it does now. The stock has the certificates' private keys, so whoever has the file can act as the hosts that it enrolled, until those are rotated. Taking used ones out of the file wouldn't help against an earlier copy.
+After a recovery the stock is void, as the lost ledger may have used any of it.
+
+**Watchers who read reasons.** A note's key derives from the host's, so nothing above it opens notes without opening snapshots. Deriving it from the fleet's secret would give every host the others' notes, and a new key in
+hosts' credentials would reach no host from below level 5. So whoever enrols a host gives the ledger its note key, masked under a key that only watchers and enrollers have. Keys that the ledger lacks are copied into the watcher's credential.
 
 ## What stays of the guesses
 

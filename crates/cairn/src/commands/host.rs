@@ -28,6 +28,8 @@ enum Action {
         /// Where to write the credential
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
+        #[command(flatten)]
+        group: Group,
     },
     /// Give a host a new key for its later snapshots, and revoke its credentials. The new credential opens the earlier ones too
     Rotate {
@@ -35,6 +37,8 @@ enum Action {
         /// Where to write the credential
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
+        #[command(flatten)]
+        group: Group,
     },
     /// Enrol many hosts at once
     Import {
@@ -43,6 +47,8 @@ enum Action {
         /// Where to write each host's credential, as NAME.toml
         #[arg(long, value_name = "DIR")]
         out_dir: PathBuf,
+        #[command(flatten)]
+        group: Group,
     },
     /// List the hosts, how their last backups went, and what those uploaded
     List,
@@ -72,6 +78,13 @@ enum Action {
     },
 }
 
+#[derive(clap::Args)]
+struct Group {
+    /// The group whose support operators will open its snapshots [default: its present one, or 0]
+    #[arg(long = "group", value_name = "NUMBER")]
+    number: Option<u32>,
+}
+
 #[derive(Clone)]
 struct Quota(Option<u64>);
 
@@ -84,19 +97,19 @@ fn parse_quota(text: &str) -> Result<Quota, String> {
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     match args.action {
-        Action::Add { name, out } => {
+        Action::Add { name, out, group } => {
             let plan = hosts::plan_add(context, name).await?;
             if plan.hands_over_backups() {
                 confirm_handover()?;
             }
-            return print_enrolled(context, &plan.carry_out(context, out).await?);
+            return print_enrolled(context, &plan.carry_out(context, out, group.number).await?);
         }
-        Action::Rotate { name, out } => {
-            return print_enrolled(context, &hosts::rotate(context, name, out).await?);
+        Action::Rotate { name, out, group } => {
+            return print_enrolled(context, &hosts::rotate(context, name, out, group.number).await?);
         }
-        Action::Import { names, out_dir } => {
+        Action::Import { names, out_dir, group } => {
             let names = read_names(&names).context(|| output::path(&names))?;
-            return print_enrolled(context, &hosts::import(context, names, &out_dir).await?);
+            return print_enrolled(context, &hosts::import(context, names, &out_dir, group.number).await?);
         }
         Action::List => {
             let hosts = hosts::list(context).await?;
@@ -146,6 +159,8 @@ fn print_enrolled(context: &Context, enrolled: &Enrolled) -> Result<Exit> {
 
 fn row(host: &Listed) -> [String; 8] {
     let state = if host.revoked { "revoked".into() } else { describe(&host.trouble) };
+    let state =
+        if host.group == 0 { state } else { format!("group {} {state}", host.group).trim_end().into() };
     let version = host.version.clone().unwrap_or("-".into());
     let last = host.last_success.map_or("never".into(), units::local_time);
     let Uploaded { changed_files, new_files, compressed_files, metadata } = host.uploaded;

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use cairn_api::operators::{self, Listed};
-use cairn_core::{Result, error};
+use cairn_core::{Result, ensure, error};
 use cairn_restore::read::SnapshotPath;
 
 use crate::{context::Context, exit::Exit, output, snapshot_choice::path_parser, units};
@@ -36,6 +36,12 @@ struct Add {
     /// Only this folder, and only in the snapshots that exist now
     #[arg(long, value_parser = path_parser(), requires = "host")]
     path: Option<SnapshotPath>,
+    /// Which group of hosts it supports, or enrols into. A host is in group 0 unless it was put in another [default: 0]
+    #[arg(long, value_name = "NUMBER")]
+    group: Option<u32>,
+    /// Let one who monitors or manages read jobs' names, and why they failed. Reasons may name files
+    #[arg(long)]
+    read_reasons: bool,
     /// Let it expire after this long [default: never]
     #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
     valid_for: Option<Duration>,
@@ -52,6 +58,10 @@ enum Role {
     Restore,
     /// Sets policies, forgets, collects, drains and revokes. It reads no backup, and enrols nobody
     Manage,
+    /// As a monitor, and reads the snapshots of a group of hosts, later ones included
+    Support,
+    /// As a monitor, and enrols up to 1,000 new hosts into a group
+    Enrol,
 }
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
@@ -71,11 +81,20 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     Ok(Exit::Complete)
 }
 
-async fn add(Add { name, role, host, path, valid_for, out }: Add, context: &Context) -> Result<()> {
+async fn add(
+    Add { name, role, host, path, group, read_reasons, valid_for, out }: Add,
+    context: &Context,
+) -> Result<()> {
+    let has_group = matches!(role, Role::Support | Role::Enrol);
+    ensure!(has_group || group.is_none(), Usage, "--group is only for --role support and --role enrol");
+    let watches = matches!(role, Role::Monitor | Role::Manage);
+    ensure!(watches || !read_reasons, Usage, "--read-reasons is only for --role monitor and --role manage");
     let role = match (role, host) {
         (Role::Restore, Some(host)) => operators::Role::Restore { host, path },
-        (Role::Monitor, None) => operators::Role::Monitor,
-        (Role::Manage, None) => operators::Role::Manage,
+        (Role::Monitor, None) => operators::Role::Monitor { reads_reasons: read_reasons },
+        (Role::Manage, None) => operators::Role::Manage { reads_reasons: read_reasons },
+        (Role::Support, None) => operators::Role::Support { group: group.unwrap_or(0) },
+        (Role::Enrol, None) => operators::Role::Enrol { group: group.unwrap_or(0) },
         _ => return Err(error!(Usage, "--host and --path limit only --role restore")),
     };
     let added = operators::add(context, operators::Add { name, role, valid_for, out }).await?;
@@ -95,6 +114,7 @@ async fn add(Add { name, role, host, path, valid_for, out }: Add, context: &Cont
 fn row(operator: &Listed) -> [String; 7] {
     let [host, path] =
         [&operator.host, &operator.path].map(|text| text.as_ref().map_or("-".into(), output::escape));
+    let host = operator.group.map_or(host, |group| format!("group {group}"));
     let (added, expires) =
         (units::local_time(operator.added), operator.expires.map_or("never".into(), units::local_time));
     [output::escape(&operator.name), operator.role.into(), host, path, added, expires, operator.state.into()]

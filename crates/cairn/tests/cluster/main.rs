@@ -11,6 +11,7 @@ mod collection;
 mod confinement;
 mod consolidation;
 mod costs;
+mod delegation;
 mod dev;
 mod disks;
 mod faults;

@@ -162,6 +162,12 @@ fn prepare<'a>(
 ) -> Result<(Options<'a>, TempDir)> {
     ensure!((0.0..=1.0).contains(&read_share), Invalid, "the share to read must be from 0% to 100%");
     let credential = call.credential()?;
+    // It would take the snapshots that it has no key to for damaged ones.
+    ensure!(
+        credential.group().is_none(),
+        Denied,
+        "a support operator can't check; use the host's credential, or the admin's"
+    );
     let cache = call.cache_dir();
     let scratch =
         OsDisk::at(&cache).and_then(|_| tempfile::Builder::new().prefix("check-").tempdir_in(&cache));

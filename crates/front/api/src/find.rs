@@ -114,10 +114,11 @@ async fn search(
     let (position, now) = (cluster.ledger.ask(GetPosition).await?, cluster.env.wall_clock());
     listed.retain(|(snapshot, _)| request.since.is_none_or(|since| now.since(snapshot.record.time) <= since));
     listed.retain(|(snapshot, _)| snapshot.record.time >= request.not_before);
+    let labels = HostLabels::of_cluster(call).await?;
+    listed.retain(|(snapshot, _)| request.host.is_some() || !labels.is_beyond(credential, snapshot.host));
     let series_of = |(snapshot, _): &(Snapshot, Wholeness)| (snapshot.host, snapshot.record.source);
     listed.sort_by_key(series_of);
     let series: Vec<_> = listed.chunk_by(|a, b| series_of(a) == series_of(b)).collect();
-    let labels = HostLabels::of_cluster(call).await?;
     let reader = ChunkReader::for_a_command(&cluster, position);
     let search_batch = async |batch: &[&[(Snapshot, Wholeness)]]| {
         let (mut report, mut trees, mut searched) = (Report::default(), Vec::new(), Vec::new());

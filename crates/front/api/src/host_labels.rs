@@ -32,6 +32,11 @@ impl HostLabels {
         self.0.get(&snapshot.host).map_or(&snapshot.record.host, |host| &host.name)
     }
 
+    /// Whether the host is outside the group of a support operator's credential.
+    pub fn is_beyond(&self, credential: &Credential, host: HostId) -> bool {
+        credential.group().is_some_and(|group| self.0.get(&host).is_none_or(|host| host.group() != group))
+    }
+
     /// The old and the new label of each former host that has been taken back since `earlier`.
     pub fn taken_back_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = (&'a str, &'a str)> {
         earlier.0.values().filter_map(|old| {

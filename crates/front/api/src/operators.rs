@@ -2,11 +2,13 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use cairn_core::{OperatorRole, Result, Timestamp, check_name, ensure};
+use cairn_core::{Level, OperatorRole, Result, Timestamp, check_name, ensure};
 use cairn_credentials::{credential, settings_file};
 use cairn_env::Access;
 use cairn_format::snapshot::seal_note;
-use cairn_ledger::{Command, Operator, OperatorSpec, Outcome, team::ListOperators, unexpected};
+use cairn_ledger::{
+    Command, Operator, OperatorSpec, Outcome, queries::ListHosts, team::ListOperators, unexpected,
+};
 use cairn_restore::read::{SnapshotPath, excerpts};
 use serde::Serialize;
 
@@ -30,13 +32,25 @@ pub struct Add {
 
 #[derive(Clone)]
 pub enum Role {
-    Monitor,
+    /// `reads_reasons` lets it decrypt jobs' names and reasons.
+    Monitor {
+        reads_reasons: bool,
+    },
     /// With a path, it opens only that folder, and only in the snapshots that exist now.
     Restore {
         host: String,
         path: Option<SnapshotPath>,
     },
-    Manage,
+    Manage {
+        reads_reasons: bool,
+    },
+    /// Opens the hosts of a group, later ones included.
+    Support {
+        group: u32,
+    },
+    Enrol {
+        group: u32,
+    },
 }
 
 #[derive(Serialize)]
@@ -55,6 +69,8 @@ pub struct Listed {
     pub role: &'static str,
     pub host: Option<String>,
     pub path: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub group: Option<u32>,
     #[serde(serialize_with = "as_text")]
     pub added: Timestamp,
     #[serde(serialize_with = "as_text")]
@@ -73,9 +89,17 @@ pub async fn add(call: &Call, Add { name, role, valid_for, out }: Add) -> Result
     credential::check_is_not_admins(&out)?;
     let (own, cluster) = (call.credential()?, call.cluster()?);
     let (admin, ledger) = (own.admin()?, call.ledger_of_third_level().await?);
+    let reads_notes =
+        matches!(role, Role::Monitor { reads_reasons: true } | Role::Manage { reads_reasons: true });
+    if reads_notes || matches!(role, Role::Support { .. } | Role::Enrol { .. }) {
+        call.ledger_of_level(Level::FIFTH).await?;
+    }
+    settings_file::check_writable(&out)?;
     let (role, known, path) = match role {
-        Role::Monitor => (OperatorRole::Monitor, None, None),
-        Role::Manage => (OperatorRole::Manage, None, None),
+        Role::Support { group } => (OperatorRole::Support(group), None, None),
+        Role::Enrol { group } => (OperatorRole::Enrol(group), None, None),
+        Role::Monitor { .. } => (OperatorRole::Monitor, None, None),
+        Role::Manage { .. } => (OperatorRole::Manage, None, None),
         Role::Restore { host, path } => {
             let host = hosts::find(&ledger, &host).await?;
             (OperatorRole::Restore(host.id), Some(host), path)
@@ -93,7 +117,14 @@ pub async fn add(call: &Call, Add { name, role, valid_for, out }: Add) -> Result
         return Err(unexpected());
     };
     let nodes = settings_file::seeds(&*ledger.map().await?);
-    let credential = admin.appoint(&name, principal, known.as_ref(), parts.as_ref(), nodes);
+    let credential = match &known {
+        Some(host) => admin.appoint(&name, principal, host, parts.as_ref(), nodes),
+        None => {
+            let mut operators = ledger.ask(ListOperators).await?.0.into_iter().map(|(operator, _)| operator);
+            let operator = operators.find(|it| it.principal() == principal).ok_or_else(unexpected)?;
+            admin.appoint_for_fleet(&operator, &ledger.ask(ListHosts).await?, reads_notes, nodes)
+        }
+    };
     if let Err(error) = settings_file::write_private(&out, &credential.render()) {
         // Or the name would stay taken by a credential that nobody has.
         ledger.submit(Command::RevokeOperator(name)).await?;
@@ -124,6 +155,7 @@ pub async fn list(call: &Call) -> Result<Vec<Listed>> {
             role: operator.spec.role.name(),
             host: matches!(operator.spec.role, OperatorRole::Restore(_)).then(|| host.clone()),
             path: operator.spec.folder.as_ref().map(|note| open(note).unwrap_or("(one folder)".into())),
+            group: operator.spec.role.host_group(),
             added: operator.added,
             expires: operator.expires(),
             state: state(operator),

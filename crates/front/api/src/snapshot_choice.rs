@@ -58,7 +58,7 @@ impl Which {
     ) -> Result<SnapshotId> {
         let credential = call.credential()?;
         ensure!(
-            self.host.is_some() || credential.admin().is_err(),
+            self.host.is_some() || !credential.opens_many_hosts(),
             Invalid,
             "say whose latest snapshot with --host"
         );

@@ -40,9 +40,9 @@ fn every_operation_can_move_between_threads(call: &Call) {
     is_send(holds::release(call, any()));
     is_send(hosts::list(call));
     is_send(hosts::plan_add(call, any()));
-    is_send(any::<hosts::AddPlan>().carry_out(call, any()));
-    is_send(hosts::import(call, any(), any()));
-    is_send(hosts::rotate(call, any(), any()));
+    is_send(any::<hosts::AddPlan>().carry_out(call, any(), any()));
+    is_send(hosts::import(call, any(), any(), any()));
+    is_send(hosts::rotate(call, any(), any(), any()));
     is_send(hosts::set(call, any(), any()));
     is_send(hosts::revoke(call, any()));
     is_send(hosts::plan_removal(call, any()));

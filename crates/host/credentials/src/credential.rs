@@ -3,18 +3,22 @@
 use std::{path::Path, sync::OnceLock};
 
 use cairn_core::envelope::Envelope;
-use cairn_core::{Context, Principal, Result, ensure, error, escape_path};
+use cairn_core::{Context, OperatorRole, Principal, Result, ensure, error, escape_path};
 use cairn_env::{Access, Endpoint, Env, OsRuntime};
 use cairn_format::{
     excerpt::Excerpts,
     keys::{HostKeys, Key, KeyId, Keyring, Owner},
     snapshot::SnapshotRecord,
 };
-use cairn_ledger::{Host, Hosts};
+use cairn_ledger::{Host, Hosts, Operator};
 use cairn_net::{Authority, Identity, TcpNetwork};
 use serde::{Deserialize, Serialize};
 
-use crate::settings_file::{self, Address, Version};
+pub use crate::delegated::Enroller;
+use crate::{
+    delegated::{GroupKeys, IssuerKeys, NoteKeys},
+    settings_file::{self, Address, Version},
+};
 
 const ADMIN_NOTICE: &str = "Cairn admin credential. It opens every backup, and nothing can replace it:\n\
                             keep a copy outside the cluster, and let nobody else read it.";
@@ -65,10 +69,13 @@ enum Keys {
         #[serde(with = "hex")]
         excerpts: Vec<u8>,
     },
+    Group(GroupKeys),
+    Notes(NoteKeys),
+    Issuer(IssuerKeys),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Secret(#[serde(with = "hex")] [u8; 32]);
+pub(crate) struct Secret(#[serde(with = "hex")] pub [u8; 32]);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -102,7 +109,7 @@ impl Keys {
 
 /// What only the admin's credential can do.
 pub struct Admin {
-    key: Key,
+    pub(crate) key: Key,
     pub authority: Authority,
 }
 
@@ -132,6 +139,10 @@ impl Credential {
         };
         credential.checksum = credential.right_checksum();
         credential
+    }
+
+    pub(crate) fn of_host(host: &Host, keys: &Keyring, identity: Identity, nodes: Vec<Address>) -> Self {
+        Self::new(host.name_in_records(), nodes, Keys::of_host(keys), identity)
     }
 
     pub fn load(path: &Path) -> Result<Self> {
@@ -201,7 +212,16 @@ impl Credential {
         let (fleet, all) = match &self.keys {
             Keys::Admin(secret) => return Ok(HostKeys::derive(&Key(secret.0), &self.name).into()),
             Keys::Folder { fleet, .. } => return Ok(HostKeys::for_excerpts(Key(fleet.0)).into()),
-            Keys::None => return Err(error!(Denied, "{} has no key to any backup", self.owner())),
+            Keys::Group(_) => {
+                return Err(error!(
+                    Denied,
+                    "{} can't do that; use a credential for the one host, or the admin's",
+                    self.owner()
+                ));
+            }
+            Keys::None | Keys::Notes(_) | Keys::Issuer(_) => {
+                return Err(error!(Denied, "{} has no key to any backup", self.owner()));
+            }
             &Keys::Host { fleet, own, id, ref earlier } => {
                 (fleet, [earlier, &[EarlierKey { own, id }][..]].concat())
             }
@@ -230,6 +250,17 @@ impl Credential {
         if let Keys::Admin(secret) = &self.keys {
             return Ok(HostKeys::derive_for(&Key(secret.0), &record.host, record.owner()));
         }
+        if let Keys::Group(group) = &self.keys {
+            let lacking = || {
+                error!(
+                    Denied,
+                    "snapshot {} was made while its host was not in the group of {}",
+                    record.id(),
+                    self.owner()
+                )
+            };
+            return group.keys_for(&record.host, record.owner()).ok_or_else(lacking);
+        }
         self.check_has_keys_of(Some(&record.host))?;
         let (keys, wanted) = (self.keyring()?.for_record(record), record.owner().and_then(|owner| owner.key));
         ensure!(
@@ -245,22 +276,53 @@ impl Credential {
     /// Refuses a credential that can't read the backups of `host`, or of its own host.
     pub fn check_has_keys_of(&self, host: Option<&str>) -> Result<()> {
         let host = host.unwrap_or(&self.name);
-        let has_keys = matches!(self.keys, Keys::Admin(_)) || self.has_keys() && host == self.name;
+        let has_keys = self.opens_many_hosts() || self.has_keys() && host == self.name;
         ensure!(has_keys, Denied, "{} has no key to the backups of {host:?}", self.owner());
         Ok(())
     }
 
     /// For listings, which show what is in the clear to an operator who has no keys. What this gives then opens nothing.
-    /// `host` is the ledger's entry, which only the admin needs.
+    /// `host` is the ledger's entry, which a credential for one host doesn't need.
     pub fn keyring_if_any(&self, host: Option<&Host>) -> Keyring {
-        match (&self.keys, host) {
-            (Keys::Admin(secret), Some(host)) => keyring_of(&Key(secret.0), host),
-            _ => self.keyring().unwrap_or_else(|_| HostKeys::for_excerpts(Key([0; 32])).into()),
-        }
+        let some = match (&self.keys, host) {
+            (Keys::Admin(secret), Some(host)) => return keyring_of(&Key(secret.0), host),
+            (Keys::Group(group), Some(host)) => host
+                .owners()
+                .filter_map(|owner| group.keys_for(host.name_in_records(), Some(owner)))
+                .collect(),
+            (Keys::Notes(notes), Some(host)) => notes.of(host),
+            _ if let Ok(own) = self.keyring() => return own,
+            _ => Vec::new(),
+        };
+        if some.is_empty() { HostKeys::for_excerpts(Key([0; 32])).into() } else { Keyring::new(some) }
     }
 
     pub fn has_keys(&self) -> bool {
-        !matches!(self.keys, Keys::None)
+        !matches!(self.keys, Keys::None | Keys::Notes(_) | Keys::Issuer(_))
+    }
+
+    pub fn opens_many_hosts(&self) -> bool {
+        matches!(self.keys, Keys::Admin(_) | Keys::Group(_))
+    }
+
+    /// The group of hosts that a support operator opens.
+    pub fn group(&self) -> Option<u32> {
+        if let Keys::Group(keys) = &self.keys { Some(keys.group) } else { None }
+    }
+
+    /// Whether it decrypts jobs' names and reasons.
+    pub fn reads_notes(&self) -> bool {
+        self.has_keys() || matches!(self.keys, Keys::Notes(_))
+    }
+
+    /// Refuses all but the admin and an operator who enrols.
+    pub fn enroller(&self) -> Result<Enroller> {
+        match (&self.keys, self.principal()?) {
+            (Keys::Issuer(keys), Principal::Operator { id, role: OperatorRole::Enrol(group) }) => {
+                keys.enroller(id, group, &self.identity.authority)
+            }
+            _ => self.admin().map(Into::into),
+        }
     }
 
     pub fn excerpts(&self) -> Result<Option<Excerpts>> {
@@ -314,29 +376,44 @@ impl Admin {
     /// The credential of a host that the ledger has enrolled.
     pub fn enrol(&self, host: &Host, nodes: Vec<Address>) -> Credential {
         let identity = self.authority.issue(Principal::Host { id: host.id, credential: host.credential });
-        Credential::new(host.name_in_records(), nodes, Keys::of_host(&self.keyring_of(host)), identity)
+        Credential::of_host(host, &self.keyring_of(host), identity, nodes)
     }
 
-    /// The credential of an operator. It gets the keys to `excerpts` if there are any, or else to `host`, or else none.
+    /// The credential of an operator who is not confined to one host. `hosts` are all that the ledger lists.
+    pub fn appoint_for_fleet(
+        &self,
+        operator: &Operator,
+        hosts: &[Host],
+        reads_notes: bool,
+        nodes: Vec<Address>,
+    ) -> Credential {
+        let keys = match operator.spec.role {
+            OperatorRole::Support(group) => Keys::Group(GroupKeys::new(&self.key, group, hosts)),
+            OperatorRole::Enrol(group) => Keys::Issuer(IssuerKeys::new(self, group, operator)),
+            _ if reads_notes => Keys::Notes(NoteKeys::new(self, hosts)),
+            _ => Keys::None,
+        };
+        let (name, identity) = (&operator.spec.name, self.authority.issue(operator.principal()));
+        Credential { operator: Some(name.clone()), ..Credential::new(name, nodes, keys, identity) }
+    }
+
+    /// The credential of an operator who restores. It gets the keys to `excerpts` if there are any, or else to `host`.
     pub fn appoint(
         &self,
         name: &str,
         principal: Principal,
-        host: Option<&Host>,
+        host: &Host,
         excerpts: Option<&Excerpts>,
         nodes: Vec<Address>,
     ) -> Credential {
-        let keys = match (host.map(|host| self.keyring_of(host)), excerpts) {
-            (None, _) => Keys::None,
-            (Some(ring), None) => Keys::of_host(&ring),
-            (Some(ring), Some(parts)) => {
-                Keys::Folder { fleet: Secret(ring.fleet.0), excerpts: EXCERPTS.encode(parts) }
-            }
+        let ring = self.keyring_of(host);
+        let keys = match excerpts {
+            None => Keys::of_host(&ring),
+            Some(parts) => Keys::Folder { fleet: Secret(ring.fleet.0), excerpts: EXCERPTS.encode(parts) },
         };
-        let of = host.map_or(name, Host::name_in_records);
         Credential {
             operator: Some(name.into()),
-            ..Credential::new(of, nodes, keys, self.authority.issue(principal))
+            ..Credential::new(host.name_in_records(), nodes, keys, self.authority.issue(principal))
         }
     }
 }

@@ -3,6 +3,7 @@
 mod connection;
 pub mod credential;
 mod current_seeds;
+mod delegated;
 mod kept_map;
 pub mod known_nodes;
 mod seen_ledger;

@@ -1,7 +1,7 @@
 //! Writing hosts' credentials, to files of this machine.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashMap},
     fs,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
@@ -10,8 +10,7 @@ use std::{
 use cairn_core::{Context, Level, Result, check_name, ensure, error, escape, escape_path};
 use cairn_credentials::{credential, settings_file};
 use cairn_env::Access;
-use cairn_format::keys::KeyId;
-use cairn_ledger::{Command, Host, LedgerClient, NewHost, Outcome, queries::ListHosts, team::ListOperators};
+use cairn_ledger::{Command, Host, LedgerClient, Outcome, queries::ListHosts, team::ListOperators};
 use cairn_units as units;
 use serde::Serialize;
 
@@ -62,7 +61,7 @@ impl AddPlan {
         self.hands_over_backups
     }
 
-    pub async fn carry_out(self, call: &Call, out: PathBuf) -> Result<Enrolled> {
+    pub async fn carry_out(self, call: &Call, out: PathBuf, group: Option<u32>) -> Result<Enrolled> {
         let Self { name, known, .. } = self;
         let purpose =
             if known.as_ref().is_some_and(|host| host.revoked) { Purpose::Readmit } else { Purpose::Add };
@@ -73,7 +72,7 @@ impl AddPlan {
             "host {name} was removed, and below format level 5 its credential would open the next {name}'s backups; \
                  choose another name, or see `cairn level`. If it is the same host, run `cairn undelete --host {name}` first"
         );
-        let written = enrol(call, vec![(name.clone(), out)], purpose).await?;
+        let written = enrol(call, vec![(name.clone(), out)], purpose, group).await?;
         if is_reused {
             call.note(Topic::NameReused, format!("this is a new host, which reads nothing of the {name} that was removed; lists call that one \
                      \"{name} (former)\""
@@ -84,16 +83,21 @@ impl AddPlan {
 }
 
 /// Gives a host a new key for its later snapshots, and revokes its credentials.
-pub async fn rotate(call: &Call, name: String, out: PathBuf) -> Result<Enrolled> {
+pub async fn rotate(call: &Call, name: String, out: PathBuf, group: Option<u32>) -> Result<Enrolled> {
     call.credential()?.require(Access::Monitors)?;
     let host = find(&call.ledger()?, &name).await?;
-    let written = enrol(call, vec![(name, out)], Purpose::Rotate).await?;
+    let written = enrol(call, vec![(name, out)], Purpose::Rotate, group).await?;
     warn_of_restorers(call, &host).await?;
     Ok(Enrolled { written, is_complete: pass_on_revocation(call).await })
 }
 
 /// Writes each host's credential to `NAME.toml` in `out_dir`. It leaves out hosts that were revoked.
-pub async fn import(call: &Call, mut names: BTreeSet<String>, out_dir: &Path) -> Result<Enrolled> {
+pub async fn import(
+    call: &Call,
+    mut names: BTreeSet<String>,
+    out_dir: &Path,
+    group: Option<u32>,
+) -> Result<Enrolled> {
     call.credential()?.require(Access::Monitors)?;
     names.iter().try_for_each(|name| check_name(name))?;
     let mut known = call.ledger()?.ask(ListHosts).await?;
@@ -121,7 +125,7 @@ pub async fn import(call: &Call, mut names: BTreeSet<String>, out_dir: &Path) ->
     let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(out_dir);
     made.context(|| format!("can't create {}", escape_path(out_dir)))?;
     let with_file = |name: String| (name.clone(), out_dir.join(name + ".toml"));
-    let written = enrol(call, names.into_iter().map(with_file).collect(), Purpose::Add).await?;
+    let written = enrol(call, names.into_iter().map(with_file).collect(), Purpose::Add, group).await?;
     Ok(Enrolled { written, is_complete: revoked.is_empty() })
 }
 
@@ -134,16 +138,33 @@ enum Purpose {
 }
 
 /// Returns each host as its new credential must have it.
-async fn enrol_in_ledger(ledger: &LedgerClient, names: Vec<String>, rotate: bool) -> Result<Vec<Host>> {
+async fn enrol_in_ledger(
+    ledger: &LedgerClient,
+    enroller: &credential::Enroller,
+    names: Vec<String>,
+    group: Option<u32>,
+    rotate: bool,
+) -> Result<Vec<Host>> {
     let level = ledger.refresh_map().await?.level;
     let outcome = if level >= Level::FIFTH {
-        let draw = || KeyId::new(*credential::random_secret().first_chunk().expect("a secret has 32 bytes"));
-        let hosts =
-            names.iter().map(|name| NewHost { name: name.clone(), key: draw(), rotate, note_key: None });
-        ledger.submit(Command::EnrolHosts(hosts.collect())).await?
+        let (listed, mut hosts) = (ledger.ask(ListHosts).await?, Vec::new());
+        let listed: HashMap<_, _> =
+            listed.iter().filter(|host| !host.is_removed).map(|host| (&host.name, host)).collect();
+        for name in &names {
+            let known = listed.get(name).copied();
+            let stays_in = known.filter(|host| !rotate && !host.revoked).map(Host::group);
+            if let Some((own, _)) = stays_in.zip(group).filter(|(own, wanted)| own != wanted) {
+                return Err(error!(
+                    Invalid,
+                    "host {name} is in group {own}; move it with `cairn host rotate --group`"
+                ));
+            }
+            hosts.push(enroller.request(name.clone(), known, group, rotate));
+        }
+        ledger.submit(Command::EnrolHosts(hosts)).await?
     } else {
         ensure!(
-            !rotate,
+            !rotate && group.is_none(),
             LevelTooLow,
             "this needs format level 5, and the cluster is at {level}; see `cairn level`"
         );
@@ -160,19 +181,26 @@ async fn enrol_in_ledger(ledger: &LedgerClient, names: Vec<String>, rotate: bool
     }
 }
 
-async fn enrol(call: &Call, hosts: Vec<(String, PathBuf)>, purpose: Purpose) -> Result<Vec<Written>> {
+async fn enrol(
+    call: &Call,
+    hosts: Vec<(String, PathBuf)>,
+    purpose: Purpose,
+    group: Option<u32>,
+) -> Result<Vec<Written>> {
     for (_, file) in &hosts {
         credential::check_is_not_admins(file)?;
         settings_file::check_writable(file)?;
     }
-    let admin = call.credential()?.admin()?;
+    let enroller = call.credential()?.enroller()?;
     let ledger = call.ledger()?;
     let names = hosts.iter().map(|(name, _)| name.clone()).collect();
-    let enrolled = enrol_in_ledger(&ledger, names, purpose == Purpose::Rotate).await?;
+    let enrolled = enrol_in_ledger(&ledger, &enroller, names, group, purpose == Purpose::Rotate).await?;
     let map = ledger.map().await?;
     for ((name, file), host) in hosts.iter().zip(enrolled) {
-        let written =
-            settings_file::write_private(file, &admin.enrol(&host, settings_file::seeds(&map)).render());
+        let written = settings_file::write_private(
+            file,
+            &enroller.credential(&host, settings_file::seeds(&map))?.render(),
+        );
         match purpose {
             Purpose::Readmit if written.is_err() => {
                 _ = ledger.submit(Command::RevokeHost(name.clone())).await?

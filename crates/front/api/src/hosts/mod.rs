@@ -29,6 +29,8 @@ pub struct Listed {
     pub name: String,
     pub revoked: bool,
     pub may_import: bool,
+    /// Whose support operators open its snapshots.
+    pub group: u32,
     /// The release that it last ran, and the highest format level that this supports.
     pub version: Option<String>,
     #[schema(value_type = Option<u32>)]
@@ -86,6 +88,7 @@ pub async fn list(call: &Call) -> Result<Vec<Listed>> {
     let ledger = call.ledger()?;
     let hosts = ledger.ask(GetFleet(Age { now: ledger.env().wall_clock(), old_after: OLD_AFTER })).await?;
     let listed = |(host, trouble, uploaded): (Host, Trouble, Uploaded)| Listed {
+        group: host.group(),
         name: host.name,
         revoked: host.revoked,
         may_import: host.may_import,

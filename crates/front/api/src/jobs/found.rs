@@ -79,7 +79,9 @@ impl Found {
 
     /// The ledger knows it only once the job has run at level 3, and only the host and the admin can work it out.
     pub fn name_id(&self) -> Option<SourceId> {
-        self.listed.job.name.or_else(|| Some(name_id(&self.keys, self.label.name.as_ref()?)))
+        self.listed.job.name.or_else(|| {
+            Some(name_id(&self.keys, self.label.name.as_ref().filter(|_| !self.keys.is_for_excerpts())?))
+        })
     }
 
     pub fn is_called(&self, wanted: &str) -> bool {

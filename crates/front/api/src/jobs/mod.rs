@@ -69,7 +69,7 @@ impl Filter {
 /// By host, and then by the time of their last runs.
 pub async fn list(call: &Call, host: Option<String>, filter: &Filter) -> Result<Vec<Job>> {
     let (now, jobs) = (call.ledger()?.env().wall_clock(), found::fetch(call, host, LAST_RUN_ONLY).await?);
-    if filter.job.is_some() && !call.credential()?.has_keys() {
+    if filter.job.is_some() && !call.credential()?.reads_notes() {
         call.note(
             Topic::NamesEncrypted,
             "jobs' names are encrypted, so with this credential --job matches only ids",

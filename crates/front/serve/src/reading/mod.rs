@@ -166,9 +166,9 @@ impl Scope {
         }
         let keys = match snapshot {
             Some(snapshot) => credential.keys_for(&snapshot.record)?,
-            None => *credential.keyring()?,
+            None => *credential.keyring_if_any(None),
         };
-        // A credential for one folder lacks the host's key, and the nodes mustn't learn the path.
+        // Without a host's key to seal it with, the path stays out, as the nodes mustn't learn it.
         let path = if keys.is_for_excerpts() {
             Default::default()
         } else {

@@ -199,3 +199,31 @@ fn a_merge_gives_a_former_host_that_one_side_took_back_its_label_there() {
         assert_eq!([&returned, &newcomer].map(|host| merged.lets_in(host)), [false, true]);
     }
 }
+
+#[test]
+fn an_enrollers_certificates_count_only_once_used_and_its_stock_ends_with_a_recovery() {
+    let (mut bench, role) = (Bench::small(), cairn_core::OperatorRole::Enrol(0));
+    let spec = OperatorSpec { nonce: 1, name: "robot".into(), role, folder: None, valid_for: None };
+    let Outcome::Operator(robot @ Principal::Operator { id, .. }) = bench.admin(Command::AddOperator(spec))
+    else {
+        panic!()
+    };
+    let wanted = |names: std::ops::Range<u32>, issuer| {
+        let key = KeyId { issuer, ..KeyId::new([1; 16]) };
+        Command::EnrolHosts(
+            names
+                .map(|name| NewHost { name: name.to_string(), key, rotate: false, note_key: None })
+                .collect(),
+        )
+    };
+    let first =
+        Principal::Host { id: bench.0.operators().get(id).unwrap().first_host.unwrap(), credential: 0 };
+    bench.credential_for("of-the-admin", 2, false);
+    assert!(bench.run(robot, wanted(0..1, 0)).is_err() && bench.run(robot, wanted(0..1001, id)).is_err());
+    assert!(!bench.0.has_enrolled(first));
+    bench.run(robot, wanted(0..999, id)).unwrap();
+    assert!(bench.0.has_enrolled(first));
+    let mut successor = bench.successor(2).end_recovery();
+    assert!(successor.0.has_enrolled(first) && successor.run(robot, wanted(999..1000, id)).is_err());
+    bench.run(robot, wanted(999..1000, id)).unwrap();
+}
