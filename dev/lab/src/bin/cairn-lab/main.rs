@@ -4,6 +4,7 @@ mod added;
 mod aging;
 mod client;
 mod cold;
+mod console;
 mod crowd;
 mod day;
 mod disks;
@@ -76,6 +77,8 @@ enum Command {
     Guests(guests::Args),
     /// Time `find` and `host usage` among many snapshots
     Finds(finds::Args),
+    /// Time the web pages of a fleet with many jobs
+    Console(console::Args),
     /// Back up the same new content from many hosts at once, and count what is uploaded
     Stampede(stampede::Args),
     /// Count what one small backup costs a cluster whose index is spread over all its nodes
@@ -144,6 +147,7 @@ fn main() -> Result<()> {
         Command::ImageReads(args) => image_reads::run(&args),
         Command::Guests(args) => guests::run(&args),
         Command::Finds(args) => finds::run(&args),
+        Command::Console(args) => console::run(&args),
         Command::Crowd(args) => crowd::run(&args),
         Command::Slow(args) => slow::run(&args),
         Command::Loss(args) => loss::run(&args),
