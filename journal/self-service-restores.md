@@ -25,3 +25,6 @@ Every restore took a root shell or the admin's key. A panel had to run `cairn re
 ## What stays
 
 A snapshot's time is when its writer opened, by the nodes' clocks. One that reads a volume's snapshot shows an earlier moment, so the date of a home that changes hands during a backup must lie after that backup. The guide says so.
+
+With 54,000 failed jobs on 2,000 hosts (`cairn-lab console`, an unoptimised build on a busy machine, three rounds), the overview's jobs took 5.3 to 5.4 s to load, and every page after that 0.3 s or less.
+All who watch share one reading for 15 s, and the page shows the cluster's health meanwhile. A query for only the troubled jobs would spare most of that reading.

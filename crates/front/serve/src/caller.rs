@@ -21,7 +21,7 @@ use crate::{
 };
 
 pub const COOKIE: &str = "cairn_token";
-/// Requests at once, downloads included. Each may hold some tens of megabytes.
+/// Requests at once, downloads included.
 const REQUESTS_PER_ACCOUNT: usize = 4;
 const REQUESTS_OF_CUSTOMERS: usize = 32;
 const REQUESTS_OF_STAFF: usize = 32;

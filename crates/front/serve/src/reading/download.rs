@@ -21,6 +21,9 @@ use tokio::{runtime::Handle, sync::mpsc, task};
 
 use super::{Scope, rights::Survey};
 
+/// Each may hold over 100 MB of what it has read ahead. Customers and staff are counted apart.
+const DOWNLOADS_AT_ONCE: usize = 8;
+const DOWNLOADS_PER_ACCOUNT: usize = 2;
 const PIECE_BYTES: usize = 256 << 10;
 const PIECES_AHEAD: usize = 4;
 /// A reader that takes no piece for this long loses its download, and frees its place and its snapshot.
@@ -30,6 +33,13 @@ const HEAD_BYTES: u64 = 512;
 
 impl Scope {
     pub async fn download(self, which: &Which, path: SnapshotPath) -> Result<Response> {
+        let (places, is_customer) = (&self.caller.server.places, self.caller.fleet().is_err());
+        let busy = || error!(Busy, "too many downloads are under way; try again when one has ended");
+        let own = self.customer.as_ref().map(|it| {
+            places.take(format!("downloads of {}", it.account.tenure), DOWNLOADS_PER_ACCOUNT).ok_or_else(busy)
+        });
+        let party = if is_customer { "customers' downloads" } else { "staff's downloads" };
+        let places = (own.transpose()?, places.take(party.into(), DOWNLOADS_AT_ONCE).ok_or_else(busy)?);
         let (opened, entry) = self.open("download", which, &path).await?;
         let file = match entry {
             None | Some(Entry { kind: Kind::Directory(_), .. }) => None,
@@ -52,8 +62,11 @@ impl Scope {
         let length = AppendHeaders(file.as_ref().map(|file| (header::CONTENT_LENGTH, file.size())));
         let (sender, pieces) = mpsc::channel(PIECES_AHEAD);
         let writing = task::spawn_blocking(move || {
-            let written = Handle::current().block_on(write(&opened, &path, file, Pipe(sender)));
-            drop(self);
+            let mut out = BufWriter::with_capacity(PIECE_BYTES, Pipe(sender));
+            let written = Handle::current().block_on(write(&opened, &path, file, &mut out));
+            // Before the last piece, since the client may then ask for the next file at once.
+            drop((self, places));
+            let written = written.and_then(|()| Ok(out.flush()?));
             written.inspect_err(|error| tracing::warn!(%error, %path, "a download ended early"))
         });
         // A failure breaks the connection off, so that no client takes a part for the whole.
@@ -87,13 +100,16 @@ impl Scope {
     }
 }
 
-async fn write(pinned: &Pinned, path: &SnapshotPath, file: Option<Entry>, pipe: Pipe) -> Result<()> {
-    let mut out = BufWriter::with_capacity(PIECE_BYTES, pipe);
+async fn write(
+    pinned: &Pinned,
+    path: &SnapshotPath,
+    file: Option<Entry>,
+    out: &mut impl Write,
+) -> Result<()> {
     match file {
-        Some(file) => write_file(&pinned.tree, path.parent(), file, &mut out).await?,
-        None => write_tar(&pinned.tree, &pinned.covered_paths().await?, path.clone(), &mut out).await?,
+        Some(file) => write_file(&pinned.tree, path.parent(), file, out).await,
+        None => write_tar(&pinned.tree, &pinned.covered_paths().await?, path.clone(), out).await,
     }
-    Ok(out.flush()?)
 }
 
 struct Pipe(mpsc::Sender<Bytes>);

@@ -5,7 +5,7 @@ mod running;
 mod starting;
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -156,8 +156,15 @@ impl Tasks {
     /// Removes the tasks that are too old, too many or a former owner's. Those that are under way are cancelled first.
     pub fn sweep(&self, accounts: &Accounts) -> Result<()> {
         let mut all = self.all.lock();
-        let mut counts: HashMap<_, _> =
-            accounts.all()?.into_iter().map(|account| (account.tenure, 0)).collect();
+        let mut counts = HashMap::new();
+        for (name, tenure) in
+            HashSet::<_>::from_iter(all.values().map(|stored| (&stored.task.account, &stored.tenure)))
+        {
+            // An account that can't be read just now keeps its undo points.
+            if !accounts.find(name).is_ok_and(|found| found.is_none_or(|account| account.tenure != *tenure)) {
+                counts.insert(tenure.clone(), 0);
+            }
+        }
         let (mut newest_first, mut spent) = (Vec::from_iter(all.values_mut()), Vec::new());
         newest_first.sort_by_key(|stored| std::cmp::Reverse(stored.used));
         for stored in newest_first {

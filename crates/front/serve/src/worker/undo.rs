@@ -242,7 +242,8 @@ impl Saved {
 
     /// It can't be cancelled, as that would leave a file half written. If it is killed, running it again completes it.
     pub(super) fn put_back(self, home: &SnapshotPath, follower: &Follower) -> Result<()> {
-        let (now, bytes) = (look(home, &self.paths())?, self.archive.metadata()?.len());
+        let paths = self.paths();
+        let (now, bytes) = (look(home, &paths)?, self.archive.metadata()?.len());
         follower.progress.lock().total_bytes = Some(bytes);
         // The archive gives a read-only folder its mode back.
         for (folder, _) in now.iter().filter(|(_, form)| **form == Form::Folder) {
@@ -275,6 +276,13 @@ impl Saved {
         rustix::fs::syncfs(File::open(local(home))?).map_err(io::Error::from)?;
         let mut progress = follower.progress.lock();
         said.into_iter().for_each(|line| progress.add_problem(line));
+        // The archive has no socket, and no folder of another user's.
+        for (path, _) in look(home, &paths)?
+            .iter()
+            .filter(|(path, form)| **form == Form::Absent && self.forms.get(path) != Some(form))
+        {
+            progress.add_problem(format!("{path}: couldn't be put back"));
+        }
         progress.files = self.forms.values().filter(|form| **form == Form::Other).count() as u64;
         progress.bytes = bytes;
         Ok(())
