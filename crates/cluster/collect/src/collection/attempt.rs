@@ -170,7 +170,8 @@ async fn rules_for(
         && !ledger.lineage().predecessors.is_empty()
         && ledger.last_collected().is_none()
         && *ledger.garbage() == Default::default();
-    let mut spared = cluster.env.compute(move || grace::spared_writers(&ledger, now, grace)).await;
+    let judge = move || (grace::spared_writers(&ledger, now, grace), first_unpushed(&ledger, now));
+    let (mut spared, first_unpushed) = cluster.env.compute(judge).await;
     spared.extend(unsettled);
     Ok(Nominate {
         collector: lease.writer(),
@@ -180,7 +181,17 @@ async fn rules_for(
         is_purge: options.purge,
         note_garbage_as_of: notes_garbage.then_some(now),
         target: lease.opened().grant.as_ref().map_or(code, |grant| grant.wide.code()),
+        first_unpushed,
     })
+}
+
+/// The first backup that a mirror in use has yet to get. Were its packs rewritten first, the next push would have to read
+/// back all that collection has copied.
+fn first_unpushed(ledger: &Ledger, now: cairn_core::Timestamp) -> Option<cairn_core::WriterId> {
+    const IN_USE_FOR: Duration = Duration::from_secs(8 * 24 * 3600);
+    let push = ledger.mirroring().last_push.as_ref().filter(|push| now.since(push.began) < IN_USE_FOR)?;
+    let unpushed = ledger.snapshots().kept().filter(|snapshot| snapshot.committed > push.position);
+    unpushed.map(|snapshot| snapshot.object.id.writer()).min()
 }
 
 impl Round<'_> {

@@ -37,7 +37,12 @@ impl Round<'_> {
         room::spare_what_would_grow(&mut self.notes.victims, &status, self.notes.nominate.target);
         let deferred = due - victims::count_due(&self.notes.victims);
         self.progress.send_modify(|progress| progress.packs_deferred += deferred);
-        let victims = victims::next_batch(&mut self.notes.victims, room_bytes, status.map.level);
+        let ledger = self.replica.copy();
+        let series = move || {
+            ledger.snapshots().kept().map(|made| (made.object.id.writer(), made.record.source)).collect()
+        };
+        let series = self.cluster.env.compute(series).await;
+        let victims = victims::next_batch(&mut self.notes.victims, room_bytes, status.map.level, &series);
         self.notes.batch = Batch { victims, ..Batch::default() };
         self.coordinator.perform(&BeginBatch).await?;
         Ok(self.begin_plan(Scope::AllMarks))
@@ -224,6 +229,7 @@ fn many_small_victims_are_shared_out_like_a_few_large_ones() {
         code: Code { data: 8, parity: 3 },
         condition: victims::Condition::Sound,
         live_bytes: u64::from(len) / 2,
+        current_bytes: 0,
         is_due: false,
     };
     let batch = [vec![victim(600); 100_000], vec![victim(8 << 20); 1000]].concat();

@@ -20,12 +20,13 @@ use cairn_store::{ObjectWriter, Ranges, Scattered, Scrutiny};
 use futures::{StreamExt, future::join_all, stream};
 use serde::{Deserialize, Serialize};
 
-use super::{copies::Fate, job::Collection, moves::Move};
+use super::{copies::Fate, job::Collection, moves::Move, wear};
 
 /// How many batches of about a pack's worth are being read at once.
 const READ_AHEAD: usize = 3;
-/// How many packs are being written at once, so that the disks needn't wait for each other's syncs.
+/// How many packs are being written at once, so that the disks needn't wait for each other's syncs, and how many bytes.
 const WRITES_AT_ONCE: usize = 3;
+const WRITING_BYTES: usize = 48 << 20;
 /// Keeps a batch of small victims to a few dozen requests.
 const BATCH_PACKS: usize = 32;
 /// Copies are committed once there are this many chunks or packs. A crash wastes no more work than that.
@@ -84,7 +85,7 @@ impl Step<Collection> for Carry {
 }
 
 /// Cuts moves into batches between one victim and the next, so that each victim is read in one go. Only a pack that
-/// is far longer than any that Cairn writes is split.
+/// is far longer than a host's is split.
 fn cut(moves: Vec<Move>) -> Vec<Vec<Move>> {
     let (mut batches, mut bytes, mut packs) = (Vec::<Vec<Move>>::new(), 0, 0);
     for step in moves {
@@ -200,16 +201,20 @@ async fn origins(share: &Share<Collection>, pack: ObjectRef, tail: Option<Bytes>
     header.iter().map(|listed| (listed.entry.place.offset, listed.origin)).collect()
 }
 
+type Write = Task<Result<(ObjectRef, Pack)>>;
+
 struct Carrier {
     share: Arc<Share<Collection>>,
     /// Opened for the first pack. Most rescues have none.
     writer: Option<ObjectWriter>,
     /// One for each layer of marks, so that what dies together lies together.
     data: [PackBuilder; LAYERS],
-    /// Kept apart, as a backup keeps them, so that walking a snapshot takes few reads.
-    trees: PackBuilder,
-    /// Oldest first.
-    writes: VecDeque<Task<Result<(ObjectRef, Pack)>>>,
+    /// Kept apart, as a backup keeps them, so that walking a snapshot takes few reads. The first has the current ones.
+    trees: [PackBuilder; 2],
+    /// The length of a full pack of current data.
+    large_pack_bytes: usize,
+    /// Oldest first, with their lengths.
+    writes: VecDeque<(Write, usize)>,
     uncommitted: Batch,
     /// Whose bytes those packs hold.
     charges: Vec<(ObjectId, HostId, u32)>,
@@ -220,7 +225,19 @@ struct Carrier {
 impl Carrier {
     fn new(share: Arc<Share<Collection>>) -> Self {
         let (data, trees, writes, uncommitted, charges, entries, report) = Default::default();
-        Self { share, writer: None, data, trees, writes, uncommitted, charges, entries, report }
+        let large_pack_bytes = wear::pack_bytes(share.replica.read().settings().code);
+        Self {
+            share,
+            writer: None,
+            data,
+            trees,
+            large_pack_bytes,
+            writes,
+            uncommitted,
+            charges,
+            entries,
+            report,
+        }
     }
 
     async fn settle(&mut self, Fetched { entry, origin, own, other, is_lost, layer }: Fetched) -> Result<()> {
@@ -229,9 +246,13 @@ impl Carrier {
                 self.rely_on(survivor.pack.id)
             }
             (Some(stored), _) => {
-                let pack = if is_tree(&stored) { &mut self.trees } else { &mut self.data[layer] };
+                let (pack, full_bytes) = match layer {
+                    _ if is_tree(&stored) => (&mut self.trees[layer.min(1)], TARGET_BYTES),
+                    0 => (&mut self.data[0], self.large_pack_bytes),
+                    _ => (&mut self.data[layer], TARGET_BYTES),
+                };
                 pack.push(entry.chunk, &stored, origin);
-                if pack.len() >= TARGET_BYTES {
+                if pack.len() >= full_bytes {
                     let full = std::mem::take(pack);
                     self.write(full).await?;
                 }
@@ -254,16 +275,19 @@ impl Carrier {
                 self.writer.insert(ObjectWriter::new(&cluster.objects, &lease, None))
             }
         };
-        let (share, writer) = (self.share.clone(), writer.clone());
-        self.writes.push_back(cluster.env.spawn(async move { share.pace.run(writer.put_pack(pack)).await }));
-        if self.writes.len() >= WRITES_AT_ONCE {
+        let (share, writer, len) = (self.share.clone(), writer.clone(), pack.len());
+        self.writes
+            .push_back((cluster.env.spawn(async move { share.pace.run(writer.put_pack(pack)).await }), len));
+        while self.writes.len() >= WRITES_AT_ONCE
+            || self.writes.iter().map(|(_, len)| len).sum::<usize>() > WRITING_BYTES
+        {
             self.await_write().await?;
         }
         Ok(())
     }
 
     async fn await_write(&mut self) -> Result<()> {
-        let Some(write) = self.writes.pop_front() else { return Ok(()) };
+        let Some((write, _)) = self.writes.pop_front() else { return Ok(()) };
         let (stored, pack) = write.await?;
         self.share.cluster.env.step("collect.copy_stored").await;
         self.report.copied_bytes += u64::from(stored.len);
@@ -290,9 +314,13 @@ impl Carrier {
     }
 
     async fn finish(mut self) -> Result<Carried> {
-        let (data, trees) = (std::mem::take(&mut self.data), std::mem::take(&mut self.trees));
+        let data = std::mem::take(&mut self.data);
+        let mut trees = PackBuilder::join_small(std::mem::take(&mut self.trees)).into_iter();
         let level = self.share.replica.read().map().client_level;
-        for pack in PackBuilder::join_small_before(data, trees, level) {
+        for pack in PackBuilder::join_small_before(data, trees.next().unwrap_or_default(), level)
+            .into_iter()
+            .chain(trees)
+        {
             self.write(pack).await?;
         }
         while !self.writes.is_empty() {

@@ -99,6 +99,7 @@ fn garbage_of_one_date_is_rewritten_over_many_nights_and_a_little_is_left_until_
             code: Code { data: 4, parity: 2 },
             condition: Condition::Sound,
             live_bytes: 1 << 30,
+            current_bytes: 0,
             is_due: false,
         };
         let mut packs: Vec<_> = (0..dirty).map(pack).collect();

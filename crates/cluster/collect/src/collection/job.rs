@@ -27,7 +27,8 @@ pub struct Records {
 }
 
 impl Job for Collection {
-    const METHODS: Methods = methods!("collection");
+    /// The name changes with the records and the notes, so that a round's workers are all of its leader's kind.
+    const METHODS: Methods = methods!("collection.v2");
     const RECALLS_TREES: bool = true;
     type Records = Records;
 

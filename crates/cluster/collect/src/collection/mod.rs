@@ -26,6 +26,7 @@ mod tally;
 mod uploads;
 mod usage;
 mod victims;
+mod wear;
 
 use cairn_mark::Steps;
 

@@ -32,6 +32,8 @@ pub struct Nominate {
     pub note_garbage_as_of: Option<Timestamp>,
     /// The code that copies will get.
     pub target: Code,
+    /// The uploads of this writer and of later ones await the mirror, so they aren't rewritten for wear.
+    pub first_unpushed: Option<WriterId>,
 }
 
 impl Nominate {
@@ -70,12 +72,14 @@ impl Nominate {
             Condition::Sound
         };
         let host = written.host.unwrap_or(HostId(0));
+        let awaits_push = written.host.is_some() && self.first_unpushed.is_some_and(|first| first <= writer);
         Some(Candidate {
             pack,
             host,
             code,
             condition,
             live_bytes: usage.live_bytes(),
+            current_bytes: if awaits_push { 0 } else { usage.current_bytes },
             is_due: self.is_due(ledger, usage),
         })
     }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use cairn_core::{Entry, ObjectId, Result};
-use cairn_mark::{Join, PackTable, Parcel, Share, Slice, Step, Stretch};
+use cairn_mark::{Join, Layers, PackTable, Parcel, Share, Slice, Step, Stretch};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -16,15 +16,16 @@ use super::{
 
 /// Keeps the parcels to a few megabytes.
 const SUMS_SENT_AT_ONCE: usize = 1 << 18;
-/// The array then takes 768 MiB. A store with more packs has so many workers that each meets a pack only a few times, so
+/// The array then takes 1 GiB. A store with more packs has so many workers that each meets a pack only a few times, so
 /// adding up first would save little.
 const MOST_PACKS_IN_ARRAY: usize = 64 << 20;
 
-/// A [`Usage`] in twelve bytes, since a worker has one for every pack.
+/// A [`Usage`] in sixteen bytes, since a worker has one for every pack.
 #[derive(Clone, Copy, Default)]
 struct Sum {
     listed_bytes: u32,
     kept_bytes: u32,
+    current_bytes: u32,
     /// The pack's length, and the two flags. No pack is long enough to need their bits.
     len: u32,
 }
@@ -35,6 +36,9 @@ const LEN: u32 = HAS_GARBAGE - 1;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Worth {
+    /// Kept here, for the newest snapshot of some series.
+    Current,
+    /// Kept here, for older snapshots alone.
     Kept,
     /// A marked chunk that is kept elsewhere.
     Spare,
@@ -45,7 +49,13 @@ impl Sum {
     fn add(&mut self, entry: &Entry, worth: Worth) {
         let bytes = entry.place.len.saturating_add(cairn_format::pack::ROW_BYTES);
         self.listed_bytes = self.listed_bytes.saturating_add(bytes);
-        self.kept_bytes = self.kept_bytes.saturating_add(if worth == Worth::Kept { bytes } else { 0 });
+        self.kept_bytes = self.kept_bytes.saturating_add(if matches!(worth, Worth::Current | Worth::Kept) {
+            bytes
+        } else {
+            0
+        });
+        self.current_bytes =
+            self.current_bytes.saturating_add(if worth == Worth::Current { bytes } else { 0 });
         let flags = self.len & !LEN | IS_LISTED | if worth == Worth::Garbage { HAS_GARBAGE } else { 0 };
         self.len = flags | entry.place.pack.len.min(LEN);
     }
@@ -56,6 +66,7 @@ impl Sum {
             len: self.len & LEN,
             listed_bytes: self.listed_bytes.into(),
             kept_bytes: self.kept_bytes.into(),
+            current_bytes: self.current_bytes.into(),
             has_garbage: self.len & HAS_GARBAGE != 0,
         })
     }
@@ -72,7 +83,7 @@ impl Step<Collection> for Tally {
         share.note_mark_ended();
         if share.table().count() > MOST_PACKS_IN_ARRAY {
             let send = |share: &Share<Collection>, slice: Slice, parcels: &mut [Parcel<Collection>]| {
-                let worths = worths(&slice, &slice.marks(share)?.merged(), &share.table());
+                let worths = worths(&slice, slice.marks(share)?, &share.table());
                 address(share, parcels, single_usages(slice.entries(), worths));
                 Ok(())
             };
@@ -82,7 +93,7 @@ impl Step<Collection> for Tally {
         let shared_sums = sums.clone();
         let tally = move |share: &Share<Collection>, slice: Slice, _: &mut [Parcel<Collection>]| {
             // This comes first, so that the loop that misses the cache is short, and its misses overlap.
-            let worths = worths(&slice, &slice.marks(share)?.merged(), &share.table());
+            let worths = worths(&slice, slice.marks(share)?, &share.table());
             let mut sums = shared_sums.lock();
             for ((entry, &number), worth) in slice.entries().iter().zip(slice.numbers()).zip(worths) {
                 sums[number as usize].add(entry, worth);
@@ -123,15 +134,17 @@ fn address(
 }
 
 /// One for each of the slice's entries.
-fn worths(slice: &Slice, marks: &[u64], table: &PackTable) -> Vec<Worth> {
+fn worths(slice: &Slice, layers: Layers, table: &PackTable) -> Vec<Worth> {
     let standing = |pack| if table.is_lost(pack) { Standing::Lost } else { Standing::Offered };
     let mut worths = Vec::with_capacity(slice.entries().len());
-    for (copies, is_marked) in slice.chunks(marks) {
+    let (current, marks) = (layers.layer(0).to_vec(), layers.merged());
+    for ((copies, is_marked), (_, is_current)) in slice.chunks(&marks).zip(slice.chunks(&current)) {
+        let kept = if is_current { Worth::Current } else { Worth::Kept };
         match (copies, is_marked) {
             (_, false) => worths.extend(copies.iter().map(|_| Worth::Garbage)),
-            ([_], true) => worths.push(Worth::Kept),
+            ([_], true) => worths.push(kept),
             (_, true) => worths.extend(fates(copies, standing).map(|(_, fate)| match fate {
-                Fate::Keep | Fate::Irreplaceable => Worth::Kept,
+                Fate::Keep | Fate::Irreplaceable => kept,
                 Fate::DuplicateOf(_) | Fate::ReplacedBy(_) => Worth::Spare,
             })),
         }
@@ -143,13 +156,13 @@ fn worths(slice: &Slice, marks: &[u64], table: &PackTable) -> Vec<Worth> {
 proptest::proptest! {
     #[test]
     fn a_keeper_gets_the_same_usage_from_single_entries_as_from_their_sum(
-        chunks in proptest::collection::vec((0..1u32 << 20, 0..3usize), 1..50),
+        chunks in proptest::collection::vec((0..1u32 << 20, 0..4usize), 1..50),
     ) {
         use cairn_core::{ChunkId, GroupId, ObjectRef, Place};
         let pack = ObjectRef { id: ObjectId(7), group: GroupId(0), len: 64 << 20 };
         let describe = |(len, worth): (u32, usize)| {
             let entry = Entry { chunk: ChunkId([0; 32]), place: Place { pack, offset: 0, len } };
-            (entry, [Worth::Kept, Worth::Spare, Worth::Garbage][worth])
+            (entry, [Worth::Current, Worth::Kept, Worth::Spare, Worth::Garbage][worth])
         };
         let (entries, worths): (Vec<_>, Vec<_>) = chunks.into_iter().map(describe).unzip();
         let (mut sum, mut keeper) = (Sum::default(), super::usage::Usages::default());

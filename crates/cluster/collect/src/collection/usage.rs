@@ -13,13 +13,15 @@ pub struct Usage {
     pub listed_bytes: u64,
     /// Of the marked chunks for which it holds the copy to keep.
     pub kept_bytes: u64,
+    /// Of those among them that the newest snapshot of some series needs.
+    pub current_bytes: u64,
     /// Whether it holds a chunk that isn't marked. A second copy of a marked one is only waste.
     pub has_garbage: bool,
 }
 
 impl Usage {
     pub fn new(pack: ObjectId, len: u32) -> Self {
-        Self { pack, len, listed_bytes: 0, kept_bytes: 0, has_garbage: false }
+        Self { pack, len, listed_bytes: 0, kept_bytes: 0, current_bytes: 0, has_garbage: false }
     }
 
     /// Gives the live chunks their share of the pack's header.
@@ -38,6 +40,7 @@ impl Usages {
             let sum = self.0.entry(part.pack).or_insert(Usage::new(part.pack, part.len));
             sum.listed_bytes += part.listed_bytes;
             sum.kept_bytes += part.kept_bytes;
+            sum.current_bytes += part.current_bytes;
             sum.has_garbage |= part.has_garbage;
         }
     }

@@ -1,7 +1,10 @@
 //! Which packs are worth retiring (rule 11), and in which batches. No I/O.
 
-use cairn_core::{Code, HostId, Level, ObjectRef};
+use cairn_core::{Code, HostId, Level, ObjectRef, SourceId, WriterId};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+
+use super::wear;
 
 /// Sparse packs are rewritten until waste is at most this share of what live data needs, for as long as the round
 /// copies no more than it gains.
@@ -42,6 +45,8 @@ pub struct Candidate {
     pub condition: Condition,
     /// The pack's length, in proportion to the marked chunks for which it holds the copy to keep.
     pub live_bytes: u64,
+    /// How much of that the newest snapshots need. It is zero for a pack that mustn't be rewritten for wear now.
+    pub current_bytes: u64,
     /// Whether its garbage must be erased now, whatever that costs.
     pub is_due: bool,
 }
@@ -69,10 +74,12 @@ fn on_disk(bytes: u64, code: Code) -> u64 {
     bytes * code.width() as u64 / u64::from(code.data)
 }
 
-/// The packs that waste space, out of some part of the store.
+/// The packs that waste space or are worn, out of some part of the store.
 #[derive(Serialize, Deserialize)]
 pub struct Nominees {
     packs: Vec<Candidate>,
+    /// Those that are worn, and waste no space.
+    worn: Vec<Candidate>,
     /// Of that whole part.
     pub live_bytes: u64,
     /// What the packs that didn't fit among these waste, parity included.
@@ -83,25 +90,30 @@ pub struct Nominees {
 
 impl Nominees {
     /// `target` is the code that copies get.
-    pub fn new(mut packs: Vec<Candidate>, live_bytes: u64, target: Code) -> Self {
+    pub fn new(packs: Vec<Candidate>, live_bytes: u64, target: Code) -> Self {
         let due = count_due(&packs);
-        packs.retain(|pack| {
+        let (mut packs, mut worn): (Vec<_>, Vec<_>) = packs.into_iter().partition(|pack| {
             pack.live_bytes == 0
                 || pack.condition == Condition::TooWide
                 || (pack.condition != Condition::Lost && (pack.is_due || pack.waste_bytes(target) > 0))
         });
+        worn.retain(|pack| pack.is_worn(target));
+        worn.sort_by_cached_key(|pack| pack.wear_rank(target));
+        worn.truncate(MAX_NOMINEES);
         packs.sort_by_cached_key(|pack| (pack.live_bytes > 0, !pack.is_due, pack.rank(target)));
         let unlisted = packs.drain(packs.len().min(MAX_NOMINEES)..);
         let unlisted_waste_bytes = unlisted.map(|pack| pack.waste_bytes(target)).sum();
-        Self { deferred: due - count_due(&packs), packs, live_bytes, unlisted_waste_bytes }
+        Self { deferred: due - count_due(&packs), packs, worn, live_bytes, unlisted_waste_bytes }
     }
 }
 
 /// The victims, best first. `spare_bytes` is how much more the disks may hold before space is worth more than copying,
 /// and is negative if they are past that. So the limits on waste fall night by night as the disks fill, and not at once.
-pub fn choose(nominees: Vec<Nominees>, target: Code, spare_bytes: i64) -> Vec<Candidate> {
+/// At its lowest, the round has no time or room for worn packs.
+pub fn choose(mut nominees: Vec<Nominees>, target: Code, spare_bytes: i64) -> Vec<Candidate> {
     let unlisted_waste_bytes: u64 = nominees.iter().map(|part| part.unlisted_waste_bytes).sum();
     let live_bytes = nominees.iter().map(|part| part.live_bytes).sum();
+    let mut others: Vec<_> = nominees.iter_mut().flat_map(|part| std::mem::take(&mut part.worn)).collect();
     let mut packs: Vec<_> = nominees.into_iter().flat_map(|part| part.packs).collect();
     let is_only_small = |pack: &Candidate| {
         pack.condition == Condition::Sound && !pack.is_due && pack.live_bytes == pack.pack.len.into()
@@ -129,9 +141,14 @@ pub fn choose(nominees: Vec<Nominees>, target: Code, spare_bytes: i64) -> Vec<Ca
         if is_victim {
             (waste_bytes, gained_bytes, copied_bytes) =
                 (waste_bytes - gain, gained_bytes + gain, copied_bytes + copy);
+        } else {
+            others.push(*pack);
         }
         is_victim
     });
+    if spare_bytes > i64::MIN {
+        packs.extend(wear::choose(others, live_bytes, target));
+    }
     packs
 }
 
@@ -149,9 +166,14 @@ pub fn spare_unless_wider(victims: &mut Vec<Candidate>, data_shards: u8) {
 }
 
 /// Takes the next batch off the front of `victims`: as many as can be copied into `room_bytes`, and at least
-/// one. The batch comes in the order to copy it in: a host's packs together and oldest first, so that what
-/// one restore reads stays close.
-pub fn next_batch(victims: &mut Vec<Candidate>, room_bytes: u64, level: Level) -> Vec<Candidate> {
+/// one. The batch comes in the order to copy it in: a series' packs together and oldest first, so that what
+/// one restore reads stays close. Those of a writer whose `series` isn't known stay with their host's.
+pub fn next_batch(
+    victims: &mut Vec<Candidate>,
+    room_bytes: u64,
+    level: Level,
+    series: &FxHashMap<WriterId, SourceId>,
+) -> Vec<Candidate> {
     let most_packs = if level >= Level::THIRD { MAX_BATCH_PACKS } else { MAX_LEVEL_2_BATCH_PACKS };
     let mut copied_bytes = 0;
     let fitting = victims.iter().take(most_packs).take_while(|victim| {
@@ -160,7 +182,7 @@ pub fn next_batch(victims: &mut Vec<Candidate>, room_bytes: u64, level: Level) -
     });
     let count = fitting.count().max(1).min(victims.len());
     let mut batch: Vec<_> = victims.drain(..count).collect();
-    batch.sort_by_key(|victim| (victim.host, victim.pack.id));
+    batch.sort_by_cached_key(|victim| (victim.host, series.get(&victim.pack.id.writer()), victim.pack.id));
     batch
 }
 
@@ -182,6 +204,7 @@ mod tests {
             code: WIDE,
             condition: Condition::Sound,
             live_bytes,
+            current_bytes: 0,
             is_due: false,
         }
     }
@@ -290,7 +313,8 @@ mod tests {
     fn without_room_dead_packs_go_first_and_then_one_at_a_time() {
         let packs = vec![pack(1, 100, 50), pack(2, 100, 0), pack(3, 100, 10), pack(4, 100, 0)];
         let mut victims = choose(packs, WIDE);
-        let batches: Vec<_> = (0..4).map(|_| ids(&next_batch(&mut victims, 0, Level::THIRD))).collect();
+        let batches: Vec<_> =
+            (0..4).map(|_| ids(&next_batch(&mut victims, 0, Level::THIRD, &FxHashMap::default()))).collect();
         assert_eq!(batches, [vec![2, 4], vec![3], vec![1], vec![]]);
     }
 }

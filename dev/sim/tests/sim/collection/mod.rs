@@ -14,6 +14,7 @@ mod resumption;
 mod ssd;
 mod upkeep;
 mod waits;
+mod wear;
 
 use std::time::Duration;
 
