@@ -29,14 +29,10 @@ pub fn run(step: Step) -> Result<Exit> {
         Step::CloseRoot => seal::close_root()?,
         Step::Check { uuid } => seal::check(uuid.as_deref())?,
         Step::Open => {
-            for (device, is_carried) in seal::open()? {
-                output::note(&match is_carried {
-                    true => {
-                        format!("{device} is as it was sealed, so backups will read only its changed files")
-                    }
-                    false => {
-                        format!("{device} has no unbroken seal, so its stamps count only within this mount")
-                    }
+            for (device, doubt) in seal::open()? {
+                output::note(&match doubt {
+                    None => format!("{device} is as it was sealed, so only its changed files will be read"),
+                    Some(doubt) => format!("every file on {device} will be read once, as {doubt}"),
                 });
             }
         }

@@ -29,7 +29,7 @@ fn host_with_units() -> Result<Option<Host>> {
 fn format_for_good(host: &Host, kind: &str, device: &str, folder: &str) -> Result<()> {
     let script = format!(
         "mkfs.{kind} -q {device}; echo {device} {folder} auto defaults 0 2 >>/etc/fstab
-        mount --mkdir {folder}; systemctl daemon-reload; sync"
+        mount --mkdir {folder}; sync"
     );
     host.sh(&script).map(drop)
 }

@@ -78,3 +78,32 @@ fn a_write_just_after_a_volumes_snapshot_is_saved_by_the_next_job() -> Result<()
     }
     Ok(())
 }
+
+/// Prints what is read of a table of 64 MiB. With `CAIRN_BIN` it measures another release.
+#[test]
+#[ignore = "it is a measurement"]
+fn measure_a_table_with_2_percent_of_its_pages_changed() -> Result<()> {
+    let Some(host) = host_with_units()? else { return Ok(()) };
+    host.sh("mdadm --create /dev/md/data --run --level=1 --raid-devices=2 --assume-clean /dev/vd[bc]
+        vgcreate vg /dev/md/data; lvcreate --size 400m --name data vg")?;
+    super::format_for_good(&host, "ext4 -b 4096", "/dev/vg/data", "/data")?;
+    host.sh("head -c 64M /dev/urandom >/data/table")?;
+    let measure = |what: &str, job: &str| {
+        eprintln!(
+            "{what}: read {:.3} of it",
+            back_up_exactly(&host, "/data", job)? as f64 / f64::from(64 << 20)
+        );
+        anyhow::Ok(())
+    };
+    measure("first", "")?;
+    for (spread, power, job) in [("skewed", 3, ""), ("skewed", 3, "snapshot = true"), ("even", 1, "")] {
+        host.sh(&format!(
+            r#"awk 'BEGIN {{ srand(); for (n = 0; n < 82; n++) print "pwrite -q -i /dev/urandom", 16384 * int(4096 * rand() ^ {power}), 16384 }}' |
+                xfs_io /data/table"#
+        ))?;
+        measure(&format!("{spread} changes {job}"), job)?;
+    }
+    measure("come to rest", "")?;
+    host.restart()?;
+    measure("after a clean restart", "")
+}

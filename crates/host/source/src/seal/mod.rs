@@ -166,14 +166,22 @@ pub fn check(uuid: Option<&str>) -> Result<()> {
     Ok(())
 }
 
-/// Uses up the seals. Returns each mounted volume's device, and whether its stamps still count.
-pub fn open() -> Result<Vec<(String, bool)>> {
-    let (root, mut lives) = (load::<Seals>(SEALS).root, load::<BTreeMap<u64, u64>>(LIVES));
+/// Uses up the seals. Returns each mounted volume's device, and why its stamps no longer count, if so.
+pub fn open() -> Result<Vec<(String, Option<&'static str>)>> {
+    let (seals, mut lives) = (load::<Seals>(SEALS), load::<BTreeMap<u64, u64>>(LIVES));
     let mut verdicts = Vec::new();
     for (mount, now) in mounted_for_writing() {
-        let before = if holds_seals(&now.device) { root.clone() } else { load(checked_path(&now.device)) };
-        lives.extend(before.filter(|before| before.is_followed_by(&now)).map(|before| (mount, before.life)));
-        verdicts.push((now.device, lives.contains_key(&mount)));
+        let before =
+            if holds_seals(&now.device) { seals.root.clone() } else { load(checked_path(&now.device)) };
+        let was_sealed = seals.unmounted.iter().any(|(sealed, _)| sealed.label.uuid == now.label.uuid);
+        let life = match before {
+            Some(before) if before.is_followed_by(&now) => Ok(before.life),
+            Some(_) => Err("it may have had another mount, or a full check, since it was sealed"),
+            None if was_sealed => Err("it wasn't seen to match its seal before it was mounted"),
+            None => Err("it wasn't sealed at the last shutdown"),
+        };
+        lives.extend(life.map(|life| (mount, life)));
+        verdicts.push((now.device, life.err()));
     }
     let _ = (fs::remove_file(SEALS), fs::remove_file(NOTED), fs::remove_dir_all(CHECKED));
     store(LIVES, &lives).map(|()| verdicts)
