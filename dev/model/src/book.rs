@@ -139,11 +139,16 @@ impl Book {
 
     pub fn submit_linked(&mut self, command: Command, link: Option<Link>) -> Option<Outcome> {
         let proposal = Proposal { link, ..Proposal::new(Principal::Admin, Timestamp(0), command) };
+        let mut observed = self.ledger.placement();
         let outcome = self.ledger.apply(Position(self.ledger.position().0 + 1), proposal).ok()?;
         if let Outcome::Opened(_) = outcome {
             return Some(outcome);
         }
-        self.summarise();
+        // A node that doesn't vote is sent only the rows that have changed, and serves and sweeps by what it makes of them.
+        observed
+            .change_placement(&self.ledger.placement_changes(Some(&observed)))
+            .expect("the rows are sound");
+        self.summarise(&observed);
         Some(outcome)
     }
 
@@ -152,7 +157,7 @@ impl Book {
             unreachable!("Open answers with Opened");
         };
         self.writers[actor] = Some(opened.writer);
-        self.summarise();
+        self.summarise(&self.ledger.placement());
         Some(opened)
     }
 
@@ -235,18 +240,20 @@ impl Book {
         self.ledger.snapshots().get(snapshot).is_some()
     }
 
-    fn summarise(&mut self) {
+    /// What is offered and what may be removed is taken from `observed`.
+    fn summarise(&mut self, observed: &Ledger) {
         let (ledger, snapshots) = (&self.ledger, self.ledger.snapshots());
         let opened = || (0..SLOTS).filter(|&slot| self.writers[OWNERS[slot]].is_some());
-        let garbage =
-            |kind| slots(opened().map(|slot| self.id(kind, slot)).filter(|&id| ledger.is_garbage(kind, id)));
+        let garbage = |kind| {
+            slots(opened().map(|slot| self.id(kind, slot)).filter(|&id| observed.is_garbage(kind, id)))
+        };
         let segments = opened().map(|slot| self.id(ObjectKind::Segment, slot));
         let mut summary = Summary {
             epoch: ledger.epoch().0 as u8,
             last_loss: snapshots.last_loss().0 as u8,
             assessed_loss: snapshots.assessed_loss().0 as u8,
-            listing: Listing::new(ledger.packs(), ledger.segments().iter()),
-            kept_segments: slots(segments.filter(|&id| ledger.is_kept(ObjectKind::Segment, id))),
+            listing: Listing::new(observed.packs(), observed.segments().iter()),
+            kept_segments: slots(segments.filter(|&id| observed.is_kept(ObjectKind::Segment, id))),
             writers: self.writers.map(|id| id.map(|id| self.summarise_writer(id)).unwrap_or_default()),
             snapshots: Default::default(),
             round: ledger.collection().map(|round| (self.actor(round.collector) as u8, round.epoch.0 as u8)),

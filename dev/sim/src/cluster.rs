@@ -235,12 +235,11 @@ impl TestCluster {
         seeds(self.machines.lock().len())
     }
 
-    /// The ledger of the node that is furthest ahead, dead or alive. It takes no call.
+    /// The whole ledger, from the node that is furthest ahead, dead or alive. It takes no call.
     pub fn ledger(&self) -> Ledger {
         let machines = self.machines.lock();
-        let newest =
-            machines.iter().filter_map(Machine::replica).max_by_key(|replica| replica.read().position());
-        newest.map(|replica| replica.read().clone()).unwrap_or_default()
+        let copies = machines.iter().filter_map(Machine::replica).map(Replica::copy);
+        copies.filter(Ledger::has_catalog).max_by_key(Ledger::position).unwrap_or_default()
     }
 
     /// A live node that believes that it leads.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::log::{Entry, EntryId, Index, Log, Snapshot};
 
 /// Small enough not to hold up a heartbeat on the same connection. Tests use many pieces.
-const PIECE_BYTES: usize = if cfg!(test) { 200 } else { 512 << 10 };
+pub const PIECE_BYTES: usize = if cfg!(test) { 200 } else { 512 << 10 };
 
 /// What a receiver wants next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -97,6 +97,9 @@ impl LedgerService {
         if differs {
             tracing::error!(%position, "this node's copy of the ledger differs from the others'; it will delete nothing");
         }
+        if differs && digest.is_some() {
+            self.raft.distrust_part();
+        }
         self.replica.report(|report| report.differs = differs);
         self.replica.digests().verdict.send_replace(Verdict { position, differs });
         Ok(())

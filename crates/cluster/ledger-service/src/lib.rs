@@ -77,6 +77,9 @@ pub struct Settings {
     pub newest_level: Level,
     /// A longer reply is sent in parts of this size.
     pub part_bytes: usize,
+    /// With more snapshots than this, only the voters keep the catalog. Until then it is cheap, and a recovery that has lost
+    /// every voter can take it from any node that still runs. See `journal/placement-and-catalog.md`.
+    pub snapshots_on_every_node: usize,
 }
 
 impl Settings {
@@ -90,6 +93,7 @@ impl Settings {
             seen: None,
             newest_level: Level::NEWEST,
             part_bytes: 8 << 20,
+            snapshots_on_every_node: 50_000,
         }
     }
 }
@@ -174,7 +178,10 @@ impl LedgerService {
         replica.report(|report| report.version = cairn_core::Build::VERSION.into());
         replica.report(|report| report.support = cairn_ledger::level::Support { newest: newest_level, held });
         let raft = loop {
-            let applier = Applier(replica.clone());
+            let applier = Applier {
+                replica: replica.clone(),
+                snapshots_on_every_node: settings.snapshots_on_every_node,
+            };
             match Raft::start(env.clone(), raft_settings.clone(), disk.clone(), applier, router).await {
                 Err(_) if unreadable::set_aside(&env, &settings, &disk).await? => {}
                 started => break started?,

@@ -109,7 +109,7 @@ impl LedgerService {
         let Principal::Node(caller) = peer else { return false };
         let is_stranger = {
             let ledger = self.replica.read();
-            ledger.map().node(caller).is_none() && !ledger.has_several_voters()
+            ledger.map().node(caller).is_none() && !ledger.has_several_voters() && ledger.has_catalog()
         };
         is_stranger && *self.caught_up.borrow() && self.status().voters.is_only(self.settings.node)
     }

@@ -13,8 +13,8 @@ use cairn_ledger::{
         Submitted, Supersede, ToLeader, WhoLeads,
     },
     queries::{
-        Awaited, GetLosses, GetMap, GetMirroring, GetPosition, GetRecovery, HoldsUpMoves, ListAwaited,
-        ListHosts, ListSnapshots, Query, Summary, WhichOffered,
+        Awaited, GetKeptSnapshot, GetLosses, GetMap, GetMirroring, GetPosition, GetRecovery, HoldsUpMoves,
+        ListAwaited, ListHosts, ListSnapshots, Query, Summary, WhichOffered,
     },
     report::ListFleetJobs,
     team::{GetAudit, GetLock, ListForgotten, ListOperators},
@@ -84,6 +84,7 @@ impl LedgerService {
         self.on_leader(router, Self::query::<ListFleetJobs>);
         self.on_leader(router, Self::query::<GetSeries>);
         self.on_leader(router, Self::query::<ListSnapshots>);
+        self.on_leader(router, Self::query::<GetKeptSnapshot>);
         self.on_leader(router, Self::query::<WhichOffered>);
         self.on_leader(router, Self::query::<GetLosses>);
         self.on_leader(router, Self::query::<HoldsUpMoves>);

@@ -86,7 +86,7 @@ impl LedgerService {
     pub fn remnant_with_tail(&self) -> Option<(Remnant, Inventory)> {
         let ledger = self.replica.read().clone();
         let tail = self.raft.log_after(ledger.position().0);
-        if tail.is_empty() || !ledger.is_initialised() {
+        if tail.is_empty() || !ledger.is_initialised() || !ledger.has_catalog() {
             return None;
         }
         Some(ledger.remnant_after(tail.into_iter().map_while(|(index, command)| {

@@ -6,6 +6,8 @@ use cairn_core::NodeId;
 use cairn_ledger::{ClusterMap, Node, NodeState, policy::domains::crowding};
 use cairn_raft::Members;
 
+pub const MOST_VOTERS: usize = 5;
+
 /// How things stand.
 #[derive(Default)]
 pub struct Seats {
@@ -21,7 +23,7 @@ pub fn choose(map: &ClusterMap, seats: &Seats) -> Members {
     let is_seated = |node: &Node| seats.voters.contains(&node.id);
     let is_eligible = |node: &&Node| node.state == NodeState::Active && (node.up || is_seated(node));
     let mut eligible: Vec<&Node> = map.members().filter(is_eligible).collect();
-    let count = [5, 3, 1].into_iter().find(|&count| count <= eligible.len()).unwrap_or(0);
+    let count = [MOST_VOTERS, 3, 1].into_iter().find(|&count| count <= eligible.len()).unwrap_or(0);
     // A node that is down for a while mustn't make a drain shrink the voters further than it has to.
     let active = map.members().filter(|node| node.state == NodeState::Active).count();
     if count < seats.voters.len().min(active.saturating_sub(1) | 1) {

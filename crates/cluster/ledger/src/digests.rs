@@ -60,7 +60,7 @@ impl Mark {
     pub fn digest(&self) -> Digest {
         *self.digest.get_or_init(|| {
             let state = self.state.lock().take().expect("it is taken once");
-            if state.level() < Level::FIFTH {
+            if state.level() < Level::FIFTH && self.has_catalog {
                 return blake3::hash(&state.encode()).into();
             }
             let mut last = self.last_hashed.lock();

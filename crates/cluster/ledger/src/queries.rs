@@ -109,6 +109,17 @@ pub fn host_meant(ledger: &Ledger, peer: Principal, name: Option<&str>) -> Resul
     })
 }
 
+/// A snapshot that is listed, pinned or in the trash, for a node that lacks the catalog.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetKeptSnapshot(pub SnapshotId);
+leader_rpc!(GetKeptSnapshot, "ledger.kept_snapshot", Nodes, Option<Snapshot>);
+
+impl Query for GetKeptSnapshot {
+    fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Option<Snapshot>> {
+        Ok(ledger.snapshots().get_kept(self.0).cloned())
+    }
+}
+
 /// Which of these packs are offered for reuse (rule 8).
 #[derive(Clone, Serialize, Deserialize)]
 pub struct WhichOffered(pub Vec<ObjectId>);

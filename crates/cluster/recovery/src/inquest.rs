@@ -78,11 +78,19 @@ pub(super) struct Testimony {
     pub membership: Option<Membership>,
     #[serde(default)]
     pub roster: Option<Roster>,
+    /// The node has the remnant, but no inventory to go with it.
+    #[serde(default)]
+    pub lacks_catalog: bool,
 }
 
 impl Testimony {
+    /// Its remnant, if it has the catalog too.
+    pub(super) fn copy(&self) -> Option<&Remnant> {
+        self.remnant.as_ref().filter(|_| !self.lacks_catalog)
+    }
+
     fn copies(&self) -> impl Iterator<Item = &Remnant> {
-        self.remnant.iter().chain(self.with_tail.iter().map(|(tail, _)| tail))
+        self.copy().into_iter().chain(self.with_tail.iter().map(|(tail, _)| tail))
     }
 
     pub(super) fn endpoint(&self) -> Endpoint {
@@ -167,8 +175,8 @@ impl Witness {
 
     /// The node may have restarted since it testified, and would then recall too little.
     fn recall<T>(&self, id: LedgerId, read: impl FnOnce(&Ledger) -> T) -> Result<T> {
-        let ledger = self.replica.read();
-        let is_same = self.disks.get().is_some() && ledger.id() == id;
+        let ledger = self.replica.copy();
+        let is_same = self.disks.get().is_some() && ledger.id() == id && ledger.has_catalog();
         ensure!(is_same, Unavailable, "node {} has restarted", self.spec.name);
         Ok(read(&ledger))
     }
@@ -198,7 +206,7 @@ impl Witness {
         }
         let (with_tail, milestone) = (self.service.remnant_with_tail(), self.service.earlier_milestone());
         let forgotten = self.forgotten.get().map(|note| note.saved()).unwrap_or_default();
-        let ledger = self.replica.read();
+        let ledger = self.replica.copy();
         let remnant = ledger.is_initialised().then(|| ledger.remnant());
         Ok(Some(Testimony {
             node: self.replica.node(),
@@ -210,6 +218,7 @@ impl Witness {
             milestone,
             forgotten,
             membership,
+            lacks_catalog: !ledger.has_catalog(),
         }))
     }
 }
@@ -284,7 +293,7 @@ impl Inquest {
             .any(|holding| lineage.predecessors.contains(&holding.ledger))
     }
 
-    /// Whether there is no copy of the ledger, or a shard or a milestone proves that even the best lacks commits.
+    /// Whether there is no copy of the ledger, or a shard, a milestone or a placement proves that even the best lacks commits.
     pub(super) fn lacks_commits(&self) -> bool {
         let copies = || self.testimonies.values().flat_map(Testimony::copies);
         let Some(newest) = copies().max_by_key(|copy| copy.position) else { return true };
@@ -309,7 +318,11 @@ impl Inquest {
                     seen.ledger() != newest.map.ledger && newest.knows(seen.ledger(), seen.position);
                 !is_inherited && seen.is_beyond(best_of(seen.ledger()).unwrap_or(newest))
             };
-            said.holdings.iter().any(is_unissued) || said.milestone.iter().any(is_unseen)
+            let is_ahead =
+                |own: &Remnant| said.lacks_catalog && copies().all(|copy| copy.may_learn_from(own));
+            said.remnant.iter().any(is_ahead)
+                || said.holdings.iter().any(is_unissued)
+                || said.milestone.iter().any(is_unseen)
         };
         self.testimonies.values().any(has_proof)
     }
@@ -343,9 +356,8 @@ async fn fetch_inventories(
     testimonies: &BTreeMap<NodeId, Testimony>,
 ) -> Result<(Inventory, Vec<(Remnant, Inventory)>)> {
     // Each ledger's nodes hold one story, so the newest copy of each is enough. The newest of all comes last.
-    let mut copies = Vec::from_iter(
-        testimonies.values().filter_map(|said| Some((said.endpoint(), said.remnant.as_ref()?))),
-    );
+    let mut copies =
+        Vec::from_iter(testimonies.values().filter_map(|said| Some((said.endpoint(), said.copy()?))));
     copies.sort_by_key(|(_, copy)| copy.position);
     let last = BTreeMap::from_iter(copies.iter().map(|(node, copy)| (copy.map.ledger, node.node)));
     copies.retain(|(node, copy)| last[&copy.map.ledger] == node.node);

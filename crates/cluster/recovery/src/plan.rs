@@ -64,11 +64,14 @@ impl Plan {
         group_gap: u64,
     ) -> Result<Self> {
         let remnants = || inquest.testimonies.values().flat_map(|said| &said.remnant);
-        let newest = remnants().max_by_key(|remnant| remnant.position);
+        // The inventory is this copy's. A node without the catalog may know the rest of the same ledger further.
+        let whole =
+            inquest.testimonies.values().filter_map(|said| said.copy()).max_by_key(|copy| copy.position);
+        let suits_inventory = |it: &&Remnant| whole.is_none_or(|whole| whole.map.ledger == it.map.ledger);
+        let newest = remnants().filter(suits_inventory).chain(whole).max_by_key(|remnant| remnant.position);
         let mut remnant = newest.cloned().unwrap_or_default();
-        if newest.is_some() {
-            remnant.note_inherited();
-        }
+        remnant.inherited.extend(whole.map(|whole| (whole.map.ledger, whole.position)));
+        remnant.position = remnants().map(|other| other.position).fold(remnant.position, Position::max);
         // The new generation must also follow one of which only a milestone is left.
         let milestones = inquest.testimonies.values().flat_map(|said| &said.milestone);
         remnant.position = milestones.clone().map(|seen| seen.position).fold(remnant.position, Position::max);
@@ -89,7 +92,7 @@ impl Plan {
         by_age.dedup_by_key(|remnant| remnant.map.ledger);
         by_age.iter().skip(1).for_each(|older| remnant.tombstones.include(&older.tombstones));
         let notes = inquest.testimonies.values().map(|said| &said.forgotten);
-        let later = notes.filter(|note| newest.is_none_or(|copy| note.may_add_to(copy)));
+        let later = notes.filter(|note| whole.is_none_or(|copy| note.may_add_to(copy)));
         let mut inventory = inquest.inventory.clone();
         if let Some(note) = later.max_by_key(|note| note.position) {
             newest
@@ -149,7 +152,7 @@ impl Plan {
             map.groups.push(group);
         }
         let last_writer = tallies().map(|(_, tally)| tally.last_writer).max().unwrap_or_default();
-        let listed_snapshots = newest.map(|_| inventory.snapshots.len() as u64);
+        let listed_snapshots = whole.map(|_| inventory.snapshots.len() as u64);
         let mut ledger = Ledger::succeeding(remnant, &inventory, last_writer)?;
         inquest.others.iter().for_each(|(other, inventory)| ledger.inherit(other, inventory, inquest.time));
         inquest.add_noted_hosts(&mut ledger);

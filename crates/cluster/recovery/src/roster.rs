@@ -42,7 +42,9 @@ impl RosterNote {
     /// `None` if the node's own copy of the ledger says as much.
     pub(super) fn beyond(&self, ledger: &Ledger) -> Option<Roster> {
         let saved = self.saved.lock();
-        let is_known = saved.ledger == ledger.id() && saved.hosts.has_enrolments_of(ledger.hosts());
+        let is_known = ledger.has_catalog()
+            && saved.ledger == ledger.id()
+            && saved.hosts.has_enrolments_of(ledger.hosts());
         (saved.ledger != LedgerId(0) && !is_known).then(|| saved.clone())
     }
 
@@ -80,7 +82,7 @@ impl RosterNote {
 impl Inquest {
     /// Adds to a successor what the newest note of each predecessor knows, unless a copy of that ledger has gone as far.
     pub(super) fn add_noted_hosts(&self, successor: &mut Ledger) {
-        let copies = || self.testimonies.values().flat_map(|said| &said.remnant);
+        let copies = || self.testimonies.values().filter_map(|said| said.copy());
         let mut rosters = Vec::from_iter(self.testimonies.values().flat_map(|said| &said.roster));
         // A ledger that stored nothing is nobody's predecessor. Beside a copy, a stranger's note came with a foreign disk.
         rosters.retain(|noted| {

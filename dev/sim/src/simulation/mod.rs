@@ -97,6 +97,8 @@ struct Scenario {
     has_pipes: bool,
     /// Into how many ranges the index is split from the start, so that its servers fetch slices.
     range_bits: Option<u8>,
+    /// Whether the nodes that don't vote give up the catalog after the first snapshot.
+    splits_ledger: bool,
     log_bytes: usize,
     voter_patience: Duration,
 }
@@ -161,6 +163,7 @@ impl Scenario {
             // Level 4 can store neither.
             has_pipes: seed % 3 == 2 && !begins_at_level_4,
             daily_floor: (seed % 5 >= 3 && !begins_at_level_4).then_some(0),
+            splits_ledger: seed % 11 >= 4,
             log_bytes: one_of(&[1 << 10, 16 << 10, 8 << 20]) as usize,
             voter_patience: Duration::from_secs(one_of(&[3, 120])),
             sizes: dice.chance(0.5).then(|| dice.roll()),
@@ -179,6 +182,9 @@ impl Scenario {
             configure: Arc::new(move |config| {
                 (config.ledger.log_bytes, config.ledger.voter_patience) =
                     (self.log_bytes, self.voter_patience);
+                if self.splits_ledger {
+                    config.ledger.snapshots_on_every_node = 0;
+                }
                 config.spec.domain = format!("rack{}", config.ledger.node.0 % self.racks);
                 config.store.capacity_bytes = self.capacity_bytes(config.ledger.node);
                 config.store.scrub_period = Duration::from_secs(600);

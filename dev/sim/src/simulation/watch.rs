@@ -25,7 +25,15 @@ pub async fn replicas(run: &Run) {
             if seen.insert(node, position) != Some(position) {
                 let (first, agreed) =
                     history.entry((ledger.id(), position)).or_insert_with(|| (node, ledger.clone()));
-                assert!(*agreed == *ledger, "P6: nodes {first} and {node} differ at position {position}");
+                let is_same = match agreed.has_catalog() && ledger.has_catalog() {
+                    true => *agreed == *ledger,
+                    false => agreed.placement() == ledger.placement(),
+                };
+                assert!(is_same, "P6: nodes {first} and {node} differ at position {position}");
+                match ledger.has_catalog() {
+                    true => (*first, *agreed) = (node, ledger.clone()),
+                    false => run.count("P6: states without the catalog compared"),
+                }
                 run.judge.see(&ledger);
                 let mut lost = ledger.packs().lost().clone();
                 lost.retain(|&pack| !super::wrong_parity::may_be_rejected(&ledger, pack));

@@ -17,6 +17,7 @@ mod mirror;
 mod old_programs;
 mod outgrown;
 mod parity;
+mod placement;
 mod reach;
 mod reading;
 mod recovered_state;

@@ -2,12 +2,17 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cairn_core::{Context, Level, Result};
+use bytes::Bytes;
+use cairn_core::{Context, Error, Level, Result};
 use cairn_env::Task;
 use futures::FutureExt;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use super::{DISK_RETRY_PAUSE, Machine, Raft, level_of, observing::Observer};
+use super::{
+    DISK_RETRY_PAUSE, Machine, Raft, level_of,
+    observing::Observer,
+    parts::{Feed, Follower, next_anchor},
+};
 use crate::{
     log::{Content, Entry, EntryId, Index, Snapshot},
     storage::check_level,
@@ -19,34 +24,72 @@ const KEPT_ENTRIES: u64 = if cfg!(test) { 4 } else { 10_000 };
 const FORK_PAUSE: Duration = Duration::from_secs(10);
 
 /// Committed steps, beginning with the next that the machine needs.
-pub(super) enum Committed {
-    Entries { previous: EntryId, entries: Vec<Entry> },
-    Snapshot(Snapshot),
+pub(super) enum Committed<M: Machine> {
+    Entries {
+        previous: EntryId,
+        entries: Vec<Entry>,
+    },
+    /// A saved state, and the entries after it that the machine must take in with it.
+    Snapshot {
+        snapshot: Snapshot,
+        entries: Vec<Entry>,
+    },
+    /// The part as of `last`, after earlier states of it. The voter that sent it has the `witnessed` entries.
+    Parts {
+        passed: Vec<M::Part>,
+        last: EntryId,
+        witnessed: Vec<EntryId>,
+    },
+    Unreadable(Error),
 }
 
-impl Committed {
+impl<M: Machine> Committed<M> {
     /// Whether no log can hold both these and `other`. Terms never fall along a log.
     fn contradicts(&self, other: EntryId) -> bool {
         let clashes = |EntryId { term, index }| {
             index >= other.index && term < other.term || index <= other.index && term > other.term
         };
         match self {
-            Self::Entries { previous, entries } => (previous.index + 1..)
-                .zip(entries)
-                .any(|(index, entry)| clashes(EntryId { term: entry.term, index })),
-            Self::Snapshot(snapshot) => clashes(snapshot.last),
+            Self::Entries { previous, entries } => ids_after(*previous, entries).any(clashes),
+            Self::Snapshot { snapshot, entries } => {
+                clashes(snapshot.last) || ids_after(snapshot.last, entries).any(clashes)
+            }
+            Self::Parts { last, witnessed, .. } => clashes(*last) || witnessed.iter().copied().any(clashes),
+            Self::Unreadable(_) => false,
+        }
+    }
+
+    /// Whether these follow on from another history than the one that the machine has, up to `applied`.
+    fn forks_from(&self, applied: EntryId) -> bool {
+        match self {
+            Self::Entries { previous, .. } => *previous != applied,
+            Self::Snapshot { snapshot, .. } if snapshot.last.index > applied.index => false,
+            _ => self.contradicts(applied),
         }
     }
 
     fn last(&self) -> EntryId {
-        match self {
-            Self::Entries { previous, entries } => EntryId {
-                term: entries.last().map_or(previous.term, |entry| entry.term),
-                index: previous.index + entries.len() as u64,
-            },
-            Self::Snapshot(snapshot) => snapshot.last,
-        }
+        let (previous, entries) = match self {
+            Self::Entries { previous, entries } => (*previous, entries),
+            Self::Snapshot { snapshot, entries } => (snapshot.last, entries),
+            Self::Parts { last, .. } => return *last,
+            Self::Unreadable(_) => return EntryId::default(),
+        };
+        ids_after(previous, entries).last().unwrap_or(previous)
     }
+}
+
+fn ids_after(previous: EntryId, entries: &[Entry]) -> impl Iterator<Item = EntryId> {
+    (previous.index + 1..).zip(entries).map(|(index, entry)| EntryId { term: entry.term, index })
+}
+
+/// The entries that hold commands, and those commands.
+fn commands_after(previous: EntryId, entries: &[Entry]) -> (Vec<EntryId>, Vec<(Index, Bytes)>) {
+    let command = |(id, entry): (EntryId, &Entry)| match &entry.content {
+        Content::Command(command) => Some((id, (id.index, command.clone()))),
+        Content::Blank | Content::Voters(_) => None,
+    };
+    ids_after(previous, entries).zip(entries).filter_map(command).unzip()
 }
 
 impl<M: Machine> Raft<M> {
@@ -55,25 +98,39 @@ impl<M: Machine> Raft<M> {
         self.replayed.wait().await;
     }
 
-    pub(super) async fn keep_applying(self: Arc<Self>) {
+    pub(super) async fn keep_applying(self: Arc<Self>, mut follower: Follower<M>) {
         let saved_commit = self.state.lock().protocol.commit();
+        // Such a log is from before the node gave up its seat, or is a successor's first state.
+        let is_log_outdated = follower.head() > self.state.lock().protocol.log().last().index;
         let mut commit = self.commit.subscribe();
         let mut observer = Observer::default();
         let (mut bytes_since_snapshot, mut compaction) = (0, None::<Task<()>>);
         let mut last_applied = EntryId::default();
         loop {
             let applied = last_applied.index;
-            if applied >= saved_commit {
+            let has_only_part = self.state.lock().has_only_part;
+            let lacks_feed = applied > 0 && !has_only_part && self.feed.lock().is_none();
+            if applied >= saved_commit || is_log_outdated {
                 let _ = self.replayed.set(());
             }
+            // Once its own log has come as far as the part, the node is about to vote, and needs the whole state again.
+            let needed = applied + u64::from(!has_only_part);
+            let needed = if is_log_outdated { needed.max(saved_commit + 1) } else { needed };
             let committed = tokio::select! {
                 biased;
-                () = commit.wait_for(|&commit| commit > applied).map(drop) => self.committed_after(applied),
-                committed = self.observe(&mut observer, applied) => committed,
+                () = commit.wait_for(|&commit| commit >= needed).map(drop) => {
+                    observer.own_log_grew = (applied >= saved_commit).then(Instant::now);
+                    if has_only_part { self.all_committed() } else { self.committed_after(applied) }
+                }
+                () = self.feed_wanted.notified(), if lacks_feed => {
+                    self.begin_feed(last_applied);
+                    continue;
+                }
+                committed = self.observe(&mut observer, &mut follower, applied) => committed,
             };
             let last = committed.last();
             // The voters have gone back in time. Two histories in one machine would make a state that never was.
-            if matches!(committed, Committed::Entries { previous, .. } if previous != last_applied) {
+            if committed.forks_from(last_applied) {
                 self.drive(|state| state.has_met_fork = true);
                 tracing::error!("the ledger's log differs from what this node has applied");
                 let _ = self.replayed.set(());
@@ -84,7 +141,10 @@ impl<M: Machine> Raft<M> {
             if seen.is_some_and(|(_, seen)| committed.contradicts(seen)) {
                 self.drive(|state| state.has_met_fork = true);
             }
-            if let Committed::Entries { entries, .. } = &committed {
+            if has_only_part && matches!(committed, Committed::Snapshot { .. }) {
+                follower.clear();
+            }
+            if let Committed::Entries { entries, .. } | Committed::Snapshot { entries, .. } = &committed {
                 bytes_since_snapshot += entries.iter().map(Entry::weight_bytes).sum::<usize>();
             }
             if let Err(error) = self.take_in(committed).await.context(|| "this node can't follow the ledger")
@@ -105,17 +165,32 @@ impl<M: Machine> Raft<M> {
         }
     }
 
-    async fn take_in(self: &Arc<Self>, committed: Committed) -> Result<()> {
+    async fn take_in(self: &Arc<Self>, committed: Committed<M>) -> Result<()> {
         let level = match &committed {
             Committed::Entries { entries, .. } => level_of::<M>(None, entries),
-            Committed::Snapshot(snapshot) => level_of::<M>(Some(snapshot), &[]),
+            Committed::Snapshot { snapshot, entries } => level_of::<M>(Some(snapshot), entries),
+            Committed::Parts { passed, .. } => passed.iter().map(M::level_of_part).max().unwrap_or_default(),
+            Committed::Unreadable(error) => return Err(error.clone()),
         };
         check_level(level, self.settings.newest_level)?;
         self.mark_disk(level).await;
         match committed {
-            Committed::Entries { previous, entries } => self.apply(previous.index + 1, entries),
-            Committed::Snapshot(snapshot) => self.restore(snapshot).await,
+            Committed::Entries { previous, entries } => self.apply(previous, &entries),
+            Committed::Snapshot { snapshot, entries } => self.restore(snapshot, entries).await,
+            Committed::Parts { passed, last, .. } => {
+                self.state.lock().has_only_part = true;
+                *self.feed.lock() = None;
+                self.machine.keep_only(passed);
+                self.note_applied(last.index, []);
+                Ok(())
+            }
+            Committed::Unreadable(error) => Err(error),
         }
+    }
+
+    fn begin_feed(&self, applied: EntryId) {
+        let feed = Feed::new(applied, self.machine.part());
+        *self.feed.lock() = Some(feed);
     }
 
     /// An observer keeps no log, but its other services write newer formats as soon as the machine allows them.
@@ -130,34 +205,57 @@ impl<M: Machine> Raft<M> {
         }
     }
 
-    fn committed_after(&self, applied: Index) -> Committed {
+    fn committed_after(&self, applied: Index) -> Committed<M> {
         let state = self.state.lock();
         let (log, commit) = (state.protocol.log(), state.protocol.commit());
         match Piece::of(log, Cursor::at(applied + 1), commit, commit) {
             Piece::Entries { previous, entries, .. } => Committed::Entries { previous, entries },
-            Piece::Page(_) => Committed::Snapshot(log.snapshot().clone()),
+            Piece::Page(_) => Committed::Snapshot { snapshot: log.snapshot().clone(), entries: Vec::new() },
         }
     }
 
-    fn apply(self: &Arc<Self>, first: Index, entries: Vec<Entry>) -> Result<()> {
-        let through = first + entries.len() as u64 - 1;
-        let (mut ids, mut commands) = (Vec::new(), Vec::new());
-        for (index, Entry { term, content }) in (first..).zip(entries) {
-            if let Content::Command(command) = content {
-                ids.push(EntryId { term, index });
-                commands.push((index, command));
+    fn all_committed(&self) -> Committed<M> {
+        let state = self.state.lock();
+        let snapshot = state.protocol.log().snapshot().clone();
+        let later = state.protocol.log().entries_from(snapshot.last.index + 1);
+        let entries = later.take((state.protocol.commit() - snapshot.last.index) as usize).cloned().collect();
+        Committed::Snapshot { snapshot, entries }
+    }
+
+    fn apply(self: &Arc<Self>, mut previous: EntryId, mut entries: &[Entry]) -> Result<()> {
+        while !entries.is_empty() {
+            let has_feed = self.feed.lock().is_some();
+            let most = (next_anchor(previous.index) - previous.index) as usize;
+            let batch;
+            (batch, entries) = entries.split_at(most.min(entries.len()));
+            let (ids, commands) = commands_after(previous, batch);
+            let last = ids_after(previous, batch).last().expect("a batch isn't empty");
+            let (outputs, change) = self.machine.apply(&commands, last.index, has_feed)?;
+            if let Some(change) = change {
+                let part = self.machine.part();
+                self.feed.lock().as_mut().expect("only this task ends the feed").push(last, part, change);
+            } else if self.machine.is_too_large_for_observers() {
+                self.begin_feed(last);
             }
+            self.note_applied(last.index, ids.into_iter().zip(outputs));
+            previous = last;
         }
-        let outputs = self.machine.apply(&commands, through)?;
-        self.note_applied(through, ids.into_iter().zip(outputs));
         Ok(())
     }
 
-    async fn restore(self: &Arc<Self>, snapshot: Snapshot) -> Result<()> {
+    async fn restore(self: &Arc<Self>, snapshot: Snapshot, entries: Vec<Entry>) -> Result<()> {
         self.env.step("raft.restoring").await;
-        let raft = self.clone();
-        self.env.blocking(move || raft.machine.restore(&snapshot.state)).await?;
-        self.note_applied(snapshot.last.index, []);
+        let (raft, last) = (self.clone(), ids_after(snapshot.last, &entries).last().unwrap_or(snapshot.last));
+        let restore = move || {
+            raft.machine.restore(&snapshot.state, &commands_after(snapshot.last, &entries).1, last.index)
+        };
+        self.env.blocking(restore).await?;
+        *self.feed.lock() = None;
+        if self.machine.is_too_large_for_observers() {
+            self.begin_feed(last);
+        }
+        self.state.lock().has_only_part = false;
+        self.note_applied(last.index, []);
         Ok(())
     }
 
@@ -186,7 +284,7 @@ impl<M: Machine> Raft<M> {
         }
         let raft = self.clone();
         let saving = self.env.blocking(move || {
-            let (index, bytes) = raft.machine.save();
+            let (index, bytes) = raft.machine.save()?;
             let state = raft.state.lock();
             let log = state.protocol.log();
             let last = log

@@ -2,6 +2,7 @@
 
 mod applying;
 mod observing;
+mod parts;
 mod peers;
 mod proposing;
 mod status;
@@ -21,6 +22,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+use self::parts::{Feed, PartFile};
 pub use self::status::{Status, StatusBoard};
 use crate::{
     log::{Content, Entry, EntryId, Index, Snapshot, Term},
@@ -36,17 +38,38 @@ const HUNG_WRITE: Duration = Duration::from_secs(10);
 /// The state that the log's commands change.
 pub trait Machine: Send + Sync + 'static {
     type Output: Send + 'static;
+    /// What an observer keeps of a large state. It must be cheap to clone, and its default is the empty state.
+    type Part: Clone + Default + Send + Sync + 'static;
 
-    /// Applies the commands that are new up to `through`, and returns an output for each. It fails, changing
-    /// nothing, only if it can't read one.
-    fn apply(&self, commands: &[(Index, Bytes)], through: Index) -> Result<Vec<Self::Output>>;
-    /// The state, and the index that it is as of.
-    fn save(&self) -> (Index, Bytes);
-    fn restore(&self, state: &[u8]) -> Result<()>;
+    /// Applies the commands that are new up to `through`, and returns an output for each, and if it is wanted, the change
+    /// to the part. It fails, changing nothing, only if it can't read one.
+    fn apply(
+        &self,
+        commands: &[(Index, Bytes)],
+        through: Index,
+        wants_change: bool,
+    ) -> Result<(Vec<Self::Output>, Option<Bytes>)>;
+    /// The state, and the index that it is as of. `None` if the machine has only the part.
+    fn save(&self) -> Option<(Index, Bytes)>;
+    /// Takes, in one step, the state that a saved one comes to after these commands.
+    fn restore(&self, state: &[u8], commands: &[(Index, Bytes)], through: Index) -> Result<()>;
+
+    /// Whether observers should be sent only the part.
+    fn is_too_large_for_observers(&self) -> bool;
+    fn part(&self) -> Self::Part;
+    /// Tells apart two states that have one term and index, as after all voters have gone back in time.
+    fn stamp(part: &Self::Part) -> u64;
+    /// The change that makes this part from the empty one.
+    fn encode_part(part: &Self::Part) -> Bytes;
+    /// Refuses a damaged change. It adds to `passed` whichever states on the way [`Machine::keep_only`] must see.
+    fn change_part(part: &mut Self::Part, change: &[u8], passed: &mut Vec<Self::Part>) -> Result<()>;
+    /// Takes the last of these in place of its state. It is then given no command until it has been restored.
+    fn keep_only(&self, passed: Vec<Self::Part>);
 
     /// The format level that a build must support to read this command. It may be one that this build doesn't.
     fn level_of_command(command: &[u8]) -> Level;
     fn level_of_state(state: &[u8]) -> Level;
+    fn level_of_part(part: &Self::Part) -> Level;
 }
 
 fn level_of<M: Machine>(snapshot: Option<&Snapshot>, entries: &[Entry]) -> Level {
@@ -81,6 +104,10 @@ pub struct Raft<M: Machine> {
     storage: Arc<Storage>,
     machine: M,
     state: Mutex<State<M::Output>>,
+    /// `None` until an observer may need it, and while the machine has only the part. Its lock is held alone.
+    feed: Mutex<Option<Feed<M>>>,
+    /// An observer needs the feed, though the state is no longer large.
+    feed_wanted: Notify,
     room: Semaphore,
     has_write: Notify,
     commit: watch::Sender<Index>,
@@ -109,6 +136,9 @@ struct State<O> {
     /// It was offered commits that don't follow on from those that its machine has.
     has_met_fork: bool,
     last_applied: EntryId,
+    has_only_part: bool,
+    /// The part has turned out to be wrong.
+    must_fetch_part: bool,
     /// Its ledger has been replaced, so it calls nobody and answers nobody.
     has_withdrawn: bool,
     /// The leader and voters, as this node was last told while it observed.
@@ -144,7 +174,10 @@ impl<M: Machine> Raft<M> {
         router: &mut Router,
     ) -> Result<Arc<Self>> {
         let newest = settings.newest_level;
-        let Loaded { storage, ledger, saved } = env.blocking(move || Storage::load(disk, newest)).await?;
+        let load = move || {
+            Storage::load(disk.clone(), newest).map(|loaded| (PartFile::load(disk, loaded.ledger), loaded))
+        };
+        let ((part_file, follower), Loaded { storage, ledger, saved }) = env.blocking(load).await?;
         // It never leads from such a log. The cluster may have grown since, and if not, a recovery needs this node.
         if !saved.standing.is_witness && saved.log.voters().is_only(settings.node) {
             tracing::error!(
@@ -172,6 +205,8 @@ impl<M: Machine> Raft<M> {
             writing_since: None,
             has_met_fork: false,
             last_applied: EntryId::default(),
+            has_only_part: false,
+            must_fetch_part: false,
             has_withdrawn: false,
             hearsay: Default::default(),
             observers: BTreeMap::new(),
@@ -183,6 +218,8 @@ impl<M: Machine> Raft<M> {
             storage: Arc::new(storage),
             machine,
             state: Mutex::new(state),
+            feed: Mutex::new(None),
+            feed_wanted: Notify::new(),
             room: Semaphore::new(proposing::MAX_UNDER_WAY),
             has_write: Notify::new(),
             commit: watch::Sender::default(),
@@ -196,7 +233,8 @@ impl<M: Machine> Raft<M> {
         router.on(&raft, Self::serve_observer);
         raft.env.spawn(raft.clone().keep_time()).detach();
         raft.env.spawn(raft.clone().keep_saving()).detach();
-        raft.env.spawn(raft.clone().keep_applying()).detach();
+        raft.env.spawn(raft.clone().keep_applying(follower)).detach();
+        raft.env.spawn(part_file.keep(raft.clone())).detach();
         Ok(raft)
     }
 
@@ -255,6 +293,12 @@ impl<M: Machine> Raft<M> {
     pub fn discard_log(&self) -> Result<()> {
         self.withdraw();
         self.storage.discard()
+    }
+
+    /// Has an observer that keeps only the part fetch all of that again.
+    pub fn distrust_part(&self) {
+        let mut state = self.state.lock();
+        state.must_fetch_part = state.has_only_part;
     }
 
     pub fn last_applied(&self) -> EntryId {
@@ -339,7 +383,9 @@ impl<M: Machine> Raft<M> {
         let told_leader = || state.hearsay.0.clone().filter(|leader| leader.node != Some(me));
         let status = Status {
             leader: protocol.leader().map_or_else(told_leader, |leader| state.endpoint(leader)),
-            leading: state.leading.filter(|_| protocol.established_at().is_some_and(|at| at <= applied)),
+            leading: state.leading.filter(|_| {
+                !state.has_only_part && protocol.established_at().is_some_and(|at| at <= applied)
+            }),
             voters: voters.clone(),
             are_voters_settled: protocol.are_voters_settled(),
             is_sidelined: voters.contains(me) && !(protocol.is_voting() && state.has_working_disk()),

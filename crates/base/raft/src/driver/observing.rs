@@ -1,5 +1,5 @@
 //! Following the commits without voting. An observer asks a voter for what comes next, again and again, and
-//! writes nothing. No commit waits for it.
+//! keeps no log. No commit waits for it. If the state is large, it is sent [only a part](super::parts).
 
 use std::{sync::Arc, time::Duration};
 
@@ -8,7 +8,11 @@ use cairn_env::{Endpoint, rpc};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Machine, Raft, Status, applying::Committed};
+use super::{
+    Machine, Raft, Status,
+    applying::Committed,
+    parts::{Follower, Offered, Wanted},
+};
 use crate::{
     log::Index,
     transfer::{Assembly, Cursor, Piece},
@@ -17,13 +21,15 @@ use crate::{
 
 /// How long a voter holds a request when it has no news. An observer whose voter is frozen notices after twice
 /// this, and asks another.
-const HOLD: Duration = Duration::from_millis(250);
+pub(super) const HOLD: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// The leader has the news first, but serves only this many observers. The other voters share the rest.
 const LEADERS_OBSERVERS: usize = 3;
 /// A voter delays each answer by this much for each of its observers. Entries then gather, and it answers at
 /// most 5,000 times a second, whatever the size of the cluster.
 const DELAY_PER_OBSERVER: Duration = Duration::from_micros(200);
+/// A node whose own log has grown within this time may be about to vote, so it keeps the whole state.
+const SEAT_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 pub struct Observe {
@@ -31,6 +37,8 @@ pub struct Observe {
     cursor: Cursor,
     /// The caller has just turned to this node, and wants an answer even if there is no news.
     is_first: bool,
+    #[serde(default)]
+    part: Option<Wanted>,
 }
 rpc!(Observe, "raft.observe", Nodes, Observed);
 
@@ -42,6 +50,9 @@ pub struct Observed {
     /// False if the sender is itself an observer, has no leader, or leads and has observers enough.
     may_stay: bool,
     piece: Option<Piece>,
+    /// In place of a piece.
+    #[serde(default)]
+    part: Option<Offered>,
 }
 
 #[derive(Default)]
@@ -53,6 +64,8 @@ pub(super) struct Observer {
     /// The node that last failed to answer. It may be frozen, and the next wait would be twice as long.
     silent: Option<Endpoint>,
     assembly: Assembly,
+    /// When a leader last added a commit to this node's own log.
+    pub own_log_grew: Option<Instant>,
 }
 
 impl<M: Machine> Raft<M> {
@@ -69,23 +82,34 @@ impl<M: Machine> Raft<M> {
     }
 
     /// Waits for steps after `applied` from another node. A voter that has a leader waits for ever.
-    pub(super) async fn observe(self: &Arc<Self>, observer: &mut Observer, applied: Index) -> Committed {
+    pub(super) async fn observe(
+        self: &Arc<Self>,
+        observer: &mut Observer,
+        follower: &mut Follower<M>,
+        applied: Index,
+    ) -> Committed<M> {
         loop {
             let before = self.status.now();
             if !self.state.lock().is_observing() {
                 self.drive(|state| state.hearsay.0 = None);
                 *observer = Observer::default();
                 self.status.until(|status| *status != before).await;
-            } else if let Some(piece) = self.ask_for_news(observer, applied).await {
-                match piece {
-                    Piece::Entries { previous, entries, .. }
+            } else if let Some(news) = self.ask_for_news(observer, follower, applied).await {
+                match news {
+                    (_, Some(offered)) => {
+                        if let Some(committed) = follower.take_in(self, offered, applied).await {
+                            return committed;
+                        }
+                    }
+                    _ if self.state.lock().has_only_part => {}
+                    (Some(Piece::Entries { previous, entries, .. }), _)
                         if previous.index == applied && !entries.is_empty() =>
                     {
                         return Committed::Entries { previous, entries };
                     }
-                    Piece::Page(page) if page.part.last.index > applied => {
+                    (Some(Piece::Page(page)), _) if page.part.last.index > applied => {
                         if let Some(snapshot) = observer.assembly.add(page) {
-                            return Committed::Snapshot(snapshot);
+                            return Committed::Snapshot { snapshot, entries: Vec::new() };
                         }
                     }
                     _ => {}
@@ -94,7 +118,25 @@ impl<M: Machine> Raft<M> {
         }
     }
 
-    async fn ask_for_news(self: &Arc<Self>, observer: &mut Observer, applied: Index) -> Option<Piece> {
+    fn wanted_part(&self, observer: &Observer, follower: &mut Follower<M>, applied: Index) -> Option<Wanted> {
+        let (has_only_part, must_fetch) = {
+            let mut state = self.state.lock();
+            (state.has_only_part, std::mem::take(&mut state.must_fetch_part))
+        };
+        if must_fetch {
+            follower.clear();
+        }
+        let witnessed = [applied].into_iter().chain(self.settings.seen.map(|(_, seen)| seen.index));
+        let may_vote_soon = observer.own_log_grew.is_some_and(|grew| grew.elapsed() < SEAT_PATIENCE);
+        (has_only_part || !may_vote_soon).then(|| follower.wanted(has_only_part, witnessed.collect()))
+    }
+
+    async fn ask_for_news(
+        self: &Arc<Self>,
+        observer: &mut Observer,
+        follower: &mut Follower<M>,
+        applied: Index,
+    ) -> Option<(Option<Piece>, Option<Offered>)> {
         let slow_nodes = self.state.lock().slow_nodes.clone();
         let is_slow = |source: &Endpoint| slow_nodes.iter().any(|slow| slow.address == source.address);
         if observer.source.as_ref().is_some_and(is_slow)
@@ -109,7 +151,8 @@ impl<M: Machine> Raft<M> {
         observer.attempts += 1;
         let source = observer.source.take().or_else(|| self.choose_source(observer))?;
         let ledger = self.state.lock().ledger;
-        let request = Observe { ledger, cursor: observer.assembly.cursor(applied + 1), is_first };
+        let part = self.wanted_part(observer, follower, applied);
+        let request = Observe { ledger, cursor: observer.assembly.cursor(applied + 1), is_first, part };
         // On an overloaded machine every answer is late, so patience grows until one arrives.
         let patience = HOLD * (2 << observer.timeouts.min(5));
         let answer = timeout(patience, self.env.call(&source, &request)).await;
@@ -129,7 +172,7 @@ impl<M: Machine> Raft<M> {
                 state.hearsay.1 = observed.voters;
             }
         });
-        observed.piece
+        Some((observed.piece, observed.part))
     }
 
     /// The leader every few attempts, and otherwise any voter or seed.
@@ -165,20 +208,43 @@ impl<M: Machine> Raft<M> {
         let crowd = self.enrol(observer);
         if let Some(crowd) = crowd.filter(|_| !request.is_first) {
             let delay = DELAY_PER_OBSERVER * crowd as u32;
-            let mut commit = self.commit.subscribe();
+            let (mut reached, next) = match self.part_for(observer, &request) {
+                Some(wanted) => (self.applied.subscribe(), wanted.next()),
+                None => (self.commit.subscribe(), request.cursor.next),
+            };
             let began = Instant::now();
-            let _ = timeout(HOLD, commit.wait_for(|&commit| commit >= request.cursor.next)).await;
+            let _ = timeout(HOLD, reached.wait_for(|&reached| reached >= next)).await;
             // Timers count whole milliseconds, so a few observers cause no delay.
             if delay.saturating_sub(began.elapsed()) > Duration::from_millis(1) {
                 tokio::time::sleep_until(began + delay.min(HOLD)).await;
             }
         }
+        let part = match self.part_for(observer, &request) {
+            Some(wanted) => Some(self.offer(wanted).await),
+            None => None,
+        };
         let state = self.state.lock();
         let Status { leader, voters, .. } = self.status.now();
         let commit = state.protocol.commit();
-        let has_news = commit >= request.cursor.next;
+        let has_news = part.is_none() && commit >= request.cursor.next;
         let piece = has_news.then(|| Piece::of(state.protocol.log(), request.cursor, commit, commit));
-        Ok(Observed { ledger, leader, voters, may_stay: crowd.is_some() && !state.is_observing(), piece })
+        let may_stay = crowd.is_some() && !state.is_observing();
+        Ok(Observed { ledger, leader, voters, may_stay, piece, part })
+    }
+
+    /// `None` if the observer is to be sent entries.
+    fn part_for<'a>(&self, observer: NodeId, request: &'a Observe) -> Option<&'a Wanted> {
+        let wanted = request.part.as_ref()?;
+        let has_feed = self.feed.lock().is_some();
+        let state = self.state.lock();
+        if wanted.has_only_part && !has_feed && !state.is_observing() {
+            self.feed_wanted.notify_one();
+        }
+        // Until the machine has the snapshot, nobody knows whether that is too large.
+        let is_restoring = *self.applied.borrow() < state.protocol.log().snapshot().last.index;
+        let may_be_large = has_feed || state.has_only_part || is_restoring;
+        (wanted.has_only_part || may_be_large && !state.protocol.log().voters().contains(observer))
+            .then_some(wanted)
     }
 
     /// Returns how many observers this node has, or `None` if it won't have this one.

@@ -122,7 +122,9 @@ impl Command {
 }
 
 impl Ledger {
+    #[track_caller]
     pub fn audit(&self) -> &Audit {
+        assert!(self.has_catalog(), "this node lacks the catalog");
         &self.audit
     }
 

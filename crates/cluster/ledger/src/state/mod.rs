@@ -455,7 +455,10 @@ impl Ledger {
         &self.segments
     }
 
+    /// Only for the leader, or after a look at [`Ledger::has_catalog`]. An empty list would be a wrong answer.
+    #[track_caller]
     pub fn snapshots(&self) -> &Snapshots {
+        assert!(self.has_catalog(), "this node lacks the catalog");
         &self.snapshots
     }
 

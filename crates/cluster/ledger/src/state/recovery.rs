@@ -347,7 +347,15 @@ impl Ledger {
     /// Without those of snapshots that a recovery has brought back.
     pub fn tombstones(&self) -> Tombstones {
         let mut tombstones = Tombstones::clone(&self.tombstones);
-        tombstones.retain(|&id| self.snapshots.get(id).is_none() && !self.snapshots.trash.contains_key(&id));
+        if self.has_catalog() {
+            tombstones
+                .retain(|&id| self.snapshots.get(id).is_none() && !self.snapshots.trash.contains_key(&id));
+        } else {
+            // This also leaves out a snapshot that a writer still pins, until its record goes.
+            let mut gone = tombstones.ids();
+            self.records().iter().for_each(|(.., kept)| _ = gone.remove(&kept));
+            tombstones.retain(|id| gone.contains(id));
+        }
         tombstones
     }
 

@@ -90,7 +90,7 @@ impl Attempt<'_> {
         let Self { cluster, replica, site, options, .. } = *self;
         let old = site.newest().await?.unwrap_or(Manifest { delay: DEFAULT_DELAY, ..Manifest::default() });
         self.enter(Phase::Surveying);
-        self.check_may_follow(&old, &replica.read())?;
+        self.check_may_follow(&old, &replica.copy())?;
         self.check_erases_no_protection(&old).await?;
         let (mut old_snapshots, _) = self.read_list::<SnapshotRow>(&old.snapshots).await?;
         let (mut old_packs, has_lost_packs) = self.read_list::<PackRow>(&old.packs).await?;
@@ -111,9 +111,9 @@ impl Attempt<'_> {
         // This attempt may leave packs and never end. If it does end, it reports such a failure.
         let _ = locking::forget_if_off(site, now).await;
         replica.reach(view.position).await;
-        self.check_has_had_all(&old, &old_snapshots, &replica.read())?;
+        self.check_has_had_all(&old, &old_snapshots, &replica.copy())?;
         let (age, delay, clock, listing, is_recovering, copying_since) = {
-            let ledger = replica.read();
+            let ledger = replica.copy();
             let (age, is_recovering) = (ledger.age(), ledger.recovery().is_some());
             // Collection may retire a writer's packs while they are being sent.
             ledger.add_uploaders(&mut uploaders);
@@ -151,7 +151,7 @@ impl Attempt<'_> {
         self.enter(Phase::Comparing);
         let packs = holdings.packs.iter().map(|pack| (pack.id, pack.condition)).collect();
         let unseen_since = {
-            let ledger = replica.read();
+            let ledger = replica.copy();
             // To a successor every pack is a new copy, and it would read the whole mirror back.
             ledger.first_to_copy_unseen(old_horizon).filter(|_| old.ledger == ledger.id())
         };
@@ -246,7 +246,7 @@ impl Attempt<'_> {
         let Listing { rows, new, protected, left_out } = listing;
         let snapshots = clock.snapshots(old_snapshots, rows, |id| protected.contains_key(&id));
         let (mut remnant, last_writer) = {
-            let ledger = replica.read();
+            let ledger = replica.copy();
             ledger.add_uploaders(&mut uploaders);
             (remnant_of(&ledger, &snapshots), ledger.last_writer())
         };
@@ -394,7 +394,7 @@ impl Attempt<'_> {
     async fn check_erases_no_protection(&self, old: &Manifest) -> Result<()> {
         let Self { cluster, replica, site, .. } = *self;
         let is_taking_over = {
-            let ledger = replica.read();
+            let ledger = replica.copy();
             old.number > 0 && old.ledger != ledger.id() && ledger.recovery().is_some()
         };
         if !is_taking_over {
@@ -403,7 +403,7 @@ impl Attempt<'_> {
         let comparing = async {
             let theirs = fill::legacy(cluster, site, old).await?;
             // What the admin has released since it was taken over isn't missed.
-            if !replica.read().remnant().may_learn_from(&theirs) {
+            if !replica.copy().remnant().may_learn_from(&theirs) {
                 return Ok(BTreeSet::new());
             }
             fill::protections_lacked(cluster, site, old, &theirs).await

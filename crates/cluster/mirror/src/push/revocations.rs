@@ -32,7 +32,7 @@ pub(super) async fn tell(site: &Site, replica: &Replica, is_watched: bool) -> Re
     let lacks_pushes = || cairn_core::error!(NotFound, "it has no manifest, so it may not be mounted");
     let manifest = site.newest().await?.ok_or_else(lacks_pushes)?;
     let (is_own, is_inherited, first_event, needs_rows) = {
-        let ledger = replica.read();
+        let ledger = replica.copy();
         let oldest = ledger.audit().trails.values().filter_map(|trail| trail.events.front());
         (
             manifest.ledger == ledger.id(),
@@ -52,7 +52,7 @@ pub(super) async fn tell(site: &Site, replica: &Replica, is_watched: bool) -> Re
         cairn_core::ensure!(is_recovered, Denied, "an earlier cluster wrote it, and this may be a drill");
     }
     let rows = site.rows(if needs_rows { &manifest.snapshots } else { &[] }).try_concat().await?;
-    let mut remnant = remnant_of(&replica.read(), &rows);
+    let mut remnant = remnant_of(&replica.copy(), &rows);
     remnant.note_manifest(&site.address.to_string(), manifest.number);
     site.create(Name::Revocation(remnant.position), vec![wire::encode(&remnant).into()]).await
 }

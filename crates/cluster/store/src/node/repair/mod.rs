@@ -129,7 +129,7 @@ impl Store {
 
     /// A lost pack's shards don't count as missing. Once it is found, those that this node lacks do.
     pub(super) async fn watch_for_found_packs(self: Arc<Self>) {
-        let news = |ledger: &Ledger| (ledger.snapshots().last_loss(), ledger.packs().lost().len());
+        let news = |ledger: &Ledger| (ledger.last_loss(), ledger.packs().lost().len());
         let mut lost = PackSet::new();
         loop {
             let (seen, found) = {

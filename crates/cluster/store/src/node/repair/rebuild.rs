@@ -72,8 +72,13 @@ impl Store {
         let ((group, slot), id) = (duties.slot(duty), duty.id);
         let own = |sibling| ShardHeader { slot, code: group.code(), ..sibling };
         if duty.kind == ObjectKind::SnapshotRecord && group.data_shards == 1 && state.sound == 0 {
-            let ledger = self.replica.read();
-            if let Some(snapshot) = ledger.snapshots().kept().find(|snapshot| snapshot.object.id == id)
+            let ledger = self.replica.copy();
+            let kept = match ledger.records().snapshot_of(id) {
+                Some(snapshot) if ledger.has_catalog() => ledger.snapshots().get_kept(snapshot).cloned(),
+                Some(snapshot) => self.ledger.ask(cairn_ledger::queries::GetKeptSnapshot(snapshot)).await?,
+                None => None,
+            };
+            if let Some(snapshot) = kept.filter(|snapshot| snapshot.object.id == id)
                 && let record = snapshot.record.encode()
                 && record.len() == snapshot.object.len as usize
             {

@@ -1,0 +1,176 @@
+//! In a large ledger, the nodes that don't vote have only the placement.
+
+use std::{sync::Arc, time::Duration};
+
+use cairn_core::{Code, NodeId, SnapshotId};
+use cairn_ledger::{Command, LOST_LEDGER_HOLD, Ledger, messages::GetStatus};
+use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
+use tokio::time::sleep;
+
+const SECOND: Duration = Duration::from_secs(1);
+const PART_FILE: &str = "ledger/part";
+
+struct Split {
+    cluster: TestCluster,
+    host: Host,
+    first: SnapshotId,
+    voters: Vec<NodeId>,
+    observer: NodeId,
+}
+
+impl Split {
+    /// Every pack has a shard on every node.
+    async fn start(world: &World) -> Self {
+        let mut blueprint = Blueprint::new(6);
+        blueprint.settings.code = Code { data: 1, parity: 5 };
+        blueprint.configure = Arc::new(|config| {
+            (config.ledger.snapshots_on_every_node, config.ledger.voter_patience) = (0, SECOND * 20);
+        });
+        let cluster = TestCluster::start(world, blueprint).await;
+        let host = cluster.enrol("web").await;
+        let first = host.back_up(&Tree::of(0..4)).await.unwrap();
+        cluster.enrol("db").await;
+        let voters = Vec::from_iter(cluster.admin.ledger.ask(GetStatus).await.unwrap().voters);
+        let observer = (1..=6).map(NodeId).find(|node| !voters.contains(node)).unwrap();
+        let split = Self { cluster, host, first, voters, observer };
+        split.until_observer_agrees().await;
+        split
+    }
+
+    fn observed(&self) -> Ledger {
+        self.cluster.machine(self.observer).replica().map(|replica| replica.copy()).unwrap_or_default()
+    }
+
+    /// By then it has saved that too.
+    async fn until_observer_agrees(&self) {
+        let agrees = async || self.observed() == self.cluster.ledger().placement();
+        self.cluster.until("the observer has the placement, and nothing else", agrees).await;
+        sleep(SECOND).await;
+    }
+
+    fn whole_fetches(&self) -> usize {
+        self.cluster.world.steps()["raft.part_fetched"]
+    }
+}
+
+#[test]
+fn a_restarted_observer_fetches_only_what_it_missed_unless_its_file_is_damaged() {
+    World::run(1, async |world| {
+        let split @ Split { cluster, host, observer, .. } = &Split::start(&world).await;
+        for round in 0..24 {
+            host.back_up(&Tree::of(round..round + 2)).await.unwrap();
+        }
+        split.until_observer_agrees().await;
+        let before = split.whole_fetches();
+        for (round, is_damaged) in (100..).zip([false, false, false, true, false]) {
+            cluster.machine(*observer).process.crash();
+            host.back_up(&Tree::of(round..round + 2)).await.unwrap();
+            if is_damaged {
+                cluster.machine(*observer).drive.rot(PART_FILE, 40);
+            }
+            cluster.restart(*observer);
+            split.until_observer_agrees().await;
+            assert_eq!(split.whole_fetches(), before + usize::from(round >= 103));
+        }
+        // The voters make their changes again from their logs.
+        cluster.machines().iter().for_each(|machine| machine.process.crash());
+        cluster.machines().iter().for_each(|machine| cluster.restart(machine.id));
+        cluster.until_healthy().await;
+        split.until_observer_agrees().await;
+        assert_eq!(split.whole_fetches(), before + 1);
+    });
+}
+
+#[test]
+fn an_observer_uses_nothing_of_its_file_until_a_voter_has_answered() {
+    World::run(1, async |world| {
+        let split @ Split { cluster, observer, .. } = &Split::start(&world).await;
+        cluster.machine(*observer).process.crash();
+        world.net().isolate(&format!("node{observer}"));
+        cluster.restart(*observer);
+        sleep(SECOND * 10).await;
+        assert_eq!(split.observed().records().count(), 0);
+        world.net().heal();
+        split.until_observer_agrees().await;
+    });
+}
+
+#[test]
+fn an_observer_whose_placement_is_wrong_deletes_nothing_until_it_has_fetched_it_again() {
+    World::run(1, async |world| {
+        let split @ Split { cluster, observer, .. } = &Split::start(&world).await;
+        let replica = cluster.machine(*observer).replica().unwrap().clone();
+        replica.confirm().await.unwrap();
+
+        // The voters undo a commit without telling anyone, and so the observer alone has it.
+        let (before, fetches) = (cluster.ledger(), split.whole_fetches());
+        cluster.admin.ledger.submit(Command::SetQuota { host: "db".into(), bytes: Some(1) }).await.unwrap();
+        split.until_observer_agrees().await;
+        for &voter in &split.voters {
+            cluster.machine(voter).replica().unwrap().advance(|ledger| {
+                let position = std::mem::replace(ledger, before.clone()).position();
+                ledger.skip_to(position);
+            });
+        }
+        // The voters send the whole placement as of their last anchor.
+        for _ in 0..64 {
+            cluster.admin.ledger.submit(Command::MARK).await.unwrap();
+        }
+        sleep(SECOND).await;
+        replica.confirm().await.unwrap_err();
+        cluster.until("the observer is right again", async || replica.confirm().await.is_ok()).await;
+        assert!(split.whole_fetches() > fetches);
+        split.until_observer_agrees().await;
+    });
+}
+
+#[test]
+fn an_observer_that_gets_a_seat_takes_the_catalog_and_the_voter_that_it_replaced_gives_it_up() {
+    World::run(1, async |world| {
+        let mut split = Split::start(&world).await;
+        let (cluster, old) = (split.cluster.clone(), split.voters[0]);
+        cluster.machine(old).process.lose_power();
+        cluster
+            .until("the observer has the whole ledger", async || split.observed() == cluster.ledger())
+            .await;
+        split.host.back_up(&Tree::of(4..8)).await.unwrap();
+
+        split.observer = old;
+        cluster.restart(old);
+        split.until_observer_agrees().await;
+        // Its old log is of no more use, and may take long to apply.
+        let restores = world.steps()["raft.restoring"];
+        cluster.restart(old);
+        split.until_observer_agrees().await;
+        assert_eq!(world.steps()["raft.restoring"], restores);
+        split.host.restore(split.first, &Tree::of(0..4)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_recovery_without_any_voter_keeps_what_the_placement_protects_and_holds_every_snapshot() {
+    World::run(1, async |world| {
+        let split @ Split { cluster, host, first, voters, .. } = &Split::start(&world).await;
+        let hold = Command::AddHold { name: "case".into(), host: None, snapshots: vec![*first] };
+        for command in [hold, Command::SetLock(SECOND * 900), Command::RevokeHost("db".into())] {
+            cluster.admin.ledger.submit(command).await.unwrap();
+        }
+        split.until_observer_agrees().await;
+        for machine in voters.iter().map(|&voter| cluster.machine(voter)) {
+            machine.process.lose_power();
+            let paths = machine.drive.files().into_iter().map(|(path, _)| path);
+            paths.filter(|path| path.starts_with("ledger")).for_each(|path| machine.drive.lose_file(&path));
+        }
+        voters.iter().for_each(|&voter| cluster.restart(voter));
+        sleep(SECOND * 5).await;
+
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        let ledger = cluster.ledger();
+        assert_eq!(ledger.lock().period, SECOND * 900);
+        assert!(ledger.hosts().named("db").unwrap().revoked);
+        assert!(
+            ["case", LOST_LEDGER_HOLD].iter().all(|&name| ledger.holds().0[name].snapshots.contains(first))
+        );
+        host.restore(*first, &Tree::of(0..4)).await.unwrap();
+    });
+}
