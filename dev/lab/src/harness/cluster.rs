@@ -260,9 +260,18 @@ impl LocalCluster {
 
     /// The processor time that the running nodes have used.
     pub fn cpu(&self) -> Duration {
-        let stats = self.nodes.iter().filter_map(|node| process_stat(node.pid));
+        (0..self.nodes.len()).map(|node| self.node_cpu(node)).sum()
+    }
+
+    pub fn node_cpu(&self, node: usize) -> Duration {
+        let stats = process_stat(self.node_pid(node)).into_iter();
         let ticks: u64 = stats.flat_map(|fields| [11, 12].map(|at| fields[at].parse().unwrap_or(0))).sum();
         Duration::from_millis(ticks * 10)
+    }
+
+    pub fn resident_bytes(&self, node: usize) -> Result<u64> {
+        let stats = process_stat(self.node_pid(node)).context("the node doesn't run")?;
+        Ok(stats[21].parse::<u64>()? * rustix::param::page_size() as u64)
     }
 
     fn data(&self, node: usize) -> PathBuf {

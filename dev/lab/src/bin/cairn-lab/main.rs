@@ -2,6 +2,7 @@
 
 mod added;
 mod aging;
+mod catalog;
 mod client;
 mod cold;
 mod console;
@@ -11,6 +12,7 @@ mod disks;
 mod faults;
 mod finds;
 mod guests;
+mod herd;
 mod image_reads;
 mod index;
 mod ingest;
@@ -79,6 +81,10 @@ enum Command {
     Finds(finds::Args),
     /// Time the web pages of a fleet with many jobs
     Console(console::Args),
+    /// Time the fleet's listings among millions of snapshots, and the restart of a node that doesn't vote
+    Catalog(catalog::Args),
+    /// Start thousands of backups at once, and measure what their queue costs the leader
+    Herd(herd::Args),
     /// Back up the same new content from many hosts at once, and count what is uploaded
     Stampede(stampede::Args),
     /// Count what one small backup costs a cluster whose index is spread over all its nodes
@@ -146,6 +152,8 @@ fn main() -> Result<()> {
         Command::Reads(args) => reads::run(&args),
         Command::ImageReads(args) => image_reads::run(&args),
         Command::Guests(args) => guests::run(&args),
+        Command::Catalog(args) => catalog::run(&args),
+        Command::Herd(args) => herd::run(&args),
         Command::Finds(args) => finds::run(&args),
         Command::Console(args) => console::run(&args),
         Command::Crowd(args) => crowd::run(&args),

@@ -5,7 +5,7 @@
 
 mod fill;
 mod history;
-mod plant;
+pub mod plant;
 mod play;
 mod window;
 

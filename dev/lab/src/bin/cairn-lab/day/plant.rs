@@ -41,11 +41,16 @@ fn settings_of(dir: &Path) -> Result<NodeSettings> {
 }
 
 /// The first state of a cluster of these nodes, which are in the order of their ids.
-pub fn plan(history: History, code: Code, split_for: u64, node_dirs: &[PathBuf]) -> Result<Ledger> {
+pub fn first_state(code: Code, node_dirs: &[PathBuf]) -> Result<Ledger> {
     let spec =
         |NodeSettings { name, address, domain, .. }| NodeSpec { name, address: address.into(), domain };
     let nodes = node_dirs.iter().map(|dir| settings_of(dir).map(spec)).collect::<Result<_>>()?;
-    let mut ledger = genesis(LedgerId(fastrand::u64(1..)), Settings { code, ..Settings::default() }, nodes)?;
+    Ok(genesis(LedgerId(fastrand::u64(1..)), Settings { code, ..Settings::default() }, nodes)?)
+}
+
+/// The same with the history's packs.
+pub fn plan(history: History, code: Code, split_for: u64, node_dirs: &[PathBuf]) -> Result<Ledger> {
+    let mut ledger = first_state(code, node_dirs)?;
     let len = history.pack(ObjectId::new(history.writer(0, 0), 0)).len() as u32;
     let mut segments = Vec::new();
     for (night, series) in
@@ -91,21 +96,36 @@ pub fn plan(history: History, code: Code, split_for: u64, node_dirs: &[PathBuf])
     Ok(ledger)
 }
 
-fn open(ledger: &mut Ledger, role: Role) -> Result<Opened> {
+pub fn open(ledger: &mut Ledger, role: Role) -> Result<Opened> {
     let Outcome::Opened(opened) = commit(ledger, Command::Open { nonce: 0, role })? else {
         bail!("no writer")
     };
     Ok(*opened)
 }
 
-fn commit(ledger: &mut Ledger, command: Command) -> Result<Outcome> {
-    let decision = policy::decide(ledger, &Default::default(), Principal::Admin, &command, 0)?;
-    let proposal = Proposal { decision, ..Proposal::new(Principal::Admin, Timestamp(0), command) };
+pub fn commit(ledger: &mut Ledger, command: Command) -> Result<Outcome> {
+    commit_as(Principal::Admin, ledger, command)
+}
+
+pub fn commit_as(by: Principal, ledger: &mut Ledger, command: Command) -> Result<Outcome> {
+    let decision = policy::decide(ledger, &Default::default(), by, &command, 0)?;
+    let proposal = Proposal { decision, ..Proposal::new(by, Timestamp(0), command) };
     Ok(ledger.apply(Position(ledger.position().0 + 1), proposal)?)
 }
 
 /// Gives a node that has no `data/` that ledger, and its shards. Returns how many those are.
 pub fn plant(history: History, ledger: &Ledger, dir: &Path) -> Result<usize> {
+    let packs = ledger.packs().iter().map(|(id, group)| (ObjectKind::Pack, id, group));
+    plant_objects(ledger, dir, packs, |_, id| history.pack(id).finish().encode(id))
+}
+
+/// The same for any objects, given their bytes.
+pub fn plant_objects(
+    ledger: &Ledger,
+    dir: &Path,
+    objects: impl Iterator<Item = (ObjectKind, ObjectId, cairn_core::GroupId)>,
+    bytes_of: impl Fn(ObjectKind, ObjectId) -> Vec<bytes::Bytes> + Sync,
+) -> Result<usize> {
     let (NodeSettings { name, mut disks, .. }, data) = (settings_of(dir)?, dir.join("data"));
     let node: NodeId = ledger.map().named(&name).context("the plan has no such node")?.id;
     ensure!(!data.exists(), "{} exists; only a node without data can be planted", data.display());
@@ -113,25 +133,19 @@ pub fn plant(history: History, ledger: &Ledger, dir: &Path) -> Result<usize> {
     disks.extend(disks.is_empty().then(|| data.join(cairn_node::STORE_FOLDER)));
     let slots =
         Vec::from_iter(ledger.map().groups.iter().map(|group| Some((group.slot_of(node)?, group.code()))));
-    let own = Vec::from_iter(ledger.packs().iter().filter(|(_, group)| slots[group.0 as usize].is_some()));
+    let own = Vec::from_iter(objects.filter(|(.., group)| slots[group.0 as usize].is_some()));
     let volumes = Vec::from_iter((1..).zip(own.chunks(SHARDS_A_VOLUME)));
-    parallel::map(&volumes, parallel::cores(), |&(number, packs): &(usize, _)| {
+    parallel::map(&volumes, parallel::cores(), |&(number, objects): &(usize, _)| {
         let (mark, spares, mut volume, mut table) =
             (fastrand::u64(..), Spares::default(), Vec::new(), Vec::new());
-        for &(id, group) in packs {
-            let ((slot, code), pack) = (slots[group.0 as usize].expect("it is ours"), history.pack(id));
-            let object = ObjectRef { id, group, len: pack.len() as u32 };
-            let header = ShardHeader {
-                ledger: ledger.id(),
-                object,
-                kind: ObjectKind::Pack,
-                code,
-                slot: slot as u8,
-                is_closed: false,
-            };
+        for &(kind, id, group) in objects {
+            let ((slot, code), pieces) = (slots[group.0 as usize].expect("it is ours"), bytes_of(kind, id));
+            let object = ObjectRef { id, group, len: pieces.iter().map(|piece| piece.len() as u32).sum() };
+            let header =
+                ShardHeader { ledger: ledger.id(), object, kind, code, slot: slot as u8, is_closed: false };
             let encoded = header.encode();
             table.extend([&(volume.len() as u64).to_le_bytes()[..], &encoded].concat());
-            let bodies = cairn_store::encode_shards(&spares, header, &pack.finish().encode(id));
+            let bodies = cairn_store::encode_shards(&spares, header, &pieces);
             volume.extend([&mark.to_le_bytes()[..], &encoded, &bodies[slot]].concat());
         }
         let folder = disks[number % disks.len()].join("volumes");
