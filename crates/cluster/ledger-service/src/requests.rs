@@ -329,7 +329,7 @@ impl LedgerService {
 
     async fn get_status(self: Arc<Self>, _: Principal, _: GetStatus) -> Result<Status> {
         self.raft.confirm().await?;
-        let mut status = self.status_as_reported();
+        let mut status = self.status_as_reported(self.read_copy(Summary::of).await);
         let ask = async |node: &cairn_ledger::Node| {
             let report = timeout(REPORT_LIFE, self.env.call(&node.endpoint(), &GetReport)).await;
             Some((node.id, report.ok()?.ok()?))
@@ -351,13 +351,12 @@ impl LedgerService {
         Ok(status)
     }
 
-    fn status_as_reported(&self) -> Status {
+    fn status_as_reported(&self, mut summary: Summary) -> Status {
         let cairn_raft::Status { voters, are_voters_settled, .. } = self.status();
         let ledger = self.replica.copy();
         let wanted = self.wanted_voters(ledger.map(), &voters.current);
         let is_seated = are_voters_settled && wanted.keys().eq(voters.current.keys());
         let voters = voters.nodes().collect();
-        let mut summary = Summary::of(&ledger);
         summary.collecting |= self.replica.is_collecting();
         summary.waiting_backups = self.liveness.lock().queue.count() as u64;
         let liveness = self.liveness.lock();

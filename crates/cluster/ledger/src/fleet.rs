@@ -3,7 +3,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cairn_core::{HostId, Principal, Result, SourceId, Timestamp};
-use cairn_format::{series::Doubt, snapshot::Uploaded};
+use cairn_format::{
+    series::Doubt,
+    snapshot::{Public, Uploaded},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Host, Job, Ledger, Snapshot, Wholeness, leader_rpc, queries::Query};
@@ -38,8 +41,9 @@ impl Ledger {
             let mut sum = Trouble { failed: host.last_failure, is_old, ..Trouble::default() };
             let mut uploaded = Uploaded::default();
             for source in self.sources(host.id) {
-                uploaded += self.last_uploaded(host.id, source);
-                let trouble = self.trouble(host.id, source, age);
+                let last = self.last_begun(host.id, source);
+                uploaded += self.last_uploaded(host.id, source, last.as_ref());
+                let trouble = self.trouble(host.id, source, last.as_ref(), age);
                 sum.failed = sum.failed.max(trouble.failed);
                 sum.is_incomplete |= trouble.is_incomplete;
                 sum.is_old |= trouble.is_old;
@@ -58,35 +62,54 @@ impl Ledger {
 
     pub(crate) fn listed_job(&self, host: HostId, source: SourceId, age: Age) -> ListedJob {
         let job = self.hosts().jobs().get(host, source).cloned().unwrap_or_default();
-        ListedJob { host, source, job, trouble: self.trouble(host, source, age) }
+        ListedJob {
+            host,
+            source,
+            job,
+            trouble: self.trouble(host, source, self.last_begun(host, source).as_ref(), age),
+        }
     }
 
-    fn last_uploaded(&self, host: HostId, source: SourceId) -> Uploaded {
+    /// Decoding a record is most of what a job costs a listing, so it is done once.
+    fn last_begun(&self, host: HostId, source: SourceId) -> Option<(&Snapshot, Public)> {
+        self.snapshots().last_begun(host, source).map(|snapshot| (snapshot, snapshot.public()))
+    }
+
+    fn last_uploaded(&self, host: HostId, source: SourceId, last: Option<&(&Snapshot, Public)>) -> Uploaded {
         let is_dismissed = self.hosts().jobs().get(host, source).is_some_and(|job| job.is_dismissed);
-        let newest = self.snapshots().newest(host, source).filter(|_| !is_dismissed);
-        newest.map(|snapshot| snapshot.public().uploaded).unwrap_or_default()
+        let Some((last, public)) = last.filter(|_| !is_dismissed) else { return Uploaded::default() };
+        if self.snapshots().series(host, source).next_back().is_some_and(|newest| newest.id == last.id) {
+            return public.uploaded;
+        }
+        self.snapshots().newest(host, source).map(|snapshot| snapshot.public().uploaded).unwrap_or_default()
     }
 
-    fn trouble(&self, host: HostId, source: SourceId, age: Age) -> Trouble {
-        let (job, newest) =
-            (self.hosts().jobs().get(host, source), self.snapshots().last_begun(host, source));
+    fn trouble(
+        &self,
+        host: HostId,
+        source: SourceId,
+        newest: Option<&(&Snapshot, Public)>,
+        age: Age,
+    ) -> Trouble {
+        let job = self.hosts().jobs().get(host, source);
         if job.is_some_and(|job| job.is_dismissed) {
             return Trouble::default();
         }
-        let lacks_something = |snapshot: &Snapshot| {
-            let public = snapshot.public();
+        let lacks_something = |(snapshot, public): &(&Snapshot, Public)| {
             // A loss is over once the snapshot that was held for it has been forgotten.
-            let has_loss = public.comparison.map_or(public.emptied_paths > 0, |comparison| {
+            let has_loss = public.comparison.as_ref().map_or(public.emptied_paths > 0, |comparison| {
                 comparison.holds.iter().any(|hold| self.snapshots().get(hold.snapshot).is_some())
             });
             has_loss || public.is_flawed || self.snapshots().wholeness(snapshot) == Wholeness::Damaged
         };
-        let signs = |snapshot: &Snapshot| {
-            let public = snapshot.public();
-            (public.expires_nothing, public.comparison.and_then(|comparison| comparison.feeder))
-        };
-        let is_mixed = !job.is_some_and(|job| job.is_confirmed)
-            && Doubt::is_mixed(newest.into_iter().chain(self.snapshots().series(host, source)).map(signs));
+        let signs =
+            |public: &Public| (public.expires_nothing, public.comparison.as_ref().and_then(|it| it.feeder));
+        // The rest of the series is looked up only if the newest snapshot leaves the question open.
+        let series =
+            [(host, source)].into_iter().flat_map(|(host, source)| self.snapshots().series(host, source));
+        let all_signs =
+            newest.map(|(_, public)| signs(public)).into_iter().chain(series.map(|it| signs(&it.public())));
+        let is_mixed = !job.is_some_and(|job| job.is_confirmed) && Doubt::is_mixed(all_signs);
         Trouble {
             failed: job.and_then(Job::failure),
             is_mixed,

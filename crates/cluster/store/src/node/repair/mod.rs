@@ -57,7 +57,7 @@ impl Store {
         loop {
             let basis = self.disks.basis(life);
             let (prompt, mut duties, writers) = {
-                let ledger = self.replica.read();
+                let ledger = self.replica.copy();
                 unsettled.follow(&ledger);
                 let writers = Vec::from_iter(ledger.writers().map(|writer| writer.id));
                 (self.prompt(&ledger), Duties::of(&ledger, self.replica.node()), writers)
