@@ -6,8 +6,8 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Epoch, IdRange, NodeId, Result};
-use cairn_ledger::{ClusterMap, Listing, Node};
+use cairn_core::{Epoch, IdRange, Result};
+use cairn_ledger::{Listing, Node};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until};
 
@@ -73,11 +73,6 @@ pub(super) struct Loader {
     sweep_at: Instant,
 }
 
-fn ranges_of(node: NodeId, map: &ClusterMap) -> Vec<IdRange> {
-    let is_served = |range: &IdRange| map.index_servers(*range).iter().any(|server| server.id == node);
-    IdRange::ALL.split(map.range_bits).filter(is_served).collect()
-}
-
 impl Loader {
     pub async fn run(server: Arc<IndexServer>) {
         let disk = server.disk.clone();
@@ -124,7 +119,7 @@ impl Loader {
         if self.map_version != ledger.map().version {
             (self.map_version, self.may_have_stray_files) = (ledger.map().version, true);
             let mut before = std::mem::take(&mut state.ranges);
-            for range in ranges_of(server.replica.node(), ledger.map()) {
+            for range in ledger.map().ranges_served_by(server.replica.node()) {
                 let kept = before.iter().position(|served| served.range == range).map(|at| before.remove(at));
                 let mut served = kept.unwrap_or_else(|| Served::new(range, server.segments.env.random()));
                 let is_first = ledger.map().index_servers(range)[0].id == server.replica.node();

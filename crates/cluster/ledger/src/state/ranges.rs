@@ -27,6 +27,17 @@ impl ClusterMap {
         servers
     }
 
+    /// The ranges among whose [servers](Self::index_servers) this node is, in order.
+    pub fn ranges_served_by(&self, node: NodeId) -> impl Iterator<Item = IdRange> {
+        // Every node does this for every new map, so only a range that needs a stand-in has its servers listed.
+        let is_served = move |(range, chosen): &(IdRange, &Vec<NodeId>)| {
+            chosen.contains(&node)
+                || (!chosen.iter().any(|&id| self.is_up(id))
+                    && self.index_servers(*range).iter().any(|server| server.id == node))
+        };
+        IdRange::ALL.split(self.range_bits).zip(&self.range_servers).filter(is_served).map(|(range, _)| range)
+    }
+
     pub(crate) fn halve_ranges_to(&mut self, bits: u8) -> Result<()> {
         ensure!(bits <= MAX_RANGE_BITS, Invalid, "the index can't have 2^{bits} ranges");
         while self.range_bits < bits {
