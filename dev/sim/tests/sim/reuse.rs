@@ -91,20 +91,30 @@ fn a_stalled_backup_asks_no_index_server_and_still_publishes_what_another_waits_
 
 #[test]
 fn a_copy_whose_nodes_are_silent_for_a_minute_is_not_sent_again_while_the_leader_is_slow_too() {
-    scenario(Blueprint::new(6), async |cluster, first| {
-        let (chunks, second, net) = (large_files(&first), cluster.enrol("second").await, cluster.world.net());
-        offer(cluster, &first, &chunks).await?;
+    let mut blueprint = Blueprint::new(9);
+    blueprint.settings.code = cairn_core::Code { data: 2, parity: 1 };
+    scenario(blueprint, async |cluster, first| {
+        let (second, net) = (cluster.enrol("second").await, cluster.world.net());
         let (process, connection) = second.connect();
+        let server = cluster.ledger().map().index_servers(cairn_core::IdRange::ALL)[0].id;
+        let needed = [server, cluster.leader().expect("there is a leader").id];
+        let mut files = large_files(&first).into_iter();
+        let chunk = loop {
+            let chunk = files.next().expect("some pack lies on other nodes");
+            offer(cluster, &first, std::slice::from_ref(&chunk)).await?;
+            let group = crate::collection::places(cluster, chunk.id()).await?[0].pack.group;
+            let holders: Vec<_> = cluster.ledger().map().group(group).expect("it exists").nodes().collect();
+            if !holders.iter().any(|node| needed.contains(node)) {
+                holders.iter().for_each(|node| net.cut(process.name(), &format!("node{node}")));
+                break chunk;
+            }
+        };
         let options = Options { verify_reuse: true, ..Options::new(SourceId(2)) };
         let session = Session::open(&connection, second.keys, options).await?;
-        let server = cluster.ledger().map().index_servers(cairn_core::IdRange::ALL)[0].id;
-        let reached = [server, cluster.leader().expect("there is a leader").id];
-        for machine in cluster.machines().iter().filter(|machine| !reached.contains(&machine.id)) {
-            net.cut(process.name(), machine.process.name());
-        }
-        net.set_link(process.name(), Link { bytes_per_second: 1 << 30, delay: Duration::from_millis(250) });
-        session.store(chunks.into_iter().map(Into::into).collect()).await?;
+        net.set_link(process.name(), Link { bytes_per_second: 1 << 30, delay: Duration::from_millis(200) });
+        session.store(vec![chunk.into()]).await?;
         tokio::time::sleep(Duration::from_secs(60)).await;
+        assert!(net.calls()["store.verify_parity"] > 1);
         net.heal();
         session.flush().await?;
         assert_eq!(session.totals().chunks_new, 0);

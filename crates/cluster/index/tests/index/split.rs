@@ -3,6 +3,7 @@
 use cairn_core::{IdRange, NodeId};
 use cairn_index::{
     Answer::{Absent, Claimed, Present},
+    messages::{Locate, Question},
     range_bits,
 };
 use cairn_ledger::Command;
@@ -102,7 +103,7 @@ fn a_server_that_has_not_seen_a_writers_claims_fetches_its_deltas() {
         let entries = first.store(0..1).await;
         let ledger = cluster.ledger();
         let server = ledger.map().index_servers(IdRange::of(&id_of(0), ledger.map().range_bits))[0].id;
-        cluster.world.net().cut(second.process.name(), &format!("node{server}"));
+        cluster.world.net().close_port(&format!("node{server}"));
         let _no_gathering = cluster.world.stop_at("consolidate.opened");
         second.cluster.ledger.learn_position(first.cluster.ledger.position());
         assert_eq!(second.lookup(0..1, true).await.answers, [Present(entries[0].place)]);
@@ -112,9 +113,10 @@ fn a_server_that_has_not_seen_a_writers_claims_fetches_its_deltas() {
 #[test]
 fn the_copies_of_a_condemned_pack_are_found_at_once_though_nobody_claimed_them() {
     on_split(12, async |cluster| {
-        let victim = populate(cluster, 0, 1, 1).await[0].place.pack.id;
+        let originals = populate(cluster, 0, 1, 1).await;
         until_consolidated(cluster).await;
-        let collector = Writer::job(cluster).await;
+        let (collector, victim) = (Writer::job(cluster).await, originals[0].place.pack.id);
+        collector.assert_finds(&originals).await;
         let copy = collector.store(0..1).await[0].place;
         collector
             .submit(Command::Condemn { collector: collector.lease.writer(), victims: [victim].into() })
@@ -147,7 +149,17 @@ fn a_range_that_comes_while_slices_are_on_their_way_gets_its_own() {
         cluster.admin.ledger.submit(Command::Drain(NodeId(12))).await.unwrap();
         sleep(SECOND).await;
         drop(stop);
-        Writer::job(cluster).await.assert_locates(&entries).await;
+        sleep(SECOND).await;
+        let mut keys: Vec<_> =
+            entries[..4000].iter().map(|entry| *entry.chunk.0.first_chunk().unwrap()).collect();
+        keys.sort();
+        let locate = Locate(Question { keys, position: cluster.ledger().position(), is_last_resort: true });
+        let mut found = 0;
+        for machine in cluster.machines() {
+            let reply = cluster.admin.env.call(&machine.process.endpoint(), &locate).await;
+            found += reply.iter().flat_map(|reply| &reply.answers).flatten().flatten().count();
+        }
+        assert_eq!(found, 2 * 4000, "each range has two servers");
     });
 }
 
