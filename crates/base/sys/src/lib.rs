@@ -36,6 +36,13 @@ pub fn sectors_read() -> i64 {
     usage(libc::RUSAGE_SELF).ru_inblock as _
 }
 
+/// Gives a pipe a mebibyte, the most that any user may ask for by default. With the usual 64 KiB, both ends sleep for
+/// each chunk. Only speed depends on it, so it is no failure if this is no pipe, or the user's pipes are at their limit.
+pub fn widen_pipe(pipe: std::os::fd::BorrowedFd) {
+    // SAFETY: the descriptor is open, and the argument is an integer.
+    unsafe { libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(&pipe), libc::F_SETPIPE_SZ, 1 << 20) };
+}
+
 /// Whether this process ignores SIGHUP, as under `nohup`.
 pub fn ignores_hangups() -> bool {
     // SAFETY: zeros are a valid `sigaction`, and without a new action the call only writes the old one.

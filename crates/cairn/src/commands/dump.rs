@@ -20,6 +20,10 @@ use crate::{
     snapshot_choice::{Whose, path_parser},
 };
 
+const FILE_BUFFER_BYTES: usize = 256 << 10;
+/// It gathers headers and small files. Most chunks are longer, and pass it without being copied.
+const STREAM_BUFFER_BYTES: usize = 32 << 10;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// An id, the start of one, or `latest`
@@ -53,11 +57,11 @@ async fn write(dump: &Dump) -> Result<()> {
         Invalid,
         "{path} is a folder; send its archive to a file or a pipe"
     );
-    let out: Box<dyn Write> = match Thin::over(stdout.as_fd()) {
-        Some(thin) => Box::new(thin),
-        None => Box::new(Stdout),
+    let mut out: BufWriter<Box<dyn Write>> = match Thin::over(stdout.as_fd()) {
+        Some(thin) => BufWriter::with_capacity(FILE_BUFFER_BYTES, Box::new(thin)),
+        None => BufWriter::with_capacity(STREAM_BUFFER_BYTES, Box::new(Stdout)),
     };
-    let mut out = BufWriter::with_capacity(256 << 10, out);
+    cairn_sys::widen_pipe(stdout.as_fd());
     dump.write_to(&mut out).await?;
     out.flush()?;
     match rustix::fs::fsync(io::stdout()) {

@@ -15,6 +15,7 @@ use rustix::fs::Mode;
 
 use super::{
     attributes::{Made, Restorer},
+    durable::WRITE_BACK_BYTES,
     filling::Filling,
     folder::{DraftName, Folder},
     plan::{Destination, Original},
@@ -44,6 +45,7 @@ pub enum Course {
 struct State {
     file: Option<(File, DraftName)>,
     covered_bytes: u64,
+    written_bytes: u64,
     has_bytes: bool,
     /// Why the first of the missing bytes couldn't be read, and how many are missing.
     damage: Option<(Error, u64)>,
@@ -124,9 +126,17 @@ impl Draft {
     pub fn write(&self, folder: Result<&Folder>, filling: Filling) -> Result<Option<Covered>> {
         let mut state = self.state.lock();
         if state.failure.is_none() {
-            let mut write = |folder| {
+            let mut write = |folder: &Folder| {
                 let opened = state.take_file(folder, &self.destination.entry)?;
-                Ok(filling.write_to(&state.file.insert(opened).0)?)
+                let before = state.written_bytes;
+                state.written_bytes += filling.data_bytes();
+                let is_due = before / WRITE_BACK_BYTES < state.written_bytes / WRITE_BACK_BYTES;
+                let (file, _) = state.file.insert(opened);
+                filling.write_to(file)?;
+                if is_due {
+                    folder.entered().file_system.start_sync(file);
+                }
+                Ok(())
             };
             match folder.and_then(|folder| write(folder).map_err(|error| blame_quota(error, Some(folder)))) {
                 Err(error) if error.is(ErrorKind::Full) => return Err(error),

@@ -21,6 +21,10 @@ use rustix::{fs, io::Errno};
 /// About a second's worth on a spinning disk.
 const SINGLE_SYNCS: u64 = 32;
 
+/// The disk is told to begin on a long file each time that this much has been written, so that the file's sync has little
+/// to wait for.
+pub const WRITE_BACK_BYTES: u64 = 16 << 20;
+
 /// The calls that make data durable. Tests put their own in, to see the order and to fail them.
 pub trait Syncs: Send + Sync {
     fn sync_one(&self, file: BorrowedFd) -> io::Result<()>;
@@ -111,6 +115,13 @@ impl FileSystem {
             return Ok(false);
         }
         syncs.sync_one(file).map(|()| true)
+    }
+
+    /// Has the disk begin on what was written. It is only advice, and the file's sync still reports any failure.
+    pub fn start_sync(&self, file: &File) {
+        if self.syncs.is_some() {
+            cairn_sys::start_write_back(file);
+        }
     }
 
     /// For what changes after the last sync of all.

@@ -6,13 +6,12 @@ use super::{
     Format,
     qcow2::{CLUSTER_BYTES, Qcow2},
 };
+use crate::restore::durable::WRITE_BACK_BYTES;
 
 /// Bytes are gathered in aligned stretches of this size. One fits a core's cache.
 const STRETCH_BYTES: u64 = 512 << 10;
 /// The smallest hole of a usual file system.
 const RAW_BLOCK_BYTES: usize = 4096;
-/// The disk is told to begin each time that this much has been written, so that the last sync has little to wait for.
-const WRITE_BACK_BYTES: usize = 16 << 20;
 
 static ZEROS: [u8; CLUSTER_BYTES as usize] = [0; CLUSTER_BYTES as usize];
 
@@ -23,7 +22,7 @@ pub struct Image<'a> {
     /// The first bytes of the stretch that begins at `start`.
     stretch: Vec<u8>,
     start: u64,
-    unsynced_bytes: usize,
+    unsynced_bytes: u64,
 }
 
 impl<'a> Image<'a> {
@@ -74,7 +73,7 @@ impl<'a> Image<'a> {
                     .file
                     .write_all_at(&blocks[..blocks.len().min((self.size - offset) as usize)], offset)?,
             }
-            self.unsynced_bytes += blocks.len();
+            self.unsynced_bytes += blocks.len() as u64;
         }
         self.stretch.clear();
         if self.unsynced_bytes >= WRITE_BACK_BYTES {
