@@ -2,6 +2,7 @@
 
 mod bitmaps;
 mod booted;
+mod exported;
 mod faults;
 mod hypervisors;
 mod libvirt;

@@ -102,6 +102,15 @@ impl Region {
             .collect()
     }
 
+    /// If this is a stretch of one chunk, as each of [`Region::narrowed`] is: all of that chunk, and where in it this begins.
+    pub fn within_chunk(&self) -> Option<(Extent, u64)> {
+        let map = &self.blocks().filter(|overlay| overlay.map.runs().count() == 1)?.map;
+        let Slot::Data { chunk, block } = map.slots[0] else { return None };
+        let (chunk, block_bytes) = (map.chunks[usize::from(chunk)], BLOCK_BYTES as u64);
+        let whole = Extent { len: u64::from(chunk.blocks) * block_bytes, chunk: Some(chunk.reference) };
+        Some((whole, u64::from(block) * block_bytes))
+    }
+
     /// Its overlay, if that says where all of its blocks are.
     pub(super) fn blocks(&self) -> Option<&Overlay> {
         self.overlay.as_deref().filter(|overlay| overlay.next_depth.is_none())

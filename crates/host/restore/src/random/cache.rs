@@ -57,6 +57,13 @@ impl<K: Copy + Eq + Hash, V: Clone> Cache<K, V> {
         self.items.insert(key, Item { value, rank: (true, self.calls), weight, used: 0 });
     }
 
+    /// Corrects a weight that was a guess. The next insertion makes room for it.
+    pub fn reweigh(&mut self, key: &K, weight: u64) {
+        if let Some(item) = self.items.get_mut(key) {
+            self.weight = self.weight + weight - std::mem::replace(&mut item.weight, weight);
+        }
+    }
+
     fn remove(&mut self, key: &K) {
         if let Some(item) = self.items.remove(key) {
             self.order.remove(&item.rank);

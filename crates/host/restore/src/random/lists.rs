@@ -13,17 +13,23 @@ use super::{RandomReader, Read, has_failed};
 /// Collection moves chunks. A stale place costs each read three more round trips, and never a wrong byte.
 const PLACES_LAST: Duration = Duration::from_secs(60);
 
+/// Locating so many more chunks in one request costs about as much as another request.
+const CHUNKS_WORTH_A_LOOKUP: usize = 64;
+/// What a list takes in memory, and what each mention of a chunk in it adds, with its place.
+const LIST_BYTES: u64 = 4096;
+const CHUNK_BYTES: u64 = 110;
+
 /// A decoded node of a file's tree.
 pub struct List {
     /// Each with its offset from the start of the first.
     pub parts: Vec<(u64, Region)>,
+    chunk_count: usize,
     places: Mutex<Places>,
 }
 
-/// A list's chunks are located together once it is used a second time. Many lists of a large disk are used only once.
+/// A list's chunks are located together once it has been used often enough. Many lists of a large disk are used only once.
 enum Places {
-    Unused,
-    UsedOnce,
+    Unasked { uses: usize },
     Asked(Instant, Read<Arc<HashMap<ChunkId, Place>>>),
 }
 
@@ -35,13 +41,31 @@ pub struct Piece {
     pub list: Option<Arc<List>>,
 }
 
+/// Some of the bytes of a chunk or a patch.
+pub struct Slice {
+    /// Where it goes in the file.
+    pub start: u64,
+    pub source: Region,
+    pub within_source: Range<usize>,
+    pub list: Option<Arc<List>>,
+}
+
 impl Piece {
     pub fn whole(file: Extent) -> Self {
         Self { start: 0, region: file.into(), list: None }
     }
 
-    pub fn end(&self) -> u64 {
-        self.start + self.region.len
+    /// What it holds of `range`, which it overlaps. An aged section of an image has many slices, and any other piece one.
+    fn slices(self, range: Range<u64>) -> impl Iterator<Item = Slice> {
+        let wanted = range.start.saturating_sub(self.start)..range.end - self.start;
+        let runs = self.region.narrowed(wanted.clone()).into_iter();
+        runs.filter(|(_, run)| run.chunk.is_some()).map(move |(offset, run)| {
+            let (start, end) = (wanted.start.max(offset), wanted.end.min(offset + run.len));
+            let (source, skipped) =
+                run.within_chunk().map_or((run, 0), |(chunk, skipped)| (chunk.into(), skipped));
+            let within_source = (skipped + start - offset) as usize..(skipped + end - offset) as usize;
+            Slice { start: self.start + start, source, within_source, list: self.list.clone() }
+        })
     }
 }
 
@@ -66,15 +90,19 @@ impl RandomReader {
         if let Some(known) = lists.get(super::key_of(region), 0).filter(|read| !has_failed(read)) {
             return Some(known);
         }
-        let (tree, whole) = (self.tree.clone(), region.clone());
+        let (tree, whole, cache) = (self.tree.clone(), region.clone(), self.lists.clone());
         let read = self.tree.env.spawn(async move {
             let place = |end: &mut u64, part: Region| Some((std::mem::replace(end, *end + part.len), part));
-            let parts = whole.parts(&tree.reader.read_one(&tree.keys, node).await?)?;
+            let node = tree.reader.read_one(&tree.keys, node).await?;
+            let parts = whole.parts(&node)?;
+            let chunk_count = parts.iter().map(|part| part.chunks().count()).sum();
+            let weight = LIST_BYTES + (node.children.len() + chunk_count) as u64 * CHUNK_BYTES;
+            cache.lock().reweigh(&super::key_of(&whole), weight);
             let parts = parts.into_iter().scan(0, place).collect();
-            Ok(Arc::new(List { parts, places: Places::Unused.into() }))
+            Ok(Arc::new(List { parts, chunk_count, places: Places::Unasked { uses: 0 }.into() }))
         });
         let read = read.shared();
-        lists.insert(super::key_of(region), read.clone(), 1);
+        lists.insert(super::key_of(region), read.clone(), LIST_BYTES);
         Some(read)
     }
 
@@ -94,22 +122,25 @@ impl RandomReader {
         Ok(true)
     }
 
-    /// The chunks and patches that hold some of `range`, in order. The range isn't empty, and lies within the file.
-    pub(super) async fn pieces(&self, file: Extent, range: Range<u64>) -> Result<Vec<Piece>> {
+    /// The bytes of `range` in order, without its holes. The range isn't empty, and lies within the file.
+    pub(super) async fn slices(&self, file: Extent, range: Range<u64>) -> Result<Vec<Slice>> {
         let mut level = vec![Piece::whole(file)];
         while self.descend(&mut level, range.clone()).await? {}
-        level.retain(|piece| piece.region.chunk.is_some());
-        Ok(level)
+        Ok(level.into_iter().flat_map(|piece| piece.slices(range.clone())).collect())
     }
 
     /// The places of a list's chunks, as far as it pays to know them.
     pub(super) async fn places(&self, list: &List) -> Result<Arc<HashMap<ChunkId, Place>>> {
         let read = match &mut *list.places.lock() {
-            places @ Places::Unused => {
-                *places = Places::UsedOnce;
+            Places::Unasked { uses } if *uses * CHUNKS_WORTH_A_LOOKUP < list.chunk_count => {
+                *uses += 1;
                 return Ok(Arc::default());
             }
             Places::Asked(at, read) if at.elapsed() < PLACES_LAST && !has_failed(read) => read.clone(),
+            places @ Places::Asked(..) => {
+                *places = Places::Unasked { uses: 1 };
+                return Ok(Arc::default());
+            }
             places => {
                 let chunks = list.parts.iter().flat_map(|(_, part)| part.chunks());
                 let (reader, ids) = (self.tree.reader.clone(), Vec::from_iter(chunks.map(|chunk| chunk.id)));

@@ -26,7 +26,7 @@ use tokio::sync::{Semaphore, oneshot};
 pub use self::holes::{estimated_blocks, needs_counting};
 use self::{
     cache::Cache,
-    lists::{List, Piece},
+    lists::{List, Slice},
     streams::{ALL_AHEAD_BYTES, Streams},
 };
 use crate::read::{Tree, find};
@@ -37,23 +37,22 @@ const CACHED_BYTES: u64 = 2 * ALL_AHEAD_BYTES;
 const LEAST_WEIGHT: u64 = 4096;
 /// Some 30 MB, and the listings of about 100,000 files.
 const CACHED_LISTINGS: u64 = 4096;
-/// The lists of about 12 GB of files. They take 20 to 80 MB, by how much of that is patched and located.
-const CACHED_LISTS: u64 = 4096;
+/// The lists of about 18 GB of a new image, or 4 GB of an aged one.
+const CACHED_LIST_BYTES: u64 = 64 << 20;
 /// One task reads this much ahead. So many tasks may look for their pieces at once.
 const AHEAD_STEP_BYTES: u64 = 1 << 20;
 const AHEAD_TASKS: usize = 128;
 
 type Read<T> = Shared<Task<Result<T>>>;
 type PieceRead = Shared<BoxFuture<'static, Result<Bytes>>>;
-/// A node, and the length that its parent gives it.
-type ListKey = PieceKey;
 /// Equal for pieces with equal bytes, in whatever file.
 type PieceKey = (Option<ChunkRef>, Option<ChunkId>, u64);
+type Lists = Cache<PieceKey, Read<Arc<List>>>;
 
 pub struct RandomReader {
     pub tree: Tree,
     listings: Mutex<Cache<ChunkRef, Read<Chunk>>>,
-    lists: Mutex<Cache<ListKey, Read<Arc<List>>>>,
+    lists: Arc<Mutex<Lists>>,
     contents: Mutex<Cache<PieceKey, PieceRead>>,
     streams: Mutex<Streams<Extent>>,
     ahead_tasks: Arc<Semaphore>,
@@ -74,7 +73,7 @@ impl RandomReader {
         Arc::new(Self {
             tree,
             listings: Cache::new(CACHED_LISTINGS).into(),
-            lists: Cache::new(CACHED_LISTS).into(),
+            lists: Arc::new(Cache::new(CACHED_LIST_BYTES).into()),
             contents: Cache::new(CACHED_BYTES).into(),
             streams: Mutex::default(),
             ahead_tasks: Semaphore::new(AHEAD_TASKS).into(),
@@ -107,20 +106,20 @@ impl RandomReader {
             Content::Extent(file) => *file,
         };
         let ahead = self.streams.lock().note(file, wanted.clone());
-        let pieces = self.pieces(file, wanted.clone()).await?;
-        let overlaps = Vec::from_iter(pieces.iter().map(|piece| (piece.start, overlap(piece, &wanted))));
-        let reads = self.start_reads(pieces, wanted.clone());
+        let slices = self.slices(file, wanted.clone()).await?;
+        let spans = Vec::from_iter(slices.iter().map(|slice| (slice.start, slice.within_source.clone())));
+        let reads = self.start_reads(slices, true);
         self.read_ahead(file, ahead.start..ahead.end.min(file.len));
 
         let len = (wanted.end - wanted.start) as usize;
         let mut bytes = Vec::new();
-        for ((start, overlap), read) in overlaps.into_iter().zip(reads) {
-            let part = read.await?.slice((overlap.start - start) as usize..(overlap.end - start) as usize);
+        for ((start, within_source), read) in spans.into_iter().zip(reads) {
+            let part = read.await?.slice(within_source);
             if part.len() == len {
                 return Ok(part);
             }
             bytes.reserve_exact(len - bytes.len());
-            bytes.resize((overlap.start - wanted.start) as usize, 0);
+            bytes.resize((start - wanted.start) as usize, 0);
             bytes.extend_from_slice(&part);
         }
         bytes.resize(len, 0);
@@ -133,41 +132,42 @@ impl RandomReader {
             let Ok(turn) = self.ahead_tasks.clone().try_acquire_owned() else { return };
             let (reader, step) = (self.clone(), start..range.end.min(start + AHEAD_STEP_BYTES));
             let task = async move {
-                reader.start_reads(reader.pieces(file, step).await.unwrap_or_default(), 0..0);
+                reader.start_reads(reader.slices(file, step).await.unwrap_or_default(), false);
                 drop(turn);
             };
             self.tree.env.spawn(task).detach();
         }
     }
 
-    /// The read of each piece. Those that aren't cached are fetched together. Whoever reads from us keeps what it has
-    /// read, so the bytes in `used` count as no longer needed.
-    fn start_reads(self: &Arc<Self>, pieces: Vec<Piece>, used: Range<u64>) -> Vec<PieceRead> {
+    /// The read of each slice's source. Those that aren't cached are fetched together. Whoever reads from us keeps what it has
+    /// read, so slices that `are_used` count as no longer needed.
+    fn start_reads(self: &Arc<Self>, slices: Vec<Slice>, are_used: bool) -> Vec<PieceRead> {
         let (mut missing, mut replies, mut reads) = (Vec::new(), Vec::new(), Vec::new());
         // The fetch is cancelled once the last of its reads is dropped.
         let fetching = Arc::new(Mutex::new(None));
         let mut contents = self.contents.lock();
-        for piece in pieces {
-            let (key, used) = (key_of(&piece.region), overlap(&piece, &used));
+        for slice in slices {
+            let (key, used) =
+                (key_of(&slice.source), if are_used { slice.within_source.len() as u64 } else { 0 });
             if contents.peek(&key).is_none_or(has_failed) {
                 let ((reply, bytes), fetching) = (oneshot::channel(), fetching.clone());
                 let read = bytes.map(move |bytes| {
                     drop(fetching);
                     bytes.unwrap_or_else(|_| Err(error!(Unavailable, "this process is stopping")))
                 });
-                contents.insert(key, read.boxed().shared(), piece.region.len.max(LEAST_WEIGHT));
-                contents.get(key, LEAST_WEIGHT.saturating_sub(piece.region.len));
-                missing.push(piece);
+                contents.insert(key, read.boxed().shared(), slice.source.len.max(LEAST_WEIGHT));
+                contents.get(key, LEAST_WEIGHT.saturating_sub(slice.source.len));
+                missing.push(slice);
                 replies.push(reply);
             }
-            reads.push(contents.get(key, used.end.saturating_sub(used.start)).expect("it is cached now"));
+            reads.push(contents.get(key, used).expect("it is cached now"));
         }
         drop(contents);
         if !missing.is_empty() {
             let reader = self.clone();
             *fetching.lock() = Some(self.tree.env.spawn(async move {
                 let chunks = reader.fetch(&missing).await;
-                for (Piece { region, .. }, reply) in missing.into_iter().zip(replies) {
+                for (Slice { source: region, .. }, reply) in missing.into_iter().zip(replies) {
                     let _ = reply.send(chunks.as_ref().map_err(Clone::clone).and_then(|chunks| {
                         region.bytes(&reader.tree.keys, &mut region.chunks().map(|it| chunks[&it].clone()))
                     }));
@@ -177,13 +177,13 @@ impl RandomReader {
         reads
     }
 
-    /// Each of the pieces' chunks, once. Neighbouring patches share bases.
-    async fn fetch(&self, pieces: &[Piece]) -> Result<HashMap<ChunkRef, Result<Chunk>>> {
-        let list_of = |piece: &Piece| piece.list.as_ref().map(|list| Arc::as_ptr(list).addr());
-        let runs = Vec::from_iter(pieces.chunk_by(|one, other| list_of(one) == list_of(other)));
+    /// Each of the slices' chunks, once. Neighbouring patches share bases.
+    async fn fetch(&self, slices: &[Slice]) -> Result<HashMap<ChunkRef, Result<Chunk>>> {
+        let list_of = |slice: &Slice| slice.list.as_ref().map(|list| Arc::as_ptr(list).addr());
+        let runs = Vec::from_iter(slices.chunk_by(|one, other| list_of(one) == list_of(other)));
         let lists = runs.iter().filter_map(|run| run[0].list.as_deref());
         let known = try_join_all(Vec::from_iter(lists.map(|list| self.places(list)))).await?;
-        let mut chunks = Vec::from_iter(pieces.iter().flat_map(|piece| piece.region.chunks()));
+        let mut chunks = Vec::from_iter(slices.iter().flat_map(|slice| slice.source.chunks()));
         chunks.sort_unstable_by_key(|chunk| chunk.id);
         chunks.dedup();
         let place_of = |chunk: &ChunkRef| known.iter().find_map(|places| places.get(&chunk.id).copied());
@@ -191,9 +191,4 @@ impl RandomReader {
         let read = self.tree.reader.read_at(&self.tree.keys, &chunks, places).await?;
         Ok(chunks.into_iter().zip(read).collect())
     }
-}
-
-/// It is empty, and may end before it starts, if the two have nothing in common.
-fn overlap(piece: &Piece, range: &Range<u64>) -> Range<u64> {
-    piece.start.max(range.start)..piece.end().min(range.end)
 }

@@ -15,6 +15,7 @@ use cairn_lab::{
     fleet::{Content, noise},
     harness::{Client, ClusterSpec, LocalCluster, Process, Signal, wait_for},
     parallel,
+    qcow::{Qcow, SAVED_AS},
 };
 use fastrand::Rng;
 use wait4::Wait4;
@@ -33,6 +34,9 @@ pub struct Args {
     /// How many further backups age the image. Before each, 0.5% of it is overwritten
     #[arg(long, default_value_t = 0)]
     rounds: u64,
+    /// Save it as a guest's disk, through NBD and a bitmap, and not as a file
+    #[arg(long)]
+    guest: bool,
     /// Fill the image with data that compresses by half
     #[arg(long)]
     compressible: bool,
@@ -55,16 +59,29 @@ pub fn run(args: &Args) -> Result<()> {
     let (file, content) =
         (File::create(&image)?, if args.compressible { Content::Binary } else { Content::Media });
     (0..args.mebibytes).try_for_each(|at| file.write_all_at(&content.bytes(&mut rng, 1 << 20), at << 20))?;
-    host.backup(&image)?;
-    for _ in 0..args.rounds {
-        overwrite(&file, args.mebibytes, &mut rng)?;
-        host.backup(&image)?;
+    let saved = if args.guest { Path::new(SAVED_AS) } else { &image };
+    let rounds =
+        (0..=args.rounds).map(|round| if round == 0 { Vec::new() } else { writes(args.mebibytes, &mut rng) });
+    if args.guest {
+        let mut disk = Qcow::create(cluster.path("guest"), "qemu-img convert -O qcow2 ../disk.raw disk")?;
+        for writes in rounds {
+            disk.write(&writes)?;
+            disk.back_up(&host, Process::run)?.ok()?;
+        }
+        disk.sh("qemu-img convert disk ../disk.raw; rm disk")?;
+    } else {
+        for writes in rounds {
+            writes
+                .into_iter()
+                .try_for_each(|(at, len)| file.write_all_at(&noise(fastrand::u64(..), len), at))?;
+            host.backup(&image)?;
+        }
     }
     let mut figures: BTreeMap<String, Vec<f64>> = BTreeMap::new();
     for binary in programs.iter().cycle().take(args.runs * programs.len()) {
         let client = Client { binary: binary.clone(), ..host.clone() };
         for measure in [through_a_mount, restore, dump] {
-            for (what, value) in measure(&cluster, &client, &image)? {
+            for (what, value) in measure(&cluster, &client, &image, saved)? {
                 figures.entry(format!("{what}: {}", binary.display())).or_default().push(value);
             }
         }
@@ -74,24 +91,24 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 /// Two thirds of the writes go to a fifth of the mebibytes, and half of the bytes to lone blocks.
-fn overwrite(file: &File, mebibytes: u64, rng: &mut Rng) -> Result<()> {
-    let mut left = (mebibytes << 20) as usize / 200;
+fn writes(mebibytes: u64, rng: &mut Rng) -> Vec<(u64, usize)> {
+    let (mut left, mut writes) = ((mebibytes << 20) as usize / 200, Vec::new());
     while left > 0 {
         let mebibyte = if rng.f32() < 0.58 { rng.u64(..mebibytes) / 5 * 5 } else { rng.u64(..mebibytes) };
         let blocks = if rng.u8(..35) == 0 { rng.usize(4..=64) } else { 1 };
         let offset = (mebibyte << 20) + (rng.usize(..=256 - blocks) * BLOCK) as u64;
-        file.write_all_at(&noise(rng.u64(..), blocks * BLOCK), offset)?;
+        writes.push((offset, blocks * BLOCK));
         left = left.saturating_sub(blocks * BLOCK);
     }
-    Ok(())
+    writes
 }
 
-fn through_a_mount(cluster: &LocalCluster, client: &Client, image: &Path) -> Result<Figures> {
+fn through_a_mount(cluster: &LocalCluster, client: &Client, image: &Path, saved: &Path) -> Result<Figures> {
     // Each measure has a mount of its own, and so empty caches.
     let mounted = |work: &dyn Fn(&Path) -> Result<Vec<f64>>| {
         let folder = tempfile::tempdir_in(cluster.path(""))?;
         let mount = Process::start(client.command(&["mount", "latest"]).arg(folder.path()))?;
-        let shown = folder.path().join(image.strip_prefix("/")?);
+        let shown = folder.path().join(saved.strip_prefix("/")?);
         wait_for("the mount", || Ok(shown.exists().then_some(())))?;
         let began = Instant::now();
         let (times, seconds) = (work(&shown), began.elapsed().as_secs_f64());
@@ -130,23 +147,22 @@ fn read_at_random(shown: &Path, image: &Path, count: usize) -> Result<Vec<f64>> 
     (0..count).map(read).collect()
 }
 
-fn restore(cluster: &LocalCluster, client: &Client, image: &Path) -> Result<Figures> {
-    let (folder, before) = (tempfile::tempdir_in(cluster.path(""))?, nodes_reads(cluster)?);
-    let (restored, finished) = client.restore("latest", image, folder.path())?;
-    let after = nodes_reads(cluster)?;
+fn restore(cluster: &LocalCluster, client: &Client, image: &Path, saved: &Path) -> Result<Figures> {
+    let (folder, before) = (tempfile::tempdir_in(cluster.path(""))?, bytes_read(cluster)?);
+    let (restored, finished) = client.restore("latest", saved, folder.path())?;
+    let after = bytes_read(cluster)?;
     expect_same(File::open(restored)?, image)?;
     Ok(vec![
         ("restore, seconds", finished.elapsed.as_secs_f64()),
         ("restore, processor seconds", finished.cpu.as_secs_f64()),
         ("restore, peak MiB", (finished.peak_bytes >> 20) as f64),
-        ("restore, the nodes' reads", after[0] - before[0]),
-        ("restore, MB that the nodes read", (after[1] - before[1]) / 1e6),
+        ("restore, MB that the nodes read", (after - before) / 1e6),
     ])
 }
 
 /// The timed reader only empties the pipe. A second dump is compared.
-fn dump(_: &LocalCluster, client: &Client, image: &Path) -> Result<Figures> {
-    let start = || client.command(&["dump", "latest"]).arg(image).stdout(Stdio::piped()).spawn();
+fn dump(_: &LocalCluster, client: &Client, image: &Path, saved: &Path) -> Result<Figures> {
+    let start = || client.command(&["dump", "latest"]).arg(saved).stdout(Stdio::piped()).spawn();
     let (began, mut child, mut buffer) = (Instant::now(), start()?, vec![0; 1 << 20]);
     let mut pipe = child.stdout.take().context("it has no pipe")?;
     while pipe.read(&mut buffer)? > 0 {}
@@ -167,18 +183,15 @@ fn expect_same(found: impl Read, image: &Path) -> Result<()> {
     Ok(())
 }
 
-/// How many reads of files the nodes have made, and of how many bytes.
-fn nodes_reads(cluster: &LocalCluster) -> Result<[f64; 2]> {
-    let mut sums = [0.0; 2];
-    for node in 0..cluster.node_count() {
+/// What the nodes have read from their files.
+fn bytes_read(cluster: &LocalCluster) -> Result<f64> {
+    let of_node = |node| {
         let counts = fs::read_to_string(format!("/proc/{}/io", cluster.node_pid(node)))?;
-        for (sum, name) in sums.iter_mut().zip(["syscr: ", "rchar: "]) {
-            *sum += counts
-                .lines()
-                .find_map(|line| line.strip_prefix(name))
-                .context("no count")?
-                .parse::<f64>()?;
-        }
-    }
-    Ok(sums)
+        Ok(counts
+            .lines()
+            .find_map(|line| line.strip_prefix("rchar: "))
+            .context("no count")?
+            .parse::<f64>()?)
+    };
+    (0..cluster.node_count()).map(of_node).sum()
 }

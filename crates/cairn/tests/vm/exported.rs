@@ -1,0 +1,36 @@
+//! A Linux guest that boots from `cairn serve-nbd`, as the manual shows it.
+
+use std::os::unix::net::UnixStream;
+
+use anyhow::Result;
+use cairn_guest::{Image, Machine};
+use cairn_lab::harness::{Process, Signal, wait_for};
+
+use crate::rig::Rig;
+
+#[test]
+fn a_guest_boots_from_an_export_and_outlives_it_once_its_disk_is_copied() -> Result<()> {
+    let Some(image) = Image::find()? else { return Ok(()) };
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    rig.host.backup(&image.root())?;
+    let (socket, monitor) = (rig.folder.join("socket"), rig.folder.join("monitor"));
+    let server = Process::start(
+        rig.host.command(&["serve-nbd", "latest"]).arg(image.root()).arg("--socket").arg(&socket),
+    )?;
+    wait_for("the export", || Ok(UnixStream::connect(&socket).ok()))?;
+
+    let uri = format!("nbd+unix:///?socket={}", socket.display());
+    let options = vec!["-monitor".into(), format!("unix:{},server=on,wait=off", monitor.display())];
+    let machine = Machine::boot_from(uri.as_ref(), image, 0, &[], options)?;
+    machine.write("/root/note", "written meanwhile")?;
+    let tell = |line: &str| rig.sh(&format!("(echo {line}; sleep 0.5) | socat - unix-connect:monitor"));
+    tell("block_stream virtio0")?;
+    let is_copied = |disks: &String| disks.contains("(qcow2)") && !disks.contains("Backing file");
+    wait_for("the copy", || Ok(Some(tell("info block")?).filter(is_copied)))?;
+    server.signal(Signal::TERM);
+    server.wait()?.ok()?;
+
+    let check = "echo 3 >/proc/sys/vm/drop_caches; cd /; grep ' bin/' var/lib/dpkg/info/coreutils.md5sums | md5sum --quiet -c";
+    assert_eq!(machine.sh(&format!("{check}; cat /root/note"))?, "written meanwhile");
+    Ok(())
+}
