@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use cairn_client::ChunkReader;
+use cairn_client::{ChunkReader, Wants};
+use cairn_format::chunk::{Chunk, ChunkRef};
 use cairn_ledger::{Lease, Role};
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
+use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 #[test]
@@ -91,5 +93,53 @@ fn the_reader_of_a_forgotten_snapshot_keeps_it_through_a_long_silence_but_a_dead
             cluster.collect().await.unwrap();
             assert_eq!(cluster.ledger().snapshots().kept().any(|kept| kept.id == snapshot), is_kept);
         }
+    });
+}
+
+struct OneChunk(ChunkRef);
+
+impl Wants for OneChunk {
+    fn chunks(&self) -> Vec<cairn_core::ChunkId> {
+        vec![self.0.id]
+    }
+
+    fn memory_bytes(&self) -> usize {
+        size_of::<Self>()
+    }
+}
+
+#[test]
+fn a_pack_that_is_wanted_across_many_windows_is_read_once_and_a_spool_that_fails_costs_only_requests() {
+    const FILES: u64 = 96;
+    const REPEATS: usize = 20;
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+        let host = cluster.enrol("web1").await;
+        // These files are the large ones. Together they fill most of a pack, and with their repeats five windows.
+        host.back_up(&Tree::of((0..FILES).map(|number| number * 8))).await.unwrap();
+        let files = Vec::from_iter(
+            (0..FILES).map(|number| Tree::file(&host.keys, number * 37 % FILES * 8).reference),
+        );
+        let reads = || world.net().calls().get("store.read").copied().unwrap_or(0);
+        let mut costs = Vec::new();
+        for spool_dies_at in [None, Some(0), Some(50 * REPEATS)] {
+            let ((process, connection), drive, before) = (host.connect(), world.drive(), reads());
+            let reader = ChunkReader::new(&connection, cluster.ledger().position());
+            let batches =
+                files.clone().into_iter().flat_map(|file| [file; REPEATS]).map(|file| Ok(OneChunk(file)));
+            let mut fetched =
+                reader.spooling_to(process.mount(&drive)).await.read_ahead(stream::iter(batches));
+            for number in 0..files.len() * REPEATS {
+                if spool_dies_at == Some(number) {
+                    drive.die();
+                }
+                let (OneChunk(file), mut stored) = fetched.next().await.unwrap().unwrap();
+                Chunk::open(&host.keys, &file, &stored.remove(0).unwrap()).unwrap();
+            }
+            assert!(drive.files().is_empty());
+            costs.push(reads() - before);
+        }
+        // The pack has four data shards.
+        assert!(costs[0] == 4 && costs[1] > 12 && costs[2] > 4, "{costs:?}");
     });
 }
