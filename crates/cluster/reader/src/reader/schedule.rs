@@ -190,6 +190,12 @@ impl<T> Schedule<T> {
             return None;
         }
         let near = unread.partition_point(|slot| self.slots[slot].first_position < start + self.window_bytes);
+        let is_on_nodes = |slot: &&u64| !self.slots[slot].is_spooled;
+        let needs_nodes = unread.range(..near).any(|slot| is_on_nodes(&slot));
+        // A pack that reaches beyond the window may reach much further, so its visit waits until all is known that can be.
+        if needs_nodes && near < unread.len() && self.spooled_bytes < spool_capacity && self.wants_batches() {
+            return None;
+        }
         let bytes = |slot: &u64| self.slots[slot].bytes();
         let near_bytes: u64 = unread.range(..near).map(bytes).sum();
         if self.held_bytes - self.leftover_bytes + self.lent_bytes + near_bytes > self.window_bytes
@@ -198,8 +204,6 @@ impl<T> Schedule<T> {
             return None;
         }
         // A visit that the spool can serve alone takes nothing more, as that would cost the nodes a read.
-        let is_on_nodes = |slot: &&u64| !self.slots[slot].is_spooled;
-        let needs_nodes = unread.range(..near).any(|slot| is_on_nodes(&slot));
         let room =
             if needs_nodes { LEFTOVER_BYTES.min(self.window_bytes / 4 - self.leftover_bytes) } else { 0 };
         let add = |sum: u64, slot| Some(sum + bytes(slot)).filter(|&sum| sum <= room);
