@@ -39,7 +39,7 @@ fn every_kept_snapshot_restores_after_random_writes_killed_backups_and_collectio
         }
         // Its bitmap then says too little about the snapshot before it.
         if round == 8 {
-            cluster.admin().run(&["forget", "--yes", &kept.pop().unwrap()])?.ok()?;
+            cluster.admin().run(&["forget", &kept.pop().unwrap()])?.ok()?;
         }
         let report = image.back_up(&host, Process::run)?.ok()?.json()?;
         let expected =
@@ -51,7 +51,7 @@ fn every_kept_snapshot_restores_after_random_writes_killed_backups_and_collectio
         image.sh(&format!("qemu-img convert disk {snapshot}"))?;
         kept.push(snapshot.into());
         if round % 6 == 5 {
-            cluster.admin().run(&["forget", "--yes", &kept.remove(0), &kept.remove(1)])?.ok()?;
+            cluster.admin().run(&["forget", &kept.remove(0), &kept.remove(1)])?.ok()?;
             cluster.admin().run(&["gc", "--grace", "0s"])?.ok()?;
         }
     }

@@ -111,7 +111,7 @@ pub struct Layer {
 
 /// The node's children are the layer below, unless `depth` is zero, and then the data chunks.
 #[derive(Serialize, Deserialize)]
-struct Body<'a> {
+struct LayerBody<'a> {
     depth: u8,
     /// How many blocks each data chunk holds.
     sizes: &'a [u8],
@@ -154,7 +154,7 @@ impl Layer {
         let prints = Vec::from_iter(prints);
         let below = self.below.map(|below| below.node);
         let children = below.into_iter().chain(map.chunks.iter().map(|chunk| chunk.reference)).collect();
-        let body = Body { depth: self.depth(), sizes: &sizes, runs, prints: prints.as_flattened() };
+        let body = LayerBody { depth: self.depth(), sizes: &sizes, runs, prints: prints.as_flattened() };
         Tag::Layer.encode_body(keys, children, &body)
     }
 
@@ -166,7 +166,7 @@ impl Layer {
             .ok_or_else(|| error!(Corrupt, "tree {} is not a layer of {len} bytes of an image", node.id()))
     }
 
-    fn checked(body: Body, children: &[ChunkRef], len: u64) -> Option<Self> {
+    fn checked(body: LayerBody, children: &[ChunkRef], len: u64) -> Option<Self> {
         let (below, data) = children.split_at_checked(usize::from(body.depth > 0))?;
         let is_sound = (1..=SECTION_BYTES).contains(&len)
             && body.depth <= MAX_DEPTH
