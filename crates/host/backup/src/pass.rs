@@ -235,8 +235,10 @@ impl passes::Source for Reading<'_> {
                 lists.remove_abandoned();
             }
             let root = setup.run(|stages| source.read(stages, Some(&folder), cores, &mut survey))?;
+            let is_bulky =
+                source.as_images().is_some() && cache.as_ref().is_some_and(FileCache::has_grown_by_a_quarter);
             if let Some(Err(error)) =
-                cache.as_ref().filter(|_| !dry_run).map(|cache| cache.tidy(root, must_clean))
+                cache.as_ref().filter(|_| !dry_run).map(|cache| cache.tidy(root, must_clean || is_bulky))
             {
                 tracing::debug!(%error, "the file cache wasn't compacted");
             }

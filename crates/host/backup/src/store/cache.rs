@@ -129,6 +129,12 @@ fn holds_only_a_cache(folder: &Path) -> io::Result<bool> {
 }
 
 impl FileCache {
+    /// An image's log is compacted this early, since it may reach a hundredth of the image.
+    pub fn has_grown_by_a_quarter(&self) -> bool {
+        let most_bytes = self.live_bytes + self.live_bytes / 4;
+        !self.began_empty() && self.file.metadata().is_ok_and(|log| log.len() > most_bytes)
+    }
+
     pub fn of(folder: &Path, source: SourceId) -> io::Result<Self> {
         let path = folder.join(format!("{NAME_PREFIX}{source}"));
         let file = open(&path)?;

@@ -14,6 +14,7 @@ mod finds;
 mod guests;
 mod herd;
 mod image_reads;
+mod images;
 mod index;
 mod ingest;
 mod ledger;
@@ -77,6 +78,8 @@ enum Command {
     ImageReads(image_reads::Args),
     /// Time the job that saves every guest of a hypervisor, after scattered writes
     Guests(guests::Args),
+    /// Measure backups of disk images over NBD, by size and age
+    Images(images::Args),
     /// Time `find` and `host usage` among many snapshots
     Finds(finds::Args),
     /// Time the web pages of a fleet with many jobs
@@ -154,6 +157,7 @@ fn main() -> Result<()> {
         Command::Guests(args) => guests::run(&args),
         Command::Catalog(args) => catalog::run(&args),
         Command::Herd(args) => herd::run(&args),
+        Command::Images(args) => images::run(&args),
         Command::Finds(args) => finds::run(&args),
         Command::Console(args) => console::run(&args),
         Command::Crowd(args) => crowd::run(&args),

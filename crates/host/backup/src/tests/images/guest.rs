@@ -183,7 +183,7 @@ impl Guest {
             assert!(!stages.inventory.is_made());
             root
         })?;
-        cache.tidy(root, false)?;
+        cache.tidy(root, cache.has_grown_by_a_quarter())?;
         let details =
             Details { root, paths: source.paths(), tags: Vec::new(), files: 0, bytes: 0, flawed_files: 0 };
         self.record = Some((details, Private { disks: images.saved_disks(), ..Private::default() }));

@@ -95,9 +95,8 @@ fn scattered_writes_cost_little_more_than_their_bytes_however_old_the_image_is()
                 .unwrap()
                 .map(|file| file.unwrap().metadata().unwrap().len())
                 .sum();
-            if round % 20 == 0 {
-                eprintln!("cache {}", cached_bytes as f64 / (16 * MIB) as f64);
-            }
+            // Even writes are the worst case: in the end no two neighbours share a chunk.
+            assert!(cached_bytes < 16 * MIB as u64 / 75, "{cached_bytes}");
         }
         let added = (guest.stored_bytes() - before) as f64 / changed_bytes as f64;
         guest.collect();
