@@ -68,8 +68,10 @@ impl Qcow {
             SAVED_AS,
         ]);
         let finished = run(command.args(&bitmap))?;
-        server.signal(Signal::TERM);
+        // It only reads, and misses a gentler signal that comes just as it starts.
+        server.signal(Signal::KILL);
         server.wait()?;
+        fs::remove_file(socket)?;
         if let Some(spent) = if finished.code == Some(0) { self.bitmap.replace(next) } else { Some(next) } {
             self.sh(&format!("qemu-img bitmap --remove disk {spent}"))?;
         }

@@ -111,6 +111,12 @@ impl Region {
         Some((whole, u64::from(block) * block_bytes))
     }
 
+    /// About the bytes that a reader holds to make this region. An image's chunks may have blocks that it no longer uses.
+    pub fn opened_bytes(&self) -> u64 {
+        let chunks = self.blocks().into_iter().flat_map(|overlay| &overlay.map.chunks);
+        self.len.max(chunks.map(|chunk| u64::from(chunk.blocks) * BLOCK_BYTES as u64).sum())
+    }
+
     /// Its overlay, if that says where all of its blocks are.
     pub(super) fn blocks(&self) -> Option<&Overlay> {
         self.overlay.as_deref().filter(|overlay| overlay.next_depth.is_none())

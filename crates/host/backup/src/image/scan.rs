@@ -82,16 +82,18 @@ impl Scan<'_> {
         // Under copy-before-write, QEMU looks at the scratch image and then at the live disk. A discard between the two would
         // show as zeros where the backup has data. By a second look that data is in the scratch image.
         for _ in 0..2 {
-            let mut has_zeros = false;
             self.client.block_status(window.clone(), |number, range, flags| {
                 let range = range.start - window.start..range.end - window.start;
                 match number {
                     BITMAP if flags & context::STATE_DIRTY != 0 => insert(&mut marked, range),
                     ALLOCATION if flags & context::STATE_ZERO == 0 => insert(&mut data, range),
-                    _ => has_zeros |= number == ALLOCATION,
+                    _ => {}
                 }
             })?;
-            if !has_zeros {
+            // Zeros that aren't marked are compared with the parent's, and so are never believed.
+            if self.uses_bitmap
+                && marked.iter().zip(&data).all(|(marked, data)| marked.without(data).is_empty())
+            {
                 break;
             }
         }

@@ -314,7 +314,7 @@ impl Planner {
         if let Some(Write::Whole(_, pieces) | Write::Part(_, _, pieces)) = &mut current.write {
             if let Some(region) = piece.region() {
                 self.batch.chunks.extend(region.chunks());
-                self.batch.content_bytes += len;
+                self.batch.content_bytes += region.opened_bytes();
             }
             // Most files have one piece, and a vector would make room for four.
             pieces.reserve_exact(usize::from(pieces.is_empty()));

@@ -1,4 +1,5 @@
 mod amending;
+mod layering;
 
 use std::collections::HashMap;
 

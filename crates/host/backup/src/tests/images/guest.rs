@@ -28,6 +28,8 @@ pub struct Drive {
     allocated: Vec<bool>,
     pub lacks_bitmap: bool,
     pub is_torn: bool,
+    /// The next block status calls everything zeros.
+    pub races_a_discard: bool,
     /// The notes that the last backup was given.
     pub notes: Vec<String>,
     pub served_bytes: u64,
@@ -113,11 +115,13 @@ impl Drive {
             if !self.lacks_bitmap {
                 send(0, reply::BLOCK_STATUS, &status(1, &self.marked, [0, context::STATE_DIRTY]))?;
             }
+            let is_right = !std::mem::take(&mut self.races_a_discard);
+            let allocated = Vec::from_iter(self.allocated.iter().map(|&it| it && is_right));
             // A hole alone doesn't promise zeros.
             send(
                 reply::FLAG_DONE,
                 reply::BLOCK_STATUS,
-                &status(0, &self.allocated, [context::STATE_ZERO, context::STATE_HOLE]),
+                &status(0, &allocated, [context::STATE_ZERO, context::STATE_HOLE]),
             )?;
         }
         Ok(())

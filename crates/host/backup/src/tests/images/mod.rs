@@ -173,3 +173,12 @@ fn only_a_whole_parent_names_a_bitmap() {
     assert_eq!(guest.back_up().unwrap().read_whole, Some(Reason::ParentInDoubt));
     assert!(guest.drive.lock().notes.is_empty());
 }
+
+#[test]
+fn zeros_are_believed_only_if_a_second_look_agrees() {
+    let mut guest = saved_guest(MIB);
+    guest.drive.lock().write(3..9);
+    guest.drive.lock().races_a_discard = true;
+    assert_eq!(guest.back_up().unwrap().read_whole, None);
+    guest.compare();
+}
