@@ -33,7 +33,7 @@ fn every_kept_snapshot_restores_after_random_writes_killed_backups_and_collectio
                 cluster.hooks().reached("backup.pack_stored")?;
                 backup.signal(Signal::KILL);
                 let killed = backup.wait();
-                cluster.hooks().disarm("backup.pack_stored").and(killed)
+                cluster.hooks().release("backup.pack_stored").and(killed)
             })?;
             continue;
         }
@@ -103,4 +103,23 @@ fn a_job_may_change_between_an_image_and_a_stream_of_the_same_bytes() -> Result<
         image.expect_restores(&host, &snapshot, "disk")?;
     }
     Ok(())
+}
+
+#[test]
+fn a_plain_backup_names_a_thin_image_whenever_its_backing_file_is_left_out() -> Result<()> {
+    let (cluster, image) = start()?;
+    let host = cluster.host("hypervisor")?;
+    image.sh("mkdir -p all/guests; mv disk all; qemu-img create -q -f qcow2 -F qcow2 -b ../disk all/guests/thin; sleep 0.1")?;
+    let back_up = |options: &[&str], is_complete: bool| -> Result<u64> {
+        let finished =
+            host.start_backup(&image.folder.join("all"), &[&["--job=files"], options].concat())?.wait()?;
+        let is_named = finished.stderr.contains("guests/thin") && finished.stderr.contains("backing file");
+        assert_eq!((finished.code == Some(0), is_named), (is_complete, !is_complete), "{}", finished.stderr);
+        Ok(finished.json()?["bytes_read"].as_u64().unwrap())
+    };
+    back_up(&["--exclude=disk"], false)?;
+    back_up(&[], true)?;
+    assert_eq!(back_up(&["--exclude=disk", "--allow-empty"], false)?, 0);
+    image.sh("qemu-img convert all/guests/thin flat; mv flat all/guests/thin")?;
+    back_up(&["--exclude=disk"], true).map(drop)
 }

@@ -24,6 +24,7 @@ mod stages;
 mod store;
 #[cfg(test)]
 mod tests;
+mod thin_images;
 mod walk;
 
 pub use cairn_client::passes::Summary;

@@ -97,12 +97,15 @@ impl<'a> Reading<'a> {
         parent.map(|parent| SpotCheck::between(parent.record.time, now)).unwrap_or_default()
     }
 
-    /// The parent, if the pass may build on it. Images are told what its record says of them.
+    /// The parent, if the pass may build on it. The source is told what its record says of images.
     fn take_parent(&self, attempt: &Attempt) -> Option<Parent> {
         let Request { keys, reread, ref source, .. } = *self.request;
         let pinned = attempt.session.parent().map(|parent| &parent.snapshot);
         let record = pinned.and_then(|parent| parent.record.open_all(&keys).ok());
         let record = record.map(|(details, private)| (details, private.unwrap_or_default()));
+        if let Some((files, (_, private))) = source.as_files().zip(record.as_ref()) {
+            files.thin_images.lock().clone_from(&private.thin_images);
+        }
         // Only images can build on layers, and they can build on nothing else.
         let has_images = record.as_ref().is_some_and(|(_, private)| !private.disks.is_empty());
         if let Some(images) = source.as_images() {
@@ -177,7 +180,9 @@ impl passes::Source for Reading<'_> {
             job.additions(&keys, series, (opened.writer, opened.time), details, found, flaws);
         self.observer.losses(&private.contents.losses);
         let disks = self.request.source.as_images().map(Images::saved_disks).unwrap_or_default();
-        Ok((public, Private { disks, ..private }))
+        let thin_images =
+            self.request.source.as_files().map(|files| files.thin_images.lock().clone()).unwrap_or_default();
+        Ok((public, Private { disks, thin_images, ..private }))
     }
 
     async fn read(&self, attempt: &Arc<Attempt>) -> Result<Details> {

@@ -37,6 +37,8 @@ pub enum Flaw {
     ChangedUnseen,
     /// The disk is saved whole, but it had changed where its bitmap marked nothing.
     BitmapMissedChange,
+    /// It is a qcow2 image, and is saved without this file that it needs.
+    BackingFileLeftOut(PathBuf),
     /// The snapshot of its volume couldn't be made, or broke while it was read.
     VolumeSnapshot(Error),
 }
@@ -67,6 +69,11 @@ impl fmt::Display for Flaw {
             Self::BitmapMissedChange => f.write_str(
                 "part of it changed without its bitmap showing that, so its earlier snapshots may hold old bytes. This one \
                  was read whole, and is right; find out what wrote to the image",
+            ),
+            Self::BackingFileLeftOut(file) => write!(
+                f,
+                "its backing file {file:?} isn't in the snapshot, and the image is useless without it; add that to the \
+                 backup, or save the guest with `cairn vm backup`"
             ),
             Self::VolumeSnapshot(cause) => cause.fmt(f),
             Self::ChangedWhileRead => f.write_str("changed while it was read"),

@@ -34,6 +34,7 @@ use crate::{
     report::Flaw,
     resume::Version,
     store::Outbox,
+    thin_images::Head,
 };
 use cairn_source::{
     device_writes::Writes,
@@ -244,6 +245,10 @@ impl<'a> OpenFile<'a> {
         if let Some(resumption) = &self.reader.resumption {
             // If the file is written to from its opening on, it won't have this version again.
             let version = self.version.as_ref().filter(|_| self.assurance.writes_show && unread.is_empty());
+            // A resumed backup must see a thin image's header for itself.
+            let version = version.filter(|_| {
+                range.start > 0 || !self.reader.thin_images.has(|| self.folder.path_of(&self.name))
+            });
             resumption.note(version, &range, content.extent(), checksum);
         }
         Ok(Part { range, content, checksum, holes, unread, is_recalled: false, awaits_direct_write })
@@ -276,10 +281,17 @@ impl<'a> OpenFile<'a> {
         let plan = |unchanged: &Unchanged| unchanged.plan(&section, &between(range, holes));
         let kept = self.unchanged.as_ref().map(plan).unwrap_or_default();
         let unread = unchanged::unread(&kept);
+        let stretches = stretches(range, holes, &unread);
+        let is_at_start = stretches.first().is_some_and(|first| first.start == 0);
         let cut = |bytes: &mut dyn Read| {
-            self.cut_around(&mut section, buffer, range.end, holes, &kept, Summed(bytes, sum))
+            let mut head = Head::new(bytes, is_at_start);
+            self.cut_around(&mut section, buffer, range.end, holes, &kept, Summed(&mut head, sum))?;
+            if is_at_start {
+                self.reader.thin_images.note(|| self.folder.path_of(&self.name), &head);
+            }
+            Ok(())
         };
-        self.content.read(&stretches(range, holes, &unread), || self.seems_to_grow(), cut)?;
+        self.content.read(&stretches, || self.seems_to_grow(), cut)?;
         unchanged.inspect(|_| {
             self.content.release(range.start..range.end.next_multiple_of(self.content.file.alignment()))
         });

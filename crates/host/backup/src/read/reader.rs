@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use rustix::fs::FileType;
 
 use super::{content::Allowance, fetch::Fetcher, pace::Pace};
-use crate::{cut::Cutter, folder::Folder, report::Report, resume::Resumption};
+use crate::{cut::Cutter, folder::Folder, report::Report, resume::Resumption, thin_images::ThinImages};
 use cairn_source::{trust::Trust, unchanged::Lists};
 
 pub struct Reader<'a> {
@@ -20,6 +20,7 @@ pub struct Reader<'a> {
     pub(super) lists: Option<&'a Lists>,
     pub(super) fetcher: Fetcher,
     pub pace: Pace<'a>,
+    pub thin_images: ThinImages,
     pub(super) allowance: LazyLock<Allowance>,
     /// Whether the spot check found a change, for each file with several names that it has read.
     pub(super) checked_links: Mutex<FxHashMap<(u64, u64), bool>>,
@@ -53,6 +54,7 @@ impl<'a> Reader<'a> {
             lists,
             fetcher,
             pace,
+            thin_images: ThinImages::default(),
             allowance,
             checked_links: Mutex::default(),
         }

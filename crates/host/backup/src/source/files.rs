@@ -16,7 +16,9 @@ use cairn_env::{Env, limits::Limits};
 use cairn_format::{
     chunk::ChunkRef,
     keys::{HostKeys, Key},
+    snapshot::ThinImage,
     surroundings::{Link, Surroundings, View},
+    tree::Kind,
 };
 use cairn_source::{
     filter::Filter,
@@ -24,12 +26,13 @@ use cairn_source::{
     selection::Selection,
     stand_ins::StandIns,
 };
+use parking_lot::Mutex;
 
 use crate::{
     coverage::Met,
     mount_points::Ways,
     report::{Counters, Report},
-    series::{Layout, Survey},
+    series::{Finder, Layout, Survey},
     stages::{Setup, Stages},
     walk::{self, Scope},
 };
@@ -48,6 +51,8 @@ pub struct Files {
     met: Met,
     /// The local mounts that had nothing to save when the backup began. Once one has gone, that can't be told.
     bare_mounts: BTreeSet<PathBuf>,
+    /// The parent's before a pass, and the new snapshot's after it.
+    pub thin_images: Mutex<Vec<ThinImage>>,
 }
 
 impl Files {
@@ -66,8 +71,9 @@ impl Files {
             }
         }
         let ways = Ways::of(&mounts, &selection, &paths, &stand_ins);
-        let (met, bare_mounts) = Default::default();
-        let mut files = Self { selection, filter, stand_ins, mounts: mounts.into(), ways, met, bare_mounts };
+        let (met, bare_mounts, thin_images) = Default::default();
+        let mut files =
+            Self { selection, filter, stand_ins, mounts: mounts.into(), ways, met, bare_mounts, thin_images };
         files.bare_mounts = files.find_bare_mounts();
         Ok((files, paths))
     }
@@ -89,9 +95,17 @@ impl Files {
         let own_cache =
             cache_folder.and_then(|folder| folder.metadata().ok()).map(|own| (own.dev(), own.ino()));
         let scope = self.scope(own_cache);
+        stages.reader.thin_images.inherit(&self.thin_images.lock());
         let walked = walk::walk(stages, &scope, cores)?;
         if !stages.only_counts() {
             self.look_back(survey, walked.held_still, stages.report);
+            let is_saved = |path: &Path| {
+                matches!(
+                    Finder::new(walked.root).find(&|node| walked.node(node), path),
+                    Some(Some(Kind::File(_)))
+                )
+            };
+            *self.thin_images.lock() = stages.reader.thin_images.judge(is_saved, &self.mounts, stages.report);
             super::conclude(&walked, stages, survey)?;
         }
         Ok(walked.root)
