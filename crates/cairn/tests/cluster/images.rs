@@ -80,6 +80,22 @@ fn a_bitmap_that_cannot_be_trusted_is_refused_where_nothing_else_can_be_read() -
 }
 
 #[test]
+fn a_disk_that_would_take_hours_to_map_is_refused() -> Result<()> {
+    let (cluster, _) = start()?;
+    let socket = cluster.path("socket");
+    let _server =
+        Process::start(std::process::Command::new("nbdkit").arg("-fU").arg(&socket).args(["null", "1E"]))?;
+    cairn_lab::harness::wait_for("nbdkit", || Ok(std::os::unix::net::UnixStream::connect(&socket).ok()))?;
+    let refused = cluster.host("hypervisor")?.run(&[
+        "backup",
+        "--nbd",
+        &format!("nbd+unix:///?socket={}", socket.display()),
+    ])?;
+    assert!(refused.code != Some(0) && (refused.stdout + &refused.stderr).contains("256 TiB at most"));
+    Ok(())
+}
+
+#[test]
 fn a_job_may_change_between_an_image_and_a_stream_of_the_same_bytes() -> Result<()> {
     let (cluster, mut image) = start()?;
     let (host, raw) = (cluster.host("hypervisor")?, image.folder.join("raw"));

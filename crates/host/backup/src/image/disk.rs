@@ -25,6 +25,8 @@ use crate::stages::Stages;
 
 /// For each answer of the server, whose disk may be very busy.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// Even an empty disk of this size takes minutes to map.
+const MAX_TEBIBYTES: u64 = 256;
 
 pub struct DiskPass<'a> {
     pub stages: &'a Stages<'a>,
@@ -47,6 +49,11 @@ impl DiskPass<'_> {
             (bitmap.as_deref(), may_read_all.then_some(context::ALLOCATION));
         let mut client = Client::connect(&self.disk.address, &contexts, PATIENCE)?;
         let (name, bytes, read_whole) = (self.disk.name.clone(), client.size_bytes(), self.doubt(&client));
+        ensure!(
+            bytes <= MAX_TEBIBYTES << 40,
+            Invalid,
+            "it has {bytes} bytes, and a disk may have {MAX_TEBIBYTES} TiB at most"
+        );
         let mut report = DiskReport { name, bytes, read_whole, ..DiskReport::default() };
         let stripes =
             Vec::from_iter(self.spot_check.stripes(0, bytes, SECTION_BYTES).filter(|_| may_read_all));
