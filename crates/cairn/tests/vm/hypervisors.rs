@@ -11,12 +11,18 @@ use crate::{
     rig::{KIB, MIB, Rig, bytes_read},
 };
 
-/// Returns the exit code, and each guest's outcome.
-fn run_job(rig: &Rig, lines: &str) -> Result<(Option<i32>, BTreeMap<String, Value>)> {
+/// The exit code, and each guest's outcome.
+type Ended = (Option<i32>, BTreeMap<String, Value>);
+
+fn run_job(rig: &Rig, lines: &str) -> Result<Ended> {
+    run_job_with(rig, lines, &[])
+}
+
+fn run_job_with(rig: &Rig, lines: &str, options: &[&str]) -> Result<Ended> {
     let job = format!("[[job]]\nname = 'guests'\nscratch = {:?}\n{lines}", rig.folder.join("scratch"));
     fs::write(rig.folder.join("jobs.toml"), job)?;
     let mut command = rig.host.command(&["run", "--json", "--jobs=jobs.toml", "--state-dir=state"]);
-    let ended = Process::run(command.current_dir(&rig.folder))?;
+    let ended = Process::run(command.args(options).current_dir(&rig.folder))?;
     let guests = ended.json()?[0]["guests"].as_array().cloned().unwrap_or_default();
     Ok((ended.code, guests.into_iter().map(|it| (it["guest"].as_str().unwrap().into(), it)).collect()))
 }
@@ -73,4 +79,17 @@ fn a_job_saves_libvirts_running_and_stopped_guests_whatever_their_names() -> Res
     guests
         .iter()
         .try_for_each(|(name, image)| libvirt.rig.expect_saved(&outcomes[*name]["backup"], name, &[image]))
+}
+
+#[test]
+fn another_try_saves_only_the_guests_that_failed() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    rig.image("a.qcow2")?;
+    let _qemu = rig.boot("good", &["a.qcow2"], &[])?;
+    rig.sh("touch bad.qmp")?;
+    let lines = format!("guests = '{}/*.qmp'", rig.folder.display());
+    for tried in [&["bad", "good"][..], &["bad"]] {
+        assert_eq!(Vec::from_iter(run_job_with(&rig, &lines, &["--tries=tries"])?.1.into_keys()), tried);
+    }
+    Ok(())
 }

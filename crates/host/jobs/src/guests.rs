@@ -38,6 +38,18 @@ pub struct Guests {
     /// Each is `GUEST`, or `GUEST/DISK`.
     pub skipped: Vec<String>,
     pub holding: Holding,
+    /// Those that an earlier try has saved.
+    pub saved: Vec<String>,
+}
+
+impl Job {
+    pub(crate) fn without_guests(&self, saved: &[String]) -> Self {
+        let mut rest = self.clone();
+        if let Input::Guests(guests) = &mut rest.input {
+            guests.saved = saved.into();
+        }
+        rest
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -163,7 +175,7 @@ impl Runner<'_> {
             Err(cause) => return Outcome::of(job.label().into(), Err(run.note(cause).await)),
         };
         let share =
-            |limit: Option<u64>| limit.map(|all| all.div_ceil(GUESTS_AT_ONCE.min(found.len()) as u64));
+            |limit: Option<u64>| limit.map(|all| all.div_ceil(found.len().clamp(1, GUESTS_AT_ONCE) as u64));
         let given = job.options.clone();
         let options = Options {
             limit_read: share(given.limit_read),
@@ -203,11 +215,12 @@ impl Runner<'_> {
 
 /// The guest that has waited longest comes first, so that a job which keeps running out of time starves none. New guests
 /// come last, since a first backup may take hours.
-async fn list(run: &Run<'_>, Guests { hypervisor, skipped, .. }: Guests) -> Result<Vec<Guest>> {
+async fn list(run: &Run<'_>, Guests { hypervisor, skipped, saved, .. }: Guests) -> Result<Vec<Guest>> {
     let mut found = run.runner.connection.ledger()?.env().blocking(move || hypervisor.guests()).await?;
     found.retain(|guest| !skipped.contains(&guest.name));
     // A mistyped pattern or URI mustn't pass for a backup.
     ensure!(!found.is_empty(), NotFound, "there is no guest to save; check the job's `guests`");
+    found.retain(|guest| !saved.contains(&guest.name));
     // If the cluster doesn't answer, this fails once in place of each guest.
     let known = identity::series_of_guests(run).await?;
     found.sort_by_cached_key(|guest| {

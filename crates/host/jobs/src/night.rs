@@ -106,9 +106,18 @@ impl Night<'_> {
                     self.timetable
                         .iter_mut()
                         .for_each(|timetable| timetable.note(job, began, false, listener));
-                    let outcome = runner.run(job, self.state_dir, stop_at(signal.clone(), Some(end))).await;
-                    if let Some(timetable) = self.timetable.as_mut().filter(|_| outcome.is_saved()) {
-                        timetable.note(job, began, true, listener);
+                    // One guest that keeps failing mustn't have all the others frozen and saved again at each try.
+                    let saved_guests =
+                        self.timetable.as_mut().and_then(|timetable| timetable.saved_guests(job));
+                    let saved_guests =
+                        saved_guests.unwrap_or(tries.saved_guests.entry(name.clone()).or_default());
+                    let rest = job.without_guests(saved_guests);
+                    let outcome = runner.run(&rest, self.state_dir, stop_at(signal.clone(), Some(end))).await;
+                    saved_guests.extend(
+                        outcome.guests.iter().filter(|it| it.outcome.is_saved()).map(|it| it.guest.clone()),
+                    );
+                    if let Some(timetable) = &mut self.timetable {
+                        timetable.note(job, began, outcome.is_saved(), listener);
                     }
                     may_mend |= outcome.result == Ending::Failed;
                     if !is_signalled() {

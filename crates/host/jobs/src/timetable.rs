@@ -67,6 +67,9 @@ pub struct Timetable {
 struct LastRun {
     began_second: i64,
     is_saved: bool,
+    /// By any try in its period.
+    #[serde(default)]
+    saved_guests: Vec<String>,
 }
 
 impl Timetable {
@@ -101,9 +104,19 @@ impl Timetable {
             && self.last_runs.get(job.label()).is_none_or(is_owed)
     }
 
+    pub(crate) fn saved_guests(&mut self, job: &Job) -> Option<&mut Vec<String>> {
+        self.last_runs.get_mut(job.label()).map(|last| &mut last.saved_guests)
+    }
+
     /// Call before a run too, since it may be killed.
     pub(crate) fn note(&mut self, job: &Job, began_second: i64, is_saved: bool, listener: &dyn Listener) {
-        self.last_runs.insert(job.label().into(), LastRun { began_second, is_saved });
+        let period = |second: i64| job.every.map(|every| (second / TICK + self.shift) / every.ticks);
+        let earlier_try = self
+            .last_runs
+            .remove(job.label())
+            .filter(|last| period(last.began_second) == period(began_second));
+        let saved_guests = earlier_try.map(|last| last.saved_guests).unwrap_or_default();
+        self.last_runs.insert(job.label().into(), LastRun { began_second, is_saved, saved_guests });
         self.last_runs.retain(|_, last| last.began_second.abs_diff(began_second) <= LONGEST_PERIOD.as_secs());
         let text = serde_json::to_string(&self.last_runs).expect("it is plain data");
         // If the folder can't be made, the write says why.
@@ -131,7 +144,9 @@ mod tests {
             let began_second = minute * 60;
             let is_due = timetable
                 .is_due(&job, &Timestamp::from_second(began_second).unwrap().to_zoned(TimeZone::UTC));
-            timetable.last_runs.extend(is_due.then(|| ("a".into(), LastRun { began_second, is_saved })));
+            timetable.last_runs.extend(
+                is_due.then(|| ("a".into(), LastRun { began_second, is_saved, saved_guests: Vec::new() })),
+            );
             is_due
         };
         minutes.into_iter().filter(runs).collect()

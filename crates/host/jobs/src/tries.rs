@@ -28,6 +28,9 @@ pub struct Tries {
     pub saved: BTreeMap<String, Option<String>>,
     /// The jobs in which a try was stopped or killed. They go last, as they may hang again.
     pub unfinished: BTreeSet<String>,
+    /// By their job.
+    #[serde(default)]
+    pub saved_guests: BTreeMap<String, Vec<String>>,
 }
 
 impl Tries {

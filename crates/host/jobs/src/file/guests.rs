@@ -23,7 +23,7 @@ impl Written {
         let holding =
             Holding { scratch: value(&self.scratch, whole_path)?, skipped_disks: Vec::new(), freezes };
         let skipped = self.skip.iter().map(|name| name.get_ref().clone()).collect();
-        Ok(Some(Input::Guests(Guests { hypervisor, skipped, holding })))
+        Ok(Some(Input::Guests(Guests { hypervisor, skipped, holding, saved: Vec::new() })))
     }
 }
 
