@@ -117,7 +117,7 @@ fn a_guest_goes_back_to_an_internal_snapshot_once_its_bitmaps_are_dropped() -> R
 }
 
 #[test]
-fn neither_another_job_nor_a_dry_run_costs_a_series_its_bitmap() -> Result<()> {
+fn no_other_job_dry_run_or_failed_forced_run_costs_a_series_its_bitmap() -> Result<()> {
     let Some(rig) = Rig::start()? else { return Ok(()) };
     let qemu = saved_guest(&rig)?;
     for offset in ["1M", "2M"] {
@@ -126,6 +126,11 @@ fn neither_another_job_nor_a_dry_run_costs_a_series_its_bitmap() -> Result<()> {
     }
     let bitmaps = qemu.bitmaps()?;
     assert_eq!(bytes_read(&rig.back_up("g", &["--dry-run"])?), 8 * KIB);
+    rig.cluster.hooks().arm(HELD)?;
+    let forced = Process::start(&mut rig.command("backup", "g", &["--force"]))?;
+    rig.cluster.hooks().reached(HELD)?;
+    qemu.call("nbd-server-stop", json!({}))?;
+    rig.expect_failure(forced, "")?;
     assert_eq!((qemu.bitmaps()?, rig.save("g", DISK)?), (bitmaps, 8 * KIB));
     assert_eq!((bytes_read(&rig.back_up("g", &["--force"])?), qemu.bitmaps()?.len()), (8 * MIB, 2));
     Ok(())

@@ -153,9 +153,9 @@ impl Disk {
         self.node.bitmaps_of_cairn().filter(move |name| name.starts_with(&prefix))
     }
 
-    /// Those of them that no backup will use.
+    /// Those of them that no backup will use. One without a parent can't tell, since it may fail and the next have one.
     pub fn useless(&self, order: &Order) -> impl Iterator<Item = &str> {
-        self.earlier(order).filter(|name| Some(*name) != self.trusted())
+        self.earlier(order).filter(|name| !order.notes.is_empty() && Some(*name) != self.trusted())
     }
 
     /// The action of a transaction that begins the new bitmap.

@@ -99,7 +99,9 @@ pub fn keep(machine: &dyn Machine, order: &Order, scratch: &Scratch, backup: &mu
     let _ = machine.release(scratch);
     // A backup that says nothing more may still have committed, so then both bitmaps stay.
     if backup.confirm() {
-        remove(&|disk| disk.earlier(order).filter(|name| Some(*name) == disk.trusted()).collect());
+        remove(&|disk| {
+            disk.earlier(order).filter(|name| disk.useless(order).all(|gone| gone != *name)).collect()
+        });
     }
     Ok(())
 }
