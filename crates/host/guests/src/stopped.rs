@@ -125,7 +125,8 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
             exports.push(disk.export(&line, &disk.node.node_name, Some(&[]))?);
         } else {
             let bitmap = disk.new.bitmap.clone();
-            if disk.node.image.can_keep_bitmaps() && !order.is_dry_run {
+            // Another hypervisor may be running a guest on a shared device, and no lock would show that.
+            if disk.node.image.can_keep_bitmaps() && path.is_file() && !order.is_dry_run {
                 // An image may be read-only, or shared with a running guest. Without its bitmap it is just read whole next time.
                 disk.useless(order).for_each(|name| _ = change_bitmap(&disk.node, &["--remove"], name));
                 let _ = change_bitmap(&disk.node, &["--add", "-g", &disk.granularity().to_string()], &bitmap);
