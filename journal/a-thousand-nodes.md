@@ -28,10 +28,10 @@ So the ledger needn't be split: a night's 10 million packs cost each replica fou
 
 | What | At 1,000 nodes | The design |
 |---|---|---|
-| A backup asks every index server, and polls those where it holds claims | Over 1,000 connections, at about 0.1 MiB each. At 48 nodes the handshakes already show in a tiny backup | It sends its lookups to one node, which forwards them over connections that all backups share. That costs one more hop inside the data centre. Claims last while the writer is open in the ledger, and news of a rival comes with its heartbeat |
-| Deltas, once claims are met | Up to 41% of ingest, if every server reads every delta | Servers already read deltas only after a lookup has met a claim. They should then read only that writer's |
+| A backup asks every index server, and polls those where it holds claims | Over 1,000 connections, at about 0.1 MiB each. At 48 nodes the handshakes already show in a tiny backup | It sends its lookups to one node, which forwards them over connections that all backups share. That costs one more hop inside the data centre. Claims last while the writer is open in the ledger, and news of a rival comes with its heartbeat. **Built** (`index-on-many-nodes.md`) |
+| Deltas, once claims are met | Up to 41% of ingest, if every server reads every delta | Servers already read deltas only after a lookup has met a claim. They should then read only that writer's. **Built** (`index-on-many-nodes.md`) |
 | The leader feeds every replica and hears every report | 4,000 reports a second, and each entry sent 1,000 times | A follower in each rack relays the log and merges its rack's reports |
-| Each worker's tally has a sum for every pack | 6 GB on each of 128 workers, and up to 470 million sums sent from each | With over a hundred workers most sums hold one entry, so the array saves nothing. Workers send entries to the keepers, as the inspection of `check` does, and memory is a keeper's share |
+| Each worker's tally has a sum for every pack | 6 GB on each of 128 workers, and up to 470 million sums sent from each | With over a hundred workers most sums hold one entry, so the array saves nothing. Workers send entries to the keepers, as the inspection of `check` does, and memory is a keeper's share. **Built** (`index-on-many-nodes.md`) |
 | A round has at most 128 workers | Ten times the work on under three times the workers | Enough while a round takes hours. Beyond it, parcels go by rack |
 | Views | 1 GB to each `check` | Nodes take the packs from their own replicas, as workers do. A host asks only about the packs that it meets |
 | Digests | 8% of a core on every node, while anything is being deleted | Keep them whole (`a-day.md`), but hash while encoding, which saves the 1 GB buffer |

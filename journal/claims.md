@@ -115,3 +115,5 @@ Development builds, on a busy machine:
 
 A chunk whose claim has ended, or went to the other server, can be missed for the three seconds until its delta is gathered. And a lookup that follows
 a gathering may wait for the new table. A server with over a quarter of the ranges would save little, so it still reads everything.
+
+[Later](index-on-many-nodes.md), heartbeats replaced the polls, and servers came to fetch only their slices of a delta.
