@@ -108,3 +108,14 @@ fn a_full_scratch_disk_fails_the_backup_and_not_the_guests_writes() -> Result<()
     assert_eq!(rig.save("g", DISK)?, 4096 * KIB);
     Ok(())
 }
+
+#[test]
+fn a_paused_guests_qemu_keeps_no_scratch_room() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    rig.image("a.qcow2")?;
+    let _qemu = rig.boot("g", DISK, &["-S", "-pidfile", "pid"])?;
+    rig.save("g", DISK)?;
+    let blocks = rig.sh("find /proc/$(<pid)/fd -lname '*/scratch/*' -exec stat -Lc %b {} +")?;
+    assert!(blocks.lines().all(|count| count == "0"), "{blocks}");
+    Ok(())
+}

@@ -139,8 +139,12 @@ impl Scratch {
     pub fn empty(&self) -> Result<()> {
         for entry in fs::read_dir(&self.path)? {
             let path = entry?.path();
-            if !path.ends_with(crate::agent::FROZEN) {
-                if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+            if path.is_dir() {
+                fs::remove_dir_all(path)?;
+            } else if !path.ends_with(crate::agent::FROZEN) {
+                // While its guest is paused, QEMU keeps the descriptors that it was handed, and so would keep their room.
+                let _ = File::create(&path);
+                fs::remove_file(path)?;
             }
         }
         Ok(())

@@ -46,7 +46,7 @@ pub fn run(args: &Args) -> Result<()> {
             "head -c {}M /dev/urandom >seed; truncate -s 40G seed; qemu-img convert -f raw -O qcow2 seed {image}; rm seed",
             args.data_mib
         ))?;
-        Ok((Qemu::boot(&folder, &name, &[&image], &["-S"])?, name))
+        Ok((Qemu::boot(&folder, &name, &[&image], &[])?, name))
     };
     let guests = (0..args.guests).map(boot).collect::<Result<Vec<_>>>()?;
     let (sockets, scratch) = (folder.join("*.qmp"), folder.join("scratch"));
