@@ -60,7 +60,8 @@ pub(crate) async fn inspect(cluster: &Cluster, replica: &Replica, parts: Range<u
     let may_write = |writer: &&cairn_ledger::Writer| !matches!(writer.role, Role::Reader { .. });
     let first_late_writer = replica.read().writers().find(may_write).map(|writer| writer.id);
     let view = Arc::new(lease.pin(false).await?);
-    let mut run = Enlistment::default().begin::<Inspection>(cluster, replica, lease.writer(), &view).await?;
+    let mut run =
+        Enlistment::for_one_run().begin::<Inspection>(cluster, replica, lease.writer(), &view).await?;
     run.perform(&GiveWay(true)).await?;
     let join = run.join(&view, run.stretches(), ENDLESS).await?;
     run.perform(&Gather(join, parts)).await?;

@@ -32,6 +32,7 @@ const SAMPLED_PATHS: usize = 12;
 pub struct Enlistment {
     /// A node whose disk has failed this run or a later one is left out.
     first_run: Option<WriterId>,
+    has_one_run: bool,
     /// The nodes that the last run left out for a fault, and why.
     pub left_out: BTreeMap<NodeId, String>,
     /// The nodes that the job itself has found unfit, and why. They work only if no other can.
@@ -55,6 +56,11 @@ impl Fit {
 }
 
 impl Enlistment {
+    /// For a job that doesn't try again, and so must find every broken path beforehand.
+    pub fn for_one_run() -> Self {
+        Self { has_one_run: true, ..Self::default() }
+    }
+
     /// Begins a run that takes no bookmarks. `run` is a writer of the caller's.
     pub async fn begin<J: Job>(
         &mut self,
@@ -135,7 +141,7 @@ impl Enlistment {
             }
         });
         // A broken path that the sample misses fails the first run, so later ones try every path.
-        let sample = if run == first_run { SAMPLED_PATHS } else { candidates.len() };
+        let sample = if run == first_run && !self.has_one_run { SAMPLED_PATHS } else { candidates.len() };
         let probed = broken_paths::<J>(cluster, replica, &candidates, sample).await;
         let applicant = |(node, unreachable): (NodeId, Vec<NodeId>)| {
             (node, Applicant { unreachable, disk_failure: disk_failure(node) })
