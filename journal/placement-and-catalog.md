@@ -46,6 +46,20 @@ every snapshot is held.
 from any node that still runs. So observers keep the catalog up to 50,000 snapshots, where it costs little. They also keep it in a cluster of up to five nodes,
 where it might otherwise be on a single one. Following entries is needed anyway, by restarted voters and beside 0.4.0. Nothing changes below level 5.
 
+## Results
+
+`cairn-lab catalog --snapshots 10`: six nodes with 540,000 snapshots, on a busy machine, over loopback. The node that doesn't vote was restarted three times, and missed 200 commits each time.
+
+| | 0.4.0, at level 4 | Now |
+|---|---|---|
+| It serves after | 2.7-4.3 s | 0.9-1.3 s |
+| Its processor time until then | 2.2-2.4 s | 0.6-0.8 s |
+| Its memory, with the list of its shards | 957-966 MB | 255-258 MB |
+| It fetches | The whole ledger | What it missed |
+
+The ledger was planted as a saved state, so 0.4.0 had no long log to apply, which is its best case. Six nodes with 2 million snapshots didn't fit in memory. In proportion, that node would serve after 3-5 s.
+A voter with 2 million had 3.4 GB, and served 22 s after its start.
+
 ## What it costs
 
 - A new voter lags while it loads the whole state, and if it is elected meanwhile, commits wait for that. Before, it had the state already.

@@ -307,15 +307,21 @@ impl<V: Value> Rows for Vec<V> {
     }
 }
 
-/// It is one row, so it suits a list that seldom changes.
+/// It has the rows that a `Vec` would.
 impl<V: Value> Rows for Vector<V> {
     fn compare(&self, later: &Self, comparison: &mut Comparison) {
-        if !self.ptr_eq(later) && self != later {
-            OneRow::compare(&Vec::from_iter(self.clone()), &Vec::from_iter(later.clone()), comparison);
+        if !self.ptr_eq(later) {
+            let [earlier, later] = [self, later].map(|items| Vec::from_iter(items.iter().cloned()));
+            earlier.compare(&later, comparison);
         }
     }
 
-    fn put(&mut self, _: &[u8], value: &[u8]) -> Result<()> {
-        decode::<Vec<V>>(value).map(|items| *self = items.unwrap_or_default().into())
+    fn put(&mut self, path: &[u8], value: &[u8]) -> Result<()> {
+        match (envelope::decode::<usize>(path, ROW)?, decode(value)?) {
+            (index, None) => self.truncate(index.min(self.len())),
+            (index, Some(value)) if index == self.len() => self.push_back(value),
+            (index, Some(value)) => *self.get_mut(index).ok_or_else(malformed)? = value,
+        }
+        Ok(())
     }
 }
