@@ -2,6 +2,7 @@
 
 mod changes;
 mod displacing;
+mod guarding;
 mod images;
 mod linking;
 mod mapping;

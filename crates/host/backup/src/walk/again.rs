@@ -241,6 +241,9 @@ impl<'a> Worker<'_, 'a> {
         let (name, counters) = (old.name.clone(), self.stages.report.observer.counters());
         // What a folder held when it was saved may have left it before it was saved again.
         let mut is_setback = !is_saved_elsewhere && !matches!(old.kind, Kind::Directory(_));
+        if matches!(old.kind, Kind::Directory(_)) {
+            self.moves.note_folder_given_up();
+        }
         let (mut listings, mut next) = (Vec::new(), Some(old));
         loop {
             match next.map(|entry| entry.kind) {

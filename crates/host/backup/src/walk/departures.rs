@@ -21,11 +21,14 @@ use rustix::{
 
 use super::{
     moment::Moment,
+    moves::Place,
     whereabouts::{Found, Whereabouts},
 };
 
-/// Some 20 MB here, with their whereabouts, and each keeps an inode in the kernel's memory.
-const MOST_WATCHES: usize = 114_000;
+/// Some 60 MB here, and each keeps an inode in the kernel's memory. It just fills a hash table of a power of two.
+const MOST_WATCHES: usize = 917_000;
+/// Among still folders, the events are read only once for this many.
+const FOLDERS_PER_READ: u32 = 64;
 /// The least that a kernel gives each user.
 const USUAL_WATCH_LIMIT: usize = 8192;
 /// With their names, at most some 10 MB.
@@ -74,11 +77,19 @@ struct Watch {
     since: u32,
     /// After this look, all in the folder is saved but the movers.
     listed_in: u32,
+    /// Where its folder was first met, or zero.
+    place: Place,
+    /// The watch of the folder above that place.
+    above: Option<i32>,
+    /// Sweeps rely on it to tell them of any change. See [`super::itinerary`].
+    is_guard: bool,
+    /// This sweep has done so.
+    is_passed_by: bool,
 }
 
 impl Watch {
     fn new(since: u32) -> Self {
-        Self { since, listed_in: u32::MAX }
+        Self { since, listed_in: u32::MAX, place: 0, above: None, is_guard: false, is_passed_by: false }
     }
 }
 
@@ -121,6 +132,15 @@ pub struct Departures {
     watched_sweeps: Sweeps,
     /// Whether a folder that is removed was watched, as far as there was room.
     pub has_watched_all: bool,
+    folders_met: u32,
+    /// This look is a sweep that passes by the guarded folders.
+    passes_by: bool,
+    /// The guards that have had an event since the last sweep began.
+    woken: Vec<i32>,
+    /// No guard has counted since then.
+    has_lost_guards: bool,
+    /// Something has come to a folder that this sweep passes by, and may have set out before the sweep began.
+    pub has_unseen_arrival: bool,
 }
 
 impl Departures {
@@ -137,7 +157,10 @@ impl Departures {
         has_changed: bool,
         progress: &Progress,
     ) {
-        self.read_events();
+        self.folders_met = self.folders_met.wrapping_add(1);
+        if has_changed || self.folders_met.is_multiple_of(FOLDERS_PER_READ) {
+            self.read_events();
+        }
         // Most are new files, and needn't be kept.
         if self.last_mover - self.last_looked_up > MOST_MOVERS as u64 / 4 {
             self.settle_harmless();
@@ -147,7 +170,7 @@ impl Departures {
         if let Some(&number) = self.numbers.get(&identity)
             && let Some(watch) = self.watches.get_mut(&number)
         {
-            self.whereabouts.note(number, identity, &link, progress);
+            self.whereabouts.note(number, identity, &link, progress, has_changed);
             if watch.since < self.look {
                 watch.listed_in = watch.listed_in.min(self.look);
             }
@@ -160,8 +183,52 @@ impl Departures {
             && let Ok(number) = inotify::add_watch(queue, &link, events | WatchFlags::ONLYDIR)
         {
             self.numbers.insert(identity, number);
-            self.whereabouts.note(number, identity, &link, progress);
+            self.whereabouts.note(number, identity, &link, progress, has_changed);
             self.watches.entry(number).or_insert(Watch::new(self.look));
+        }
+    }
+
+    /// Notes the way to a watched folder, and returns its watch. That is `None` if the folder was first met elsewhere.
+    pub fn locate(&mut self, identity: (u64, u64), place: Place, above: Option<i32>) -> Option<i32> {
+        let number = *self.numbers.get(&identity)?;
+        let watch = self.watches.get_mut(&number).filter(|watch| [0, place].contains(&watch.place))?;
+        (watch.place, watch.above) = (place, above);
+        Some(number)
+    }
+
+    pub fn set_guard(&mut self, number: i32, is_guard: bool) {
+        self.watches.entry(number).and_modify(|watch| watch.is_guard = is_guard);
+    }
+
+    /// Has the next sweep visit every folder.
+    pub fn drop_guards(&mut self) {
+        self.has_lost_guards = true;
+    }
+
+    /// The folders whose guards have had an event, and those above them. `None` if that isn't known.
+    pub fn take_woken(&mut self) -> Option<FxHashSet<Place>> {
+        let (mut places, mut ahead, mut met) =
+            (FxHashSet::default(), mem::take(&mut self.woken), FxHashSet::default());
+        if mem::take(&mut self.has_lost_guards) {
+            self.watches.values_mut().for_each(|watch| watch.is_guard = false);
+            return None;
+        }
+        while let Some(number) = ahead.pop() {
+            // A folder that was removed has woken the one above it.
+            if let Some(watch) = self.watches.get(&number).filter(|_| met.insert(number)) {
+                places.insert(watch.place);
+                ahead.extend(watch.above);
+            }
+        }
+        Some(places)
+    }
+
+    /// This sweep counts as having visited each guarded folder at its start.
+    pub fn pass_by_guarded(&mut self) {
+        self.passes_by = true;
+        for watch in self.watches.values_mut() {
+            watch.is_passed_by = watch.is_guard;
+            watch.listed_in = watch.listed_in.min(if watch.is_guard { self.look } else { u32::MAX });
         }
     }
 
@@ -175,6 +242,7 @@ impl Departures {
     pub fn begin_look(&mut self, look: u32, is_sweep: bool) {
         self.end_look();
         self.fired.clear();
+        (self.passes_by, self.has_unseen_arrival) = (false, false);
         self.overdue = mem::take(&mut self.under_way).into_keys().collect();
         self.look = look;
         self.this_sweep = if is_sweep { Sweeps::checked_shl(1, self.sweeps).unwrap_or(0) } else { 0 };
@@ -310,7 +378,13 @@ impl Departures {
         self.watched_sweeps &= !self.left_by_folders.drain().fold(dodged, |all, (_, sweeps)| all | sweeps);
         (self.names, self.under_way, self.sought) = Default::default();
         (self.handles, self.asked_for, self.just_arrived) = Default::default();
-        self.watches.values_mut().for_each(|watch| *watch = Watch::new(self.look));
+        self.watches.values_mut().for_each(|watch| (watch.since, watch.listed_in) = (self.look, u32::MAX));
+    }
+
+    fn lose_events(&mut self) {
+        self.has_unseen_arrival |= self.passes_by;
+        self.drop_guards();
+        self.lose_track();
     }
 
     fn read_events(&mut self) {
@@ -322,7 +396,7 @@ impl Departures {
             match events.next() {
                 Err(Errno::AGAIN) => return true,
                 Ok(event) if !event.events().contains(ReadFlags::QUEUE_OVERFLOW) => self.follow(&event),
-                Ok(_) | Err(_) => self.lose_track(),
+                Ok(_) | Err(_) => self.lose_events(),
             }
             if self.movers.len().max(self.under_way.len()).max(self.left_by_folders.len()) >= MOST_MOVERS {
                 self.lose_track();
@@ -330,7 +404,7 @@ impl Departures {
             false
         });
         if !has_read_all {
-            self.lose_track();
+            self.lose_events();
         }
         self.queue = Some((queue, most));
     }
@@ -340,6 +414,9 @@ impl Departures {
         let name = (event.wd(), event.file_name().map_or(Vec::new(), |it| it.to_bytes().into()));
         let just_arrived = self.just_arrived.remove(&name.0).filter(|arrival| arrival.name == name.1);
         self.asked_for.remove(&name);
+        if self.watches.get_mut(&name.0).is_some_and(|watch| mem::take(&mut watch.is_guard)) {
+            self.woken.push(name.0);
+        }
         if kind.contains(ReadFlags::IGNORED) {
             self.watches.remove(&event.wd());
             self.whereabouts.forget(event.wd());
@@ -360,7 +437,8 @@ impl Departures {
             let met = unknown.or(former.and_then(|former| self.movers.get(&former).copied()));
             self.just_arrived.insert(name.0, Arrival { name: name.1.clone(), met, is_old: false });
             let since = if self.overdue.contains(&cookie) { 0 } else { self.look };
-            let mover = self.under_way.remove(&cookie).unwrap_or_else(|| Some(self.add_mover(since)));
+            let mover =
+                self.under_way.remove(&cookie).unwrap_or_else(|| Some(self.add_from_unseen(name.0, since)));
             self.arrive(name, mover);
         } else if kind.intersects(ReadFlags::MOVED_FROM | ReadFlags::DELETE) {
             let (mut mover, is_moved) = (self.leave(&name), kind.contains(ReadFlags::MOVED_FROM));
@@ -403,6 +481,16 @@ impl Departures {
         self.last_mover += 1;
         self.movers.insert(self.last_mover, Mover::new(since));
         self.last_mover
+    }
+
+    /// For an arrival whose departure this look hasn't seen. The sweep has missed it if it passes its folder by.
+    fn add_from_unseen(&mut self, watch: i32, since: u32) -> u64 {
+        let mover = self.add_mover(since);
+        if self.passes_by && self.watches.get(&watch).is_some_and(|watch| watch.is_passed_by) {
+            self.has_unseen_arrival = true;
+            self.movers.entry(mover).and_modify(|mover| mover.dodged = self.this_sweep);
+        }
+        mover
     }
 
     fn was_listed(&self, watch: i32) -> bool {

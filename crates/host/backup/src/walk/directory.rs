@@ -134,6 +134,8 @@ impl<'a> Worker<'_, 'a> {
             let leads_on = standing.selection.is_some_and(|selection| !selection.children.is_empty());
             let unmatched = Progress::default();
             self.moves.watch(&folder, held_still, if leads_on { &unmatched } else { progress });
+        } else {
+            self.moves.note_entered(&folder, false);
         }
         if was_saved && !must_list && standing.is_wanted && folder.status.stamp != before.stamp {
             // Its entry will have a stamp under which it wasn't listed.

@@ -1,6 +1,6 @@
 //! What the looks of one pass remember about folders that change and files that move.
 //!
-//! It holds nothing about a local tree that is still. Each table has a limit, beyond which looks cost more or a moved
+//! Each table has a limit, beyond which looks cost more or a moved
 //! file is saved under both its names.
 
 use std::{
@@ -9,7 +9,10 @@ use std::{
     mem,
     os::fd::{AsFd, OwnedFd},
     path::PathBuf,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use cairn_format::tree::{Entry, Kind, Stamp, Time};
@@ -19,6 +22,7 @@ use rustc_hash::FxHashMap;
 use super::{
     departures::Departures,
     identity::{Border, Identity, Saved},
+    itinerary::Itinerary,
     looks::{Look, Outcome},
     moment::{Birth, Moment},
     twins::Twins,
@@ -30,7 +34,7 @@ use cairn_source::{
 };
 
 /// At most some 7 MB for each table. It just fills a hash table of a power of two.
-const MOST_ROWS: usize = 114_000;
+pub const MOST_ROWS: usize = 114_000;
 /// How many paths are kept to be named.
 const MOST_PATHS: usize = 1000;
 /// Each takes a descriptor.
@@ -38,27 +42,24 @@ const MOST_KEPT_MOUNTED: usize = 256;
 /// A short-lived file can slip away a few times, since each new one may get the same inode.
 const ESCAPES_TO_CHASE: u32 = 2;
 const ESCAPES_TO_NAME: u32 = 6;
-/// If none before it was sound, this sweep begins to watch the folders that haven't changed too.
-const SWEEP_TO_WATCH_ALL: u32 = 3;
 
 /// A view, a device and an inode. That is all that a listing tells of a file.
 type Listed = (u64, u64, u64);
 /// A hash of a path.
-type Place = u64;
+pub type Place = u64;
 
 pub struct Moves {
     pub look: Look,
     pub last_look: Look,
     /// The looks before this one.
     pub number: u32,
-    /// The sweeps so far, with this one.
-    sweeps: u32,
     pub pass_start: Moment,
     /// The start of the pass, or of its last recheck. A file that is younger may be passed over.
     pub new_since: Moment,
     pub twins: Twins,
     look_start: Moment,
-    watches_all: bool,
+    /// A local folder has disturbed a look, so sweeps will follow, and the still folders are watched too.
+    watches_all: AtomicBool,
     hasher: RandomState,
     state: Mutex<State>,
 }
@@ -88,6 +89,9 @@ struct State {
     /// Has the next look list every changed folder, also those that have been still since the last.
     must_list_again: bool,
     departures: Departures,
+    itinerary: Itinerary,
+    /// A sweep has begun that watches every folder.
+    has_swept_watching_all: bool,
     /// The folders that were made during this look, and so held nothing at its start.
     newborn: Table<(u64, u64), ()>,
     outcome: Outcome,
@@ -127,12 +131,11 @@ impl Moves {
             look: Look::First,
             last_look: Look::First,
             number: 0,
-            sweeps: 0,
             pass_start: now,
             new_since: now,
             twins: Twins::default(),
             look_start: now,
-            watches_all: false,
+            watches_all: false.into(),
             hasher,
             state,
         }
@@ -147,7 +150,13 @@ impl Moves {
     pub fn outcome(&mut self) -> Outcome {
         let has_fugitive = self.fugitives(ESCAPES_TO_CHASE).next().is_some();
         let state = self.state.get_mut();
-        Outcome { has_fugitive, is_in_doubt: !state.departures.has_sound_sweep(), ..state.outcome }
+        let was_disturbed = state.outcome.was_disturbed || state.departures.has_unseen_arrival;
+        Outcome {
+            has_fugitive,
+            was_disturbed,
+            is_in_doubt: !state.departures.has_sound_sweep(),
+            ..state.outcome
+        }
     }
 
     pub fn begin(&mut self, look: Look) {
@@ -172,13 +181,17 @@ impl Moves {
         let knows_the_way = !state.ways.has_overflowed;
         self.last_look = self.look;
         self.look = if look == Look::Quick && !knows_the_way { Look::Sweep } else { look };
-        if self.look != Look::Quick {
-            self.sweeps += 1;
-            state.departures.has_watched_all = self.watches_all;
-            self.watches_all |= self.sweeps >= SWEEP_TO_WATCH_ALL && !state.departures.has_sound_sweep();
-        }
-        state.departures.begin_look(self.number + 1, self.look != Look::Quick);
+        // The look starts before the events are read, so that any later change disturbs it.
         (self.number, self.look_start) = (self.number + 1, Moment::now());
+        state.departures.begin_look(self.number, self.look != Look::Quick);
+        if self.look != Look::Quick {
+            state.departures.has_watched_all =
+                mem::replace(&mut state.has_swept_watching_all, *self.watches_all.get_mut());
+            state.itinerary.begin_sweep(state.departures.take_woken().filter(|_| self.look != Look::Recheck));
+            if !state.itinerary.visits_all() {
+                state.departures.pass_by_guarded();
+            }
+        }
     }
 
     /// The files that were listed again and again and never saved.
@@ -290,19 +303,42 @@ impl Moves {
     /// Call once the folder is listed, or found not to need that. See [`Self::note_listed`] for `held_still`.
     pub fn watch(&self, folder: &Arc<Folder>, held_still: bool, progress: &Progress) {
         let has_changed = self.may_have_moved(folder.status.stamp.ctime);
-        if (has_changed || self.watches_all)
-            && !folder.ground().has_foreign_clock()
-            && let Ok(open) = folder.descriptor()
-        {
-            let is_newborn = has_changed && self.look_start.birth_of(open.as_fd(), b".") == Birth::After;
-            self.state.lock().departures.watch(folder.status.identity(), open.as_fd(), has_changed, progress);
-            // No quick look would enter it again, so its names would stay in doubt until the next sweep.
-            if held_still && Status::of(open.as_fd()).is_ok_and(|now| now.stamp == folder.status.stamp) {
-                self.state.lock().departures.note_unchanged(folder.status.identity());
-            }
-            if is_newborn {
-                self.state.lock().newborn.set(folder.status.identity(), ());
-            }
+        let is_due = (has_changed || self.watches_all.load(Relaxed)) && !folder.ground().has_foreign_clock();
+        let Some(Ok(open)) = is_due.then(|| folder.descriptor()) else {
+            return self.note_entered(folder, false);
+        };
+        let is_newborn = has_changed && self.look_start.birth_of(open.as_fd(), b".") == Birth::After;
+        // No event tells of a mount that goes.
+        let may_guard = !has_changed && !folder.is_mount_root && folder.ground().shows_all_changes();
+        let (identity, above) =
+            (folder.status.identity(), folder.chain().nth(1).and_then(|above| above.watch.get().copied()));
+        let mut state = self.state.lock();
+        state.departures.watch(identity, open.as_fd(), has_changed, progress);
+        let number = state.departures.locate(identity, self.place_of(folder), above);
+        number.inspect(|&number| _ = folder.watch.set(number));
+        let guard = number.filter(|_| may_guard && above.is_some());
+        number.inspect(|&number| state.departures.set_guard(number, guard.is_some()));
+        drop(state);
+        // A change between the listing and the watch has left no event.
+        let is_as_listed =
+            held_still && Status::of(open.as_fd()).is_ok_and(|now| now.stamp == folder.status.stamp);
+        if is_as_listed {
+            self.state.lock().departures.note_unchanged(identity);
+        } else if let Some(number) = guard {
+            self.state.lock().departures.set_guard(number, false);
+        }
+        if is_newborn {
+            self.state.lock().newborn.set(identity, ());
+        }
+        self.note_entered(folder, is_as_listed && guard.is_some());
+    }
+
+    /// Call for each folder that a look opens, unless [`Self::watch`] is. The next sweep visits those that aren't guarded.
+    pub fn note_entered(&self, folder: &Folder, is_guarded: bool) {
+        let (place, itinerary) = (self.place_of(folder), &mut self.state.lock().itinerary);
+        itinerary.note_entered(place);
+        if !is_guarded {
+            itinerary.note_unguarded(folder.chain().map(|folder| self.place_of(folder)));
         }
     }
 
@@ -331,6 +367,7 @@ impl Moves {
         if is_disturbing {
             state.outcome.was_disturbed = true;
             state.outcome.was_disturbed_locally |= !folder.ground().has_foreign_clock();
+            self.watches_all.fetch_or(state.outcome.was_disturbed_locally, Relaxed);
             state
                 .restless
                 .row(self.place_of(folder), MOST_PATHS)
@@ -353,9 +390,13 @@ impl Moves {
 
     /// `None` if this look passes the folder by. Otherwise, whether it must be entered even if it hasn't changed.
     pub fn way_into(&self, folder: &Folder, name: &[u8]) -> Option<bool> {
+        let (place, above) = (self.place(folder, name), folder.chain().map(|above| self.place_of(above)));
         match self.look {
-            Look::Quick => self.state.lock().ways.rows.get(&self.place(folder, name)).copied(),
-            Look::First | Look::Sweep | Look::Recheck => Some(true),
+            Look::First => Some(true),
+            Look::Quick => self.state.lock().ways.rows.get(&place).copied(),
+            Look::Sweep | Look::Recheck => {
+                self.state.lock().itinerary.leads_into(place, above).then_some(true)
+            }
         }
     }
 
@@ -470,6 +511,11 @@ impl Moves {
             .restless
             .row(self.place(folder, name), MOST_PATHS)
             .map(|row| row.insert_entry(folder.path_of(name)));
+    }
+
+    /// A saved folder is given up. The watches below it no longer stand for what the tree has.
+    pub fn note_folder_given_up(&self) {
+        self.state.lock().departures.drop_guards();
     }
 
     /// The name was listed with this inode, and was gone when its turn came.

@@ -19,6 +19,8 @@ use rustix::{
 use super::moment::{Birth, Moment};
 
 const MOST_PATH_BYTES: usize = 8 << 20;
+/// Some 10 MB without their paths.
+const MOST_FOLDERS: usize = 114_000;
 
 /// By the numbers of the watches.
 #[derive(Default)]
@@ -45,14 +47,25 @@ pub enum Found {
 }
 
 impl Whereabouts {
-    /// `link` is the folder's in `/proc`.
-    pub fn note(&mut self, watch: i32, identity: (u64, u64), link: &str, progress: &Progress) {
+    /// `link` is the folder's in `/proc`. Some room is kept for the folders that have changed.
+    pub fn note(
+        &mut self,
+        watch: i32,
+        identity: (u64, u64),
+        link: &str,
+        progress: &Progress,
+        has_changed: bool,
+    ) {
+        let share = |most: usize| if has_changed { most } else { most / 8 * 7 };
+        if self.folders.len() >= share(MOST_FOLDERS) && !self.folders.contains_key(&watch) {
+            return;
+        }
         let new = || Watched { identity, path: Box::default(), progress: progress.clone() };
         let folder = self.folders.entry(watch).or_insert_with(new);
         if folder.progress != *progress {
             folder.progress = Progress::default();
         }
-        if self.path_bytes < MOST_PATH_BYTES
+        if self.path_bytes < share(MOST_PATH_BYTES)
             && let Ok(path) = fs::readlink(link, Vec::new())
         {
             self.path_bytes = self.path_bytes - folder.path.len() + path.as_bytes().len();
