@@ -399,6 +399,7 @@ impl<'a> OpenFile<'a> {
                 self.old,
                 &mut Summed(&mut bytes, &mut sums[0]),
                 false,
+                cut::Parallel::NONE,
             )?;
             if self.assurance.is_generated {
                 return Ok((content, Verdict::Consistent));
@@ -514,9 +515,9 @@ enum Verdict {
 }
 
 /// Adds all that is read to a checksum.
-struct Summed<'s>(&'s mut dyn Read, &'s mut Digest);
+struct Summed<'s, R: ?Sized>(&'s mut R, &'s mut Digest);
 
-impl Read for Summed<'_> {
+impl<R: Read + ?Sized> Read for Summed<'_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.0.read(buffer).inspect(|&read| self.1.update(&buffer[..read]))
     }
