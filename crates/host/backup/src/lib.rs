@@ -6,6 +6,7 @@
 //! knows only those after it in this list, and all tell the [`report`] how they fare.
 
 mod access;
+mod archives;
 mod coverage;
 mod cut;
 mod folder;

@@ -126,6 +126,8 @@ pub trait Observer: Send + Sync + 'static {
     fn left_out(&self, _path: &Path, _reason: LeftOut) {}
     /// A new or changed file is about to be read. Its path is built only on demand, as it may be very long.
     fn reading(&self, _path: &dyn Fn() -> PathBuf) {}
+    /// A large compressed archive is new or has changed.
+    fn new_archive(&self, _path: &Path, _bytes: u64) {}
     /// The cache has too little room for the signatures of large files. That costs bytes, and is no flaw.
     fn short_of_cache(&self, _shortage: &Shortage) {}
     /// Why the backup was interrupted.

@@ -33,5 +33,5 @@ pub use self::{
     save::Report,
     script::Script,
     timetable::{Period, Timetable},
-    watcher::NamedFlaw,
+    watcher::{Archive, NamedFlaw},
 };

@@ -7,7 +7,7 @@ use cairn_client::Cluster;
 use cairn_core::{Error, escape, escape_path};
 use cairn_format::series::Loss;
 
-use crate::{Outcome, Verbosity};
+use crate::{Archive, Outcome, Verbosity};
 
 /// It is called from any of a backup's threads.
 pub trait Listener: Send + Sync + 'static {
@@ -65,6 +65,8 @@ pub enum Notice {
     /// It follows the last [`Notice::Loss`].
     HasLosses,
     ShortOfCache(Shortage),
+    /// A quiet job doesn't name them.
+    CostlyArchives(Vec<Archive>),
     TimestampsUntrusted {
         path: PathBuf,
         cause: String,
@@ -91,6 +93,7 @@ impl Notice {
                 | Self::WaitsForOtherRun { .. }
                 | Self::SavedByEarlierTry { .. }
                 | Self::NewSeries(_)
+                | Self::CostlyArchives(_)
         )
     }
 }
@@ -125,6 +128,14 @@ impl fmt::Display for Notice {
                 },
                 cairn_units::bytes((*wanted_bytes).max(2 * room_bytes)),
             ),
+            Self::CostlyArchives(archives) => {
+                let name = |archive: &Archive| format!("{} ({})", escape(&archive.path), cairn_units::bytes(archive.bytes));
+                write!(
+                    f,
+                    "each version of a compressed archive is stored whole; have these written uncompressed, or exclude them: {}",
+                    Vec::from_iter(archives.iter().map(name)).join(", ")
+                )
+            }
             Self::TimestampsUntrusted { path, cause } => {
                 write!(f, "--trust-timestamps {} is passed over: {cause}", escape_path(path))
             }

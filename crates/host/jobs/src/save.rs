@@ -16,7 +16,7 @@ use cairn_format::snapshot::Uploaded;
 use serde::Serialize;
 
 use crate::{
-    Files, Input, Job, NamedFlaw, Notice, Progress, Runner, Verbosity, dumps,
+    Archive, Files, Input, Job, NamedFlaw, Notice, Progress, Runner, Verbosity, dumps,
     identity::{self, KnownSeries},
     path_list,
     process::{Child, Leash},
@@ -42,6 +42,7 @@ pub struct Report {
     pub flaws: Vec<NamedFlaw>,
     pub left_out: Vec<String>,
     pub emptied: Vec<String>,
+    pub costly_archives: Vec<Archive>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub disks: Vec<cairn_backup::image::DiskReport>,
     /// Whether a guest's file systems were frozen. Any other backup lacks it.
@@ -199,7 +200,12 @@ impl<'a> Run<'a> {
         if let count @ 1.. = flawed_files.saturating_sub(self.doubt.is_some().into()) {
             self.tell(Notice::FlawedFiles(count));
         }
+        let costly_archives = watcher.take_costly_archives(totals.uploaded);
+        if !costly_archives.is_empty() && self.job.options.verbosity != Verbosity::Quiet {
+            self.tell(Notice::CostlyArchives(costly_archives.clone()));
+        }
         Report {
+            costly_archives,
             snapshot: snapshot.map(|id| id.to_string()),
             job: job_name(request.job.name.as_deref(), request.series.source),
             files: files.load(Relaxed),

@@ -9,7 +9,10 @@ use std::{
 
 use cairn_backup::{Counters, Flaw, LeftOut, Observer, Shortage};
 use cairn_core::Error;
-use cairn_format::series::{FlawedFile, Loss};
+use cairn_format::{
+    series::{FlawedFile, Loss},
+    snapshot::Uploaded,
+};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -17,11 +20,19 @@ use crate::{Listener, Notice, Verbosity};
 
 /// How many flaws the report lists. The listener hears of them all.
 const MAX_LISTED_FLAWS: usize = 1000;
+const MOST_NAMED_ARCHIVES: usize = 5;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct NamedFlaw {
     pub path: String,
     pub problem: String,
+}
+
+/// A compressed archive that is new or has changed.
+#[derive(Clone, Debug, Serialize)]
+pub struct Archive {
+    pub path: String,
+    pub bytes: u64,
 }
 
 pub struct Watcher {
@@ -34,12 +45,14 @@ pub struct Watcher {
     left_out: Mutex<BTreeSet<String>>,
     flaws: Mutex<BTreeMap<PathBuf, String>>,
     losses: Mutex<Vec<Loss>>,
+    /// The largest, first.
+    archives: Mutex<Vec<Archive>>,
 }
 
 impl Watcher {
     pub fn new(listener: Arc<dyn Listener>, verbosity: Verbosity, doubt: Option<String>) -> Self {
-        let (counters, interruption, left_out, flaws, losses) = Default::default();
-        Self { listener, verbosity, doubt, counters, interruption, left_out, flaws, losses }
+        let (counters, interruption, left_out, flaws, losses, archives) = Default::default();
+        Self { listener, verbosity, doubt, counters, interruption, left_out, flaws, losses, archives }
     }
 
     pub fn interrupt(&self, cause: Error) {
@@ -55,6 +68,13 @@ impl Watcher {
                 problem,
             })
             .collect()
+    }
+
+    /// None is named unless what didn't compress makes up a quarter of the upload. Another host may have stored them.
+    pub fn take_costly_archives(&self, uploaded: Uploaded) -> Vec<Archive> {
+        let mut archives = std::mem::take(&mut *self.archives.lock());
+        archives.retain(|_| uploaded.compressed_files > uploaded.sum() / 4);
+        archives
     }
 
     pub fn take_losses(&self) -> Vec<Loss> {
@@ -82,6 +102,15 @@ impl Observer for Watcher {
         if flaws.len() < MAX_LISTED_FLAWS {
             flaws.insert(path.into(), flaw.to_string());
         }
+    }
+
+    fn new_archive(&self, path: &Path, bytes: u64) {
+        let (path, mut archives) =
+            (cairn_core::exact_text(path.as_os_str().as_bytes()), self.archives.lock());
+        archives.retain(|archive| archive.path != path);
+        let rank = archives.partition_point(|archive| archive.bytes >= bytes);
+        archives.insert(rank, Archive { path, bytes });
+        archives.truncate(MOST_NAMED_ARCHIVES);
     }
 
     fn short_of_cache(&self, shortage: &Shortage) {

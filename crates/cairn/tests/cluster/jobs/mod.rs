@@ -1,5 +1,6 @@
 //! `cairn run` and its file of jobs.
 
+mod archives;
 mod commands;
 mod converting;
 mod databases;

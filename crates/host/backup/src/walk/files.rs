@@ -21,6 +21,7 @@ use super::{
     worker::Worker,
 };
 use crate::{
+    archives,
     folder::Folder,
     read::{OpenFile, Part, Wanted},
 };
@@ -90,6 +91,8 @@ impl<'a> Worker<'_, 'a> {
         } else if file.status().has_other_names && !found.standing.follows_symlink {
             self.readings.keep(folder, file.status(), &entry);
         }
+        let versions = (found.old.as_ref().map(|old| &old.kind), &entry.kind);
+        archives::note(self.stages, name, versions, || folder.path_of(name));
         self.stages.report.count(1, 0);
         self.note_saved(folder, file.status(), &entry);
         Some(entry)
