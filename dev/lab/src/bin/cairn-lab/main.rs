@@ -13,6 +13,7 @@ mod faults;
 mod finds;
 mod guests;
 mod herd;
+mod hour;
 mod image_reads;
 mod images;
 mod index;
@@ -68,6 +69,8 @@ enum Command {
     Added(added::Args),
     /// Measure a client's processor time for a large file that changes each night
     Reread(reread::Args),
+    /// Measure the hourly backup of a large tree, still and busy
+    Hour(hour::Args),
     /// Measure one client's memory, its smallest backup, and what a kill costs it
     Client(client::Args),
     /// Time restores from cold modelled disks, onto one, and over an earlier restore. It needs root
@@ -168,6 +171,7 @@ fn main() -> Result<()> {
         Command::Single(args) => single::run(&args),
         Command::Added(args) => added::run(&args),
         Command::Reread(args) => reread::run(&args),
+        Command::Hour(args) => hour::run(&args),
         Command::Prune(args) => prune::run(args),
         Command::Round(args) => round::run(&args),
         Command::Day(command) => day::run(&command),
