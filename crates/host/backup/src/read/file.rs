@@ -399,7 +399,6 @@ impl<'a> OpenFile<'a> {
                 self.old,
                 &mut Summed(&mut bytes, &mut sums[0]),
                 false,
-                cut::Parallel::NONE,
             )?;
             if self.assurance.is_generated {
                 return Ok((content, Verdict::Consistent));
@@ -515,9 +514,9 @@ enum Verdict {
 }
 
 /// Adds all that is read to a checksum.
-struct Summed<'s, R: ?Sized>(&'s mut R, &'s mut Digest);
+struct Summed<'s>(&'s mut dyn Read, &'s mut Digest);
 
-impl<R: Read + ?Sized> Read for Summed<'_, R> {
+impl Read for Summed<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.0.read(buffer).inspect(|&read| self.1.update(&buffer[..read]))
     }

@@ -7,17 +7,14 @@ use std::{
     collections::VecDeque,
     io::{self, Read},
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use cairn_format::tree::{Content, Extent};
 use parking_lot::{Condvar, Mutex};
 
 use super::reader::Reader;
-use crate::{
-    cut::{self, Parallel},
-    store::Outbox,
-};
+use crate::{cut, store::Outbox};
 
 /// This much is read ahead at full speed.
 const EAGER_BYTES: usize = 1 << 20;
@@ -28,8 +25,6 @@ const PAUSE: Duration = Duration::from_millis(250);
 const SHARE: usize = 256;
 /// What a pipe holds.
 const READ_BYTES: usize = 64 << 10;
-/// These cut a changed dump as fast as a pipe delivers it.
-const MOST_THREADS: usize = 3;
 
 impl<'a> Reader<'a> {
     /// Saves all that `stream` gives. `old` is what it most likely resembles.
@@ -40,28 +35,22 @@ impl<'a> Reader<'a> {
         stream: &mut (dyn Read + Send),
         zeros_are_holes: bool,
     ) -> io::Result<Content> {
-        // A new stream is bound by its compression, which needs the memory. Its writer and the reserve take a core.
-        let threads = if old.is_some() { self.cores.saturating_sub(1).min(MOST_THREADS) } else { 1 };
-        steadily(self.pace.of(stream), threads, |bytes, parallel| {
-            cut::read_to_end(self.cutter, outbox, old, bytes, zeros_are_holes, parallel)
+        steadily(self.pace.of(stream), |bytes| {
+            cut::read_to_end(self.cutter, outbox, old, bytes, zeros_are_holes)
         })
     }
 }
 
 fn steadily<T>(
     stream: impl Read + Send,
-    threads: usize,
-    consume: impl FnOnce(&mut (dyn Read + Send), Parallel) -> io::Result<T>,
+    consume: impl FnOnce(&mut dyn Read) -> io::Result<T>,
 ) -> io::Result<T> {
     let (reserve, stream) = (Reserve::default(), Mutex::new(stream));
     thread::scope(|scope| {
         match thread::Builder::new().spawn_scoped(scope, || reserve.fill_from(&mut *stream.lock())) {
-            Ok(_) => consume(
-                &mut Tap(&reserve),
-                Parallel { threads, is_ready_by: &|deadline| reserve.is_ready_by(deadline) },
-            ),
+            Ok(_) => consume(&mut Tap(&reserve)),
             // Under a tight limit on tasks, the writer must wait whenever the upload does.
-            Err(_) => consume(&mut *stream.lock(), Parallel::NONE),
+            Err(_) => consume(&mut *stream.lock()),
         }
     })
 }
@@ -80,19 +69,7 @@ struct State {
     is_unwanted: bool,
 }
 
-impl State {
-    fn awaits_writer(&mut self) -> bool {
-        self.bytes.is_empty() && self.end.is_none()
-    }
-}
-
 impl Reserve {
-    fn is_ready_by(&self, deadline: Instant) -> bool {
-        let mut state = self.state.lock();
-        self.changed.wait_while_until(&mut state, State::awaits_writer, deadline);
-        !state.awaits_writer()
-    }
-
     fn fill_from(&self, mut stream: impl Read) {
         let mut buffer = vec![0; READ_BYTES];
         let end = loop {
@@ -124,7 +101,7 @@ struct Tap<'r>(&'r Reserve);
 impl Read for Tap<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let mut state = self.0.state.lock();
-        self.0.changed.wait_while(&mut state, State::awaits_writer);
+        self.0.changed.wait_while(&mut state, |state| state.bytes.is_empty() && state.end.is_none());
         match &state.end {
             Some(Err(cause)) if state.bytes.is_empty() => {
                 Err(io::Error::new(cause.kind(), cause.to_string()))
@@ -152,7 +129,7 @@ mod tests {
         let (stream, mut writer) = io::pipe().unwrap();
         // That is more than the pipe and the eager reading take.
         let sent = Vec::from_iter((0..EAGER_BYTES + 2 * READ_BYTES + 9).map(|at| (at % 251) as u8));
-        let received = steadily(stream, 1, |bytes, _| {
+        let received = steadily(stream, |bytes| {
             writer.write_all(&sent)?;
             drop(writer);
             let mut all = Vec::new();
@@ -165,8 +142,8 @@ mod tests {
     fn a_failure_comes_after_the_bytes_before_it_and_an_endless_stream_can_be_left() {
         let folder = std::fs::File::open("/").unwrap();
         let mut all = Vec::new();
-        let failure = steadily(b"dump".chain(folder), 1, |bytes, _| bytes.read_to_end(&mut all)).unwrap_err();
+        let failure = steadily(b"dump".chain(folder), |bytes| bytes.read_to_end(&mut all)).unwrap_err();
         assert_eq!((&all[..], failure.kind()), (&b"dump"[..], io::ErrorKind::IsADirectory));
-        steadily(io::repeat(1), 1, |bytes, _| bytes.read_exact(&mut [0; 9])).unwrap();
+        steadily(io::repeat(1), |bytes| bytes.read_exact(&mut [0; 9])).unwrap();
     }
 }

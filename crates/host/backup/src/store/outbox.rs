@@ -69,10 +69,6 @@ pub struct Outbox<'a> {
 }
 
 impl<'a> Outbox<'a> {
-    pub fn shared(&self) -> &'a Outboxes<'a> {
-        self.shared
-    }
-
     pub fn push_data(&mut self, reference: ChunkRef, content: &[u8], origin: Option<Origin>, nature: Nature) {
         if self.content.capacity() == 0 {
             self.content = self.spares().take((BATCH_BYTES + self.shared.max_chunk_bytes / 2) / self.divisor);
