@@ -1,0 +1,64 @@
+# Holding a virtual machine for its backup
+
+## The problem
+
+Hypervisors set the backup window. Release 0.4.0 read each changed image whole, which is about 100 times the change, and a running guest's image came out torn.
+The floor is the blocks of 4 KiB that the guest wrote. QEMU can mark those in a dirty bitmap, and can show a disk as it was at one moment while the guest goes on writing.
+
+## One rule for bitmaps
+
+QEMU's usual sequence swaps the bitmaps in the transaction that takes the moment. libvirt sends that transaction itself, so Cairn couldn't add to it.
+It needn't: **the new bitmap begins before the moment, and the old one is copied after it.** Each then marks at worst a few writes too many, and one piece of code serves both ways in.
+
+| Under libvirt | Marks | Other effects |
+|---|---|---|
+| Its checkpoints | 64 KiB, so sixteen times a lone write of 4 KiB | They need qcow2, and their records outlive a bitmap that QEMU has lost |
+| Everything through its passage to the monitor | 4 KiB | libvirt wouldn't label the scratch images, or know that the guest is busy |
+| **Its full backup without a checkpoint, with Cairn's bitmaps and exports through that passage** | 4 KiB, also on raw disks | The guest is logged as tainted |
+
+Only the last was built. A bitmap's name has its series' id, so that two jobs, or two clusters, don't remove each other's.
+A snapshot also notes a digest of the disk's path, size and backing files. libvirt gives an external snapshot's new image an empty bitmap of the same name, which only that digest exposes.
+
+## Who thaws the guest
+
+A watchdog beside the backup couldn't connect to a monitor that a paused backup still holds. So a second process does everything to the guest, and the backup only reads NBD. The end of their socket is the signal to undo it all.
+
+A first draft insisted on each thaw for ten minutes before it went on, at three places. A customer controls the agent, so one guest could have held up the job for half an hour, and an agent that was removed would have failed every later backup.
+Now a failed thaw never holds up the backup. The keeper goes on trying beside it and after it.
+A slow test showed another trap: libvirt waits 30 s before it refuses a second job, and the guest would have been frozen for that long. Cairn now asks first.
+
+## A full scratch disk
+
+| Option | Verdict |
+|---|---|
+| `on-cbw-error` of `blockdev-backup` | It came with QEMU 10.1, and libvirt 9.0 doesn't pass it on |
+| Insert the `copy-before-write` filter by hand | It isn't one step for several disks, and changes the graph behind libvirt's back |
+| Watch the free space | Another program can fill the disk between two looks. The test of a full disk fails without the reserve |
+| **Reserve 1 GiB past each image's end, and watch** | Chosen. qcow2 grows at its end, so the guest's writes land in the reserve |
+
+The reserve brought [a bug of its own](bugs/paused-guest-keeps-scratch-room.md).
+
+## Stopped guests
+
+Starting the guest paused, or opening its images for writing, would make its owner's start fail for as long as the backup runs. So the images are read without a lock, and the backup fails if their timestamps move or the guest starts.
+Equal timestamps also show that nothing has changed since the parent, which covers raw images. The export then has an empty bitmap. Making that by merging an empty list crashed QEMU 7.2's storage daemon.
+
+## Figures
+
+These are from `cairn-lab guests`, through QMP, with disks of 40 GiB, an optimised build on two cores and one node. The machine was busy. Each row is one run, with three windows after the first, and the last window was restored and compared.
+
+| Guests | Window | Written | Read | Sent | Processor | Time | Peak of the largest process |
+|---|---|---|---|---|---|---|---|
+| 20, with 16 MiB each | First | | 335.5 MB | 337.2 MB | 2.4 s | 2.8 s | 111 MiB |
+| | Later | 41.0 MB | 41.0 MB | 41.2-42.4 MB | 0.86-0.99 s | 1.2 s | 44-50 MiB |
+| 3, with 200 MiB each | First | | 629.1 MB | 632.2 MB | 2.6 s | 2.4 s | 141 MiB |
+| | Later | 49.2 MB | 49.2 MB | 49.5-49.8 MB | 0.34-0.43 s | 0.3-1.5 s | 82-98 MiB |
+| 1, idle | Later | 0 | 0 | Under 0.05 MB | 0.04 s | 0.13-0.20 s | 31 MiB |
+
+Four guests with 300 MiB each peaked at 153 MiB in their first window. Three guests at once weren't tried.
+Through libvirt each step is a run of `virsh`. An unoptimised build took 1.5 s for a nearly idle Debian guest, with its freeze.
+
+## Guests that move
+
+Groups of hosts with keys of their own ([host-identity.md](host-identity.md)) aren't built. A series is named by its host's first key, and its trees are closed to other hosts, so a group would have to share both.
+Hypervisors that share a credential and a machine's name have that already, and the manual says to group them so. The cost is that one of them can't be revoked alone.
