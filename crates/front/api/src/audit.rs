@@ -65,7 +65,7 @@ pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
             let name = escape(name);
             call.note(
                 Topic::AuditRecordFull,
-                format!("the record is full, and lacks the {} oldest events of {name}", trail.dropped),
+                format!("the record is full, and lacks {} old events of {name}", trail.dropped),
             );
         }
         let is_wanted = |event: &&Event| {

@@ -50,7 +50,7 @@ pub enum Topic {
     LeftAlone,
     /// A mirror or a recovery may not learn of a revocation.
     RevocationMayBeLost,
-    /// The audit record has dropped its oldest events.
+    /// The audit record has dropped old events.
     AuditRecordFull,
     /// A collection goes on without a node, or awaits one that is down.
     CollectionHindered,

@@ -47,6 +47,21 @@ pub struct Trail {
     bytes: u64,
 }
 
+impl Trail {
+    /// A server reads under one credential for many people, who mustn't push out what its holder has done. So from level 5
+    /// the reads make room while they are the greater number.
+    fn take_one_to_drop(&mut self, level: Level) -> Option<Event> {
+        let is_read =
+            |event: &Event| matches!(event.command, Command::Open { .. } | Command::NoteAccess { .. });
+        let has_more_reads =
+            || 2 * self.events.iter().filter(|event| is_read(event)).count() > self.events.len();
+        if level >= Level::FIFTH && !is_read(self.events.front()?) && has_more_reads() {
+            return Some(self.events.remove(self.events.iter().position(is_read)?));
+        }
+        self.events.pop_front()
+    }
+}
+
 /// Whoever has the most makes room, so that nobody can push another's events out with a flood of their own.
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Audit {
@@ -90,7 +105,7 @@ impl Audit {
             && let Some(largest) = self.largest(level)
         {
             let trail = &mut self.trails[&largest];
-            let Some(oldest) = trail.events.pop_front() else { return };
+            let Some(oldest) = trail.take_one_to_drop(level) else { return };
             (trail.dropped, trail.bytes) = (trail.dropped + 1, trail.bytes.saturating_sub(size(&oldest)));
             self.bytes = self.bytes.saturating_sub(size(&oldest));
         }
@@ -251,4 +266,20 @@ fn a_flood_pushes_out_only_its_own_events() {
     };
     assert!(deeds_kept(Level::THIRD) < 10);
     assert_eq!(deeds_kept(Level::FOURTH), 1000);
+}
+
+#[test]
+fn reads_push_out_no_deeds_of_the_same_credential() {
+    let deeds_kept = |level| {
+        let (mut audit, host) = (Audit::default(), Some(("x".repeat(10_000), Vec::new())));
+        let event =
+            |command| Event { position: Position(1), time: Timestamp(1), command, snapshots: host.clone() };
+        let deed = event(Command::RevokeHost("db".into()));
+        let read = event(Command::Open { nonce: 0, role: Role::Reader { snapshot: None } });
+        (0..100).for_each(|_| audit.add(&Actor::Admin, deed.clone(), level));
+        (0..1000).for_each(|_| audit.add(&Actor::Admin, read.clone(), level));
+        assert!(audit.bytes <= MAX_BYTES);
+        audit.trails[&Actor::Admin].events.iter().filter(|event| **event == deed).count()
+    };
+    assert_eq!([Level::FOURTH, Level::FIFTH].map(deeds_kept), [0, 100]);
 }
