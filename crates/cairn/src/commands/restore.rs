@@ -106,6 +106,7 @@ impl Args {
             delete: self.delete,
             dry_run: self.dry_run,
             no_sync: self.no_sync,
+            guard: None,
         }
     }
 }

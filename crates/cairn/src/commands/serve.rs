@@ -80,7 +80,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         Some(Action::Worker) => cairn_serve::worker::run(context).await?,
         Some(Action::Token { person, panel, read_only, valid_for }) => {
             let grant = Grant::staff(person, if panel { Role::Panel } else { Role::Operator }, read_only);
-            let issued = Tokens::open(&state_dir)?.issue(grant, None, valid_for)?;
+            let issued = Tokens::open(&state_dir)?.issue(grant, valid_for)?;
             context.print(&issued, || issued.token.clone())?;
         }
         None => {

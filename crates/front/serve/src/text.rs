@@ -7,7 +7,7 @@ use cairn_restore::read::SnapshotPath;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-const MAX_PATH_BYTES: usize = 4096;
+pub const MAX_PATH_BYTES: usize = 4096;
 
 /// An absolute path. A byte that isn't UTF-8 is written as U+FFFD and two hex digits, in requests as in replies.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]

@@ -5,6 +5,7 @@ use std::{path::Path, time::Duration};
 
 use cairn_core::{Result, ensure, error};
 use cairn_credentials::credential::random_secret;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -60,7 +61,7 @@ pub struct Token {
 
 #[derive(Serialize, ToSchema)]
 pub struct Issued {
-    /// The secret. It is shown only this once.
+    /// The secret. Only a repeat of the request shows it again.
     pub token: String,
     #[serde(flatten)]
     pub about: Token,
@@ -73,14 +74,80 @@ pub(crate) struct Stored {
     pub tenure: Option<String>,
 }
 
-pub struct Tokens(Records<Stored>);
+/// A request that has made a token. It outlasts a revocation, so that a late repeat revives nothing.
+#[derive(Serialize, Deserialize)]
+struct Receipt {
+    id: String,
+    /// A hash that tells a repeat from another request under the same id.
+    request: String,
+    /// With the server's key it gives the token's secret.
+    salt: String,
+    expires: Time,
+}
+
+pub struct Tokens {
+    tokens: Records<Stored>,
+    receipts: Mutex<Records<Receipt>>,
+}
+
+fn secret_of(bytes: [u8; 32]) -> String {
+    format!("cairn_{}", hex::encode(bytes))
+}
 
 impl Tokens {
     pub fn open(state_dir: &Path) -> Result<Self> {
-        Records::open(state_dir.join("tokens")).map(Self)
+        Ok(Self {
+            tokens: Records::open(state_dir.join("tokens"))?,
+            receipts: Records::open(state_dir.join("token-requests"))?.into(),
+        })
     }
 
-    pub fn issue(&self, grant: Grant, tenure: Option<String>, valid_for: Duration) -> Result<Issued> {
+    pub fn issue(&self, grant: Grant, valid_for: Duration) -> Result<Issued> {
+        self.store(secret_of(random_secret()), grant, None, valid_for)
+    }
+
+    /// A repeat gets the first one's token. `key` is a secret that the state folder lacks.
+    pub(crate) fn issue_once(
+        &self,
+        request_id: &str,
+        key: &str,
+        grant: Grant,
+        tenure: Option<String>,
+        valid_for: Duration,
+    ) -> Result<Issued> {
+        ensure!(
+            !request_id.is_empty(),
+            Invalid,
+            "request_id is empty; give any text that is new for each request"
+        );
+        let secret = |salt: &str| {
+            secret_of(blake3::derive_key("cairn serve token 1", [salt, key].concat().as_bytes()))
+        };
+        let (receipts, id, request) =
+            (self.receipts.lock(), digest(&request_id), digest(&(&grant, &tenure, valid_for)));
+        if let Some(receipt) = receipts.get(&id)? {
+            let token = secret(&receipt.salt);
+            let stored = self.check(&token).ok().filter(|_| receipt.request == request).ok_or_else(|| {
+                error!(
+                    Invalid,
+                    "that request_id was used for another request, or its token has ended; give a new one"
+                )
+            })?;
+            return Ok(Issued { token, about: stored.token });
+        }
+        let salt = hex::encode(random_secret());
+        let issued = self.store(secret(&salt), grant, tenure, valid_for)?;
+        receipts.put(&id.clone(), &Receipt { id, request, salt, expires: issued.about.expires })?;
+        Ok(issued)
+    }
+
+    fn store(
+        &self,
+        secret: String,
+        grant: Grant,
+        tenure: Option<String>,
+        valid_for: Duration,
+    ) -> Result<Issued> {
         let person = &grant.person;
         let is_name = !person.trim().is_empty()
             && person.len() <= MAX_PERSON_BYTES
@@ -98,31 +165,34 @@ impl Tokens {
             cairn_units::period(longest)
         );
         ensure!(
-            self.0.keys()?.len() < MAX_TOKENS,
+            self.tokens.keys()?.len() < MAX_TOKENS,
             Busy,
             "there are {MAX_TOKENS} tokens; revoke some, or let them expire"
         );
-        let secret = format!("cairn_{}", hex::encode(random_secret()));
         let token = Token { id: digest(&secret), grant, expires: Time::now().after(valid_for) };
-        self.0.put(&token.id, &Stored { token: token.clone(), tenure })?;
+        self.tokens.put(&token.id, &Stored { token: token.clone(), tenure })?;
         Ok(Issued { token: secret, about: token })
     }
 
     pub(crate) fn check(&self, secret: &str) -> Result<Stored> {
-        let found = self.0.get(&digest(&secret))?.filter(|stored| Time::now() < stored.token.expires);
+        let found = self.tokens.get(&digest(&secret))?.filter(|stored| Time::now() < stored.token.expires);
         found
             .ok_or_else(|| error!(BadToken, "this token is wrong, has expired or was revoked; get a new one"))
     }
 
     pub(crate) fn list(&self) -> Result<Vec<Token>> {
-        Ok(self.0.all()?.into_iter().map(|stored| stored.token).collect())
+        Ok(self.tokens.all()?.into_iter().map(|stored| stored.token).collect())
     }
 
     pub(crate) fn revoke(&self, id: &str) -> Result<()> {
-        self.0.remove(id)
+        self.tokens.remove(id)
     }
 
     pub(crate) fn sweep(&self) -> Result<()> {
+        let receipts = self.receipts.lock();
+        for receipt in receipts.all()?.iter().filter(|receipt| receipt.expires <= Time::now()) {
+            receipts.remove(&receipt.id)?;
+        }
         self.list()?
             .iter()
             .filter(|token| token.expires <= Time::now())

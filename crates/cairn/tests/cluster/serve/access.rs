@@ -53,7 +53,7 @@ fn a_customer_reaches_only_their_own_folder() -> Result<()> {
         }
         for (method, route, body) in [
             ("POST", "restores", request.clone()),
-            ("POST", "tokens", json!({ "person": "me", "account": "ann" })),
+            ("POST", "tokens", json!({ "request_id": "1", "person": "me", "account": "ann" })),
             (
                 "PUT",
                 "accounts/ann",

@@ -6,6 +6,7 @@ mod guide;
 mod pages;
 mod protocol;
 mod restoring;
+mod undoing;
 
 use std::{
     fs::{self, Permissions},
@@ -147,7 +148,10 @@ impl Server {
         ))
     }
 
-    fn token(&self, request: Value) -> Result<String> {
+    fn token(&self, mut request: Value) -> Result<String> {
+        if request["request_id"].is_null() {
+            request["request_id"] = jiff::Timestamp::now().to_string().into();
+        }
         Ok(word(&self.send(ROOT, "POST", "/v1/tokens", request)?.json()?["token"]))
     }
 
@@ -207,8 +211,12 @@ impl Site {
     }
 
     fn hold_next_restore(&self) -> Result<()> {
-        self.cluster.hooks().arm(MIDWAY)?;
-        Ok(std::os::unix::fs::chown(self.cluster.path("hooks").join(MIDWAY), Some(ANN), None)?)
+        self.hold_at(MIDWAY)
+    }
+
+    fn hold_at(&self, step: &str) -> Result<()> {
+        self.cluster.hooks().arm(step)?;
+        Ok(std::os::unix::fs::chown(self.cluster.path("hooks").join(step), Some(ANN), None)?)
     }
 
     fn back_up(&self) -> Result<String> {

@@ -108,3 +108,22 @@ fn the_commands_and_the_api_choose_a_snapshot_by_date() -> Result<()> {
     assert_eq!(each(&web.json(&["diff", "latest", &ids[1], "--at", &times[1]])?, "change"), ["content"]);
     Ok(())
 }
+
+#[test]
+fn a_repeated_request_makes_one_token_and_revives_none() -> Result<()> {
+    let Some(mut site) = Site::start(&[])? else { return Ok(()) };
+    let request = |account| json!({ "request_id": "visit-1", "person": "ann", "account": account });
+    let token = site.server.token(request("ann"))?;
+    site.server.process.0.kill().and_then(|()| site.server.process.0.wait())?;
+    site.server = Server::start(&site.web, site.folder.path().into(), &[])?;
+    assert_eq!(site.server.token(request("ann"))?, token);
+    assert_eq!(site.server.send(ROOT, "POST", "/v1/tokens", request("bob"))?.refusal(), "400 invalid");
+    let ids = each(&site.server.get(ROOT, "/v1/tokens")?.json()?, "id");
+    assert_eq!(ids.len(), 1);
+    site.shell(0, &format!("! grep -r {} state", token.trim_start_matches("cairn_")))?;
+
+    site.server.send(ROOT, "DELETE", &format!("/v1/tokens/{}", ids[0]), Value::Null)?;
+    assert_eq!(site.server.send(ROOT, "POST", "/v1/tokens", request("ann"))?.refusal(), "400 invalid");
+    assert_eq!(site.server.get(As::Token(&token), "/v1/points")?.refusal(), "401 bad_token");
+    Ok(())
+}

@@ -13,7 +13,7 @@ use std::{
 use cairn_core::{Error, Result, SnapshotId, error, escape};
 use cairn_env::OsDisk;
 use cairn_format::series::FlawedFile;
-pub use cairn_restore::restore::{Overwrite, Progress};
+pub use cairn_restore::restore::{Guard, Overwrite, Progress};
 use cairn_restore::{
     read::{Pinned, SnapshotPath, View},
     restore::{self as engine, Notice, Unsaved},
@@ -51,6 +51,7 @@ pub struct Request {
     pub ownership: Ownership,
     /// Removes from the restored folders what the snapshot lacks.
     pub delete: bool,
+    pub guard: Option<Guard>,
     /// Changes nothing, and lists what would change.
     pub dry_run: bool,
     /// Doesn't wait for the disk.
@@ -161,6 +162,7 @@ async fn restore_pinned(
         target: &request.target,
         overwrite: request.overwrite,
         delete_except: request.delete.then(|| unsaved(call, pinned, &chosen)).transpose()?,
+        guard: request.guard.clone(),
         is_dry: request.dry_run,
         syncs: !request.no_sync,
         scratch: OsDisk::at(call.cache_dir()).unwrap_or_else(|_| OsDisk::named(call.cache_dir())),

@@ -83,7 +83,8 @@ impl Scope {
         let most = self.caller.server.settings.max_archive_bytes;
         let is_large = |survey: &Survey| survey.bytes.saturating_add(survey.entries * HEAD_BYTES) > most;
         let is_refused = |survey: &Survey| is_large(survey) || !survey.closed.is_empty();
-        let survey = Survey::of(self.owner(), &pinned.tree, std::slice::from_ref(path), is_refused).await?;
+        let survey =
+            Survey::of(self.owner(), &pinned.tree, std::slice::from_ref(path), is_refused, |_, _| {}).await?;
         if let Some(closed) = survey.closed.first() {
             return Err(error!(
                 Denied,

@@ -75,13 +75,16 @@ pub struct Survey {
 
 impl Survey {
     /// It stops early once `is_enough`. A folder that can't be listed fails it, as what that holds would go unjudged.
+    /// `note` gets each open entry that was asked for, with its folder.
     pub async fn of(
         owner: Option<&Owner>,
         tree: &Tree,
         paths: &[SnapshotPath],
         is_enough: impl Fn(&Self) -> bool,
+        mut note: impl FnMut(&SnapshotPath, &Entry),
     ) -> Result<Self> {
         let (mut walk, mut survey) = (Walk::selected(tree, paths, Depth::Entries).await?, Self::default());
+        let is_asked = |path: &SnapshotPath| paths.iter().any(|asked| asked.contains(path));
         while !is_enough(&survey)
             && let Some(step) = walk.next().await?
         {
@@ -91,13 +94,15 @@ impl Survey {
             match step {
                 Step::LostEntries(error) => return Err(error),
                 Step::Entry(entry) if owner.is_none_or(|owner| may_read(owner, &entry)) => {
+                    if is_asked(&walk.folder().join(&entry.name)) {
+                        note(walk.folder(), &entry);
+                    }
                     survey.entries += 1;
                     survey.bytes = survey.bytes.saturating_add(entry.size());
                 }
                 Step::Entry(entry) => {
                     let path = walk.folder().join(&entry.name);
-                    let is_asked = paths.iter().any(|asked| asked.contains(&path));
-                    survey.closed.extend(is_asked.then_some(path));
+                    survey.closed.extend(is_asked(&path).then_some(path));
                     ensure!(
                         survey.closed.len() <= MAX_CLOSED,
                         Denied,

@@ -30,6 +30,8 @@ impl From<accounts::Account> for Account {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewToken {
+    /// Any text that is new for each token, such as a UUID. A request that repeats it gets the first one's token.
+    request_id: String,
     /// Who the audit record will name.
     person: String,
     #[serde(default)]
@@ -130,12 +132,14 @@ pub async fn make_token(caller: Caller, Json(request): Json<NewToken>) -> Reply<
 
 fn issue(
     caller: &Caller,
-    NewToken { person, role, account, folder, read_only, valid_for }: NewToken,
+    NewToken { request_id, person, role, account, folder, read_only, valid_for }: NewToken,
 ) -> Result<Issued> {
     caller.check_is_panel()?;
     let valid_for = cairn_units::parse_duration(valid_for.as_deref().unwrap_or("1h"));
     let (valid_for, tokens) =
         (valid_for.map_err(|cause| error!(Invalid, "valid_for: {cause}"))?, &caller.server.tokens);
+    let key = caller.server.call.credential()?.render();
+    let issue = |grant, tenure| tokens.issue_once(&request_id, &key, grant, tenure, valid_for);
     if role != Role::Customer {
         // Or a token that has leaked could outlast its revocation by a year.
         ensure!(
@@ -148,14 +152,14 @@ fn issue(
             Invalid,
             "only a customer's token is limited to an account"
         );
-        return tokens.issue(Grant::staff(person, role, read_only), None, valid_for);
+        return issue(Grant::staff(person, role, read_only), None);
     }
     ensure!(account.is_some(), Invalid, "a customer's token needs an `account`");
     let scope = caller.scope(account.as_deref())?;
     let (home, folder) = (scope.top(), folder.unwrap_or(FilePath(scope.top())));
     ensure!(home.contains(&folder.0), Invalid, "{} lies outside {home}", folder.0);
     let tenure = scope.customer()?.account.tenure.clone();
-    tokens.issue(Grant { person, role, account, folder: Some(folder), read_only }, Some(tenure), valid_for)
+    issue(Grant { person, role, account, folder: Some(folder), read_only }, Some(tenure))
 }
 
 /// Revokes a token, by its id.

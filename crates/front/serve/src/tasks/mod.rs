@@ -45,7 +45,7 @@ struct Stored {
     tenure: String,
     /// A hash that tells a repeat from another request under the same id.
     request: String,
-    /// When it began, or was last asked to be undone. An undo that fails can thus be tried again.
+    /// When it began, ended well, or was last asked to be undone. An undo that fails can thus be tried again.
     used: Time,
     /// Dropping it cancels the task.
     #[serde(skip)]
@@ -143,6 +143,9 @@ impl Tasks {
         let Some(stored) = all.get_mut(id) else { return };
         stored.task.progress = progress;
         if stored.task.progress.has_ended() {
+            if stored.task.progress.state == State::Done {
+                stored.used = Time::now();
+            }
             let point = self.undo_point(id);
             stored.task.can_undo = point.is_whole();
             let tidied = if stored.task.can_undo { Ok(()) } else { point.remove() };
@@ -185,7 +188,7 @@ impl Tasks {
         Ok(())
     }
 
-    fn trim_undo_points(&self, all: &mut HashMap<String, Stored>) -> Result<()> {
+    fn kept_among(&self, all: &HashMap<String, Stored>) -> Vec<Kept> {
         let kept = all.values().filter(|stored| stored.task.can_undo);
         let sized = kept.map(|stored| Kept {
             id: stored.task.id.clone(),
@@ -193,7 +196,29 @@ impl Tasks {
             used: stored.used,
             bytes: self.undo_point(&stored.task.id).bytes(),
         });
-        for id in surplus(sized.collect(), self.limits.bytes_in_all) {
+        sized.collect()
+    }
+
+    /// How large an account's next undo point may be, so that it isn't itself the one to make room.
+    fn room_for(&self, all: &HashMap<String, Stored>, tenure: &str) -> u64 {
+        let mut others = HashMap::<_, u64>::new();
+        for point in self.kept_among(all).into_iter().filter(|point| point.tenure != tenure) {
+            *others.entry(point.tenure).or_default() += point.bytes;
+        }
+        let (mut others, mut left) = (Vec::from_iter(others.into_values()), self.limits.bytes_in_all);
+        others.sort_by_key(|&bytes| std::cmp::Reverse(bytes));
+        // Those below an equal share keep what they have, and the rest share what that leaves.
+        loop {
+            let share = left / (others.len() as u64 + 1);
+            match others.pop() {
+                Some(bytes) if bytes < share => left -= bytes,
+                _ => return share.min(self.limits.bytes_each),
+            }
+        }
+    }
+
+    fn trim_undo_points(&self, all: &mut HashMap<String, Stored>) -> Result<()> {
+        for id in surplus(self.kept_among(all), self.limits.bytes_in_all) {
             let stored = all.get_mut(&id).expect("it was listed above");
             stored.task.can_undo = false;
             self.undo_point(&id).remove()?;

@@ -124,7 +124,8 @@ impl Scope {
             "another restore of this account is under way; wait for its end, or cancel it"
         );
         if let Some(undone) = task.undoes.as_ref().and_then(|id| all.get_mut(id)) {
-            undone.used = task.created;
+            // Until the undo is done, its own point makes room first.
+            undone.used = task.created.after(std::time::Duration::from_millis(1));
             tasks.records.put(&undone.task.id, undone)?;
         }
         let (wanted, cancelled) = oneshot::channel();
@@ -140,7 +141,7 @@ impl Scope {
         let order = Order {
             account: customer.account.clone(),
             save_to: saves_undo.then(|| tasks.undo_point(&task.id)),
-            max_undo_bytes: tasks.limits.bytes_each.min(tasks.limits.bytes_in_all),
+            max_undo_bytes: tasks.room_for(&all, &customer.account.tenure),
             put_back: task.undoes.as_deref().map(|id| tasks.undo_point(id)),
             task: task.clone(),
         };

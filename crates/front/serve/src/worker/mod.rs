@@ -4,6 +4,7 @@
 //! ids for good. Only then does it touch their folder, so the kernel judges every symlink, permission and quota. It
 //! prints its [`Progress`] as lines of JSON. The end of its input cancels it, so it also stops when the server dies.
 
+mod owners;
 mod undo;
 
 use std::{
@@ -27,6 +28,7 @@ use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::sleep};
 
+use self::owners::Foreign;
 pub(crate) use self::undo::UndoPoint;
 use crate::{
     accounts::{Account, Owner},
@@ -93,12 +95,13 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
         .context(|| format!("can't act as user {}; the server must run as root", owner.uid))?;
     if let Some(saved) = saved {
         if let Some(draft) = draft {
-            draft.save(home, saved.paths(), follower)?;
+            draft.save(home, saved.touched(), follower)?;
         }
         follower.begin_writing()?;
         return saved.put_back(home, follower);
     }
-    let request = follower.unless_cancelled(Duration::ZERO, plan(call, order, follower)).await?;
+    let (mut request, foreign) =
+        follower.unless_cancelled(Duration::ZERO, plan(call, order, follower)).await?;
     if let Some(draft) = draft {
         let rehearsal = Request { dry_run: true, ..request.clone() };
         let Restored { changes, problems, .. } = follower.restore(call, &rehearsal).await?;
@@ -106,7 +109,9 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
         let unentered = problems.into_iter().filter(|_| order.task.mode == Mode::Missing).map(|it| it.path);
         let changes = changes.unwrap_or_default();
         undo::check_follows_no_link(home, &changes, &Vec::from_iter(unentered))?;
-        draft.save(home, undo::paths_touched_by(changes)?, follower)?;
+        let guard = draft.save(home, undo::touched_by(changes)?, follower)?;
+        request.guard = (order.task.mode != Mode::Missing).then_some(guard);
+        call.ledger()?.env().step("serve.saved").await;
     }
     follower.begin_writing()?;
     if let Some(target) = &order.task.target {
@@ -122,6 +127,8 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
     flaws.iter().for_each(|it| {
         progress.add_problem(format!("{}, when it was backed up: {}", escape(&it.path), it.problem))
     });
+    drop(progress);
+    foreign.iter().filter_map(Foreign::loss).for_each(|loss| follower.progress.lock().add_problem(loss));
     Ok(())
 }
 
@@ -141,10 +148,15 @@ fn become_customer(owner: &Owner) -> io::Result<()> {
 }
 
 /// The restore, without what the customer may not read.
-async fn plan(call: &Call, Order { account, task, .. }: &Order, follower: &Follower) -> Result<Request> {
+async fn plan(
+    call: &Call,
+    Order { account, task, .. }: &Order,
+    follower: &Follower,
+) -> Result<(Request, Vec<Foreign>)> {
     let which = Which { snapshot: task.snapshot.clone(), ..Which::default() };
     let paths = Vec::from_iter(task.paths.iter().map(|path| path.0.clone()));
     let pinned = which.open(call, Purpose::Restore(&paths)).await?;
+    let mut foreign = Vec::new();
     let survey = async {
         let links = pinned.links();
         for path in &paths {
@@ -153,7 +165,9 @@ async fn plan(call: &Call, Order { account, task, .. }: &Order, follower: &Follo
             let is_followed = links.iter().any(|(named, _)| named.contains(path));
             ensure!(!is_followed, Invalid, "{path} was a symlink; restore the folder that it led to");
         }
-        Survey::of(Some(&account.owner), &pinned.tree, &paths, |_| false).await
+        let note =
+            |folder: &_, entry: &_| foreign.extend(Foreign::of(&account.owner, task.mode, folder, entry));
+        Survey::of(Some(&account.owner), &pinned.tree, &paths, |_| false, note).await
     };
     let survey = survey.await;
     pinned.release().await;
@@ -164,6 +178,7 @@ async fn plan(call: &Call, Order { account, task, .. }: &Order, follower: &Follo
         // No pattern keeps out what was asked for by name, and none can name bytes that aren't text.
         let text =
             str::from_utf8(path.relative()).ok().filter(|text| text.trim_end() == text.trim_end_matches(' '));
+        let text = text.filter(|text| !text.contains(char::is_control));
         let text = text.filter(|_| !paths.iter().any(|asked| path.contains(asked)));
         let text = text
             .ok_or_else(|| error!(Denied, "{path} belonged to another user; choose the files beside it"))?;
@@ -177,7 +192,7 @@ async fn plan(call: &Call, Order { account, task, .. }: &Order, follower: &Follo
         Some(copy) => (copy.0.parent(), copy.0.join(&name_of(&copy.0.parent()))),
         None => (account.owner.folder.0.clone(), account.owner.folder.0.clone()),
     };
-    Ok(Request {
+    let request = Request {
         which,
         target: local(&target),
         paths,
@@ -189,7 +204,9 @@ async fn plan(call: &Call, Order { account, task, .. }: &Order, follower: &Follo
         delete: task.mode == Mode::Replace,
         dry_run: false,
         no_sync: false,
-    })
+        guard: None,
+    };
+    Ok((request, foreign))
 }
 
 impl Follower {

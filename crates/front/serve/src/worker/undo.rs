@@ -2,27 +2,36 @@
 //!
 //! It is two files that only the server can open. `ID.tar` has those of the paths that existed, as GNU tar writes them.
 //! `ID.paths` lists them all, so that an undo also knows what to remove: [`MAGIC`], then for each path a byte for its
-//! [`Form`], its bytes and a NUL, and then [`END`]. The list is written last, and both are synced before anything changes.
+//! [`Form`], four octal digits for its mode, its bytes and a NUL, and then [`END`]. The list is written last, and both are
+//! synced before anything changes.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, File, Permissions},
+    fs::{self, File, Metadata, Permissions},
     io::{self, ErrorKind::NotFound, Read, Write},
-    os::unix::fs::{FileExt, MetadataExt, PermissionsExt},
+    os::{
+        fd::AsFd,
+        unix::fs::{FileExt, MetadataExt, PermissionsExt},
+    },
     path::PathBuf,
     process::{ChildStdout, Command, Stdio},
+    sync::Arc,
     thread,
 };
 
 use cairn_api::diff::Difference;
 use cairn_core::{Context, Result, ensure, error};
-use cairn_restore::read::{Change, SnapshotPath};
+use cairn_restore::{
+    read::{Change, SnapshotPath},
+    restore::{Guard, is_abandoned_draft},
+};
+use rustix::process::{Gid, getegid, geteuid, getgroups};
 use serde::{Deserialize, Serialize};
 
-use super::Follower;
-use crate::text::local;
+use super::{Follower, owners::SET_GID};
+use crate::text::{MAX_PATH_BYTES, local};
 
-const MAGIC: &[u8] = b"cairn undo point 1\0";
+const MAGIC: &[u8] = b"cairn undo point 2\0";
 /// No path's record begins so, and it follows a NUL.
 const END: &[u8] = b".\0";
 
@@ -48,6 +57,14 @@ pub struct Draft {
 pub struct Saved {
     archive: File,
     forms: BTreeMap<SnapshotPath, Form>,
+    modes: BTreeMap<SnapshotPath, u32>,
+}
+
+/// The paths that a task will change.
+pub struct Touched {
+    paths: BTreeSet<SnapshotPath>,
+    /// Those of them at which no folder will be left.
+    going: BTreeSet<SnapshotPath>,
 }
 
 impl UndoPoint {
@@ -87,18 +104,19 @@ impl UndoPoint {
         let (list, archive) =
             (fs::read(list).context(|| "the undo point is no longer kept")?, File::open(archive)?);
         let record = |record: &[u8]| {
-            let (&form, path) = record.strip_suffix(b"\0")?.split_first()?;
+            let (&form, rest) = record.strip_suffix(b"\0")?.split_first()?;
+            let (mode, path) = rest.split_at_checked(4)?;
+            let (mode, path) =
+                (u32::from_str_radix(str::from_utf8(mode).ok()?, 8).ok()?, SnapshotPath::parse(path).ok()?);
             let form =
                 [Form::Absent, Form::Folder, Form::Other].into_iter().find(|known| *known as u8 == form);
-            SnapshotPath::parse(path).ok().zip(form)
+            Some(((path.clone(), form?), (path, mode)))
         };
         let records = list.strip_prefix(MAGIC).and_then(|rest| rest.strip_suffix(END));
-        let forms =
+        let parsed =
             records.and_then(|records| records.split_inclusive(|&byte| byte == 0).map(record).collect());
-        Ok(Saved {
-            archive,
-            forms: forms.ok_or_else(|| error!(Corrupt, "the undo point's list is damaged"))?,
-        })
+        let (forms, modes) = parsed.ok_or_else(|| error!(Corrupt, "the undo point's list is damaged"))?;
+        Ok(Saved { archive, forms, modes })
     }
 }
 
@@ -128,19 +146,19 @@ pub fn check_follows_no_link(
 }
 
 /// What a dry run names, with all that lies in the folders that would go.
-pub fn paths_touched_by(changes: Vec<Difference>) -> Result<BTreeSet<SnapshotPath>> {
+pub fn touched_by(changes: Vec<Difference>) -> Result<Touched> {
     let goes = |it: &&Difference| matches!(it.change, Change::Removed | Change::Type);
-    let mut going = Vec::from_iter(changes.iter().filter(goes).map(|it| it.path.clone()));
-    let mut paths = BTreeSet::from_iter(changes.into_iter().map(|it| it.path));
-    while let Some(folder) = going.pop() {
+    let mut unlisted = Vec::from_iter(changes.iter().filter(goes).map(|it| it.path.clone()));
+    let mut going = BTreeSet::from_iter(unlisted.clone());
+    while let Some(folder) = unlisted.pop() {
         if local(&folder).symlink_metadata().is_ok_and(|found| found.is_dir()) {
             for entry in fs::read_dir(local(&folder)).context(|| &folder)? {
                 let path = folder.join(entry?.file_name().as_encoded_bytes());
-                going.extend(paths.insert(path.clone()).then_some(path));
+                unlisted.extend(going.insert(path.clone()).then_some(path));
             }
         }
     }
-    Ok(paths)
+    Ok(Touched { paths: changes.into_iter().map(|it| it.path).chain(going.clone()).collect(), going })
 }
 
 /// What lies now at each of the `paths`, and at the folders between them and `home`. Nothing lies behind a symlink.
@@ -167,27 +185,89 @@ fn look(home: &SnapshotPath, paths: &BTreeSet<SnapshotPath>) -> Result<BTreeMap<
     Ok(forms)
 }
 
-/// The mode of a folder that this user owns.
-fn own_mode(folder: &SnapshotPath) -> Option<u32> {
-    let found = local(folder).symlink_metadata().ok()?;
-    (found.uid() == rustix::process::geteuid().as_raw()).then(|| found.mode() & 0o7777)
+/// The mode of something that this user owns.
+fn own_mode(path: &SnapshotPath) -> Option<u32> {
+    let found = local(path).symlink_metadata().ok()?;
+    (found.uid() == geteuid().as_raw() && !found.is_symlink()).then(|| found.mode() & 0o7777)
+}
+
+/// Whether a folder with this mode hands down a group that this user isn't in. Setting any mode on it would end that, and
+/// tar sets that of every folder in the archive.
+fn hands_down_other_group(folder: &SnapshotPath, mode: u32) -> bool {
+    let is_own = |gid| gid == getegid() || getgroups().is_ok_and(|groups| groups.contains(&gid));
+    mode & SET_GID != 0
+        && local(folder).symlink_metadata().is_ok_and(|found| !is_own(Gid::from_raw(found.gid())))
+}
+
+/// Lets a restore take away only folders, which go when they are empty, and these files as they are now. Mail that arrives
+/// after this would otherwise be deleted, and be in no undo point.
+fn guard_for<'a>(paths: impl Iterator<Item = &'a SnapshotPath>) -> Guard {
+    // The change time would also move when the restore replaces another of the file's names.
+    let version = |found: Metadata| (found.ino(), found.len(), found.mtime(), found.mtime_nsec());
+    let saved = BTreeMap::from_iter(
+        paths.filter_map(|path| Some((path.clone(), version(local(path).symlink_metadata().ok()?)))),
+    );
+    Arc::new(move |path| {
+        let found = match local(path).symlink_metadata() {
+            Err(error) if error.kind() == NotFound => return Ok(()),
+            found => found?,
+        };
+        let may_go = found.is_dir() || saved.get(path) == Some(&version(found));
+        ensure!(may_go, Io, "left as it is, since it was written after the undo point was saved");
+        Ok(())
+    })
+}
+
+/// Opens a folder to its owner, and removes what a restore may have added that is no path of the list: the drafts of one
+/// that was killed, and xattrs. The archive gives back those that the folder had.
+fn clear_folder(folder: &SnapshotPath, is_archived: bool) -> io::Result<()> {
+    let mode = own_mode(folder);
+    if let Some(mode) = mode.filter(|mode| mode & 0o700 != 0o700) {
+        fs::set_permissions(local(folder), Permissions::from_mode(mode | 0o700))?;
+    }
+    // Another user's folder may be one that can only be passed through.
+    let Ok(opened) = File::open(local(folder)) else { return Ok(()) };
+    for entry in fs::read_dir(local(folder))? {
+        let entry = entry?;
+        if is_abandoned_draft(opened.as_fd(), entry.file_name().as_encoded_bytes()) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    if is_archived && mode.is_some() {
+        let xattrs = cairn_source::inspect::xattrs_of(opened.as_fd())?;
+        for xattr in xattrs.iter().filter(|xattr| xattr.name.starts_with(b"user.")) {
+            rustix::fs::fremovexattr(&opened, &xattr.name[..])?;
+        }
+    }
+    Ok(())
 }
 
 impl Draft {
     pub(super) fn save(
         mut self,
         home: &SnapshotPath,
-        paths: BTreeSet<SnapshotPath>,
+        Touched { paths, going }: Touched,
         follower: &Follower,
-    ) -> Result<()> {
+    ) -> Result<Guard> {
+        ensure!(
+            paths.iter().all(|path| local(path).as_os_str().len() < MAX_PATH_BYTES),
+            TooLarge,
+            "nothing was changed, as an undo can't reach a path of {MAX_PATH_BYTES} bytes; restore a copy, or go without an undo point"
+        );
+        let forms = look(home, &paths)?;
+        let guard = guard_for(forms.iter().filter(|(_, form)| **form == Form::Other).map(|(path, _)| path));
         if paths.is_empty() {
-            return Ok(());
+            return Ok(guard);
         }
         let (mut list, mut names) = (MAGIC.to_vec(), Vec::new());
-        for (path, form) in look(home, &paths)? {
-            list.extend([&[form as u8], path.relative(), b"\0"].concat());
+        for (path, form) in forms {
+            let mode = local(&path).symlink_metadata().map_or(0, |found| found.mode() & 0o7777);
+            list.extend([&[form as u8], format!("{mode:04o}").as_bytes(), path.relative(), b"\0"].concat());
             // Another user's folder on the way could not be given its time back.
-            if form != Form::Absent && (form == Form::Other || own_mode(&path).is_some()) {
+            let takes_folder = || {
+                own_mode(&path).is_some() && (going.contains(&path) || !hands_down_other_group(&path, mode))
+            };
+            if form == Form::Other || form == Form::Folder && takes_folder() {
                 names.extend([b".", &path.relative()[home.relative().len()..], b"\0"].concat());
             }
         }
@@ -210,6 +290,8 @@ impl Draft {
             "--create",
             "--format=posix",
             "--sparse",
+            // Some releases of tar extract a read-only file with an xattr as an empty one. The list has the true mode.
+            "--mode=u+w",
             "--no-recursion",
             "--null",
             "--no-unquote",
@@ -226,7 +308,7 @@ impl Draft {
             self.list.write_all(&list)?;
             Ok(self.list.sync_all()?)
         });
-        saved.map_err(|mut error| {
+        saved.map(|()| guard).map_err(|mut error| {
             error.message = format!(
                 "nothing was changed, as the undo point can't be saved: {error}. Choose less, restore a copy, or go without an undo point"
             );
@@ -236,20 +318,25 @@ impl Draft {
 }
 
 impl Saved {
-    pub(super) fn paths(&self) -> BTreeSet<SnapshotPath> {
-        self.forms.keys().cloned().collect()
+    pub(super) fn touched(&self) -> Touched {
+        let going = self.forms.iter().filter(|(_, form)| **form != Form::Folder);
+        Touched {
+            paths: self.forms.keys().cloned().collect(),
+            going: going.map(|(path, _)| path.clone()).collect(),
+        }
     }
 
     /// It can't be cancelled, as that would leave a file half written. If it is killed, running it again completes it.
     pub(super) fn put_back(self, home: &SnapshotPath, follower: &Follower) -> Result<()> {
-        let paths = self.paths();
+        let paths = self.touched().paths;
         let (now, bytes) = (look(home, &paths)?, self.archive.metadata()?.len());
         follower.progress.lock().total_bytes = Some(bytes);
-        // The archive gives a read-only folder its mode back.
         for (folder, _) in now.iter().filter(|(_, form)| **form == Form::Folder) {
-            if let Some(mode) = own_mode(folder).filter(|mode| mode & 0o700 != 0o700) {
-                fs::set_permissions(local(folder), Permissions::from_mode(mode | 0o700))
-                    .context(|| folder)?;
+            let is_archived =
+                self.modes.get(folder).is_some_and(|&mode| !hands_down_other_group(folder, mode))
+                    && self.forms.get(folder) == Some(&Form::Folder);
+            if let Err(error) = clear_folder(folder, is_archived) {
+                follower.progress.lock().add_problem(format!("{folder}: {error}"));
             }
         }
         for (path, &form) in now.iter().rev().filter(|(path, form)| self.forms.get(path) != Some(form)) {
@@ -273,13 +360,39 @@ impl Saved {
         ];
         let (code, said) = tar(home, &options, self.archive, |_| Ok(()))?;
         ensure!(code == Some(0) || code.is_some() && !said.is_empty(), Io, "tar was killed; undo it again");
+        let is_for_space = |line: &&String| {
+            [": Wrote only ", ": No space left on device", ": Disk quota exceeded"]
+                .iter()
+                .any(|sign| line.contains(sign))
+        };
+        if let Some(line) = said.iter().find(is_for_space) {
+            return Err(error!(
+                Full,
+                "the disk or the quota is full, so files are cut short or missing ({line}); make room, and undo the restore again"
+            ));
+        }
+        let now = look(home, &paths)?;
+        for (path, &form) in now
+            .iter()
+            .rev()
+            .filter(|(path, form)| **form != Form::Absent && self.forms.get(path) == Some(form))
+        {
+            let saved = self.modes[path];
+            let Some(mode) = own_mode(path).filter(|&mode| mode != saved) else { continue };
+            // A file that has lost its owner must not get a set-id bit back.
+            let wanted = if form == Form::Folder { saved } else { saved & mode };
+            if fs::set_permissions(local(path), Permissions::from_mode(wanted)).is_err()
+                || own_mode(path) != Some(saved)
+            {
+                follower.progress.lock().add_problem(format!("{path}: couldn't get its mode {saved:o} back"));
+            }
+        }
         rustix::fs::syncfs(File::open(local(home))?).map_err(io::Error::from)?;
         let mut progress = follower.progress.lock();
         said.into_iter().for_each(|line| progress.add_problem(line));
         // The archive has no socket, and no folder of another user's.
-        for (path, _) in look(home, &paths)?
-            .iter()
-            .filter(|(path, form)| **form == Form::Absent && self.forms.get(path) != Some(form))
+        for (path, _) in
+            now.iter().filter(|(path, form)| **form == Form::Absent && self.forms.get(path) != Some(form))
         {
             progress.add_problem(format!("{path}: couldn't be put back"));
         }

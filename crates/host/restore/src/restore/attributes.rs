@@ -175,9 +175,10 @@ impl Restorer {
             }
         }
         let differs = !acl.is_empty() || Mode::from_raw_mode(stat.st_mode) != permissions;
-        if (differs || permissions.intersects(Mode::SUID | Mode::SGID))
-            && !matches!(entry.kind, Kind::Symlink(_))
-        {
+        // A folder keeps those bits under a new owner. Setting its mode would clear set-gid, if we aren't in its group.
+        let may_have_lost_bits = permissions.intersects(Mode::SUID | Mode::SGID)
+            && (self.is_root || !matches!(entry.kind, Kind::Directory(_)));
+        if (differs || may_have_lost_bits) && !matches!(entry.kind, Kind::Symlink(_)) {
             outcome = outcome.and(explain("set its mode", made.set_mode(permissions)));
         }
         if let Made::Open(file) = made {

@@ -160,7 +160,7 @@ impl Folder {
     fn survey(self, is_new: bool, detour: Option<Vec<u8>>, tidies: bool) -> io::Result<Self> {
         let mut names = Names::none();
         let mut note = |name: &[u8], _| {
-            if tidies && is_abandoned_draft(&self, name) {
+            if tidies && is_abandoned_draft(self.as_fd(), name) {
                 let _ = fs::unlinkat(&self, name, AtFlags::empty());
             }
             names.add(name, 1);
@@ -413,7 +413,7 @@ pub fn is_draft(name: &[u8]) -> bool {
 }
 
 /// A restore on another machine may own it all the same. That one then names the file as a failure.
-fn is_abandoned_draft(folder: &Folder, name: &[u8]) -> bool {
+pub fn is_abandoned_draft(folder: BorrowedFd, name: &[u8]) -> bool {
     let owner = || {
         let (pid, number) =
             str::from_utf8(name.strip_prefix(DRAFT_PREFIX.as_bytes())?).ok()?.split_once('-')?;
@@ -421,7 +421,7 @@ fn is_abandoned_draft(folder: &Folder, name: &[u8]) -> bool {
         Pid::from_raw(pid.parse().ok().filter(|&pid| pid > 0)?)
     };
     owner().is_some_and(|pid| {
-        Status::at(folder.as_fd(), name, false).is_ok_and(|draft| has_ended(pid, draft.stamp.ctime))
+        Status::at(folder, name, false).is_ok_and(|draft| has_ended(pid, draft.stamp.ctime))
     })
 }
 

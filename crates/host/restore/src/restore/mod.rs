@@ -50,7 +50,8 @@ pub(crate) use self::owners::local_uid;
 pub use self::{
     detour::leads_elsewhere,
     disks::{Format, NewFile, restore_disks},
-    old::Overwrite,
+    folder::is_abandoned_draft,
+    old::{Guard, Overwrite},
     owners::{Accounts, Owners},
     progress::{Notice, Problem, Progress},
     unsaved::Unsaved,
@@ -82,6 +83,7 @@ pub struct Request<'a> {
     pub overwrite: Overwrite,
     /// Removes from the restored folders what the snapshot lacks, but for what its backup didn't save.
     pub delete_except: Option<Unsaved>,
+    pub guard: Option<Guard>,
     /// Changes nothing, and reports what it would.
     pub is_dry: bool,
     /// Without syncs, a power cut may leave short files under their real names.
@@ -128,7 +130,8 @@ pub async fn restore(
         true => Target::find(target),
         false => Target::open(target, tree.env.random(), request.syncs.then(|| Arc::new(Kernel) as _)),
     };
-    let tools = Arc::new(Tools::new(opened.context(cannot)?, progress, overwrite, is_dry));
+    let tools = Tools::new(opened.context(cannot)?, progress, overwrite, is_dry);
+    let tools = Arc::new(Tools { guard: request.guard, ..tools });
     // Deleting goes first: it makes room, and can't take a restored file for a stranger where the target respells names.
     if let Some(mut unsaved) = request.delete_except {
         unsaved.paths.extend(hollow());

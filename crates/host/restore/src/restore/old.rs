@@ -4,6 +4,7 @@ use std::{
     fs::File,
     ops::Range,
     os::{fd::AsFd, unix::fs::FileExt},
+    sync::Arc,
 };
 
 use bytes::Bytes;
@@ -18,9 +19,13 @@ use rustix::{
 };
 
 use super::{attributes::Restorer, folder::Folder};
+use crate::read::SnapshotPath;
 
 /// Zeros that fill a hole are read this much at a time.
 const READ_BYTES: u64 = 256 << 10;
+
+/// It is asked just before whatever lies at a path is replaced or deleted. If it fails, that stays, and is named as a problem.
+pub type Guard = Arc<dyn Fn(&SnapshotPath) -> cairn_core::Result<()> + Send + Sync>;
 
 /// Which of the target's files a restore replaces.
 #[derive(Clone, Copy, PartialEq)]

@@ -445,8 +445,8 @@ impl Pruner {
         };
         let removed = match stays || self.tools.is_dry {
             true => Ok(()),
-            false => worker
-                .folder(&open.place)
+            false => (self.tools.ask_guard(|| path.clone()))
+                .and_then(|()| worker.folder(&open.place))
                 .and_then(|folder| Ok(unlink(folder).map_err(std::io::Error::from)?)),
         };
         if stays || removed.is_err() {

@@ -25,7 +25,7 @@ use super::{
     flags,
     folder::{DraftName, Folder},
     names::Names,
-    old::{Old, Overwrite},
+    old::{Guard, Old, Overwrite},
     place::Place,
     plan::{Closing, Destination, Folders, Link, Original, Piece, Write},
     progress::{Notice, Problem, Progress},
@@ -40,6 +40,7 @@ pub struct Tools {
     pub restorer: Restorer,
     pub progress: Arc<Progress>,
     pub overwrite: Overwrite,
+    pub guard: Option<Guard>,
     pub is_dry: bool,
     /// The devices and inodes of the old files with several names that were kept.
     pub kept_inodes: Mutex<HashSet<(u64, u64)>>,
@@ -50,7 +51,20 @@ pub struct Tools {
 impl Tools {
     pub fn new(target: Arc<Target>, progress: Arc<Progress>, overwrite: Overwrite, is_dry: bool) -> Self {
         let (kept_inodes, to_lock) = Default::default();
-        Self { target, restorer: Restorer::current(), progress, overwrite, is_dry, kept_inodes, to_lock }
+        Self {
+            target,
+            restorer: Restorer::current(),
+            progress,
+            overwrite,
+            guard: None,
+            is_dry,
+            kept_inodes,
+            to_lock,
+        }
+    }
+
+    pub fn ask_guard(&self, path: impl FnOnce() -> SnapshotPath) -> Result<()> {
+        self.guard.as_ref().map_or(Ok(()), |guard| guard(&path()))
     }
 }
 
@@ -98,7 +112,8 @@ impl<'a> Worker<'a> {
             let entered = match place.parent.as_ref().filter(|parent| parent.is_entered()) {
                 _ if self.tools.is_dry => self.rehearse_folder(&place, &entry),
                 None => continue,
-                Some(parent) => (self.folder(parent))
+                Some(parent) => (self.tools.ask_guard(|| place.path()))
+                    .and_then(|()| self.folder(parent))
                     .and_then(|parent| Ok(parent.enter(&place, self.tools.overwrite.changes_folders())?))
                     .map(|folder| self.open_folder(&folder, entry)),
             };
@@ -344,6 +359,7 @@ impl<'a> Worker<'a> {
     /// The file that has the name now may be another than the one that was compared, or may have been missed then.
     fn publish_one(&mut self, draft: DraftName, name: &[u8], mtime: Time) -> Result<bool> {
         let (folder, Tools { overwrite, progress, .. }) = (self.folder(&draft.place)?, self.tools);
+        self.tools.ask_guard(|| draft.place.path().join(name))?;
         let spares = |old: &Status| overwrite.spares(old, mtime);
         let is_published = draft.publish(&folder, name, overwrite.may_spare().then_some(&spares))?;
         if is_published { &progress.files } else { &progress.skipped }.fetch_add(1, Relaxed);
