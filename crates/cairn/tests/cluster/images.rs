@@ -139,3 +139,14 @@ fn a_plain_backup_names_a_thin_image_whenever_its_backing_file_is_left_out() -> 
     image.sh("qemu-img convert all/guests/thin flat; mv flat all/guests/thin")?;
     back_up(&["--exclude=disk"], true).map(drop)
 }
+
+#[test]
+fn a_bitmap_counts_only_within_its_series_as_other_disks_may_have_one_of_that_name() -> Result<()> {
+    let (cluster, mut image) = start()?;
+    let host = cluster.host("hypervisor")?;
+    image.back_up(&host, Process::run)?.ok()?;
+    let bitmap = image.bitmap.clone().unwrap();
+    image.sh(&format!("qemu-img bitmap --remove disk {bitmap}; qemu-io -c 'write -q 0 4k' disk; qemu-img bitmap --add disk {bitmap}"))?;
+    let snapshot = image.back_up(&host, |command| Process::run(command.arg("--tag=other")))?.snapshot()?;
+    image.expect_restores(&host, &snapshot, "disk").map(drop)
+}

@@ -109,8 +109,14 @@ impl<'a> Reading<'a> {
         // Only images can build on layers, and they can build on nothing else.
         let has_images = record.as_ref().is_some_and(|(_, private)| !private.disks.is_empty());
         if let Some(images) = source.as_images() {
-            *images.outset.lock() =
-                Outset { parent: record, is_forced: reread, spot_check: self.spot_check(pinned) };
+            let is_same_series =
+                pinned.is_some_and(|parent| parent.record.source == self.request.series.source);
+            *images.outset.lock() = Outset {
+                parent: record,
+                is_same_series,
+                is_forced: reread,
+                spot_check: self.spot_check(pinned),
+            };
         }
         attempt.parent().filter(|_| !reread && has_images == source.as_images().is_some())
     }

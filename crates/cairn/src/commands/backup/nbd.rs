@@ -13,7 +13,7 @@ pub struct NbdOptions {
     #[arg(long, value_name = "URI", conflicts_with_all = super::FILE_OPTIONS, conflicts_with_all = ["stdin_from_command", "time"])]
     pub nbd: Option<Address>,
     /// Read only what this dirty bitmap marks, if it was the last snapshot's --next-bitmap
-    #[arg(long, value_name = "NAME", requires = "nbd")]
+    #[arg(long, value_name = "NAME", requires_all = ["nbd", "job"])]
     bitmap: Option<String>,
     /// The dirty bitmap that records all changes from this backup's moment on. Never use a name twice
     #[arg(long, value_name = "NAME", requires = "nbd")]

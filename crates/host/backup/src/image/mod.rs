@@ -74,6 +74,8 @@ pub struct Disk {
 pub(crate) struct Outset {
     /// The parent's record.
     pub parent: Option<(Details, Private)>,
+    /// A new series may begin from another's snapshot. That disk's bitmap may have the same name, such as a date.
+    pub is_same_series: bool,
     pub is_forced: bool,
     pub spot_check: SpotCheck,
 }
@@ -112,7 +114,7 @@ impl Images {
             .parent
             .iter()
             .flat_map(|(_, private)| &private.disks)
-            .filter(|_| stages.parent.trusts_parent());
+            .filter(|_| outset.is_same_series && stages.parent.trusts_parent());
         let moment = self.disks.open(&noted.map(|disk| (disk.name.clone(), disk.note.clone())).collect())?;
         moment.check()?;
         let (mut entries, mut saved) = (BTreeMap::new(), Vec::new());

@@ -177,8 +177,12 @@ impl Guest {
         let hypervisor = Hypervisor { drive: self.drive.clone(), folder: tempfile::tempdir()? };
         let (source, observer) = (Source::images(Path::new("g"), Arc::new(hypervisor))?, Record::default());
         let (images, cache) = (source.as_images().unwrap(), FileCache::of(self.cache.path(), SourceId(1))?);
-        *images.outset.lock() =
-            Outset { parent: self.record.clone(), is_forced: false, spot_check: self.spot_check };
+        *images.outset.lock() = Outset {
+            parent: self.record.clone(),
+            is_same_series: true,
+            is_forced: false,
+            spot_check: self.spot_check,
+        };
         self.drive.lock().served_bytes = 0;
         let mut setup = Setup::new(KEYS, CHUNK_BYTES, &observer);
         (setup.destination, setup.parent, setup.cache) = (Some(&self.store as _), self.parent, Some(&cache));
