@@ -189,7 +189,10 @@ impl<T> Schedule<T> {
         if lead >= LEAD_BATCHES || !knows_enough {
             return None;
         }
-        let near = unread.partition_point(|slot| self.slots[slot].first_position < start + self.window_bytes);
+        // Chunks on their way to the spool take memory too, so while it is in use, only half a window stays in memory.
+        let is_spooling = (1..spool_capacity).contains(&self.spooled_bytes);
+        let reach = if is_spooling { self.window_bytes / 2 } else { self.window_bytes };
+        let near = unread.partition_point(|slot| self.slots[slot].first_position < start + reach);
         let is_on_nodes = |slot: &&u64| !self.slots[slot].is_spooled;
         let needs_nodes = unread.range(..near).any(|slot| is_on_nodes(&slot));
         // A pack that reaches beyond the window may reach much further, so its visit waits until all is known that can be.
@@ -205,7 +208,7 @@ impl<T> Schedule<T> {
         }
         // A visit that the spool can serve alone takes nothing more, as that would cost the nodes a read.
         let room =
-            if needs_nodes { LEFTOVER_BYTES.min(self.window_bytes / 4 - self.leftover_bytes) } else { 0 };
+            if needs_nodes { LEFTOVER_BYTES.min((reach / 4).saturating_sub(self.leftover_bytes)) } else { 0 };
         let add = |sum: u64, slot| Some(sum + bytes(slot)).filter(|&sum| sum <= room);
         let leftover_bytes = unread.range(near..).try_fold(0, add);
         let mut to_spool = Vec::new();
