@@ -18,13 +18,15 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use super::{Depth, FirstNames, Identity, Role, Scope, SnapshotPath, Step, Tree, Walk, tar};
+use super::{
+    BATCH_BYTES, Depth, FirstNames, Identity, Role, Scope, SnapshotPath, Step, Tree, Walk, places_for_batch,
+    tar,
+};
 
-/// The content that is decoded in one go, and how many such batches are decoded ahead of the output.
-const BATCH_BYTES: u64 = 2 << 20;
-const BATCHES_AHEAD: usize = 8;
+/// How many usual batches are being decoded or written at once.
+const BATCHES_AT_ONCE: usize = 9;
 /// Ends a batch of empty files and holes.
 const BATCH_PARTS: usize = 4096;
 
@@ -148,12 +150,12 @@ enum Part {
 struct Batch(Vec<Part>);
 
 impl Batch {
+    fn unread(&self) -> impl Iterator<Item = &Region> {
+        self.0.iter().filter_map(|part| if let Part::Unread(piece, _) = part { Some(piece) } else { None })
+    }
+
     fn references(&self) -> impl Iterator<Item = ChunkRef> {
-        let unread = self
-            .0
-            .iter()
-            .filter_map(|part| if let Part::Unread(piece, _) = part { Some(piece) } else { None });
-        unread.flat_map(Region::chunks)
+        self.unread().flat_map(Region::chunks)
     }
 }
 
@@ -178,25 +180,31 @@ async fn pour(
     let (send, mut planned) = mpsc::channel(1);
     let planning = tree.env.spawn(plan_batches(walk, scope, frame, send));
     let fetched = tree.reader.read_ahead(stream::poll_fn(move |cx| planned.poll_recv(cx)).map(Ok));
-    let (send, mut batches) = mpsc::channel(BATCHES_AHEAD);
+    let (send, mut batches) = mpsc::channel(BATCHES_AT_ONCE);
     let starting = tree.env.spawn(start_batches(tree.clone(), fetched, send));
-    while let Some(batch) = batches.recv().await {
+    while let Some((batch, _room)) = batches.recv().await {
         batch.await?.into_iter().try_for_each(&mut take)?;
     }
     starting.await?;
     planning.await
 }
 
+type Decoding = Task<Result<Vec<Part>>>;
+
 async fn start_batches(
     tree: Tree,
     mut fetched: BoxStream<'static, Result<(Batch, Vec<Result<Bytes>>)>>,
-    batches: mpsc::Sender<Task<Result<Vec<Part>>>>,
+    batches: mpsc::Sender<(Decoding, OwnedSemaphorePermit)>,
 ) -> Result<()> {
+    let places = Arc::new(Semaphore::new(BATCHES_AT_ONCE));
     while let Some((batch, stored)) = fetched.try_next().await?
-        && let Ok(room) = batches.reserve().await
+        && let Ok(turn) = batches.reserve().await
     {
         let (env, tree) = (tree.env.clone(), tree.clone());
-        room.send(env.blocking(move || decode(&tree, batch, stored)));
+        let room =
+            places.clone().acquire_many_owned(places_for_batch(batch.unread().map(|piece| piece.len).sum()));
+        let room = room.await.expect("it is never closed");
+        turn.send((env.blocking(move || decode(&tree, batch, stored)), room));
     }
     Ok(())
 }

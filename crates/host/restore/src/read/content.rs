@@ -5,6 +5,15 @@ use std::collections::HashMap;
 use cairn_core::envelope::encode;
 use cairn_format::tree::{Content, Entry, Kind};
 
+/// A batch ends once it holds this much content. One thread decodes it.
+pub const BATCH_BYTES: u64 = 2 << 20;
+
+/// How many of the places for batches in memory one takes: from 1 to 4. An aged section of an image overfills a batch,
+/// and while it is put together, its chunks take several times its size.
+pub fn places_for_batch(content_bytes: u64) -> u32 {
+    1 + (content_bytes.saturating_sub(BATCH_BYTES) / (BATCH_BYTES / 2)).min(3) as u32
+}
+
 /// Equal for the entries that were names of one file. A hash, as a restore keeps one for each such file.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Identity(pub [u8; 16]);

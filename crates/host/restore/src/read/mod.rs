@@ -28,7 +28,11 @@ use cairn_format::{
     tree::{Branch, DirectoryNode, Entry, Kind},
 };
 
-pub(crate) use self::{archive::read_file, views::spare_among};
+pub(crate) use self::{
+    archive::read_file,
+    content::{BATCH_BYTES, places_for_batch},
+    views::spare_among,
+};
 pub use self::{
     archive::{write_broken_tar, write_file, write_tar},
     content::{FirstNames, Identity},

@@ -21,10 +21,9 @@ use super::{
     place::Place,
     progress::Notice,
 };
+pub(super) use crate::read::BATCH_BYTES;
 use crate::read::{FirstNames, Identity, Scope, SnapshotPath, Step};
 
-/// A batch ends once it holds this much content. One thread decodes and writes it.
-pub const BATCH_BYTES: u64 = 2 << 20;
 /// Ends a batch of tiny files, which costs a system call's time for each rather than memory.
 const BATCH_STEPS: usize = 512;
 /// A longer file is spread over batches.

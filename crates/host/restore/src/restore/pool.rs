@@ -25,7 +25,7 @@ use super::{
     source::{Batches, Source, Steps},
     write::{Done, Tools, Worker},
 };
-use crate::read::{Scope, Step};
+use crate::read::{Scope, Step, places_for_batch};
 
 /// More threads than this only contend for the file system's locks.
 const MAX_WRITERS: usize = 16;
@@ -220,8 +220,8 @@ impl<S: Source> Pool<S> {
     }
 
     async fn start_writing(self: &Arc<Self>, batch: Batch, stored: Vec<Result<Bytes>>) -> Result<Writing> {
-        let room =
-            self.in_flight.clone().acquire_owned().await.map_err(|_| error!(Io, "the restore has failed"))?;
+        let room = self.in_flight.clone().acquire_many_owned(places_for_batch(batch.content_bytes)).await;
+        let room = room.map_err(|_| error!(Io, "the restore has failed"))?;
         Ok(self.source.env().spawn(self.clone().write_batch(batch, stored, room)))
     }
 
