@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use cairn_env::Env;
 use cairn_ledger::{Ledger, Replica, messages::NodeReport};
 use tokio::{
     sync::Mutex,
@@ -29,6 +30,7 @@ pub fn is_nearly_full(report: &NodeReport) -> bool {
 }
 
 pub struct Pace {
+    env: Env,
     replica: Replica,
     /// With more open backups than this, the cluster is busy.
     tolerated_backups: AtomicUsize,
@@ -37,8 +39,8 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub(crate) fn new(replica: Replica) -> Self {
-        Self { replica, tolerated_backups: usize::MAX.into(), rest_until: Instant::now().into() }
+    pub(crate) fn new(env: Env, replica: Replica) -> Self {
+        Self { env, replica, tolerated_backups: usize::MAX.into(), rest_until: Instant::now().into() }
     }
 
     pub(crate) fn tolerate(&self, backups: usize) {
@@ -55,6 +57,7 @@ impl Pace {
             drop(rest_until);
             return piece.await;
         }
+        self.env.step("collect.paced").await;
         let began = Instant::now();
         let output = piece.await;
         *rest_until = Instant::now() + (began.elapsed() * REST_FACTOR).min(LONGEST_REST);

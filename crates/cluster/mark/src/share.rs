@@ -80,8 +80,8 @@ impl<J: Job> Share<J> {
         memory: Memory,
     ) -> Self {
         Self {
+            pace: Pace::new(cluster.env.clone(), replica.clone()),
             cluster,
-            pace: Pace::new(replica.clone()),
             replica,
             job: J::new(scratch),
             new_marks: scratch.set("new-marks").into(),

@@ -239,12 +239,22 @@ async fn resume_old_majority(cluster: &TestCluster) {
 
 #[test]
 fn a_host_that_reaches_the_successor_has_no_backup_confirmed_by_the_old_majority() {
-    World::run(1, async |world| {
-        let (cluster, host) = recover_beside_old_majority(&world).await;
-        resume_old_majority(&cluster).await;
-        let refusal = host.back_up(&Tree::of(0..8)).await.unwrap_err();
-        assert!(refusal.message.contains("has replaced"), "{refusal}");
-    });
+    let went_on = std::cell::Cell::new(0);
+    for seed in 1..=10 {
+        World::run(seed, async |world| {
+            let (cluster, host) = recover_beside_old_majority(&world).await;
+            resume_old_majority(&cluster).await;
+            // An old leader that keeps its place still carries out the recovery's request to halt.
+            let is_halted = cluster.machine(NodeId(1)).replica().unwrap().read().is_halted();
+            let refusal = host.back_up(&Tree::of(0..8)).await.unwrap_err();
+            assert!(
+                refusal.message.contains(if is_halted { "has halted" } else { "has replaced" }),
+                "{refusal}"
+            );
+            went_on.update(|count| count + u32::from(!is_halted));
+        });
+    }
+    assert!(went_on.get() > 0, "no run left the old ledger working");
 }
 
 #[test]
