@@ -37,3 +37,19 @@ A mark at the first read would lose the writes between the snapshot and that rea
 
 A model in `watch/open_writes.rs` draws overlapping, split writes whose pieces land in any order between backups. In the guest, `dm-delay` holds three overlapping writes
 across backups, and lets their halves land one at a time.
+The model fails without the rule for pieces, and without the recording of a write when it is closed.
+
+## Figures
+
+`cargo test -p cairn --test guest measure_a_table -- --ignored --nocapture`: a table of 64 MiB of random bytes on ext4, LVM and RAID 1, with 82 writes of 16 KiB, in the guest.
+There was one run of each, and every restore was compared.
+
+| Share of the table that is read | 0.4.0 | Now |
+|---|---|---|
+| Skewed changes, live | 100% | 13.0% |
+| Skewed changes, from a snapshot | 100% | 11.4% |
+| Even changes, live | 100% | 20.7% |
+| The next backup, with no change | 0 | 100% |
+
+The goal is an eighth, so skewed changes are at its edge, as on a plain disk, and even ones miss it. A changed page costs its whole chunk, and the 28th that is checked adds three to six points.
+The last row is the check of a file that has come to rest. Spot checks could replace it, but that would weaken its bound of 27 backups. What the two events cost the host's own writes wasn't timed, since emulation would say nothing of that.
