@@ -16,6 +16,10 @@ A crash can keep an overwrite and lose its ctime, so each new mount made a host 
 
 The third look comes before `fsck`, from an early unit or from udev, whichever sees the device first.
 
+**Devices that go.** Our first version sealed everything after the last unmount. By then systemd has closed a volume of dm-crypt, which so lost its seal.
+One logical volume also lost its seal once, in about 30 restarts of volumes. The likely cause, not shown, is LVM's `blk-availability`, which deactivates volumes beside the shutdown.
+Ordering our early unit after those would make a cycle on hosts with iSCSI, or with a key on another volume. So a further unit keeps each device open, and seals it as soon as it is unmounted.
+
 **The root** is mounted before anything of ours runs. Its seal is written into it by the last hook of the shutdown, when no service is left and it is read-only and clean.
 That takes a short writable remount. An older image of the root has no seal, and any other writable mount raises the count. XFS has no such count, so a root on XFS would
 need code in the initramfs and a place for the seal on another volume. It is left out.

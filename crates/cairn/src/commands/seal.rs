@@ -9,6 +9,8 @@ use crate::{exit::Exit, output};
 pub enum Step {
     /// At shutdown: list the volumes that are mounted
     Note,
+    /// While they are unmounted: seal each before its device is removed
+    CloseEach,
     /// After they are unmounted: seal those that are clean
     Close,
     /// After every process has ended: seal the root
@@ -25,6 +27,7 @@ pub enum Step {
 pub fn run(step: Step) -> Result<Exit> {
     match step {
         Step::Note => seal::note()?,
+        Step::CloseEach => seal::close_each()?,
         Step::Close => seal::close()?,
         Step::CloseRoot => seal::close_root()?,
         Step::Check { uuid } => seal::check(uuid.as_deref())?,

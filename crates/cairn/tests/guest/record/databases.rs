@@ -4,7 +4,7 @@
 use anyhow::Result;
 use cairn_guest::Host;
 
-use super::{CHECKSUMS, back_up, format_for_good, host_with_units, restored_checksums};
+use super::{CHECKSUMS, ENCRYPT, back_up, format_for_good, host_with_units, restored_checksums};
 
 /// Shell functions. Each table has about 35 MiB. MariaDB writes past the page cache, and PostgreSQL through it.
 const DATABASES: &str = r#"
@@ -89,7 +89,7 @@ impl Stack<'_> {
             anyhow::Ok(())
         };
         host.sh(&format!("{}; udevadm settle", self.make))?;
-        format_for_good(&host, self.file_system, self.device, "/data")?;
+        format_for_good(&host, &format!("{} -L data", self.file_system), self.device, "/data")?;
         sh("touch /root/saved; create")?;
         self.save(&host, "their making")?;
         for upheaval in ["true"].iter().chain(self.upheavals) {
@@ -104,10 +104,7 @@ impl Stack<'_> {
         host.cut_power()?;
         sh("start")?;
         self.save(&host, "a power cut")?;
-        let mount = format!(
-            "mdadm --incremental --run --scan; udevadm settle; vgchange --activate y; mount --mkdir {} /data",
-            self.device
-        );
+        let mount = "mdadm --incremental --run --scan; udevadm settle; vgchange --activate y; mount --mkdir LABEL=data /data";
         let unlock = if self.make == ENCRYPT { ENCRYPT } else { "" };
         host.restart_after_rescue(&format!("{DATABASES}\n{unlock}\n{mount}; start; change"))?;
         sh("start")?;
@@ -116,10 +113,6 @@ impl Stack<'_> {
         expect_gain("all that")
     }
 }
-
-const ENCRYPT: &str =
-    "seq 99 >/root/key; echo secret /dev/vdb /root/key plain,cipher=aes-xts-plain64,size=256 >/etc/crypttab
-    systemctl daemon-reload; systemctl start systemd-cryptsetup@secret";
 
 #[test]
 #[ignore = "it takes minutes"]

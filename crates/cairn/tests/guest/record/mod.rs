@@ -17,7 +17,7 @@ fn host_with_units() -> Result<Option<Host>> {
     let packaging = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging");
     Process::run(Command::new("cp").arg("-r").arg(packaging).arg(host.share()))?.ok()?;
     host.sh("cd /share/packaging
-        install -m 644 -t /usr/lib/systemd/system systemd/cairn-{seal,seal-unmounted,writes}.service
+        install -m 644 -t /usr/lib/systemd/system systemd/cairn-{seal*,writes}.service
         install -D -t /usr/lib/systemd/system-shutdown seal/cairn-seal-root
         install -m 644 -t /usr/lib/udev/rules.d seal/*.rules
         systemctl add-wants multi-user.target cairn-seal.service cairn-writes.service
@@ -25,10 +25,15 @@ fn host_with_units() -> Result<Option<Host>> {
     Ok(Some(host))
 }
 
+/// Makes `/dev/mapper/secret`, now and at each boot.
+const ENCRYPT: &str =
+    "seq 99 >/root/key; echo secret /dev/vde /root/key plain,cipher=aes-xts-plain64,size=256 >/etc/crypttab
+    systemctl daemon-reload; systemctl start systemd-cryptsetup@secret";
+
 /// Makes a file system that is mounted now and at each boot.
 fn format_for_good(host: &Host, kind: &str, device: &str, folder: &str) -> Result<()> {
     let script = format!(
-        "mkfs.{kind} -q {device}; echo {device} {folder} auto defaults 0 2 >>/etc/fstab
+        "mkfs.{kind} -q {device}; echo UUID=$(blkid -p -s UUID -o value {device}) {folder} auto defaults 0 2 >>/etc/fstab
         mount --mkdir {folder}; sync"
     );
     host.sh(&script).map(drop)

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use cairn_guest::Host;
 
-use super::{back_up_exactly, format_for_good, host_with_units};
+use super::{ENCRYPT, back_up_exactly, format_for_good, host_with_units};
 
 /// Each has one file, of a size by which the bytes read show whether it was among them. The first lies on the root.
 const FOLDERS: [&str; 7] =
@@ -23,7 +23,10 @@ fn only_volumes_that_were_unmounted_cleanly_and_left_alone_keep_their_stamps() -
     let Some(host) = host_with_units()? else { return Ok(()) };
     host.sh("vgcreate vg /dev/vdb; mkdir /srv/root")?;
     for (bit, name) in FOLDERS.iter().enumerate() {
-        if bit > 0 {
+        if *name == "ext4" {
+            host.sh(ENCRYPT)?;
+            format_for_good(&host, "ext4", "/dev/mapper/secret", "/srv/ext4")?;
+        } else if *name != "root" {
             host.sh(&format!("lvcreate --yes --size 320m --name {name} vg"))?;
             format_for_good(
                 &host,

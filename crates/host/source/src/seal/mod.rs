@@ -21,6 +21,7 @@ use std::{
     os::{fd::AsFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
     process::Command,
+    time::Duration,
 };
 
 use cairn_core::{Context, Result, ensure, envelope::Envelope};
@@ -35,8 +36,12 @@ const FORMAT: Envelope = Envelope { name: "seals of volumes", magic: *b"CRSL", v
 const SEALS: &str = "/etc/cairn/seals";
 /// These last for one boot.
 const NOTED: &str = "/run/cairn-seals/noted";
+const CLOSED: &str = "/run/cairn-seals/closed";
 const CHECKED: &str = "/run/cairn-seals/checked";
 const LIVES: &str = "/run/cairn-seals/lives";
+const PAUSE: Duration = Duration::from_millis(20);
+/// ext4 writes its superblock a moment after it has left sysfs. A volume that isn't clean after this many pauses is let go.
+const MOST_TRIES: u32 = 100;
 
 /// What a superblock says of its volume.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -132,10 +137,37 @@ pub fn note() -> Result<()> {
     store(NOTED, &Vec::from_iter(mounted_for_writing().into_values()))
 }
 
+/// For when all that can be unmounted has been.
 pub fn close() -> Result<()> {
-    let seal = |noted: Sighting| noted.unmounted_state().map(|state| (noted, state));
-    let unmounted = load::<Vec<Sighting>>(NOTED).into_iter().filter_map(seal).collect();
-    store(SEALS, &Seals { unmounted, root: None })
+    let sealed = load::<Vec<Sighting>>(NOTED).iter().try_for_each(|noted| seal(noted).map(drop));
+    store(CLOSED, &true).and(sealed)
+}
+
+/// Seals each volume as soon as it is unmounted, until [`close`] has run. A shutdown removes a device of dm-crypt or LVM
+/// right after its unmount, so each is kept open until then. Both try again for some seconds if it is in use.
+pub fn close_each() -> Result<()> {
+    let noted = load::<Vec<Sighting>>(NOTED).into_iter().filter(|noted| !holds_seals(&noted.device));
+    let mut waiting = Vec::from_iter(noted.map(|noted| (RawDevice::open(&noted.device), noted, 0)));
+    while !waiting.is_empty() && !load::<bool>(CLOSED) {
+        waiting.retain_mut(|(_, noted, tries)| {
+            *tries += u32::from(!noted.is_mounted());
+            *tries < MOST_TRIES && matches!(seal(noted), Ok(false))
+        });
+        std::thread::sleep(PAUSE);
+    }
+    Ok(())
+}
+
+/// Returns whether the volume was unmounted and clean.
+fn seal(noted: &Sighting) -> Result<bool> {
+    let Some(state) = noted.unmounted_state() else { return Ok(false) };
+    let _lock = File::open(NOTED)
+        .and_then(|file| file.lock().map(|()| file))
+        .context(|| format!("can't lock {NOTED}"))?;
+    let mut seals = load::<Seals>(SEALS);
+    seals.unmounted.retain(|(sealed, _)| sealed.label.uuid != noted.label.uuid);
+    seals.unmounted.push((noted.clone(), state));
+    store(SEALS, &seals).map(|()| true)
 }
 
 /// For the last moment of a shutdown, when every process has ended and the root is read-only. Only ext4 can show after
@@ -183,7 +215,7 @@ pub fn open() -> Result<Vec<(String, Option<&'static str>)>> {
         lives.extend(life.map(|life| (mount, life)));
         verdicts.push((now.device, life.err()));
     }
-    let _ = (fs::remove_file(SEALS), fs::remove_file(NOTED), fs::remove_dir_all(CHECKED));
+    let _ = ([SEALS, NOTED, CLOSED].map(fs::remove_file), fs::remove_dir_all(CHECKED));
     store(LIVES, &lives).map(|()| verdicts)
 }
 
