@@ -201,7 +201,7 @@ impl<T> Schedule<T> {
         }
         let bytes = |slot: &u64| self.slots[slot].bytes();
         let near_bytes: u64 = unread.range(..near).map(bytes).sum();
-        if self.held_bytes - self.leftover_bytes + self.lent_bytes + near_bytes > self.window_bytes
+        if self.held_bytes - self.leftover_bytes + near_bytes > reach.min(self.window_bytes - self.lent_bytes)
             && lead > 0
         {
             return None;
