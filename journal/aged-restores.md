@@ -25,8 +25,8 @@ The nodes read about 1.95 GB either way, but 2.6 and 2.7 in the two highest runs
 
 The first attempt visited a pack once two windows were known. The schedule's own test didn't show that, as it learns of all batches at once. A visit now waits until the schedule is full, if its pack reaches beyond the window.
 
-**Memory is not settled.** The spool took that dump from about 190 MiB to 257 on four cores, and on 32 cores a restore took 289 MiB even without it. Now only half a window stays in memory while the spool is in use, and a section of 4 MiB
-counts as three batches. That gives 111 MiB on two cores and 223 to 234 on four, but 237 to 278 on 32, where 256 is promised. The allocator's eight arenas are the suspect.
+**Memory.** The spool took that dump from about 190 MiB to 257 on four cores, and on 32 cores a restore took 289 MiB even without it. Now only half a window stays in memory while the spool is in use, and a section of 4 MiB
+counts as three batches. A dump then takes 102 MiB on two cores, 166 on four and 203 to 206 on 32, where a restore takes 229 to 233. Halving only how far a visit reaches gained little, as more visits then began early.
 
 ## The processor's part
 
