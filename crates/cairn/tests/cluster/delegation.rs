@@ -63,6 +63,8 @@ fn support_opens_its_groups_hosts_later_ones_included_and_no_others() -> Result<
     made(admin, "host rotate web --group 3")?.snapshot(&data)?;
     desk.expect_restores(&joined, &data)?;
     assert!(refusal(desk.run(&["ls", &first])?.ok()).contains("not in this credential's group"));
+    let search = desk.run(&["find", "file", "--host", "web"])?;
+    assert!(search.stdout.is_empty() && refusal(search.ok()).contains("not in this credential's group"));
     assert_eq!(decrypted_by(&desk)?, [first, rotated, joined]);
     Ok(())
 }

@@ -115,7 +115,12 @@ async fn search(
     listed.retain(|(snapshot, _)| request.since.is_none_or(|since| now.since(snapshot.record.time) <= since));
     listed.retain(|(snapshot, _)| snapshot.record.time >= request.not_before);
     let labels = HostLabels::of_cluster(call).await?;
-    listed.retain(|(snapshot, _)| request.host.is_some() || !labels.is_beyond(credential, snapshot.host));
+    // A search pins nothing, so the nodes don't refuse it a host that has left the group.
+    let count = listed.len();
+    listed.retain(|(snapshot, _)| !labels.is_beyond(credential, snapshot.host));
+    if let Some(host) = request.host.as_ref().filter(|_| listed.len() < count) {
+        return Err(error!(Denied, "host {host:?} is not in this credential's group"));
+    }
     let series_of = |(snapshot, _): &(Snapshot, Wholeness)| (snapshot.host, snapshot.record.source);
     listed.sort_by_key(series_of);
     let series: Vec<_> = listed.chunk_by(|a, b| series_of(a) == series_of(b)).collect();

@@ -171,9 +171,16 @@ impl Tls {
     fn acceptor(&self) -> Result<TlsAcceptor> {
         let unreadable =
             |path: &Path, cause| error!(Invalid, "can't read {} as PEM: {cause}", escape_path(path));
-        let chain = CertificateDer::pem_file_iter(&self.certificate).and_then(Iterator::collect);
+        // An editor may have put a byte order mark before a file, and a chain is several files that were joined.
+        let read = |path: &Path| -> Result<String> {
+            let bytes = fs::read(path).context(|| format!("can't read {}", escape_path(path)))?;
+            Ok(String::from_utf8_lossy(&bytes).replace('\u{feff}', ""))
+        };
+        let chain: Result<_, _> =
+            CertificateDer::pem_slice_iter(read(&self.certificate)?.as_bytes()).collect();
         let chain = chain.map_err(|cause| unreadable(&self.certificate, cause))?;
-        let key = PrivateKeyDer::from_pem_file(&self.key).map_err(|cause| unreadable(&self.key, cause))?;
+        let key = PrivateKeyDer::from_pem_slice(read(&self.key)?.as_bytes())
+            .map_err(|cause| unreadable(&self.key, cause))?;
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let config = rustls::ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()

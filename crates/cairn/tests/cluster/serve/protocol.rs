@@ -65,6 +65,9 @@ fn every_described_route_needs_a_token_and_tls_works() -> Result<()> {
         text(&key),
     ]))?
     .ok()?;
+    for file in [&certificate, &key] {
+        fs::write(file, format!("\u{feff}{}", fs::read_to_string(file)?.replace('\n', "\r\n")))?;
+    }
     let server = Server::start(
         cluster.admin(),
         cluster.path("console"),
