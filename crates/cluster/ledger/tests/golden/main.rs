@@ -4,6 +4,7 @@
 //! `level1.log` to `level4.log`, which must never change. The newest level's may change until it is released:
 //! `CAIRN_REWRITE_GOLDEN=1 cargo test -p cairn-ledger --test golden` writes it, from [`script`].
 
+mod roles;
 mod script;
 
 use std::collections::BTreeSet;
@@ -186,6 +187,7 @@ fn write_newest_level() -> String {
     run(script::founded(3, 1).awaiting_fill(lost.remnant(), lost.last_writer()).unwrap(), 200);
     // Some commands need a state that few histories reach.
     (0..8).any(|_| run(script::founded(9, 4), 200).1);
+    lines.extend(roles::lines());
     lines.join("\n") + "\n"
 }
 
