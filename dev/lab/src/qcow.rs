@@ -48,6 +48,16 @@ impl Qcow {
         host: &Client,
         run: impl FnOnce(&mut Command) -> Result<Finished>,
     ) -> Result<Finished> {
+        self.back_up_as("guest", host, run)
+    }
+
+    /// The same, for a host with several images, each of which needs a job of its own.
+    pub fn back_up_as(
+        &mut self,
+        job: &str,
+        host: &Client,
+        run: impl FnOnce(&mut Command) -> Result<Finished>,
+    ) -> Result<Finished> {
         let (next, socket) = (format!("cairn-{:x}", fastrand::u64(..)), self.folder.join("socket"));
         self.sh(&format!("qemu-img bitmap --add -g 4096 disk {next}"))?;
         let bitmap = Vec::from_iter(self.bitmap.iter().map(|name| format!("--bitmap={name}")));
@@ -60,7 +70,7 @@ impl Qcow {
         let mut command = host.command(&[
             "backup",
             "--json",
-            "--job=guest",
+            &format!("--job={job}"),
             "--nbd",
             &uri,
             "--next-bitmap",

@@ -43,6 +43,8 @@ pub struct Hosting {
     next_name: u64,
     /// The small files' sizes are divided by this.
     pub shrink: usize,
+    /// A night's changes are spread over this many calls of [`Hosting::advance`].
+    pub steps: usize,
 }
 
 impl Hosting {
@@ -56,20 +58,32 @@ impl Hosting {
         large_bytes: usize,
     ) -> Self {
         let (root, scratch, rng) = (root.into(), scratch.into(), Rng::with_seed(seed));
-        Self { root, scratch, rng, files, large, large_bytes, small: Vec::new(), next_name: 0, shrink: 1 }
+        Self {
+            root,
+            scratch,
+            rng,
+            files,
+            large,
+            large_bytes,
+            small: Vec::new(),
+            next_name: 0,
+            shrink: 1,
+            steps: 1,
+        }
     }
 
     /// Night 0 makes the server, and each later one changes it.
     pub fn advance(&mut self, night: u64) -> Result<()> {
         let arriving = if night == 0 { self.files } else { (self.files as f64 * ARRIVING) as usize };
         fs::create_dir_all(&self.root)?;
-        (0..arriving).try_for_each(|_| self.add_small())?;
+        (0..self.part(arriving, night)).try_for_each(|_| self.add_small())?;
         if night > 0 {
-            (0..arriving / 2).try_for_each(|_| self.edit_small().and_then(|()| self.delete_small()))?;
+            (0..self.part(arriving / 2, night))
+                .try_for_each(|_| self.edit_small().and_then(|()| self.delete_small()))?;
         }
         match self.large {
             _ if self.large_bytes == 0 => Ok(()),
-            Large::Tables => (0..TABLES).try_for_each(|table| self.advance_table(table)),
+            Large::Tables => (0..TABLES).try_for_each(|table| self.advance_table(table, night)),
             Large::Databases => {
                 [("postgresql", 0), ("mysql", 1), ("images", 4)].iter().try_for_each(|(name, turn)| {
                     let (saved, scratch) = (self.root.join("var/lib").join(name), self.scratch.join(name));
@@ -84,6 +98,12 @@ impl Hosting {
                 })
             }
         }
+    }
+
+    /// How many of a night's `count` changes fall to this step.
+    fn part(&self, count: usize, step: u64) -> usize {
+        let until = |step| count * step as usize / self.steps;
+        if step == 0 { count } else { until(step) - until(step - 1) }
     }
 
     fn add_small(&mut self) -> Result<()> {
@@ -134,17 +154,19 @@ impl Hosting {
     }
 
     /// An update gives its page a new header, and rewrites a few rows. The tables' sizes are as 1, 2, 3 and 4.
-    fn advance_table(&mut self, table: usize) -> Result<()> {
+    fn advance_table(&mut self, table: usize, night: u64) -> Result<()> {
         let path = self.root.join(format!("var/lib/mysql/shop/table{table}.ibd"));
         fs::create_dir_all(path.with_file_name(""))?;
         let file = File::options().create(true).write(true).truncate(false).open(path)?;
-        let (rng, old) = (&mut self.rng, file.metadata()?.len() as usize / PAGE_BYTES);
+        let old = file.metadata()?.len() as usize / PAGE_BYTES;
         let first = self.large_bytes / PAGE_BYTES * (table + 1) / (TABLES * (TABLES + 1) / 2);
         let added = if old == 0 { first } else { (first as f64 * APPENDED).ceil() as usize };
+        let [added, updated] = [added, (old as f64 * UPDATED) as usize].map(|pages| self.part(pages, night));
+        let rng = &mut self.rng;
         for page in old..old + added {
             file.write_all_at(&Content::Binary.bytes(rng, PAGE_BYTES), (page * PAGE_BYTES) as u64)?;
         }
-        for _ in 0..(old as f64 * UPDATED) as usize {
+        for _ in 0..updated {
             let start = databases::skewed(rng, old) * PAGE_BYTES;
             file.write_all_at(&Content::Media.bytes(rng, 16), start as u64)?;
             for _ in 0..rng.usize(1..4) {

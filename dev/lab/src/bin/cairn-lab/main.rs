@@ -14,6 +14,7 @@ mod finds;
 mod guests;
 mod herd;
 mod hour;
+mod hours;
 mod image_reads;
 mod images;
 mod index;
@@ -71,6 +72,8 @@ enum Command {
     Reread(reread::Args),
     /// Measure the hourly backup of a large tree, still and busy
     Hour(hour::Args),
+    /// Time whole hourly windows of servers and guests on an aged store, beside collection, a rebuild and restores
+    Hours(hours::Args),
     /// Measure one client's memory, its smallest backup, and what a kill costs it
     Client(client::Args),
     /// Time restores from cold modelled disks, onto one, and over an earlier restore. It needs root
@@ -172,6 +175,7 @@ fn main() -> Result<()> {
         Command::Added(args) => added::run(&args),
         Command::Reread(args) => reread::run(&args),
         Command::Hour(args) => hour::run(&args),
+        Command::Hours(args) => hours::run(&args),
         Command::Prune(args) => prune::run(args),
         Command::Round(args) => round::run(&args),
         Command::Day(command) => day::run(&command),

@@ -1,0 +1,116 @@
+//! The whole hourly window: servers and guests back up into an aged store, beside expiry, collection, a disk's rebuild
+//! and customers' restores. In the last hour, half of the fleet is restored. `docs/testing.md` explains the figures.
+
+mod calendar;
+mod ideal;
+mod machine;
+mod report;
+mod restore;
+mod running;
+mod source;
+mod store;
+mod window;
+
+use std::{num::NonZeroUsize, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use cairn_lab::harness::ClusterSpec;
+
+use self::{
+    calendar::{Calendar, DAY},
+    ideal::Ideal,
+    machine::Fleet,
+    store::{Fault, Store},
+};
+
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The program to measure [default: the one beside this]
+    #[arg(long)]
+    cairn: Option<PathBuf>,
+    /// Save the guests' images as plain files, for a program without `backup --nbd`
+    #[arg(long)]
+    plain_images: bool,
+    /// Hosting servers, which back up every hour. In a large fleet, the largest has ten times the mean
+    #[arg(long, default_value_t = 8)]
+    servers: usize,
+    /// The mean number of small files on a server; each brings about 14 KB
+    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(100..))]
+    files: u32,
+    /// The mean size of a server's tables
+    #[arg(long, default_value_t = 16)]
+    table_mib: usize,
+    /// A quarter of them save their guests in each hour. In a large fleet, the largest has four times the mean
+    #[arg(long, default_value_t = 4)]
+    hypervisors: usize,
+    /// The mean number of guests on a hypervisor
+    #[arg(long, default_value = "2")]
+    guests: NonZeroUsize,
+    /// The size of a guest's disk, which is full of random bytes
+    #[arg(long, default_value = "32")]
+    guest_mib: NonZeroUsize,
+    /// The files of 32 KiB that a fleet-wide update writes on every server
+    #[arg(long, default_value_t = 100)]
+    update_files: usize,
+    /// The simulated days before the measured windows
+    #[arg(long, default_value_t = 2)]
+    days: u64,
+    /// The least number of measured windows. The fourth has the update
+    #[arg(long, default_value_t = 4)]
+    windows: u64,
+    /// Each adds four windows, of which the last has another update, and this loss at its peak
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Fault>,
+    /// How many accounts, and how many guests, customers restore in each measured window
+    #[arg(long, default_value_t = 1)]
+    restores: usize,
+    #[command(flatten)]
+    cluster: ClusterSpec,
+    /// Modelled spinning disks for each node. They need root, and only they count syncs and the heads' time
+    #[arg(long, default_value_t = 0)]
+    disks: usize,
+    #[arg(long, default_value_t = 4)]
+    disk_gibibytes: u64,
+    /// Where to put the store [default: the temporary folder]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Where to put the hosts' files, caches and restores. It can't be on a tmpfs [default: --dir]
+    #[arg(long)]
+    fleet_dir: Option<PathBuf>,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    ensure!(args.servers + args.hypervisors >= 2, "a fleet needs two machines or more");
+    let dir = args.dir.clone().unwrap_or_else(std::env::temp_dir).canonicalize().context("--dir")?;
+    let files = tempfile::tempdir_in(args.fleet_dir.as_ref().unwrap_or(&dir))?;
+    ensure!(
+        rustix::fs::statfs(files.path())?.f_type != TMPFS_MAGIC,
+        "every backup of a tmpfs reads all its files; give a --fleet-dir on ext4, XFS or Btrfs"
+    );
+    let calendar = Calendar::new(args.days, args.windows, &args.faults);
+    let mut store = Store::start(args, &dir)?;
+    let mut fleet = Fleet::new(args, store.admin(), &files.path().canonicalize()?)?;
+    let (ideal, mut windows, mut usual_seconds) = (Ideal::default(), Vec::new(), 0.0);
+    for hour in calendar.hours() {
+        let context = || format!("in hour {}", hour.number);
+        fleet.advance(&hour, &ideal).with_context(context)?;
+        if hour.is_measured {
+            let figures = window::measure(&mut store, &mut fleet, &hour, args.restores, usual_seconds);
+            let figures = figures.with_context(context)?;
+            println!("{}", serde_json::to_string(&figures)?);
+            usual_seconds = figures.backups.median_seconds;
+            windows.push(figures);
+            continue;
+        }
+        let backups = fleet.back_up(&hour).with_context(context)?;
+        if hour.number.is_multiple_of(DAY) {
+            let seconds = store.expire(&fleet.take_expired(hour.number)).with_context(context)?.seconds;
+            let (day, window) = (hour.number / DAY, backups.seconds);
+            eprintln!("day {day}: its last window took {window:.2} s, and collection {seconds:.2} s");
+        }
+    }
+    report::summarise(&windows, store.bytes_before_parity()?, ideal.bytes());
+    Ok(())
+}

@@ -1,0 +1,196 @@
+//! The cluster and its disks: their upkeep, and the losses that they bear.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use cairn_lab::{
+    harness::{Client, LocalCluster, Process, wait_for},
+    manifest::disk_usage,
+    parallel::{self, cores},
+    spindle::{FileSystem, Spindle, Work},
+};
+use serde::Serialize;
+use serde_json::Value;
+
+use super::{Args, running::persist};
+
+/// So many fit on a command line.
+const IDS_AT_ONCE: usize = 10_000;
+/// The nodes are taken to have freed what they will once their size has held still for this long.
+const SETTLING: Duration = Duration::from_secs(5);
+const LONGEST_REBUILD: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fault {
+    /// Kill the ledger's leader
+    Leader,
+    /// Kill as many other nodes as the code has parity shards, among them the one that is being rebuilt
+    Rack,
+}
+
+#[derive(Serialize)]
+pub struct Upkeep {
+    pub seconds: f64,
+    pub expired: usize,
+    pub failures: u64,
+    bytes_freed: Value,
+    bytes_copied: Value,
+    bytes_live: Value,
+}
+
+#[derive(Serialize)]
+pub struct Rebuild {
+    pub seconds: f64,
+    /// What the new disk holds in the end.
+    bytes: u64,
+}
+
+pub struct Store {
+    /// It ends before its disks do.
+    cluster: LocalCluster,
+    /// They are dealt to the nodes in turn.
+    disks: Vec<Spindle>,
+    data_shards: usize,
+    parity_shards: usize,
+}
+
+impl Store {
+    pub fn start(args: &Args, dir: &Path) -> Result<Self> {
+        let program = args.cairn.clone().map_or_else(crate::cairn_binary, Ok)?;
+        let sizes = vec![args.disk_gibibytes << 30; args.disks * args.cluster.nodes];
+        let disks = parallel::map(&sizes, cores(), |&bytes| Spindle::new(dir, bytes, FileSystem::Ext4))?;
+        let mut spec = args.cluster.clone();
+        // A simulated hour passes at once, so no file would be old enough for its timestamps to be trusted.
+        spec.variables.push(("CAIRN_SETTLE_SECONDS".into(), "0".into()));
+        spec.options.extend(disks.iter().map(|disk| format!("--disks={}", disk.folder.display())));
+        let cluster = LocalCluster::start_in(dir, &program, spec)?;
+        let status = cluster.admin().wait_healthy()?;
+        let (data, parity) =
+            status["code"].as_str().and_then(|it| it.split_once('+')).context("the status has no code")?;
+        let (data_shards, parity_shards) = (data.parse()?, parity.parse()?);
+        ensure!(parity_shards >= 2, "a loss beside a rebuild needs two parity shards; give more --nodes");
+        Ok(Self { cluster, disks, data_shards, parity_shards })
+    }
+
+    pub fn admin(&self) -> &Client {
+        self.cluster.admin()
+    }
+
+    pub fn cpu_by_node(&self) -> Vec<Duration> {
+        (0..self.cluster.node_count()).map(|node| self.cluster.node_cpu(node)).collect()
+    }
+
+    /// Forgets the snapshots, and collects.
+    pub fn expire(&self, snapshots: &[String]) -> Result<Upkeep> {
+        let (began, mut failures) = (Instant::now(), 0);
+        for ids in snapshots.chunks(IDS_AT_ONCE) {
+            failures += persist(|| Process::run(self.admin().command(&["forget"]).args(ids)))?.1;
+        }
+        let (collection, failed_collections) = persist(|| self.admin().run(&["gc", "--grace=0s", "--json"]))?;
+        let mut report = collection.json()?;
+        Ok(Upkeep {
+            seconds: began.elapsed().as_secs_f64(),
+            expired: snapshots.len(),
+            failures: failures + failed_collections,
+            bytes_freed: report["bytes_freed"].take(),
+            bytes_copied: report["bytes_copied"].take(),
+            bytes_live: report["bytes_live"].take(),
+        })
+    }
+
+    /// The node that is to lose a disk or be down, which isn't the leader, and those that `fault` is to kill.
+    pub fn choose_victims(&self, fault: Option<Fault>) -> Result<(usize, Vec<usize>)> {
+        let leader = self.cluster.leader()?;
+        let after_leader = |steps| (leader + steps) % self.cluster.node_count();
+        let killed = match fault {
+            None => Vec::new(),
+            Some(Fault::Leader) => vec![leader],
+            Some(Fault::Rack) => (1..=self.parity_shards).map(after_leader).collect(),
+        };
+        Ok((after_leader(1), killed))
+    }
+
+    pub fn kill(&self, nodes: &[usize]) -> Result<()> {
+        nodes.iter().try_for_each(|&node| self.cluster.kill(node))
+    }
+
+    /// Kills a node, and waits until the cluster has missed it.
+    pub fn take_down(&self, node: usize) -> Result<()> {
+        self.cluster.kill(node)?;
+        self.wait_until_down(node, true)
+    }
+
+    /// Empties a node's first disk. The node is back, and has the rebuild before it, when this returns.
+    pub fn replace_disk(&mut self, node: usize) -> Result<()> {
+        self.take_down(node)?;
+        for entry in fs::read_dir(self.first_disk(node))? {
+            let path = entry?.path();
+            if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+        }
+        self.cluster.restart(node)?;
+        self.wait_until_down(node, false)
+    }
+
+    fn first_disk(&self, node: usize) -> PathBuf {
+        self.disks
+            .get(node)
+            .map_or(self.cluster.node_dir(node).join("data/store"), |disk| disk.folder.clone())
+    }
+
+    pub fn time_rebuild(&self, node: usize) -> Result<Rebuild> {
+        Ok(Rebuild { seconds: self.seconds_until_healthy()?, bytes: disk_usage(&self.first_disk(node)) })
+    }
+
+    fn wait_until_down(&self, node: usize, is_down: bool) -> Result<()> {
+        let is_so =
+            |it: &Value| it["name"] == self.cluster.node_name(node) && (it["state"] == "down") == is_down;
+        let is_shown = |status: &Value| status["nodes"].as_array().is_some_and(|all| all.iter().any(is_so));
+        self.admin().wait_for_status("a node to go or come", is_shown).map(drop)
+    }
+
+    pub fn bring_back(&mut self, nodes: &[usize]) -> Result<()> {
+        nodes.iter().try_for_each(|&node| self.cluster.restart(node))?;
+        self.seconds_until_healthy().map(drop)
+    }
+
+    /// A large disk's rebuild takes longer than [`Client::wait_healthy`] waits.
+    fn seconds_until_healthy(&self) -> Result<f64> {
+        let began = Instant::now();
+        while let status = self.admin().run(&["status", "--json"])?.json().unwrap_or_default()
+            && status["healthy"] != true
+        {
+            ensure!(began.elapsed() < LONGEST_REBUILD, "the cluster doesn't get healthy: {status}");
+            sleep(Duration::from_millis(200));
+        }
+        Ok(began.elapsed().as_secs_f64())
+    }
+
+    /// Runs `job` on cold disks that take a spinning one's time, if there are any, and adds up their work.
+    pub fn modelled<T>(&self, mut job: impl FnMut() -> Result<T>) -> Result<(T, Option<Work>)> {
+        if self.disks.is_empty() {
+            return Ok((job()?, None));
+        }
+        // It fails if a node removes a file meanwhile.
+        parallel::map(&self.disks, cores(), |disk| wait_for("a cold disk", || Ok(disk.evict_files().ok())))?;
+        crate::disks::modelled(&self.disks, &mut job).map(|(outcome, work)| (outcome, Some(work)))
+    }
+
+    /// What the nodes hold after one more collection.
+    pub fn bytes_before_parity(&self) -> Result<u64> {
+        self.admin().wait_settled()?;
+        self.expire(&[])?;
+        let used = || self.admin().wait_healthy()?["used_bytes"].as_u64().context("the status has no size");
+        let bytes = wait_for("the store's size to settle", || {
+            let before = used()?;
+            sleep(SETTLING);
+            Ok((used()? == before).then_some(before))
+        })?;
+        Ok(bytes * self.data_shards as u64 / (self.data_shards + self.parity_shards) as u64)
+    }
+}

@@ -1,0 +1,85 @@
+//! One measured window, with all that runs beside it.
+
+use std::{
+    thread::{scope, sleep},
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use cairn_lab::parallel::{self, cores};
+
+use super::{
+    calendar::Hour,
+    machine::Fleet,
+    report::{Restores, Window},
+    restore::{self, Order, Restored},
+    running::join,
+    store::Store,
+};
+
+/// `usual_seconds` is when the median backup of the last window ended. A fault comes after half of that.
+pub fn measure(
+    store: &mut Store,
+    fleet: &mut Fleet,
+    hour: &Hour,
+    restores: usize,
+    usual_seconds: f64,
+) -> Result<Window> {
+    let expired = fleet.take_expired(hour.number);
+    let mass = if hour.has_mass_restore { fleet.mass_restore(hour.number) } else { Vec::new() };
+    let orders = [draw(fleet.newest_accounts(), restores), draw(fleet.newest_guests(), restores), mass];
+    let (ailing, mut killed) = store.choose_victims(hour.fault)?;
+    fleet.sync()?;
+    if hour.has_mass_restore {
+        store.take_down(ailing)?;
+        killed.push(ailing);
+    } else {
+        store.replace_disk(ailing)?;
+    }
+
+    let cpu_before = store.cpu_by_node();
+    let ((backups, upkeep, restored, rebuild), disks) = store.modelled(|| {
+        scope(|scope| {
+            let upkeep = scope.spawn(|| store.expire(&expired));
+            let restored = orders.each_ref().map(|orders| scope.spawn(|| restore::run_all(orders)));
+            let rebuild = scope.spawn(|| {
+                if killed.is_empty() {
+                    return store.time_rebuild(ailing).map(Some);
+                }
+                sleep(Duration::from_secs_f64(usual_seconds / 2.0));
+                store.kill(&killed).map(|()| None)
+            });
+            Ok((fleet.back_up(hour)?, join(upkeep)?, restored.map(join), join(rebuild)?))
+        })
+    })?;
+    let node_cpu = store.cpu_by_node().into_iter().zip(cpu_before);
+    let node_cpu_seconds = node_cpu.map(|(after, before)| after.saturating_sub(before).as_secs_f64()).sum();
+
+    let [accounts, guests, mass_restore] = restored.map(|restored| {
+        let restored = restored?;
+        let bytes = parallel::map(&restored, cores(), Restored::verify)?.iter().sum();
+        anyhow::Ok(Restores::of(&restored, bytes))
+    });
+    // The killed nodes are still down, so the new snapshots must do without them.
+    parallel::map(&fleet.snapshots_of(hour.number), cores(), |order| order.run(Instant::now())?.verify())?;
+    store.bring_back(&killed)?;
+    Ok(Window {
+        hour: hour.number,
+        has_update: hour.has_update,
+        fault: hour.fault,
+        backups,
+        upkeep,
+        rebuild,
+        node_cpu_seconds,
+        disks,
+        accounts: accounts?,
+        guests: guests?,
+        mass_restore: mass_restore?,
+    })
+}
+
+fn draw(orders: Vec<Order>, count: usize) -> Vec<Order> {
+    let mut drawn = fastrand::choose_multiple(orders, count);
+    drawn.sort_by_key(|order| order.machine);
+    drawn
+}
