@@ -43,6 +43,8 @@ enum Job {
     Rewinds(OneHost),
     /// Acts as a host whose large database is backed up in several tries, and then patched for many nights
     Seeding(OneHost),
+    /// Acts as a hypervisor that backs up a guest's disk by its dirty bitmaps. Needs QEMU's tools
+    Guest(OneHost),
     /// Acts as hosts whose large files change in small places, and whose files and folders are renamed
     Nights {
         #[command(flatten)]
@@ -99,6 +101,7 @@ fn run(job: Job) -> Result<bool> {
         Job::Stairs(host) => host.act(load::stairs::run),
         Job::Rewinds(host) => host.act(load::rewinds::run),
         Job::Seeding(host) => host.act(load::seeding::run),
+        Job::Guest(host) => host.act(load::guest::run),
         Job::Nights { places, duration, credentials } => {
             load::nights::run(&places, &credentials, duration).map(|()| true)
         }

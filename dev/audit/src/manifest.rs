@@ -44,7 +44,7 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    /// A stream's mode and time are Cairn's to choose, so only its bytes count.
+    /// The mode and time of a stream or a disk are Cairn's to choose, so only its bytes count.
     pub fn of_stream(content: &[u8]) -> Self {
         Self { digest: blake3::hash(content).to_hex()[..32].to_owned(), ..Self::default() }
     }

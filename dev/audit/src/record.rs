@@ -121,6 +121,10 @@ pub enum Event {
     Resuming {
         bytes: u64,
     },
+    /// The next backup is of a guest's disk, in which this many bytes aren't zero.
+    Exported {
+        data_bytes: u64,
+    },
     /// The running backup has gone back to an earlier state of its memory.
     Rewound,
     BackedUp {

@@ -1,4 +1,4 @@
-//! P1, where a backup builds on its host's past: after a rewind, after a stop, and after many nights of patches.
+//! P1, where a backup builds on its host's past: after a rewind, after a stop, after many nights of patches, and by a bitmap.
 
 use super::{
     facts::Facts,
@@ -17,7 +17,9 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
         match event {
             Event::Started => (preface, follows_rewind, patched_nights) = (None, false, None),
             Event::NewDatabase => patched_nights = Some(0),
-            Event::Rewound | Event::Resuming { .. } | Event::Scattered { .. } => preface = Some(event),
+            Event::Rewound | Event::Resuming { .. } | Event::Scattered { .. } | Event::Exported { .. } => {
+                preface = Some(event)
+            }
             Event::BackedUp { tag, saved, .. } => {
                 let is_rewound = matches!(preface, Some(Event::Rewound));
                 let restores = saved.as_ref().is_some_and(|saved| facts.restores(&saved.snapshot));
@@ -26,6 +28,11 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
                     (_, Some(_)) if is_rewound || follows_rewind => expect(Claim::RewoundIsSafe, restores),
                     (Some(&Event::Resuming { bytes }), Some(saved)) if saved.bytes_read < bytes => {
                         expect(Claim::ResumedRestores, restores);
+                    }
+                    (Some(&Event::Exported { data_bytes }), Some(saved))
+                        if saved.bytes_read < data_bytes / 2 =>
+                    {
+                        expect(Claim::BitmapRestores, restores);
                     }
                     // Old patches are larger than young ones. Whole chunks, compressed, would still come to half.
                     (Some(&Event::Scattered { bytes }), Some(saved)) if saved.bytes_new < bytes / 3 => {

@@ -78,6 +78,8 @@ fn sound_record() -> Vec<(&'static str, Event)> {
     ];
     record.extend((0..MANY_NIGHTS).flat_map(patched_night));
     record.extend([
+        ("", Event::Exported { data_bytes: 100 }),
+        backup(),
         ("", Event::Resuming { bytes: 100 }),
         backup(),
         ("", Event::Rewound),
@@ -164,6 +166,7 @@ fn each_claim_can_fail() {
         (Claim::RestoreIsExact, "restore", restored(Ending::Failed("damaged".into()), "right", 1)),
         (Claim::PatchedRestores, "restore", wrong_bytes()),
         (Claim::LongPatchedRestores, "restore", wrong_bytes()),
+        (Claim::BitmapRestores, "restore", wrong_bytes()),
         (Claim::ResumedRestores, "restore", wrong_bytes()),
         (Claim::RewoundIsSafe, "restore", wrong_bytes()),
         (Claim::EndsExplicitly, "backup", backed_up("t", "s", Ending::Flawed)),

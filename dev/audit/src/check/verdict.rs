@@ -17,6 +17,7 @@ claims! {
     RestoreIsExact: "P1 a restore gives the tree that was sent, and misses no file",
     PatchedRestores: "P1 a backup that sent far less than the chunks that had changed restores",
     LongPatchedRestores: "P1 so does one of a large database that has been patched on many nights",
+    BitmapRestores: "P1 a backup that read under half of a guest's data, by its bitmap, restores",
     ResumedRestores: "P1 a backup that carried on after a stop, without reading everything, restores",
     RewoundIsSafe: "P1 a complete backup restores, if it or the one before went back in time",
     NothingLost: "P1 no pack is called lost and no snapshot damaged",
@@ -47,6 +48,7 @@ claims! {
 const TESTED_BY_CHANCE: &[Claim] = &[
     Claim::PatchedRestores,
     Claim::LongPatchedRestores,
+    Claim::BitmapRestores,
     Claim::ResumedRestores,
     Claim::RewoundIsSafe,
     Claim::PresentIsReadable,

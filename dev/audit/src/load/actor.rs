@@ -20,6 +20,8 @@ use crate::{
 
 /// What a snapshot of a stream calls its one file.
 const STREAM_NAME: &str = "stream";
+/// Where a snapshot of a guest has its disk.
+const DISK_PATH: &str = "guest/disk";
 
 pub struct Actor {
     pub host: String,
@@ -97,6 +99,13 @@ impl Actor {
         })
     }
 
+    /// Saves the export that the `options` name, which holds `content`.
+    pub fn start_disk(&self, content: &[u8], cache: &Path, options: &[&str]) -> Result<Backup> {
+        self.start_sending(Manifest::of_stream(content), Some(cache), |command| {
+            command.args(options).args(["--job=guest", DISK_PATH]);
+        })
+    }
+
     fn start_sending(
         &self,
         manifest: Manifest,
@@ -129,11 +138,14 @@ impl Actor {
         let (ending, report) =
             self.ask::<RestoreReport>(&["restore", &snapshot.id, &target.path().to_string_lossy()])?;
         let root = snapshot.paths.first().and_then(|path| path.strip_prefix("/").ok());
-        let manifest =
-            root.map(|root| target.path().join(root)).and_then(|root| match root.ends_with(STREAM_NAME) {
+        let disk = Path::new(DISK_PATH);
+        let root = if root == disk.parent() { Some(disk) } else { root };
+        let manifest = root.map(|root| target.path().join(root)).and_then(|root| {
+            match root.ends_with(STREAM_NAME) || root.ends_with(disk) {
                 true => fs::read(root).ok().map(|content| Manifest::of_stream(&content)),
                 false => self.keys.manifest(&root).ok(),
-            });
+            }
+        });
         let succeeded = ending == Ending::Succeeded;
         self.recorder.note(Event::Restored {
             snapshot: snapshot.id.clone(),

@@ -117,19 +117,24 @@ fn any_interval() -> &'static str {
 }
 
 pub fn back_up(actor: &Actor, source: &Path, cache: Option<&Path>) -> Result<()> {
+    back_up_by(actor, |options| actor.start_backup(source, cache, options)).map(drop)
+}
+
+/// `start` is given the options. Returns the snapshot's id, if the backup saved one.
+pub fn back_up_by(actor: &Actor, start: impl FnOnce(&[&str]) -> Result<Backup>) -> Result<Option<String>> {
     let mut options = vec!["--checkpoint-interval", any_interval()];
     let is_slow = fastrand::u8(..3) == 0;
     if is_slow {
         options.extend(["--limit-upload", "300KB"]);
     }
     actor.status()?;
-    let mut backup = actor.start_backup(source, cache, &options)?;
+    let mut backup = start(&options)?;
     if fastrand::u8(..4) == 0 {
         backup.running.process.wait_for(random_time(0..if is_slow { 1500 } else { 100 }))?;
         disturb(actor, &mut backup, "backup")?;
     }
-    actor.finish_backup(backup)?;
-    actor.status().map(drop)
+    let snapshot = actor.finish_backup(backup)?;
+    actor.status().map(|_| snapshot)
 }
 
 fn disturb(actor: &Actor, backup: &mut Backup, kind: &str) -> Result<()> {

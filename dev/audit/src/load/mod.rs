@@ -3,6 +3,7 @@
 mod actor;
 mod crash;
 pub mod files;
+pub mod guest;
 mod host;
 mod image;
 mod keeper;

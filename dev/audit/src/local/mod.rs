@@ -64,10 +64,11 @@ pub fn run(options: &Options) -> Result<bool> {
     let keeper =
         KeeperOptions { places: places.clone(), admin: cluster.admin(), host: cluster.enrol("keeper")? };
     let (keeper, recorder) = (Keeper::new(&keeper)?, Recorder::open(&places.records, "faults")?);
-    let loners: [(_, load::Part); 3] = [
+    let loners: [(_, load::Part); 4] = [
         (cluster.enrol("stairs")?, load::stairs::run),
         (cluster.enrol("rewinds")?, load::rewinds::run),
         (cluster.enrol("seeding")?, load::seeding::run),
+        (cluster.enrol("guest")?, load::guest::run),
     ];
     let databases = [cluster.enrol("nights0")?, cluster.enrol("nights1")?];
     let others = || {
