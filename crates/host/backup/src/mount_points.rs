@@ -60,6 +60,14 @@ impl Ways {
         Self { saved, real, links, stand_in_mounts }
     }
 
+    /// The other paths that a `real` one has through the symlinks that the backup follows.
+    pub fn through_links(&self, real: &Path) -> impl Iterator<Item = PathBuf> {
+        real.ancestors().flat_map(move |target| {
+            let rest = real.strip_prefix(target).expect("it is an ancestor");
+            self.links.get(target).into_iter().flatten().map(move |link| link.iter().chain(rest).collect())
+        })
+    }
+
     /// The paths that are read from a folder which has lost a mount since, or whose mount the walk found `away`. What lies beneath
     /// that looks like any folder.
     pub fn unmounted_stand_ins(

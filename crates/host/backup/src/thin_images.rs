@@ -14,7 +14,10 @@ use cairn_format::snapshot::ThinImage;
 use cairn_source::mounts::Mounts;
 use parking_lot::RwLock;
 
-use crate::report::{Flaw, Report};
+use crate::{
+    mount_points::Ways,
+    report::{Flaw, Report},
+};
 
 const MAGIC: &[u8] = b"QFI\xfb";
 /// QEMU puts the backing file's name right after the header, and allows it 1,023 bytes.
@@ -83,6 +86,7 @@ impl ThinImages {
     pub fn judge(
         &self,
         is_saved: impl Fn(&Path) -> bool,
+        ways: &Ways,
         mounts: &Mounts,
         report: &Report,
     ) -> Vec<ThinImage> {
@@ -97,7 +101,9 @@ impl ThinImages {
                         .ensure_all_answer([&named].into_iter())
                         .and_then(|()| named.canonicalize())
                     {
-                        Ok(real) => !is_saved(&real),
+                        Ok(real) => {
+                            !is_saved(&real) && !ways.through_links(&real).any(|path| is_saved(&path))
+                        }
                         // The image is as broken here as in the snapshot.
                         Err(cause) => cause.kind() != io::ErrorKind::NotFound,
                     };

@@ -105,7 +105,8 @@ impl Files {
                     Some(Some(Kind::File(_)))
                 )
             };
-            *self.thin_images.lock() = stages.reader.thin_images.judge(is_saved, &self.mounts, stages.report);
+            *self.thin_images.lock() =
+                stages.reader.thin_images.judge(is_saved, &self.ways, &self.mounts, stages.report);
             super::conclude(&walked, stages, survey)?;
         }
         Ok(walked.root)
