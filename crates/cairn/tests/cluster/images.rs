@@ -150,3 +150,41 @@ fn a_bitmap_counts_only_within_its_series_as_other_disks_may_have_one_of_that_na
     let snapshot = image.back_up(&host, |command| Process::run(command.arg("--tag=other")))?.snapshot()?;
     image.expect_restores(&host, &snapshot, "disk").map(drop)
 }
+
+#[test]
+fn a_restored_image_keeps_its_small_holes_and_a_second_restore_tells_whether_it_has_changed() -> Result<()> {
+    let (cluster, mut image) = start()?;
+    let (host, target) = (cluster.host("hypervisor")?, image.folder.join("target"));
+    image.back_up(&host, Process::run)?.ok()?;
+    image.write(&Vec::from_iter((0..SIZE).step_by(64 << 10).map(|offset| (offset, 4096))))?;
+    let snapshot = image.back_up(&host, Process::run)?.snapshot()?;
+    let restore = || {
+        let report = host.run(&["restore", "--json", &snapshot, target.to_str().unwrap()])?.ok()?.json()?;
+        image
+            .sh(&format!("qemu-img compare -F raw disk target{SAVED_AS}"))
+            .map(|_| report["unchanged"].clone())
+    };
+    assert_eq!(restore()?, 0);
+    let is_sparse = image.sh(&format!("test $(du -m target{SAVED_AS} | cut -f1) -le 11")).is_ok();
+    assert_eq!((restore()?, is_sparse), (1.into(), true));
+    // In an old block, in a new one, and in a small hole.
+    for offset in [5000, 64 << 10, (12 << 20) + 5000] {
+        image.sh(&format!(
+            "f=target{SAVED_AS}; touch -r $f time; qemu-io -f raw -c 'write -q {offset} 9' $f; touch -r time $f"
+        ))?;
+        assert_eq!(restore()?, 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_backing_file_counts_as_saved_if_it_lies_behind_a_named_symlink() -> Result<()> {
+    let (cluster, image) = start()?;
+    let host = cluster.host("hypervisor")?;
+    image.sh("mkdir real; mv disk real; ln -s real link; qemu-img create -q -f qcow2 -F qcow2 -b $PWD/real/disk real/thin")?;
+    for (options, code) in [(&[][..], 0), (&["--exclude=disk"], 3)] {
+        let finished = host.start_backup(&image.folder.join("link"), options)?.wait()?;
+        assert_eq!(finished.code, Some(code), "{}", finished.stderr);
+    }
+    Ok(())
+}

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::Tag;
 use crate::{
     chunk::{Chunk, ChunkKind, ChunkRef},
-    keys::HostKeys,
+    keys::{HostKeys, Key},
 };
 
 pub const BLOCK_BYTES: usize = 4096;
@@ -23,6 +23,22 @@ pub const MAX_DEPTH: u8 = 3;
 
 /// A keyed hash of a block, by which a later backup recognises it.
 pub type Print = [u8; 8];
+
+/// A guest doesn't know this key, so a changed block keeps its print only by a chance of one in 2^64.
+pub struct PrintKey(Key);
+
+impl PrintKey {
+    pub fn of(keys: &HostKeys) -> Self {
+        Self(keys.host.derive("block print", &[]))
+    }
+
+    /// A short block counts as filled up with zeros.
+    pub fn print(&self, block: &[u8]) -> Print {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0.0);
+        let hash = hasher.update(block).update(&[0; BLOCK_BYTES][block.len()..]).finalize();
+        *hash.as_bytes().first_chunk().expect("a hash is longer")
+    }
+}
 
 /// Where one block is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,7 +98,7 @@ impl BlockMap {
         Self { chunks, slots }
     }
 
-    pub(super) fn over(&self, lower: &Self) -> Self {
+    fn over(&self, lower: &Self) -> Self {
         let pick = |(&own, &other)| if own == Slot::Below { (lower, other) } else { (self, own) };
         Self::gather(self.slots.iter().zip(&lower.slots).map(pick))
     }
@@ -134,13 +150,18 @@ impl Layer {
     }
 
     /// The one layer that says what these two do.
-    pub fn over(mut self, lower: &Self) -> Self {
-        for ((print, slot), other) in self.prints.iter_mut().zip(&self.map.slots).zip(&lower.prints) {
+    pub fn over(self, lower: &Self) -> Self {
+        lower.under(&self.map, self.prints)
+    }
+
+    /// [`Layer::over`], for the parts of the upper layer.
+    pub(super) fn under(&self, map: &BlockMap, mut prints: Vec<Print>) -> Self {
+        for ((print, slot), own) in prints.iter_mut().zip(&map.slots).zip(&self.prints) {
             if *slot == Slot::Below {
-                *print = *other;
+                *print = *own;
             }
         }
-        Self { below: lower.below, map: self.map.over(&lower.map), prints: self.prints }
+        Self { below: self.below, map: map.over(&self.map), prints }
     }
 
     pub fn encode(&self, keys: &HostKeys) -> Chunk {

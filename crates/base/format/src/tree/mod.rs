@@ -24,7 +24,8 @@ pub use directory::{Branch, DirectoryBuilder, DirectoryNode};
 pub use entry::{Content, Entry, HardLink, Kind, Special, Stamp, Time, Xattr};
 pub use extent::{Extent, FileBuilder, SMALL_HOLE_BYTES};
 pub use layer::{
-    BLOCK_BYTES, Below, BlockChunk, BlockMap, Layer, MAX_DEPTH, Print, SECTION_BLOCKS, SECTION_BYTES, Slot,
+    BLOCK_BYTES, Below, BlockChunk, BlockMap, Layer, MAX_DEPTH, Print, PrintKey, SECTION_BLOCKS,
+    SECTION_BYTES, Slot,
 };
 pub use overlay::Overlay;
 pub use patch::{History, MAX_BASES, Match, Patch, Region, apply as apply_patch, encode_patch};

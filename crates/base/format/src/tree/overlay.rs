@@ -7,9 +7,9 @@ use cairn_core::{ChunkId, Result, error};
 
 use super::{
     Extent, Region, SMALL_HOLE_BYTES,
-    layer::{BLOCK_BYTES, BlockMap, Layer, Slot},
+    layer::{BLOCK_BYTES, BlockMap, Layer, Print, PrintKey, Slot},
 };
-use crate::chunk::Chunk;
+use crate::{chunk::Chunk, keys::HostKeys};
 
 /// What the layers that have been read so far say of a region.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,17 +19,20 @@ pub struct Overlay {
     pub(super) map: BlockMap,
     /// The depth of the region's chunk, if that is the next layer. Otherwise the map is complete.
     pub(super) next_depth: Option<u8>,
+    /// One for each slot. A region with a complete map keeps only their `digest`, and a narrowed one neither.
+    prints: Vec<Print>,
+    digest: Option<blake3::Hash>,
 }
 
 /// The parts of `region`, whose chunk is the layer `node`: the next layer, or else the section's content.
 pub(super) fn parts(region: &Region, node: &Chunk) -> Result<Vec<Region>> {
     let (len, above) = (region.len, region.overlay.as_deref());
-    let Layer { below, map, .. } = Layer::decode(node, len, above.and_then(|above| above.next_depth))?;
-    let (id, map) = match above {
-        Some(above) => (above.id, above.map.over(&map)),
-        None => (node.id(), map),
+    let layer = Layer::decode(node, len, above.and_then(|above| above.next_depth))?;
+    let (id, Layer { below, map, prints }) = match above {
+        Some(above) => (above.id, layer.under(&above.map, above.prints.clone())),
+        None => (node.id(), layer),
     };
-    let overlay = Overlay { id, map, next_depth: below.map(|below| below.depth) };
+    let overlay = Overlay { id, map, next_depth: below.map(|below| below.depth), prints, digest: None };
     if let Some(below) = below {
         return Ok(vec![Region {
             len,
@@ -54,6 +57,12 @@ pub(super) fn parts(region: &Region, node: &Chunk) -> Result<Vec<Region>> {
     Ok(stretches.into_iter().map(|blocks| overlay.region(blocks, len)).collect())
 }
 
+/// A hash of the prints of the blocks with data.
+fn digest(map: &BlockMap, print_of: impl Fn(usize) -> Print) -> blake3::Hash {
+    let blocks = (0..map.slots.len()).filter(|&block| map.slots[block].chunk().is_some());
+    blake3::hash(Vec::from_iter(blocks.map(print_of)).as_flattened())
+}
+
 impl Overlay {
     /// Some of the blocks of a complete map, which covers `whole_len` bytes.
     fn region(&self, blocks: Range<usize>, whole_len: u64) -> Region {
@@ -66,9 +75,22 @@ impl Overlay {
             _ => {
                 let ends = [blocks.start as u32, blocks.end as u32].map(u32::to_le_bytes);
                 let id = ChunkId(blake3::keyed_hash(&self.id.0, ends.as_flattened()).into());
-                Region { overlay: Some(Arc::new(Self { id, map, next_depth: None })), ..plain }
+                let digest = self.prints.get(blocks).map(|prints| digest(&map, |block| prints[block]));
+                Region {
+                    overlay: Some(Arc::new(Self { id, map, next_depth: None, prints: Vec::new(), digest })),
+                    ..plain
+                }
             }
         }
+    }
+
+    /// Whether these are the region's bytes, given that they have its length.
+    pub(super) fn holds(&self, keys: &HostKeys, bytes: &[u8]) -> bool {
+        let (key, blocks) = (PrintKey::of(keys), Vec::from_iter(bytes.chunks(BLOCK_BYTES)));
+        let fits =
+            |(slot, block): (&Slot, &&[u8])| slot.chunk().is_some() || [0; BLOCK_BYTES].starts_with(block);
+        self.digest == Some(digest(&self.map, |block| key.print(blocks[block])))
+            && self.map.slots.iter().zip(&blocks).all(fits)
     }
 
     /// `chunks` are those of the complete map.

@@ -100,13 +100,13 @@ impl Region {
         self.patch.as_ref().map(|patch| patch.content).or(of_overlay).or(self.chunk.map(|chunk| chunk.id))
     }
 
-    /// Whether these are the bytes of a region that is neither a hole nor a list. With an overlay that can't be told.
+    /// Whether these are the bytes of a region that is neither a hole nor a list.
     pub fn holds(&self, keys: &HostKeys, bytes: &[u8]) -> bool {
         bytes.len() as u64 == self.len
-            && self.overlay.is_none()
-            && match &self.patch {
-                Some(patch) => patch.names(keys, bytes),
-                None => self.chunk.is_some_and(|chunk| chunk.names(keys, bytes)),
+            && match (&self.overlay, &self.patch) {
+                (Some(overlay), _) => overlay.holds(keys, bytes),
+                (_, Some(patch)) => patch.names(keys, bytes),
+                (None, None) => self.chunk.is_some_and(|chunk| chunk.names(keys, bytes)),
             }
     }
 

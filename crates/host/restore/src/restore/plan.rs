@@ -243,7 +243,11 @@ impl Planner {
             Step::Piece(hole @ Region { chunk: None, .. }) => {
                 self.push_piece(hole.len, Piece::Hole(hole.len))
             }
-            Step::Piece(data) if self.current.as_ref().is_some_and(|file| file.has_small_hole) => {
+            // A region of an image has its small holes within it.
+            Step::Piece(data)
+                if data.overlay.is_some()
+                    || self.current.as_ref().is_some_and(|file| file.has_small_hole) =>
+            {
                 self.push_piece(data.len, Piece::Porous(data))
             }
             Step::Piece(data) => self.push_piece(data.len, Piece::Data(data)),
