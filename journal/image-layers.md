@@ -25,6 +25,7 @@ Each layer has an 8-byte keyed hash of each block. That triples the tree of a ne
 no signatures on the host, so it works after a guest has moved too. Under a fine bitmap nothing is compared, and the lower layers aren't even read.
 
 A section's row has a hash of the server's map of zeros. Shrinking a disk and growing it back marks nothing, and this finds it without reading any layer of the sections whose maps are as before.
+The server doesn't always report those zeros, so [one block is read too](bugs/regrown-disk-kept-old-bytes.md).
 
 ## Figures
 
@@ -63,5 +64,5 @@ After 360 rounds of the benchmark it takes 1.3%, and at most 1.4%, **which misse
 ## Not done
 
 - Tables that are saved as files still use patches, which grow. Layers would suit those that change in place. But the walk's sections, resumption, signatures and privacy all assume regions, and a stream with inserts needs patches anyway.
-- The simulation has no sockets, so it can't run this source. Random histories of writes, failures, losses and collections run in `backup/src/tests/images` and, against QEMU and a real node, in `cairn/tests/cluster/images.rs`.
+- The simulation has no sockets, so it can't run this source. Random histories of writes, failures, losses and collections run in `backup/src/tests/images` and, against QEMU and a real node, in `cairn/tests/cluster/images.rs`. The audit's `guest` does the same under its faults.
 - The second look at the map of zeros rests on reasoning about QEMU's copy-before-write. The race wasn't seen in QEMU itself.

@@ -10,7 +10,7 @@ use std::{
 use cairn_core::{Result, ensure};
 use cairn_format::{
     series::Totals,
-    tree::{BLOCK_BYTES, Extent, ImageBuilder, SECTION_BYTES},
+    tree::{BLOCK_BYTES, Extent, ImageBuilder, PrintKey, SECTION_BYTES},
 };
 use cairn_nbd::{client::Client, protocol::context};
 use cairn_source::trust::SpotCheck;
@@ -20,6 +20,7 @@ use super::{
     old::OldImage,
     scan::{ALLOCATION, BITMAP, Batch, Scan, Section},
     section::Saver,
+    tail::{LastBlock, Tail},
 };
 use crate::stages::Stages;
 
@@ -106,22 +107,52 @@ impl DiskPass<'_> {
     ) -> Result<Attempt> {
         let uses_bitmap = report.read_whole.is_none();
         (report.bytes_marked, report.bytes_changed) = (uses_bitmap.then_some(0), 0);
+        let disk_bytes = client.size_bytes();
         let (scan, (sender, batches)) =
             (Scan { client, uses_bitmap, stripes, pace: &self.stages.reader.pace }, mpsc::sync_channel(1));
-        thread::scope(|scope| {
+        let built = thread::scope(|scope| {
             let scanning = thread::Builder::new().spawn_scoped(scope, || scan.run(sender))?;
-            let attempt = self.build(batches, report);
+            let built = self.build(batches, disk_bytes, report);
             // Either failure ends the batches early, and then the image is cut short.
             scanning.join().expect("the scan doesn't panic")?;
-            self.stages.report.verdict().map(|()| attempt)
+            self.stages.report.verdict().map(|()| built)
+        })?;
+        Ok(match built {
+            Ok((image, Some(last))) => self.check(client, last, report)?.map_or(Ok(image), Err),
+            built => built.map(|(image, _)| image),
         })
     }
 
-    fn build(&self, batches: mpsc::Receiver<Batch>, report: &mut DiskReport) -> Attempt {
+    /// What speaks against the bitmap, if this block isn't as the parent has it.
+    fn check(&self, client: &mut Client, last: LastBlock, report: &mut DiskReport) -> Result<Option<Reason>> {
+        let range = last.offset..client.size_bytes().min(last.offset + BLOCK_BYTES as u64);
+        let mut block = vec![0; (range.end - range.start) as usize];
+        client.read(&[range], &mut block)?;
+        report.bytes_checked += BLOCK_BYTES as u64;
+        self.stages.report.observer.counters().bytes_checked.fetch_add(BLOCK_BYTES as u64, Relaxed);
+        let reason = if block.ends_with(&[0]) { Reason::UnmarkedZeros } else { Reason::ChangeMissed };
+        Ok((PrintKey::of(&self.stages.keys).print(&block) != last.print).then_some(reason))
+    }
+
+    fn build(
+        &self,
+        batches: mpsc::Receiver<Batch>,
+        disk_bytes: u64,
+        report: &mut DiskReport,
+    ) -> Result<(Option<Extent>, Option<LastBlock>), Reason> {
         let Stages { keys, parent, outboxes, .. } = *self.stages;
         let old = OldImage::new(parent, self.earlier.ok().flatten());
-        let print_key = keys.host.derive("block print", &[]);
-        let mut saver = Saver { keys, print_key, parent, old, outbox: outboxes.open(), bytes_changed: 0 };
+        let (print_key, tail) = (PrintKey::of(&keys), self.can_read_unmarked.then(Tail::default));
+        let mut saver = Saver {
+            keys,
+            print_key,
+            disk_bytes,
+            parent,
+            old,
+            tail,
+            outbox: outboxes.open(),
+            bytes_changed: 0,
+        };
         let store_lists = |saver: &mut Saver, lists| {
             saver.outbox.push_nodes(lists, |id| parent.trusts_parent() && saver.old.lists.contains(id));
         };
@@ -139,7 +170,8 @@ impl DiskPass<'_> {
         let image = builder.finish(&keys, &mut lists);
         store_lists(&mut saver, lists);
         report.bytes_changed = saver.bytes_changed;
-        Ok(image)
+        let last = saver.tail.map(|mut tail| tail.last_block(&mut saver.old)).transpose()?;
+        Ok((image, last.flatten()))
     }
 
     fn count(&self, section: &Section, report: &mut DiskReport) {

@@ -2,7 +2,7 @@
 //!
 //! [`disk`] decides whether the bitmap can be used. [`scan`] reads what it marks, and the sections that the spot check wants.
 //! [`section`] stores the changed blocks as a layer over the [`old`] ones. A section without either costs no more than its row
-//! in the list of sections.
+//! in the list of sections. [`tail`] finds the block that shows whether the disk was cut short meanwhile.
 
 mod blocks;
 mod disk;
@@ -11,6 +11,7 @@ mod old;
 mod report;
 mod scan;
 mod section;
+mod tail;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

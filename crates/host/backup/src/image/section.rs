@@ -2,8 +2,8 @@
 
 use cairn_client::{Life, Nature};
 use cairn_format::{
-    keys::{HostKeys, Key},
-    tree::{BLOCK_BYTES, Below, BlockChunk, Extent, Layer, MAX_DEPTH, Print, Slot, Span},
+    keys::HostKeys,
+    tree::{BLOCK_BYTES, Below, BlockChunk, Extent, Layer, MAX_DEPTH, PrintKey, Slot, Span},
 };
 use rustc_hash::FxHashSet;
 
@@ -11,6 +11,7 @@ use super::{
     Reason,
     old::{Chain, OldImage, Unreadable},
     scan::Section,
+    tail::Tail,
 };
 use crate::{
     cut::{is_zero, sharing::Privacy},
@@ -26,9 +27,12 @@ const LEAST_LAYER_BYTES: usize = 512;
 
 pub struct Saver<'a> {
     pub keys: HostKeys,
-    pub print_key: Key,
+    pub print_key: PrintKey,
+    pub disk_bytes: u64,
     pub parent: &'a ParentSnapshot<'a>,
     pub old: OldImage<'a>,
+    /// `None` if only marked blocks can be read.
+    pub tail: Option<Tail>,
     pub outbox: Outbox<'a>,
     pub bytes_changed: u64,
 }
@@ -47,6 +51,9 @@ impl Saver<'_> {
     pub fn save(&mut self, section: &Section, bytes: &[u8]) -> Result<Span, Reason> {
         let (zeros_hash, hole) = (section.zeros.hash(), Extent { len: section.len, chunk: None });
         let old = self.old.next_section().filter(|old| old.extent.len == section.len);
+        if let Some(tail) = &mut self.tail {
+            tail.push(section, old.map(|old| old.extent), &mut self.old)?;
+        }
         let updated = old.ok_or(Reason::ParentInDoubt).and_then(|old| {
             // With the parent's hash, these zeros are known to be zeros in the parent.
             let doubts_zeros = old.extent.chunk.is_some()
@@ -85,7 +92,7 @@ impl Saver<'_> {
         for number in if checks_all { section.all().without(&unseen) } else { section.marked }.iter() {
             let content = read.contains(number).then(|| contents.next().expect("each block was read"));
             let content = content.filter(|content| !is_zero(content));
-            let print = content.map(|content| self.print(content));
+            let print = content.map(|content| self.print_key.print(content));
             let before = known.as_ref().map(|known| (known.map.slots[number].chunk(), known.prints[number]));
             match before.filter(|&(chunk, old_print)| chunk.map(|_| old_print) == print) {
                 Some((Some(chunk), _)) if renewed[chunk] => {}
@@ -109,11 +116,6 @@ impl Saver<'_> {
         Ok(Extent { len: section.len, chunk })
     }
 
-    /// A guest doesn't know the key, so a changed block keeps its print only by a chance of one in 2^64.
-    fn print(&self, block: &[u8]) -> Print {
-        *blake3::keyed_hash(&self.print_key.0, block).as_bytes().first_chunk().expect("a hash is longer")
-    }
-
     /// For each of the old chunks, whether its blocks are stored again although they haven't changed. That frees a chunk
     /// which is mostly overwritten, and replaces one that may be lost (rule 18). Both happen only when all blocks were read.
     fn chunks_to_renew(&self, known: &Layer, section: &Section) -> Vec<bool> {
@@ -131,10 +133,11 @@ impl Saver<'_> {
     /// A cell that is mostly new becomes a chunk, which other guests from the same template have too. Scattered blocks share
     /// chunks, so that the index doesn't grow by an entry for each. Those are private, as a closed file's patches are.
     fn store(&mut self, layer: &mut Layer, blocks: &[Block], nature: Nature) {
+        let privacy = Privacy::of_closed_file(self.disk_bytes, CHUNK_BLOCKS / 2 * BLOCK_BYTES);
         let mut scattered = Vec::new();
         for cell in blocks.chunk_by(|one, next| one.0 / CHUNK_BLOCKS == next.0 / CHUNK_BLOCKS) {
             match cell.len() >= CHUNK_BLOCKS / 2 {
-                true => self.store_chunk(layer, cell, Privacy::Below(CHUNK_BLOCKS / 2 * BLOCK_BYTES), nature),
+                true => self.store_chunk(layer, cell, privacy, nature),
                 false => scattered.extend_from_slice(cell),
             }
         }

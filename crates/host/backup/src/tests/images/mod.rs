@@ -110,13 +110,18 @@ fn scattered_writes_cost_little_more_than_their_bytes_however_old_the_image_is()
 }
 
 #[test]
-fn an_idle_disk_is_not_read_and_needs_none_of_its_layers() {
+fn an_idle_disk_costs_one_block_and_the_layers_of_one_section() {
     let mut guest = saved_guest(44 * MIB);
     let (image, offered) = (guest.image(), guest.store.offered.load(Relaxed));
-    guest.store.chunks.lock().retain(|_, chunk| !chunk.content.starts_with(b"\x01L"));
+    // Only the last section with data is half full.
+    guest
+        .store
+        .chunks
+        .lock()
+        .retain(|_, chunk| !chunk.content.starts_with(b"\x01L") || chunk.children.len() == 32);
     guest.cache = tempfile::tempdir().unwrap();
     assert_eq!(guest.back_up().unwrap().read_whole, None);
-    assert_eq!((guest.drive.lock().served_bytes, guest.image()), (0, image));
+    assert_eq!((guest.drive.lock().served_bytes, guest.image()), (BLOCK_BYTES as u64, image));
     assert!(guest.store.offered.load(Relaxed) - offered <= 3, "two folders and the definition");
 
     guest.drive.lock().write(7..8);
@@ -149,6 +154,31 @@ fn shrinking_and_growing_back_shows_in_the_map_of_zeros() {
     [9, 20].into_iter().for_each(|size| guest.drive.lock().resize(size * MIB));
     assert_eq!(guest.back_up().unwrap().read_whole, Some(Reason::UnmarkedZeros));
     guest.compare();
+}
+
+#[test]
+fn shrinking_and_growing_back_shows_also_if_the_server_reports_no_zeros() {
+    const DATA_BLOCKS: usize = 10 * MIB / BLOCK_BYTES;
+    // The last block with data may have been overwritten since, and so may its whole section.
+    for (lost_bytes, overwritten_blocks) in [(512, 0), (MIB, 3), (3 * MIB, 600)] {
+        let mut guest = saved_guest(20 * MIB);
+        guest.drive.lock().bytes[10 * MIB - lost_bytes..].fill(0);
+        guest.drive.lock().write(DATA_BLOCKS - overwritten_blocks..DATA_BLOCKS);
+        assert_eq!(guest.back_up().unwrap().read_whole, Some(Reason::UnmarkedZeros));
+        guest.compare();
+    }
+}
+
+#[test]
+fn a_disk_that_is_as_small_as_a_private_file_shares_no_chunk() {
+    for (len, is_shared) in [(256 << 10, false), (512 << 10, true)] {
+        let guest = saved_guest(len);
+        let chunks = Vec::from_iter(guest.store.chunks.lock().values().map(|chunk| chunk.reference));
+        assert_eq!(
+            chunks.iter().any(|chunk| chunk.kind == ChunkKind::Data && !chunk.is_private()),
+            is_shared
+        );
+    }
 }
 
 #[test]
