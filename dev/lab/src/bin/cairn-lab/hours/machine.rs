@@ -21,6 +21,8 @@ use super::{
 
 const LARGEST_SERVER: f64 = 10.0;
 const LARGEST_HYPERVISOR: f64 = 4.0;
+/// As in a job of `cairn run`.
+const GUESTS_AT_ONCE: usize = 2;
 
 /// The servers and then the hypervisors, each with the largest first.
 pub struct Fleet(Vec<Machine>);
@@ -118,7 +120,7 @@ impl Fleet {
         Ok(rustix::fs::syncfs(File::open(&self.0[0].host.scratch)?)?)
     }
 
-    /// All machines that are due begin at once, and each runs its jobs in turn.
+    /// All machines that are due begin at once.
     pub fn back_up(&mut self, hour: &Hour) -> Result<Backups> {
         let due = self.0.iter_mut().filter(|machine| machine.is_due(hour));
         let began = Instant::now();
@@ -142,7 +144,8 @@ impl Fleet {
                 });
                 Ok(backup)
             };
-            machine.jobs.iter_mut().map(back_up).collect()
+            let jobs = Vec::from_iter(machine.jobs.iter_mut().map(Mutex::new));
+            parallel::map(&jobs, GUESTS_AT_ONCE, |job| back_up(&mut job.lock()))
         })?;
         Ok(Backups::of(&backups))
     }

@@ -11,7 +11,7 @@ mod source;
 mod store;
 mod window;
 
-use std::{num::NonZeroUsize, path::PathBuf};
+use std::{num::NonZeroUsize, os::unix::fs::MetadataExt, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use cairn_lab::harness::ClusterSpec;
@@ -76,7 +76,7 @@ pub struct Args {
     /// Where to put the store [default: the temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// Where to put the hosts' files, caches and restores. It can't be on a tmpfs [default: --dir]
+    /// Where to put the hosts' files, caches and restores. It must be open to all, and not on a tmpfs [default: --dir]
     #[arg(long)]
     fleet_dir: Option<PathBuf>,
 }
@@ -89,9 +89,17 @@ pub fn run(args: &Args) -> Result<()> {
         rustix::fs::statfs(files.path())?.f_type != TMPFS_MAGIC,
         "every backup of a tmpfs reads all its files; give a --fleet-dir on ext4, XFS or Btrfs"
     );
+    let root = files.path().canonicalize()?;
+    for folder in root.ancestors() {
+        ensure!(
+            folder.metadata()?.mode() & 0o005 == 0o005,
+            "hosts don't share small files below {}, which is closed; give a --fleet-dir that all may read",
+            folder.display()
+        );
+    }
     let calendar = Calendar::new(args.days, args.windows, &args.faults);
     let mut store = Store::start(args, &dir)?;
-    let mut fleet = Fleet::new(args, store.admin(), &files.path().canonicalize()?)?;
+    let mut fleet = Fleet::new(args, store.admin(), &root)?;
     let (ideal, mut windows, mut usual_seconds) = (Ideal::default(), Vec::new(), 0.0);
     for hour in calendar.hours() {
         let context = || format!("in hour {}", hour.number);

@@ -3,6 +3,7 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -55,7 +56,7 @@ pub struct Store {
     /// It ends before its disks do.
     cluster: LocalCluster,
     /// They are dealt to the nodes in turn.
-    disks: Vec<Spindle>,
+    disks: Arc<[Spindle]>,
     data_shards: usize,
     parity_shards: usize,
 }
@@ -75,7 +76,7 @@ impl Store {
             status["code"].as_str().and_then(|it| it.split_once('+')).context("the status has no code")?;
         let (data_shards, parity_shards) = (data.parse()?, parity.parse()?);
         ensure!(parity_shards >= 2, "a loss beside a rebuild needs two parity shards; give more --nodes");
-        Ok(Self { cluster, disks, data_shards, parity_shards })
+        Ok(Self { cluster, disks: disks.into(), data_shards, parity_shards })
     }
 
     pub fn admin(&self) -> &Client {
@@ -111,9 +112,23 @@ impl Store {
         let killed = match fault {
             None => Vec::new(),
             Some(Fault::Leader) => vec![leader],
-            Some(Fault::Rack) => (1..=self.parity_shards).map(after_leader).collect(),
+            Some(Fault::Rack) => self.rack((1..self.cluster.node_count()).map(after_leader))?,
         };
-        Ok((after_leader(1), killed))
+        Ok((killed.iter().copied().find(|&node| node != leader).unwrap_or(after_leader(1)), killed))
+    }
+
+    /// The first of `nodes` that could share a rack. `cairn dev` has no racks, so its voters aren't spread over any.
+    fn rack(&self, nodes: impl Iterator<Item = usize>) -> Result<Vec<usize>> {
+        let status = self.admin().json(&["status"])?;
+        let (voters, others): (Vec<_>, Vec<_>) =
+            nodes.partition(|&node| self.row(&status, node)["role"] == "voter");
+        // With the leader, which isn't among them, the other half is a majority.
+        Ok(voters[..voters.len() / 2].iter().chain(&others).copied().take(self.parity_shards).collect())
+    }
+
+    fn row<'a>(&self, status: &'a Value, node: usize) -> &'a Value {
+        let mut rows = status["nodes"].as_array().into_iter().flatten();
+        rows.find(|row| row["name"] == self.cluster.node_name(node)).unwrap_or(&Value::Null)
     }
 
     pub fn kill(&self, nodes: &[usize]) -> Result<()> {
@@ -126,9 +141,8 @@ impl Store {
         self.wait_until_down(node, true)
     }
 
-    /// Empties a node's first disk. The node is back, and has the rebuild before it, when this returns.
+    /// Empties the first disk of a node that is down, and starts the node.
     pub fn replace_disk(&mut self, node: usize) -> Result<()> {
-        self.take_down(node)?;
         for entry in fs::read_dir(self.first_disk(node))? {
             let path = entry?.path();
             if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
@@ -148,9 +162,9 @@ impl Store {
     }
 
     fn wait_until_down(&self, node: usize, is_down: bool) -> Result<()> {
-        let is_so =
-            |it: &Value| it["name"] == self.cluster.node_name(node) && (it["state"] == "down") == is_down;
-        let is_shown = |status: &Value| status["nodes"].as_array().is_some_and(|all| all.iter().any(is_so));
+        let is_shown = |status: &Value| {
+            self.row(status, node)["state"].as_str().is_some_and(|state| (state == "down") == is_down)
+        };
         self.admin().wait_for_status("a node to go or come", is_shown).map(drop)
     }
 
@@ -172,13 +186,14 @@ impl Store {
     }
 
     /// Runs `job` on cold disks that take a spinning one's time, if there are any, and adds up their work.
-    pub fn modelled<T>(&self, mut job: impl FnMut() -> Result<T>) -> Result<(T, Option<Work>)> {
+    pub fn modelled<T>(&mut self, mut job: impl FnMut(&mut Self) -> Result<T>) -> Result<(T, Option<Work>)> {
         if self.disks.is_empty() {
-            return Ok((job()?, None));
+            return Ok((job(self)?, None));
         }
         // It fails if a node removes a file meanwhile.
         parallel::map(&self.disks, cores(), |disk| wait_for("a cold disk", || Ok(disk.evict_files().ok())))?;
-        crate::disks::modelled(&self.disks, &mut job).map(|(outcome, work)| (outcome, Some(work)))
+        crate::disks::modelled(&self.disks.clone(), &mut || job(self))
+            .map(|(outcome, work)| (outcome, Some(work)))
     }
 
     /// What the nodes hold after one more collection.

@@ -30,15 +30,16 @@ pub fn measure(
     let orders = [draw(fleet.newest_accounts(), restores), draw(fleet.newest_guests(), restores), mass];
     let (ailing, mut killed) = store.choose_victims(hour.fault)?;
     fleet.sync()?;
-    if hour.has_mass_restore {
-        store.take_down(ailing)?;
-        killed.push(ailing);
-    } else {
-        store.replace_disk(ailing)?;
-    }
+    store.take_down(ailing)?;
+    killed.extend(hour.has_mass_restore.then_some(ailing));
 
-    let cpu_before = store.cpu_by_node();
-    let ((backups, upkeep, restored, rebuild), disks) = store.modelled(|| {
+    let mut cpu_before = Vec::new();
+    let ((backups, upkeep, restored, rebuild), disks) = store.modelled(|store| {
+        // The rebuild begins as soon as the node runs, so the disks must be slow by then.
+        if !hour.has_mass_restore {
+            store.replace_disk(ailing)?;
+        }
+        cpu_before = store.cpu_by_node();
         scope(|scope| {
             let upkeep = scope.spawn(|| store.expire(&expired));
             let restored = orders.each_ref().map(|orders| scope.spawn(|| restore::run_all(orders)));
