@@ -10,4 +10,8 @@ So it did without preallocation, if the cut lay within a cluster of a thin clone
 **Fix.** A cut loses everything from some offset on. So if any unmarked data of the parent is lost, its last unmarked block is. Each backup by bitmap reads that block, and compares it with its print.
 That costs 4 KiB, and the layers of about one section for each 4 GiB of data, from the cache. Under `--marked-only` the block can't be read, so no fix exists there.
 
+**Still open.** Without a backing file, QEMU keeps the rest of the cluster in which the cut lies, and drops its marks. If the parent has no unmarked data further on, a write there goes unseen until the spot check.
+It lay past the end of the shrunk disk, so no guest relies on it. Such blocks look like the unwritten neighbours of any first write to a cluster, and reading all of those would cost up to 16 times the changes.
+The expected failure is `regrown-cluster-keeps-unmarked-write`.
+
 **Test.** `shrinking_and_growing_back_shows_also_if_the_server_reports_no_zeros`, and the audit's `guest`.
