@@ -174,3 +174,34 @@ fn a_disk_that_others_can_write_to_is_not_judged_by_its_bitmap() -> Result<()> {
     assert_eq!((bytes_read(&report), &report["files"]), (0, &json!(1)));
     Ok(())
 }
+
+#[test]
+fn a_backing_device_that_was_written_to_is_read_again() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let Ok(device) = rig.sh("head -c 8M /dev/urandom >base; /sbin/losetup --find --show base") else {
+        eprintln!("skipped: it takes a loop device");
+        return Ok(());
+    };
+    // It is detached once its last user has closed it.
+    let (device, _open) = (device.trim(), std::fs::File::open(device.trim())?);
+    rig.sh(&format!("/sbin/losetup -d {device}; qemu-img create -f qcow2 -F raw -b {device} a.qcow2"))?;
+    for _ in 0..2 {
+        rig.sh(&format!("dd if=/dev/urandom of={device} count=1 conv=fsync"))?;
+        let qemu = rig.boot("g", DISK, &[])?;
+        assert_eq!((rig.save("g", DISK)?, rig.save("g", DISK)?), (8 * MIB, 0));
+        qemu.quit()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_disk_beneath_a_filter_is_read_by_its_changes() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    rig.image("a.qcow2")?;
+    let drive = "driver=copy-on-read,file.driver=qcow2,file.file.filename=a.qcow2,id=a,if=virtio";
+    let qemu = rig.boot("g", &[], &["-drive", drive])?;
+    rig.save("g", DISK)?;
+    qemu.io("a", &["write -P 1 1M 4k"])?;
+    assert_eq!(rig.save("g", DISK)?, 4 * KIB);
+    Ok(())
+}

@@ -2,9 +2,9 @@
 
 use anyhow::Result;
 use cairn_guest::{Image, Machine};
-use cairn_lab::harness::{Process, Signal, signal};
+use cairn_lab::harness::{Process, Signal};
 
-use crate::rig::{MIB, Rig, bytes_read, has, keeper_of};
+use crate::rig::{MIB, Rig, bytes_read, has, kill_keeper};
 
 /// Each file is synced on one disk and then on the other, and only then counted.
 const WRITER: &str = "for ((n = 1; ; n++)); do
@@ -92,7 +92,7 @@ fn a_writing_guest_is_saved_with_every_synced_file_and_is_always_thawed() -> Res
         machine.wait_until("[ -s /run/hooked ]")?;
         if kills_keeper {
             backup.signal(Signal::STOP);
-            signal(keeper_of(&backup)?, Signal::KILL);
+            kill_keeper(&backup)?;
         }
         drop(backup);
         machine.sh("rm /run/stall")?;

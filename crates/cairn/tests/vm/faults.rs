@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::{
     bitmaps::saved_guest,
-    rig::{HELD, KIB, Rig, keeper_of},
+    rig::{HELD, KIB, Rig, keeper_of, kill_keeper},
 };
 
 const DISK: &[&str] = &["a.qcow2"];
@@ -53,12 +53,12 @@ fn what_a_killed_keeper_left_is_cleared_by_its_backup_or_the_next() -> Result<()
     let Some(rig) = Rig::start()? else { return Ok(()) };
     let qemu = saved_guest(&rig)?;
     let backup = rig.back_up_until("g", HELD)?;
-    signal(keeper_of(&backup)?, Signal::KILL);
+    kill_keeper(&backup)?;
     rig.expect_failure(backup, "")?;
     assert!(qemu.is_released()?);
 
     let backup = rig.back_up_until("g", HELD)?;
-    signal(keeper_of(&backup)?, Signal::KILL);
+    kill_keeper(&backup)?;
     drop(backup);
     qemu.io("a", &["write -P 1 1M 4k"])?;
     assert!(!qemu.is_released()?);
@@ -117,5 +117,53 @@ fn a_paused_guests_qemu_keeps_no_scratch_room() -> Result<()> {
     rig.save("g", DISK)?;
     let blocks = rig.sh("find /proc/$(<pid)/fd -lname '*/scratch/*' -exec stat -Lc %b {} +")?;
     assert!(blocks.lines().all(|count| count == "0"), "{blocks}");
+    Ok(())
+}
+
+#[test]
+fn a_backup_never_crashes_a_guest_with_an_io_thread() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    ["a.qcow2", "b.qcow2"].iter().try_for_each(|file| rig.image(file))?;
+    for device in ["virtio-scsi-pci,iothread=io -device scsi-hd", "virtio-blk-pci,iothread=io"] {
+        let options =
+            format!("-object iothread,id=io -drive file=b.qcow2,id=b,if=none -device {device},drive=b");
+        let qemu = rig.boot("g", DISK, &Vec::from_iter(options.split(' ')))?;
+        let ended = Process::run(&mut rig.command("backup", "g", &[]))?;
+        let is_safe = qemu.call("query-version", json!({}))?["qemu"]["major"].as_u64() >= Some(9);
+        assert!(
+            if is_safe { ended.code == Some(0) } else { ended.stderr.contains("I/O thread") },
+            "{ended:?}"
+        );
+        rig.expect_saved(&rig.back_up("g", &["--skip-disk=b"])?, "g", DISK)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_paused_backup_holds_up_no_pause_of_its_guest() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    // The backup of this disk is nearly always waiting for replies.
+    let qemu = rig.boot("g", &[], &["-drive", "driver=null-co,size=1G,latency-ns=500000000,if=virtio"])?;
+    let backup = rig.back_up_until("g", HELD)?;
+    rig.cluster.hooks().release(HELD)?;
+    for _ in 0..4 {
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        backup.signal(Signal::STOP);
+        ["stop", "cont"].iter().try_for_each(|command| qemu.call(command, json!({})).map(drop))?;
+        backup.signal(Signal::CONT);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_freeze_ends_with_its_qemu() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let qemu = saved_guest(&rig)?;
+    let backup = rig.back_up_until("g", HELD)?;
+    // This note is what a thaw leaves that the agent hasn't answered.
+    rig.sh("cd scratch/*; touch frozen")?;
+    drop(qemu);
+    rig.expect_failure(backup, "")?;
+    assert_eq!(rig.sh("ls scratch")?, "");
     Ok(())
 }

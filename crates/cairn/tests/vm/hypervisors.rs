@@ -93,3 +93,16 @@ fn another_try_saves_only_the_guests_that_failed() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_renamed_guest_keeps_its_series_and_has_lost_nothing() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    rig.image("a.qcow2")?;
+    let _qemu = rig.boot("old", &["a.qcow2"], &["-uuid", "11111111-2222-3333-4444-555555555555"])?;
+    let first = rig.back_up("old", &["--job=guests"])?;
+    rig.sh("mv old.qmp new.qmp")?;
+    let ended = Process::run(&mut rig.command("backup", "new", &["--job=guests"]))?.ok()?;
+    assert!(!ended.stderr.contains("lost"), "{ended:?}");
+    assert_eq!((&ended.json()?["job"], bytes_read(&ended.json()?)), (&first["job"], 0));
+    Ok(())
+}

@@ -3,14 +3,15 @@
 use std::{fs, process::Command};
 
 use anyhow::Result;
-use cairn_lab::harness::{Process, Signal, signal, wait_for};
+use cairn_lab::harness::{Process, wait_for};
 
-use crate::rig::{HELD, KIB, MIB, Rig, has, keeper_of};
+use crate::rig::{HELD, KIB, MIB, Rig, has, kill_keeper};
 
 /// Dropping it ends the daemon and its guests.
 pub struct Libvirt {
     pub rig: Rig,
-    _daemon: Process,
+    daemon: Option<Process>,
+    command: Command,
 }
 
 impl Libvirt {
@@ -36,7 +37,7 @@ impl Libvirt {
             .variables
             .extend([("LIBVIRT_DEFAULT_URI".into(), uri), ("LIBVIRT_AUTOSTART".into(), "0".into())]);
         wait_for("libvirt", || Ok(rig.sh("virsh list").ok()))?;
-        Ok(Some(Self { rig, _daemon: daemon }))
+        Ok(Some(Self { rig, daemon: Some(daemon), command }))
     }
 
     /// Each image is named after its target.
@@ -133,7 +134,7 @@ fn libvirts_job_ends_with_cairns_backup_and_with_no_other() -> Result<()> {
     wait_for("the keeper", || Ok(libvirt.is_released()?.then_some(())))?;
 
     let backup = rig.back_up_until("g", HELD)?;
-    signal(keeper_of(&backup)?, Signal::KILL);
+    kill_keeper(&backup)?;
     drop(backup);
     libvirt.write(2, "2M")?;
     assert_eq!((rig.save("g", DISKS)?, libvirt.is_released()?), (8 * KIB, true));
@@ -145,4 +146,17 @@ fn libvirts_job_ends_with_cairns_backup_and_with_no_other() -> Result<()> {
     assert!(Process::run(&mut rig.command("backup", "g", &[]))?.stderr.contains("libvirt is busy"));
     assert!(rig.sh("virsh domjobinfo g")?.contains("Backup"));
     Ok(())
+}
+
+#[test]
+fn a_backup_doesnt_wait_for_a_dead_libvirt_but_its_keeper_does() -> Result<()> {
+    let Some(mut libvirt) = Libvirt::start()? else { return Ok(()) };
+    libvirt.define("g", DISKS)?;
+    libvirt.rig.sh("virsh start g")?;
+    let backup = libvirt.rig.back_up_until("g", HELD)?;
+    libvirt.daemon = None;
+    let failed = libvirt.rig.expect_failure(backup, "can't release");
+    libvirt.daemon = Some(Process::start(&mut libvirt.command)?);
+    wait_for("the keeper", || Ok(libvirt.is_released().unwrap_or(false).then_some(())))?;
+    failed
 }

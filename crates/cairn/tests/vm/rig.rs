@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 pub use cairn_lab::harness::Qemu;
-use cairn_lab::harness::{Client, ClusterSpec, LocalCluster, Process};
+use cairn_lab::harness::{Client, ClusterSpec, LocalCluster, Process, Signal, signal, wait_for};
 use serde_json::Value;
 
 pub const KIB: u64 = 1 << 10;
@@ -136,4 +136,13 @@ pub fn keeper_of(backup: &Process) -> Result<u32> {
     let children =
         threads.flatten().filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok());
     Ok(String::from_iter(children).trim().parse()?)
+}
+
+/// Waits until it is dead, and so has given up its lock.
+pub fn kill_keeper(backup: &Process) -> Result<()> {
+    let keeper = keeper_of(backup)?;
+    signal(keeper, Signal::KILL);
+    let is_dead = |status: String| status.contains("zombie") && status.contains("Threads:\t1\n");
+    let status = format!("/proc/{keeper}/status");
+    wait_for("the keeper's end", || Ok(fs::read_to_string(&status).map_or(true, is_dead).then_some(())))
 }

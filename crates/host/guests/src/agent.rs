@@ -35,6 +35,11 @@ pub fn may_be_frozen(scratch: &Scratch) -> bool {
     scratch.path().join(FROZEN).exists()
 }
 
+/// For a guest whose memory is gone.
+pub fn forget_freeze(scratch: &Scratch) {
+    let _ = fs::remove_file(scratch.path().join(FROZEN));
+}
+
 /// Tries once to undo Cairn's own freeze, and no other program's. It also fails if the guest has thawed itself, as Windows
 /// does after ten seconds. [`may_be_frozen`] says whether to try again.
 pub fn thaw(machine: &dyn Machine, scratch: &Scratch) -> Result<()> {

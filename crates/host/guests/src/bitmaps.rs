@@ -3,10 +3,7 @@
 //! Each backup adds a bitmap under a new name, just before its moment, and its snapshot notes that name. No bitmap is ever
 //! cleared, and no name recurs. So the bitmap that the parent names marks at least all that was written since the parent's moment.
 
-use std::{
-    os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use cairn_core::Result;
 use serde::{Deserialize, Serialize};
@@ -15,12 +12,15 @@ use serde_json::{Value, json};
 use crate::{
     Order,
     monitor::Monitor,
+    stamps,
     tools::{digest, random},
 };
 
 const PREFIX: &str = "cairn-";
 /// The disabled copy that an export shows.
 const CHANGES: &str = "changes";
+/// QEMU lists the image beneath one of these as if it were a backing file.
+const FILTERS: [&str; 2] = ["copy-on-read", "throttle"];
 const FINEST_BYTES: u64 = 4096;
 /// This keeps a bitmap within 64 MiB of QEMU's memory. Only a disk of more than 2 TiB gets a coarser one for it.
 const MOST_BITS: u64 = 1 << 29;
@@ -102,9 +102,11 @@ impl Image {
 
     /// Nothing writes to a backing file while it is one, so a new timestamp there means other bytes.
     fn chain(&self, writers: Writers, qemus_folder: &Path) -> String {
+        if let Some(filtered) = self.backing_image.as_ref().filter(|_| FILTERS.contains(&&*self.format)) {
+            return filtered.chain(writers, qemus_folder);
+        }
         let describe = |image: &Image| {
-            let file = qemus_folder.join(image.path()).metadata().ok().filter(|found| found.is_file());
-            let stamp = file.map(|file| (file.len(), file.mtime(), file.mtime_nsec()));
+            let stamp = stamps::of_base(&qemus_folder.join(image.path()));
             (image.path(), image.format.clone(), image.virtual_size, stamp)
         };
         let first = if writers == Writers::NotTheGuest { Some(self) } else { self.backing_image.as_deref() };

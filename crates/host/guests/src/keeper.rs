@@ -151,7 +151,7 @@ impl Keeper {
             let _ = send(self.line.get_ref(), &Progress::Committed);
         }
         let _ = self.line.get_ref().shutdown(Shutdown::Write);
-        while self.hear().is_ok() {}
+        while self.last_word.is_none() && self.hear().is_ok() {}
         // One that couldn't clear the guest goes on trying.
         if !matches!(self.last_word, Some((_, Err(_)))) {
             let _ = self.child.wait();
@@ -226,8 +226,10 @@ fn find_and_clear(guest: &Guest, scratch: &Scratch) -> Result<Found> {
             Err(cause) => Found::Gone(cause),
         },
     };
-    if let Found::Running(machine) = &found {
-        running::clear(&**machine, scratch)?;
+    match &found {
+        Found::Running(machine) => running::clear(&**machine, scratch)?,
+        Found::Stopped(domain) if agent::may_be_frozen(scratch) && domain.has_saved_memory()? => {}
+        Found::Stopped(_) | Found::Gone(_) => agent::forget_freeze(scratch),
     }
     stopped::clear(scratch);
     scratch.empty().map(|()| found)

@@ -13,8 +13,10 @@ mod guest;
 mod keeper;
 mod libvirt;
 mod monitor;
+mod relay;
 mod running;
 mod scratch;
+mod stamps;
 mod stopped;
 mod tools;
 

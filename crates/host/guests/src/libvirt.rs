@@ -71,6 +71,10 @@ impl Domain {
         Definition::parse(&self.run("dumpxml", &[])?)
     }
 
+    pub fn has_saved_memory(&self) -> Result<bool> {
+        Ok(self.virsh.run(&["list", "--all", "--with-managed-save", "--uuid"])?.contains(&self.uuid))
+    }
+
     /// The guest's private folder, which is the one place where AppArmor and SELinux let QEMU make a socket.
     fn private_folder(&self) -> Result<PathBuf> {
         let key = self.call("qom-get", json!({"path": "/objects/masterKey0", "property": "file"}))?;

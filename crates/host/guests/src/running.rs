@@ -15,9 +15,10 @@ use serde_json::{Value, json};
 use crate::{
     Moment, Order, agent,
     bitmaps::Disk,
-    drives::Drive,
+    drives::{Drive, check_io_threads},
     keeper::{Backup, Files},
     monitor::{Monitor, query},
+    relay,
     scratch::Scratch,
 };
 
@@ -77,6 +78,7 @@ pub fn clear(machine: &dyn Machine, scratch: &Scratch) -> Result<()> {
 pub fn keep(machine: &dyn Machine, order: &Order, scratch: &Scratch, backup: &mut Backup) -> Result<()> {
     let folder = machine.folder()?;
     let drives = machine.disks(&order.skipped_disks)?;
+    check_io_threads(machine, &drives)?;
     let disk = |(name, drive): (String, Drive)| {
         let writers = drive.writers(machine, &name)?;
         Ok(Disk::new(&name, drive.node, writers, order, &folder))
@@ -127,12 +129,14 @@ fn show(
             disk.export(machine, &view.node, disk.trusted().as_ref().map(std::slice::from_ref))
         };
         let exports = disks.iter().zip(&views).map(export).collect::<Result<_>>()?;
-        let moment = Moment { socket, exports, files, frozen };
-        let thaw_again = || agent::thaw(machine, scratch).is_ok();
-        if !repeating(THAW_AGAIN_EVERY, thaw_again, || backup.read(&moment))? {
-            return Ok(false);
-        }
-        check_held(machine, &views, &moment).map(|()| true)
+        relay::during(&socket, scratch, |socket| {
+            let moment = Moment { socket, exports, files, frozen };
+            let thaw_again = || agent::thaw(machine, scratch).is_ok();
+            if !repeating(THAW_AGAIN_EVERY, thaw_again, || backup.read(&moment))? {
+                return Ok(false);
+            }
+            check_held(machine, &views, &moment).map(|()| true)
+        })
     })
 }
 

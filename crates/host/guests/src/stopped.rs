@@ -3,8 +3,7 @@
 //! The daemon locks no image, so the guest can start meanwhile. That fails the backup.
 
 use std::{
-    os::{fd::AsFd, unix::fs::MetadataExt},
-    path::Path,
+    os::fd::AsFd,
     process::{Child, Command},
 };
 
@@ -20,7 +19,7 @@ use crate::{
     monitor::{Line, Monitor, query},
     running::Machine,
     scratch::Scratch,
-    tools,
+    stamps, tools,
 };
 
 const MONITOR: &str = "monitor";
@@ -95,19 +94,6 @@ fn change_bitmap(node: &Node, options: &[&str], name: &str) -> Result<()> {
     tools::run(command).map(drop)
 }
 
-/// A digest that any write to the image changes. A device's counts only this machine's writes, and only since its boot.
-fn stamp(path: &Path) -> Result<String> {
-    let found = path.metadata().context(|| format!("can't find {path:?}"))?;
-    if found.is_file() {
-        let times = (found.mtime(), found.mtime_nsec(), found.ctime(), found.ctime_nsec());
-        return Ok(tools::digest(&(found.ino(), found.len(), times)));
-    }
-    let (major, minor) = (rustix::fs::major(found.rdev()), rustix::fs::minor(found.rdev()));
-    let counts = std::fs::read_to_string(format!("/sys/dev/block/{major}:{minor}/stat"))?;
-    // These are the sectors that were written, and those that were discarded.
-    Ok(tools::digest(&[6, 13].map(|field| counts.split_whitespace().nth(field))))
-}
-
 pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Backup) -> Result<()> {
     let (_daemon, line) = start_daemon(scratch)?;
     let (mut exports, mut stamps) = (Vec::new(), Vec::new());
@@ -118,7 +104,7 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
         };
         let mut disk = look()?;
         let path = disk.node.image.path();
-        let mut before = stamp(&path)?;
+        let mut before = stamps::of_image(&path)?;
         // An image that is untouched since the parent isn't written to, and goes on with the parent's bitmap.
         if let Some(old) = disk.old.clone().filter(|old| old.stamp.as_ref() == Some(&before)) {
             disk.new = old;
@@ -132,7 +118,7 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
                 let _ = change_bitmap(&disk.node, &["--add", "-g", &disk.granularity().to_string()], &bitmap);
             }
             // The daemon must read the image's tables and bitmaps after the stamp is taken.
-            before = stamp(&path)?;
+            before = stamps::of_image(&path)?;
             disk = look()?;
             (disk.new.bitmap, disk.new.stamp) = (bitmap, path.is_file().then(|| before.clone()));
             let changes = disk.trusted();
@@ -153,7 +139,7 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
     }) {
         ensure!(!domain.definition_now()?.is_running, Io, "the guest was started during its backup");
         for (path, before) in stamps {
-            ensure!(stamp(&path)? == before, Io, "{path:?} changed while it was read");
+            ensure!(stamps::of_image(&path)? == before, Io, "{path:?} changed while it was read");
         }
         // The old bitmap stays until the image next changes, since its removal would move the stamp.
         backup.confirm();

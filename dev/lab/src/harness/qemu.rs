@@ -43,6 +43,7 @@ impl Qemu {
         let process = Process::start(command.args(options).current_dir(folder))?;
         let socket = folder.join(format!("{name}.test"));
         let line = wait_for("QEMU's monitor", || Ok(UnixStream::connect(&socket).ok()))?;
+        line.set_read_timeout(Some(std::time::Duration::from_secs(90)))?;
         let qemu = Self { process, line: BufReader::new(line).into() };
         qemu.call("qmp_capabilities", json!({}))?;
         Ok(qemu)

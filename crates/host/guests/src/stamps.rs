@@ -1,0 +1,44 @@
+//! Tells whether an image has been written to, where no bitmap would.
+
+use std::{
+    fs::{self, Metadata},
+    os::unix::fs::{FileTypeExt, MetadataExt},
+    path::Path,
+};
+
+use cairn_core::{Context, Result};
+
+use crate::tools::{digest, random};
+
+/// A digest that any write to the image changes.
+pub fn of_image(path: &Path) -> Result<String> {
+    let found = path.metadata().context(|| format!("can't find {path:?}"))?;
+    if !found.is_file() {
+        return of_device(&found);
+    }
+    let times = (found.mtime(), found.mtime_nsec(), found.ctime(), found.ctime_nsec());
+    Ok(digest(&(found.ino(), found.len(), times)))
+}
+
+/// The same for an image that a guest only reads. libvirt changes such a file's owner, and each hypervisor may have its own
+/// copy. One on the network has none.
+pub fn of_base(path: &Path) -> Option<String> {
+    let found = path.metadata().ok()?;
+    Some(if found.file_type().is_block_device() {
+        of_device(&found).unwrap_or_else(|_| random())
+    } else {
+        digest(&(found.len(), found.mtime(), found.mtime_nsec()))
+    })
+}
+
+/// The kernel counts only this machine's writes, and starts again with each boot and each new device of that number.
+fn of_device(found: &Metadata) -> Result<String> {
+    let (major, minor) = (rustix::fs::major(found.rdev()), rustix::fs::minor(found.rdev()));
+    let folder = format!("/sys/dev/block/{major}:{minor}");
+    let since = (fs::read_to_string("/proc/sys/kernel/random/boot_id")?, fs::metadata(&folder)?.ino());
+    // This counts the changes of its medium, such as a loop device's file. A partition has none.
+    let medium = fs::read_to_string(format!("{folder}/diskseq")).ok();
+    let counts = fs::read_to_string(format!("{folder}/stat"))?;
+    // These are the sectors that were written, and those that were discarded.
+    Ok(digest(&(since, medium, [6, 13].map(|field| counts.split_whitespace().nth(field)))))
+}
