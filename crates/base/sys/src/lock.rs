@@ -5,6 +5,7 @@
 
 use std::{
     fs::{File, TryLockError},
+    io,
     ops::Deref,
     os::fd::{AsFd, AsRawFd, RawFd},
     sync::{Mutex, MutexGuard, PoisonError},
@@ -26,6 +27,28 @@ impl Lockable {
     /// If this process has a [`supervisor`], that holds the lock, so that it ends even if this process can't.
     pub fn try_lock(&self) -> Result<(), TryLockError> {
         supervisor::try_lock(self.0.as_fd(), self.0.as_raw_fd()).unwrap_or_else(|| self.0.try_lock())
+    }
+
+    /// Claims a byte until the file is closed, unless another opening has claimed it. Of two that ask at once, both may be
+    /// refused. It takes only a read lock, so the file may be a folder.
+    pub fn claim_byte(&self, offset: u32) -> io::Result<bool> {
+        let call = |command, kind: libc::c_int| {
+            // SAFETY: zeros are a valid `flock`, the descriptor is open, and the call writes only that `flock`.
+            unsafe {
+                let mut lock: libc::flock = std::mem::zeroed();
+                (lock.l_type, lock.l_start, lock.l_len) = (kind as _, offset as _, 1);
+                match libc::fcntl(self.0.as_raw_fd(), command, &mut lock) {
+                    0 => Ok(libc::c_int::from(lock.l_type)),
+                    _ => Err(io::Error::last_os_error()),
+                }
+            }
+        };
+        call(libc::F_OFD_SETLK, libc::F_RDLCK)?;
+        let is_alone = call(libc::F_OFD_GETLK, libc::F_WRLCK)? == libc::F_UNLCK;
+        if !is_alone {
+            call(libc::F_OFD_SETLK, libc::F_UNLCK)?;
+        }
+        Ok(is_alone)
     }
 }
 

@@ -6,7 +6,6 @@
 //! saved by some look, is a new file, or has no name any more.
 
 use std::{
-    fs,
     mem::{self, MaybeUninit},
     os::fd::{AsRawFd, BorrowedFd, OwnedFd},
     sync::Arc,
@@ -20,17 +19,14 @@ use rustix::{
 };
 
 use super::{
+    allowance::{Allowance, MOST_WATCHES},
     moment::Moment,
     moves::Place,
     whereabouts::{Found, Whereabouts},
 };
 
-/// Some 60 MB here, and each keeps an inode in the kernel's memory. It just fills a hash table of a power of two.
-const MOST_WATCHES: usize = 917_000;
 /// Among still folders, the events are read only once for this many.
 const FOLDERS_PER_READ: u32 = 64;
-/// The least that a kernel gives each user.
-const USUAL_WATCH_LIMIT: usize = 8192;
 /// With their names, at most some 10 MB.
 const MOST_MOVERS: usize = 28_000;
 /// Each takes a descriptor.
@@ -96,8 +92,8 @@ impl Watch {
 /// In any doubt, a name may have left.
 #[derive(Default)]
 pub struct Departures {
-    /// With the most watches that it may have.
-    queue: Option<(OwnedFd, usize)>,
+    queue: Option<OwnedFd>,
+    allowance: Allowance,
     look: u32,
     /// By the folders' identities.
     numbers: FxHashMap<(u64, u64), i32>,
@@ -130,8 +126,9 @@ pub struct Departures {
     this_sweep: Sweeps,
     /// Those that are sound, if the movers that dodged them are saved.
     watched_sweeps: Sweeps,
-    /// Whether a folder that is removed was watched, as far as there was room.
+    /// Whether a folder that is removed was watched, unless a watch was lacking.
     pub has_watched_all: bool,
+    has_lacked_a_watch: bool,
     folders_met: u32,
     /// This look is a sweep that passes by the guarded folders.
     passes_by: bool,
@@ -144,8 +141,8 @@ pub struct Departures {
 }
 
 impl Departures {
-    pub fn new(new_since: Moment) -> Self {
-        Self { new_since: Some(new_since), ..Self::default() }
+    pub fn new(new_since: Moment, allowance: Allowance) -> Self {
+        Self { new_since: Some(new_since), allowance, ..Self::default() }
     }
 
     /// Call after each listing, or on finding that none is needed. Only this kernel may write to the folder.
@@ -167,25 +164,62 @@ impl Departures {
             self.look_up_movers();
         }
         let link = format!("/proc/self/fd/{}", folder.as_raw_fd());
-        if let Some(&number) = self.numbers.get(&identity)
-            && let Some(watch) = self.watches.get_mut(&number)
-        {
-            self.whereabouts.note(number, identity, &link, progress, has_changed);
-            if watch.since < self.look {
-                watch.listed_in = watch.listed_in.min(self.look);
-            }
+        let Some(number) = self.ask_for_watch(identity, &link, has_changed) else {
+            self.has_lacked_a_watch = true;
             return;
+        };
+        self.whereabouts.note(number, identity, &link, progress, has_changed);
+        let watch = self.watches.entry(number).or_insert(Watch::new(self.look));
+        if watch.since < self.look {
+            watch.listed_in = watch.listed_in.min(self.look);
         }
-        self.queue = self.queue.take().or_else(open_queue);
-        let Some((queue, most)) = &self.queue else { return };
-        let events = WatchFlags::MOVE | WatchFlags::DELETE | WatchFlags::CREATE;
-        if self.numbers.len() < if has_changed { *most } else { most / 8 * 7 }
-            && let Ok(number) = inotify::add_watch(queue, &link, events | WatchFlags::ONLYDIR)
+    }
+
+    /// Only the kernel knows whether a folder is watched. It may have the inode of one whose watch has ended, and the
+    /// event that said so may be lost.
+    fn ask_for_watch(&mut self, identity: (u64, u64), link: &str, has_changed: bool) -> Option<i32> {
+        let former = self.numbers.get(&identity).copied().filter(|number| self.watches.contains_key(number));
+        if former.is_none()
+            && (self.numbers.len() >= MOST_WATCHES
+                || !self.allowance.has_room(self.watches.len(), has_changed))
         {
-            self.numbers.insert(identity, number);
-            self.whereabouts.note(number, identity, &link, progress, has_changed);
-            self.watches.entry(number).or_insert(Watch::new(self.look));
+            return None;
         }
+        self.queue =
+            self.queue.take().or_else(|| inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok());
+        // Without `MASK_ADD`, the kernel would clear the events of an existing watch for a moment.
+        let events = WatchFlags::MOVE | WatchFlags::DELETE | WatchFlags::CREATE;
+        let added = inotify::add_watch(
+            self.queue.as_ref()?,
+            link,
+            events | WatchFlags::ONLYDIR | WatchFlags::MASK_ADD,
+        );
+        if let Some(ended) = former.filter(|&former| added != Ok(former)) {
+            self.end_watch(ended);
+        }
+        if added == Err(Errno::NOSPC) {
+            self.give_half_back();
+        }
+        added.ok().inspect(|&number| _ = self.numbers.insert(identity, number))
+    }
+
+    /// The user has no watch left, so other programs' calls would fail.
+    fn give_half_back(&mut self) {
+        let kept = self.watches.len() / 2;
+        self.allowance.lower_to(kept);
+        let mut numbers =
+            Vec::from_iter(self.watches.iter().map(|(&number, watch)| (watch.is_guard, number)));
+        numbers.sort_unstable();
+        numbers[kept..].iter().for_each(|&(_, number)| self.end_watch(number));
+        self.lose_events();
+    }
+
+    fn end_watch(&mut self, number: i32) {
+        // The kernel may have ended it already.
+        self.queue.iter().for_each(|queue| _ = inotify::remove_watch(queue, number));
+        self.watches.remove(&number);
+        self.whereabouts.forget(number);
+        self.drop_guards();
     }
 
     /// Notes the way to a watched folder, and returns its watch. That is `None` if the folder was first met elsewhere.
@@ -242,6 +276,7 @@ impl Departures {
     pub fn begin_look(&mut self, look: u32, is_sweep: bool) {
         self.end_look();
         self.fired.clear();
+        self.allowance.ask_again();
         (self.passes_by, self.has_unseen_arrival) = (false, false);
         self.overdue = mem::take(&mut self.under_way).into_keys().collect();
         self.look = look;
@@ -388,7 +423,7 @@ impl Departures {
     }
 
     fn read_events(&mut self) {
-        let Some((queue, most)) = self.queue.take() else { return };
+        let Some(queue) = self.queue.take() else { return };
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let mut events = inotify::Reader::new(&queue, &mut buffer);
         // A folder could lose names as fast as they are read. The kernel's own queue is a quarter as long.
@@ -406,7 +441,7 @@ impl Departures {
         if !has_read_all {
             self.lose_events();
         }
-        self.queue = Some((queue, most));
+        self.queue = Some(queue);
     }
 
     fn follow(&mut self, event: &inotify::Event) {
@@ -450,7 +485,7 @@ impl Departures {
             let is_old = mover.and_then(|it| self.movers.get(&it)).is_none_or(|it| it.since < self.look);
             if kind.contains(ReadFlags::ISDIR)
                 && is_old
-                && (is_moved || !self.has_watched_all)
+                && (is_moved || !self.has_watched_all || self.has_lacked_a_watch)
                 && self.this_sweep != 0
             {
                 *self.left_by_folders.entry(name).or_default() |= self.this_sweep;
@@ -522,14 +557,6 @@ impl Departures {
     }
 }
 
-/// Watches count against a limit that the user's other programs share, so this takes at most half.
-fn open_queue() -> Option<(OwnedFd, usize)> {
-    let queue = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()?;
-    let limit = fs::read_to_string("/proc/sys/fs/inotify/max_user_watches").ok();
-    let limit = limit.and_then(|text| text.trim().parse().ok()).unwrap_or(USUAL_WATCH_LIMIT);
-    Some((queue, MOST_WATCHES.min(limit / 2)))
-}
-
 #[test]
 fn only_a_folder_that_was_watched_all_through_a_look_and_lost_no_name_has_kept_them() {
     use std::{fs, os::fd::AsFd};
@@ -554,13 +581,13 @@ fn only_a_folder_that_was_watched_all_through_a_look_and_lost_no_name_has_kept_t
     departures.begin_look(9, true);
     // The kernel ends the watch only once no process has the folder open, which a child of another test may have.
     assert!(departures.has_kept_all_names((1, 1)));
-    inotify::remove_watch(&departures.queue.as_ref().unwrap().0, departures.numbers[&(1, 1)]).unwrap();
+    inotify::remove_watch(departures.queue.as_ref().unwrap(), departures.numbers[&(1, 1)]).unwrap();
     assert!(!departures.has_kept_all_names((1, 1)), "a new folder may get its inode");
 }
 
 #[test]
 fn a_sweep_is_sound_only_if_all_that_left_in_it_is_saved_or_new() {
-    use std::{os::fd::AsFd, process::Command};
+    use std::{fs, os::fd::AsFd, process::Command};
 
     use rustix::fs::{CWD, RenameFlags, renameat_with};
 
@@ -591,7 +618,8 @@ fn a_sweep_is_sound_only_if_all_that_left_in_it_is_saved_or_new() {
         let path = top.path().join("watched");
         fs::create_dir(&path).unwrap();
         fs::write(top.path().join("outside"), "").unwrap();
-        let (mut departures, identity) = (Departures::new(Moment::now()), identity_of(&path));
+        let (mut departures, identity) =
+            (Departures::new(Moment::now(), Allowance::default()), identity_of(&path));
         let steps = ["mkdir folder; touch saved", before, during];
         for (look, step) in (0..).zip(steps) {
             departures.begin_look(look, look == 2);
@@ -614,7 +642,7 @@ fn a_sweep_is_sound_only_if_all_that_left_in_it_is_saved_or_new() {
 
 #[test]
 fn what_leaves_a_folder_that_was_listed_only_once_is_saved_if_the_folder_held_still_until_its_watch() {
-    use std::os::fd::AsFd;
+    use std::{fs, os::fd::AsFd};
 
     for held_still in [true, false] {
         let (folder, mut departures) = (tempfile::tempdir().unwrap(), Departures::default());
@@ -626,4 +654,28 @@ fn what_leaves_a_folder_that_was_listed_only_once_is_saved_if_the_folder_held_st
         departures.end_look();
         assert_eq!(departures.has_sound_sweep(), held_still);
     }
+}
+
+#[test]
+fn a_watch_that_ended_while_the_queue_was_full_vouches_for_nothing() {
+    use std::{fs, os::fd::AsFd};
+
+    let (top, mut departures) = (tempfile::tempdir().unwrap(), Departures::default());
+    let folder = top.path().join("folder");
+    let watch = |departures: &mut Departures| {
+        departures.watch((1, 1), fs::File::open(&folder).unwrap().as_fd(), true, &Progress::default())
+    };
+    fs::create_dir(&folder).unwrap();
+    watch(&mut departures);
+    fs::write(folder.join("0"), "").unwrap();
+    let room = fs::read_to_string("/proc/sys/fs/inotify/max_queued_events").unwrap();
+    for turn in 0..=room.trim().parse::<usize>().unwrap() / 2 {
+        fs::rename(folder.join(["0", "1"][turn % 2]), folder.join(["1", "0"][turn % 2])).unwrap();
+    }
+    fs::remove_dir_all(&folder).unwrap();
+    fs::create_dir_all(folder.join("leaver")).unwrap();
+    departures.begin_look(1, true);
+    fs::remove_dir(folder.join("leaver")).unwrap();
+    watch(&mut departures);
+    assert!(!departures.has_kept_all_names((1, 1)));
 }

@@ -7,6 +7,7 @@
 //! judges the changed folders' names [`again`], with what the pass remembers of [`moves`].
 
 mod again;
+mod allowance;
 mod assembly;
 mod departures;
 mod directory;
@@ -102,7 +103,7 @@ impl Walked<'_> {
 }
 
 pub fn walk<'a>(stages: &'a Stages<'a>, scope: &'a Scope<'a>, cores: usize) -> Result<Walked<'a>> {
-    let moves = Moves::new();
+    let moves = Moves::new(stages.parent.cache.map(|cache| cache.folder()));
     let mut walk = Walk {
         stages,
         scope,

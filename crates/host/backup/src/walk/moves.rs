@@ -8,7 +8,7 @@ use std::{
     hash::{BuildHasher, Hash, RandomState},
     mem,
     os::fd::{AsFd, OwnedFd},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::{
+    allowance::Allowance,
     departures::Departures,
     identity::{Border, Identity, Saved},
     itinerary::Itinerary,
@@ -124,9 +125,10 @@ impl<K: Hash + Eq, V> Table<K, V> {
 }
 
 impl Moves {
-    pub fn new() -> Self {
+    pub fn new(cache_folder: Option<&Path>) -> Self {
         let (now, hasher) = (Moment::now(), RandomState::new());
-        let state = Mutex::new(State { departures: Departures::new(now), ..State::default() });
+        let departures = Departures::new(now, Allowance::shared_in(cache_folder));
+        let state = Mutex::new(State { departures, ..State::default() });
         Self {
             look: Look::First,
             last_look: Look::First,
@@ -559,7 +561,7 @@ fn a_servers_folder_is_compared_with_itself_and_not_with_our_clock() {
     std::fs::write(share.path().join("mail"), "").unwrap();
     sleep(Duration::from_millis(30));
     // By our clock, both states now date from before the pass.
-    let (after, mut moves) = (open(), Moves::new());
+    let (after, mut moves) = (open(), Moves::new(None));
     moves.note_listed(&before, true, true);
     assert!(moves.outcome().was_disturbed);
     moves.begin(Look::Sweep);
