@@ -76,6 +76,10 @@ impl Night<'_> {
         };
         let (mut outcomes, mut may_mend) = (Vec::new(), false);
         for job in &self.jobs {
+            let claim = self.timetable.as_mut().map(|timetable| timetable.claim(job, &Zoned::now()));
+            if matches!(claim, Some(None)) {
+                continue;
+            }
             let name = job.label().to_owned();
             listener.job_begins(&name);
             let end = if self.ignores_hours { Some(Timestamp::MAX) } else { end_of(job, tries.began()) };

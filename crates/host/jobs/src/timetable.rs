@@ -16,10 +16,11 @@ use cairn_backup::series::this_machine;
 use cairn_credentials::settings_file;
 use cairn_format::keys::HostKeys;
 use cairn_ledger::JobSchedule;
+use cairn_sys::Lockable;
 use jiff::Zoned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Hours, Job, Listener, Notice};
+use crate::{Hours, Job, Listener, Notice, turn};
 
 /// The seconds between two starts of `cairn-periodic.timer`.
 const TICK: i64 = 300;
@@ -72,16 +73,20 @@ struct LastRun {
     saved_guests: Vec<String>,
 }
 
+/// While it lasts, other runs leave the job out. It has no lock if none could be made, which is no reason not to back up.
+pub(crate) struct Claim {
+    _lock: Option<Lockable>,
+}
+
+fn read_last_runs(state_dir: &Path) -> BTreeMap<String, LastRun> {
+    serde_json::from_slice(&fs::read(state_dir.join(FILE_NAME)).unwrap_or_default()).unwrap_or_default()
+}
+
 impl Timetable {
     /// If its file is missing or damaged, every job is due.
     pub fn read(state_dir: &Path, keys: &HostKeys) -> Self {
-        let text = fs::read(state_dir.join(FILE_NAME)).unwrap_or_default();
         let shift = i64::from(keys.source(&[this_machine(keys).into_bytes()]).0 as u32);
-        Self {
-            state_dir: state_dir.into(),
-            shift,
-            last_runs: serde_json::from_slice(&text).unwrap_or_default(),
-        }
+        Self { state_dir: state_dir.into(), shift, last_runs: read_last_runs(state_dir) }
     }
 
     /// The jobs to run now. Those whose last run saved nothing go last, as they may hang again.
@@ -89,6 +94,13 @@ impl Timetable {
         jobs.retain(|job| self.is_due(job, now));
         jobs.sort_by_key(|job| self.last_runs.get(job.label()).is_some_and(|last| !last.is_saved));
         jobs
+    }
+
+    /// Call when the job's turn comes. `None` if another run has it or has done it, or its hours have ended meanwhile.
+    pub(crate) fn claim(&mut self, job: &Job, now: &Zoned) -> Option<Claim> {
+        let _lock = turn::try_for(job.label(), &self.state_dir.join("due")).transpose()?.ok();
+        self.last_runs = read_last_runs(&self.state_dir);
+        self.is_due(job, now).then_some(Claim { _lock })
     }
 
     fn is_due(&self, job: &Job, now: &Zoned) -> bool {
@@ -116,6 +128,8 @@ impl Timetable {
             .remove(job.label())
             .filter(|last| period(last.began_second) == period(began_second));
         let saved_guests = earlier_try.map(|last| last.saved_guests).unwrap_or_default();
+        // Another run may have noted other jobs meanwhile.
+        self.last_runs = read_last_runs(&self.state_dir);
         self.last_runs.insert(job.label().into(), LastRun { began_second, is_saved, saved_guests });
         self.last_runs.retain(|_, last| last.began_second.abs_diff(began_second) <= LONGEST_PERIOD.as_secs());
         let text = serde_json::to_string(&self.last_runs).expect("it is plain data");

@@ -34,7 +34,7 @@ pub async fn wait(job: &str, folders: [PathBuf; 2], listener: &dyn Listener) -> 
 }
 
 /// `None` while another run has it.
-fn try_for(job: &str, locks: &Path) -> io::Result<Option<Lockable>> {
+pub fn try_for(job: &str, locks: &Path) -> io::Result<Option<Lockable>> {
     DirBuilder::new().recursive(true).mode(0o700).create(locks)?;
     let file = Lockable::from(File::options().append(true).create(true).mode(0o600).open(locks.join(job))?);
     match file.try_lock() {

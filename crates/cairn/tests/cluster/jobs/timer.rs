@@ -1,10 +1,11 @@
 //! The packaged timers.
 
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use anyhow::Result;
+use cairn_lab::harness::wait_for;
 
-use super::Host;
+use super::{Host, results};
 
 #[test]
 fn each_job_is_run_by_one_of_the_two_units_and_once_in_its_period() -> Result<()> {
@@ -29,6 +30,32 @@ fn each_job_is_run_by_one_of_the_two_units_and_once_in_its_period() -> Result<()
     assert_eq!(run(periodic)?, ["periodic"]);
     // A period may begin between two runs, but not twice.
     assert!(run(periodic)?.is_empty() || run(periodic)?.is_empty());
+    Ok(())
+}
+
+#[test]
+fn whether_a_job_is_due_is_decided_when_its_turn_comes() -> Result<()> {
+    let host = Host::new()?;
+    host.sh("echo text >file")?;
+    let job =
+        |name, more: &str| format!("[[job]]\nname = '{name}'\npaths = ['$W/file']\nevery = '14d'\n{more}\n");
+    let slow = job("slow", "before = 'touch $W/started; until [ -e $W/go ]; do sleep 0.1; done'");
+    host.write_jobs(&(slow + &job("next", "")))?;
+    let first = host.command(&["--due"]).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+    wait_for("the first job", || Ok(host.path("started").exists().then_some(())))?;
+    // As if the time for another try had come.
+    host.sh("rm state/timetable-1.json")?;
+    host.write_jobs(&(job("slow", "") + &job("next", "")))?;
+    let second = host.run(&["--due"], 0);
+    host.sh("touch go")?;
+    let first = serde_json::from_slice(&first.wait_with_output()?.stdout)?;
+    assert_eq!([results(&first), results(&second?)], [["saved"], ["saved"]]);
+
+    let in_seconds =
+        |seconds| (jiff::Zoned::now().time() + jiff::SignedDuration::from_secs(seconds)).strftime("%T");
+    let late = job("late", &format!("hours = '{}-{}'", in_seconds(-3600), in_seconds(2)));
+    host.write_jobs(&(job("early", "before = 'sleep 2'") + &late))?;
+    assert_eq!(results(&host.run(&["--due"], 0)?), ["saved"]);
     Ok(())
 }
 
