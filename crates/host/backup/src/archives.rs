@@ -16,7 +16,7 @@ pub fn note(stages: &Stages, name: &[u8], (old, new): (Option<&Kind>, &Kind), pa
     if let Some(extent) = new.extent().filter(|extent| extent.len >= LEAST_BYTES)
         && stages.parent.parent.is_some()
         && old != Some(new)
-        && SUFFIXES.iter().any(|suffix| name.ends_with(suffix.as_bytes()))
+        && SUFFIXES.iter().any(|suffix| name.to_ascii_lowercase().ends_with(suffix.as_bytes()))
         // One that was only renamed costs nothing.
         && stages.inventory.inherited(extent.chunk.into_iter()).is_empty()
     {

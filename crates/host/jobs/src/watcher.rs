@@ -74,6 +74,8 @@ impl Watcher {
     pub fn take_costly_archives(&self, uploaded: Uploaded) -> Vec<Archive> {
         let mut archives = std::mem::take(&mut *self.archives.lock());
         archives.retain(|_| uploaded.compressed_files > uploaded.sum() / 4);
+        // One that has only grown, or was made with `--rsyncable`, isn't stored whole.
+        archives.retain(|archive| uploaded.compressed_files > archive.bytes / 4);
         archives
     }
 
