@@ -166,6 +166,9 @@ pub fn summarise(windows: &[Window], stored_bytes: u64, ideal_bytes: u64) {
     }
     let restores = |what: &str, of: fn(&Window) -> &Restores| {
         let seconds = Vec::from_iter(windows.iter().flat_map(|it| of(it).seconds.iter().copied()));
+        if seconds.is_empty() {
+            return;
+        }
         println!(
             "{what}: {} restores of {:.0} MB in all ended after {} s, and 99% within {:.2} s",
             seconds.len(),
@@ -180,10 +183,12 @@ pub fn summarise(windows: &[Window], stored_bytes: u64, ideal_bytes: u64) {
     let of_guests =
         |figure: fn(&Costs) -> u64| megabytes(windows.iter().map(|it| figure(&it.backups.guests)).sum());
     let (read, changed) = (of_guests(Costs::all_read), of_guests(|it| it.bytes_changed.unwrap_or(0)));
-    println!(
-        "the hypervisors read {:.2} times the {changed:.1} MB that their guests changed",
-        read / changed
-    );
+    if changed > 0.0 {
+        println!(
+            "the hypervisors read {:.2} times the {changed:.1} MB that their guests changed",
+            read / changed
+        );
+    }
     let [stored, ideal] = [stored_bytes, ideal_bytes].map(megabytes);
     println!(
         "the store has {stored:.1} MB before parity, {:.2} times the ideal of {ideal:.1} MB",
