@@ -23,8 +23,7 @@ impl Storm {
             sleep(dice.up_to(run.scenario.storm_time - SECOND)).await;
             return disaster::strike(run).await;
         }
-        // With fewer nodes the ledger has one voter, whose disk only `cairn recover` can replace.
-        if run.scenario.nodes < 3 || dice.chance(0.25) {
+        if !run.scenario.bears_a_lost_disk() || dice.chance(0.25) {
             return;
         }
         if dice.chance(0.2) {

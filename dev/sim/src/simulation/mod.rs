@@ -174,6 +174,11 @@ impl Scenario {
         }
     }
 
+    /// With fewer nodes the ledger has one voter, whose disk only `cairn recover` can replace.
+    fn bears_a_lost_disk(&self) -> bool {
+        self.nodes >= 3 && self.code.parity > 0
+    }
+
     fn blueprint(self) -> Blueprint {
         Blueprint {
             nodes: self.nodes,

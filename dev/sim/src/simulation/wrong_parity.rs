@@ -26,7 +26,7 @@ pub fn may_be_rejected(ledger: &Ledger, pack: ObjectId) -> bool {
 /// the storm's faults on top of it would be more than the code bears.
 pub async fn rely_on_it(run: &Run) {
     let (cluster, dice, code) = (&run.cluster, &run.dice, run.scenario.code);
-    if run.scenario.nodes < 3 || code.parity == 0 || !dice.chance(0.3) {
+    if !run.scenario.bears_a_lost_disk() || !dice.chance(0.3) {
         return;
     }
     run.note("fault: wrong parity");
