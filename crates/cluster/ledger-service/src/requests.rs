@@ -370,3 +370,6 @@ impl LedgerService {
         Status { summary, map, leader: self.settings.node, voters, is_seated, reports, growth, declared_gone }
     }
 }
+
+#[cfg(test)]
+mod tests;
