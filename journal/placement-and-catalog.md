@@ -40,7 +40,8 @@ the replica and swaps it in, so its position never falls. It neither leads nor g
 
 **Recovery.** A node without the catalog gives its remnant, which is all in the placement. The successor takes hosts, operators, rules, holds and the
 lock from the newest remnant, and the inventory from the newest catalog. If a placement is ahead of every catalog, commits are known to be lacking, and
-every snapshot is held.
+every snapshot is held. That placement then also gives the packs' uploaders, rejections and dates of garbage, and the older catalog's trash is
+[listed again](bugs/a-recovery-from-a-placement-undid-an-undelete.md).
 
 **A threshold.** A whole copy on every node has a use: a recovery that has lost all five voters can take the trash, the jobs and the audit record
 from any node that still runs. So observers keep the catalog up to 50,000 snapshots, where it costs little. They also keep it in a cluster of up to five nodes,

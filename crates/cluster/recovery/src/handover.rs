@@ -51,6 +51,7 @@ impl Plan {
             silent_seeds: Default::default(),
             inventory: halted.inventory(),
             others: Vec::new(),
+            inventory_of_placement: None,
             highest_level: halted.level(),
             time: env.wall_clock(),
         };

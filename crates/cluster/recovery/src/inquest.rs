@@ -21,7 +21,7 @@ use cairn_ledger::{
 };
 use cairn_ledger_service::LedgerService;
 use cairn_store::{Disks, ShardHeader};
-use futures::future::join_all;
+use futures::future::{join_all, try_join};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -60,6 +60,11 @@ rpc!(RecallSnapshots, "recovery.recall_snapshots", Admin, SnapshotPage);
 struct RecallInventory(LedgerId);
 rpc!(RecallInventory, "recovery.recall_inventory", Admin, Routed<Inventory>);
 
+/// The part of the [`Inventory`] that a node without the catalog has.
+#[derive(Serialize, Deserialize)]
+struct RecallPlacement(LedgerId);
+rpc!(RecallPlacement, "recovery.recall_placement", Admin, Routed<Inventory>);
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Testimony {
     pub node: NodeId,
@@ -78,9 +83,12 @@ pub(super) struct Testimony {
     pub membership: Option<Membership>,
     #[serde(default)]
     pub roster: Option<Roster>,
-    /// The node has the remnant, but no inventory to go with it.
+    /// The node has the remnant, but no snapshots to go with it.
     #[serde(default)]
     pub lacks_catalog: bool,
+    /// With those in the trash.
+    #[serde(default)]
+    pub kept_snapshots: u64,
 }
 
 impl Testimony {
@@ -165,6 +173,10 @@ impl Witness {
             let rest = witness.recall(id, Ledger::inventory_without_snapshots)?;
             Ok(witness.service.whole_or_in_parts(peer, rest))
         });
+        router.on(&witness, async |witness: Arc<Self>, peer, RecallPlacement(id)| {
+            let inventory = witness.copy_if(|ledger| ledger.id() == id)?.inventory_of_placement();
+            Ok(witness.service.whole_or_in_parts(peer, inventory))
+        });
         witness
     }
 
@@ -173,12 +185,16 @@ impl Witness {
         router.on(&Arc::new(()), async |_, _, Examine| Ok(None));
     }
 
-    /// The node may have restarted since it testified, and would then recall too little.
     fn recall<T>(&self, id: LedgerId, read: impl FnOnce(&Ledger) -> T) -> Result<T> {
+        Ok(read(&self.copy_if(|ledger| ledger.id() == id && ledger.has_catalog())?))
+    }
+
+    /// The node may have restarted since it testified, and would then recall too little.
+    fn copy_if(&self, is_as_testified: impl FnOnce(&Ledger) -> bool) -> Result<Ledger> {
         let ledger = self.replica.copy();
-        let is_same = self.disks.get().is_some() && ledger.id() == id && ledger.has_catalog();
+        let is_same = self.disks.get().is_some() && is_as_testified(&ledger);
         ensure!(is_same, Unavailable, "node {} has restarted", self.spec.name);
-        Ok(read(&ledger))
+        Ok(ledger)
     }
 
     /// Call it once the replica too has all that the node's disk can give it.
@@ -219,6 +235,7 @@ impl Witness {
             forgotten,
             membership,
             lacks_catalog: !ledger.has_catalog(),
+            kept_snapshots: ledger.records().count() as u64,
         }))
     }
 }
@@ -232,6 +249,8 @@ pub struct Inquest {
     pub(super) inventory: Inventory,
     /// The copies that may know something which the newest doesn't: those of other ledgers, and the ends of the logs.
     pub(super) others: Vec<(Remnant, Inventory)>,
+    /// From the node of [`Inquest::placement_ahead`].
+    pub(super) inventory_of_placement: Option<Inventory>,
     /// The highest format level that all the nodes support, and that their holds allow.
     pub(super) highest_level: Level,
     pub(super) time: Timestamp,
@@ -250,10 +269,11 @@ impl Inquest {
                     NoCluster,
                     "no node answers; start those that are left, and name any that the credential lacks with --node"
                 );
-                match fetch_inventories(env, &testimonies).await {
+                match try_join(fetch_inventories(env, &testimonies), fetch_placement(env, &testimonies)).await
+                {
                     Err(error) if error.is(ErrorKind::Unavailable) => sleep(LOADING_PAUSE).await,
                     fetched => {
-                        let (inventory, others) = fetched?;
+                        let ((inventory, others), inventory_of_placement) = fetched?;
                         let highest_level = highest_level(env, &testimonies).await;
                         let time = env.wall_clock();
                         return Ok(Self {
@@ -261,6 +281,7 @@ impl Inquest {
                             silent_seeds,
                             inventory,
                             others,
+                            inventory_of_placement,
                             highest_level,
                             time,
                         });
@@ -291,6 +312,10 @@ impl Inquest {
         latecomers
             .flat_map(|said| said.holdings.keys())
             .any(|holding| lineage.predecessors.contains(&holding.ledger))
+    }
+
+    pub(super) fn placement_ahead(&self) -> Option<&Testimony> {
+        placement_ahead(&self.testimonies).map(|(said, _)| said)
     }
 
     /// Whether there is no copy of the ledger, or a shard, a milestone or a placement proves that even the best lacks commits.
@@ -379,6 +404,23 @@ async fn fetch_inventories(
             || !inventory.has_outlived(&newest.tombstones, theirs)
     });
     Ok((inventory, others))
+}
+
+/// The newest placement, if it has come further than any catalog, and the newest of those is of the same ledger.
+fn placement_ahead(testimonies: &BTreeMap<NodeId, Testimony>) -> Option<(&Testimony, &Remnant)> {
+    let all = || testimonies.values();
+    let whole = all().filter_map(Testimony::copy).max_by_key(|copy| copy.position);
+    all()
+        .filter_map(|said| Some((said, said.remnant.as_ref()?)))
+        .filter(|(_, own)| whole.is_none_or(|whole| whole.map.ledger == own.map.ledger))
+        .max_by_key(|(_, own)| own.position)
+        .filter(|(_, own)| all().flat_map(Testimony::copies).all(|copy| copy.may_learn_from(own)))
+}
+
+async fn fetch_placement(env: &Env, testimonies: &BTreeMap<NodeId, Testimony>) -> Result<Option<Inventory>> {
+    let Some((said, placement)) = placement_ahead(testimonies) else { return Ok(None) };
+    let answer = env.call(&said.endpoint(), &RecallPlacement(placement.map.ledger)).await?;
+    answer.fetch(env, &said.endpoint(), RecallPlacement::METHOD).await.map(Some)
 }
 
 async fn highest_level(env: &Env, testimonies: &BTreeMap<NodeId, Testimony>) -> Level {

@@ -23,6 +23,8 @@ pub struct Plan {
     pub ledger: Ledger,
     /// How many snapshots the lost ledger listed, if any node remembers it.
     pub listed_snapshots: Option<u64>,
+    /// How many it kept, listed or not, if the node that remembers it best has only the placement.
+    pub snapshots_of_placement: Option<u64>,
     pub shards: u64,
     /// The nodes' copies differ, and whatever any of them protects is kept.
     pub has_merged: bool,
@@ -70,6 +72,10 @@ impl Plan {
         let suits_inventory = |it: &&Remnant| whole.is_none_or(|whole| whole.map.ledger == it.map.ledger);
         let newest = remnants().filter(suits_inventory).chain(whole).max_by_key(|remnant| remnant.position);
         let mut remnant = newest.cloned().unwrap_or_default();
+        let mut inventory = inquest.inventory.clone();
+        if let Some(later) = &inquest.inventory_of_placement {
+            inventory.catch_up(&mut remnant, later.clone(), inquest.time);
+        }
         remnant.inherited.extend(whole.map(|whole| (whole.map.ledger, whole.position)));
         remnant.position = remnants().map(|other| other.position).fold(remnant.position, Position::max);
         // The new generation must also follow one of which only a milestone is left.
@@ -93,7 +99,6 @@ impl Plan {
         by_age.iter().skip(1).for_each(|older| remnant.tombstones.include(&older.tombstones));
         let notes = inquest.testimonies.values().map(|said| &said.forgotten);
         let later = notes.filter(|note| whole.is_none_or(|copy| note.may_add_to(copy)));
-        let mut inventory = inquest.inventory.clone();
         if let Some(note) = later.max_by_key(|note| note.position) {
             newest
                 .into_iter()
@@ -109,6 +114,10 @@ impl Plan {
             let Remnant { map, .. } = &mut remnant;
             (map.level, map.client_level) =
                 (map.level.max(other.map.level), map.client_level.max(other.map.client_level));
+        }
+        // The newest copy may be from before the level rose, as a former voter's is.
+        if inquest.has_roster_of(&remnant.predecessors) {
+            remnant.map.level = remnant.map.level.max(Level::FIFTH);
         }
 
         let mut claims: BTreeMap<GroupId, Vec<Claim>> = BTreeMap::new();
@@ -169,6 +178,7 @@ impl Plan {
         Ok(Self {
             ledger,
             listed_snapshots,
+            snapshots_of_placement: inquest.placement_ahead().map(|said| said.kept_snapshots),
             shards,
             has_merged,
             may_lack_protections,

@@ -1,7 +1,11 @@
 //! Every node's own note of the hosts, from level 5. Only voters keep the ledger on disk, and without this a recovery that
 //! lacks them would know neither the revocations nor the hosts that have yet to back up.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use cairn_core::{LedgerId, Level, Numbered, Position, envelope::Envelope, numbered};
 use cairn_env::{Disk, Env};
@@ -80,6 +84,11 @@ impl RosterNote {
 }
 
 impl Inquest {
+    /// Only a ledger that has reached level 5 leaves such a note.
+    pub(super) fn has_roster_of(&self, ledgers: &BTreeSet<LedgerId>) -> bool {
+        self.testimonies.values().flat_map(|said| &said.roster).any(|noted| ledgers.contains(&noted.ledger))
+    }
+
     /// Adds to a successor what the newest note of each predecessor knows, unless a copy of that ledger has gone as far.
     pub(super) fn add_noted_hosts(&self, successor: &mut Ledger) {
         let copies = || self.testimonies.values().filter_map(|said| said.copy());

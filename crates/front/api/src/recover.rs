@@ -231,9 +231,13 @@ fn describe(plan: &Plan) -> String {
         (!silent.is_empty()).then(|| format!("No answer from {silent}: what only they hold is left out.")),
     );
     let Settings { code, chunk_bytes, .. } = plan.ledger.settings();
-    lines.push(match plan.listed_snapshots {
-        Some(count) => format!("The old ledger last listed {count} snapshots. They are kept, with its hosts and settings."),
-        None => format!(
+    lines.push(match (plan.snapshots_of_placement, plan.listed_snapshots) {
+        (Some(count), _) => format!(
+            "The old ledger's hosts and settings are kept. It last had {count} snapshots, with those in the trash, but no node has \
+             their latest list. All that are found are listed."
+        ),
+        (None, Some(count)) => format!("The old ledger last listed {count} snapshots. They are kept, with its hosts and settings."),
+        (None, None) => format!(
             "No node remembers the old ledger, so every operator must be added again, and each host that `cairn host list` \
              then lacks, or that is refused. The code will be {code}, and the chunk size {}.",
             units::bytes((*chunk_bytes).into())

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{Code, NodeId, SnapshotId};
+use cairn_core::{Code, Level, NodeId, SnapshotId};
 use cairn_ledger::{Command, LOST_LEDGER_HOLD, Ledger, messages::GetStatus};
 use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
 use tokio::time::sleep;
@@ -19,14 +19,19 @@ struct Split {
 }
 
 impl Split {
-    /// Every pack has a shard on every node.
     async fn start(world: &World) -> Self {
+        Self::founded_at(Level::NEWEST, world).await
+    }
+
+    /// Every pack has a shard on every node. The observer's log has the first state, as a former voter's has an old one.
+    async fn founded_at(level: Level, world: &World) -> Self {
         let mut blueprint = Blueprint::new(6);
         blueprint.settings.code = Code { data: 1, parity: 5 };
         blueprint.configure = Arc::new(|config| {
             (config.ledger.snapshots_on_every_node, config.ledger.voter_patience) = (0, SECOND * 20);
         });
-        let cluster = TestCluster::start(world, blueprint).await;
+        let cluster = TestCluster::start_at(level, world, blueprint).await;
+        cluster.until("the level has risen", async || cluster.ledger().level() == Level::NEWEST).await;
         let host = cluster.enrol("web").await;
         let first = host.back_up(&Tree::of(0..4)).await.unwrap();
         cluster.enrol("db").await;
@@ -46,6 +51,17 @@ impl Split {
         let agrees = async || self.observed() == self.cluster.ledger().placement();
         self.cluster.until("the observer has the placement, and nothing else", agrees).await;
         sleep(SECOND).await;
+    }
+
+    /// The nodes restart with their shards.
+    async fn lose_ledgers(&self, nodes: &[NodeId]) {
+        for machine in nodes.iter().map(|&node| self.cluster.machine(node)) {
+            machine.process.lose_power();
+            let paths = machine.drive.files().into_iter().map(|(path, _)| path);
+            paths.filter(|path| path.starts_with("ledger")).for_each(|path| machine.drive.lose_file(&path));
+        }
+        nodes.iter().for_each(|&node| self.cluster.restart(node));
+        sleep(SECOND * 5).await;
     }
 
     fn whole_fetches(&self) -> usize {
@@ -156,13 +172,7 @@ fn a_recovery_without_any_voter_keeps_what_the_placement_protects_and_holds_ever
             cluster.admin.ledger.submit(command).await.unwrap();
         }
         split.until_observer_agrees().await;
-        for machine in voters.iter().map(|&voter| cluster.machine(voter)) {
-            machine.process.lose_power();
-            let paths = machine.drive.files().into_iter().map(|(path, _)| path);
-            paths.filter(|path| path.starts_with("ledger")).for_each(|path| machine.drive.lose_file(&path));
-        }
-        voters.iter().for_each(|&voter| cluster.restart(voter));
-        sleep(SECOND * 5).await;
+        split.lose_ledgers(voters).await;
 
         assert_eq!(cluster.recover(false).await, Ok(vec![]));
         let ledger = cluster.ledger();
@@ -172,5 +182,60 @@ fn a_recovery_without_any_voter_keeps_what_the_placement_protects_and_holds_ever
             ["case", LOST_LEDGER_HOLD].iter().all(|&name| ledger.holds().0[name].snapshots.contains(first))
         );
         host.restore(*first, &Tree::of(0..4)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_recovery_without_any_voter_keeps_the_usage_that_quotas_count() {
+    World::run(1, async |world| {
+        let split @ Split { cluster, voters, .. } = &Split::start(&world).await;
+        let usage = |ledger: Ledger| ledger.charges().of(ledger.hosts().named("web").unwrap().id);
+        let before = usage(cluster.ledger());
+        assert!(before > 0);
+        split.lose_ledgers(voters).await;
+
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        assert_eq!(usage(cluster.ledger()), before);
+    });
+}
+
+#[test]
+fn a_recovery_from_an_old_catalog_and_a_later_placement_undoes_no_undelete() {
+    World::run(1, async |world| {
+        let split @ Split { cluster, host, first, voters, .. } = &Split::start(&world).await;
+        cluster.admin.ledger.submit(Command::Forget(vec![*first])).await.unwrap();
+        // A log notes that an entry is committed only with a later one.
+        sleep(SECOND).await;
+        cluster.enrol("mail").await;
+        split.until_observer_agrees().await;
+        cluster.machine(voters[0]).process.crash();
+        cluster.admin.ledger.submit(Command::Undelete(vec![*first])).await.unwrap();
+        split.until_observer_agrees().await;
+        split.lose_ledgers(&voters[1..]).await;
+        cluster.restart(voters[0]);
+        sleep(SECOND * 5).await;
+
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        assert!(cluster.ledger().snapshots().get(*first).is_some(), "it is in the trash again");
+        host.restore(*first, &Tree::of(0..4)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_copy_from_before_the_upgrade_costs_a_recovery_none_of_the_noted_hosts() {
+    World::run(1, async |world| {
+        let split @ Split { cluster, voters, observer, .. } = &Split::founded_at(Level::FOURTH, &world).await;
+        cluster.admin.ledger.submit(Command::RevokeHost("web".into())).await.unwrap();
+        split.until_observer_agrees().await;
+        sleep(SECOND * 5).await;
+        cluster.machine(*observer).process.crash();
+        split.lose_ledgers(voters).await;
+        cluster.restart(*observer);
+        sleep(SECOND * 5).await;
+
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        let ledger = cluster.ledger();
+        let revoked = ["web", "db"].map(|name| ledger.hosts().named(name).map(|host| host.revoked));
+        assert_eq!(revoked, [Some(true), Some(false)]);
     });
 }

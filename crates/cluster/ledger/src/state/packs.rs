@@ -116,6 +116,13 @@ impl Packs {
         }
     }
 
+    /// Adds to a [`Packs::provenance`] that of a later state, whose charges are lost. Its packs aren't awaited, so their
+    /// adoption charges for them.
+    pub(super) fn include_later(&mut self, later: Self) {
+        self.live.extend(later.live);
+        self.rejected.extend(later.rejected);
+    }
+
     /// Says whose packs those of `writer` are, unless that is known.
     pub(super) fn attribute(&mut self, writer: WriterId, host: HostId) {
         let unknown = Some(WriterPacks::UNKNOWN_HOST);

@@ -151,6 +151,21 @@ impl Inventory {
         self.distrusted = &self.distrusted & &self.ids().collect();
     }
 
+    /// Takes in a later state of the same ledger, from a node without the catalog. That can't say which snapshots have been
+    /// undeleted since, so all that are still in the trash are listed again, and keep their locks.
+    pub fn catch_up(&mut self, placement: &mut Remnant, later: Self, time: Timestamp) {
+        self.packs.include_later(later.packs);
+        self.garbage = later.garbage;
+        self.drop_purged(placement, placement.map.ledger, &placement.tombstones, time);
+        for Forgotten { snapshot, locked_until, .. } in self.trash.drain(..) {
+            if placement.age < locked_until {
+                let kept = placement.kept_locks.undeleted.entry(snapshot.id).or_default();
+                *kept = locked_until.max(*kept);
+            }
+            self.snapshots.push(snapshot);
+        }
+    }
+
     /// The snapshots that were undeleted in this copy, by commands that `audit` doesn't record.
     pub(super) fn undeleted_unknown_to(&self, audit: &Audit) -> BTreeSet<SnapshotId> {
         let undeletes = |audit: &Audit| {
@@ -295,16 +310,17 @@ impl Ledger {
 
     pub fn inventory_without_snapshots(&self) -> Inventory {
         Inventory {
-            snapshots: Vec::new(),
-            packs: self.pack_provenance(),
             jobs: self.hosts.jobs.clone(),
-            garbage: self.garbage.clone(),
             distrusted: self.snapshots.distrusted().collect(),
             trash: self.snapshots.forgotten().cloned().collect(),
             audit: self.audit.clone(),
             charges: self.charges.clone(),
-            undone: None,
+            ..self.inventory_of_placement()
         }
+    }
+
+    pub fn inventory_of_placement(&self) -> Inventory {
+        Inventory { packs: self.pack_provenance(), garbage: self.garbage.clone(), ..Inventory::default() }
     }
 
     /// The remnant as it would be after these entries of a log, and what they add to the inventory.
