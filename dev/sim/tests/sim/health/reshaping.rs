@@ -333,9 +333,10 @@ fn a_backup_waits_for_room_however_slowly_it_is_made_and_keeps_the_whole_code() 
         let (began, groups) = (Instant::now(), cluster.ledger().map().groups.len());
         customer.back_up().await.unwrap();
         assert!(began.elapsed() > MINUTE * 5, "it outlasts a writer's usual patience");
-        assert!(
-            cluster.ledger().map().groups[groups..].iter().all(|group| [3, 6].contains(&group.slots.len()))
-        );
+        // The wait may take hours, in which the leader dissolves the groups that stayed empty.
+        for group in cluster.ledger().map().standing_groups().filter(|group| group.id.0 as usize >= groups) {
+            assert!([3, 6].contains(&group.slots.len()), "{group:?}");
+        }
     });
 }
 
