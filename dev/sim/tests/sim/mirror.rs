@@ -2,6 +2,7 @@
 
 mod filling;
 mod outages;
+mod wear;
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
@@ -33,6 +34,7 @@ struct State {
     dice: Option<Dice>,
     /// What the next listing of packs fails with.
     next_listing: Option<Error>,
+    pack_bytes_read: usize,
 }
 
 #[derive(Clone, Default)]
@@ -81,6 +83,7 @@ impl Bucket for Memory {
 
     fn read(&self, name: String, range: Range<u32>) -> BoxFuture<'_, Result<Bytes>> {
         self.request(0.002, move |state| {
+            state.pack_bytes_read += if name.starts_with("packs") { range.len() } else { 0 };
             let object = state.objects.get(&name).ok_or_else(|| error!(NotFound, "there is no {name}"))?;
             let part = object.get(range.start as usize..range.end as usize);
             Ok(object.slice_ref(part.ok_or_else(|| error!(Corrupt, "it is cut short"))?))
@@ -94,7 +97,7 @@ impl Bucket for Memory {
     /// A listing may be of any earlier moment, and lack anything.
     fn list(&self, folder: &str) -> BoxStream<'static, Result<(String, u64)>> {
         let folder = folder.to_owned();
-        let listing = self.request(0.002, move |State { objects, moments, dice, next_listing }| {
+        let listing = self.request(0.002, move |State { objects, moments, dice, next_listing, .. }| {
             next_listing.take_if(|_| folder == "packs").map_or(Ok(()), Err)?;
             let lying = dice.as_ref().filter(|dice| dice.chance(0.2));
             let objects = lying.and_then(|dice| dice.pick(moments.iter())).unwrap_or(objects);

@@ -24,7 +24,7 @@ use super::{
     notes::{Notes, Stage},
     progress::{Ending, Options, Progress},
     round::{Attempt, Round},
-    uploads,
+    unpushed, uploads,
 };
 
 /// Finishes the round that was interrupted, or else runs a new one. Returns the ticket of the job that began it.
@@ -170,7 +170,7 @@ async fn rules_for(
         && !ledger.lineage().predecessors.is_empty()
         && ledger.last_collected().is_none()
         && *ledger.garbage() == Default::default();
-    let judge = move || (grace::spared_writers(&ledger, now, grace), first_unpushed(&ledger, now));
+    let judge = move || (grace::spared_writers(&ledger, now, grace), unpushed::first_writer(&ledger, now));
     let (mut spared, first_unpushed) = cluster.env.compute(judge).await;
     spared.extend(unsettled);
     Ok(Nominate {
@@ -183,15 +183,6 @@ async fn rules_for(
         target: lease.opened().grant.as_ref().map_or(code, |grant| grant.wide.code()),
         first_unpushed,
     })
-}
-
-/// The first backup that a mirror in use has yet to get. Were its packs rewritten first, the next push would have to read
-/// back all that collection has copied.
-fn first_unpushed(ledger: &Ledger, now: cairn_core::Timestamp) -> Option<cairn_core::WriterId> {
-    const IN_USE_FOR: Duration = Duration::from_secs(8 * 24 * 3600);
-    let push = ledger.mirroring().last_push.as_ref().filter(|push| now.since(push.began) < IN_USE_FOR)?;
-    let unpushed = ledger.snapshots().kept().filter(|snapshot| snapshot.committed > push.position);
-    unpushed.map(|snapshot| snapshot.object.id.writer()).min()
 }
 
 impl Round<'_> {

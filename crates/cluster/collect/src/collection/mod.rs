@@ -23,6 +23,7 @@ mod progress;
 mod room;
 mod round;
 mod tally;
+mod unpushed;
 mod uploads;
 mod usage;
 mod victims;

@@ -107,10 +107,16 @@ impl Nominees {
     }
 }
 
-/// The victims, best first. `spare_bytes` is how much more the disks may hold before space is worth more than copying,
+/// The victims by why they were chosen, each best first.
+pub struct Chosen {
+    pub wasteful: Vec<Candidate>,
+    pub worn: Vec<Candidate>,
+}
+
+/// `spare_bytes` is how much more the disks may hold before space is worth more than copying,
 /// and is negative if they are past that. So the limits on waste fall night by night as the disks fill, and not at once.
 /// At its lowest, the round has no time or room for worn packs.
-pub fn choose(mut nominees: Vec<Nominees>, target: Code, spare_bytes: i64) -> Vec<Candidate> {
+pub fn choose(mut nominees: Vec<Nominees>, target: Code, spare_bytes: i64) -> Chosen {
     let unlisted_waste_bytes: u64 = nominees.iter().map(|part| part.unlisted_waste_bytes).sum();
     let live_bytes = nominees.iter().map(|part| part.live_bytes).sum();
     let mut others: Vec<_> = nominees.iter_mut().flat_map(|part| std::mem::take(&mut part.worn)).collect();
@@ -146,10 +152,8 @@ pub fn choose(mut nominees: Vec<Nominees>, target: Code, spare_bytes: i64) -> Ve
         }
         is_victim
     });
-    if spare_bytes > i64::MIN {
-        packs.extend(wear::choose(others, live_bytes, target));
-    }
-    packs
+    let worn = if spare_bytes > i64::MIN { wear::choose(others, live_bytes, target) } else { Vec::new() };
+    Chosen { wasteful: packs, worn }
 }
 
 /// Spares the packs that were chosen only to widen their code, unless `data_shards` is more than they have.
@@ -215,7 +219,7 @@ mod tests {
 
     fn choose_with(packs: Vec<Candidate>, target: Code, spare_bytes: i64) -> Vec<Candidate> {
         let live_bytes = packs.iter().map(|pack| pack.live_bytes).sum();
-        super::choose(vec![Nominees::new(packs, live_bytes, target)], target, spare_bytes)
+        super::choose(vec![Nominees::new(packs, live_bytes, target)], target, spare_bytes).wasteful
     }
 
     #[test]
