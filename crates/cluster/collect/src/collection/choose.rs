@@ -69,7 +69,11 @@ impl Round<'_> {
         let mut packs_deferred = nominees.iter().map(|part| part.deferred).sum();
         let (target, status) = (nominate.target, self.cluster.ledger.ask(GetStatus).await?);
         let spare_bytes = if nominate.is_purge { i64::MIN } else { room::spare_bytes(&status) };
-        let chosen = self.cluster.env.compute(move || victims::choose(nominees, target, spare_bytes)).await;
+        let mut chosen =
+            self.cluster.env.compute(move || victims::choose(nominees, target, spare_bytes)).await;
+        if !room::suffices_for_wear(&status) {
+            chosen.worn.clear();
+        }
         let is_for_space = self.attempt.options.grace.is_some();
         let mut victims = unpushed::keep_apart(chosen, nominate.first_unpushed, is_for_space);
         victims::spare_unless_wider(&mut victims, room::data_shards(&status));

@@ -28,6 +28,16 @@ pub fn spare_bytes(status: &Status) -> i64 {
     reports().map(spare).sum::<i128>().clamp(i64::MIN.into(), i64::MAX.into()) as i64
 }
 
+/// Rewriting worn packs frees nothing, so a batch of their copies mustn't make a node full for backups.
+pub fn suffices_for_wear(status: &Status) -> bool {
+    status.reports.values().filter(|report| report.failure().is_none()).all(has_room_for_two_batches)
+}
+
+fn has_room_for_two_batches(report: &NodeReport) -> bool {
+    let filled_bytes = report.used_bytes.saturating_add(report.free_bytes / ROOM_DIVISOR * 2);
+    report.usable_bytes.is_none_or(|usable_bytes| filled_bytes <= usable_bytes)
+}
+
 /// Of the code that can be written without any node's reserve, or with what the nodes lend to a change of the code.
 pub fn data_shards(status: &Status) -> u8 {
     let (map, usage) = (&map_as_reported(status), &status.usage());
@@ -100,4 +110,18 @@ fn a_node_with_little_room_limits_a_batch_only_if_every_pack_needs_it() {
     assert_eq!(placeable_bytes(vec![100, 2, 100, 100], 3), 300);
     assert_eq!(placeable_bytes(vec![900, 10, 10, 10, 10], 3), 60);
     assert_eq!([vec![], vec![5, 9]].map(|room| placeable_bytes(room, 3)), [0, 10]);
+}
+
+#[test]
+fn a_node_whose_free_space_is_mostly_its_reserve_has_no_room_for_wear() {
+    let has_room = |(used_bytes, usable_bytes)| {
+        let (free_bytes, usable_bytes) = (1000 - used_bytes, Some(usable_bytes));
+        has_room_for_two_batches(&NodeReport {
+            used_bytes,
+            free_bytes,
+            usable_bytes,
+            ..NodeReport::default()
+        })
+    };
+    assert_eq!([(400, 750), (700, 750), (890, 998)].map(has_room), [true, false, true]);
 }
