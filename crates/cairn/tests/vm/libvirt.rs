@@ -160,3 +160,24 @@ fn a_backup_doesnt_wait_for_a_dead_libvirt_but_its_keeper_does() -> Result<()> {
     wait_for("the keeper", || Ok(libvirt.is_released().unwrap_or(false).then_some(())))?;
     failed
 }
+
+#[test]
+fn a_stopped_guests_image_that_was_converted_or_flattened_is_saved() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    let (rig, disk) = (&libvirt.rig, &DISKS[..1]);
+    libvirt.define("g", disk)?;
+    for change in [
+        "true",
+        "qemu-io -c 'write -P 1 1M 4k' vda.qcow2",
+        "qemu-img convert --bitmaps -O qcow2 vda.qcow2 new; cat new >vda.qcow2",
+    ] {
+        rig.sh(change).and_then(|_| rig.save("g", disk))?;
+    }
+    rig.sh("virsh dumpxml g >before.xml; virsh start g")?;
+    libvirt.write(2, "2M")?;
+    rig.sh(
+        "virsh snapshot-create-as g --disk-only --no-metadata --diskspec vda,file=$PWD/top
+        virsh blockpull g vda --wait; virsh destroy --graceful g; mv top vda.qcow2; virsh define before.xml",
+    )?;
+    rig.save("g", disk).map(drop)
+}

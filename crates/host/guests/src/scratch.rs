@@ -31,7 +31,7 @@ use crate::{
 
 /// More than a fast disk takes between two looks and the end of the copying.
 const RESERVE_BYTES: u64 = 1 << 30;
-/// Guests' own images may grow on the same file system. They are left this much, or a twentieth of a small one.
+/// Guests' own images may grow on the same file system. They are left this much, or a twentieth of a small one, or the size of a small disk.
 const LEFT_FREE_BYTES: u64 = 2 << 30;
 
 /// QEMU's user must be able to pass through it, which rules out root's cache.
@@ -96,7 +96,7 @@ impl Scratch {
 
     /// An empty qcow2 image for a disk of that size, with its reserve.
     pub fn create_image(&self, name: &str, disk_bytes: u64) -> Result<File> {
-        self.check_spare(0)?;
+        self.check_spare(0, disk_bytes)?;
         let path = self.path.join(name);
         let image = File::options().read(true).write(true).create_new(true).mode(0o600).open(&path)?;
         let mut create = Command::new("qemu-img");
@@ -110,7 +110,7 @@ impl Scratch {
         let found = image.metadata()?;
         let ahead = largest_image(disk_bytes).saturating_sub(found.len()).min(RESERVE_BYTES);
         let missing = (found.len() + ahead).saturating_sub(found.blocks() * 512).min(ahead);
-        self.check_spare(missing)?;
+        self.check_spare(missing, disk_bytes)?;
         if missing == 0 {
             return Ok(());
         }
@@ -121,9 +121,9 @@ impl Scratch {
         }
     }
 
-    fn check_spare(&self, bytes: u64) -> Result<()> {
+    fn check_spare(&self, bytes: u64, disk_bytes: u64) -> Result<()> {
         let found = fstatvfs(&self.folder).map_err(io::Error::from)?;
-        let left_free = LEFT_FREE_BYTES.min(found.f_blocks * found.f_frsize / 20);
+        let left_free = LEFT_FREE_BYTES.min(found.f_blocks * found.f_frsize / 20).min(disk_bytes);
         if found.f_bavail * found.f_frsize < bytes + left_free { Err(self.full()) } else { Ok(()) }
     }
 

@@ -111,6 +111,8 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
             exports.push(disk.export(&line, &disk.node.node_name, Some(&[]))?);
         } else {
             let bitmap = disk.new.bitmap.clone();
+            // The daemon would go on looking for the list of bitmaps where it was.
+            line.call("blockdev-del", json!({"node-name": disk.node.node_name}))?;
             // Another hypervisor may be running a guest on a shared device, and no lock would show that.
             if disk.node.image.can_keep_bitmaps() && path.is_file() && !order.is_dry_run {
                 // An image may be read-only, or shared with a running guest. Without its bitmap it is just read whole next time.
@@ -152,6 +154,7 @@ pub fn drop_bitmaps(domain: &Domain, scratch: &Scratch) -> Result<usize> {
     let ((_daemon, line), mut count) = (start_daemon(scratch)?, 0);
     for defined in &domain.definition.disks {
         let node = open(domain, &line, defined)?;
+        line.call("blockdev-del", json!({"node-name": node.node_name}))?;
         node.bitmaps_of_cairn().try_for_each(|name| change_bitmap(&node, &["--remove"], name))?;
         count += node.bitmaps_of_cairn().count();
     }
