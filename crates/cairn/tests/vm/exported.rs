@@ -1,12 +1,12 @@
-//! A Linux guest that boots from `cairn serve-nbd`, as the manual shows it.
+//! Guests that start from `cairn serve-nbd`, as the manual shows it.
 
-use std::os::unix::net::UnixStream;
+use std::{io::Read, os::unix::net::UnixStream};
 
 use anyhow::Result;
 use cairn_guest::{Image, Machine};
 use cairn_lab::harness::{Process, Signal, wait_for};
 
-use crate::rig::Rig;
+use crate::{libvirt::Libvirt, rig::Rig};
 
 #[test]
 fn a_guest_boots_from_an_export_and_outlives_it_once_its_disk_is_copied() -> Result<()> {
@@ -33,4 +33,31 @@ fn a_guest_boots_from_an_export_and_outlives_it_once_its_disk_is_copied() -> Res
     let check = "echo 3 >/proc/sys/vm/drop_caches; cd /; grep ' bin/' var/lib/dpkg/info/coreutils.md5sums | md5sum --quiet -c";
     assert_eq!(machine.sh(&format!("{check}; cat /root/note"))?, "written meanwhile");
     Ok(())
+}
+
+#[test]
+fn libvirt_takes_the_printed_uri_and_copies_the_disk() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    let rig = &libvirt.rig;
+    libvirt.define("g", &["vda.qcow2"])?;
+    rig.image("saved.raw")?;
+    let (disk, socket) = (rig.folder.join("saved.raw"), rig.folder.join("a@b:c,d+e~f"));
+    rig.host.backup(&disk)?;
+    let owner = rig.sh("stat --printf %u .")?;
+    let serve = || {
+        let mut command = rig.host.command(&["serve-nbd", "--json", "--owner", &owner, "latest"]);
+        let server = Process::start(command.arg(&disk).arg("--socket").arg(&socket))?;
+        wait_for("the export", || Ok(UnixStream::connect(&socket).ok()))?.read_exact(&mut [0])?;
+        anyhow::Ok(server)
+    };
+    // What a process has printed is known only once it has ended.
+    let first = serve()?;
+    first.signal(Signal::TERM);
+    let (uri, _server) = (first.wait()?.ok()?.json()?["uri"].clone(), serve()?);
+    rig.sh(&format!(
+        "qemu-img create -f qcow2 -F raw -b {uri} vda.qcow2
+        virsh start g; virsh blockpull g vda --wait; virsh destroy --graceful g
+        rm {socket:?}; qemu-img compare -F raw vda.qcow2 saved.raw"
+    ))
+    .map(drop)
 }

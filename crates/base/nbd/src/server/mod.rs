@@ -22,7 +22,7 @@ use crate::protocol::MAX_PAYLOAD_BYTES;
 /// A guest takes one, and a copy about four.
 const MAX_CONNECTIONS: usize = 64;
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
-/// The replies that all connections together may be making or sending. One connection gets half of that.
+/// The replies that all connections together may be making or sending, beyond a little for each. One gets half of that.
 const ALL_IN_FLIGHT_BYTES: usize = 2 * MAX_PAYLOAD_BYTES as usize;
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_secs(1);
 

@@ -64,21 +64,28 @@ fn request_of(command: u16, offset: u64, len: u32) -> Vec<u8> {
 
 impl Client {
     async fn greeted() -> Self {
+        Self::sharing(Semaphore::new(ALL_IN_FLIGHT_BYTES).into()).await
+    }
+
+    async fn sharing(room: Arc<Semaphore>) -> Self {
         let ((stream, other), export) = (tokio::io::duplex(64 << 10), Arc::<Slow>::default());
-        let ((from, to), room) = (tokio::io::split(other), Semaphore::new(ALL_IN_FLIGHT_BYTES));
+        let (from, to) = tokio::io::split(other);
         let mut client =
-            Self { stream, server: tokio::spawn(converse(from, to, export.clone(), room.into())), export };
+            Self { stream, server: tokio::spawn(converse(from, to, export.clone(), room)), export };
         client.receive::<[u8; 18]>().await;
         client.send(&3u32.to_be_bytes()).await;
         client
     }
 
-    /// It uses the oldest option, and so gets simple replies.
     async fn transmitting() -> Self {
-        let mut client = Self::greeted().await;
-        client.send(&option_of(option::EXPORT_NAME, 4, b"disk")).await;
-        assert_eq!(client.receive::<[u8; 10]>().await[..8], SIZE.to_be_bytes());
-        client
+        Self::greeted().await.choose_export().await
+    }
+
+    /// It uses the oldest option, and so gets simple replies.
+    async fn choose_export(mut self) -> Self {
+        self.send(&option_of(option::EXPORT_NAME, 4, b"disk")).await;
+        assert_eq!(self.receive::<[u8; 10]>().await[..8], SIZE.to_be_bytes());
+        self
     }
 
     async fn send(&mut self, bytes: &[u8]) {
@@ -175,4 +182,21 @@ async fn a_client_may_rest_but_one_that_never_reads_takes_bounded_memory_and_tim
     let export = client.export.clone();
     client.expect_end("reply unread").await;
     assert_eq!(export.read_bytes.load(Relaxed), u64::from(MAX_PAYLOAD_BYTES));
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_have_stopped_reading_hold_up_no_other() {
+    let (room, mut stalled) = (Arc::new(Semaphore::new(ALL_IN_FLIGHT_BYTES)), Vec::new());
+    for _ in 0..4 {
+        let mut client = Client::sharing(room.clone()).await.choose_export().await;
+        client.send(&request_of(command::READ, 0, 1 << 20).repeat(100)).await;
+        stalled.push(client);
+    }
+    sleep(2 * READ_TIME).await;
+    let mut guest = Client::sharing(room).await.choose_export().await;
+    guest.send(&request_of(command::READ, 5, 1).repeat(20)).await;
+    for _ in 0..20 {
+        assert_eq!((guest.receive::<SimpleReply>().await.error.get(), guest.receive::<u8>().await), (0, 5));
+    }
+    assert!(!stalled.iter().any(|client| client.server.is_finished()), "it waited until others were dropped");
 }

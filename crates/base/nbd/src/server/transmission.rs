@@ -23,6 +23,8 @@ use crate::protocol::{
 
 /// What the shortest request counts for among the bytes in flight. So a connection has 128 under way at most.
 const LEAST_REQUEST_BYTES: u32 = 256 << 10;
+/// A connection may have this much in flight whatever the others hold, so clients that stall don't stop a guest.
+const RESERVED_BYTES: usize = 2 << 20;
 /// How long a client may take over the rest of a request, or over one reply. Between requests it may rest for ever.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A block status ends early after so many ranges, and the client asks for the rest.
@@ -43,7 +45,7 @@ struct Reply {
     _room: [OwnedSemaphorePermit; 2],
 }
 
-/// `shared_room` bounds the bytes that are in flight on all connections.
+/// `shared_room` bounds the bytes that are in flight on all connections, beyond what is reserved for each.
 pub async fn serve(
     mut from: impl AsyncBufRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
@@ -53,15 +55,21 @@ pub async fn serve(
 ) -> Result<()> {
     let ((send, mut replies), mut tasks) = (mpsc::unbounded_channel(), JoinSet::new());
     let own_room = Arc::new(Semaphore::new(MAX_PAYLOAD_BYTES as usize));
+    let reserved_room = Arc::new(Semaphore::new(RESERVED_BYTES));
     let receiving = async {
         while let Some(request) = next_request(&mut from).await? {
             let bytes = if request.command == command::READ { request.len.get() } else { 0 };
-            let reserve = async |room: Arc<Semaphore>| {
-                let reserved =
+            let take = async |room: Arc<Semaphore>| {
+                let taken =
                     room.acquire_many_owned(bytes.clamp(LEAST_REQUEST_BYTES, MAX_PAYLOAD_BYTES)).await;
-                reserved.expect("it is never closed")
+                taken.expect("it is never closed")
             };
-            let _room = [reserve(own_room.clone()).await, reserve(shared_room.clone()).await];
+            let own = take(own_room.clone()).await;
+            let _room = tokio::select! {
+                biased;
+                reserved = take(reserved_room.clone()) => [own, reserved],
+                shared = take(shared_room.clone()) => [own, shared],
+            };
             let (export, send) = (export.clone(), send.clone());
             while tasks.try_join_next().is_some() {}
             tasks.spawn(async move {

@@ -16,7 +16,17 @@ use crate::{
     read::{Pinned, SnapshotPath},
 };
 
-const ESCAPED_IN_URI: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
+/// libvirt doesn't decode a socket's path, so the marks that are usual in paths and harmless in a URI stay as they are.
+const ESCAPED_IN_URI: &AsciiSet = &NON_ALPHANUMERIC
+    .remove(b'/')
+    .remove(b'.')
+    .remove(b'-')
+    .remove(b'_')
+    .remove(b'~')
+    .remove(b'@')
+    .remove(b':')
+    .remove(b',')
+    .remove(b'+');
 
 pub struct ExportedFile {
     name: String,
