@@ -37,8 +37,10 @@ const MEBIBYTES_PER_DISK: u32 = 64;
 const MOST_MEBIBYTES: u32 = 512;
 /// The next page keeps the disks busy while the last shards of one are written.
 const PAGES_AT_ONCE: usize = 2;
-/// Enough to span hundreds of the runs in which one disk at a time takes a node's writes.
+/// Enough to span hundreds of the runs in which one disk at a time takes a node's writes. Finding so many takes
+/// seconds, so the lots grow to this size from the first.
 const SCATTERED_OBJECTS: usize = 1 << 19;
+const FIRST_SCATTERED_OBJECTS: usize = 1 << 15;
 /// A rate over less time than this says nothing.
 const SHORTEST_SAMPLE: Duration = Duration::from_millis(250);
 
@@ -131,11 +133,13 @@ impl<'a> Rounds<'a> {
     fn pages(&self) -> BoxStream<'_, Vec<Duty>> {
         let mut ranks = Vec::new();
         for duties in self.duties.worst_first() {
-            let lots = stream::unfold(duties, move |mut duties| async move {
-                let needy = self.next_scattered(&mut duties).await;
-                let pages = Vec::from_iter(needy.chunks(MAX_BATCH).map(<[Duty]>::to_vec));
-                (!pages.is_empty()).then(|| (stream::iter(pages), duties))
-            });
+            let lots =
+                stream::unfold((duties, FIRST_SCATTERED_OBJECTS), move |(mut duties, count)| async move {
+                    let needy = self.next_scattered(&mut duties, count).await;
+                    let pages = Vec::from_iter(needy.chunks(MAX_BATCH).map(<[Duty]>::to_vec));
+                    (!pages.is_empty())
+                        .then(|| (stream::iter(pages), (duties, (count * 4).min(SCATTERED_OBJECTS))))
+                });
             ranks.push(lots.flatten().boxed());
         }
         stream::iter(ranks).flatten().boxed()
@@ -163,9 +167,9 @@ impl<'a> Rounds<'a> {
     }
 
     /// The next objects that need mending. Those written together lie on one disk of each node, so they are shuffled.
-    async fn next_scattered(&self, duties: &mut impl Iterator<Item = Duty>) -> Vec<Duty> {
+    async fn next_scattered(&self, duties: &mut impl Iterator<Item = Duty>, count: usize) -> Vec<Duty> {
         let mut needy = Vec::new();
-        while needy.len() < SCATTERED_OBJECTS
+        while needy.len() < count
             && let scanned = Vec::from_iter(duties.take(SCANNED_AT_ONCE))
             && !scanned.is_empty()
         {
