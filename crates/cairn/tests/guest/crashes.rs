@@ -1,6 +1,6 @@
 //! Whenever a job dies, its snapshot neither takes its origin's place nor leaves that frozen.
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use cairn_guest::Host;
 
 use crate::{format, host_with_group, left_over, start_stuck_job, write_job};
@@ -134,26 +134,38 @@ fn a_shutdown_during_a_job_leaves_no_snapshot() -> Result<()> {
     Ok(())
 }
 
-/// Starts the packaged unit, and pauses `lvcreate` while it has the volume frozen. Returns its process.
+/// Starts the packaged unit, and pauses `lvcreate` while it has the volume frozen and commits its metadata. Returns its
+/// process. It is held up at each step, so nothing here is a race.
 ///
 /// It is paused in the cgroup `/run/held`, which lies inside its own. After SIGSTOP, its parent's death would hang it up.
 fn catch_lvcreate(host: &Host) -> Result<String> {
-    // The moment lasts for seconds, but a guest may sleep through even that.
-    for _ in 0..5 {
-        let caught = host.sh(r#"is_frozen() { read -r is <$suspended; [ $is = 1 ]; }
-            suspended=/sys/block/$(basename $(readlink -f /dev/vg/data))/dm/suspended
-            rm -f /run/made; systemctl start --no-block cairn-backup
-            until is_frozen || [ -e /run/made ]; do sleep 0.02; done
-            pid=$(pgrep -x lvcreate) && held=/sys/fs/cgroup$(cut -d: -f3 /proc/$pid/cgroup)/held || exit 0
-            mkdir $held && ln -sfn $held /run/held && echo 1 >$held/cgroup.freeze && echo $pid >$held/cgroup.procs || exit 0
-            while grep -qs 'frozen 0' $held/cgroup.events; do sleep 0.1; done
-            if is_frozen; then echo $pid; else echo 0 >$held/cgroup.freeze || true; fi"#)?;
-        if !caught.is_empty() {
-            return Ok(caught);
-        }
-        host.sh("systemctl stop cairn-backup")?;
-    }
-    bail!("lvcreate was never caught with the volume frozen")
+    const PAUSE: &str = "echo 1 >/run/held/cgroup.freeze; while grep -q 'frozen 0' /run/held/cgroup.events; do sleep 0.1; done";
+    // A freeze waits for each write that has begun, and a `splice` from an empty pipe never ends.
+    let writer = host.sh(
+        r#"perl -e 'pipe(R, W); open(F, ">/data/unending"); syscall(275, fileno(R), 0, fileno(F), 0, 1, 0)' & echo $!"#,
+    )?;
+    host.wait_until(&format!("grep -q splice_from_pipe /proc/{writer}/stack"))?;
+    host.sh("systemctl start --no-block cairn-backup")?;
+    host.wait_until("grep -qs freeze_super /proc/$(pgrep -ox lvcreate)/stack")?;
+    let lvcreate = host.sh("pgrep -ox lvcreate")?;
+    host.sh(&format!(
+        "held=/sys/fs/cgroup$(cut -d: -f3 /proc/{lvcreate}/cgroup)/held; mkdir $held; ln -s $held /run/held
+        echo 1 >$held/cgroup.freeze; echo {lvcreate} >$held/cgroup.procs; kill {writer}; {PAUSE}"
+    ))?;
+    delay_metadata(host, 3_600_000)?;
+    host.sh("echo 0 >/run/held/cgroup.freeze")?;
+    // The status has the numbers of reads and of writes that are being delayed.
+    host.wait_until("[[ $(dmsetup status disk) =~ 'delay 0 '[1-9] ]]")?;
+    host.sh(PAUSE)?;
+    delay_metadata(host, 1000)?;
+    assert_eq!(host.sh("dmsetup info -c --noheadings -o suspended vg-data")?, "Suspended");
+    Ok(lvcreate)
+}
+
+/// The writes that were being delayed land at once.
+fn delay_metadata(host: &Host, delay_ms: u32) -> Result<()> {
+    host.sh(&format!("{} | dmsetup load disk; dmsetup resume --noudevsync disk", disk_table(delay_ms)))
+        .map(drop)
 }
 
 /// Prints the table of a disk whose first MiB, with LVM's metadata, is slow to write. Without the offset, LVM would also
@@ -178,7 +190,7 @@ fn host_with_slow_metadata(bound: &str) -> Result<Option<Host>> {
         disk_table(1000)
     ))?;
     install_unit(&host)?;
-    write_job(&host, &["/data"], "after_snapshot = 'touch /run/made'")?;
+    write_job(&host, &["/data"], "")?;
     Ok(Some(host))
 }
 
