@@ -14,6 +14,11 @@ use super::{content::FileContent, reader::Reader};
 
 /// In mean chunks, which makes 8 MiB.
 const STRIPE_CHUNKS: usize = 128;
+/// The first page of a swap file ends with this.
+const SWAP_MAGIC: &[u8] = b"SWAPSPACE2";
+const PAGE_SIZES: [usize; 3] = [4 << 10, 16 << 10, 64 << 10];
+/// The files with the quotas of users, groups and projects begin with these.
+const QUOTA_MAGICS: [u32; 3] = [0xd9c0_1f11, 0xd9c0_1927, 0xd9c0_3f14];
 
 impl Reader<'_> {
     /// Whether it is this file's turn to be checked, and it has other bytes than `old` under the same stamp.
@@ -67,7 +72,7 @@ impl Reader<'_> {
         // An ordinary write may have come meanwhile. The next backup saves that.
         verdicts
             .find(|verdict| !matches!(verdict, Ok(false)))
-            .filter(|_| has_stamp(&*content.file))
+            .filter(|_| !is_written_by_kernel(&content, status.size) && has_stamp(&*content.file))
             .unwrap_or(Ok(false))
     }
 
@@ -113,4 +118,14 @@ impl Reader<'_> {
         }
         Ok(false)
     }
+}
+
+/// The kernel writes to swap files and quota files all day, and moves no timestamp. They are known by their headers,
+/// which show in a volume's snapshot and after `swapoff` too.
+fn is_written_by_kernel(content: &FileContent, size: u64) -> bool {
+    let mut head = vec![0; size.min(PAGE_SIZES[2] as u64) as usize];
+    let stretch = 0..head.len() as u64;
+    let was_read = content.read(&[stretch], || false, |bytes| bytes.read_exact(&mut head)).is_ok();
+    let is_swap = PAGE_SIZES.iter().filter_map(|&len| head.get(..len)).any(|page| page.ends_with(SWAP_MAGIC));
+    was_read && (is_swap || QUOTA_MAGICS.iter().any(|magic| head.starts_with(&magic.to_le_bytes())))
 }
