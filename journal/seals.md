@@ -17,7 +17,7 @@ A crash can keep an overwrite and lose its ctime, so each new mount made a host 
 The third look comes before `fsck`, from an early unit or from udev, whichever sees the device first.
 
 **Devices that go.** Our first version sealed everything after the last unmount. By then systemd has closed a volume of dm-crypt, which so lost its seal.
-One logical volume also lost its seal once, in about 30 restarts of volumes. The likely cause, not shown, is LVM's `blk-availability`, which deactivates volumes beside the shutdown.
+One logical volume also lost its seal once, in about 30 restarts of volumes. LVM's `blk-availability` [unmounts and deactivates volumes beside the shutdown](bugs/slow-unmount-loses-seal.md).
 Ordering our early unit after those would make a cycle on hosts with iSCSI, or with a key on another volume. So a further unit keeps each device open, and seals it as soon as it is unmounted.
 
 **The root** is mounted before anything of ours runs. Its seal is written into it by the last hook of the shutdown, when no service is left and it is read-only and clean.
@@ -35,8 +35,12 @@ need code in the initramfs and a place for the seal on another volume. It is lef
 
 ## What stays unseen
 
-- A write to the unmounted device, as by `dd` or `debugfs`. [Spot checks](spot-checks.md) bound that.
+- A write to the unmounted device, as by `dd`, `debugfs` or `xfs_repair`. [Spot checks](spot-checks.md) bound that.
 - XFS doesn't flush the blocks that a mount rewrites. If another system overwrites a file, never syncs, and loses its power, a disk's cache could keep that write and lose all 2 MiB from before it.
   The backup then has the file's last synced content.
 - Another hook of the shutdown that overwrites a file of the root during the remount, if the power fails within that moment.
 - Another machine that mounts a shared XFS in the seconds between our unmount and the seal, or between the check and our mount, and crashes.
+- An XFS that is remounted read-only and then writable, takes an overwrite, and fails during the shutdown before its next write to the log, which is due within 30 s.
+  Its log then still ends with the remount's record of an unmount. This follows from how the log works, and wasn't shown.
+
+Each but the first needs a crash within seconds of something else that is rare. An independent test, by a model, met none of them, so seals are on by default.

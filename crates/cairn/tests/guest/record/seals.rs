@@ -13,6 +13,15 @@ const FOLDERS: [&str; 7] =
 const OVERWRITE_AND_CRASH: &str =
     r#"crash() { xfs_io -x -d -c "pwrite -S $((RANDOM % 255 + 1)) 0 4096" -c shutdown $1/file; }"#;
 
+/// At the next shutdown LVM's `blk-availability` gets to `/srv/xfs` before systemd does, and its unmount is slow.
+const SLOW_UNMOUNT_BY_LVM: &str = r#"read -r _ size _ place < <(dmsetup table vg-xfs)
+    dmsetup load vg-xfs --table "0 $size delay $place 0 $place 2000"; dmsetup resume vg-xfs; touch /srv/xfs
+    systemd-run --remain-after-exit -p 'ExecStop=sh -c "while findmnt /srv/xfs; do sleep 0.2; done"' true"#;
+
+/// Mounts an image that lies on another volume, as panels do for `/tmp`. Without a journal it can never be sealed.
+const MOUNT_IMAGE: &str = "truncate -s 16M /outer/image; mkfs.ext4 -q -O ^has_journal /outer/image
+    echo /outer/image /inner ext4 loop 0 0 >>/etc/fstab; mount --mkdir /inner; systemctl daemon-reload";
+
 fn folders_read(host: &Host) -> Result<Vec<&'static str>> {
     let blocks = back_up_exactly(host, "/srv", "")? / 4096;
     Ok((0..).zip(FOLDERS).filter(|(bit, _)| blocks >> bit & 1 == 1).map(|(_, folder)| folder).collect())
@@ -38,8 +47,13 @@ fn only_volumes_that_were_unmounted_cleanly_and_left_alone_keep_their_stamps() -
         host.sh(&format!("head -c {} /dev/urandom >/srv/{name}/file", 4096 << bit))?;
     }
     assert_eq!(folders_read(&host)?, FOLDERS);
+    format_for_good(&host, "ext4", "/dev/vdc", "/outer")?;
+    host.sh(MOUNT_IMAGE)?;
+    host.sh(SLOW_UNMOUNT_BY_LVM)?;
     host.restart()?;
-    assert_eq!(folders_read(&host)?, [""; 0]);
+    let unmounts = host.sh("journalctl --boot=-1 --unit=outer.mount")?;
+    assert_eq!(folders_read(&host)?, [""; 0], "{unmounts}");
+    assert!(unmounts.contains("Unmounted"), "{unmounts}");
 
     host.sh(&format!("{OVERWRITE_AND_CRASH}; crash /srv/ext4-failed; crash /srv/xfs-failed"))?;
     host.restart_after_rescue(&format!(

@@ -143,10 +143,13 @@ pub fn close() -> Result<()> {
     store(CLOSED, &true).and(sealed)
 }
 
-/// Seals each volume as soon as it is unmounted, until [`close`] has run. A shutdown removes a device of dm-crypt or LVM
-/// right after its unmount, so each is kept open until then. Both try again for some seconds if it is in use.
+/// Seals each volume as soon as it is unmounted, until [`close`] has run. A shutdown removes a device of dm-crypt, LVM
+/// or RAID right after its unmount, so each is kept open until then. They try again for some seconds if it is in use.
+///
+/// No other kind of device may be kept open. A loop device would keep the volume with its image from being unmounted.
 pub fn close_each() -> Result<()> {
-    let noted = load::<Vec<Sighting>>(NOTED).into_iter().filter(|noted| !holds_seals(&noted.device));
+    let may_go = |name: &str| ["dm-", "md"].iter().any(|kind| name.starts_with(kind)) && !holds_seals(name);
+    let noted = load::<Vec<Sighting>>(NOTED).into_iter().filter(|noted| may_go(&noted.device));
     let mut waiting = Vec::from_iter(noted.map(|noted| (RawDevice::open(&noted.device), noted, 0)));
     while !waiting.is_empty() && !load::<bool>(CLOSED) {
         waiting.retain_mut(|(_, noted, tries)| {
