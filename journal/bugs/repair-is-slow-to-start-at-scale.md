@@ -25,13 +25,17 @@ fault, and no test asserts a speed.
 
 ## What remained for a lost node
 
-A later test by a model drained a dead node with 5.7 million shards, and nothing was rebuilt for 67 s. There were three causes.
+A later test by a model drained a dead node with 5.7 million shards, and nothing was rebuilt for 67 s. There were four causes.
 
 | Cause | Fix |
 |---|---|
 | After a pass, repair rested ten times as long as its scan took, and a new loss didn't wake it | A slot that moves to the node ends the rest |
 | A pass scanned all duties twice before it began | It scans once, and mends beside that as soon as it has found 1,024 shards missing. It reports nothing until the count has ended |
 | Mending ahead of the survey waited 10 to 20 s, and took one page at a time | It waits half a second to a second, and takes two |
+| It first gathered half a million missing shards to shuffle, which took 10 s once the above were mended | The first lot has 32,768, and the lots grow |
+
+With the same 5.7 million shards a node, 3,300 rebuilds had been served within two seconds of the drain, and then about 2,000 a second (one run, of a development build on a busy machine).
+`cairn status` shows the number of missing shards only once the count has ended, after 12 s or more.
 
 The duties are also taken in the order of what their groups have lost, by the map. So the count meets a lost node's groups first, and the survey the worst ones.
 `repairing::a_large_repair_rebuilds_before_its_count_has_ended` holds the count's report up. The end of the rest has no test, since a scan takes no time in the simulation.
