@@ -1,4 +1,4 @@
-//! What one small backup costs a cluster whose index is spread over all its nodes (goal 52).
+//! What one small backup costs a cluster whose index is spread over all its nodes.
 //!
 //! Connections are counted for the whole network namespace, so run it in one of its own.
 
