@@ -22,6 +22,7 @@ use super::{
     allowance::{Allowance, MOST_WATCHES},
     moment::Moment,
     moves::Place,
+    sight::is_subvolume_stub,
     whereabouts::{Found, Whereabouts},
 };
 
@@ -164,7 +165,7 @@ impl Departures {
             self.look_up_movers();
         }
         let link = format!("/proc/self/fd/{}", folder.as_raw_fd());
-        let Some(number) = self.ask_for_watch(identity, &link, has_changed) else {
+        let Some(number) = self.ask_for_watch(identity, folder, &link, has_changed) else {
             self.has_lacked_a_watch = true;
             return;
         };
@@ -177,8 +178,18 @@ impl Departures {
 
     /// Only the kernel knows whether a folder is watched. It may have the inode of one whose watch has ended, and the
     /// event that said so may be lost.
-    fn ask_for_watch(&mut self, identity: (u64, u64), link: &str, has_changed: bool) -> Option<i32> {
+    fn ask_for_watch(
+        &mut self,
+        identity: (u64, u64),
+        folder: BorrowedFd,
+        link: &str,
+        has_changed: bool,
+    ) -> Option<i32> {
         let former = self.numbers.get(&identity).copied().filter(|number| self.watches.contains_key(number));
+        // Btrfs makes a stub anew for each lookup, so no watch of one would ever last.
+        if former.is_some() && is_subvolume_stub(folder, identity.1) {
+            return former;
+        }
         if former.is_none()
             && (self.numbers.len() >= MOST_WATCHES
                 || !self.allowance.has_room(self.watches.len(), has_changed))

@@ -249,6 +249,11 @@ fn hides_subvolume(site: &Site, name: &[u8], standing: Standing, status: &Status
     is_stub(status) && is_on_btrfs() && !live().is_ok_and(|live| is_stub(&live))
 }
 
+/// Whether this is the folder that stands for a subvolume in a snapshot. It can never hold a name.
+pub fn is_subvolume_stub(folder: BorrowedFd, inode: u64) -> bool {
+    inode == SUBVOLUME_INODES[1] && inspect::magic_number(folder) == Some(BTRFS_MAGIC)
+}
+
 /// Each subvolume has a device number of its own, though it is part of its parent's file system.
 fn is_subvolume(above: BorrowedFd, status: &Status) -> bool {
     SUBVOLUME_INODES.contains(&status.stamp.inode) && inspect::magic_number(above) == Some(BTRFS_MAGIC)
