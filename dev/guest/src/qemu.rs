@@ -1,7 +1,7 @@
 //! One run of QEMU, from a boot to the loss of power, and the line to the `agent` inside it.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{BufRead, BufReader, Write},
     path::Path,
     process::{Child, Command, Stdio},
@@ -16,6 +16,8 @@ use crate::{Ended, Image};
 
 /// For a boot or a script, emulated on a busy machine. It only ever ends a wait that has gone wrong.
 const PATIENCE: Duration = Duration::from_secs(600);
+/// A guest mounts its root within seconds.
+const EARLY_PATIENCE: Duration = Duration::from_secs(120);
 
 /// The timeouts are long, and the check of the timer is off, since a guest may go without a processor for seconds.
 const KERNEL_OPTIONS: &str = "root=/dev/vda rw console=ttyS0 quiet panic=-1 net.ifnames=0 no_timer_check \
@@ -70,13 +72,29 @@ impl Qemu {
 
         let log = File::options().create(true).append(true).open(folder.join("console"))?;
         command.current_dir(folder).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
+        let root_written = || fs::metadata(folder.join("root"))?.modified();
+        let (before, mut qemu) = (root_written()?, Self::start(&mut command)?);
+        match qemu.answers.recv_timeout(EARLY_PATIENCE) {
+            Ok(_) => return Ok(qemu),
+            // The emulator now and then hangs before the root is mounted, so before anything that a test has installed can
+            // run. See `journal/bugs/emulator-hangs-at-boot.md`.
+            Err(mpsc::RecvTimeoutError::Timeout) if root_written()? == before => {
+                eprintln!("the emulator hung before it mounted its root, and is started again");
+                qemu.kill();
+                qemu = Self::start(&mut command)?;
+            }
+            Err(_) => {}
+        }
+        qemu.answer().context("the guest didn't come up")?;
+        Ok(qemu)
+    }
+
+    fn start(command: &mut Command) -> Result<Self> {
         let mut child = command.spawn().context("can't run QEMU")?;
         let mut line = BufReader::new(child.stdout.take().expect("it is a pipe"));
         let (send, answers) = mpsc::channel();
         thread::spawn(move || while read_answer(&mut line).is_ok_and(|answer| send.send(answer).is_ok()) {});
-        let qemu = Self { child, answers };
-        qemu.answer().context("the guest didn't come up")?;
-        Ok(qemu)
+        Ok(Self { child, answers })
     }
 
     pub fn send(&mut self, script: &str) -> Result<()> {
