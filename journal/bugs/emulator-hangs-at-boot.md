@@ -6,4 +6,4 @@
 Cairn hadn't been installed in that guest yet.
 
 **Fix.** A guest that hasn't written to its root after two minutes is started once more (`dev/guest/src/qemu.rs`). Nothing under test runs that early, so this hides no fault of Cairn's.
-Emulating both processors on one thread should remove the race, but would slow the longest tests. A hang later in a guest's life would still fail its test. There is no test, since the hang can't be brought about.
+Emulating both processors on one thread should remove the race, but would slow the longest tests. A hang later in a guest's life would still fail its test. There is no test, since the hang can't be brought about. It recurred in the next full run, and the second start worked.
