@@ -80,6 +80,22 @@ fn a_bitmap_that_cannot_be_trusted_is_refused_where_nothing_else_can_be_read() -
 }
 
 #[test]
+fn a_write_past_a_cut_in_its_cluster_is_saved_once_the_disk_has_grown_back() -> Result<()> {
+    let (cluster, mut image) = start()?;
+    let host = cluster.host("hypervisor")?;
+    image.back_up(&host, Process::run)?.ok()?;
+    for (cut, preallocation) in [(9156 << 10, "off"), (12292 << 10, "off"), (16388 << 10, "full")] {
+        image.write(&[(cut + 8192, 4096)])?;
+        image.sh(&format!(
+            "qemu-img resize -q --shrink disk {cut}; qemu-img resize -q --preallocation={preallocation} disk {SIZE}"
+        ))?;
+        let snapshot = image.back_up(&host, Process::run)?.ok()?.snapshot()?;
+        image.expect_restores(&host, &snapshot, "disk")?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_disk_that_would_take_hours_to_map_is_refused() -> Result<()> {
     let (cluster, _) = start()?;
     let socket = cluster.path("socket");

@@ -42,6 +42,7 @@ pub struct Image {
     filename: String,
     pub format: String,
     pub virtual_size: u64,
+    cluster_size: Option<u64>,
     #[serde(default)]
     format_specific: Value,
     backing_image: Option<Box<Image>>,
@@ -100,9 +101,17 @@ impl Image {
         self.format == "qcow2" && self.format_specific["data"]["compat"] != "0.10"
     }
 
+    fn filtered(&self) -> Option<&Self> {
+        self.backing_image.as_deref().filter(|_| FILTERS.contains(&&*self.format))
+    }
+
+    fn cluster_bytes(&self) -> Option<u64> {
+        self.filtered().map_or(self.cluster_size.filter(|_| self.format == "qcow2"), Self::cluster_bytes)
+    }
+
     /// Nothing writes to a backing file while it is one, so a new timestamp there means other bytes.
     fn chain(&self, writers: Writers, qemus_folder: &Path) -> String {
-        if let Some(filtered) = self.backing_image.as_ref().filter(|_| FILTERS.contains(&&*self.format)) {
+        if let Some(filtered) = self.filtered() {
             return filtered.chain(writers, qemus_folder);
         }
         let describe = |image: &Image| {
@@ -198,6 +207,7 @@ impl Disk {
             name,
             bitmap: changes.map(|_| CHANGES.into()),
             note: json!(self.new).to_string(),
+            cluster_bytes: self.node.image.cluster_bytes(),
         })
     }
 }

@@ -71,6 +71,8 @@ pub struct Export {
     pub bitmap: Option<String>,
     /// For the next backup's [`Order`].
     pub note: String,
+    /// Of a qcow2 image, which is the only kind with clusters that QEMU can shrink.
+    pub cluster_bytes: Option<u64>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]

@@ -91,11 +91,12 @@ impl Disks for GuestsDisks {
             self.listener.hear(Notice::Trouble(Error { message, ..cause }));
         }
         futures::executor::block_on(self.env.step("guest.held"));
-        let disk = |Export { file_name, name, bitmap, note }| Disk {
+        let disk = |Export { file_name, name, bitmap, note, cluster_bytes }| Disk {
             name: file_name,
             address: Address::unix(&moment.socket, name),
             bitmap,
             note,
+            cluster_bytes,
         };
         Ok(Moment {
             disks: moment.exports.into_iter().map(disk).collect(),

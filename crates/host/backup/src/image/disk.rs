@@ -18,16 +18,18 @@ use cairn_source::trust::SpotCheck;
 use super::{
     Disk, DiskReport, Reason,
     old::OldImage,
-    scan::{ALLOCATION, BITMAP, Batch, Scan, Section},
+    scan::{ALLOCATION, BITMAP, Batch, Choice, Scan, Section},
     section::Saver,
-    tail::{LastBlock, Tail},
+    tail::{LastBlock, Tail, telling_range},
 };
-use crate::stages::Stages;
+use crate::{cut::is_zero, stages::Stages};
 
 /// For each answer of the server, whose disk may be very busy.
 const PATIENCE: Duration = Duration::from_secs(120);
 /// Even an empty disk of this size takes minutes to map.
 const MAX_TEBIBYTES: u64 = 256;
+/// A disk is cut at a multiple of this.
+const SECTOR_BYTES: usize = 512;
 
 pub struct DiskPass<'a> {
     pub stages: &'a Stages<'a>,
@@ -108,30 +110,52 @@ impl DiskPass<'_> {
         let uses_bitmap = report.read_whole.is_none();
         (report.bytes_marked, report.bytes_changed) = (uses_bitmap.then_some(0), 0);
         let disk_bytes = client.size_bytes();
+        let choice = if uses_bitmap { Choice::MarkedAnd(stripes) } else { Choice::All };
         let (scan, (sender, batches)) =
-            (Scan { client, uses_bitmap, stripes, pace: &self.stages.reader.pace }, mpsc::sync_channel(1));
+            (Scan { client, choice, pace: &self.stages.reader.pace }, mpsc::sync_channel(1));
         let built = thread::scope(|scope| {
-            let scanning = thread::Builder::new().spawn_scoped(scope, || scan.run(sender))?;
+            let scanning = thread::Builder::new()
+                .spawn_scoped(scope, move || scan.run(|batch| sender.send(batch).is_ok()))?;
             let built = self.build(batches, disk_bytes, report);
             // Either failure ends the batches early, and then the image is cut short.
             scanning.join().expect("the scan doesn't panic")?;
             self.stages.report.verdict().map(|()| built)
         })?;
         Ok(match built {
-            Ok((image, Some(last))) => self.check(client, last, report)?.map_or(Ok(image), Err),
+            Ok((image, last)) if uses_bitmap && self.can_read_unmarked => {
+                self.check_tail(client, last.as_ref(), report)?.map_or(Ok(image), Err)
+            }
             built => built.map(|(image, _)| image),
         })
     }
 
-    /// What speaks against the bitmap, if this block isn't as the parent has it.
-    fn check(&self, client: &mut Client, last: LastBlock, report: &mut DiskReport) -> Result<Option<Reason>> {
-        let range = last.offset..client.size_bytes().min(last.offset + BLOCK_BYTES as u64);
-        let mut block = vec![0; (range.end - range.start) as usize];
-        client.read(&[range], &mut block)?;
-        report.bytes_checked += BLOCK_BYTES as u64;
-        self.stages.report.observer.counters().bytes_checked.fetch_add(BLOCK_BYTES as u64, Relaxed);
-        let reason = if block.ends_with(&[0]) { Reason::UnmarkedZeros } else { Reason::ChangeMissed };
-        Ok((PrintKey::of(&self.stages.keys).print(&block) != last.print).then_some(reason))
+    /// What speaks against the bitmap, if the end of the disk's data isn't as the parent has it.
+    fn check_tail(
+        &self,
+        client: &mut Client,
+        last: Option<&LastBlock>,
+        report: &mut DiskReport,
+    ) -> Result<Option<Reason>> {
+        let choice = Choice::UnmarkedIn(telling_range(last, self.disk.cluster_bytes, client.size_bytes()));
+        let (key, mut reason) = (PrintKey::of(&self.stages.keys), None);
+        Scan { client, choice, pace: &self.stages.reader.pace }.run(|Batch { sections, bytes }| {
+            report.bytes_checked += bytes.len() as u64;
+            self.stages.report.observer.counters().bytes_checked.fetch_add(bytes.len() as u64, Relaxed);
+            let mut contents = bytes.chunks(BLOCK_BYTES);
+            // Blocks that the server calls zeros have been compared already.
+            let changed = sections.iter().find_map(|section| {
+                section.offsets(&section.read()).zip(&mut contents).find(|&(offset, block)| {
+                    (!is_zero(block)).then(|| key.print(block)) != last.and_then(|last| last.print_at(offset))
+                })
+            });
+            reason = changed.map(|(_, block)| match self.disk.cluster_bytes {
+                _ if block.ends_with(&[0; SECTOR_BYTES]) => Reason::UnmarkedZeros,
+                Some(_) => Reason::UnmarkedEnd,
+                None => Reason::ChangeMissed,
+            });
+            reason.is_none() && !self.stages.report.is_stopped()
+        })?;
+        self.stages.report.verdict().map(|()| reason)
     }
 
     fn build(
@@ -170,7 +194,7 @@ impl DiskPass<'_> {
         let image = builder.finish(&keys, &mut lists);
         store_lists(&mut saver, lists);
         report.bytes_changed = saver.bytes_changed;
-        let last = saver.tail.map(|mut tail| tail.last_block(&mut saver.old)).transpose()?;
+        let last = saver.tail.map(|tail| tail.last_block(&mut saver.old)).transpose()?;
         Ok((image, last.flatten()))
     }
 

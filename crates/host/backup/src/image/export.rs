@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use cairn_core::{Result, ensure};
 
-use super::{Address, Disk, Disks, Moment};
+use super::{Address, Disk, Disks, LARGEST_CLUSTER_BYTES, Moment};
 
 #[derive(Clone, Debug)]
 pub struct Export {
@@ -36,7 +36,10 @@ impl Disks for Export {
         );
         let bitmap = trusted.map(|name| self.exported_as.as_ref().unwrap_or(name).clone());
         let note = self.next_bitmap.clone().unwrap_or_default();
-        let disk = Disk { name: self.name.clone(), address: self.address.clone(), bitmap, note };
+        // NBD doesn't tell the format.
+        let cluster_bytes = Some(LARGEST_CLUSTER_BYTES);
+        let disk =
+            Disk { name: self.name.clone(), address: self.address.clone(), bitmap, note, cluster_bytes };
         Ok(Moment { disks: vec![disk], files: Vec::new() })
     }
 

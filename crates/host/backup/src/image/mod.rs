@@ -2,7 +2,7 @@
 //!
 //! [`disk`] decides whether the bitmap can be used. [`scan`] reads what it marks, and the sections that the spot check wants.
 //! [`section`] stores the changed blocks as a layer over the [`old`] ones. A section without either costs no more than its row
-//! in the list of sections. [`tail`] finds the block that shows whether the disk was cut short meanwhile.
+//! in the list of sections. [`tail`] finds the blocks that show whether the disk was cut short meanwhile.
 
 mod blocks;
 mod disk;
@@ -39,6 +39,8 @@ use crate::{report::Flaw, series::Finder, stages::Stages};
 
 /// Every node keeps a snapshot's record in memory.
 const MAX_NOTE_BYTES: usize = 1024;
+/// Of a qcow2 image.
+const LARGEST_CLUSTER_BYTES: u64 = 2 << 20;
 
 /// Whoever holds the disks still. Its calls may block.
 pub trait Disks: Send + Sync {
@@ -68,6 +70,8 @@ pub struct Disk {
     pub bitmap: Option<String>,
     /// Is stored with the snapshot, for the next [`Disks::open`].
     pub note: String,
+    /// The size of its image's clusters, or a multiple of that. It divides 2 MiB. A raw image has none.
+    pub cluster_bytes: Option<u64>,
 }
 
 /// What a pass must know besides its [`Stages`].

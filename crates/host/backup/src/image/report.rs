@@ -32,6 +32,7 @@ pub enum Reason {
     NoBitmap,
     BitmapNotExported,
     UnmarkedZeros,
+    UnmarkedEnd,
     ChangeMissed,
 }
 
@@ -45,6 +46,9 @@ impl fmt::Display for Reason {
             Self::NoBitmap => "no bitmap is known to have all changes since its last snapshot",
             Self::BitmapNotExported => "its export lacks the bitmap",
             Self::UnmarkedZeros => "some of it has become zeros without its bitmap showing that",
+            Self::UnmarkedEnd => {
+                "the end of its data has changed unmarked, as after shrinking it and growing it back"
+            }
             Self::ChangeMissed => "some of it has changed without its bitmap showing that",
         })
     }

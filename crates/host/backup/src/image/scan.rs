@@ -1,6 +1,6 @@
 //! Maps an export and reads the blocks that a backup needs. It runs beside the thread that saves them.
 
-use std::{mem, ops::Range, sync::mpsc::SyncSender};
+use std::{mem, ops::Range};
 
 use cairn_core::Result;
 use cairn_format::tree::{BLOCK_BYTES, SECTION_BLOCKS, SECTION_BYTES};
@@ -21,11 +21,14 @@ const BATCH_BYTES: usize = 2 << 20;
 /// What was learnt of one section.
 #[derive(Clone, Copy)]
 pub struct Section {
+    pub start: u64,
     pub len: u64,
     /// The blocks that may differ from the parent's. Without a bitmap that is all.
     pub marked: Blocks,
     /// Those that the server says are zeros. They aren't read.
     pub zeros: Blocks,
+    /// Those that are read, unless they are zeros.
+    pub wanted: Blocks,
     /// Whether the spot check reads all of it.
     pub has_turn: bool,
 }
@@ -36,7 +39,12 @@ impl Section {
     }
 
     pub fn read(&self) -> Blocks {
-        if self.has_turn { self.all() } else { self.marked }.without(&self.zeros)
+        self.wanted.without(&self.zeros)
+    }
+
+    /// Where these of its blocks begin on the disk.
+    pub fn offsets(&self, blocks: &Blocks) -> impl Iterator<Item = u64> {
+        blocks.iter().map(|block| self.start + (block * BLOCK_BYTES) as u64)
     }
 }
 
@@ -46,29 +54,38 @@ pub struct Batch {
     pub bytes: Vec<u8>,
 }
 
+/// Which blocks a scan reads.
+pub enum Choice<'a> {
+    All,
+    /// Those that the bitmap marks, and the spot check's sorted ranges. A section belongs to the range in which it starts.
+    MarkedAnd(&'a [Range<u64>]),
+    UnmarkedIn(Range<u64>),
+}
+
 pub struct Scan<'a> {
     pub client: &'a mut Client,
-    pub uses_bitmap: bool,
-    /// The sorted ranges that the spot check wants. A section belongs to the one in which it starts.
-    pub stripes: &'a [Range<u64>],
+    pub choice: Choice<'a>,
     pub pace: &'a Pace<'a>,
 }
 
 impl Scan<'_> {
-    /// Sends every section of the disk, unless the receiver goes away.
-    pub fn run(mut self, batches: SyncSender<Batch>) -> Result<()> {
-        let size = self.client.size_bytes();
-        for mut start in (0..size).step_by(WINDOW_BYTES as usize) {
-            let (window_end, mut end) = (size.min(start + WINDOW_BYTES), start);
+    /// Gives `take` every section of the disk, or of the chosen range, for as long as that returns `true`.
+    pub fn run(mut self, mut take: impl FnMut(Batch) -> bool) -> Result<()> {
+        let mut whole = 0..self.client.size_bytes();
+        if let Choice::UnmarkedIn(Range { start, end }) = self.choice {
+            whole = start - start % SECTION_BYTES..whole.end.min(end.next_multiple_of(SECTION_BYTES));
+        }
+        for start in whole.clone().step_by(WINDOW_BYTES as usize) {
+            let end = whole.end.min(start + WINDOW_BYTES);
             let (mut sections, mut blocks) = (Vec::new(), 0);
-            for section in self.map(start..window_end)? {
-                (end, blocks) = (end + section.len, blocks + section.read().count());
+            for section in self.map(start..end)? {
+                blocks += section.read().count();
                 sections.push(section);
-                if blocks * BLOCK_BYTES >= BATCH_BYTES || end == window_end {
-                    if batches.send(self.read(start..end, mem::take(&mut sections))?).is_err() {
+                if blocks * BLOCK_BYTES >= BATCH_BYTES || section.start + section.len == end {
+                    if !take(self.read(mem::take(&mut sections))?) {
                         return Ok(());
                     }
-                    (start, blocks) = (end, 0);
+                    blocks = 0;
                 }
             }
         }
@@ -91,20 +108,16 @@ impl Scan<'_> {
                 }
             })?;
             // Zeros that aren't marked are compared with the parent's, and so are never believed.
-            if self.uses_bitmap
+            if !matches!(self.choice, Choice::All)
                 && marked.iter().zip(&data).all(|(marked, data)| marked.without(data).is_empty())
             {
                 break;
             }
         }
         let sections = starts.into_iter().zip(marked).zip(data).map(|((start, marked), data)| {
-            let stripe = self.stripes.get(self.stripes.partition_point(|stripe| stripe.end <= start));
-            let (len, has_turn) =
-                (SECTION_BYTES.min(window.end - start), stripe.is_some_and(|stripe| stripe.contains(&start)));
-            let mut section = Section { len, marked, zeros: Blocks::default(), has_turn };
-            if !self.uses_bitmap {
-                section.marked = section.all();
-            }
+            let (len, none) = (SECTION_BYTES.min(window.end - start), Blocks::default());
+            let mut section = Section { start, len, marked, zeros: none, wanted: none, has_turn: false };
+            self.choice.apply(&mut section);
             if self.client.has_context(ALLOCATION) {
                 section.zeros = section.all().without(&data);
             }
@@ -113,23 +126,48 @@ impl Scan<'_> {
         Ok(sections.collect())
     }
 
-    fn read(&mut self, whole: Range<u64>, sections: Vec<Section>) -> Result<Batch> {
-        let mut ranges = Vec::<Range<u64>>::new();
-        for (section, section_start) in sections.iter().zip(whole.clone().step_by(SECTION_BYTES as usize)) {
-            for start in section.read().iter().map(|block| section_start + (block * BLOCK_BYTES) as u64) {
-                let end = whole.end.min(start + BLOCK_BYTES as u64);
-                match ranges.last_mut() {
-                    Some(last) if last.end == start => last.end = end,
-                    _ => ranges.push(start..end),
-                }
-            }
-        }
+    fn read(&mut self, sections: Vec<Section>) -> Result<Batch> {
+        let ranges = ranges(&sections, Section::read);
         let len = ranges.iter().map(|range| (range.end - range.start) as usize).sum::<usize>();
         let mut bytes = vec![0; len.next_multiple_of(BLOCK_BYTES)];
         self.client.read(&ranges, &mut bytes[..len])?;
         self.pace.pay(len);
         Ok(Batch { sections, bytes })
     }
+}
+
+impl Choice<'_> {
+    fn apply(&self, section: &mut Section) {
+        let (start, all) = (section.start, section.all());
+        match self {
+            Self::All => (section.marked, section.wanted) = (all, all),
+            Self::MarkedAnd(stripes) => {
+                let stripe = stripes.get(stripes.partition_point(|stripe| stripe.end <= start));
+                section.has_turn = stripe.is_some_and(|stripe| stripe.contains(&start));
+                section.wanted = if section.has_turn { all } else { section.marked };
+            }
+            Self::UnmarkedIn(range) => {
+                let [from, to] = [range.start, range.end].map(|it| it.saturating_sub(start).min(section.len));
+                insert(std::slice::from_mut(&mut section.wanted), from..to);
+                section.wanted = section.wanted.without(&section.marked);
+            }
+        }
+    }
+}
+
+/// The stretches of the disk that have some blocks of each section.
+fn ranges(sections: &[Section], blocks: impl Fn(&Section) -> Blocks) -> Vec<Range<u64>> {
+    let mut ranges = Vec::<Range<u64>>::new();
+    for section in sections {
+        for start in section.offsets(&blocks(section)) {
+            let end = (section.start + section.len).min(start + BLOCK_BYTES as u64);
+            match ranges.last_mut() {
+                Some(last) if last.end == start => last.end = end,
+                _ => ranges.push(start..end),
+            }
+        }
+    }
+    ranges
 }
 
 /// Adds each block that has one of these `bytes` of the sections.

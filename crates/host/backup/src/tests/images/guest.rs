@@ -26,6 +26,7 @@ pub struct Drive {
     /// These have an item for each block.
     pub marked: Vec<bool>,
     allocated: Vec<bool>,
+    pub cluster_bytes: Option<u64>,
     pub lacks_bitmap: bool,
     pub is_torn: bool,
     /// The next block status calls everything zeros.
@@ -136,6 +137,7 @@ struct Hypervisor {
 impl Disks for Hypervisor {
     fn open(&self, notes: &BTreeMap<String, String>) -> Result<Moment> {
         self.drive.lock().notes = notes.values().cloned().collect();
+        let cluster_bytes = self.drive.lock().cluster_bytes;
         let (socket, drive) = (self.folder.path().join("s"), self.drive.clone());
         let listener = UnixListener::bind(&socket)?;
         std::thread::spawn(move || listener.accept().and_then(|(stream, _)| drive.lock().serve(stream)));
@@ -144,6 +146,7 @@ impl Disks for Hypervisor {
             address: Address::unix(socket, ""),
             bitmap: Some("b".into()),
             note: "next".into(),
+            cluster_bytes,
         };
         Ok(Moment { disks: vec![disk], files: vec![("definition".into(), b"text".into())] })
     }

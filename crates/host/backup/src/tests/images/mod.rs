@@ -32,6 +32,7 @@ fn every_history_of_writes_failures_losses_and_collections_restores() {
     for seed in 0..4 {
         fastrand::seed(seed);
         let mut guest = Guest::new(9 * MIB + 512);
+        guest.drive.lock().cluster_bytes = (seed % 2 == 1).then_some(2 << 20);
         for _ in 0..60 {
             let mut drive = guest.drive.lock();
             for _ in 0..1 << fastrand::u32(..7) {
@@ -165,6 +166,23 @@ fn shrinking_and_growing_back_shows_also_if_the_server_reports_no_zeros() {
         guest.drive.lock().bytes[10 * MIB - lost_bytes..].fill(0);
         guest.drive.lock().write(DATA_BLOCKS - overwritten_blocks..DATA_BLOCKS);
         assert_eq!(guest.back_up().unwrap().read_whole, Some(Reason::UnmarkedZeros));
+        guest.compare();
+    }
+}
+
+#[test]
+fn a_write_whose_mark_a_cut_has_dropped_shows_in_any_cluster_that_the_cut_can_have_kept() {
+    const END: usize = 10 * MIB / BLOCK_BYTES;
+    // Each has the block that loses its mark, and those that keep theirs.
+    for (unmarked, marked) in
+        [(END - 9, 0..0), (END + 5, END..END + 1), (2 * END - 1, 0..0), (END + 5, 0..END)]
+    {
+        let mut guest = saved_guest(20 * MIB);
+        guest.drive.lock().cluster_bytes = Some(64 << 10);
+        assert_eq!(guest.back_up().unwrap().bytes_checked, 64 << 10);
+        [unmarked..unmarked + 1, marked].into_iter().for_each(|blocks| guest.drive.lock().write(blocks));
+        guest.drive.lock().marked[unmarked] = false;
+        assert_eq!((guest.back_up().unwrap().read_whole, guest.flaws.len()), (Some(Reason::UnmarkedEnd), 0));
         guest.compare();
     }
 }
