@@ -33,7 +33,7 @@ every 64th index, and an observer keeps its state as of the last such anchor. Wi
 
 **The file is only a cache of a transfer (P6).** The replica gets nothing from it until a voter has found that state in its own history, by term,
 index and the ledger's age. The age tells apart two histories that used one term and index. Until then the node is the empty observer that it always was
-after a restart, so the halt, the milestones and the recovery meet no new case. For the same reason nothing is synced or waited for.
+after a restart, so the halt and the milestones meet no new case, and no commit waits for the file. A recovery [does read it](bugs/a-recovery-ignored-the-saved-placement.md).
 
 **A seat.** The leader fills a new voter's log as before. Once that log has come as far as the placement, the node builds the whole state beside
 the replica and swaps it in, so its position never falls. It neither leads nor gives a voter's digest without the catalog.
@@ -67,6 +67,18 @@ A voter with 2 million had 3.4 GB, and served 22 s after its start.
 - A former voter, and every node after a recovery, still has its old log on disk and holds those bytes in memory, though it no longer decodes them.
   To drop them could take a witness from a voter with an old disk (rule 20), so they stay.
 - Each voter keeps up to 64 MiB of changes.
+
+## What the loss of all voters still costs
+
+0.4.0 kept the trash, the audit record and the jobs' reports through that loss, as long as some other node hadn't restarted. A small ledger still does. For a large one,
+no cheap way was found, and none of these was built.
+
+| Option | Why not |
+|---|---|
+| The trash's dates and locks in the placement | It is a third row for each forgotten snapshot on every node, a table of waiting dates in the successor, and a new branch of the adoption. It would also be wrong in the dangerous direction: a placement may lack the last commits, and so an undelete, and the snapshot would then be erased. To list the trash again under a hold errs towards keeping, and the rules then expire most of it again |
+| The jobs in the placement | Every backup changes its job's row, so each node would be sent, and would save, a report for every backup. Every job makes a new one with its next run |
+| The audit record in the placement | It is the only one of the three that nothing makes again. But it has a trail for each host and operator, and every restore adds to one. `cairn audit --json` can copy it off the cluster, which also outlasts the loss of all nodes |
+| A voter's whole saved state on some other nodes, never decoded | It is hundreds of megabytes for each copy, and is always old. A former voter's log is such a copy |
 
 ## What failed
 

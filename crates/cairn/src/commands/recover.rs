@@ -60,5 +60,5 @@ pub async fn run(
          damaged, and run `cairn recover --yes` again. If a node was slow or lacked a disk the first time, add --anew."
     };
     context.print(&recovered, || format!("{}\n{verdict}", check::text(&new.check)))?;
-    check::exit(&new.check)
+    check::exit(&new.check).map(|_| Exit::complete_if(!new.may_lack_snapshots))
 }

@@ -64,7 +64,7 @@ impl LedgerService {
     /// Read it before anything else that a recovery is told, which is final only if the node was sealed by then.
     pub fn membership(&self) -> Membership {
         let (is_sealed, ledger) = (self.is_sealed(), self.raft.ledger());
-        let own = Some(self.replica.read().electorate()).filter(|own| !own.nodes.is_empty());
+        let own = Some(self.last_known().electorate()).filter(|own| !own.nodes.is_empty());
         let noted = self.acknowledging.noted.lock().as_deref().cloned();
         let electorate = own.into_iter().chain(noted).max_by_key(|electorate| electorate.position);
         Membership { ledger, is_sealed, electorate }

@@ -27,7 +27,7 @@ enum Kept {
 }
 
 #[derive(Clone)]
-pub struct Placement(Ledger, Option<Kept>);
+pub struct Placement(pub Ledger, Option<Kept>);
 
 impl Default for Placement {
     fn default() -> Self {

@@ -82,6 +82,11 @@ pub(crate) fn read_replacement(disk: &dyn Disk) -> Result<Option<(LedgerId, Ledg
 }
 
 impl LedgerService {
+    /// The latest state that this node has seen. Only a recovery may use it, since it may come from an old disk (P6).
+    pub fn last_known(&self) -> Ledger {
+        self.raft.saved_part().map_or_else(|| self.replica.copy(), |placement| placement.0)
+    }
+
     /// What the ledger would be with the end of this node's log, which may have been committed without its knowing.
     pub fn remnant_with_tail(&self) -> Option<(Remnant, Inventory)> {
         let ledger = self.replica.read().clone();

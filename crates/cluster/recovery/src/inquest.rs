@@ -60,10 +60,12 @@ rpc!(RecallSnapshots, "recovery.recall_snapshots", Admin, SnapshotPage);
 struct RecallInventory(LedgerId);
 rpc!(RecallInventory, "recovery.recall_inventory", Admin, Routed<Inventory>);
 
-/// The part of the [`Inventory`] that a node without the catalog has.
+/// The part of the [`Inventory`] that a node without the catalog has, and the ids of the snapshots that were kept.
+pub(super) type PlacementInventory = (Inventory, Vec<SnapshotId>);
+
 #[derive(Serialize, Deserialize)]
 struct RecallPlacement(LedgerId);
-rpc!(RecallPlacement, "recovery.recall_placement", Admin, Routed<Inventory>);
+rpc!(RecallPlacement, "recovery.recall_placement", Admin, Routed<PlacementInventory>);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Testimony {
@@ -174,7 +176,8 @@ impl Witness {
             Ok(witness.service.whole_or_in_parts(peer, rest))
         });
         router.on(&witness, async |witness: Arc<Self>, peer, RecallPlacement(id)| {
-            let inventory = witness.copy_if(|ledger| ledger.id() == id)?.inventory_of_placement();
+            let ledger = witness.copy_if(|ledger| ledger.id() == id)?;
+            let inventory = (ledger.inventory_of_placement(), ledger.records().snapshots().collect());
             Ok(witness.service.whole_or_in_parts(peer, inventory))
         });
         witness
@@ -191,7 +194,7 @@ impl Witness {
 
     /// The node may have restarted since it testified, and would then recall too little.
     fn copy_if(&self, is_as_testified: impl FnOnce(&Ledger) -> bool) -> Result<Ledger> {
-        let ledger = self.replica.copy();
+        let ledger = self.service.last_known();
         let is_same = self.disks.get().is_some() && is_as_testified(&ledger);
         ensure!(is_same, Unavailable, "node {} has restarted", self.spec.name);
         Ok(ledger)
@@ -222,7 +225,7 @@ impl Witness {
         }
         let (with_tail, milestone) = (self.service.remnant_with_tail(), self.service.earlier_milestone());
         let forgotten = self.forgotten.get().map(|note| note.saved()).unwrap_or_default();
-        let ledger = self.replica.copy();
+        let ledger = self.service.last_known();
         let remnant = ledger.is_initialised().then(|| ledger.remnant());
         Ok(Some(Testimony {
             node: self.replica.node(),
@@ -250,7 +253,7 @@ pub struct Inquest {
     /// The copies that may know something which the newest doesn't: those of other ledgers, and the ends of the logs.
     pub(super) others: Vec<(Remnant, Inventory)>,
     /// From the node of [`Inquest::placement_ahead`].
-    pub(super) inventory_of_placement: Option<Inventory>,
+    pub(super) inventory_of_placement: Option<PlacementInventory>,
     /// The highest format level that all the nodes support, and that their holds allow.
     pub(super) highest_level: Level,
     pub(super) time: Timestamp,
@@ -352,6 +355,13 @@ impl Inquest {
         self.testimonies.values().any(has_proof)
     }
 
+    /// Whether the node answers with a disk that it has had before. A replacement for a lost one doesn't.
+    pub(super) fn has_kept_disk(&self, node: NodeId) -> bool {
+        let has_anything =
+            |said: &Testimony| !said.holdings.is_empty() || said.roster.is_some() || said.remnant.is_some();
+        self.testimonies.get(&node).is_some_and(has_anything)
+    }
+
     /// The names of the nodes that don't belong to `ledger`, but for the drained ones that no recovery would take back.
     pub(super) fn strays(&self, ledger: LedgerId) -> Vec<&str> {
         let newest =
@@ -417,7 +427,10 @@ fn placement_ahead(testimonies: &BTreeMap<NodeId, Testimony>) -> Option<(&Testim
         .filter(|(_, own)| all().flat_map(Testimony::copies).all(|copy| copy.may_learn_from(own)))
 }
 
-async fn fetch_placement(env: &Env, testimonies: &BTreeMap<NodeId, Testimony>) -> Result<Option<Inventory>> {
+async fn fetch_placement(
+    env: &Env,
+    testimonies: &BTreeMap<NodeId, Testimony>,
+) -> Result<Option<PlacementInventory>> {
     let Some((said, placement)) = placement_ahead(testimonies) else { return Ok(None) };
     let answer = env.call(&said.endpoint(), &RecallPlacement(placement.map.ledger)).await?;
     answer.fetch(env, &said.endpoint(), RecallPlacement::METHOD).await.map(Some)

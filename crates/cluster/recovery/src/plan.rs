@@ -30,6 +30,8 @@ pub struct Plan {
     pub has_merged: bool,
     /// No copy has all that the old ledger committed, so every snapshot is put on hold.
     pub may_lack_protections: bool,
+    /// Besides, so many nodes are lost that a snapshot may have left no trace on the others.
+    pub may_lack_snapshots: bool,
     /// The drained nodes that become members again.
     pub taken_back: Vec<NodeSpec>,
     /// Why it mustn't be carried out, if too few nodes answer.
@@ -73,7 +75,7 @@ impl Plan {
         let newest = remnants().filter(suits_inventory).chain(whole).max_by_key(|remnant| remnant.position);
         let mut remnant = newest.cloned().unwrap_or_default();
         let mut inventory = inquest.inventory.clone();
-        if let Some(later) = &inquest.inventory_of_placement {
+        if let Some((later, _)) = &inquest.inventory_of_placement {
             inventory.catch_up(&mut remnant, later.clone(), inquest.time);
         }
         remnant.inherited.extend(whole.map(|whole| (whole.map.ledger, whole.position)));
@@ -172,7 +174,10 @@ impl Plan {
         let may_lack_protections = inquest.lacks_commits();
         if may_lack_protections {
             ledger.hold_everything(inquest.time);
+            ledger.await_snapshots(inquest.inventory_of_placement.iter().flat_map(|(_, ids)| ids).copied());
         }
+        let lost_nodes = ledger.map().members().filter(|node| !inquest.has_kept_disk(node.id)).count();
+        let may_lack_snapshots = may_lack_protections && lost_nodes > ledger.settings().code.parity.into();
         let has_merged =
             inquest.others.iter().any(|(other, _)| Some(other.map.ledger) != newest.map(|it| it.map.ledger));
         Ok(Self {
@@ -182,6 +187,7 @@ impl Plan {
             shards,
             has_merged,
             may_lack_protections,
+            may_lack_snapshots,
             taken_back,
             lack_of_nodes: None,
         })

@@ -2,7 +2,7 @@
 //!
 //! Like the check that ends it, a recovery needs a thread of its own.
 
-use std::sync::OnceLock;
+use std::{cell::Cell, sync::OnceLock};
 
 use cairn_core::{Code, Error, Level, Result, SnapshotId, ensure, error};
 use cairn_credentials::settings_file::Address;
@@ -21,6 +21,8 @@ use serde::Serialize;
 use crate::{Call, Topic, check};
 
 const RESUMING: &str = "A recovery is under way. It will be finished, and if its check passes, whatever it hasn't found is deleted.";
+const MAY_LACK_SNAPSHOTS: &str = "More nodes are lost than the code has parity, and no other has the latest list of snapshots. So some may be \
+    missing that can't be named; compare `cairn snapshots` with the hosts' logs.";
 
 #[derive(Clone, Default)]
 pub struct Request {
@@ -43,6 +45,8 @@ pub struct Proposal {
     /// Always false, since nothing is recovered yet.
     pub ok: bool,
     pub silent_nodes: Vec<String>,
+    /// Snapshots may have left no trace on the nodes that answer.
+    pub may_lack_snapshots: bool,
     /// In words.
     #[serde(skip)]
     pub description: String,
@@ -68,6 +72,8 @@ pub struct NewLedger {
     pub ok: bool,
     /// The old ledger's protections may not all be known, so its snapshots are on hold.
     pub on_hold: bool,
+    /// As in the [`Proposal`], if this call made the ledger.
+    pub may_lack_snapshots: bool,
     pub ledger: String,
     pub unverified_snapshots: u64,
     pub check: check::Report,
@@ -86,7 +92,9 @@ pub async fn plan(call: &Call, request: &Request) -> Result<Proposal> {
 
 /// It can be stopped and run again.
 pub async fn recover(call: &Call, request: &Request) -> Result<Recovered> {
+    let may_lack_snapshots = Cell::new(false);
     let approve = |proposal: Proposal| {
+        may_lack_snapshots.set(proposal.may_lack_snapshots);
         call.inform(Topic::RecoveryProgress, proposal.description);
         Ok(())
     };
@@ -129,10 +137,14 @@ pub async fn recover(call: &Call, request: &Request) -> Result<Recovered> {
              and then run `cairn hold release {LOST_LEDGER_HOLD}`. Snapshots that were forgotten may be listed again."
         ));
     }
+    if may_lack_snapshots.get() {
+        call.warn(Topic::LostData, MAY_LACK_SNAPSHOTS);
+    }
     let ledger = map.ledger.to_string();
     Ok(Recovered::Replaced(Box::new(NewLedger {
         ok: report.ok,
         on_hold: is_on_hold,
+        may_lack_snapshots: may_lack_snapshots.get(),
         ledger,
         unverified_snapshots: unverified,
         check: report,
@@ -162,6 +174,7 @@ async fn begin(
         approve(Proposal {
             ok: false,
             silent_nodes: silent.into_iter().map(Into::into).collect(),
+            may_lack_snapshots: plan.is_some_and(|plan| plan.may_lack_snapshots),
             description,
             obstacle,
         })
@@ -252,5 +265,6 @@ fn describe(plan: &Plan) -> String {
         "No node that answers has all of the old ledger's commits, so holds, a lock, longer rules or revocations may be lost."
             .into()
     }));
+    lines.extend(plan.may_lack_snapshots.then(|| MAY_LACK_SNAPSHOTS.into()));
     lines.join("\n")
 }

@@ -239,3 +239,62 @@ fn a_copy_from_before_the_upgrade_costs_a_recovery_none_of_the_noted_hosts() {
         assert_eq!(revoked, [Some(true), Some(false)]);
     });
 }
+
+#[test]
+fn a_recovery_without_any_voter_uses_the_placement_that_a_restarted_node_has_saved() {
+    World::run(1, async |world| {
+        let split @ Split { cluster, host, first, voters, observer } = &Split::start(&world).await;
+        let hold = Command::AddHold { name: "case".into(), host: None, snapshots: vec![*first] };
+        for command in [hold, Command::SetLock(SECOND * 900), Command::SetDailyFloor(30)] {
+            cluster.admin.ledger.submit(command).await.unwrap();
+        }
+        split.until_observer_agrees().await;
+        let kept = |ledger: Ledger| {
+            let usage = ledger.charges().of(ledger.hosts().named("web").unwrap().id);
+            (
+                ledger.lock().period,
+                ledger.holds().0.get("case").cloned(),
+                ledger.retention().daily_floor,
+                usage,
+            )
+        };
+        let before = kept(cluster.ledger());
+        cluster.machine(*observer).process.lose_power();
+        split.lose_ledgers(voters).await;
+        cluster.restart(*observer);
+        sleep(SECOND * 5).await;
+
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        assert_eq!(kept(cluster.ledger()), before);
+        host.restore(*first, &Tree::of(0..4)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_recovery_without_a_catalog_names_a_snapshot_whose_record_is_lost_and_waits_for_the_admin() {
+    World::run(1, async |world| {
+        let split @ Split { cluster, host, voters, observer, .. } = &Split::start(&world).await;
+        let lost = host.back_up(&Tree::of(4..8)).await.unwrap();
+        split.until_observer_agrees().await;
+        for machine in cluster.machines() {
+            machine.process.lose_power();
+            let paths = machine.drive.files().into_iter().map(|(path, _)| path);
+            paths.filter(|path| path.starts_with("store")).for_each(|path| machine.drive.lose_file(&path));
+        }
+        cluster.restart(*observer);
+        split.lose_ledgers(voters).await;
+
+        for _ in 0..2 {
+            let refusal = cluster.recover(false).await.unwrap_err();
+            assert!(refusal.message.contains(&lost.to_string()), "{refusal}");
+        }
+        cluster
+            .reconnected()
+            .admin
+            .ledger
+            .submit(Command::ReleaseHold(LOST_LEDGER_HOLD.into()))
+            .await
+            .unwrap();
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+    });
+}

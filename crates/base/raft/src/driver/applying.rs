@@ -98,10 +98,17 @@ impl<M: Machine> Raft<M> {
         self.replayed.wait().await;
     }
 
+    /// The part that was on this node's disk, while neither its log nor the machine has come as far. Ask after [`Raft::replayed`].
+    /// No voter has answered for it, so it is only for a recovery.
+    pub fn saved_part(&self) -> Option<M::Part> {
+        self.saved_part.lock().clone()
+    }
+
     pub(super) async fn keep_applying(self: Arc<Self>, mut follower: Follower<M>) {
-        let saved_commit = self.state.lock().protocol.commit();
+        let (saved_commit, saved_head) = (self.state.lock().protocol.commit(), follower.head());
         // Such a log is from before the node gave up its seat, or is a successor's first state.
-        let is_log_outdated = follower.head() > self.state.lock().protocol.log().last().index;
+        let is_log_outdated = saved_head > self.state.lock().protocol.log().last().index;
+        *self.saved_part.lock() = is_log_outdated.then(|| follower.part());
         let mut commit = self.commit.subscribe();
         let mut observer = Observer::default();
         let (mut bytes_since_snapshot, mut compaction) = (0, None::<Task<()>>);
@@ -110,6 +117,7 @@ impl<M: Machine> Raft<M> {
             let applied = last_applied.index;
             let has_only_part = self.state.lock().has_only_part;
             let lacks_feed = applied > 0 && !has_only_part && self.feed.lock().is_none();
+            self.saved_part.lock().take_if(|_| applied >= saved_head);
             if applied >= saved_commit || is_log_outdated {
                 let _ = self.replayed.set(());
             }

@@ -106,6 +106,8 @@ pub struct Raft<M: Machine> {
     state: Mutex<State<M::Output>>,
     /// `None` until an observer may need it, and while the machine has only the part. Its lock is held alone.
     feed: Mutex<Option<Feed<M>>>,
+    /// See [`Raft::saved_part`]. Its lock is held alone.
+    saved_part: Mutex<Option<M::Part>>,
     /// An observer needs the feed, though the state is no longer large.
     feed_wanted: Notify,
     room: Semaphore,
@@ -219,6 +221,7 @@ impl<M: Machine> Raft<M> {
             machine,
             state: Mutex::new(state),
             feed: Mutex::new(None),
+            saved_part: Mutex::new(None),
             feed_wanted: Notify::new(),
             room: Semaphore::new(proposing::MAX_UNDER_WAY),
             has_write: Notify::new(),

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cairn_core::{HostId, Level, Result, Timestamp, ensure};
+use cairn_core::{HostId, Level, Result, SnapshotId, Timestamp, ensure};
 
 use super::{
     Forgotten, Inventory, Keeping, KeptLocks, KnownMirrors, Ledger, Lineage, NamedHold, Policy, Remnant,
@@ -11,6 +11,9 @@ use super::{
 
 /// Stands in for the holds, the lock and the rules that a recovery may have lost, until the admin releases it.
 pub const LOST_LEDGER_HOLD: &str = "lost-ledger";
+
+/// How many snapshots an error names.
+const MAX_NAMED: usize = 1000;
 
 impl Ledger {
     /// Takes in another copy than the one that this successor was made from. Where the two differ, whichever keeps more,
@@ -156,6 +159,36 @@ impl Ledger {
         self.keeping.holds.0.insert(LOST_LEDGER_HOLD.into(), hold);
     }
 
+    /// Adds snapshots that are known only by their ids to that hold. The recovery doesn't end while one of them is missing.
+    pub fn await_snapshots(&mut self, ids: impl Iterator<Item = SnapshotId>) {
+        let purged = self.tombstones.ids();
+        if let Some(hold) = self.keeping.holds.0.get_mut(LOST_LEDGER_HOLD) {
+            hold.snapshots.extend(ids.filter(|id| !purged.contains(id)));
+        }
+    }
+
+    fn check_awaited_are_found(&self) -> Result<()> {
+        let (hold, purged) = (self.holds().0.get(LOST_LEDGER_HOLD), self.tombstones.ids());
+        let awaited = hold.into_iter().flat_map(|hold| &hold.snapshots);
+        let missing = Vec::from_iter(
+            awaited.filter(|&id| self.snapshots.get_kept(*id).is_none() && !purged.contains(id)),
+        );
+        ensure!(
+            missing.is_empty(),
+            Denied,
+            "the old ledger had {} snapshots whose records weren't found: {}{}. Nothing is deleted yet; bring back what is \
+             missing, or give them up with `cairn hold release {LOST_LEDGER_HOLD}`, and run this command again",
+            missing.len(),
+            Vec::from_iter(missing.iter().take(MAX_NAMED).map(ToString::to_string)).join(", "),
+            if missing.len() > MAX_NAMED {
+                ", and the others that `cairn hold list` shows and `cairn snapshots` lacks"
+            } else {
+                ""
+            }
+        );
+        Ok(())
+    }
+
     pub(super) fn extend_lost_ledger_hold(&mut self, time: Timestamp) {
         if let Some(hold) = self.keeping.holds.0.get_mut(LOST_LEDGER_HOLD) {
             hold.since = time;
@@ -169,6 +202,7 @@ impl Ledger {
         if self.recovery.is_none() {
             return Ok(());
         }
+        self.check_awaited_are_found()?;
         let absent =
             self.map.members().filter(|node| !node.up && !self.lineage.witnesses.contains(&node.id)).count();
         ensure!(

@@ -42,6 +42,10 @@ impl KeptRecords {
         })
     }
 
+    pub fn snapshots(&self) -> impl Iterator<Item = SnapshotId> {
+        self.iter().map(|(.., snapshot)| snapshot)
+    }
+
     pub(super) fn iter(&self) -> impl Iterator<Item = Entry> {
         self.entries.iter().copied()
     }

@@ -1,5 +1,5 @@
-//! An observer's part on its disk: the whole of it, and then each change. It only saves a restarted node from fetching all that
-//! again. So nothing waits for it, additions aren't synced, and whatever can't be read is passed over.
+//! An observer's part on its disk: the whole of it, and then each change. It saves a restarted node from fetching all that again,
+//! and a recovery reads it if the voters are lost. No commit waits for it, and whatever can't be read is passed over.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -8,7 +8,10 @@ use cairn_env::Disk;
 use tokio::{sync::mpsc, time::sleep};
 
 use super::{Change, Follower, Parts};
-use crate::driver::{Machine, Raft};
+use crate::{
+    driver::{Machine, Raft},
+    log::Index,
+};
 
 const FILE: &str = "part";
 const FRAME: Envelope = Envelope { name: "change to a part of the ledger", magic: *b"CRRP", version: 1 };
@@ -33,6 +36,8 @@ pub struct PartFile<M: Machine> {
     orders: mpsc::Receiver<Order<M>>,
     /// `None` if nothing can be added to the file.
     extent: Option<Extent>,
+    /// No earlier state replaces the file, since the voters may have gone back in time.
+    reached: Index,
 }
 
 #[derive(Clone, Copy)]
@@ -56,7 +61,7 @@ impl<M: Machine> PartFile<M> {
             (extent, rest) = (Some(Extent { whole_bytes, added_bytes: end - whole_bytes }), after);
         }
         let (sender, orders) = mpsc::channel(MAX_WAITING);
-        (Self { disk, orders, extent }, Follower::new(parts, sender))
+        (Self { disk, orders, extent, reached: parts.head.0.entry.index }, Follower::new(parts, sender))
     }
 
     pub async fn keep(mut self, raft: Arc<Raft<M>>) {
@@ -80,15 +85,17 @@ impl<M: Machine> PartFile<M> {
         let mut added = Vec::new();
         for order in orders {
             let Order::Add { change, anchor, follows_gap } = order else {
-                (self.extent, added) = (None, Vec::new());
+                (self.extent, self.reached, added) = (None, 0, Vec::new());
                 self.disk.replace(FILE, &[])?;
                 continue;
             };
-            self.extent.take_if(|_| follows_gap);
+            let is_earlier = change.to.entry.index < self.reached;
+            self.reached = self.reached.max(change.to.entry.index);
+            self.extent.take_if(|_| follows_gap || is_earlier && change.is_whole());
             let is_due = self.extent.is_none_or(|it| it.added_bytes > log_bytes.max(it.whole_bytes / 4));
             let whole = match anchor {
-                _ if change.is_whole() => change,
-                Some(part) if is_due => Change::whole::<M>(change.to, &part),
+                _ if change.is_whole() && !is_earlier => change,
+                Some(part) if is_due && !is_earlier => Change::whole::<M>(change.to, &part),
                 _ => {
                     added.extend(frame(ledger, &change));
                     continue;
@@ -99,7 +106,9 @@ impl<M: Machine> PartFile<M> {
             (self.extent, added) = (Some(Extent { whole_bytes: whole.len(), added_bytes: 0 }), Vec::new());
         }
         if let Some(extent) = self.extent.as_mut().filter(|_| !added.is_empty()) {
-            self.disk.open(FILE)?.write_at(&added, (extent.whole_bytes + extent.added_bytes) as u64)?;
+            let file = self.disk.open(FILE)?;
+            file.write_at(&added, (extent.whole_bytes + extent.added_bytes) as u64)?;
+            file.sync()?;
             extent.added_bytes += added.len();
         }
         Ok(())

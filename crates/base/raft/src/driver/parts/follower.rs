@@ -31,6 +31,10 @@ impl<M: Machine> Follower<M> {
         self.parts.head.0.entry.index
     }
 
+    pub fn part(&self) -> M::Part {
+        self.parts.head.1.clone()
+    }
+
     /// Forgets the part, on disk too.
     pub fn clear(&mut self) {
         (self.parts, self.begun) = Default::default();
