@@ -49,6 +49,8 @@ struct BackupNews {
     activity: OnceLock<Box<dyn Fn() -> Activity + Send + Sync>>,
     is_stopped: watch::Sender<bool>,
     contended: Notify,
+    /// Set from when a heartbeat has waited out an outage in vain, until one is answered.
+    outage: watch::Sender<Option<Error>>,
 }
 
 impl Lease {
@@ -152,6 +154,13 @@ impl Lease {
         let _ = self.0.backup.is_stopped.subscribe().wait_for(|&is_stopped| is_stopped).await;
     }
 
+    /// Waits until the ledger has been out of reach for as long as any request would try, and still is.
+    pub async fn until_outage_is_too_long(&self) -> Error {
+        let mut outage = self.0.backup.outage.subscribe();
+        let cause = outage.wait_for(Option::is_some).await.ok().and_then(|cause| cause.clone());
+        cause.expect("the lease holds the sender")
+    }
+
     /// Waits to hear that another backup wants a chunk that this one has claimed. Only one task may wait.
     pub async fn until_contended(&self) {
         self.0.backup.contended.notified().await;
@@ -227,6 +236,11 @@ async fn beat(
             Some(activity) => ledger.ask(ReportActivity(writer, activity())).await,
             None => ledger.ask(Heartbeat(writer)).await,
         };
+        let outage = answer.as_ref().err().filter(|error| error.is(ErrorKind::Unavailable));
+        backup.outage.send_if_modified(|known| {
+            *known = outage.cloned();
+            known.is_some()
+        });
         match answer {
             Ok(pulse) => {
                 if pulse.is_stopped {

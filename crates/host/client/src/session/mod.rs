@@ -14,6 +14,7 @@ mod loans;
 mod losses;
 mod moves;
 mod opening;
+mod outage;
 mod packer;
 mod reach;
 mod reuse;
@@ -267,6 +268,7 @@ impl Session {
         shared.work.watch(shared.clone().checkpoint_on_timer());
         shared.work.watch(shared.clone().resolve_claims());
         shared.work.watch(shared.clone().keep_claims());
+        shared.work.watch(shared.clone().give_up_in_long_outage());
         Ok(Self(shared))
     }
 
