@@ -7,6 +7,7 @@ mod client;
 mod cold;
 mod console;
 mod crowd;
+mod data_paths;
 mod day;
 mod disks;
 mod faults;
@@ -70,6 +71,8 @@ enum Command {
     Added(added::Args),
     /// Measure a client's processor time for a large file that changes each night
     Reread(reread::Args),
+    /// Time first backups, restores, dumps and a changing table, beside their floors and the peers
+    DataPaths(data_paths::Args),
     /// Measure the hourly backup of a large tree, still and busy
     Hour(hour::Args),
     /// Time whole hourly windows of servers and guests on an aged store, beside collection, a rebuild and restores
@@ -174,6 +177,7 @@ fn main() -> Result<()> {
         Command::Single(args) => single::run(&args),
         Command::Added(args) => added::run(&args),
         Command::Reread(args) => reread::run(&args),
+        Command::DataPaths(args) => data_paths::run(&args),
         Command::Hour(args) => hour::run(&args),
         Command::Hours(args) => hours::run(&args),
         Command::Prune(args) => prune::run(args),

@@ -2,6 +2,7 @@
 //! log for each.
 
 use std::{
+    ffi::OsStr,
     path::{Path, PathBuf},
     process::Command,
 };
@@ -60,6 +61,21 @@ impl Tool for Bupstash {
         )?
         .ok()?;
         Ok(Backup { snapshot: process.stdout.trim().to_owned(), process })
+    }
+
+    fn back_up_output(&self, host: &str, command: &[&OsStr]) -> Result<Backup> {
+        let mut put = self.command(&["put", "--quiet", "--exec", "--send-log"]);
+        let process = Process::run(put.arg(self.caches().join(host)).args(command))?.ok()?;
+        Ok(Backup { snapshot: process.stdout.trim().to_owned(), process })
+    }
+
+    fn dump(&self, _: &str, snapshot: &str, file: Option<&Path>) -> Command {
+        let mut get = self.command(&["get", "--quiet"]);
+        if let Some(name) = file.and_then(Path::file_name) {
+            get.arg("--pick").arg(name);
+        }
+        get.arg(format!("id={snapshot}"));
+        get
     }
 
     fn restore(&self, _: Source, snapshot: &str, folder: &Path) -> Result<(PathBuf, Finished)> {

@@ -1,6 +1,7 @@
 //! Cairn, with its default settings.
 
 use std::{
+    ffi::OsStr,
     path::{Path, PathBuf},
     process::Command,
     time::Duration,
@@ -104,10 +105,18 @@ impl Tool for Cairn {
         let options = if self.trusts_timestamps { &trust[..] } else { &[] };
         let mut backup = self.host(source.host).command(&["backup", "--json"]);
         backup.envs(self.watcher.iter().map(|watcher| ("CAIRN_WRITES_SOCKET", &watcher.socket)));
-        let process = Process::run(backup.arg(source.path).args(options))?.ok()?;
-        let snapshot =
-            process.json()?["snapshot"].as_str().context("the backup named no snapshot")?.to_owned();
-        Ok(Backup { snapshot, process })
+        run_backup(backup.arg(source.path).args(options))
+    }
+
+    fn back_up_output(&self, host: &str, command: &[&OsStr]) -> Result<Backup> {
+        let words = ["backup", "--json", "--job", "output", "--stdin-from-command", "--"];
+        run_backup(self.host(host).command(&words).args(command))
+    }
+
+    fn dump(&self, host: &str, snapshot: &str, file: Option<&Path>) -> Command {
+        let mut dump = self.host(host).command(&["dump", snapshot]);
+        dump.arg(file.unwrap_or("/stdin".as_ref()));
+        dump
     }
 
     fn restore(&self, source: Source, snapshot: &str, folder: &Path) -> Result<(PathBuf, Finished)> {
@@ -153,6 +162,12 @@ impl Tool for Cairn {
     fn local_cluster(&mut self) -> Option<&mut LocalCluster> {
         self.cluster.as_mut()
     }
+}
+
+fn run_backup(backup: &mut Command) -> Result<Backup> {
+    let process = Process::run(backup)?.ok()?;
+    let snapshot = process.json()?["snapshot"].as_str().context("the backup named no snapshot")?.to_owned();
+    Ok(Backup { snapshot, process })
 }
 
 /// Adds entries without chunk data to the index, from a process of its own, whose memory then goes.

@@ -6,6 +6,7 @@ mod restic;
 mod watcher;
 
 use std::{
+    ffi::OsStr,
     path::{Path, PathBuf},
     process::Command,
     time::Duration,
@@ -91,6 +92,12 @@ pub trait Tool: Send + Sync {
     }
 
     fn backup(&self, source: Source, night: u64) -> Result<Backup>;
+
+    /// Has the tool run a command, and save what that prints.
+    fn back_up_output(&self, host: &str, command: &[&OsStr]) -> Result<Backup>;
+
+    /// The command that prints a `file` at the top of the saved folder, or else the saved output.
+    fn dump(&self, host: &str, snapshot: &str, file: Option<&Path>) -> Command;
 
     /// Restores below `folder` with an empty cache, and returns where the source's files are.
     fn restore(&self, source: Source, snapshot: &str, folder: &Path) -> Result<(PathBuf, Finished)>;

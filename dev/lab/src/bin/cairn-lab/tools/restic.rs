@@ -3,6 +3,7 @@
 //! rustic is given its master key, which spares it the derivation from a password. restic has no such option.
 
 use std::{
+    ffi::OsStr,
     fs::{self, File},
     io::Write,
     path::{Path, PathBuf},
@@ -71,6 +72,14 @@ impl Restic {
         command
     }
 
+    fn run_backup(&self, host: &str, words: &[&OsStr]) -> Result<Backup> {
+        let mut backup = self.command(&self.cache(host));
+        let process = Process::run(backup.args(["backup", "--json", "--host", host]).args(words))?.ok()?;
+        let summary: Value = process.json()?;
+        let snapshot = summary[if self.flavour == Flavour::Restic { "snapshot_id" } else { "id" }].as_str();
+        Ok(Backup { snapshot: snapshot.context("the backup named no snapshot")?.to_owned(), process })
+    }
+
     fn cache(&self, host: &str) -> PathBuf {
         self.caches().join(if self.shares_cache.load(Relaxed) { "shared" } else { host })
     }
@@ -118,12 +127,25 @@ impl Tool for Restic {
     }
 
     fn backup(&self, source: Source, _: u64) -> Result<Backup> {
-        let mut backup = self.command(&self.cache(source.host));
-        let process =
-            Process::run(backup.args(["backup", "--json", "--host", source.host]).arg(source.path))?.ok()?;
-        let summary: Value = process.json()?;
-        let snapshot = summary[if self.flavour == Flavour::Restic { "snapshot_id" } else { "id" }].as_str();
-        Ok(Backup { snapshot: snapshot.context("the backup named no snapshot")?.to_owned(), process })
+        self.run_backup(source.host, &[source.path.as_os_str()])
+    }
+
+    fn back_up_output(&self, host: &str, command: &[&OsStr]) -> Result<Backup> {
+        let line = command.join(OsStr::new(" "));
+        let words = match self.flavour {
+            Flavour::Restic => [&["--stdin-from-command".as_ref(), "--".as_ref()], command].concat(),
+            Flavour::Rustic => vec!["--stdin-command".as_ref(), line.as_os_str(), "-".as_ref()],
+        };
+        self.run_backup(host, &words)
+    }
+
+    fn dump(&self, host: &str, snapshot: &str, file: Option<&Path>) -> Command {
+        let (mut dump, file) = (self.command(&self.cache(host)), file.unwrap_or("/stdin".as_ref()));
+        match self.flavour {
+            Flavour::Restic => dump.args(["dump", "--no-lock", snapshot]).arg(file),
+            Flavour::Rustic => dump.args(["dump", &format!("{snapshot}:{}", file.display())]),
+        };
+        dump
     }
 
     fn restore(&self, source: Source, snapshot: &str, folder: &Path) -> Result<(PathBuf, Finished)> {

@@ -1,0 +1,269 @@
+//! The bulk paths of one client, beside their floors and the peers: first backups, restores and dumps of a large file, and the
+//! backups of a table whose pages are rewritten, as a file and as a command's output.
+//!
+//! The tools take turns, and every restore and dump is compared with its source.
+
+mod floors;
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use anyhow::{Result, ensure};
+use cairn_lab::{
+    fleet::Content,
+    harness::{Finished, Process},
+};
+use fastrand::Rng;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+use self::floors::{Floors, SAMPLE_BYTES};
+use crate::{
+    percentile, spread,
+    tools::{Selection, Source, Tool},
+};
+
+const HOST: &str = "server";
+const FILE: &str = "table";
+const MIB: usize = 1 << 20;
+const PAGE_BYTES: usize = 8 << 10;
+/// How many pages a chunk touches, on average.
+const PAGES_IN_A_CHUNK: i32 = 9;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    selection: Selection,
+    /// What to measure
+    #[arg(long, value_delimiter = ',', default_value = "random,rows,table,dump")]
+    parts: Vec<Part>,
+    /// The size of the file
+    #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u32).range((SAMPLE_BYTES / MIB) as i64..))]
+    mebibytes: u32,
+    /// How often each first backup, restore and dump is timed
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..))]
+    runs: u64,
+    /// The backups of the table after its first
+    #[arg(long, default_value_t = 22, value_parser = clap::value_parser!(u64).range(1..))]
+    rounds: u64,
+    /// The percentage of the table's pages that each round rewrites. An hourly round has 0.083
+    #[arg(long, default_value_t = 2.0)]
+    percent: f64,
+    /// The cores that each client may use. Cairn's nodes may use all
+    #[arg(long, default_value_t = 4)]
+    cores: usize,
+    /// Where to put the file, the stores and the restores [default: the temporary folder]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Part {
+    /// A new file that doesn't compress
+    Random,
+    /// A new file of text
+    Rows,
+    /// A file that changes
+    Table,
+    /// The same from a command
+    Dump,
+}
+
+/// The processes that were timed, by the path that they took and then by tool.
+#[derive(Default)]
+struct Timings(BTreeMap<&'static str, BTreeMap<String, Vec<Finished>>>);
+
+impl Timings {
+    fn note(&mut self, path: &'static str, label: &str, process: Finished) {
+        self.0.entry(path).or_default().entry(label.into()).or_default().push(process);
+    }
+
+    fn print(&self, title: &str, path: &str, gigabytes: f64, floor: f64) {
+        println!("{title}, {path}: the processor's floor is {floor:.2} s a GB");
+        for (label, runs) in self.0.get(path).into_iter().flatten() {
+            let wall = Vec::from_iter(runs.iter().map(|run| run.elapsed.as_secs_f64() / gigabytes));
+            let cpu = Vec::from_iter(runs.iter().map(|run| run.cpu.as_secs_f64() / gigabytes));
+            let peak = runs.iter().map(|run| run.peak_bytes >> 20).max().unwrap_or(0);
+            let ratio = percentile(cpu.iter().copied(), 0.5) / floor;
+            println!(
+                "  {} s a GB; processor {}, or {ratio:.1} floors; {peak} MiB: {label}",
+                spread(&wall),
+                spread(&cpu)
+            );
+        }
+    }
+}
+
+struct Bench<'a> {
+    args: &'a Args,
+    scratch: &'a Path,
+    root: PathBuf,
+    file: PathBuf,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    ensure!((0.0..=100.0).contains(&args.percent), "--percent is from 0 to 100");
+    let folder = tempfile::tempdir_in(args.dir.clone().unwrap_or_else(std::env::temp_dir))?;
+    let scratch = &folder.path().canonicalize()?;
+    let bench = Bench { args, scratch, root: scratch.join("data"), file: scratch.join("data").join(FILE) };
+    fs::create_dir(&bench.root)?;
+    args.parts.iter().try_for_each(|part| match part {
+        Part::Random => bench.new_file("random bytes", Content::Media),
+        Part::Rows => bench.new_file("rows", Content::Text),
+        Part::Table => bench.changing_file("a changed table", false),
+        Part::Dump => bench.changing_file("a changed dump", true),
+    })
+}
+
+impl Bench<'_> {
+    fn gigabytes(&self) -> f64 {
+        f64::from(self.args.mebibytes) * MIB as f64 / 1e9
+    }
+
+    fn source(&self) -> Source<'_> {
+        Source { host: HOST, path: &self.root }
+    }
+
+    /// In pieces, since a child's peak of memory is never below this process's.
+    fn generate(&self, content: Content) -> Result<File> {
+        let (mut file, mut rng) = (File::create(&self.file)?, Rng::new());
+        (0..self.args.mebibytes).try_for_each(|_| file.write_all(&content.bytes(&mut rng, MIB)))?;
+        file.sync_all()?;
+        Ok(file)
+    }
+
+    /// Starts each tool on an empty store, and confines the clients that `work` runs to their cores.
+    fn with_tools(&self, work: impl FnOnce(&[(&str, Box<dyn Tool>)]) -> Result<()>) -> Result<()> {
+        let (stores, mut tools) = (tempfile::tempdir_in(self.scratch)?, Vec::new());
+        for (number, label) in self.args.selection.tools.iter().enumerate() {
+            let tool = self.args.selection.start(label, &stores.path().join(number.to_string()))?;
+            tool.enrol(&[HOST])?;
+            tools.push((label.as_str(), tool));
+        }
+        let (all, mut few) = (sched_getaffinity(None)?, CpuSet::new());
+        (0..CpuSet::MAX_CPU)
+            .filter(|&core| all.is_set(core))
+            .take(self.args.cores)
+            .for_each(|core| few.set(core));
+        sched_setaffinity(None, &few)?;
+        work(&tools)?;
+        Ok(sched_setaffinity(None, &all)?)
+    }
+
+    fn restore(&self, tool: &dyn Tool, snapshot: &str) -> Result<Finished> {
+        let folder = tempfile::tempdir_in(self.scratch)?;
+        let (restored, mut process) = tool.restore(self.source(), snapshot, folder.path())?;
+        // Cairn syncs what it has restored, and the peers don't.
+        process.elapsed += Process::run(Command::new("sync").arg(restored.join(FILE)))?.ok()?.elapsed;
+        Process::run(Command::new("cmp").arg(&self.file).arg(restored.join(FILE)))?.ok()?;
+        Ok(process)
+    }
+
+    /// Pipes the command's output to `cksum`, and checks that it is the file's. The reader's time is counted too.
+    fn drain(&self, command: &Command) -> Result<Finished> {
+        let mut piped = Command::new("sh");
+        piped.args(["-c", r#""$@" | cksum"#, "sh"]).arg(command.get_program()).args(command.get_args());
+        piped.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        let process = Process::run(&mut piped)?.ok()?;
+        let right = Process::run(Command::new("sh").args(["-c", r#"cksum <"$0""#]).arg(&self.file))?.ok()?;
+        ensure!(process.stdout == right.stdout, "`{}` gave other bytes: {}", process.command, process.stderr);
+        Ok(process)
+    }
+
+    fn new_file(&self, title: &str, content: Content) -> Result<()> {
+        let mut timings = Timings::default();
+        self.generate(content)?;
+        for _ in 0..self.args.runs {
+            self.with_tools(|tools| {
+                for (label, tool) in tools {
+                    let backup = tool.backup(self.source(), 0)?;
+                    timings.note("first backup", label, backup.process);
+                    timings.note("restore", label, self.restore(&**tool, &backup.snapshot)?);
+                    timings.note(
+                        "dump",
+                        label,
+                        self.drain(&tool.dump(HOST, &backup.snapshot, Some(&self.file)))?,
+                    );
+                }
+                let copy = tempfile::NamedTempFile::new_in(self.scratch)?;
+                let mut dd = Command::new("dd");
+                dd.args([format!("if={}", self.file.display()), format!("of={}", copy.path().display())]);
+                timings.note("restore", "dd", Process::run(dd.args(["bs=1M", "conv=fsync"]))?.ok()?);
+                timings.note("dump", "cat", self.drain(Command::new("cat").arg(&self.file))?);
+                Ok(())
+            })?;
+        }
+        let floors = Floors::measure(&self.file)?;
+        for (path, floor) in
+            [("first backup", floors.first_backup), ("restore", floors.restore), ("dump", floors.dump)]
+        {
+            timings.print(title, path, self.gigabytes(), floor);
+        }
+        Ok(())
+    }
+
+    /// Returns the size of the new pages, compressed together.
+    fn rewrite_pages(&self, file: &File) -> Result<usize> {
+        let (pages, mut rng) = (self.args.mebibytes as usize * MIB / PAGE_BYTES, Rng::new());
+        let mut compressor = zstd::Encoder::new(Vec::new(), zstd::DEFAULT_COMPRESSION_LEVEL)?;
+        for _ in 0..(pages as f64 * self.args.percent / 100.0).ceil() as usize {
+            let page = Content::Text.bytes(&mut rng, PAGE_BYTES);
+            file.write_all_at(&page, (rng.usize(..pages) * PAGE_BYTES) as u64)?;
+            compressor.write_all(&page)?;
+        }
+        file.sync_all()?;
+        Ok(compressor.finish()?.len())
+    }
+
+    fn changing_file(&self, title: &str, is_piped: bool) -> Result<()> {
+        let (file, mut timings) = (self.generate(Content::Text)?, Timings::default());
+        let back_up = |tool: &dyn Tool, round| match is_piped {
+            true => tool.back_up_output(HOST, &["cat".as_ref(), self.file.as_os_str()]),
+            false => tool.backup(self.source(), round),
+        };
+        self.with_tools(|tools| {
+            let first = |(_, tool): &(_, Box<dyn Tool>)| back_up(&**tool, 0).map(|_| tool.stored_bytes());
+            let (first_bytes, mut new_bytes) = (tools.iter().map(first).collect::<Result<Vec<_>>>()?, 0);
+            for round in 1..=self.args.rounds {
+                new_bytes += self.rewrite_pages(&file)?;
+                if is_piped {
+                    timings.note("backup", "cat", self.drain(Command::new("cat").arg(&self.file))?);
+                }
+                for ((label, tool), first_bytes) in tools.iter().zip(&first_bytes) {
+                    let backup = back_up(&**tool, round)?;
+                    timings.note("backup", label, backup.process);
+                    if round < self.args.rounds {
+                        continue;
+                    }
+                    let growth = tool.stored_bytes().saturating_sub(*first_bytes) as f64 / new_bytes as f64;
+                    println!(
+                        "{title}: the store grew by {growth:.2} times the compressed new pages: {label}"
+                    );
+                    for _ in 0..self.args.runs {
+                        let read = match is_piped {
+                            true => self.drain(&tool.dump(HOST, &backup.snapshot, None)),
+                            false => self.restore(&**tool, &backup.snapshot),
+                        };
+                        timings.note("reading it back", label, read?);
+                    }
+                }
+            }
+            Ok(())
+        })?;
+        let (floors, new) = (Floors::measure(&self.file)?, self.args.percent / 100.0);
+        let in_chunks = 1.0 - (1.0 - new).powi(PAGES_IN_A_CHUNK);
+        timings.print(title, "backup", self.gigabytes(), floors.changed(is_piped, in_chunks, new));
+        timings.print(
+            title,
+            "reading it back",
+            self.gigabytes(),
+            if is_piped { floors.dump } else { floors.restore },
+        );
+        Ok(())
+    }
+}
