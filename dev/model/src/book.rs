@@ -126,7 +126,8 @@ pub struct Book {
 impl Book {
     pub fn founded() -> Self {
         let mut book = Self::default();
-        let nodes = vec![NodeSpec { name: "n".into(), address: "n".into(), domain: "n".into() }];
+        let nodes =
+            vec![NodeSpec { name: "n".into(), address: "n".into(), domain: "n".into(), is_witness: false }];
         book.submit(Command::Init { id: LedgerId(1), settings: Settings::default(), nodes })
             .expect("it is valid");
         book

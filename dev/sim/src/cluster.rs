@@ -98,7 +98,7 @@ pub struct TestCluster {
 
 fn spec(id: NodeId) -> NodeSpec {
     let name = format!("node{id}");
-    NodeSpec { address: name.as_str().into(), domain: name.clone(), name }
+    NodeSpec { address: name.as_str().into(), domain: name.clone(), name, is_witness: false }
 }
 
 fn seeds(nodes: usize) -> Vec<Endpoint> {

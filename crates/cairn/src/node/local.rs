@@ -84,7 +84,10 @@ impl LocalCluster {
             let node = |(index, port): (usize, u16)| {
                 let name = node_name(index + 1);
                 let address = format!("{}:{port}", Ipv4Addr::LOCALHOST).into();
-                (NodeSpec { name: name.clone(), address, domain: name.clone() }, dir.join(name))
+                (
+                    NodeSpec { name: name.clone(), address, domain: name.clone(), is_witness: false },
+                    dir.join(name),
+                )
             };
             ports = free_ports(count, OsRuntime::current().random())?;
             let nodes: Vec<_> = ports.iter().map(|reserved| reserved.port).enumerate().map(node).collect();

@@ -17,6 +17,11 @@ pub struct Placement {
 
 impl Placement {
     pub fn of(self, name: String) -> NodeSpec {
-        NodeSpec { address: self.address.0, domain: self.domain.unwrap_or_else(|| name.clone()), name }
+        NodeSpec {
+            address: self.address.0,
+            domain: self.domain.unwrap_or_else(|| name.clone()),
+            name,
+            is_witness: false,
+        }
     }
 }

@@ -62,7 +62,12 @@ async fn a_host_can_neither_forget_nor_collect_nor_act_as_the_admin_or_a_node() 
         ledger.snapshots(None, Default::default()..=cairn_core::SnapshotId(u64::MAX)).await?.remove(0).0;
     let writer = Lease::open(&ledger, Role::Backup { source: SourceId(1) }).await?;
     let (id, node) = (writer.writer(), NodeId(1));
-    let spec = NodeSpec { name: "rogue".into(), address: "127.0.0.1:1".into(), domain: "rogue".into() };
+    let spec = NodeSpec {
+        name: "rogue".into(),
+        address: "127.0.0.1:1".into(),
+        domain: "rogue".into(),
+        is_witness: false,
+    };
     for command in [
         Command::Forget(vec![own.id]),
         Command::SetPolicy(Policy { keep_last: 1, ..Policy::default() }),

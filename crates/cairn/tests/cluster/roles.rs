@@ -35,7 +35,12 @@ async fn a_node_refuses_each_role_all_that_it_does_not_need() -> Result<()> {
     write(&source.join("file"), b"text")?;
     let id = |host| anyhow::Ok(SnapshotId(u64::from_str_radix(&cluster.host(host)?.snapshot(&source)?, 16)?));
     let (own, other) = (id("web")?, id("db")?);
-    let spec = NodeSpec { name: "rogue".into(), address: "127.0.0.1:1".into(), domain: "rogue".into() };
+    let spec = NodeSpec {
+        name: "rogue".into(),
+        address: "127.0.0.1:1".into(),
+        domain: "rogue".into(),
+        is_witness: false,
+    };
     let role = cairn_core::OperatorRole::Manage;
     let operator = OperatorSpec { nonce: 1, name: "more".into(), role, folder: None, valid_for: None };
     let commands = [

@@ -108,7 +108,8 @@ impl LedgerService {
     async fn note_electorate(self: &Arc<Self>, electorate: Arc<Electorate>) -> Result<()> {
         let is_noted = self.acknowledging.noted.lock().as_ref().is_some_and(|noted| {
             Arc::ptr_eq(noted, &electorate)
-                || (noted.ledger, &noted.nodes) == (electorate.ledger, &electorate.nodes)
+                || (noted.ledger, &noted.nodes, noted.counting)
+                    == (electorate.ledger, &electorate.nodes, electorate.counting)
         });
         if !is_noted {
             let (service, note) = (self.clone(), NOTE.wrap(&numbered::encode(&*electorate)));

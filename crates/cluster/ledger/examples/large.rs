@@ -40,7 +40,12 @@ fn main() {
     let number =
         |at, default: u64| std::env::args().nth(at).map_or(default, |text| text.parse().expect("a number"));
     let (count, writers) = (number(1, 1_000_000), number(2, 50) * 1000);
-    let node = |n| NodeSpec { name: format!("n{n}"), address: "".into(), domain: format!("rack{}", n % 4) };
+    let node = |n| NodeSpec {
+        name: format!("n{n}"),
+        address: "".into(),
+        domain: format!("rack{}", n % 4),
+        is_witness: false,
+    };
     let settings = Settings { code: Code { data: 8, parity: 3 }, ..Settings::default() };
     let level = Level(number(3, Level::NEWEST.0.into()) as u8);
     let mut ledger = genesis(LedgerId(1), settings, (0..24).map(node).collect()).unwrap().founded_at(level);

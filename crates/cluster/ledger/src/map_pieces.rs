@@ -113,6 +113,7 @@ fn a_change_costs_its_own_pieces_and_a_rotten_piece_is_fetched_again() {
         name: format!("n{n}"),
         address: "backup.example.net:7440".into(),
         domain: format!("n{n}"),
+        is_witness: false,
     };
     let mut map =
         genesis(LedgerId(1), Settings::default(), (0..200).map(node).collect()).unwrap().map().clone();

@@ -253,7 +253,8 @@ fn enrol_nodes(map: &mut ClusterMap, inquest: &Inquest) {
 fn add_forgotten_node(map: &mut ClusterMap) -> NodeId {
     let id = NodeId(map.nodes.len() as u32 + 1);
     let name = format!("forgotten-{id}");
-    let spec = NodeSpec { domain: name.clone(), name, address: NodeSpec::NO_ADDRESS.into() };
+    let spec =
+        NodeSpec { domain: name.clone(), name, address: NodeSpec::NO_ADDRESS.into(), is_witness: false };
     map.nodes.push(Node { id, spec, state: NodeState::Active, up: false, full: false, slow: None });
     id
 }

@@ -83,6 +83,7 @@ impl Inquest {
                 name: address.to_string(),
                 address: address.clone(),
                 domain: String::new(),
+                is_witness: false,
             });
         let mut seeded = electorate.clone();
         seeded.nodes.retain(|_, spec| *spec.address != *NodeSpec::NO_ADDRESS);

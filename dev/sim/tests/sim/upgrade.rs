@@ -57,7 +57,12 @@ impl Fixture {
         let spec = |number| {
             let settings: toml::Table = read(&format!("cluster/node{number}/node.toml")).parse().unwrap();
             let text = |name: &str| settings[name].as_str().unwrap().to_owned();
-            NodeSpec { name: text("name"), address: text("address").into(), domain: text("domain") }
+            NodeSpec {
+                name: text("name"),
+                address: text("address").into(),
+                domain: text("domain"),
+                is_witness: false,
+            }
         };
         let credential: toml::Table = read("web.toml").parse().unwrap();
         let key =

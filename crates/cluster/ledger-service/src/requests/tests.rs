@@ -47,7 +47,12 @@ fn add_hosts(ledger: &mut Ledger, names: Vec<String>) {
 fn a_query_neither_holds_up_commits_nor_sees_them() {
     for hosts in [1, ENTRIES_WORTH_A_THREAD] {
         World::run(0, async move |world: World| {
-            let spec = NodeSpec { name: "node1".into(), address: "node1".into(), domain: "rack1".into() };
+            let spec = NodeSpec {
+                name: "node1".into(),
+                address: "node1".into(),
+                domain: "rack1".into(),
+                is_witness: false,
+            };
             let mut ledger = cairn_ledger::genesis(LedgerId(7), Default::default(), vec![spec]).unwrap();
             add_hosts(&mut ledger, (0..hosts).map(|number| format!("host{number}")).collect());
 

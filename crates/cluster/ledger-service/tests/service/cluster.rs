@@ -42,7 +42,12 @@ pub fn seeds() -> Vec<Endpoint> {
 }
 
 pub fn spec(node: NodeId) -> NodeSpec {
-    NodeSpec { name: address(node).to_string(), address: address(node), domain: format!("rack{node}") }
+    NodeSpec {
+        name: address(node).to_string(),
+        address: address(node),
+        domain: format!("rack{node}"),
+        is_witness: false,
+    }
 }
 
 impl Cluster {

@@ -191,8 +191,13 @@ mod tests {
         map.settings.code = code.parse().unwrap();
         for (number, rack) in racks.iter().enumerate() {
             let name = format!("node{number}");
-            map.admit_node(NodeSpec { address: name.as_str().into(), domain: format!("rack{rack}"), name })
-                .unwrap();
+            map.admit_node(NodeSpec {
+                address: name.as_str().into(),
+                domain: format!("rack{rack}"),
+                name,
+                is_witness: false,
+            })
+            .unwrap();
         }
         map
     }

@@ -32,7 +32,9 @@ impl Model {
 
     fn add(&mut self, domain: String, size: u64) {
         let name = format!("node{}", self.sizes.len());
-        self.map.admit_node(NodeSpec { address: name.as_str().into(), domain, name }).unwrap();
+        self.map
+            .admit_node(NodeSpec { address: name.as_str().into(), domain, name, is_witness: false })
+            .unwrap();
         self.sizes.push(size);
     }
 

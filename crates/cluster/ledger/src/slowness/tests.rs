@@ -22,7 +22,8 @@ impl Court {
         let mut map = ClusterMap::default();
         (map.ledger, map.settings.code) = (LedgerId(1), Code { data: 4, parity: 2 });
         for name in (1..=8).map(|number| format!("n{number}")) {
-            let spec = NodeSpec { address: name.as_str().into(), domain: name.clone(), name };
+            let spec =
+                NodeSpec { address: name.as_str().into(), domain: name.clone(), name, is_witness: false };
             map.admit_node(spec).unwrap();
         }
         let readings = vec![Readings { totals: vec![Total::default(); 4], ..Readings::default() }; 8];

@@ -83,6 +83,7 @@ impl Command {
             | Self::HandOnGrace { .. }
             | Self::MoveRecord { .. }
             | Self::CountAgain(_)
+            | Self::SetCounting(_)
             | Self::Distrust(_) => Access::Leader,
 
             Self::Open { role: Role::Maintenance, .. }

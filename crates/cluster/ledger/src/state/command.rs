@@ -352,6 +352,8 @@ pub enum Command {
         /// Encrypted under the key of the snapshot's host, or else of the sender.
         path: Bytes,
     },
+    /// From level 5. Changes what "most of the members" means. Refused as `Stale` if it would skip [`super::Counting::Both`].
+    SetCounting(super::Counting),
 }
 
 impl Command {

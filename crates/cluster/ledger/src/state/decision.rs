@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use cairn_core::{Code, GroupId, Level, NodeId, Numbered, Position, Result, ensure};
 
-use super::{ClusterMap, Group, Ledger, NodeSpec, NodeState, Slot};
+use super::{ClusterMap, Group, Ledger, Node, NodeSpec, Slot};
 
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Decision {
@@ -40,7 +40,7 @@ pub struct SlotMove {
 
 impl ClusterMap {
     pub fn is_active(&self, id: NodeId) -> bool {
-        self.node(id).is_some_and(|node| node.state == NodeState::Active)
+        self.node(id).is_some_and(Node::is_active)
     }
 
     fn are_active_and_distinct(&self, nodes: &[NodeId]) -> bool {

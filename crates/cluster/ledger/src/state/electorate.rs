@@ -5,9 +5,22 @@
 
 use std::collections::BTreeMap;
 
-use cairn_core::{LedgerId, Level, NodeId, Numbered, Position};
+use cairn_core::{LedgerId, Level, NodeId, Numbered, Position, Result, ensure};
+use serde::{Deserialize, Serialize};
 
 use super::{Command, Ledger, Node, NodeSpec, NodeState};
+
+/// What "most of the members" means.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Counting {
+    /// More than half of the nodes.
+    #[default]
+    Nodes,
+    /// Both of the others at once. Most nodes and most sites needn't share a node, so a change between them passes through this.
+    Both,
+    /// More than half of the nodes in each of more than half of the sites. A site is the outer level of a domain.
+    Sites,
+}
 
 /// The members of a ledger, less those that the admin has declared gone.
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
@@ -16,17 +29,39 @@ pub struct Electorate {
     /// When these were its nodes.
     pub position: Position,
     pub nodes: BTreeMap<NodeId, NodeSpec>,
+    #[n(4)]
+    pub counting: Counting,
+}
+
+/// The highest value that more than half of these have reached.
+fn reached_by_majority<T: Ord + Default>(values: impl Iterator<Item = T>) -> T {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    let middle = values.len().saturating_sub(1) / 2;
+    values.into_iter().nth(middle).unwrap_or_default()
 }
 
 impl Electorate {
     /// The highest value that most of the nodes have reached.
     ///
-    /// This alone says what "most" is. Another way to count, such as by sites, must keep two things true: any two such sets share a
-    /// node, and they still do if one is drawn from an electorate with a node more or less.
+    /// This alone says what "most" is. Two things must stay true: any two such sets share a node, and they still do if their
+    /// electorates are one step apart. A step adds a node, removes one, moves one to another site, or takes the next [`Counting`].
     pub fn reached_by_most<T: Ord + Default>(&self, value: impl Fn(NodeId) -> T) -> T {
-        let mut values = Vec::from_iter(self.nodes.keys().map(|&node| value(node)));
-        values.sort_unstable();
-        values.into_iter().nth(self.nodes.len().saturating_sub(1) / 2).unwrap_or_default()
+        let by_nodes = || reached_by_majority(self.nodes.keys().map(|&node| value(node)));
+        let in_site = |nodes: Vec<NodeId>| reached_by_majority(nodes.into_iter().map(&value));
+        let by_sites = || reached_by_majority(self.sites().into_values().map(in_site));
+        match self.counting {
+            Counting::Nodes => by_nodes(),
+            Counting::Both => by_nodes().min(by_sites()),
+            Counting::Sites => by_sites(),
+        }
+    }
+
+    /// The nodes of each site.
+    pub fn sites(&self) -> BTreeMap<&str, Vec<NodeId>> {
+        let mut sites = BTreeMap::<_, Vec<_>>::new();
+        self.nodes.iter().for_each(|(&node, spec)| sites.entry(spec.rack()).or_default().push(node));
+        sites
     }
 
     pub fn is_most(&self, agrees: impl Fn(NodeId) -> bool) -> bool {
@@ -44,7 +79,7 @@ impl Ledger {
     pub fn electorate(&self) -> Electorate {
         let counted = self.map.members().filter(|node| self.counts(node));
         let nodes = counted.map(|node| (node.id, node.spec.clone())).collect();
-        Electorate { ledger: self.id(), position: self.position, nodes }
+        Electorate { ledger: self.id(), position: self.position, nodes, counting: self.map.counting }
     }
 
     fn counts(&self, node: &Node) -> bool {
@@ -55,17 +90,18 @@ impl Ledger {
         self.declared_gone.contains(&node)
     }
 
-    /// Whether the command may add a node to the electorate, or take one out, without the admin's word that it is gone.
+    /// Whether the command may change the electorate by a step, other than by the admin's word that nodes are gone.
     pub fn may_change_electorate(&self, command: &Command) -> bool {
         match command {
-            Command::AddNode(spec) => {
-                self.map.named(&spec.name).is_none_or(|node| node.state == NodeState::Invited)
-            }
+            Command::AddNode(spec) => self
+                .map
+                .named(&spec.name)
+                .is_none_or(|node| node.state == NodeState::Invited || node.spec.rack() != spec.rack()),
             Command::SetNodeHealth { node, up, .. } => *up && self.map.is_gone(*node),
             Command::Remove(node) | Command::GiveUp(node) => {
                 self.map.node(*node).is_some_and(|node| self.counts(node))
             }
-            Command::CountAgain(_) => true,
+            Command::CountAgain(_) | Command::SetCounting(_) => true,
             _ => false,
         }
     }
@@ -78,6 +114,18 @@ impl Ledger {
         }
     }
 
+    pub(super) fn set_counting(&mut self, next: Counting) -> Result<()> {
+        let now = self.map.counting;
+        ensure!(
+            now == next || now == Counting::Both || next == Counting::Both,
+            Stale,
+            "the way to count the members has changed meanwhile"
+        );
+        self.map.counting = next;
+        self.map.version += 1;
+        Ok(())
+    }
+
     pub(super) fn count_again(&mut self, node: NodeId) {
         self.declared_gone.remove(&node);
         self.map.version += 1;
@@ -85,19 +133,47 @@ impl Ledger {
 }
 
 #[test]
-fn two_majorities_share_a_node_even_if_one_electorate_has_a_node_more() {
-    let of = |count| {
-        let spec = || NodeSpec { name: String::new(), address: "".into(), domain: String::new() };
-        Electorate { nodes: (0..count).map(|id| (NodeId(id), spec())).collect(), ..Electorate::default() }
+fn two_majorities_share_a_node_even_if_their_electorates_are_a_step_apart() {
+    use Counting::*;
+    const NODES: u32 = 7;
+    // Each node is in one of four sites, or with 0 in none.
+    let of = |sites: &[u32], counting| {
+        let spec = |site: &u32| NodeSpec {
+            name: String::new(),
+            address: "".into(),
+            domain: site.to_string(),
+            is_witness: false,
+        };
+        let nodes = (0..).map(NodeId).zip(sites).filter(|(_, site)| **site > 0);
+        Electorate {
+            nodes: nodes.map(|(id, site)| (id, spec(site))).collect(),
+            counting,
+            ..Default::default()
+        }
     };
-    assert!(!of(0).is_most(|_| true));
-    for count in 1..=8 {
-        assert!(of(count).is_most(|node| node.0 <= count / 2));
-        for set in 0..1u32 << (count + 1) {
+    let always_meet = |one: &Electorate, other: &Electorate| {
+        (0..1u32 << NODES).all(|set| {
             let is_in = |node: NodeId| set >> node.0 & 1 == 1;
-            for other in [count, count + 1] {
-                assert!(!(of(count).is_most(is_in) && of(other).is_most(|node| !is_in(node))));
+            !(one.is_most(is_in) && other.is_most(|node| !is_in(node)))
+        })
+    };
+    assert!(!of(&[], Nodes).is_most(|_| true) && !of(&[], Sites).is_most(|_| true));
+    let layouts =
+        (0..4u32.pow(NODES)).map(|digits| Vec::from_iter((0..NODES).map(|at| digits >> (2 * at) & 3)));
+    for sites in layouts.filter(|sites| sites.is_sorted()) {
+        let absent = sites.iter().filter(|&&site| site == 0).count() as u32;
+        assert!(absent == NODES || of(&sites, Nodes).is_most(|node| node.0 <= absent + (NODES - absent) / 2));
+        for counting in [Nodes, Sites] {
+            let electorate = of(&sites, counting);
+            assert!(always_meet(&electorate, &of(&sites, Both)));
+            let firsts = (0..sites.len()).filter(|&at| at == 0 || sites[at] != sites[at - 1]);
+            for (node, site) in firsts.flat_map(|node| (0..=4).map(move |site| (node, site))) {
+                let mut next = sites.clone();
+                next[node] = site;
+                assert!(always_meet(&electorate, &of(&next, counting)), "{sites:?} {next:?} {counting:?}");
             }
         }
     }
+    let unequal = [1, 1, 1, 1, 2, 2, 3];
+    assert!(!always_meet(&of(&unequal, Nodes), &of(&unequal, Sites)), "which is why `Both` lies between");
 }

@@ -44,7 +44,7 @@ impl ClusterMap {
         let (before, after) = self.nodes.split_at((turn % self.nodes.len().max(1) as u64) as usize);
         let mut best: Option<(usize, NodeId)> = None;
         for node in after.iter().chain(before) {
-            if node.state != NodeState::Active || !node.up || members.contains(&node.id) || !usable(node) {
+            if !node.is_active() || !node.up || members.contains(&node.id) || !usable(node) {
                 continue;
             }
             let peers = members.iter().filter_map(|&member| self.node(member));
@@ -124,8 +124,7 @@ impl ClusterMap {
 
     /// Gives every range its servers and every active node an even share, moving as little as it can.
     pub(crate) fn assign_ranges(&mut self) {
-        let active = self.nodes.iter().filter(|node| node.state == NodeState::Active);
-        let mut loads: BTreeMap<NodeId, usize> = active.map(|node| (node.id, 0)).collect();
+        let mut loads: BTreeMap<NodeId, usize> = self.active().map(|node| (node.id, 0)).collect();
         let mut ranges = std::mem::take(&mut self.range_servers);
         ranges.resize(1 << self.range_bits, Vec::new());
         for servers in &mut ranges {

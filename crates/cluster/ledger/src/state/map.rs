@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use cairn_core::{
-    Code, GroupId, LedgerId, Level, NodeId, Numbered, Position, Result, check_domain, check_name, error,
+    Code, GroupId, LedgerId, Level, NodeId, Numbered, Position, Result, check_domain, check_name, ensure,
+    error,
 };
 use cairn_env::Endpoint;
 use serde::{Deserialize, Serialize};
 
-use super::Settings;
+use super::{Counting, Settings};
 use crate::slowness::Part;
 
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
@@ -34,6 +35,9 @@ pub struct ClusterMap {
     /// The code has been changed, and some packs may still be under an earlier one.
     #[serde(default)]
     pub is_recoding: bool,
+    /// What "most of the members" means.
+    #[n(11)]
+    pub counting: Counting,
 }
 
 super::rows::rows!(ClusterMap {
@@ -48,6 +52,7 @@ super::rows::rows!(ClusterMap {
         8 level: OneRow,
         9 client_level: OneRow,
         10 is_recoding: OneRow,
+        11 counting: OneRow,
     }
 });
 
@@ -57,6 +62,9 @@ pub struct NodeSpec {
     pub address: Arc<str>,
     /// Nodes that may fail together share a domain. From level 2 it may be `rack/server`.
     pub domain: String,
+    /// From level 5. It only votes: it holds no shards, serves no index and runs no jobs.
+    #[n(4)]
+    pub is_witness: bool,
 }
 
 impl NodeSpec {
@@ -93,8 +101,13 @@ pub struct Node {
 }
 
 impl Node {
+    /// Whether it may be given slots, index ranges and work. A witness never may.
+    pub fn is_active(&self) -> bool {
+        self.state == NodeState::Active && !self.spec.is_witness
+    }
+
     pub fn takes_writes(&self) -> bool {
-        self.state == NodeState::Active && self.up && !self.full
+        self.is_active() && self.up && !self.full
     }
 
     pub fn endpoint(&self) -> Endpoint {
@@ -182,9 +195,14 @@ impl ClusterMap {
         self.nodes.iter().filter(|node| matches!(node.state, NodeState::Active | NodeState::Draining))
     }
 
-    /// The members that aren't leaving, whether they are up or not.
+    /// The members other than witnesses.
+    pub fn storage_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.members().filter(|node| !node.spec.is_witness)
+    }
+
+    /// The storage nodes that aren't leaving, whether they are up or not.
     pub fn active(&self) -> impl Iterator<Item = &Node> {
-        self.nodes.iter().filter(|node| node.state == NodeState::Active)
+        self.nodes.iter().filter(|node| node.is_active())
     }
 
     /// The nodes that have been given up, but not yet removed.
@@ -230,7 +248,12 @@ impl ClusterMap {
         ids.for_each(|id| id.0 += last);
         let removed = |id| {
             let name = format!("earlier-{id}");
-            let spec = NodeSpec { domain: name.clone(), name, address: NodeSpec::NO_ADDRESS.into() };
+            let spec = NodeSpec {
+                domain: name.clone(),
+                name,
+                address: NodeSpec::NO_ADDRESS.into(),
+                is_witness: false,
+            };
             Node { id: NodeId(id), spec, state: NodeState::Removed, up: false, full: false, slow: None }
         };
         self.nodes.splice(..0, (1..=last).map(removed));
@@ -257,6 +280,13 @@ impl ClusterMap {
         check_name(&spec.name)?;
         if self.level >= Level::SECOND { check_domain(&spec.domain) } else { check_name(&spec.domain) }?;
         if let Some(node) = self.named(&spec.name) {
+            ensure!(
+                node.spec.is_witness == spec.is_witness,
+                Invalid,
+                "{} was invited with `witness = {}`; put that back in its node.toml, or drain it and invite it anew",
+                spec.name,
+                node.spec.is_witness
+            );
             return Ok(node.id);
         }
         let id = NodeId(self.nodes.len() as u32 + 1);

@@ -77,7 +77,7 @@ pub use self::{
     collection::Collection,
     command::{Command, Proposal},
     decision::{Decision, Layout, SlotMove},
-    electorate::Electorate,
+    electorate::{Counting, Electorate},
     enrolments::{Enrolment, NewHost},
     filling::MirroredSnapshot,
     garbage::Garbage,
@@ -355,6 +355,7 @@ impl Ledger {
             Command::SetDailyFloor(days) => self.keeping.daily_floor = Some(days),
             Command::DeclareGone(nodes) => self.declare_gone(nodes),
             Command::CountAgain(node) => self.count_again(node),
+            Command::SetCounting(counting) => self.set_counting(counting)?,
         }
         Ok(Outcome::Done)
     }

@@ -5,7 +5,7 @@
 
 use cairn_core::{IdRange, NodeId, Result, ensure};
 
-use super::{ClusterMap, Node, NodeState};
+use super::{ClusterMap, Node};
 
 /// Eight ranges each for 1,000 nodes. Every client fetches the list of their servers.
 const MAX_RANGE_BITS: u8 = 13;
@@ -20,8 +20,7 @@ impl ClusterMap {
         let mut servers: Vec<&Node> = chosen.filter_map(|&id| self.node(id)).collect();
         if !servers.iter().any(|node| node.up) {
             let (before, after) = self.nodes.split_at(range.index as usize % self.nodes.len().max(1));
-            servers
-                .extend(after.iter().chain(before).find(|node| node.up && node.state == NodeState::Active));
+            servers.extend(after.iter().chain(before).find(|node| node.up && node.is_active()));
         }
         servers.sort_by_key(|node| (!node.up, node.slow.is_some()));
         servers
@@ -59,7 +58,7 @@ mod tests {
 
     fn add_node(map: &mut ClusterMap) {
         let name = format!("node{}", map.nodes.len());
-        let spec = NodeSpec { address: name.as_str().into(), domain: name.clone(), name };
+        let spec = NodeSpec { address: name.as_str().into(), domain: name.clone(), name, is_witness: false };
         map.add_node(spec, Position(1)).unwrap();
     }
 

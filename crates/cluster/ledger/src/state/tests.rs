@@ -27,6 +27,7 @@ impl Bench {
             name: format!("n{n}"),
             address: "".into(),
             domain: domain.to_string(),
+            is_witness: false,
         };
         let settings = Settings { code: code.parse().unwrap(), ..Settings::default() };
         let mut bench = Self(Ledger::default());
@@ -357,7 +358,15 @@ fn a_drained_node_stays_until_its_successor_holds_the_last_write() {
     let writing = bench.open(ALICE, BACKUP);
     assert_eq!(bench.run(NODE, Command::Drain(NodeId(3))), Err(ErrorKind::Invalid));
     bench
-        .run(NODE, Command::AddNode(NodeSpec { name: "new".into(), address: "".into(), domain: "d".into() }))
+        .run(
+            NODE,
+            Command::AddNode(NodeSpec {
+                name: "new".into(),
+                address: "".into(),
+                domain: "d".into(),
+                is_witness: false,
+            }),
+        )
         .unwrap();
     bench.run(NODE, Command::Drain(NodeId(3))).unwrap();
     let filled = |bench: &mut Bench, as_of| {

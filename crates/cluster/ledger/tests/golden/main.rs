@@ -196,7 +196,16 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Comma
     let own = dice.pick(ledger.writers())?;
     let url = format!("file:///{}", dice.below(2));
     let period = std::time::Duration::from_millis(dice.below(3) as u64 * 30);
-    let command = match dice.below(64) {
+    let command = match dice.below(66) {
+        65 => {
+            let (name, domain) = ("witness".into(), "elsewhere".into());
+            let is_witness = dice.chance(0.9);
+            Command::AddNode(cairn_ledger::NodeSpec { name, address: "w:1".into(), domain, is_witness })
+        }
+        64 => {
+            use cairn_ledger::Counting::{Both, Nodes, Sites};
+            Command::SetCounting(dice.pick([Nodes, Both, Sites])?)
+        }
         63 => {
             let snapshot = dice.pick(ledger.snapshots().kept()).map(|kept| kept.id);
             let (person, action) = ("ann".into(), "download".into());

@@ -18,6 +18,7 @@ fn spec(number: usize) -> NodeSpec {
         name: format!("n{number}"),
         address: format!("n{number}:1").into(),
         domain: format!("rack{}", number % 4),
+        is_witness: false,
     }
 }
 

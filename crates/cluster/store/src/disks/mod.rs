@@ -372,7 +372,12 @@ fn no_disk_with_shards_is_let_go_during_a_recovery() {
     cairn_world::World::run(0, async |world| {
         let (process, replica) =
             (world.start("node", cairn_core::Principal::Admin), Replica::new(cairn_core::NodeId(1)));
-        let spec = NodeSpec { name: "node".into(), address: "node".into(), domain: "rack".into() };
+        let spec = NodeSpec {
+            name: "node".into(),
+            address: "node".into(),
+            domain: "rack".into(),
+            is_witness: false,
+        };
         let ledger = cairn_ledger::genesis(cairn_core::LedgerId(7), Settings::default(), vec![spec]).unwrap();
         let (home, (unproved, _scrubbed)) = (process.mount(&world.drive()), mpsc::channel(1));
         let disks =

@@ -46,7 +46,12 @@ fn endpoint(node: NodeId) -> Endpoint {
 }
 
 fn spec(node: NodeId) -> NodeSpec {
-    NodeSpec { name: format!("node{node}"), address: endpoint(node).address, domain: format!("rack{node}") }
+    NodeSpec {
+        name: format!("node{node}"),
+        address: endpoint(node).address,
+        domain: format!("rack{node}"),
+        is_witness: false,
+    }
 }
 
 fn seeds() -> Vec<Endpoint> {

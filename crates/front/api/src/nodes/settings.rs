@@ -33,6 +33,9 @@ pub struct NodeSettings {
     /// Where it listens, if not on `address`.
     pub listen: Option<Address>,
     pub domain: String,
+    /// It only votes. The invitation settles that for good.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub witness: bool,
     /// Where to find the cluster with an empty disk.
     pub nodes: Vec<Address>,
     /// Where to serve `/metrics` over HTTP.
@@ -51,7 +54,7 @@ pub struct NodeSettings {
 
 impl NodeSettings {
     pub fn new(spec: NodeSpec, nodes: Vec<Address>, identity: Identity) -> Self {
-        let NodeSpec { name, address, domain } = spec;
+        let NodeSpec { name, address, domain, is_witness } = spec;
         let address = Address(address);
         Self {
             version: Version,
@@ -59,6 +62,7 @@ impl NodeSettings {
             address,
             listen: None,
             domain,
+            witness: is_witness,
             nodes,
             metrics: None,
             disks: Vec::new(),
@@ -98,7 +102,12 @@ impl NodeSettings {
     }
 
     pub fn spec(&self) -> NodeSpec {
-        NodeSpec { name: self.name.clone(), address: self.address.0.clone(), domain: self.domain.clone() }
+        NodeSpec {
+            name: self.name.clone(),
+            address: self.address.0.clone(),
+            domain: self.domain.clone(),
+            is_witness: self.witness,
+        }
     }
 }
 

@@ -42,8 +42,12 @@ fn settings_of(dir: &Path) -> Result<NodeSettings> {
 
 /// The first state of a cluster of these nodes, which are in the order of their ids.
 pub fn first_state(code: Code, node_dirs: &[PathBuf]) -> Result<Ledger> {
-    let spec =
-        |NodeSettings { name, address, domain, .. }| NodeSpec { name, address: address.into(), domain };
+    let spec = |NodeSettings { name, address, domain, .. }| NodeSpec {
+        name,
+        address: address.into(),
+        domain,
+        is_witness: false,
+    };
     let nodes = node_dirs.iter().map(|dir| settings_of(dir).map(spec)).collect::<Result<_>>()?;
     Ok(genesis(LedgerId(fastrand::u64(1..)), Settings { code, ..Settings::default() }, nodes)?)
 }
