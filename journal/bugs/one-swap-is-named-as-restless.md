@@ -1,11 +1,13 @@
 # One swap of two folders was named as endless renaming
 
-Open. `rechecking::two_trees_that_differ_only_in_their_bytes_and_swap_names_are_both_saved` failed once in a full run. It passed in some six other full runs, and in several hundred by itself: under load, on two cores, and
-with inotify refused.
+**How it showed.** `rechecking::two_trees_that_differ_only_in_their_bytes_and_swap_names_are_both_saved` failed once in a full run, and never in several hundred by itself. Two folders swapped their names once, and the
+backup said that the folder above them "kept being renamed".
 
-**How it shows.** Two folders swap their names once, and the backup says that the folder above them "kept being renamed". It would exit 3. It isn't known whether that was on a local disk or a share.
+**Cause.** A listing counted as still only if the clock that stamps our files had passed the folder's ctime. Until then every look was disturbed, and the pauses between all 53 looks came to about 130 ms. So one change
+used up the search if that clock lagged by so much. It does while a virtual machine gets no timer interrupt. It also does, every time, on a share whose server's clock is up to five seconds ahead.
 
-**Cause,** not traced. A look counts as disturbed while a folder's ctime is no older than the coarse clock, and the pause between looks only assumes that this clock ticks. If it stood still for some tens of
-milliseconds, as it may in a virtual machine, the search would use up its looks. Waiting for the tick in `Walk::look_again` would close that.
+The second way gives the very message of the failed run. That this run had the first is an inference: a stall of that length couldn't be brought about.
 
-**Test.** That test is unchanged, and may fail again. There is no expected failure, since the bug can't yet be brought about.
+**Fix.** Each look waits until the clock has passed the end of the one before. And a server's ctime that our clock hasn't passed is judged by the time since it was first seen, as those in whole seconds already were.
+
+**Tests.** `rechecking::one_swap_is_no_flaw_though_our_clock_has_yet_to_reach_its_time`, and `no_earlier_change_disturbs_a_look_that_has_waited_for_the_tick` in `walk/moment.rs`.

@@ -78,6 +78,21 @@ fn two_trees_that_differ_only_in_their_bytes_and_swap_names_are_both_saved() {
     }
 }
 
+/// To the walk, a server's clock that is ahead looks the same as one of ours that stands still.
+#[test]
+fn one_swap_is_no_flaw_though_our_clock_has_yet_to_reach_its_time() {
+    for has_ctimes in [false, true] {
+        let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
+        shell(served.path(), "mkdir a m z; echo 1 >a/code; echo m >m/file; echo 2 >z/code").unwrap();
+        let lead = Duration::from_secs(4);
+        let server = Server { has_ctimes, lead, ..Server::of(served.path(), Duration::ZERO) };
+        let Some(_share) = server.mount(host.source.path()) else { return };
+        at_step(&mut host, 1, served.path(), "exchange a z");
+        assert_eq!(host.back_up().flaws, [""; 0]);
+        host.assert_saved();
+    }
+}
+
 #[test]
 fn a_file_that_dodges_many_looks_and_is_then_edited_and_moved_over_a_saved_one_is_saved() {
     let mut host = Host::new();

@@ -21,6 +21,8 @@ pub struct Server {
     pub has_ctimes: bool,
     /// A folder's time, as if all its changes fell within one second of a clock that is wrong.
     pub folders_second: Seconds,
+    /// How far the server's clock is ahead of ours.
+    pub lead: Duration,
     /// Reads of files and symlinks called `hung…` wait here, until they are dropped.
     pub unanswered: Arc<Mutex<Vec<ReplyData>>>,
     /// How often it was asked for its free space.
@@ -41,6 +43,7 @@ impl Server {
             valid_for,
             has_ctimes: true,
             folders_second: Box::new(|_| None),
+            lead: Duration::ZERO,
             unanswered: Arc::default(),
             space_requests: Arc::default(),
             unanswered_space_request: Arc::default(),
@@ -77,7 +80,7 @@ impl Server {
         let fixed = (self.folders_second)(&path)
             .filter(|_| found.is_dir())
             .map(|at| UNIX_EPOCH + Duration::from_secs(at));
-        let (mtime, ctime) = (fixed.unwrap_or(mtime), fixed.unwrap_or(ctime));
+        let (mtime, ctime) = (fixed.unwrap_or(mtime + self.lead), fixed.unwrap_or(ctime + self.lead));
         #[rustfmt::skip]
         let attributes = FileAttr {
             ino: self.number((path, kind)), kind, size: found.len(), blocks: found.blocks(),

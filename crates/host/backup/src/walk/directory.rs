@@ -75,12 +75,12 @@ impl<'a> Worker<'_, 'a> {
         let must_list = has_changed || is_doubted || is_rechecked;
         let ctime = before.stamp.ctime;
         // Within the tick of its last change, another would leave the same ctime.
-        let changes_show = must_list
-            && standing.is_wanted
-            && (self.stages.trust.clock.has_left(ctime) || Moment::now().is_far_before(ctime));
+        let is_judged = must_list && standing.is_wanted;
+        let is_past_by_our_clock =
+            is_judged && (self.stages.trust.clock.has_left(ctime) || Moment::now().is_far_before(ctime));
         // A server's clock may be wrong. The first look would wait for each newer folder, so it leaves those to the next.
-        let rest = if changes_show {
-            self.stages.trust.rest_of_servers_tick(&before)
+        let rest = if is_judged {
+            self.stages.trust.rest_of_servers_tick(&before, is_past_by_our_clock)
         } else {
             std::time::Duration::ZERO
         };
@@ -102,7 +102,8 @@ impl<'a> Worker<'_, 'a> {
         let below = above.map(|above| above.ground()).unwrap_or_default();
         let ground = self.stages.trust.folder(&below, name, folder.descriptor()?.as_fd(), &folder.status);
         folder.ground.get_or_init(|| ground);
-        let changes_show = changes_show && (is_tick_over || !ground.has_foreign_clock());
+        let changes_show =
+            if ground.has_foreign_clock() { is_judged && is_tick_over } else { is_past_by_our_clock };
         if let Some(above) = above {
             self.note_border(above, &folder, standing)?;
         }

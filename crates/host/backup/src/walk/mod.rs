@@ -62,6 +62,7 @@ use self::{
     job::Job,
     line::Line,
     looks::{Look, Next, Schedule},
+    moment::Moment,
     moves::Moves,
     old::OldTrees,
     pool::{Limits, Pool},
@@ -216,8 +217,10 @@ impl Walk<'_> {
 
     /// `None` if the tree at `last` couldn't be read back, for want of room in the cache.
     fn look_again(&mut self, look: Look, last: ChunkRef) -> Result<Option<ChunkRef>> {
-        // The pause lets a tick of the clock pass. It varies, so that no rhythm of renames keeps in step.
-        thread::sleep(Duration::from_micros(1000 + u64::from(self.moves.number) * 1237 % 3000));
+        // Otherwise one change would seem to disturb every look until the clock ticks.
+        Moment::now().wait_for_next_tick();
+        // This pause varies, so that no rhythm of renames keeps in step.
+        thread::sleep(Duration::from_micros(u64::from(self.moves.number) * 1237 % 3000));
         self.moves.begin(look);
         self.old_trees.begin_later_look();
         if look == Look::Recheck {

@@ -1,6 +1,6 @@
 //! Compares the times of files with the start of a pass or of a look.
 
-use std::os::fd::BorrowedFd;
+use std::{os::fd::BorrowedFd, thread, time::Duration};
 
 use cairn_format::tree::Time;
 use cairn_source::{inspect, trust::FileSystem};
@@ -30,6 +30,16 @@ impl Moment {
 
     pub fn time(self) -> Time {
         self.exact
+    }
+
+    /// Returns once the clock that stamps files has passed this moment, or has been set back. That clock stands still for as
+    /// long as a virtual machine gets no timer interrupt.
+    pub fn wait_for_next_tick(self) {
+        while let now = Self::now()
+            && (now.tick..=now.exact).contains(&self.exact)
+        {
+            thread::sleep(Duration::from_millis(1));
+        }
     }
 
     /// Whether a change after this moment could have left `ctime`. FAT rounds it down by up to two seconds.
@@ -63,4 +73,13 @@ pub enum Birth {
     After,
     /// It has been written since, and may be new. The time tells it from an earlier file with the same inode.
     Unknown(Time),
+}
+
+#[test]
+fn no_earlier_change_disturbs_a_look_that_has_waited_for_the_tick() {
+    for _ in 0..10 {
+        let change = Moment::now();
+        change.wait_for_next_tick();
+        assert!(Moment::now().tick > change.exact);
+    }
 }

@@ -10,8 +10,8 @@ use rustix::time::{ClockId, clock_gettime};
 
 pub(super) const MILLISECOND: i128 = 1_000_000;
 const SECOND: i128 = 1000 * MILLISECOND;
-/// Covers the kernel's longest tick, 10 ms, twice.
-const MOST_WAITS: usize = 25;
+/// In milliseconds. The kernel's longest tick is 10, but a busy virtual machine can miss many.
+const MOST_WAITS: usize = 1000;
 /// Linux writes a page back after about 30 s, and after ten minutes in laptop mode.
 const LONGEST_DIRTY: i128 = 3600 * SECOND;
 /// A ctime that is further ahead than this wasn't set by the clock as it runs now.

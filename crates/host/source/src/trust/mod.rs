@@ -268,9 +268,10 @@ impl Trust {
             .map_or_else(|| self.clock.has_left(ctime), |origin| origin.clock.had_left(ctime))
     }
 
-    /// How long a change to this folder may still leave its ctime as it is, if it is on a share that counts in coarse steps.
-    pub fn rest_of_servers_tick(&self, folder: &Status) -> Duration {
-        if clock::resolution(folder.stamp.ctime) < 10 * clock::MILLISECOND
+    /// How long a change to this folder may still leave its ctime as it is, if it is on a share that counts in coarse steps, or
+    /// whose clock is ahead of the one that stamps our files.
+    pub fn rest_of_servers_tick(&self, folder: &Status, is_past_by_our_clock: bool) -> Duration {
+        if is_past_by_our_clock && clock::resolution(folder.stamp.ctime) < 10 * clock::MILLISECOND
             || !self.has_foreign_clock(folder.device)
         {
             return Duration::ZERO;
