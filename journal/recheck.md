@@ -46,12 +46,20 @@ Of 3,000 files in 100 folders, with a log that grew every 10 ms, six backups in 
 
 The files had just been made, so 0.4.0 took each for a possible copy in every sweep. On an older tree it should make fewer calls than now; that was not measured.
 
+## Trees that look alike
+
+On a share that numbers its inodes by path, a tree that takes a deleted one's place, with equal sizes and times throughout, differs only in its bytes. Any change to a folder could be that. So the first recheck reads again
+all that lies below a folder which has changed during the backup. If that is the share's top, the whole share is read twice.
+
+Doing so in every recheck would let one change an hour keep a backup of several hours from ever settling. It isn't needed. A tree that moves after the first recheck has begun was met in its old place by the sweep before, which makes
+its files *twins* of those that it replaces. Later rechecks read only the twins, which a table of 2 MiB finds, and the files directly in a changed folder.
+
 ## Where no fix can exist
 
-- **A cache inside a FUSE program** that outlasts the backup gives the same answers whether or not a file has moved.
-- **A tree that takes a deleted one's place, with equal sizes and times throughout,** differs only in its bytes on a share without ctimes. Any change to a folder could be that, so closing it means reading all below that
-  folder again. One change an hour to a share's top would then keep a backup of several hours from ever settling. So only the files directly in a changed folder are read again, and the *twins* further below. Two trees that swap, or
-  one that is moved aside for another, are met twice, which makes their files twins. A table of 2 MiB finds those.
-- **The last look is itself a look.** What it gives up is followed by its inode, but can be copied over a saved file and removed in turn. Another recheck would have the same gap, and with a file that is replaced all the time none would be the last.
+In both cases a harmless history gives the backup exactly the same answers, so it can neither find the file nor name the doubt without naming it in every such backup.
 
-A volume's snapshot has none of these.
+- **A cache inside a FUSE program** that outlasts the backup shows the file under neither name, and no folder as changed. So does a share that never had the file. Reading everything twice would get the same answers twice.
+- **The last look is itself a look.** A file that is removed unread may have been copied over a saved one after that had its last turn. The backup sees a name go and, at most, another file change. It sees the same when a
+  temporary file is deleted and a database is written, and the removed bytes are no longer there to compare. Each further recheck would catch one more copy in such a chain and miss the next, and on a working server none would be the last.
+
+A volume's snapshot has neither.

@@ -19,4 +19,4 @@ folders.
 **Look-alikes.** Two files of equal size and times that swapped paths, on a share with no time of change, were saved as one of them twice. Now [the recheck](../recheck.md) reads such files again
 if their folder has changed. The test is `rechecking::two_files_with_the_same_size_and_times_that_swap_names_are_both_saved`.
 
-A cache inside a FUSE server, such as that of `sshfs`, is out of the kernel's reach. It still hides a move if it outlasts the backup, and no fix can exist for that, short of reading the whole share twice. `dev/open-bugs/cases/server-cache-hides-move` shows it.
+A cache inside a FUSE server, such as that of `sshfs`, is out of the kernel's reach. It still hides a move if it outlasts the backup, and [no fix can exist](../recheck.md#where-no-fix-can-exist) for that. `dev/open-bugs/cases/server-cache-hides-move` shows it.

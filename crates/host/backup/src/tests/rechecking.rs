@@ -73,7 +73,29 @@ fn two_trees_that_differ_only_in_their_bytes_and_swap_names_are_both_saved() {
             let outcome = host.back_up();
             assert_eq!(outcome.flaws, [""; 0]);
             assert!(["1", "2"].iter().all(|&mark| saved_marks(host).contains(&mark.into())), "{swap}");
-            assert_eq!(outcome.read.iter().filter(|name| *name == "file").count(), 1);
+            let readings = if top == host.path("") { 1 } else { 2 };
+            assert_eq!(outcome.read.iter().filter(|name| *name == "file").count(), readings);
+        });
+    }
+}
+
+#[test]
+fn a_tree_that_takes_a_deleted_ones_place_and_differs_only_in_its_bytes_is_saved() {
+    // On a share, the last steps are in the recheck.
+    for step in 1..6 {
+        everywhere(|host, top| {
+            let plant = "mkdir -p site/a/lib site/m site/z/lib still; echo s >still/other; cd site
+                echo 1 >a/lib/code; echo m >m/file; echo 2 >z/lib/code; touch -d 2020-01-01 ?/lib/code ?/lib a z";
+            shell(top, plant).unwrap();
+            let site = top.join("site");
+            at_each_step(host, move |now| {
+                (now == 1).then(|| shell(&site, "sleep 0.02; mkdir new").unwrap());
+                (now == step).then(|| shell(&site, "sleep 0.02; rm -r a; mv z a").unwrap());
+            });
+            let outcome = host.back_up();
+            assert_eq!(outcome.flaws, [""; 0]);
+            assert!(saved_marks(host).contains(&"2".into()), "{step}");
+            assert_eq!(outcome.read.iter().filter(|name| *name == "other").count(), 1);
         });
     }
 }

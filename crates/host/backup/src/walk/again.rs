@@ -111,8 +111,10 @@ impl<'a> Worker<'_, 'a> {
     /// folder above.
     fn may_be_look_alike(&self, site: &Site, name: &[u8], status: &Status) -> bool {
         let has_changed = |folder: &Folder| self.moves.has_changed_on_server(folder);
+        // A tree that moves after the first recheck has begun was met in its old place too, so its files are twins.
         let may_be_in_other_tree = || {
-            self.moves.twins.may_have_twin(site.folder, name, status) && site.folder.chain().any(has_changed)
+            (self.moves.rechecks == 1 || self.moves.twins.may_have_twin(site.folder, name, status))
+                && site.folder.chain().any(has_changed)
         };
         site.folder.ground().has_foreign_clock()
             && (status.stamp.ctime <= status.mtime() && has_changed(site.folder) || may_be_in_other_tree())

@@ -54,6 +54,8 @@ pub struct Moves {
     pub last_look: Look,
     /// The looks before this one.
     pub number: u32,
+    /// The rechecks that have begun.
+    pub rechecks: u32,
     pub pass_start: Moment,
     /// The start of the pass, or of its last recheck. A file that is younger may be passed over.
     pub new_since: Moment,
@@ -133,6 +135,7 @@ impl Moves {
             look: Look::First,
             last_look: Look::First,
             number: 0,
+            rechecks: 0,
             pass_start: now,
             new_since: now,
             twins: Twins::default(),
@@ -171,7 +174,7 @@ impl Moves {
         }
         if look == Look::Recheck {
             // A file that was made since the pass began may be the only copy of an older one. So the proof starts again.
-            self.new_since = Moment::now();
+            (self.new_since, self.rechecks) = (Moment::now(), self.rechecks + 1);
             state.departures.start_over();
             state.departures.new_since = Some(self.new_since);
         }
