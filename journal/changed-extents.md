@@ -35,7 +35,17 @@ can't have been written. Holes and unwritten extents are never listed, so they a
 
 The service refuses a disk that can be written past its trace in the ordinary course: one that other machines can reach, and a loop device whose image others than root may write.
 What is still missed until that check finds it: a write beneath the mounted device by root or a hypervisor, which no kernel can tell from a disk's own fault, and a range that is cloned away, overwritten, read and cloned
-back within one reading of its file (on XFS, only if it is unshared both before and after). Only files that go on changing are checked.
+back within one reading of its file (on XFS, only if it is unshared both before and after). On Btrfs, only files that go on changing are checked.
+
+**A file that comes to rest** on ext4 or XFS goes on having a 28th checked, for 27 more backups. These figures are computed, for a table of 500 GB and 500 MB/s.
+
+| Rule | The worst backup reads | A write beneath the mount lasts | Verdict |
+|---|---|---|---|
+| The first backup at rest reads it all, as in 0.4.0 | 500 GB: 17 minutes | 27 backups | Breaks an hourly window |
+| Leave it to the [spot checks](spot-checks.md) | 0.7 GB | 28 days, or 224 if nightly | A weaker promise |
+| **Go on with the 28ths** | 18 GB, as while it changed: 36 s | 27 backups | Built |
+
+A table that is written once a day also had been read whole once a day. The price is that a restart within those 27 backups has the file read whole, as it has one that still changes.
 
 ## The trace buffer, or eBPF
 

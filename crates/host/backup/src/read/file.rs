@@ -360,13 +360,9 @@ impl<'a> OpenFile<'a> {
         let is_sound = |unchanged: &&Unchanged| {
             is_current && (verdict != Verdict::Torn || unchanged.shows_every_write())
         };
-        // The service can't see a write beneath the mount, which Btrfs would refuse to read. So the next backup must look again.
-        let is_unchecked = self.unchanged.as_ref().is_some_and(Unchanged::shows_every_write)
+        let is_unchecked = self.unchanged.as_ref().is_some_and(Unchanged::has_turns_left)
             && whole.as_deref().unwrap_or(parts).iter().any(|part| !part.unread.is_empty());
-        self.unchanged
-            .as_ref()
-            .filter(is_sound)
-            .inspect(|unchanged| unchanged.save(content.extent(), is_unchecked));
+        self.unchanged.as_ref().filter(is_sound).inspect(|unchanged| unchanged.save(content.extent()));
         let stamped = verdict == Verdict::Untouched
             && (!is_unchecked || self.reader.trust.note_unchecked(&self.status))
             && content.size() == self.size

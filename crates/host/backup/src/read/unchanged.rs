@@ -31,8 +31,8 @@ use crate::{
     report::Flaw,
 };
 
-/// Each version of a file has one stripe in this many read anyway, so no miss could outlast that many versions.
-/// A file that comes to rest has them all read.
+/// Each backup reads one stripe in this many anyway, so no miss could outlast that many backups. That goes on after the
+/// file's last change, until each stripe has had its turn.
 const TURNS: u64 = 28;
 /// In mean chunks. A stripe of 2 MiB takes a disk longer to read than to find.
 const STRIPE_CHUNKS: u64 = 32;
@@ -86,9 +86,15 @@ impl<'a> Unchanged<'a> {
         self.comparison.shows_every_write()
     }
 
+    /// Whether the next backup must check a share of the file, even if it doesn't change. The service can't see a write
+    /// beneath the mount, which Btrfs would refuse to read.
+    pub fn has_turns_left(&self) -> bool {
+        self.shows_every_write() && self.comparison.turns_since_change() < TURNS
+    }
+
     fn is_checked(&self, region: &Range<u64>) -> bool {
         let stripe = region.start / (STRIPE_CHUNKS * self.reader.cutter.chunker.mean_bytes() as u64);
-        self.comparison.rests_unchecked() || stripe % TURNS == self.comparison.turn() % TURNS
+        stripe % TURNS == self.comparison.turn() % TURNS
     }
 
     /// Has a spinning disk fetch what will be read of `section` and the next few, so that its queue is never empty.
@@ -222,10 +228,9 @@ impl<'a> Unchanged<'a> {
         unread.all(|range| list::covers(&unchanged, range))
     }
 
-    pub fn save(&self, version: Option<Extent>, is_unchecked: bool) {
-        if let Some(Err(error)) = version
-            .filter(|_| !self.has_missed.load(Relaxed))
-            .map(|new| self.comparison.save(new, is_unchecked))
+    pub fn save(&self, version: Option<Extent>) {
+        if let Some(Err(error)) =
+            version.filter(|_| !self.has_missed.load(Relaxed)).map(|new| self.comparison.save(new))
         {
             tracing::debug!(%error, "a list of extents wasn't saved");
         }

@@ -265,15 +265,16 @@ fn a_planted_miss_is_found_within_28_versions_and_ends_the_trust() {
 }
 
 #[test]
-fn a_file_that_comes_to_rest_is_checked_whole_once() {
+fn a_file_that_comes_to_rest_is_checked_whole_by_a_share_in_each_backup() {
     let Some(mut disk) = Disk::new("ext4", "rw") else { return };
     disk.back_up();
-    assert!(disk.spares_after(&write(0, 1)));
-    assert!(!disk.spares_after("true"));
+    disk.run(&write(0, 1));
+    let shares = Vec::from_iter((0..28).map(|_| disk.back_up().bytes_read));
+    assert!(shares.iter().all(|&share| share < LEN / 8) && shares.iter().sum::<u64>() >= LEN, "{shares:?}");
     assert!(disk.back_up().read.is_empty());
     disk.write_beneath(300);
     disk.run(&write(0, 2));
-    let flaws = [disk.back_up().flaws, disk.back_up().flaws].concat();
+    let flaws = Vec::from_iter((0..28).flat_map(|_| disk.back_up().flaws));
     assert!(flaws.len() == 1 && flaws[0].contains("back up with --force") && disk.is_saved());
 }
 

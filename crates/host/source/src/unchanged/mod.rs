@@ -198,9 +198,10 @@ impl Comparison<'_> {
         u64::from(self.subject as u32) + self.old.as_ref().map_or(0, |old| u64::from(old.turn))
     }
 
-    /// Whether the file has come to rest with ranges that only the service vouches for. No later version would check them.
-    pub fn rests_unchecked(&self) -> bool {
-        self.old.as_ref().is_some_and(|old| old.unchecked == Some(self.ctime()))
+    /// How many turns the file has had since its last change, with this one.
+    pub fn turns_since_change(&self) -> u64 {
+        let old = self.old.as_ref().filter(|old| old.ctime == self.ctime());
+        old.map_or(1, |old| old.turns_at_ctime.saturating_add(1))
     }
 
     fn ctime(&self) -> (i64, u32) {
@@ -241,8 +242,8 @@ impl Comparison<'_> {
         self.unchanged_now(file)
     }
 
-    /// `version` is what was made of the whole file. See [`Self::rests_unchecked`] for the flag.
-    pub fn save(&self, version: Extent, is_unchecked: bool) -> io::Result<()> {
+    /// `version` is what was made of the whole file.
+    pub fn save(&self, version: Extent) -> io::Result<()> {
         let Lists { folder, is_dry_run, .. } = self.lists;
         if *is_dry_run || version.len != self.status.size {
             return Ok(());
@@ -255,8 +256,8 @@ impl Comparison<'_> {
         let places = new.places().take_while(|place| place.start < size);
         let list = places.map(|place| Place { len: place.len.min(size - place.start), ..place }).collect();
         let replaces = old.map(|old| old.key).filter(|old| *old != key);
-        let (turn, unchecked) =
-            (old.map_or(0, |old| old.turn.wrapping_add(1)), is_unchecked.then(|| self.ctime()));
-        Saved { key, replaces, mark, turn, unchecked, list }.store(folder)
+        let turn = old.map_or(0, |old| old.turn.wrapping_add(1));
+        let (ctime, turns_at_ctime) = (self.ctime(), self.turns_since_change());
+        Saved { key, replaces, mark, turn, ctime, turns_at_ctime, list }.store(folder)
     }
 }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::list::{self, List};
 use crate::watch::Mark;
 
-const FORMAT: Envelope = Envelope { name: "list of extents", magic: *b"CRXT", version: 2 };
+const FORMAT: Envelope = Envelope { name: "list of extents", magic: *b"CRXT", version: 3 };
 /// A file that has been still for this long is read whole when it next changes.
 const ABANDONED_AFTER: Duration = Duration::from_secs(35 * 24 * 3600);
 
@@ -30,8 +30,9 @@ pub struct Saved {
     pub mark: Option<Mark>,
     /// How many versions in a row have relied on a list.
     pub turn: u32,
-    /// The file's ctime, if ranges of this version were kept only because the service had seen no write to them.
-    pub unchecked: Option<(i64, u32)>,
+    /// The file's ctime, and how many backups in a row have found it.
+    pub ctime: (i64, u32),
+    pub turns_at_ctime: u64,
     pub list: List,
 }
 
