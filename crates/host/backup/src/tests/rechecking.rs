@@ -100,6 +100,18 @@ fn a_tree_that_takes_a_deleted_ones_place_and_differs_only_in_its_bytes_is_saved
     }
 }
 
+#[test]
+fn a_folder_that_goes_after_its_turn_is_no_flaw() {
+    for change in ["rm -r a", "mv z previous; mv a z"] {
+        everywhere(|host, top| {
+            shell(top, "mkdir a z; echo 1 >a/code").unwrap();
+            at_step(host, 0, top, change);
+            assert_eq!(host.back_up().flaws, [""; 0], "{change}");
+            assert!(change == "rm -r a" || saved_marks(host).contains(&"1".into()));
+        });
+    }
+}
+
 /// To the walk, a server's clock that is ahead looks the same as one of ours that stands still.
 #[test]
 fn one_swap_is_no_flaw_though_our_clock_has_yet_to_reach_its_time() {

@@ -65,7 +65,11 @@ impl<'a> Worker<'_, 'a> {
             }
             return Verdict::Settled(Some(old.entry));
         }
-        let seen = match self.see_again(site, name, hint) {
+        let sight = self.see_again(site, name, hint);
+        if is_listed && old.is_folder() {
+            self.moves.set_departed(folder, name, matches!(sight, Sight::Gone));
+        }
+        let seen = match sight {
             Sight::Seen(seen) => seen,
             Sight::Gone if is_listed => {
                 if hint.inode != 0 && old.stamp.is_none_or(|stamp| stamp.inode != hint.inode) {
@@ -73,6 +77,7 @@ impl<'a> Worker<'_, 'a> {
                 }
                 return Verdict::Settled(self.judge_departure(folder, old));
             }
+            Sight::Gone if self.moves.has_departed(folder, name) => return Verdict::Settled(Some(old.entry)),
             Sight::Gone => return self.keep_for_now(site, old),
             Sight::LeftOut | Sight::Own | Sight::MountPoint => return Verdict::Settled(Some(old.entry)),
         };

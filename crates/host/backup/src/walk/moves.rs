@@ -85,6 +85,8 @@ struct State {
     folder_homes: Table<Identity, Place>,
     /// The file that was last seen to have replaced a saved one, where it may or may not be new.
     newcomers: Table<Place, (u64, Time)>,
+    /// The saved folders that are kept though the last listing lacked their names.
+    departed: Table<Place, ()>,
     /// Names that were reported, and aren't tried again.
     flawed: Table<Place, ()>,
     /// Files that were listed and then gone: how often, and where last. `None` once they were caught.
@@ -409,6 +411,20 @@ impl Moves {
     pub fn has_seen_change_in(&self, folder: &Folder, name: &[u8]) -> bool {
         let ways = &self.state.lock().ways;
         ways.has_overflowed || ways.rows.contains_key(&self.place(folder, name))
+    }
+
+    /// Notes whether a listing has lacked the name of a saved folder.
+    pub fn set_departed(&self, folder: &Folder, name: &[u8], is_gone: bool) {
+        let (place, departed) = (self.place(folder, name), &mut self.state.lock().departed);
+        match is_gone {
+            true => departed.set(place, ()),
+            false => _ = departed.rows.remove(&place),
+        }
+    }
+
+    /// Whether it is no news that this name leads nowhere.
+    pub fn has_departed(&self, folder: &Folder, name: &[u8]) -> bool {
+        self.state.lock().departed.rows.contains_key(&self.place(folder, name))
     }
 
     /// Returns whether the name is reported for the first time.
