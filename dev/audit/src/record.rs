@@ -33,7 +33,8 @@ impl Ending {
         match self {
             Self::Succeeded => "succeeded".into(),
             Self::Killed => "killed".into(),
-            Self::Broke(_) | Self::Flawed => "broke".into(),
+            Self::Flawed => "named a flaw".into(),
+            Self::Broke(_) => "broke".into(),
             Self::Failed(message) => {
                 let words =
                     message.split(' ').map(|word| if word.contains(char::is_numeric) { "N" } else { word });
@@ -79,6 +80,14 @@ pub struct Saved {
     pub bytes_read: u64,
     pub bytes_new: u64,
     pub retries: u64,
+    #[serde(default)]
+    pub disks: Vec<SavedDisk>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedDisk {
+    /// Why its bitmap wasn't used.
+    pub read_whole: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -125,6 +134,8 @@ pub enum Event {
     Exported {
         data_bytes: u64,
     },
+    /// The disk was shrunk and grown back, which can drop marks. The next snapshot may rightly name that as a flaw.
+    Regrown,
     /// The running backup has gone back to an earlier state of its memory.
     Rewound,
     BackedUp {

@@ -7,11 +7,12 @@ use super::{
 use crate::record::{Ending, Event, Lack, Record, Saved};
 
 pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
-    let (mut epoch_before, mut scattered_bytes) = (None, 0);
+    let (mut epoch_before, mut scattered_bytes, mut is_regrown) = (None, 0, false);
     for (position, event) in record.iter().enumerate() {
         match event {
             Event::Sending { .. } => epoch_before = epoch_of(position.checked_sub(1).map(|at| &record[at])),
             Event::Scattered { bytes } => scattered_bytes = *bytes,
+            Event::Regrown => is_regrown = true,
             Event::BackedUp { tag, ending, saved } => {
                 if facts.lack_by_tag.get(tag.as_str()) == Some(&Lack::MissingPath) && saved.is_some() {
                     verdict.expect(Claim::LackIsNamed, *ending == Ending::Flawed, || format!("backup {tag}"));
@@ -20,12 +21,18 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
                         true => verdict.count("rewound backup crashed", 1),
                         false => judge_ending("rewound backup", ending, verdict),
                     }
+                } else if is_regrown
+                    && *ending == Ending::Flawed
+                    && saved.as_ref().is_some_and(names_missed_change)
+                {
+                    verdict.count("backup named a write whose mark a cut had dropped", 1);
                 } else {
                     judge_ending("backup", ending, verdict);
                     judge_failure(&format!("backup {tag}"), ending, verdict);
                 }
                 let scattered_bytes = std::mem::take(&mut scattered_bytes);
                 if let Some(saved) = saved {
+                    is_regrown = false;
                     judge_complete(tag, saved, facts, verdict);
                     // Whole chunks, compressed, would come to half of the file.
                     if saved.bytes_new < scattered_bytes / 8 {
@@ -48,7 +55,9 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
                 // One that failed without naming a file found no cluster, or no such snapshot any more.
                 if *ending == Ending::Succeeded || *failed_files > 0 {
                     let is_exact = *failed_files == 0 && facts.is_exact(snapshot, digest.as_deref());
-                    verdict.expect(Claim::RestoreIsExact, is_exact, || format!("{snapshot}: {ending:?}"));
+                    verdict.expect(Claim::RestoreIsExact, is_exact, || {
+                        format!("{}: {ending:?}, {failed_files} files failed", facts.describe(snapshot))
+                    });
                 }
             }
             Event::Collected { ending, packs_retired, .. } => {
@@ -66,6 +75,10 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
     }
 }
 
+fn names_missed_change(saved: &Saved) -> bool {
+    saved.disks.iter().any(|disk| disk.read_whole.as_deref() == Some("change_missed"))
+}
+
 fn epoch_of(event: Option<&Event>) -> Option<u64> {
     match event? {
         Event::Status(status) => Some(status.epoch),
@@ -75,7 +88,7 @@ fn epoch_of(event: Option<&Event>) -> Option<u64> {
 
 fn judge_complete(tag: &str, saved: &Saved, facts: &Facts, verdict: &mut Verdict) {
     let restores = facts.restores(&saved.snapshot);
-    verdict.expect(Claim::CompleteRestores, restores, || saved.snapshot.clone());
+    verdict.expect(Claim::CompleteRestores, restores, || facts.describe(&saved.snapshot));
     verdict.count("retries that backups reported", saved.retries);
     verdict.count("complete backups that uploaded over 32 MiB", u64::from(saved.bytes_new > 32 << 20));
     let spared_bytes = saved.bytes_read.saturating_sub(saved.bytes_new);

@@ -64,6 +64,20 @@ impl<'a> Facts<'a> {
         self.sent_by_tag.get(self.tag_by_snapshot.get(snapshot)?)
     }
 
+    /// Enough to find the backup in the records.
+    pub fn describe(&self, snapshot: &str) -> String {
+        let (Some(tag), Some(sent)) = (self.tag_by_snapshot.get(snapshot), self.sent_as(snapshot)) else {
+            return format!("snapshot {snapshot}, which nobody sent");
+        };
+        let digests = self.restores.get(snapshot).map_or(&[][..], Vec::as_slice);
+        let exact = digests.iter().filter(|&&digest| self.is_exact(snapshot, digest)).count();
+        format!(
+            "snapshot {snapshot} of {}'s backup {tag}, exact in {exact} of {} restores",
+            sent.host,
+            digests.len()
+        )
+    }
+
     pub fn is_lacking(&self, snapshot: &str) -> bool {
         self.tag_by_snapshot.get(snapshot).is_some_and(|tag| self.lack_by_tag.contains_key(tag))
     }

@@ -3,7 +3,7 @@
 use super::{judge, second_tries::MANY_NIGHTS, verdict::Claim};
 use crate::{
     manifest::{Ids, Manifest},
-    record::{Ending, Event, Lack, Margin, Record, Saved, Snapshot, Status},
+    record::{Ending, Event, Lack, Margin, Record, Saved, SavedDisk, Snapshot, Status},
 };
 
 fn status(epoch: u64) -> Status {
@@ -42,7 +42,8 @@ fn series(is_kept: bool, is_marked: bool) -> Event {
 }
 
 fn backed_up(tag: &str, snapshot: &str, ending: Ending) -> Event {
-    let saved = Some(Saved { snapshot: snapshot.into(), bytes_read: 9, bytes_new: 4, retries: 0 });
+    let saved =
+        Some(Saved { snapshot: snapshot.into(), bytes_read: 9, bytes_new: 4, retries: 0, disks: vec![] });
     Event::BackedUp { tag: tag.into(), ending, saved }
 }
 
@@ -152,6 +153,29 @@ fn a_short_run_is_excused_only_what_it_left_to_chance() {
     assert_eq!(passes(events.filter(|event| !matches!(event, Event::Rewound)).collect()), [false, true]);
     assert_eq!(passes(with("backup", &backed_up("t", "other", Ending::Succeeded))), [false, false]);
     assert_eq!(passes(Vec::new()), [false, false]);
+}
+
+#[test]
+fn the_last_lines_name_what_broke() {
+    let text = judge(&[with("status", &Event::Status(status(1)))]).to_string();
+    let [.., claim, example, _] = Vec::from_iter(text.lines())[..] else { panic!("{text}") };
+    assert!(claim.ends_with("the epoch never falls") && example.contains("epoch: 1"), "{text}");
+}
+
+#[test]
+fn a_missed_change_is_excused_only_in_the_first_snapshot_after_a_cut() {
+    let flawed = |reason: &str| {
+        let mut event = backed_up("t", "s", Ending::Flawed);
+        if let Event::BackedUp { saved: Some(saved), .. } = &mut event {
+            saved.disks.push(SavedDisk { read_whole: Some(reason.into()) });
+        }
+        event
+    };
+    let is_excused = |record: Record| !judge(&[record]).violations.contains_key(&Claim::EndsExplicitly);
+    assert!(is_excused(vec![Event::Regrown, flawed("change_missed")]));
+    assert!(!is_excused(vec![flawed("change_missed")]));
+    assert!(!is_excused(vec![Event::Regrown, flawed("resized")]));
+    assert!(!is_excused(vec![Event::Regrown, flawed("change_missed"), flawed("change_missed")]));
 }
 
 #[test]

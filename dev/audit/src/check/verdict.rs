@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, fmt};
 
-const VIOLATIONS_SHOWN: usize = 5;
+const VIOLATIONS_SHOWN: usize = 3;
+const VIOLATION_CHARS: usize = 400;
 
 macro_rules! claims {
     ($($name:ident: $text:literal,)*) => {
@@ -83,9 +84,12 @@ impl Verdict {
 
     /// A claim that was never put to the test doesn't pass, unless a short run left it to chance.
     pub fn passed(&self) -> bool {
-        let is_excused = |claim| self.is_short && TESTED_BY_CHANCE.contains(claim);
-        self.violations.is_empty()
-            && CLAIMS.iter().all(|(claim, _)| self.trials.contains_key(claim) || is_excused(claim))
+        self.violations.is_empty() && !CLAIMS.iter().any(|(claim, _)| self.lacks_trial(claim))
+    }
+
+    fn lacks_trial(&self, claim: &Claim) -> bool {
+        let is_excused = self.is_short && TESTED_BY_CHANCE.contains(claim);
+        !is_excused && !self.trials.contains_key(claim)
     }
 }
 
@@ -99,8 +103,16 @@ impl fmt::Display for Verdict {
             let violations = self.violations.get(claim).map_or(&[][..], Vec::as_slice);
             let trials = self.trials.get(claim).map_or("NEVER".into(), u64::to_string);
             writeln!(out, "{trials:>12}  {:>8}  {text}", violations.len())?;
-            for violation in violations.iter().take(VIOLATIONS_SHOWN) {
-                writeln!(out, "{:>27} {violation}", "!")?;
+        }
+        // These come last, so that a log which is cut to its end has them.
+        for (claim, text) in CLAIMS {
+            if let Some(violations) = self.violations.get(claim) {
+                writeln!(out, "BROKEN {} times: {text}", violations.len())?;
+                for violation in violations.iter().take(VIOLATIONS_SHOWN) {
+                    writeln!(out, "    {violation:.VIOLATION_CHARS$}")?;
+                }
+            } else if self.lacks_trial(claim) {
+                writeln!(out, "NEVER TESTED: {text}")?;
             }
         }
         match (self.passed(), self.violations.is_empty()) {

@@ -30,7 +30,7 @@ pub fn run(places: &Places, credential: &Path, duration: Duration) -> Result<()>
     let mut disk = Disk::create(scratch.path())?;
     while started.elapsed() < duration {
         for _ in 0..fastrand::u8(..3) {
-            actor.recorder.note(Event::Fault(disk.change()?.into()))?;
+            actor.recorder.note(Event::Fault(disk.change(&actor)?.into()))?;
         }
         disk.back_up(&actor, &cache)?;
         host::harm_cache(&actor, &cache)?;
@@ -65,14 +65,17 @@ impl<'a> Disk<'a> {
     }
 
     /// Makes one change, and says which.
-    fn change(&mut self) -> Result<&'static str> {
+    fn change(&mut self, actor: &Actor) -> Result<&'static str> {
         let (offset, len) = self.any_stretch(1000);
         match fastrand::u8(..12) {
             0 => self.qemu_io([format!("discard {offset} {len}")]).map(|()| "disk partly discarded"),
             1 => self.qemu_io([format!("write -z {offset} {len}")]).map(|()| "disk partly zeroed"),
             2 => self.write([(offset, len)]).map(|()| "disk written in one long stretch"),
             3 => self.resize(fastrand::usize(SECTORS), "--shrink").map(|()| "disk resized"),
-            4 => self.shrink_and_regrow().map(|()| "disk shrunk and grown back"),
+            4 => {
+                actor.recorder.note(Event::Regrown)?;
+                self.shrink_and_regrow().map(|()| "disk shrunk and grown back")
+            }
             _ => {
                 let writes = (0..1 << fastrand::u8(..8)).map(|_| self.any_stretch(12));
                 self.write(writes).map(|()| "disk written in scattered places")
@@ -88,7 +91,12 @@ impl<'a> Disk<'a> {
     /// This marks nothing. With preallocation QEMU doesn't report the new zeros either.
     fn shrink_and_regrow(&mut self) -> Result<()> {
         let sectors = self.sectors;
-        self.resize(sectors - fastrand::usize(1..2000), "--shrink")?;
+        let cut = sectors - fastrand::usize(1..2000);
+        // The rest of the cut's cluster keeps its bytes, and loses its marks.
+        if fastrand::bool() {
+            self.write([(fastrand::usize(cut..sectors.min(cut + 64)) * SECTOR_BYTES, SECTOR_BYTES)])?;
+        }
+        self.resize(cut, "--shrink")?;
         self.resize(sectors, if fastrand::bool() { "--preallocation=full" } else { "--preallocation=off" })
     }
 

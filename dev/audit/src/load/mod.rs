@@ -54,7 +54,7 @@ pub fn each_at_once<I: Send, T: Send>(
     job: impl Fn(I) -> Result<T> + Sync,
 ) -> Result<Vec<T>> {
     thread::scope(|scope| {
-        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| job(item))).collect();
+        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(seeded(|| job(item)))).collect();
         threads.into_iter().map(|thread| thread.join().expect("a job panicked")).collect()
     })
 }
@@ -62,10 +62,19 @@ pub fn each_at_once<I: Send, T: Send>(
 /// Runs both, the second on a thread of its own.
 pub fn both<T>(first: impl FnOnce() -> Result<T>, second: impl FnOnce() -> Result<()> + Send) -> Result<T> {
     thread::scope(|scope| {
-        let second = scope.spawn(second);
+        let second = scope.spawn(seeded(second));
         let first = first();
         second.join().expect("a job panicked").and(first)
     })
+}
+
+/// Has a new thread's draws follow from this one's, and so from the run's seed.
+fn seeded<T>(job: impl FnOnce() -> T) -> impl FnOnce() -> T {
+    let seed = fastrand::u64(..);
+    move || {
+        fastrand::seed(seed);
+        job()
+    }
 }
 
 pub fn random_time(millis: std::ops::Range<u64>) -> Duration {

@@ -45,9 +45,22 @@ pub struct Options {
     /// Ends by removing more shards than the code bears, so the check must fail
     #[arg(long)]
     plant_loss: bool,
+    /// Repeats a run's draws. Its timing differs, so the two runs soon drift apart
+    #[arg(long)]
+    seed: Option<u64>,
 }
 
 pub fn run(options: &Options) -> Result<bool> {
+    let seed = options.seed.unwrap_or_else(|| fastrand::u64(..));
+    fastrand::seed(seed);
+    let outcome = play(options);
+    if !matches!(outcome, Ok(true)) {
+        println!("the run had --seed {seed}");
+    }
+    outcome
+}
+
+fn play(options: &Options) -> Result<bool> {
     let temporary = tempfile::tempdir()?;
     let dir = options.dir.clone().unwrap_or_else(|| temporary.path().join("audit"));
     fs::create_dir(&dir).with_context(|| format!("can't make {dir:?}; name a new folder"))?;
