@@ -14,3 +14,7 @@ stand for five seconds. Silence alone was rejected as the sign: dead or overload
 through a voter would mend only the second script. Nodes of 0.3.0 don't answer the question, so the fix needs the upgrade.
 
 **Tests.** `reach::` in the simulation, which has gained `Net::close_port`.
+
+**A later find,** by the audit. In the seconds before it resigned, such a leader evicted every writer whose lease ran out, and the backup of a stream then failed.
+Its check before an eviction was a call to a quorum, which works. That took a lease of under about ten seconds, or a second such fault within the minute between two resignations.
+Now no lease runs out while no other node's report arrives. The test is `a_leader_whose_port_is_closed_evicts_no_writer`.

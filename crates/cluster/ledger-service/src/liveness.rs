@@ -80,9 +80,13 @@ impl Liveness {
 
     /// Gives every writer and every node a new chance to be heard.
     pub fn forgive(&mut self, settings: &Settings) {
+        self.forgive_writers(settings);
+        self.amnesty = self.now;
+    }
+
+    pub fn forgive_writers(&mut self, settings: &Settings) {
         let least = self.now + settings.heartbeat_interval() * HEARTBEATS_OF_GRACE;
         self.deadlines.values_mut().for_each(|deadline| deadline.at = deadline.at.max(least));
-        self.amnesty = self.now;
     }
 
     pub fn renew(&mut self, writer: WriterId, lease: Duration) {

@@ -118,6 +118,13 @@ impl LedgerService {
             (is_just_seated && !ledger.is_halted()).then(|| self.next_level(&ledger, Patience::Everyone));
         let is_age_due = is_age_due && !ledger.is_halted();
         let mut liveness = self.liveness.lock();
+        // A leader that no node's report reaches can't hear the writers either, though its own calls may find a quorum.
+        let mut others = ledger.map().members().filter(|node| node.id != self.settings.node);
+        if voters.nodes().any(|voter| voter != self.settings.node)
+            && others.all(|node| liveness.silence(node.id) > SUSPICIOUS_SILENCE)
+        {
+            liveness.forgive_writers(ledger.settings());
+        }
         let expired = liveness.expired(&ledger).into_iter();
         let mut chores: Vec<_> = expired.map(|id| (Subject::Writer(id), Chore::Evict(id))).collect();
         chores.extend(raise.flatten().map(|command| (Subject::Level, Chore::Record(command))));

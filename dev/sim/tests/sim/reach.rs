@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cairn_core::IdRange;
-use cairn_ledger::messages::GetStatus;
+use cairn_ledger::{Lease, Role, messages::GetStatus};
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use tokio::time::{sleep, timeout};
 
@@ -21,6 +21,23 @@ fn work_goes_on_when_the_leaders_port_is_closed() {
             host.restore(snapshot, &tree).await.unwrap();
         });
     }
+}
+
+#[test]
+fn a_leader_whose_port_is_closed_evicts_no_writer() {
+    World::run(1, async |world| {
+        let mut blueprint = Blueprint::new(7);
+        blueprint.settings.lease = Duration::from_secs(4);
+        let cluster = TestCluster::start(&world, blueprint).await;
+        let host = cluster.enrol("web").await;
+        let snapshot = Some(host.back_up(&Tree::of(0..4)).await.unwrap());
+        cluster.until_healthy().await;
+        let (_process, connection) = host.connect();
+        let lease = Lease::open(&connection.ledger, Role::Reader { snapshot }).await.unwrap();
+        world.net().close_port(cluster.leader().unwrap().process.name());
+        sleep(MINUTE).await;
+        lease.epoch().unwrap();
+    });
 }
 
 #[test]
