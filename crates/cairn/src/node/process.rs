@@ -48,6 +48,11 @@ pub async fn run(dir: &Path) -> Result<()> {
     if let Some(rate) = settings.repair_rate {
         config.store.repair_bytes_per_second = rate.0;
     }
+    // The audit can't wait for a hundred million chunks. See docs/testing.md.
+    if std::env::var_os("CAIRN_ACT_LARGE").is_some_and(|value| value == "1") {
+        tracing::warn!("CAIRN_ACT_LARGE is set, which is only for tests");
+        (config.splits_index_fully, config.ledger.snapshots_on_every_node) = (true, 0);
+    }
     tracing::info!(node = settings.name, %id, %listen, version = env!("CARGO_PKG_VERSION"), "starting");
     let entrance = Entrance::new();
     let _serving = env.spawn(server.serve(entrance.clone()));

@@ -53,6 +53,8 @@ pub struct Config {
     pub store: cairn_store::Options,
     /// Without them the node takes no part in mirroring.
     pub buckets: Option<Arc<dyn Buckets>>,
+    /// Whether the index gets as many ranges as the nodes allow, however small it is.
+    pub splits_index_fully: bool,
 }
 
 impl Config {
@@ -64,6 +66,7 @@ impl Config {
             founding: 0,
             store: Default::default(),
             buckets: None,
+            splits_index_fully: false,
         }
     }
 
@@ -201,7 +204,13 @@ impl Node {
         let (objects, index_folder) = (&cluster.objects, watched(INDEX_FOLDER).await?);
         let index =
             IndexServer::start(replica.clone(), ledger.clone(), objects.clone(), index_folder, &mut routes);
-        let consolidator = Consolidator::start(replica.clone(), ledger.clone(), objects.clone(), &mut routes);
+        let consolidator = Consolidator::start(
+            replica.clone(),
+            ledger.clone(),
+            objects.clone(),
+            self.config.splits_index_fully,
+            &mut routes,
+        );
         let _jobs = [
             env.spawn(index.run()),
             env.spawn(consolidator.run()),

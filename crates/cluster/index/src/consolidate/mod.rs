@@ -36,13 +36,25 @@ pub struct Consolidator {
     /// Listed segments that someone couldn't read.
     suspects: Mutex<BTreeSet<ObjectId>>,
     suspicion: Notify,
+    splits_fully: bool,
 }
 
 impl Consolidator {
-    pub fn start(replica: Replica, ledger: LedgerClient, objects: Objects, router: &mut Router) -> Arc<Self> {
+    pub fn start(
+        replica: Replica,
+        ledger: LedgerClient,
+        objects: Objects,
+        splits_fully: bool,
+        router: &mut Router,
+    ) -> Arc<Self> {
         let segments = Segments::new(&ledger, &objects);
-        let consolidator =
-            Arc::new(Self { replica, segments, suspects: Mutex::default(), suspicion: Notify::new() });
+        let consolidator = Arc::new(Self {
+            replica,
+            segments,
+            suspects: Mutex::default(),
+            suspicion: Notify::new(),
+            splits_fully,
+        });
         router.on(&consolidator, Self::work);
         router.on(&consolidator, Self::suspect);
         consolidator

@@ -6,7 +6,7 @@ use std::{
 };
 
 use cairn_core::{ErrorKind, NodeId, ObjectId, Position, Result, SegmentRef};
-use cairn_ledger::{ClusterMap, Command, Ledger, LedgerClient, NodeState};
+use cairn_ledger::{ClusterMap, Command, Ledger, NodeState};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -99,7 +99,7 @@ impl<'a> Planner<'a> {
             let seen = stamp(&consolidator.replica.read());
             let situation = planner.look();
             planner.plan(&situation);
-            split_ranges(&consolidator.segments.ledger, &situation).await;
+            split_ranges(consolidator, &situation).await;
             sleep(SHORTEST_PAUSE + PAUSE_PER_SEGMENT * situation.segments.len() as u32).await;
             let gather_at = planner.gather_at.filter(|_| planner.has_room(Lane::Gather, &situation.map));
             tokio::select! {
@@ -241,13 +241,15 @@ impl<'a> Planner<'a> {
     }
 }
 
-async fn split_ranges(ledger: &LedgerClient, Situation { map, segments, .. }: &Situation) {
+async fn split_ranges(consolidator: &Consolidator, Situation { map, segments, .. }: &Situation) {
     // A host could list any number of entries for a delta.
     let entries = segments.iter().filter(|segment| segment.level > 0).map(weight).sum();
+    let entries = if consolidator.splits_fully { u64::MAX } else { entries };
     let bits = plan::range_bits(entries, map.members().count());
-    if bits > map.range_bits
-        && let Err(error) = ledger.submit(Command::SplitRanges { bits }).await
-    {
-        tracing::warn!(%error, "the index's ranges weren't split");
+    if bits > map.range_bits {
+        match consolidator.segments.ledger.submit(Command::SplitRanges { bits }).await {
+            Ok(_) => tracing::info!(ranges = 1u64 << bits, "the index's ranges were split"),
+            Err(error) => tracing::warn!(%error, "the index's ranges weren't split"),
+        }
     }
 }
