@@ -9,7 +9,12 @@ mod handshake;
 mod tests;
 mod wire;
 
-use std::{collections::HashMap, io, ops::Range, time::Duration};
+use std::{
+    collections::HashMap,
+    io,
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 use cairn_core::{Context, Error, Result, error};
 use zerocopy::{FromBytes, IntoBytes};
@@ -31,6 +36,8 @@ const READS_IN_FLIGHT: usize = 64;
 const READ_BYTES: u32 = 512 << 10;
 /// The parts of one reply to a read. It allows one for each sector.
 const MAX_PARTS: usize = 2048;
+/// QEMU drops a client whose handshake takes ten seconds, as that of a paused process does. A server that refuses is quicker than this.
+const SLOW_HANDSHAKE: Duration = Duration::from_secs(1);
 
 pub struct Client {
     address: Address,
@@ -63,7 +70,12 @@ impl Client {
             let agreed = handshake::agree(&mut wire, &address.export, contexts)?;
             Ok(Self { address: address.clone(), wire, agreed, last_cookie: 0 })
         };
-        open().context(|| format!("can't open {address}"))
+        let began = Instant::now();
+        let opened = open().or_else(|error| match (SLOW_HANDSHAKE..patience).contains(&began.elapsed()) {
+            true => open().or(Err(error)),
+            false => Err(error),
+        });
+        opened.context(|| format!("can't open {address}"))
     }
 
     pub fn size_bytes(&self) -> u64 {

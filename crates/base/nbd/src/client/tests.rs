@@ -79,6 +79,18 @@ fn nbdkit_is_read_over_tcp_within_its_limits_with_either_kind_of_reply() {
     }
 }
 
+#[test]
+fn a_handshake_that_was_dropped_for_being_slow_is_begun_again() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = format!("nbd://{}", listener.local_addr().unwrap()).parse().unwrap();
+    let client = thread::spawn(move || Client::connect(&address, &[], PATIENCE).map(|it| it.size_bytes()));
+    let first = listener.accept().unwrap();
+    thread::sleep(SLOW_HANDSHAKE);
+    drop(first);
+    let _server = serve(Path::new("/"), listener, "nbdkit -f pattern 8192");
+    assert_eq!(client.join().unwrap().unwrap(), 8192);
+}
+
 /// What `act` makes of a server that has two contexts, and answers the first request with the pieces of `answer`.
 fn against(
     answer: impl IntoIterator<Item = Vec<u8>> + Send,
