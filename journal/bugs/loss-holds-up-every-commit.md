@@ -1,18 +1,22 @@
-# The loss of a pack that collection wrote holds up every commit
+# The loss of a pack that collection wrote held up every commit
 
-Open. It was on the list of known bugs (W5).
+**How it showed.** Collection moves chunks without knowing whose they are, so any snapshot may need a pack that it wrote. After such a loss every
+commit waited for the assessment, which marks the whole store. A backup of files gave up after ten leases and looked up all of its parent, and an image was then read whole.
 
-**How it shows.** `losses::a_snapshot_relies_on_wherever_collection_has_left_its_chunks` shows that such a loss leaves a
-snapshot unassessed, and `a_host_that_may_be_hit_waits_for_the_verdict_and_starts_over_only_if_it_is` that its host's
-commit then waits. A backup of files waits for ten leases at most, and then makes another pass. An assessment that is
-interrupted starts over.
+**Options.**
 
-**Why it stays.** Collection moves chunks without knowing whose they are, so any snapshot may need that pack. Committing
-sooner could confirm a backup that doesn't restore. The bound that each host has from level 4 doesn't help, since it covers those packs too.
-Nor does noting whose chunks a pack holds, as other hosts reuse them. Only a mark, or the host's own pass, can tell.
+| Way | Verdict |
+|---|---|
+| Commit at once | It could confirm a backup that doesn't restore |
+| Note whose chunks each pack holds | Other hosts reuse them, so in time every host is noted |
+| Make the second pass at once | Built earlier, and left out. The fleet would look up all 60 billion chunks |
+| **List the lost chunks, and let each host search its parent** | Chosen |
 
-**What was built.** A backup of files that doesn't wait, and makes its second pass at once. In the simulation it commits while the assessment is held up. But then every host looks up all of
-its parent after any such loss, hit or not, which is what [the bounds](../bounding-a-loss.md) were made to end. A stream can't make a second pass, and would still wait. It was left out.
+**Fix.** Before it marks, the assessment passes once over the index, and the leader keeps the prefixes of the chunks in lost packs. A backup whose commit is refused
+fetches them, and walks its parent's trees, which it has in its cache. If it meets none, it commits. Otherwise it waits for the verdict as before.
 
-**Test.** `losses::a_bystander_does_not_wait_after_the_loss_of_a_pack_that_collection_wrote` is expected to fail. It has no script: the wait ends with the assessment, and only
-a build for tests can hold that up.
+That is exact for a parent that this ledger saw committed, since all its chunks were then in sound packs. An inherited one gets no list.
+
+**What is left.** Commits still wait for that one pass, which wasn't timed at the target's size. There is no list if the index has lost a lost pack's entries too, or for more than 262,144 chunks.
+
+**Test.** `losses::a_bystander_does_not_wait_after_the_loss_of_a_pack_that_collection_wrote` holds the mark up for good. It was an expected failure.

@@ -1,6 +1,7 @@
-//! Which snapshots a loss has hit (rule 18). Until that is published, the backups that may rely on what was lost can't commit.
+//! Which snapshots a loss has hit (rule 18). Until that is published, the backups that rely on what was lost can't commit.
 
 mod blame;
+mod lost;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -13,7 +14,10 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-pub(crate) use self::blame::{Assessment, steps};
+pub(crate) use self::{
+    blame::{Assessment, steps},
+    lost::LostChunks,
+};
 
 /// Looking again for healing takes a whole mark, so it gets at most this share of the time.
 const REST_FACTOR: u32 = 20;
@@ -22,7 +26,12 @@ const SHORTEST_REST: Duration = Duration::from_secs(1);
 const NAMES_SHOWN: usize = 10;
 
 /// Assesses each loss, and again whenever damage may have healed. It runs on the leader.
-pub(crate) async fn keep_assessing(cluster: &Cluster, replica: &Replica, assessing: &Mutex<()>) {
+pub(crate) async fn keep_assessing(
+    cluster: &Cluster,
+    replica: &Replica,
+    assessing: &Mutex<()>,
+    lost_chunks: &LostChunks,
+) {
     let has_new_loss = |ledger: &Ledger| ledger.snapshots().assessed_loss() < ledger.snapshots().last_loss();
     // Damage heals when a backup stores a missing chunk, or a lost pack is found and in the index again.
     let means_of_healing = |ledger: &Ledger| {
@@ -61,7 +70,7 @@ pub(crate) async fn keep_assessing(cluster: &Cluster, replica: &Replica, assessi
         }
         let (began, means) = (Instant::now(), means_of_healing(&replica.read()));
         let turn = assessing.lock().await;
-        let assessed = assess(cluster, replica, &mut enlistment, &mut lost_before).await;
+        let assessed = assess(cluster, replica, &mut enlistment, &mut lost_before, lost_chunks).await;
         drop(turn);
         match assessed {
             Ok(()) => {
@@ -88,8 +97,14 @@ async fn assess(
     replica: &Replica,
     enlistment: &mut Enlistment,
     lost_before: &mut Option<PackSet>,
+    lost_chunks: &LostChunks,
 ) -> Result<()> {
-    let (lease, view, mut coordinator) = trace(cluster, replica, enlistment).await?;
+    let (lease, view, mut coordinator) = begin(cluster, replica, enlistment).await?;
+    // Workers of 0.4.0 lack this step.
+    if replica.read().level() >= Level::FIFTH {
+        lost_chunks.list(&mut coordinator, &view).await?;
+    }
+    coordinator.mark(&view).await?;
     // It goes by the view, which may have a loss that came after this assessment began.
     let is_new_loss = {
         let ledger = replica.read();
@@ -164,15 +179,25 @@ pub(crate) fn name(ledger: &Ledger, snapshots: &[SnapshotId]) -> String {
     names
 }
 
-/// Marks from every snapshot, pinned so that no collection pulls a tree away, and remembers the references.
+/// Marks from every snapshot, and remembers the references.
 async fn trace(
+    cluster: &Cluster,
+    replica: &Replica,
+    enlistment: &mut Enlistment,
+) -> Result<(Lease, View, Coordinator<Assessment>)> {
+    let (lease, view, mut coordinator) = begin(cluster, replica, enlistment).await?;
+    coordinator.mark(&view).await?;
+    Ok((lease, view, coordinator))
+}
+
+/// Pins every snapshot, so that no collection pulls a tree away, and enlists the workers.
+async fn begin(
     cluster: &Cluster,
     replica: &Replica,
     enlistment: &mut Enlistment,
 ) -> Result<(Lease, View, Coordinator<Assessment>)> {
     let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
     let view = lease.pin(true).await?;
-    let mut coordinator = enlistment.begin(cluster, replica, lease.writer(), &view).await?;
-    coordinator.mark(&view).await?;
+    let coordinator = enlistment.begin(cluster, replica, lease.writer(), &view).await?;
     Ok((lease, view, coordinator))
 }

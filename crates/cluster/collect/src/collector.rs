@@ -7,6 +7,7 @@ use cairn_env::{Disk, Router, Task};
 use cairn_ledger::{
     Command, Ledger, Replica,
     messages::{Routed, ToLeader},
+    queries::GetLostChunks,
     waits::Purpose,
 };
 use cairn_mark::Worker;
@@ -20,7 +21,7 @@ use tokio::{
 };
 
 use crate::{
-    assessment::{self, Assessment},
+    assessment::{self, Assessment, LostChunks},
     caller::{Collect, Report},
     collection::{self, Attempt, Collection, Ending, Notices, Options, Progress},
     inspection::{self, Inspect, Inspected, Inspection},
@@ -71,6 +72,7 @@ pub struct Collector {
     turn: tokio::sync::Mutex<()>,
     /// Held during each assessment, which pins the snapshots that were listed when it began.
     assessing: tokio::sync::Mutex<()>,
+    lost_chunks: LostChunks,
 }
 
 impl Collector {
@@ -93,10 +95,12 @@ impl Collector {
         Worker::<Inspection>::start(cluster.clone(), replica.clone(), scratch.clone(), steps, router).await?;
         let worker =
             Worker::start(cluster.clone(), replica.clone(), scratch, collection::steps(), router).await?;
-        let (jobs, turn, assessing, endings) = Default::default();
-        let collector = Arc::new(Self { cluster, replica, worker, jobs, turn, assessing, endings });
+        let (jobs, turn, assessing, endings, lost_chunks) = Default::default();
+        let collector =
+            Arc::new(Self { cluster, replica, worker, jobs, turn, assessing, endings, lost_chunks });
         router.on(&collector, Self::serve);
         router.on(&collector, Self::inspect);
+        router.on(&collector, Self::tell_lost_chunks);
         router
             .on(&collector, |collector, _, ReadClock| async move { Ok(collector.cluster.env.wall_clock()) });
         collector.cluster.env.spawn(collector.clone().lead_when_elected()).detach();
@@ -117,7 +121,12 @@ impl Collector {
                         &self.cluster.objects,
                         || self.collect_unasked(Goal::OwnRound)
                     ),
-                    assessment::keep_assessing(&self.cluster, &self.replica, &self.assessing)
+                    assessment::keep_assessing(
+                        &self.cluster,
+                        &self.replica,
+                        &self.assessing,
+                        &self.lost_chunks
+                    )
                 )
             };
             tokio::select! {
@@ -162,6 +171,19 @@ impl Collector {
             notices,
             can_purge: true,
         }))
+    }
+
+    async fn tell_lost_chunks(
+        self: Arc<Self>,
+        peer: Principal,
+        call: ToLeader<GetLostChunks>,
+    ) -> Result<Routed<Option<Vec<u64>>>> {
+        if !self.replica.is_leader() {
+            return Ok(Routed::Redirect(None));
+        }
+        let ledger = self.replica.read();
+        call.check_ledger(ledger.id()).and_then(|()| ledger.admit(peer))?;
+        Ok(Routed::Served(self.lost_chunks.answer(&ledger, &call.request)))
     }
 
     async fn inspect(

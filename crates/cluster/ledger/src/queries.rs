@@ -156,6 +156,15 @@ impl Query for GetLosses {
     }
 }
 
+/// The sorted prefixes of all chunks in lost packs, as of `loss`. If `parent` refers to none of them, it is as whole as it
+/// was. The answer is `None` until they are known, and whenever only the assessment can judge that parent.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetLostChunks {
+    pub loss: Epoch,
+    pub parent: SnapshotId,
+}
+leader_rpc!(GetLostChunks, "collect.lost_chunks", Readers, Option<Vec<u64>>);
+
 /// Whether moves wait for this writer (rule 23). If so, the answer is the version of the map.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct HoldsUpMoves(pub WriterId);

@@ -151,6 +151,13 @@ impl passes::Source for Reading<'_> {
         self.request.source.can_be_read_again()
     }
 
+    fn cached_trees(&self) -> Option<passes::CachedTrees> {
+        let (folder, source) =
+            (self.cache_folder.clone(), cached_as(self.request.series.source, self.request.job.is_import));
+        let cache = std::sync::LazyLock::new(move || FileCache::of(&folder, source).ok());
+        Some(Arc::new(move |tree| cache.as_ref()?.get(tree)))
+    }
+
     fn interruption(&self) -> Error {
         self.observer.interruption()
     }

@@ -14,6 +14,7 @@ use cairn_format::{
 use cairn_ledger::{Cause, Command, Figures, LedgerClient, Wholeness, messages::Heartbeat, stopped};
 use futures::FutureExt;
 
+pub use crate::session::CachedTrees;
 use crate::{ChunkReader, Cluster, Options, Session, Totals};
 
 /// Each pass keeps what the last one uploaded, so only a cluster in deep trouble uses these up.
@@ -37,6 +38,10 @@ pub trait Source {
         attempt: &Attempt,
         details: &Details,
     ) -> impl Future<Output = Result<(Public, Private)>>;
+    /// The host's own copies of the parent's trees, for use once [`Source::read`] has ended.
+    fn cached_trees(&self) -> Option<CachedTrees> {
+        None
+    }
     /// The run's figures so far, which travel with its commit. `totals` are those of all passes.
     fn figures(&self, _totals: Totals) -> Option<Figures> {
         None
@@ -196,6 +201,7 @@ async fn make_passes(
     options.trusts_unassessed_parent = options.can_be_read_again && !options.dry_run;
     let (mut totals, mut passes) = (Totals::default(), 0);
     loop {
+        options.cached_trees = source.cached_trees();
         let attempt = Arc::new(unless(&mut interrupt, Attempt::open(cluster, keys, options.clone())).await?);
         *writer = Some(attempt.session.lease().writer());
         let saving = async {

@@ -56,9 +56,8 @@ fn a_bystander_neither_waits_for_the_assessment_nor_looks_anything_up() {
     });
 }
 
-/// An expected failure. The verdict never comes, so a commit that waits for it ends in another pass.
+/// The verdict never comes, so a commit that waits for it ends in another pass.
 #[test]
-#[should_panic = "open bug loss-holds-up-every-commit"]
 fn a_bystander_does_not_wait_after_the_loss_of_a_pack_that_collection_wrote() {
     scenario(Blueprint::new(3), async |cluster, host| {
         plant(cluster, &host, &Vec::from_iter((8..17).map(|file| sealed(&host, file)))).await?;
@@ -72,14 +71,17 @@ fn a_bystander_does_not_wait_after_the_loss_of_a_pack_that_collection_wrote() {
         cluster.admin.ledger.submit(Command::Reject(vec![copy])).await?;
         let snapshot = bystander.back_up(&tree).await?;
         bystander.restore(snapshot, &tree).await?;
-        assert!(bystander.passes() == 2, "open bug loss-holds-up-every-commit");
+        assert_eq!(bystander.passes(), 2);
+        // The host that is hit finds the chunk in its parent, and so stores it again.
+        host.restore(host.back_up(&Tree::of([8])).await?, &Tree::of([8])).await?;
+        assert_eq!(host.passes(), 3);
         Ok(())
     });
 }
 
 /// Both rely on the same writer, but only one on the pack that it loses.
 #[test]
-fn a_host_that_may_be_hit_waits_for_the_verdict_and_starts_over_only_if_it_is() {
+fn only_a_host_that_is_hit_waits_for_the_verdict_and_starts_over() {
     scenario(Blueprint::new(3), async |cluster, host| {
         let folders = Tree(vec![vec![1], vec![2]]);
         host.start_backup(Backup { flushes: true, ..folders.into() }).1.await.unwrap()?;
@@ -92,7 +94,7 @@ fn a_host_that_may_be_hit_waits_for_the_verdict_and_starts_over_only_if_it_is() 
         cluster.admin.ledger.submit(Command::Reject(vec![pack_of(cluster, &host, 1).await?])).await?;
         let backups = hosts.each_ref().map(|(host, tree)| host.start_backup(tree.clone().into()).1);
         sleep(SECOND * 15).await;
-        assert_eq!(cluster.ledger().running_backups().count(), 2);
+        assert_eq!(cluster.ledger().running_backups().count(), 1);
         drop(assessing);
         for ((host, tree), backup) in hosts.iter().zip(backups) {
             host.restore(backup.await.unwrap()?, tree).await?;

@@ -71,7 +71,12 @@ impl Job for Assessment {
 }
 
 pub fn steps() -> Steps<Assessment> {
-    Steps::default().with::<FindMissing>().with::<FindSurvivors>().with::<Climb>().with::<WhichHit>()
+    Steps::default()
+        .with::<FindMissing>()
+        .with::<FindSurvivors>()
+        .with::<Climb>()
+        .with::<WhichHit>()
+        .with::<super::lost::ListLost>()
 }
 
 /// Counts every marked chunk that is only in lost packs, or in none, as a hit.

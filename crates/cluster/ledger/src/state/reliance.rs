@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use cairn_core::{GroupId, HostId, Level, Numbered, ObjectId, Result, SnapshotId, WriterId, ensure};
+use cairn_core::{Epoch, GroupId, HostId, Level, Numbered, ObjectId, Result, SnapshotId, WriterId, ensure};
 use imbl::OrdMap;
 use roaring::RoaringTreemap;
 
@@ -93,6 +93,16 @@ impl Ledger {
         let bounds = &self.snapshots.bounds;
         bounds.of.get(&snapshot).is_none_or(|bound| bound.covers(pack.writer()))
             || bounds.all_cover(&self.packs, pack)
+    }
+
+    /// Whether this ledger saw the snapshot's own backup commit it. Only then has it been whole here, so that it can lack
+    /// nothing but what lost packs held. A recovery or a fill counts as a loss, so later commits have checked one.
+    pub fn has_seen_commit_of(&self, snapshot: SnapshotId) -> bool {
+        self.snapshots.get_kept(snapshot).is_some_and(|snapshot| {
+            snapshot.checked_loss > Epoch(0)
+                || self.lineage().predecessors.is_empty()
+                    && snapshot.committed != snapshot.inherited().committed
+        })
     }
 
     /// Whether a snapshot of the host may rely on this pack. A loss doesn't change the answer, so it also holds for

@@ -161,12 +161,13 @@ impl Shared {
         let ((batch, entries), record) =
             self.work.unless_failed(futures::future::try_join(self.write_delta(), put_record)).await?;
         self.cluster.env.step("backup.record_stored").await;
-        let (mut checked_loss, mut refused_at, reliance) = (opened.last_loss, None, self.reliance().await?);
+        let (mut checked_loss, mut refused_at, mut held_reliance) =
+            (opened.last_loss, None, self.reliance().await?);
         loop {
             self.work.unless_failed(self.await_readable(&batch.packs)).await?;
             // Only the ledger's answer counts from here: a heartbeat can't tell a finished writer from an
             // evicted one.
-            let (batch, snapshot, reliance) = (batch.clone(), snapshot.clone(), reliance.clone());
+            let (batch, snapshot, reliance) = (batch.clone(), snapshot.clone(), held_reliance.clone());
             // Both are from level 3.
             let figures = reliance.as_ref().and_then(|_| figures());
             match self
@@ -184,7 +185,12 @@ impl Shared {
             {
                 // A second refusal without a further loss has another cause.
                 Err(error) if error.is(ErrorKind::Stale) => {
-                    checked_loss = self.work.unless_failed(self.check_losses()).await?;
+                    let clearance = self.work.unless_failed(self.check_losses()).await?;
+                    checked_loss = clearance.loss;
+                    if let Some(reliance) = &mut held_reliance {
+                        reliance.trusts_parent =
+                            clearance.rests_on_verdict && self.trusted_parent().is_some();
+                    }
                     if refused_at.replace(checked_loss) == Some(checked_loss) {
                         return Err(error);
                     }

@@ -70,10 +70,14 @@ pub struct Options {
     pub receipts: Option<Receipts>,
     /// A stream can't be, so another pass is no cure for it.
     pub can_be_read_again: bool,
-    /// A loss hits few hosts, so a pass may bet that it spared the parent. The commit then waits for the verdict, and
+    /// A loss hits few hosts, so a pass may bet that it spared the parent. The commit then finds that out, and
     /// fails as `Stale` if the bet is lost (rule 33).
     pub trusts_unassessed_parent: bool,
+    /// Spares that search its downloads. It may block.
+    pub cached_trees: Option<CachedTrees>,
 }
+
+pub type CachedTrees = Arc<dyn Fn(&ChunkRef) -> Option<Chunk> + Send + Sync>;
 
 pub type Receipts = Arc<dyn Fn(&[(ChunkId, ObjectId)]) + Send + Sync>;
 
@@ -95,6 +99,7 @@ impl Options {
             receipts: None,
             can_be_read_again: true,
             trusts_unassessed_parent: false,
+            cached_trees: None,
         }
     }
 }
