@@ -25,10 +25,14 @@ the uploads of crashed backups, which are copied outside the batches only for a 
 A round's totals reached its caller through the last word that each worker is told. The leader that finished this round was no worker of it. A coordinator now keeps the ending itself, and the same run,
 with the same 67 faults, reports all 4,230.
 
-**What is left.** A node that stays down leaves one step's copies for a lease. Copies that were committed after the last bookmark are made again, and the next round frees them.
+**It came back.** With that fix, the outside check met the refusal again, for 44 backups within 15 s, while faults kept one round from ending for 150 s. Hosts had sent 591 MB, and 2.0 to 2.2 GB of 2.9
+were in use. That run wasn't traced, but the simulation shows two causes.
 
-**Still open.** With the fix, the outside check met the refusal again, for 44 backups within 15 s. The code had gone from 2+2 to 1+2, which takes half as much room again, and faults kept one
-round from ending for 150 s. Hosts had sent 591 MB, and 2.0 to 2.2 GB of 2.9 were in use while nodes were emptied and killed several times a second. The likely cause is that
-originals, copies and garbage all stay until a batch is retired, but that wasn't traced. It has no test, since it showed once and no smaller case is known.
+| Cause | Fix |
+|---|---|
+| A batch's quarter of the free space counted the reserve, which backups can't use. On a small node that is a quarter of the disk, so one batch could take all that backups had left | A batch also takes at most a third of the backups' room |
+| Copies that were committed after the last bookmark were made again by each attempt, without limit | An attempt that finds the batch's room halved takes the batch anew. The new plan relies on those copies |
 
-**Test.** The fix has one in the simulation's `collection/resumption.rs`.
+**What is left.** A node that stays down leaves one step's copies for a lease. A batch gets at least a thirty-second of the free space, so it can fill a store that was all but full. Such a store also needs more batches than before.
+
+**Tests.** Both are in the simulation's `collection/resumption.rs`. `a_run_of_crashes_does_not_fill_the_store_with_copies` kills the leader again and again, after copies were committed and before the bookmark.

@@ -231,6 +231,6 @@ impl Round<'_> {
         self.progress.send_modify(|progress| *progress = saved.after(progress));
         tracing::info!(phase = %saved.phase, "collection goes on from its last bookmark");
         self.cluster.env.step("collect.resumed").await;
-        Ok(())
+        self.retake_batch_if_cramped().await
     }
 }

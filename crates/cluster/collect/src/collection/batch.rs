@@ -1,15 +1,19 @@
 //! The stages that take one batch of victims through rules 11-15.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use cairn_core::Result;
-use cairn_ledger::{View, messages::GetStatus};
+use cairn_ledger::{
+    View,
+    messages::{GetStatus, Status},
+};
 use cairn_mark::{GiveWay, Stretch};
+use tokio::time::{Instant, sleep};
 
 use super::{
     carry::Carry,
     fence::Fence,
-    notes::{Batch, Stage},
+    notes::{Batch, Notes, Stage},
     plan::{BeginBatch, Plan, Scope},
     progress::{Phase, Retired},
     room,
@@ -21,6 +25,8 @@ use super::{
 const MIN_PORTION_BYTES: u64 = 64 << 20;
 /// Reading a victim takes at least as long as copying this much. Otherwise one worker would get all the small ones.
 const READ_BYTES: u64 = 64 << 10;
+/// Nodes report twice in this time.
+const REPORTS_PATIENCE: Duration = Duration::from_millis(500);
 
 impl Round<'_> {
     pub async fn take_batch(&mut self) -> Result<Stage> {
@@ -46,6 +52,33 @@ impl Round<'_> {
         self.notes.batch = Batch { victims, ..Batch::default() };
         self.coordinator.perform(&BeginBatch).await?;
         Ok(self.begin_plan(Scope::AllMarks))
+    }
+
+    /// Copies that were committed after the last bookmark are made again, so a run of crashes piles them up. Once that has
+    /// halved the batch's room, the batch is taken anew. Its plan then finds those copies, and relies on them.
+    pub async fn retake_batch_if_cramped(&mut self) -> Result<()> {
+        let Notes { stage: Stage::Carry(Scope::AllMarks), batch, nominate, .. } = &self.notes else {
+            return Ok(());
+        };
+        let room_bytes = room::bytes(&self.status_with_reports().await?, nominate.target, &batch.victims);
+        if room_bytes < batch.victims.iter().map(|victim| victim.live_bytes).sum::<u64>() / 2 {
+            self.notes.victims.splice(..0, std::mem::take(&mut self.notes.batch).victims);
+            self.notes.stage = Stage::TakeBatch;
+        }
+        Ok(())
+    }
+
+    /// A new leader has no reports at first, which would pass for no room.
+    async fn status_with_reports(&self) -> Result<Status> {
+        let began = Instant::now();
+        loop {
+            let status = self.cluster.ledger.ask(GetStatus).await?;
+            let has_all = status.map.members().all(|node| !node.up || status.reports.contains_key(&node.id));
+            if has_all || began.elapsed() > REPORTS_PATIENCE {
+                return Ok(status);
+            }
+            sleep(REPORTS_PATIENCE / 10).await;
+        }
     }
 
     /// A plan and its carrying restore the invariant for the marks in `scope`. A victim for which that fails leaves
@@ -119,6 +152,7 @@ impl Round<'_> {
             self.progress.send_modify(|progress| progress.bytes_copied += carried.copied_bytes);
             has_more |= carried.has_more;
         }
+        self.cluster.env.step("collect.carried").await;
         if has_more {
             return Ok(Stage::Carry(scope));
         }

@@ -44,6 +44,7 @@ impl Step<Collection> for BeginBatch {
     async fn run(self, share: Arc<Share<Collection>>) -> Result<()> {
         let begin = |share: &Share<Collection>| {
             share.job.doomed.lock().take();
+            share.job.moves.lock().take();
             share.absorb_new_marks()
         };
         share.compute(begin).await

@@ -12,6 +12,10 @@ use super::victims::{Candidate, Condition};
 
 /// A batch's copies may take this share of the free space. Backups go on meanwhile, and need the rest.
 const ROOM_DIVISOR: u64 = 4;
+/// Nor do they take more than this share of the room that backups have left, since a stalled round keeps its copies.
+const BACKUPS_ROOM_DIVISOR: u64 = 3;
+/// A batch gets at least this share of the free space, or a node that is all but full would need a fence for each pack.
+const SMALLEST_ROOM_DIVISOR: u64 = 32;
 /// Until the disks are this full, waste costs nothing, and copying does.
 const ROOMY_PERCENT: u64 = 70;
 
@@ -74,13 +78,22 @@ pub fn bytes(status: &Status, target: Code, victims: &[Candidate]) -> u64 {
         .reports
         .iter()
         .filter(|(node, report)| report.failure().is_none() && (uses_reserve || !is_full(**node)));
-    let room = Vec::from_iter(takers.map(|(_, report)| report.free_bytes / ROOM_DIVISOR));
+    let room = Vec::from_iter(takers.map(|(_, report)| room_on(report)));
     // All of a batch may go to one group, and what grows is not given back afterwards.
     let slot_bytes = match victims.iter().any(|victim| would_grow(victim, target)) {
         true => room.into_iter().min().unwrap_or(0),
         false => placeable_bytes(room, target.width()) / target.width() as u64,
     };
     slot_bytes * u64::from(target.data)
+}
+
+fn room_on(report: &NodeReport) -> u64 {
+    let (least, most) = (report.free_bytes / SMALLEST_ROOM_DIVISOR, report.free_bytes / ROOM_DIVISOR);
+    let for_backups = report.usable_bytes.map(|usable_bytes| usable_bytes.saturating_sub(report.used_bytes));
+    // Where backups are refused already, the largest batches end that soonest.
+    for_backups
+        .filter(|_| !report.full)
+        .map_or(most, |bytes| (bytes / BACKUPS_ROOM_DIVISOR).clamp(least, most))
 }
 
 /// How many bytes of shards fit on nodes with this much `room`, if each pack needs `width` different nodes. The roomiest

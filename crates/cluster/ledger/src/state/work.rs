@@ -36,7 +36,7 @@ pub struct Acknowledgement {
 /// What a backup says of its snapshot as it commits.
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Reliance {
-    /// It took chunks from its parent without looking them up.
+    /// It took chunks from its parent without looking them up, or searching it for those that are lost.
     pub trusts_parent: bool,
     /// The writers of the packs that it wrote or reused.
     pub writers: BTreeSet<WriterId>,

@@ -279,3 +279,39 @@ fn a_node_that_restarts_gives_up_its_uncommitted_copies_without_waiting_for_the_
         Ok(())
     });
 }
+
+/// An attempt takes a bookmark after its first step, so the first crashes bring the round to its copying. Each later one comes
+/// after copies were committed, and before a bookmark could say so.
+#[test]
+fn a_run_of_crashes_does_not_fill_the_store_with_copies() {
+    let configure =
+        std::sync::Arc::new(|config: &mut cairn_node::Config| config.store.capacity_bytes = Some(12 << 20));
+    scenario(Blueprint { configure, ..Blueprint::new(3) }, async |cluster, host| {
+        let fullest = async || {
+            let reports = cluster.admin.ledger.ask(cairn_ledger::messages::GetStatus).await.unwrap().reports;
+            reports.into_values().max_by_key(|report| report.used_bytes).unwrap()
+        };
+        let mut kept = Vec::new();
+        while fullest().await.used_bytes < 8_400_000 {
+            let first = kept.len() as u64 * 16;
+            let (old, half) = (host.back_up(&Tree::of(first..first + 16)).await?, Tree::of(first..first + 8));
+            kept.push((host.back_up(&half).await?, half));
+            cluster.forget(vec![old]).await?;
+            sleep(DOWNTIME).await;
+        }
+        let stops = |steps: [&'static str; 2]| steps.map(|step| cluster.world.stop_at(step));
+        let ([mut one, mut other], collection) =
+            (stops(["collect.marking", "collect.carried"]), start_collection(cluster));
+        for _ in 0..27 {
+            tokio::select! { biased; _ = one.reached() => {}, _ = other.reached() => {} }
+            sleep(DOWNTIME).await;
+            assert!(!fullest().await.full);
+            cluster.restart(cluster.leader().unwrap().id);
+            [one, other] = stops(["collect.bookmarked", "collect.carried"]);
+        }
+        host.back_up(&Tree::of([9000])).await?;
+        drop((one, other));
+        assert!(collection.await?.packs_retired > 0);
+        try_join_all(kept.iter().map(|(snapshot, tree)| host.restore(*snapshot, tree))).await.map(drop)
+    });
+}
