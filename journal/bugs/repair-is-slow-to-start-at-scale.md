@@ -18,10 +18,10 @@ since the last, and at that size there is one every 6 s. So beside running backu
 node over half an hour. Each lot also rewrote tables, and could compact shards that the next was to remove. A lot now has
 65,536, and `sweeping::thousands_of_retired_packs_wait_for_one_digest_of_a_busy_ledger_and_not_for_many` counts the digests.
 
-That this slowed the six nodes isn't shown. Compaction of small shards may have, and a round still waits for it.
+That this slowed the six nodes isn't shown. Compaction of small shards may have: with evenly spread garbage it copies up to 31 bytes for each that it frees, with a sync for each 2 MB, and a round waited for all of it.
 
-**Why it has no test that is expected to fail.** A round waits for the sweep on purpose, so that the space is free when `gc` says so. The wait ends, and its result is right. Only its length is at
-fault, and no test asserts a speed.
+A removal now waits for 64 MiB of copying on each disk. The rest is done in the background, where it takes turns with the scrub's weight; before, it gave way to nothing. Only a disk with less than twice its reserve free
+is still waited for, since the next batch or backup needs that room. Where there is room, a sync covers 16 MiB. The store's `a_removal_leaves_long_compaction_to_the_background_unless_room_is_short` tests it.
 
 ## What remained for a lost node
 

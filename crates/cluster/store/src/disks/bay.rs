@@ -239,6 +239,7 @@ impl Bay {
             is_spare = self.watch(&disk) => is_spare,
             () = async { drop(told.wait_for(Option::is_some).await) }, if is_on_trial => false,
             never = scrub(&disk, period, unproved) => match never {},
+            never = disk.keep_compacting() => match never {},
             never = reread(&disk) => match never {},
             never = disk.keep_rot_noted() => match never {},
         };

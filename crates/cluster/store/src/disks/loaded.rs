@@ -15,7 +15,7 @@ use cairn_env::{Disk, Env, Space};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{
@@ -34,6 +34,10 @@ pub const STAGING_FOLDER: &str = "staging";
 /// About what removing shards costs: a new table, and the file system's records of their blocks.
 const TABLE_SEEKS: usize = 8;
 const REMOVALS_A_SEEK: usize = 4;
+/// A removal waits for about this much compaction, which takes a second. The rest is done in the background, in such steps.
+const COMPACTION_BYTES: u64 = 64 << 20;
+/// The pause after a step that failed.
+const COMPACTION_RETRY: Duration = Duration::from_secs(60);
 
 /// The signs that a disk is going bad.
 #[derive(Clone, Copy, Default)]
@@ -271,8 +275,13 @@ impl LoadedDisk {
     }
 
     /// Removes those of the shards that are here, and still unwanted after the wait for a turn. Says whether there was
-    /// anything to do.
-    pub async fn remove(&self, ids: &[ObjectId], is_unwanted: impl Fn(&ShardHeader) -> bool) -> Result<bool> {
+    /// anything to do. It waits for all the compaction that is due only if the caller `needs_room`.
+    pub async fn remove(
+        &self,
+        ids: &[ObjectId],
+        needs_room: bool,
+        is_unwanted: impl Fn(&ShardHeader) -> bool,
+    ) -> Result<bool> {
         let mut ids: Vec<_> = ids.iter().copied().filter(|&id| self.shelf.find(id).is_some()).collect();
         if ids.is_empty() && !self.shelf.is_untidy() {
             return Ok(false);
@@ -284,7 +293,12 @@ impl LoadedDisk {
                 drop(self.schedule.enter(Purpose::Collection, work).await);
             }
             ids.retain(|&id| self.shelf.find(id).is_some_and(|(header, _)| is_unwanted(&header)));
-            let removed = self.shelf.remove(ids).await;
+            let allowed_bytes = match needs_room || self.is_too_full_to_tidy.load(Relaxed) {
+                true => u64::MAX,
+                false if ids.is_empty() => 0,
+                false => COMPACTION_BYTES,
+            };
+            let removed = self.shelf.remove_within(ids, allowed_bytes).await;
             self.announce_rot();
             // The shards are unlisted all the same. Each later sweep tries again, and none is held up meanwhile.
             let is_too_full = removed.as_ref().is_err_and(|error| error.is(ErrorKind::Full));
@@ -299,6 +313,21 @@ impl LoadedDisk {
             self.measure().await.map(|()| true)
         };
         self.until(|service| service != Service::Full, remove).await.unwrap_or(Ok(false))
+    }
+
+    /// Does the compaction that removals have left, and gives way as the scrub does.
+    pub async fn keep_compacting(&self) -> Infallible {
+        loop {
+            sleep(LOOK_EVERY).await;
+            while self.is_in_service() && self.shelf.needs_compacting() {
+                let work = Work::Read { bytes: 2 * COMPACTION_BYTES as usize, seeks: TABLE_SEEKS };
+                drop(self.schedule.enter(Purpose::Scrub, work).await);
+                if let Err(error) = self.shelf.remove_within(Vec::new(), COMPACTION_BYTES).await {
+                    tracing::warn!(%error, "can't give back the space of removed shards");
+                    sleep(COMPACTION_RETRY).await;
+                }
+            }
+        }
     }
 
     pub fn room(&self, capacity_bytes: u64) -> Room {
@@ -349,7 +378,45 @@ fn a_shard_that_is_wanted_again_while_its_removal_waits_is_kept() {
             is_unwanted.store(false, Relaxed);
             drop(backup);
         };
-        tokio::join!(disk.remove(&ids, |_| is_unwanted.load(Relaxed)), move_back).0.unwrap();
+        tokio::join!(disk.remove(&ids, false, |_| is_unwanted.load(Relaxed)), move_back).0.unwrap();
         assert_eq!(disk.find(shard.object.id), Some((shard, true)));
     });
+}
+
+#[test]
+fn a_removal_leaves_long_compaction_to_the_background_unless_room_is_short() {
+    use crate::shard::tests::header;
+
+    for needs_room in [false, true] {
+        cairn_world::World::run(0, async |world| {
+            let (drive, mut shard, payload) = (world.drive(), header(1, 0, 250_000), vec![7; 250_000]);
+            let start = async || {
+                let process = world.start("node", cairn_core::Principal::Admin);
+                let (folder, replica) =
+                    (process.mount(&drive), cairn_ledger::Replica::new(cairn_core::NodeId(1)));
+                (
+                    LoadedDisk::load(process.env(), folder.clone(), None, folder, Gaps::new(replica))
+                        .await
+                        .unwrap(),
+                    process,
+                )
+            };
+            // Each start begins a new volume.
+            for volume in 0..8 {
+                let (disk, process) = start().await;
+                for id in volume * 64..(volume + 1) * 64 {
+                    shard.object.id = ObjectId(id);
+                    disk.shelf.put(shard, shard.frame(&payload)).await.unwrap();
+                }
+                process.crash();
+            }
+            let (disk, _process) = start().await;
+            disk.remove(&Vec::from_iter((0..512).step_by(5).map(ObjectId)), needs_room, |_| true)
+                .await
+                .unwrap();
+            assert_eq!(disk.shelf.needs_compacting(), !needs_room);
+            let _ = timeout(Duration::from_secs(30), disk.keep_compacting()).await;
+            assert!(!disk.shelf.is_untidy() && disk.shelf.count() == 409 && disk.shelf.unsound().is_empty());
+        });
+    }
 }

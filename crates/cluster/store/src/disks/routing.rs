@@ -318,7 +318,10 @@ impl Disks {
         ids: &[ObjectId],
         is_unwanted: impl Fn(&ShardHeader) -> bool,
     ) -> Result<bool> {
-        let outcomes = join_all(self.in_service().iter().map(|disk| disk.remove(ids, &is_unwanted))).await;
+        let (disks, (capacity_bytes, allowed_bytes)) = (self.in_service(), self.capacity());
+        let is_cramped = |disk: &LoadedDisk| disk.room(capacity_bytes).at_most(allowed_bytes).is_cramped();
+        let outcomes =
+            join_all(disks.iter().map(|disk| disk.remove(ids, is_cramped(disk), &is_unwanted))).await;
         outcomes.into_iter().try_fold(false, |has_worked, outcome| Ok(outcome? || has_worked))
     }
 

@@ -39,6 +39,10 @@ impl Room {
         self.free_bytes <= self.reserve_bytes
     }
 
+    pub fn is_cramped(self) -> bool {
+        self.free_bytes / 2 <= self.reserve_bytes
+    }
+
     /// Only maintenance may dig into the reserve.
     pub fn fits(self, bytes: u64, is_maintenance: bool) -> bool {
         // A backup's write may straddle the line, so that a node that refuses backups also reports as full.

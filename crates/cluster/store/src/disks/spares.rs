@@ -58,7 +58,7 @@ impl Disks {
                     self.other_copy(disk, header)
                         .is_some_and(|(holder, _)| Arc::ptr_eq(&holder, &spare[at].1))
                 };
-                disk.remove(&spare.iter().map(|(id, _)| *id).collect::<Vec<_>>(), is_spare).await?;
+                disk.remove(&spare.iter().map(|(id, _)| *id).collect::<Vec<_>>(), true, is_spare).await?;
             }
             match last {
                 Some(last) if ids.1 != Bound::Included(last) => ids.0 = Bound::Excluded(last),

@@ -341,13 +341,13 @@ impl Catalog {
         self.volumes.values().filter(|volume| volume.garbage_bytes() > 0).map(|volume| volume.name).collect()
     }
 
-    /// The volume that frees the most for each byte copied, if there is enough garbage to bother.
-    pub fn next_to_compact(&self) -> Option<VolumeName> {
+    /// The volume that frees the most for each byte copied, and the bytes to copy, if there is enough garbage to bother.
+    pub fn next_to_compact(&self) -> Option<(VolumeName, u64)> {
         let is_due = self.garbage_bytes > NEGLIGIBLE_GARBAGE_BYTES.max(self.used_bytes / GARBAGE_DIVISOR);
         let price =
             |volume: &&Volume| (u128::from(volume.small_bytes) << 32) / u128::from(volume.garbage_bytes());
         let candidates = self.volumes.values().filter(|volume| volume.garbage_bytes() > 0);
-        is_due.then(|| candidates.min_by_key(price))?.map(|volume| volume.name)
+        is_due.then(|| candidates.min_by_key(price))?.map(|volume| (volume.name, volume.small_bytes))
     }
 
     fn header(&self, id: ObjectId, entry: &Entry) -> ShardHeader {

@@ -197,13 +197,18 @@ impl Shelf {
     /// Removes shards, and gives their space back once that is worth the copying. Should this fail, or the
     /// node crash, they may return.
     pub async fn remove(self: &Arc<Self>, ids: Vec<ObjectId>) -> Result<()> {
+        self.remove_within(ids, u64::MAX).await
+    }
+
+    /// The same, but compaction stops after the volume that takes its copying past `allowed_bytes`.
+    pub async fn remove_within(self: &Arc<Self>, ids: Vec<ObjectId>, allowed_bytes: u64) -> Result<()> {
         // They are unlisted before any wait for a thread, during which repair might come to count on them.
         let removed = ids.into_iter().filter_map(|id| self.catalog.lock().remove(id));
         let in_files: Vec<_> =
             removed.filter(|(_, home)| *home == Home::OwnFile).map(|(header, _)| header).collect();
         let remove = move |shelf: &Arc<Self>| {
             shelf.files.remove(&in_files)?;
-            shelf.log.tidy()
+            shelf.log.tidy(allowed_bytes)
         };
         self.blocking(remove).await.map_err(from_io)
     }
@@ -231,6 +236,10 @@ impl Shelf {
     /// Whether [`Self::remove`] has work to do even without shards to remove.
     pub fn is_untidy(&self) -> bool {
         self.catalog.lock().is_untidy()
+    }
+
+    pub fn needs_compacting(&self) -> bool {
+        self.catalog.lock().next_to_compact().is_some()
     }
 
     fn blocking<T: Send + 'static>(

@@ -131,7 +131,7 @@ impl Shelf {
     /// Call this when the disk is idle. In the background it closes the open volume's file, so that the disk can be
     /// unmounted, and puts the newest shards in a table.
     pub fn rest(self: &Arc<Self>) {
-        self.blocking(|shelf| drop(shelf.log.rest().then(|| shelf.log.tidy()))).detach();
+        self.blocking(|shelf| drop(shelf.log.rest().then(|| shelf.log.tidy(0)))).detach();
     }
 
     /// Closes the open volume's file, and begins nothing new.
@@ -147,7 +147,7 @@ impl Shelf {
             let result = self.log.append(&appends).and_then(|appended| {
                 if appended.needs_table {
                     // If this fails, the next sweep tries again and reports it.
-                    self.blocking(|shelf| drop(shelf.log.tidy())).detach();
+                    self.blocking(|shelf| drop(shelf.log.tidy(0))).detach();
                 }
                 self.files.remove(&appended.spare_files)
             });

@@ -32,7 +32,7 @@ impl Store {
         self.env.step("store.shifted").await;
         let is_copied =
             |header: &ShardHeader| shift.to.find(header.object.id).is_some_and(|(_, is_sound)| is_sound);
-        shift.from.remove(&ids, is_copied).await
+        shift.from.remove(&ids, true, is_copied).await
     }
 
     /// The copy is durable on return.

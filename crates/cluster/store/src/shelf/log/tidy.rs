@@ -12,19 +12,23 @@ use crate::shelf::{
     volume::{Record, Table, VolumeName, is_large},
 };
 
-/// Compaction moves this much at a time. That is what a put may wait behind, and the room that it needs.
+/// On a disk that is nearly full, compaction moves this much at a time. That is the room that it needs.
 const MOVED_AT_ONCE_BYTES: u64 = 2 << 20;
+/// Elsewhere it moves up to this share of the free space, and this much. A put may wait behind that.
+const FREE_SPACE_DIVISOR: u64 = 64;
+const MOST_MOVED_AT_ONCE_BYTES: u64 = 16 << 20;
 /// After this many volumes have failed, the disk is at fault and the rest can wait.
 const MAX_TIDY_FAILURES: usize = 4;
 /// Large shards are copied only out of a volume of which less than this share is left. That bounds the number of volumes.
 const SPARSE_DIVISOR: u64 = 64;
 
 impl Log {
-    pub fn tidy(&self) -> io::Result<()> {
+    /// It begins to compact no further volume once it has copied `allowed_bytes`.
+    pub fn tidy(&self, allowed_bytes: u64) -> io::Result<()> {
         let _tidying = self.tidying.lock();
         // Holes come first, since they may leave too little garbage to copy anything.
         let punched = self.update_tables(|name| self.catalog.lock().has_large(name));
-        let mut compacted = self.compact_all();
+        let mut compacted = self.compact_within(allowed_bytes);
         if compacted.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull) {
             // There is no room to copy to, unless holes among small shards make some.
             let untidy = self.catalog.lock().volumes_with_garbage();
@@ -32,14 +36,17 @@ impl Log {
                 let table = self.catalog.lock().table(name);
                 let _ = self.roll.check_volume(name).and_then(|()| self.write_table_and_punch(name, &table));
             }
-            compacted = self.compact_all();
+            compacted = self.compact_within(allowed_bytes);
         }
         punched.and(compacted).and(self.update_tables(|_| true))
     }
 
-    fn compact_all(&self) -> io::Result<()> {
-        while let Some(name) = { self.catalog.lock().next_to_compact() } {
+    fn compact_within(&self, mut allowed_bytes: u64) -> io::Result<()> {
+        while allowed_bytes > 0
+            && let Some((name, copied_bytes)) = { self.catalog.lock().next_to_compact() }
+        {
             self.compact(name)?;
+            allowed_bytes = allowed_bytes.saturating_sub(copied_bytes);
         }
         Ok(())
     }
@@ -159,7 +166,7 @@ impl Log {
         if large.is_empty() || self.catalog.lock().is_unsynced(name) {
             return self.empty_out(name);
         }
-        steps(&small).try_for_each(|step| self.copy(name, step).map(drop))?;
+        steps(&small, self.step_bytes()).try_for_each(|step| self.copy(name, step).map(drop))?;
         let table = self.catalog.lock().table(name);
         if !self.write_table_and_punch(name, &table)? {
             return self.empty_out(name);
@@ -176,7 +183,7 @@ impl Log {
             self.write_or_remove_table(name, &table)?;
         }
         let (file, mut is_all_moved) = (self.folder.open(&name.file()), true);
-        for step in steps(&table.records) {
+        for step in steps(&table.records, self.step_bytes()) {
             // Hands back what has been moved, so that compaction works on a full disk. Not every file system can.
             if is_all_moved && let Ok(file) = &file {
                 let _ = file.punch_hole(0, step[0].offset);
@@ -193,6 +200,11 @@ impl Log {
         // The volume goes first. Without its table, it would bring removed shards back.
         self.folder.sync_dir()?;
         remove_if_there(&*self.folder, &name.table_file())
+    }
+
+    fn step_bytes(&self) -> u64 {
+        let free_bytes = self.folder.space().map_or(0, |space| space.free_bytes);
+        (free_bytes / FREE_SPACE_DIVISOR).clamp(MOVED_AT_ONCE_BYTES, MOST_MOVED_AT_ONCE_BYTES)
     }
 
     fn close_if_open(&self, name: VolumeName) {
@@ -229,9 +241,9 @@ impl Log {
     }
 }
 
-fn steps(mut records: &[Record]) -> impl Iterator<Item = &[Record]> {
+fn steps(mut records: &[Record], bytes: u64) -> impl Iterator<Item = &[Record]> {
     std::iter::from_fn(move || {
-        let count = super::count_within(records.iter().map(|record| &record.header), MOVED_AT_ONCE_BYTES);
+        let count = super::count_within(records.iter().map(|record| &record.header), bytes);
         records.split_off(..count).filter(|step| !step.is_empty())
     })
 }
