@@ -99,6 +99,8 @@ enum Command {
     Herd(herd::Args),
     /// Back up the same new content from many hosts at once, and count what is uploaded
     Stampede(stampede::Args),
+    /// Give one node with modelled disks its share of a large fleet's window and of a mass restore
+    NodeShare(disks::share::Args),
     /// Count what one small backup costs a cluster whose index is spread over all its nodes
     SmallBackups(small_backups::Args),
     /// Be one of many machines that fill a running cluster at once
@@ -187,6 +189,7 @@ fn main() -> Result<()> {
         Command::Aging(args) => aging::run(&args),
         Command::Spanning(args) => spanning::run(args),
         Command::Stampede(args) => stampede::run(&args),
+        Command::NodeShare(args) => disks::share::run(&args),
         Command::SmallBackups(args) => small_backups::run(&args),
         Command::Disks(args) => disks::run(&args),
         Command::Shelf(args) => shelf::run(&args),

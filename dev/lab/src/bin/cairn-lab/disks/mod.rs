@@ -1,6 +1,7 @@
 //! The nodes' modelled spinning disks under backups, repair and the scrub, against their sequential rate (goals 18, 26
 //! and 40).
 
+pub mod share;
 mod streams;
 
 use std::{
