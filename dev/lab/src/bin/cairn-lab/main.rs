@@ -77,6 +77,9 @@ enum Command {
     Hour(hour::Args),
     /// Time whole hourly windows of servers and guests on an aged store, beside collection, a rebuild and restores
     Hours(hours::Args),
+    /// Time such windows on many machines, with the target's counts of backups and snapshots
+    #[command(subcommand)]
+    Wide(hours::wide::Command),
     /// Measure one client's memory, its smallest backup, and what a kill costs it
     Client(client::Args),
     /// Time restores from cold modelled disks, onto one, and over an earlier restore. It needs root
@@ -153,6 +156,7 @@ fn main() -> Result<()> {
     )?;
     match Arguments::parse().command {
         Command::Window(args) => window::run(&args),
+        Command::Wide(command) => hours::wide::run(&command),
         Command::Cold(args) => cold::run(&args),
         Command::Night(args) => night::run(&args),
         Command::ColdWalk(args) => cold::walk::run(&args),

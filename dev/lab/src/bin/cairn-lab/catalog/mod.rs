@@ -5,13 +5,12 @@
 pub mod plan;
 
 use std::{
-    fs,
     path::PathBuf,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
-use cairn_core::{Level, ObjectKind};
+use cairn_core::Level;
 use cairn_credentials::credential::Credential;
 use cairn_lab::harness::{ClusterSpec, LocalCluster};
 use cairn_ledger::{Lease, LedgerClient, Role, messages::GetStatus};
@@ -76,14 +75,7 @@ fn plant_all(cluster: &mut LocalCluster, args: &Args) -> Result<()> {
     plan::fill(&mut ledger, &keys, args.hosts, args.jobs, args.snapshots)?;
     for (node, dir) in dirs.iter().enumerate() {
         cluster.wipe(node)?;
-        let packs = ledger.packs().iter().map(|(id, group)| (ObjectKind::Pack, id, group));
-        plant::plant_objects(&ledger, dir, packs.chain(ledger.kept_listings()), |kind, id| {
-            plan::bytes_of(&ledger, kind, id)
-        })?;
-        // A node that has never voted has no log.
-        if node >= 5 {
-            fs::remove_dir_all(dir.join("data").join(cairn_node::LEDGER_FOLDER))?;
-        }
+        plan::plant(&ledger, dir)?;
     }
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! A ledger with a fleet's snapshots, made by its own commands. Each snapshot has a record of the usual size, and one tiny pack.
 
+use std::{fs, path::Path};
+
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use cairn_core::{
@@ -13,12 +15,14 @@ use cairn_format::{
 };
 use cairn_ledger::{Batch, Command, Intent, Ledger, Opened, Outcome, Reliance, Role};
 
-use crate::day::plant::{commit, commit_as, open};
+use crate::day::plant::{commit, commit_as, node_of, open, plant_objects};
+
+const VOTERS: usize = 5;
 
 /// Gives each of the `jobs`, which the `hosts` share evenly, this many `snapshots`.
 pub fn fill(ledger: &mut Ledger, keys: &HostKeys, hosts: u32, jobs: u32, snapshots: u32) -> Result<()> {
     commit(ledger, Command::AddHosts((0..hosts).map(|number| format!("host{number}")).collect()))?;
-    let mut sealed = None;
+    let mut first = None;
     for _ in 0..snapshots {
         let mut deltas = Vec::new();
         for job in 0..jobs {
@@ -30,8 +34,8 @@ pub fn fill(ledger: &mut Ledger, keys: &HostKeys, hosts: u32, jobs: u32, snapsho
             else {
                 bail!("job {job} got no writer");
             };
-            let sealed =
-                sealed.get_or_insert_with(|| record_of(&opened, source, keys, ledger.level()).sealed).clone();
+            let SnapshotRecord { root, sealed, .. } =
+                first.get_or_insert_with(|| record_of(&opened, source, keys, ledger.level())).clone();
             let Opened { writer, host, time, last_loss: checked_loss, grant, .. } = *opened;
             let group = grant.context("a writer got no groups")?.copies.id;
             let object = |sequence, len: usize| ObjectRef {
@@ -39,7 +43,7 @@ pub fn fill(ledger: &mut Ledger, keys: &HostKeys, hosts: u32, jobs: u32, snapsho
                 group,
                 len: len as u32,
             };
-            let snapshot = SnapshotRecord { writer, host, source, time, root: ChunkId([0; 32]), sealed };
+            let snapshot = SnapshotRecord { writer, host, source, time, root, sealed };
             let record = object(2, snapshot.encode().len());
             let delta =
                 SegmentRef { object: object(1, 1), hash: [0; 32], range: IdRange::ALL, entries: 1, level: 0 };
@@ -55,6 +59,18 @@ pub fn fill(ledger: &mut Ledger, keys: &HostKeys, hosts: u32, jobs: u32, snapsho
         let writer = open(ledger, Role::Maintenance)?.writer;
         commit(ledger, Command::Swap { writer, inputs: deltas, outputs: Vec::new() })?;
         commit(ledger, Command::Close(writer))?;
+    }
+    Ok(())
+}
+
+/// Gives a node that has no `data/` that ledger, and its shards.
+pub fn plant(ledger: &Ledger, dir: &Path) -> Result<()> {
+    let packs = ledger.packs().iter().map(|(id, group)| (ObjectKind::Pack, id, group));
+    plant_objects(ledger, dir, packs.chain(ledger.kept_listings()), |kind, id| bytes_of(ledger, kind, id))?;
+    // A node that has never voted has no log.
+    let node = node_of(ledger, dir)?;
+    if ledger.map().members().take(VOTERS).all(|voter| voter.id != node) {
+        fs::remove_dir_all(dir.join("data").join(cairn_node::LEDGER_FOLDER))?;
     }
     Ok(())
 }

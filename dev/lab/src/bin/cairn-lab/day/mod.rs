@@ -77,7 +77,7 @@ pub enum Command {
 pub struct Store {
     /// The admin's credential
     #[arg(long)]
-    config: PathBuf,
+    pub config: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -120,7 +120,7 @@ pub fn run(command: &Command) -> Result<()> {
 }
 
 impl Store {
-    fn with<T>(&self, work: impl AsyncFnOnce(Cluster) -> Result<T>) -> Result<T> {
+    pub fn with<T>(&self, work: impl AsyncFnOnce(Cluster) -> Result<T>) -> Result<T> {
         tokio::runtime::Runtime::new()?.block_on(async { work(connect(&self.config)?).await })
     }
 

@@ -40,6 +40,10 @@ fn settings_of(dir: &Path) -> Result<NodeSettings> {
     Ok(toml::from_str(&fs::read_to_string(&path).with_context(|| format!("can't read {}", path.display()))?)?)
 }
 
+pub fn node_of(ledger: &Ledger, dir: &Path) -> Result<NodeId> {
+    Ok(ledger.map().named(&settings_of(dir)?.name).context("the plan has no such node")?.id)
+}
+
 /// The first state of a cluster of these nodes, which are in the order of their ids.
 pub fn first_state(code: Code, node_dirs: &[PathBuf]) -> Result<Ledger> {
     let spec = |NodeSettings { name, address, domain, .. }| NodeSpec {
@@ -130,8 +134,8 @@ pub fn plant_objects(
     objects: impl Iterator<Item = (ObjectKind, ObjectId, cairn_core::GroupId)>,
     bytes_of: impl Fn(ObjectKind, ObjectId) -> Vec<bytes::Bytes> + Sync,
 ) -> Result<usize> {
-    let (NodeSettings { name, mut disks, .. }, data) = (settings_of(dir)?, dir.join("data"));
-    let node: NodeId = ledger.map().named(&name).context("the plan has no such node")?.id;
+    let (NodeSettings { mut disks, .. }, data) = (settings_of(dir)?, dir.join("data"));
+    let node = node_of(ledger, dir)?;
     ensure!(!data.exists(), "{} exists; only a node without data can be planted", data.display());
     cairn_node::found(&*OsDisk::at(&data)?, ledger, node)?;
     disks.extend(disks.is_empty().then(|| data.join(cairn_node::STORE_FOLDER)));

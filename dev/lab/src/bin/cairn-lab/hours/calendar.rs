@@ -20,8 +20,9 @@ pub struct Hour {
     pub has_update: bool,
     pub fault: Option<Fault>,
     pub has_mass_restore: bool,
-    /// Whether its snapshots are still kept when the run ends.
-    pub outlasts_run: bool,
+    /// The hour in which the store's size is compared with the ideal, if any.
+    pub weighed_at: Option<u64>,
+    /// Whether its snapshots may be restored even if they expire before that.
     pub may_be_restored: bool,
 }
 
@@ -36,15 +37,14 @@ impl Calendar {
         (0..=self.last).map(|number| {
             let update = (0..=self.faults.len())
                 .find(|&turn| number == self.last_aging + GUESTS_EVERY * (turn as u64 + 1));
-            let outlasts_run = is_kept(number, self.last);
             Hour {
                 number,
                 is_measured: number > self.last_aging,
                 has_update: update.is_some(),
                 fault: update.and_then(|turn| Some(self.faults[turn.checked_sub(1)?])),
                 has_mass_restore: number == self.last,
-                outlasts_run,
-                may_be_restored: outlasts_run || number + GUESTS_EVERY > self.last_aging,
+                weighed_at: Some(self.last),
+                may_be_restored: number + GUESTS_EVERY > self.last_aging,
             }
         })
     }

@@ -10,12 +10,12 @@ use cairn_lab::{
 use parking_lot::Mutex;
 
 use super::{
-    Args,
-    calendar::{DAY, GUESTS_EVERY, Hour, is_kept},
+    calendar::{DAY, Hour, is_kept},
     ideal::Ideal,
-    report::{Backup, Backups},
+    report::Backup,
     restore::{Expected, Order, Part},
     running::{on_two_cores_each, persist},
+    shape::Shape,
     source::{MIB, Source},
 };
 
@@ -29,6 +29,10 @@ pub struct Fleet(Vec<Machine>);
 
 struct Machine {
     number: usize,
+    /// Its rank among the machines that this process plays, which gives it its cores.
+    slot: usize,
+    /// The hours between its backups.
+    every: u64,
     host: Client,
     /// Its rank among the hypervisors, if it is one.
     hypervisor: Option<usize>,
@@ -56,20 +60,25 @@ fn weight(rank: usize, count: usize, largest: f64) -> f64 {
     (1.0 + count as f64 * (share_from(rank) - share_from(rank + 1))) / 2.0
 }
 
+/// The first hour of the turn in which a backup falls. Retention goes by it, so that every hypervisor keeps days and weeks.
+fn turn(hour: u64, every: u64) -> u64 {
+    hour - hour % every
+}
+
 impl Machine {
-    fn new(args: &Args, admin: &Client, number: usize) -> Result<Self> {
+    fn new(args: &Shape, admin: &Client, slot: usize, number: usize) -> Result<Self> {
         let (name, hypervisor) = (format!("machine{number}"), number.checked_sub(args.servers));
         let root = admin.scratch.join(&name);
         let sources = if let Some(rank) = hypervisor {
             let guests = args.guests.get() as f64 * weight(rank, args.hypervisors, LARGEST_HYPERVISOR);
             let folders = (0..guests.round() as usize).map(|guest| root.join(format!("guest{guest}")));
             folders
-                .map(|it| Source::guest(it, args.guest_mib.get(), args.plain_images))
+                .map(|it| Source::guest(it, args.guest_mib.get(), args.written, args.plain_images))
                 .collect::<Result<_>>()?
         } else {
             let [files, table_bytes] = [args.files as usize, args.table_mib * MIB]
                 .map(|mean| (mean as f64 * weight(number, args.servers, LARGEST_SERVER)) as usize);
-            vec![Source::server(root, files, table_bytes, args.update_files)?]
+            vec![Source::server(root, files, table_bytes, args)?]
         };
         let jobs = sources.into_iter().map(|source| Job {
             source,
@@ -77,42 +86,49 @@ impl Machine {
             next: None,
             snapshots: Vec::new(),
         });
-        Ok(Self { number, host: admin.add_host(&name)?, hypervisor, jobs: jobs.collect() })
+        let every = hypervisor.map_or(1, |_| args.guests_every);
+        Ok(Self { number, slot, every, host: admin.add_host(&name)?, hypervisor, jobs: jobs.collect() })
+    }
+
+    /// Each job, with the hours between its backups.
+    fn jobs(&mut self) -> impl Iterator<Item = (&mut Job, u64)> {
+        self.jobs.iter_mut().zip(std::iter::repeat(self.every))
     }
 
     /// Whether it is in the half that the mass restore brings back.
     fn is_victim(&self) -> bool {
-        self.number.is_multiple_of(2)
+        self.slot.is_multiple_of(2)
     }
 
     fn is_due(&self, hour: &Hour) -> bool {
-        let has_turn =
-            self.hypervisor.is_none_or(|rank| (hour.number + rank as u64).is_multiple_of(GUESTS_EVERY));
+        let has_turn = (hour.number + self.hypervisor.unwrap_or(0) as u64).is_multiple_of(self.every);
         hour.number == 0 || has_turn && !(hour.has_mass_restore && self.is_victim())
     }
 }
 
 impl Fleet {
-    pub fn new(args: &Args, admin: &Client, root: &Path) -> Result<Self> {
+    /// The machines are dealt to the parts in turn.
+    pub fn new(args: &Shape, admin: &Client, root: &Path, (part, parts): (u64, u64)) -> Result<Self> {
         let admin = Client { scratch: root.into(), ..admin.clone() };
-        let numbers = Vec::from_iter(0..args.servers + args.hypervisors);
-        parallel::map(&numbers, cores(), |&number| Machine::new(args, &admin, number)).map(Self)
+        let numbers = Vec::from_iter((part as usize..args.machines()).step_by(parts as usize).enumerate());
+        parallel::map(&numbers, cores(), |&(slot, number)| Machine::new(args, &admin, slot, number)).map(Self)
     }
 
     /// Makes the changes that this hour's backups will find.
     pub fn advance(&mut self, hour: &Hour, ideal: &Ideal) -> Result<()> {
         let due = self.0.iter_mut().filter(|machine| machine.is_due(hour));
-        let jobs = Vec::from_iter(due.flat_map(|machine| &mut machine.jobs).map(Mutex::new));
-        let advance = |job: &mut Job| {
+        let jobs = Vec::from_iter(due.flat_map(Machine::jobs).map(|(job, every)| (Mutex::new(job), every)));
+        let advance = |job: &mut Job, every| {
+            let is_weighed = hour.weighed_at.is_some_and(|last| is_kept(turn(hour.number, every), last));
             if hour.number > 0 {
                 job.changed_bytes = job.source.change(hour)?;
             }
-            if hour.may_be_restored {
-                job.next = Some(job.source.survey(hour.outlasts_run.then_some(ideal))?);
+            if is_weighed || hour.may_be_restored {
+                job.next = Some(job.source.survey(is_weighed.then_some(ideal))?);
             }
             Ok(())
         };
-        parallel::map(&jobs, cores(), |job| advance(&mut job.lock())).map(drop)
+        parallel::map(&jobs, cores(), |(job, every)| advance(&mut job.lock(), *every)).map(drop)
     }
 
     /// Writes the changes out, so that no restore has to wait for them when it syncs.
@@ -121,16 +137,17 @@ impl Fleet {
     }
 
     /// All machines that are due begin at once.
-    pub fn back_up(&mut self, hour: &Hour) -> Result<Backups> {
+    pub fn back_up(&mut self, hour: &Hour) -> Result<Vec<Backup>> {
         let due = self.0.iter_mut().filter(|machine| machine.is_due(hour));
         let began = Instant::now();
-        let backups = on_two_cores_each(due.map(|machine| (machine.number, machine)), |machine| {
+        on_two_cores_each(due.map(|machine| (machine.slot, machine)), |machine| {
             let back_up = |job: &mut Job| {
                 let (finished, failures) = persist(|| job.source.back_up(&machine.host))?;
                 let backup = Backup {
                     machine: machine.number,
                     is_guest: machine.hypervisor.is_some(),
                     seconds: began.elapsed().as_secs_f64(),
+                    own_seconds: finished.elapsed.as_secs_f64(),
                     cpu_seconds: finished.cpu.as_secs_f64(),
                     peak_bytes: finished.peak_bytes,
                     changed_bytes: job.changed_bytes,
@@ -146,16 +163,17 @@ impl Fleet {
             };
             let jobs = Vec::from_iter(machine.jobs.iter_mut().map(Mutex::new));
             parallel::map(&jobs, GUESTS_AT_ONCE, |job| back_up(&mut job.lock()))
-        })?;
-        Ok(Backups::of(&backups))
+        })
     }
 
     /// Returns the ids of the snapshots that are kept no longer.
     pub fn take_expired(&mut self, now: u64) -> Vec<String> {
-        let jobs = self.0.iter_mut().flat_map(|machine| &mut machine.jobs);
-        jobs.flat_map(|job| job.snapshots.extract_if(.., |it| !is_kept(it.hour, now)))
-            .map(|it| it.id)
-            .collect()
+        let jobs = self.0.iter_mut().flat_map(Machine::jobs);
+        jobs.flat_map(|(job, every)| {
+            job.snapshots.extract_if(.., move |it| !is_kept(turn(it.hour, every), now))
+        })
+        .map(|it| it.id)
+        .collect()
     }
 
     pub fn snapshots_of(&self, hour: u64) -> Vec<Order> {
@@ -186,7 +204,7 @@ impl Fleet {
         let order = |machine: &Machine, job: &Job| {
             let Snapshot { id, expected, .. } = choose(machine, &job.snapshots)?;
             let part = part(expected.as_ref().expect("the calendar foresees every restore"))?.clone();
-            Some(Order { machine: machine.number, host: machine.host.clone(), snapshot: id.clone(), part })
+            Some(Order { machine: machine.slot, host: machine.host.clone(), snapshot: id.clone(), part })
         };
         self.0.iter().flat_map(|machine| machine.jobs.iter().filter_map(|job| order(machine, job))).collect()
     }

@@ -7,11 +7,16 @@ mod machine;
 mod report;
 mod restore;
 mod running;
+mod shape;
 mod source;
 mod store;
+pub mod wide;
 mod window;
 
-use std::{num::NonZeroUsize, os::unix::fs::MetadataExt, path::PathBuf};
+use std::{
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use cairn_lab::harness::ClusterSpec;
@@ -20,6 +25,7 @@ use self::{
     calendar::{Calendar, DAY},
     ideal::Ideal,
     machine::Fleet,
+    shape::Shape,
     store::{Fault, Store},
 };
 
@@ -30,30 +36,8 @@ pub struct Args {
     /// The program to measure [default: the one beside this]
     #[arg(long)]
     cairn: Option<PathBuf>,
-    /// Save the guests' images as plain files, for a program without `backup --nbd`
-    #[arg(long)]
-    plain_images: bool,
-    /// Hosting servers, which back up every hour. In a large fleet, the largest has ten times the mean
-    #[arg(long, default_value_t = 8)]
-    servers: usize,
-    /// The mean number of small files on a server; each brings about 14 KB
-    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(100..))]
-    files: u32,
-    /// The mean size of a server's tables
-    #[arg(long, default_value_t = 16)]
-    table_mib: usize,
-    /// A quarter of them save their guests in each hour. In a large fleet, the largest has four times the mean
-    #[arg(long, default_value_t = 4)]
-    hypervisors: usize,
-    /// The mean number of guests on a hypervisor
-    #[arg(long, default_value = "2")]
-    guests: NonZeroUsize,
-    /// The size of a guest's disk, which is full of random bytes
-    #[arg(long, default_value = "32")]
-    guest_mib: NonZeroUsize,
-    /// The files of 32 KiB that a fleet-wide update writes on every server
-    #[arg(long, default_value_t = 100)]
-    update_files: usize,
+    #[command(flatten)]
+    shape: Shape,
     /// The simulated days before the measured windows
     #[arg(long, default_value_t = 2)]
     days: u64,
@@ -82,24 +66,12 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    ensure!(args.servers + args.hypervisors >= 2, "a fleet needs two machines or more");
+    ensure!(args.shape.machines() >= 2, "a fleet needs two machines or more");
     let dir = args.dir.clone().unwrap_or_else(std::env::temp_dir).canonicalize().context("--dir")?;
-    let files = tempfile::tempdir_in(args.fleet_dir.as_ref().unwrap_or(&dir))?;
-    ensure!(
-        rustix::fs::statfs(files.path())?.f_type != TMPFS_MAGIC,
-        "every backup of a tmpfs reads all its files; give a --fleet-dir on ext4, XFS or Btrfs"
-    );
-    let root = files.path().canonicalize()?;
-    for folder in root.ancestors() {
-        ensure!(
-            folder.metadata()?.mode() & 0o005 == 0o005,
-            "hosts don't share small files below {}, which is closed; give a --fleet-dir that all may read",
-            folder.display()
-        );
-    }
+    let files = fleet_folder(args.fleet_dir.as_ref().unwrap_or(&dir))?;
     let calendar = Calendar::new(args.days, args.windows, &args.faults);
     let mut store = Store::start(args, &dir)?;
-    let mut fleet = Fleet::new(args, store.admin(), &root)?;
+    let mut fleet = Fleet::new(&args.shape, store.admin(), files.path(), (0, 1))?;
     let (ideal, mut windows, mut usual_seconds) = (Ideal::default(), Vec::new(), 0.0);
     for hour in calendar.hours() {
         let context = || format!("in hour {}", hour.number);
@@ -112,7 +84,7 @@ pub fn run(args: &Args) -> Result<()> {
             windows.push(figures);
             continue;
         }
-        let backups = fleet.back_up(&hour).with_context(context)?;
+        let backups = report::Backups::of(&fleet.back_up(&hour).with_context(context)?);
         if hour.number.is_multiple_of(DAY) {
             let seconds = store.expire(&fleet.take_expired(hour.number)).with_context(context)?.seconds;
             let (day, window) = (hour.number / DAY, backups.seconds);
@@ -121,4 +93,21 @@ pub fn run(args: &Args) -> Result<()> {
     }
     report::summarise(&windows, store.bytes_before_parity()?, ideal.bytes());
     Ok(())
+}
+
+/// Makes a folder in which the hosts' files are treated as a real server's would be.
+fn fleet_folder(parent: &Path) -> Result<tempfile::TempDir> {
+    let files = tempfile::tempdir_in(parent.canonicalize()?)?;
+    ensure!(
+        rustix::fs::statfs(files.path())?.f_type != TMPFS_MAGIC,
+        "every backup of a tmpfs reads all its files; give a --fleet-dir on ext4, XFS or Btrfs"
+    );
+    for folder in files.path().ancestors() {
+        ensure!(
+            folder.metadata()?.mode() & 0o005 == 0o005,
+            "hosts don't share small files below {}, which is closed; give a --fleet-dir that all may read",
+            folder.display()
+        );
+    }
+    Ok(files)
 }

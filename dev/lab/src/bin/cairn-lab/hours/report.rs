@@ -1,7 +1,7 @@
 //! What the windows measured. Every time counts from the start of its window, so it includes queueing and retries.
 
 use cairn_lab::spindle::Work;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::{
@@ -10,10 +10,13 @@ use super::{
 };
 use crate::{percentile, spread};
 
+#[derive(Serialize, Deserialize)]
 pub struct Backup {
     pub machine: usize,
     pub is_guest: bool,
     pub seconds: f64,
+    /// From the start of its own command.
+    pub own_seconds: f64,
     pub cpu_seconds: f64,
     pub peak_bytes: u64,
     pub changed_bytes: Option<u64>,
@@ -37,6 +40,8 @@ pub struct Backups {
 #[derive(Default, Serialize)]
 struct Costs {
     seconds: f64,
+    /// How long one command ran: the median, the 99th percentile and the longest.
+    own_seconds: [f64; 3],
     cpu_seconds: f64,
     /// Never below the lab's own.
     peak_bytes: u64,
@@ -48,7 +53,7 @@ struct Costs {
     bytes_sent: u64,
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Restores {
     seconds: Vec<f64>,
     bytes: u64,
@@ -82,6 +87,7 @@ impl Backups {
             let sum = |field: &str| own().filter_map(|it| it.report[field].as_u64()).sum::<u64>();
             Costs {
                 seconds: own().map(|it| it.seconds).fold(0.0, f64::max),
+                own_seconds: [0.5, 0.99, 1.0].map(|share| percentile(own().map(|it| it.own_seconds), share)),
                 cpu_seconds: own().map(|it| it.cpu_seconds).sum(),
                 peak_bytes: own().map(|it| it.peak_bytes).max().unwrap_or(0),
                 bytes_changed: own().map(|it| it.changed_bytes).sum(),
@@ -112,6 +118,26 @@ impl Costs {
 }
 
 impl Restores {
+    pub fn sum<'a>(all: impl Iterator<Item = &'a Self>) -> Self {
+        all.fold(Self::default(), |mut sum, next| {
+            sum.seconds.extend(&next.seconds);
+            Self { bytes: sum.bytes + next.bytes, failures: sum.failures + next.failures, ..sum }
+        })
+    }
+
+    pub fn print(&self, what: &str) {
+        if !self.seconds.is_empty() {
+            println!(
+                "{what}: {} restores of {:.0} MB in all ended after {} s, and 99% within {:.2} s; {} tries failed",
+                self.seconds.len(),
+                megabytes(self.bytes),
+                spread(&self.seconds),
+                percentile(self.seconds.iter().copied(), 0.99),
+                self.failures,
+            );
+        }
+    }
+
     pub fn of(restored: &[Restored], bytes: u64) -> Self {
         let seconds = restored.iter().map(|it| it.seconds).collect();
         Self { seconds, bytes, failures: restored.iter().map(|it| it.failures).sum() }
@@ -164,19 +190,8 @@ pub fn summarise(windows: &[Window], stored_bytes: u64, ideal_bytes: u64) {
         });
         println!("{}  {}", cells.concat(), window.occasion());
     }
-    let restores = |what: &str, of: fn(&Window) -> &Restores| {
-        let seconds = Vec::from_iter(windows.iter().flat_map(|it| of(it).seconds.iter().copied()));
-        if seconds.is_empty() {
-            return;
-        }
-        println!(
-            "{what}: {} restores of {:.0} MB in all ended after {} s, and 99% within {:.2} s",
-            seconds.len(),
-            megabytes(windows.iter().map(|it| of(it).bytes).sum()),
-            spread(&seconds),
-            percentile(seconds.iter().copied(), 0.99),
-        );
-    };
+    let restores =
+        |what: &str, of: fn(&Window) -> &Restores| Restores::sum(windows.iter().map(of)).print(what);
     restores("accounts", |it| &it.accounts);
     restores("guests", |it| &it.guests);
     restores("half of the fleet", |it| &it.mass_restore);

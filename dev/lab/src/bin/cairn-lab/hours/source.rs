@@ -17,16 +17,15 @@ use cairn_lab::{
 use fastrand::Rng;
 
 use super::{
-    calendar::{DAY, Hour},
+    calendar::Hour,
     ideal::Ideal,
     restore::{Expected, Part},
+    shape::Shape,
 };
 
 pub const BLOCK: usize = 4096;
 pub const MIB: usize = 1 << 20;
 const UPDATED_FILE_BYTES: usize = 32 << 10;
-/// The share of its disk that a guest writes between two backups.
-const WRITTEN: f64 = 0.005;
 
 pub enum Source {
     Server {
@@ -34,10 +33,11 @@ pub enum Source {
         hosting: Hosting,
         update_files: usize,
     },
-    /// `extents` has the numbers of the disk's mebibytes, the busiest first.
+    /// `extents` has the numbers of the disk's mebibytes, the busiest first. The guest writes the share `written` of them each time.
     Guest {
         image: Image,
         extents: Vec<usize>,
+        written: f64,
     },
 }
 
@@ -60,15 +60,16 @@ impl Image {
 }
 
 impl Source {
-    pub fn server(root: PathBuf, files: usize, table_bytes: usize, update_files: usize) -> Result<Self> {
+    pub fn server(root: PathBuf, files: usize, table_bytes: usize, shape: &Shape) -> Result<Self> {
+        let update_files = shape.update_files;
         let mut hosting = Hosting::new(&root, &root, fastrand::u64(..), files, Large::Tables, table_bytes);
-        hosting.steps = DAY as usize;
+        hosting.steps = shape.change_hours.get();
         hosting.advance(0)?;
         update(&root, update_files, 0)?;
         Ok(Self::Server { root, hosting, update_files })
     }
 
-    pub fn guest(folder: PathBuf, mebibytes: usize, is_plain: bool) -> Result<Self> {
+    pub fn guest(folder: PathBuf, mebibytes: usize, written: f64, is_plain: bool) -> Result<Self> {
         let qcow = Qcow::create(folder, &format!("head -c {mebibytes}M /dev/urandom >raw"))?;
         let image = if is_plain {
             Image::Plain(qcow.folder.join("raw"))
@@ -78,7 +79,7 @@ impl Source {
         };
         let mut extents = Vec::from_iter(0..mebibytes);
         fastrand::shuffle(&mut extents);
-        Ok(Self::Guest { image, extents })
+        Ok(Self::Guest { image, extents, written })
     }
 
     /// For a guest, it returns the bytes of the blocks that have changed.
@@ -88,8 +89,8 @@ impl Source {
                 hosting.advance(hour.number)?;
                 update(root, if hour.has_update { *update_files } else { 0 }, hour.number).map(|()| None)
             }
-            Self::Guest { image, extents } => {
-                let writes = writes(extents);
+            Self::Guest { image, extents, written } => {
+                let writes = writes(extents, *written);
                 image.write(&writes)?;
                 let blocks =
                     writes.iter().flat_map(|&(start, len)| (start..start + len as u64).step_by(BLOCK));
@@ -144,8 +145,8 @@ fn update(root: &Path, files: usize, version: u64) -> Result<()> {
 }
 
 /// Offsets and lengths. Half of the bytes are in runs of 16 to 256 KiB, and the rest in lone blocks.
-fn writes(extents: &[usize]) -> Vec<(u64, usize)> {
-    let total = ((extents.len() * MIB / BLOCK) as f64 * WRITTEN).ceil() as usize;
+fn writes(extents: &[usize], share: f64) -> Vec<(u64, usize)> {
+    let total = ((extents.len() * MIB / BLOCK) as f64 * share).ceil() as usize;
     let (mut writes, mut written) = (Vec::new(), 0);
     while written < total {
         let blocks = (total / 2).saturating_sub(written).clamp(1, 4 << fastrand::usize(..5));

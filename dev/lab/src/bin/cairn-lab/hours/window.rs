@@ -11,7 +11,7 @@ use cairn_lab::parallel::{self, cores};
 use super::{
     calendar::Hour,
     machine::Fleet,
-    report::{Restores, Window},
+    report::{Backups, Restores, Window},
     restore::{self, Order, Restored},
     running::join,
     store::Store,
@@ -26,8 +26,7 @@ pub fn measure(
     usual_seconds: f64,
 ) -> Result<Window> {
     let expired = fleet.take_expired(hour.number);
-    let mass = if hour.has_mass_restore { fleet.mass_restore(hour.number) } else { Vec::new() };
-    let orders = [draw(fleet.newest_accounts(), restores), draw(fleet.newest_guests(), restores), mass];
+    let orders = orders(fleet, hour, restores);
     let (ailing, mut killed) = store.choose_victims(hour.fault)?;
     fleet.sync()?;
     store.take_down(ailing)?;
@@ -56,19 +55,15 @@ pub fn measure(
     let node_cpu = store.cpu_by_node().into_iter().zip(cpu_before);
     let node_cpu_seconds = node_cpu.map(|(after, before)| after.saturating_sub(before).as_secs_f64()).sum();
 
-    let [accounts, guests, mass_restore] = restored.map(|restored| {
-        let restored = restored?;
-        let bytes = parallel::map(&restored, cores(), Restored::verify)?.iter().sum();
-        anyhow::Ok(Restores::of(&restored, bytes))
-    });
+    let [accounts, guests, mass_restore] = restored.map(verify);
     // The killed nodes are still down, so the new snapshots must do without them.
-    parallel::map(&fleet.snapshots_of(hour.number), cores(), |order| order.run(Instant::now())?.verify())?;
+    verify_backups(fleet, hour)?;
     store.bring_back(&killed)?;
     Ok(Window {
         hour: hour.number,
         has_update: hour.has_update,
         fault: hour.fault,
-        backups,
+        backups: Backups::of(&backups),
         upkeep,
         rebuild,
         node_cpu_seconds,
@@ -77,6 +72,23 @@ pub fn measure(
         guests: guests?,
         mass_restore: mass_restore?,
     })
+}
+
+/// The restores of accounts, of guests and of half of the fleet.
+pub fn orders(fleet: &Fleet, hour: &Hour, restores: usize) -> [Vec<Order>; 3] {
+    let mass = if hour.has_mass_restore { fleet.mass_restore(hour.number) } else { Vec::new() };
+    [draw(fleet.newest_accounts(), restores), draw(fleet.newest_guests(), restores), mass]
+}
+
+pub fn verify(restored: Result<Vec<Restored>>) -> Result<Restores> {
+    let restored = restored?;
+    let bytes = parallel::map(&restored, cores(), Restored::verify)?.iter().sum();
+    Ok(Restores::of(&restored, bytes))
+}
+
+pub fn verify_backups(fleet: &Fleet, hour: &Hour) -> Result<()> {
+    parallel::map(&fleet.snapshots_of(hour.number), cores(), |order| order.run(Instant::now())?.verify())
+        .map(drop)
 }
 
 fn draw(orders: Vec<Order>, count: usize) -> Vec<Order> {

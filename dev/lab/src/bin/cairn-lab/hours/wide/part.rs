@@ -1,0 +1,62 @@
+//! One machine's share of the fleet.
+
+use std::{path::PathBuf, thread::scope};
+
+use anyhow::{Context, Result};
+use cairn_lab::harness::Client;
+
+use super::{Schedule, meeting::Link};
+use crate::hours::{
+    calendar::Hour, fleet_folder, machine::Fleet, restore, running::join, shape::Shape, window,
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The admin's credential
+    #[arg(long)]
+    config: PathBuf,
+    /// The program to measure [default: the one beside this]
+    #[arg(long)]
+    cairn: Option<PathBuf>,
+    #[arg(long, value_parser = crate::index::parse_part, value_name = "I/OF")]
+    part: (u64, u64),
+    #[command(flatten)]
+    schedule: Schedule,
+    #[command(flatten)]
+    shape: Shape,
+    /// How many accounts, and how many guests, this part's customers restore in each window
+    #[arg(long, default_value_t = 1)]
+    restores: usize,
+    /// Where to put the hosts' files, caches and restores. It must be open to all, and not on a tmpfs
+    #[arg(long)]
+    fleet_dir: PathBuf,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let files = fleet_folder(&args.fleet_dir)?;
+    let program = args.cairn.clone().map_or_else(crate::cairn_binary, Ok)?;
+    let mut admin = Client::new(&program, &args.config, files.path());
+    // A simulated hour passes at once, so no file would be old enough for its timestamps to be trusted.
+    admin.variables.push(("CAIRN_SETTLE_SECONDS".into(), "0".into()));
+    let mut link = Link::to_conductor(&args.schedule.meet_at)?;
+    let mut fleet = Fleet::new(&args.shape, &admin, files.path(), args.part)?;
+    args.schedule.hours().try_for_each(|(hour, _)| {
+        play(&mut fleet, &hour, args.restores, &mut link).with_context(|| format!("in hour {}", hour.number))
+    })
+}
+
+fn play(fleet: &mut Fleet, hour: &Hour, restores: usize, link: &mut Link) -> Result<()> {
+    fleet.advance(hour, &Default::default())?;
+    fleet.sync()?;
+    let orders = window::orders(fleet, hour, restores);
+    link.meet(&())?;
+    let (backups, restored) = scope(|scope| {
+        let restored = orders.each_ref().map(|orders| scope.spawn(|| restore::run_all(orders)));
+        (fleet.back_up(hour), restored.map(join))
+    });
+    // The checks wait for slower parts, or they would slow those further.
+    link.meet(&backups?)?;
+    let restores = restored.into_iter().map(window::verify).collect::<Result<Vec<_>>>()?;
+    window::verify_backups(fleet, hour)?;
+    link.meet(&restores)
+}
