@@ -10,9 +10,9 @@
 | The server is stopped with two exports and a client | A corrupt heap, in round 29 |
 | The guest is paused while the client reads | An abort, in round 6 |
 
-**Fix.** Cairn refuses such a disk before it freezes or holds the guest, unless QEMU is 9.0 or later. That release reworked the server's threading. It hasn't been tried, and nor has any between.
+**Fix.** Under a QEMU before 10.0, no export touches such a disk. QEMU copies the wanted blocks to a file, and that is exported ([io-threads.md](../io-threads.md)).
 
 A first attempt never hung up, and even handed QEMU the client's end of the connection, so that it survived any kill of Cairn. The guest still crashed in one of 15 backups.
-Deleting each export first avoids the second crash, but no client can avoid the third. Having QEMU push the blocks with `blockdev-backup` would do without its server.
+Deleting each export first avoids the second crash, but no client can avoid the third.
 
 **Test.** `a_backup_never_crashes_a_guest_with_an_io_thread`, in `crates/cairn/tests/vm/faults.rs`.

@@ -124,17 +124,23 @@ fn a_paused_guests_qemu_keeps_no_scratch_room() -> Result<()> {
 fn a_backup_never_crashes_a_guest_with_an_io_thread() -> Result<()> {
     let Some(rig) = Rig::start()? else { return Ok(()) };
     ["a.qcow2", "b.qcow2"].iter().try_for_each(|file| rig.image(file))?;
+    rig.sh("qemu-img resize b.qcow2 3G")?;
     for device in ["virtio-scsi-pci,iothread=io -device scsi-hd", "virtio-blk-pci,iothread=io"] {
         let options =
             format!("-object iothread,id=io -drive file=b.qcow2,id=b,if=none -device {device},drive=b");
         let qemu = rig.boot("g", DISK, &Vec::from_iter(options.split(' ')))?;
-        let ended = Process::run(&mut rig.command("backup", "g", &[]))?;
-        let is_safe = qemu.call("query-version", json!({}))?["qemu"]["major"].as_u64() >= Some(9);
-        assert!(
-            if is_safe { ended.code == Some(0) } else { ended.stderr.contains("I/O thread") },
-            "{ended:?}"
-        );
-        rig.expect_saved(&rig.back_up("g", &["--skip-disk=b"])?, "g", DISK)?;
+        let disks = &["a.qcow2", "b.qcow2"];
+        rig.save("g", disks)?;
+        let backup = rig.back_up_until("g", HELD)?;
+        kill_keeper(&backup)?;
+        drop(backup);
+        rig.cluster.hooks().release(HELD)?;
+        qemu.io("b", &["write -P 1 1M 4k", "write -P 0 2M 128k", "write -P 2 2G 4k"])?;
+        let report = rig.back_up("g", &[])?;
+        assert_eq!((&report["disks"][1]["bytes_marked"], qemu.is_released()?), (&json!(136 * KIB), true));
+        rig.expect_saved(&report, "g", disks)?;
+        ["4M", "3G"].iter().try_for_each(|size| qemu.human(&format!("block_resize b {size}")).map(drop))?;
+        rig.save("g", disks)?;
     }
     Ok(())
 }

@@ -149,6 +149,49 @@ fn libvirts_job_ends_with_cairns_backup_and_with_no_other() -> Result<()> {
 }
 
 #[test]
+fn a_disk_with_an_io_thread_is_saved_and_nothing_stays_if_libvirts_job_ends_first() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    let rig = &libvirt.rig;
+    libvirt.define("g", DISKS)?;
+    rig.sh(
+        "virsh dumpxml g | sed \"s|type='qcow2'|& iothread='1'|; s|<os>|<iothreads>1</iothreads>&|\" >guest.xml
+        virsh define guest.xml; virsh start g",
+    )?;
+    let nodes = || rig.sh("virsh qemu-monitor-command g query-named-block-nodes | grep -o 'node-name[^,]*'");
+    let before = nodes()?;
+    rig.save("g", DISKS)?;
+    libvirt.write(1, "1M")?;
+    let backup = rig.back_up_until("g", HELD)?;
+    rig.sh("virsh domjobabort g; until virsh domjobinfo g | grep None; do sleep 0.1; done")?;
+    rig.expect_failure(backup, "")?;
+    assert_eq!(nodes()?, before);
+    let backup = rig.back_up_until("g", HELD)?;
+    libvirt.write(2, "1M")?;
+    rig.cluster.hooks().release(HELD)?;
+    rig.restore(&backup.wait()?.ok()?.json()?)?;
+    rig.sh("qemu-io -r -f raw -c 'read -P 1 1M 4k' restored/g/vda.raw")?;
+    assert_eq!((rig.save("g", DISKS)?, nodes()?), (4 * KIB, before));
+    Ok(())
+}
+
+#[test]
+fn two_jobs_stop_writing_to_an_image_that_nothing_else_changes() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    let (rig, disk) = (&libvirt.rig, &DISKS[..1]);
+    libvirt.define("g", disk)?;
+    let round = || {
+        rig.back_up("g", &["--job=other"])?;
+        anyhow::Ok((rig.save("g", disk)?, rig.sh("stat -c %y vda.qcow2")?))
+    };
+    let (_, modified) = round()?;
+    assert_eq!(round()?, (0, modified));
+    rig.sh("qemu-io -c 'write -P 1 1M 4k' vda.qcow2")?;
+    let report = rig.back_up("g", &["--job=other"])?;
+    assert_eq!(crate::rig::bytes_read(&report), 4 * KIB);
+    rig.expect_saved(&report, "g", disk)
+}
+
+#[test]
 fn a_backup_doesnt_wait_for_a_dead_libvirt_but_its_keeper_does() -> Result<()> {
     let Some(mut libvirt) = Libvirt::start()? else { return Ok(()) };
     libvirt.define("g", DISKS)?;

@@ -52,6 +52,7 @@ pub struct Image {
 #[serde(default)]
 struct Bitmap {
     name: String,
+    count: u64,
     recording: bool,
     busy: bool,
     inconsistent: bool,
@@ -86,6 +87,8 @@ pub struct Disk {
     /// The parent's note, if that is about the same chain.
     pub old: Option<Note>,
     pub new: Note,
+    /// See [`crate::staging`].
+    pub is_staged: bool,
 }
 
 impl Image {
@@ -134,6 +137,10 @@ impl Node {
         self.dirty_bitmaps.iter().map(|bitmap| &*bitmap.name).filter(|name| name.starts_with(PREFIX))
     }
 
+    pub fn has_marks_in(&self, name: &str) -> bool {
+        self.dirty_bitmaps.iter().any(|bitmap| bitmap.name == name && bitmap.count > 0)
+    }
+
     pub fn remove_bitmap(&self, monitor: &dyn Monitor, name: &str) -> Result<()> {
         monitor.call("block-dirty-bitmap-remove", json!({"node": self.node_name, "name": name})).map(drop)
     }
@@ -144,7 +151,13 @@ impl Disk {
         let (file_name, chain) = (format!("{name}.raw"), node.image.chain(writers, qemus_folder));
         let old = order.notes.get(&file_name).and_then(|note| serde_json::from_str::<Note>(note).ok());
         let old = old.filter(|old| old.chain == chain && writers != Writers::Several);
-        Self { file_name, node, old, new: Note { bitmap: prefix_of(order) + &random(), chain, stamp: None } }
+        Self {
+            file_name,
+            node,
+            old,
+            new: Note { bitmap: prefix_of(order) + &random(), chain, stamp: None },
+            is_staged: false,
+        }
     }
 
     pub fn granularity(&self) -> u64 {
@@ -186,7 +199,8 @@ impl Disk {
         changes: Option<&[&str]>,
     ) -> Result<crate::Export> {
         let name = format!("{PREFIX}{}", random());
-        let mut export = json!({"type": "nbd", "id": name, "name": name, "node-name": view});
+        let mut export =
+            json!({"type": "nbd", "id": name, "name": name, "node-name": view, "writable": self.is_staged});
         if let Some(bitmaps) = changes {
             let copy =
                 json!({"node": view, "name": CHANGES, "granularity": self.granularity(), "disabled": true});
@@ -208,6 +222,7 @@ impl Disk {
             bitmap: changes.map(|_| CHANGES.into()),
             note: json!(self.new).to_string(),
             cluster_bytes: self.node.image.cluster_bytes(),
+            is_staged: self.is_staged,
         })
     }
 }

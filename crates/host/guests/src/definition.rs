@@ -8,6 +8,7 @@ use crate::direct::AGENT_PORT;
 pub struct Definition {
     pub is_running: bool,
     pub has_agent: bool,
+    pub has_io_threads: bool,
     /// The file with the variables of its UEFI firmware.
     pub nvram: Option<String>,
     /// Without CD-ROMs and floppies.
@@ -67,6 +68,7 @@ impl Definition {
         Ok(Self {
             is_running: root.has_attribute("id"),
             has_agent: devices().any(is_agent),
+            has_io_threads: root.children().any(|child| child.has_tag_name("iothreads")),
             nvram: nvram.filter(|path| path.starts_with('/')).map(String::from),
             disks: devices().filter(is_disk).map(disk).collect(),
         })

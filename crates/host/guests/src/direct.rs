@@ -2,7 +2,12 @@
 //!
 //! QEMU is handed its scratch images and its listening socket as descriptors, so it may run as any user, and in a chroot.
 
-use std::{collections::BTreeMap, os::fd::AsFd, path::PathBuf, time::Duration};
+use std::{
+    collections::BTreeMap,
+    os::fd::{AsFd, BorrowedFd},
+    path::PathBuf,
+    time::Duration,
+};
 
 use cairn_core::{Context, Result, error};
 use serde_json::{Value, json};
@@ -11,10 +16,10 @@ use crate::{
     bitmaps::Disk,
     drives::{Drive, drives},
     keeper::Files,
-    monitor::{Line, Monitor, PATIENCE, query, wait_until},
+    monitor::{Line, Monitor, PATIENCE, add_node_on, node_names, query, wait_until},
     running::{Held, Hold, Listed, Machine, View},
     scratch::Scratch,
-    tools,
+    staging, tools,
 };
 
 /// Of the ids of the exports, jobs and nodes that Cairn adds.
@@ -25,8 +30,8 @@ pub const AGENT_PORT: &str = "org.qemu.guest_agent.0";
 pub struct Direct(pub Line);
 
 impl Monitor for Direct {
-    fn call(&self, command: &str, arguments: Value) -> Result<Value> {
-        self.0.call(command, arguments)
+    fn call_with(&self, command: &str, arguments: Value, file: Option<BorrowedFd>) -> Result<Value> {
+        self.0.call_with(command, arguments, file)
     }
 }
 
@@ -51,14 +56,8 @@ impl Direct {
     fn add_view(&self, disk: &Disk, scratch: &Scratch) -> Result<View> {
         let id = format!("{PREFIX}{}", tools::random());
         let image = scratch.create_image(&id, disk.node.image.virtual_size)?;
-        let set = self.0.ask("add-fd", json!({}), Some(image.as_fd()), PATIENCE)?["fdset-id"].take();
-        let file = json!({"driver": "file", "filename": format!("/dev/fdset/{set}"), "locking": "off"});
-        // Nothing in it is of use after a crash, so the guest's flushes needn't wait for it.
-        let node = json!({
-            "driver": "qcow2", "node-name": id, "file": file, "backing": disk.node.node_name, "cache": {"no-flush": true},
-        });
-        let added = self.call("blockdev-add", node);
-        added.and(self.call("remove-fd", json!({"fdset-id": set})))?;
+        let node = json!({"driver": "qcow2", "node-name": id, "backing": disk.node.node_name});
+        add_node_on(self, image.as_fd(), node)?;
         Ok(View { job: id.clone(), node: id, scratch_image: image })
     }
 
@@ -124,16 +123,16 @@ impl Machine for Direct {
 
     fn release(&self, scratch: &Scratch) -> Result<()> {
         let has_own_server = || Line::connect(&scratch.socket(SOCKET), PATIENCE).is_ok();
-        // This ends the exports too. Any of these may be ending by itself, so only the waits can fail.
-        if !self.own("query-block-exports")?.is_empty() || has_own_server() {
-            let _ = self.call("nbd-server-stop", json!({}));
-        }
-        wait_until("the exports to end", || Ok(self.own("query-block-exports")?.is_empty()))?;
-        self.own("query-jobs")?.iter().for_each(|id| _ = self.call("job-cancel", json!({"id": id})));
-        wait_until("the jobs to end", || Ok(self.own("query-jobs")?.is_empty()))?;
-        let nodes = self.call("query-named-block-nodes", json!({"flat": true}))?;
-        let names = nodes.as_array().into_iter().flatten().filter_map(|node| node["node-name"].as_str());
-        for name in names.filter(|name| name.starts_with(PREFIX)) {
+        staging::remove_around(self, || {
+            // This ends the exports too. Any of these may be ending by itself, so only the waits can fail.
+            if !self.own("query-block-exports")?.is_empty() || has_own_server() {
+                let _ = self.call("nbd-server-stop", json!({}));
+            }
+            wait_until("the exports to end", || Ok(self.own("query-block-exports")?.is_empty()))?;
+            self.own("query-jobs")?.iter().for_each(|id| _ = self.call("job-cancel", json!({"id": id})));
+            wait_until("the jobs to end", || Ok(self.own("query-jobs")?.is_empty()))
+        })?;
+        for name in node_names(self)?.iter().filter(|name| name.starts_with(PREFIX)) {
             self.call("blockdev-del", json!({"node-name": name}))?;
         }
         Ok(())

@@ -1,7 +1,5 @@
 //! The drives of a running QEMU.
 
-use std::collections::BTreeMap;
-
 use cairn_core::{Result, ensure};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -11,8 +9,8 @@ use crate::{
     monitor::{Monitor, query},
 };
 
-/// This release of QEMU made its NBD server safe beside other threads.
-const FIRST_SAFE_WITH_IO_THREADS: u64 = 9;
+/// The first release of QEMU whose NBD server has been seen to be safe beside other threads.
+const FIRST_SAFE_WITH_IO_THREADS: u64 = 10;
 
 /// One that has a medium.
 pub struct Drive {
@@ -43,26 +41,15 @@ pub fn drives(monitor: &dyn Monitor) -> Result<Vec<Drive>> {
     Ok(query::<Vec<Listed>>(monitor, "query-block")?.into_iter().filter_map(drive).collect())
 }
 
-/// Fails if reading one of the drives could crash QEMU. See `journal/bugs/backup-crashes-guest-with-io-thread.md`.
-pub fn check_io_threads(monitor: &dyn Monitor, drives: &BTreeMap<String, Drive>) -> Result<()> {
-    if query::<Vec<Value>>(monitor, "query-iothreads")?.is_empty()
-        || query::<Value>(monitor, "query-version")?["qemu"]["major"].as_u64()
-            >= Some(FIRST_SAFE_WITH_IO_THREADS)
-    {
-        return Ok(());
-    }
-    for (name, drive) in drives {
-        ensure!(
-            !drive.has_io_thread(monitor)?,
-            Invalid,
-            "the disk {name} has an I/O thread, and a QEMU before {FIRST_SAFE_WITH_IO_THREADS}.0 may crash while such a disk is \
-             backed up; remove the `iothread` from the disk or its controller, upgrade QEMU, or back up the guest while it is off"
-        );
-    }
-    Ok(())
-}
-
 impl Drive {
+    /// Whether reading it over NBD could crash QEMU.
+    pub fn needs_stage(&self, monitor: &dyn Monitor) -> Result<bool> {
+        Ok(!query::<Vec<Value>>(monitor, "query-iothreads")?.is_empty()
+            && query::<Value>(monitor, "query-version")?["qemu"]["major"].as_u64()
+                < Some(FIRST_SAFE_WITH_IO_THREADS)
+            && self.has_io_thread(monitor)?)
+    }
+
     /// A SCSI disk uses that of its controller.
     fn has_io_thread(&self, monitor: &dyn Monitor) -> Result<bool> {
         let link = |path: &str, property: &str| -> Result<String> {

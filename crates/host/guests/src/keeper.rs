@@ -1,6 +1,6 @@
 //! The process that keeps a guest during its backup, and the backup's line to it.
 //!
-//! The two exchange lines of JSON. The backup sends its [`Order`], and gets a [`Moment`]. It says when it has read that, and
+//! The two exchange lines of JSON. The backup sends its [`Order`], and gets a [`Moment`]. It may ask for stages to be filled, says when it has read all, and
 //! hears whether the moment held. Then it says that it has committed. Whenever the line closes, the keeper thaws and releases
 //! the guest, and sends its last word.
 
@@ -73,10 +73,13 @@ pub struct Export {
     pub note: String,
     /// Of a qcow2 image, which is the only kind with clusters that QEMU can shrink.
     pub cluster_bytes: Option<u64>,
+    /// If so, it has only the blocks that were zeroed in it just before the last [`Keeper::fill_stage`].
+    pub is_staged: bool,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
 enum Progress {
+    Wants { file_name: String, bytes: u64 },
     Read,
     Committed,
 }
@@ -84,6 +87,7 @@ enum Progress {
 #[derive(Serialize, Deserialize)]
 enum Word {
     Shown(Moment),
+    Filled,
     Held,
     Ended { kept: Result<()>, cleared: Result<()> },
 }
@@ -141,6 +145,12 @@ impl Keeper {
         Ok(moment)
     }
 
+    /// Waits until a staged export has the `bytes` that were just zeroed in it.
+    pub fn fill_stage(&mut self, file_name: &str, bytes: u64) -> Result<()> {
+        let _ = send(self.line.get_ref(), &Progress::Wants { file_name: file_name.into(), bytes });
+        self.hear().map(drop)
+    }
+
     /// Call this after the last read. Unless it succeeds, what was read may be of any later time.
     pub fn confirm(&mut self) -> Result<()> {
         let _ = send(self.line.get_ref(), &Progress::Read);
@@ -166,18 +176,23 @@ impl Keeper {
 pub struct Backup(());
 
 impl Backup {
-    fn exchange(word: &Word, expected: Progress) -> bool {
-        send(io::stdout(), word).is_ok() && receive(io::stdin().lock()) == Some(expected)
+    fn exchange(word: &Word) -> Option<Progress> {
+        send(io::stdout(), word).ok().and_then(|()| receive(io::stdin().lock()))
     }
 
-    /// Returns whether the backup has read all of it.
-    pub fn read(&mut self, moment: &Moment) -> bool {
-        Self::exchange(&Word::Shown(moment.clone()), Progress::Read)
+    /// Returns whether the backup has read all of it. `fill` serves [`Keeper::fill_stage`].
+    pub fn read(&mut self, moment: &Moment, fill: impl Fn(&str, u64) -> Result<()>) -> Result<bool> {
+        let mut heard = Self::exchange(&Word::Shown(moment.clone()));
+        while let Some(Progress::Wants { file_name, bytes }) = &heard {
+            fill(file_name, *bytes)?;
+            heard = Self::exchange(&Word::Filled);
+        }
+        Ok(heard == Some(Progress::Read))
     }
 
     /// Says that the moment has held, and returns whether the backup is known to have committed it.
     pub fn confirm(&mut self) -> bool {
-        Self::exchange(&Word::Held, Progress::Committed)
+        Self::exchange(&Word::Held) == Some(Progress::Committed)
     }
 }
 

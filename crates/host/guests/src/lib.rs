@@ -16,6 +16,7 @@ mod monitor;
 mod relay;
 mod running;
 mod scratch;
+mod staging;
 mod stamps;
 mod stopped;
 mod tools;

@@ -6,7 +6,10 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    os::unix::fs::{MetadataExt, fchown},
+    os::{
+        fd::BorrowedFd,
+        unix::fs::{MetadataExt, fchown},
+    },
     path::{Path, PathBuf},
     process::Command,
     time::Duration,
@@ -24,7 +27,7 @@ use crate::{
     monitor::{Monitor, outcome, query, wait_until},
     running::{Held, Hold, Listed, Machine, View},
     scratch::Scratch,
-    tools,
+    staging, tools,
 };
 
 /// A backup of libvirt's that listens at this name is Cairn's.
@@ -41,9 +44,13 @@ pub struct Domain {
 
 impl Virsh {
     pub fn run(&self, words: &[&str]) -> Result<String> {
+        tools::run(self.command(words))
+    }
+
+    fn command(&self, words: &[&str]) -> Command {
         let mut command = Command::new("virsh");
         command.arg("--quiet").args(self.0.iter().map(|uri| format!("--connect={uri}"))).args(words);
-        tools::run(command)
+        command
     }
 
     /// Guests are then named by their UUIDs, since `virsh` would take a name such as `101` for another guest's number.
@@ -112,12 +119,17 @@ impl Domain {
 }
 
 impl Monitor for Domain {
-    fn call(&self, command: &str, arguments: Value) -> Result<Value> {
+    fn call_with(&self, command: &str, arguments: Value, file: Option<BorrowedFd>) -> Result<Value> {
         let request = json!({"execute": command, "arguments": arguments}).to_string();
-        outcome(
-            command,
-            serde_json::from_str(&self.run("qemu-monitor-command", &[&request])?).unwrap_or_default(),
-        )
+        let answer = if file.is_some() {
+            tools::run_on(
+                self.virsh.command(&["qemu-monitor-command", "--pass-fds=0", &self.uuid, &request]),
+                file,
+            )
+        } else {
+            self.run("qemu-monitor-command", &[&request])
+        };
+        outcome(command, serde_json::from_str(&answer?).unwrap_or_default())
     }
 }
 
@@ -191,11 +203,17 @@ impl Machine for Domain {
     }
 
     fn release(&self, scratch: &Scratch) -> Result<()> {
-        let Some(folder) = self.held_in()? else { return Ok(()) };
-        scratch.check_abandoned(&folder)?;
-        // It may be ending by itself, so only the wait can fail.
-        let _ = self.run("domjobabort", &[]);
-        wait_until("libvirt to end its backup", || Ok(self.held_in()?.is_none()))
+        let folder = self.held_in()?;
+        folder.iter().try_for_each(|folder| scratch.check_abandoned(folder))?;
+        let abort = || {
+            if folder.is_none() {
+                return Ok(());
+            }
+            // It may be ending by itself, so only the wait can fail.
+            let _ = self.run("domjobabort", &[]);
+            wait_until("libvirt to end its backup", || Ok(self.held_in()?.is_none()))
+        };
+        if self.definition.has_io_threads { staging::remove_around(self, abort) } else { abort() }
     }
 }
 

@@ -22,7 +22,34 @@ const GREETING_PATIENCE: Duration = Duration::from_secs(20);
 const MAX_ANSWER_BYTES: u64 = 1 << 20;
 
 pub trait Monitor: Sync {
-    fn call(&self, command: &str, arguments: Value) -> Result<Value>;
+    /// Sends `file` along with the command.
+    fn call_with(&self, command: &str, arguments: Value, file: Option<BorrowedFd>) -> Result<Value>;
+
+    fn call(&self, command: &str, arguments: Value) -> Result<Value> {
+        self.call_with(command, arguments, None)
+    }
+}
+
+/// Adds a node whose scratch `file` QEMU is handed, and so needn't be allowed to open.
+pub fn add_node_on(monitor: &dyn Monitor, file: BorrowedFd, mut node: Value) -> Result<()> {
+    // libvirt counts its own sets up from zero.
+    let set = 1 << 30 | getrandom::u32().expect("the kernel gives random numbers") >> 2;
+    monitor.call_with("add-fd", json!({"fdset-id": set}), Some(file))?;
+    node["file"] = json!({"driver": "file", "filename": format!("/dev/fdset/{set}"), "locking": "off"});
+    // Nothing in it is of use after a crash, so the guest's flushes needn't wait for it.
+    node["cache"] = json!({"no-flush": true});
+    let added = monitor.call("blockdev-add", node);
+    added.and(monitor.call("remove-fd", json!({"fdset-id": set}))).map(drop)
+}
+
+pub fn node_names(monitor: &dyn Monitor) -> Result<Vec<String>> {
+    let nodes = monitor.call("query-named-block-nodes", json!({"flat": true}))?;
+    Ok(nodes
+        .as_array()
+        .into_iter()
+        .flatten()
+        .filter_map(|node| Some(node["node-name"].as_str()?.into()))
+        .collect())
 }
 
 pub fn query<T: DeserializeOwned>(monitor: &dyn Monitor, command: &str) -> Result<T> {
@@ -128,8 +155,8 @@ impl Line {
 }
 
 impl Monitor for Line {
-    fn call(&self, command: &str, arguments: Value) -> Result<Value> {
-        self.ask(command, arguments, None, PATIENCE)
+    fn call_with(&self, command: &str, arguments: Value, file: Option<BorrowedFd>) -> Result<Value> {
+        self.ask(command, arguments, file, PATIENCE)
     }
 }
 

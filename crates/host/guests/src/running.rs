@@ -15,11 +15,12 @@ use serde_json::{Value, json};
 use crate::{
     Moment, Order, agent,
     bitmaps::Disk,
-    drives::{Drive, check_io_threads},
+    drives::Drive,
     keeper::{Backup, Files},
     monitor::{Monitor, query},
     relay,
     scratch::Scratch,
+    staging::Stage,
 };
 
 const LOOK_AT_ROOM_EVERY: Duration = Duration::from_millis(50);
@@ -78,10 +79,10 @@ pub fn clear(machine: &dyn Machine, scratch: &Scratch) -> Result<()> {
 pub fn keep(machine: &dyn Machine, order: &Order, scratch: &Scratch, backup: &mut Backup) -> Result<()> {
     let folder = machine.folder()?;
     let drives = machine.disks(&order.skipped_disks)?;
-    check_io_threads(machine, &drives)?;
     let disk = |(name, drive): (String, Drive)| {
         let writers = drive.writers(machine, &name)?;
-        Ok(Disk::new(&name, drive.node, writers, order, &folder))
+        let is_staged = drive.needs_stage(machine)?;
+        Ok(Disk { is_staged, ..Disk::new(&name, drive.node, writers, order, &folder) })
     };
     let disks = drives.into_iter().map(disk).collect::<Result<Vec<_>>>()?;
     ensure!(!disks.is_empty(), Invalid, "the guest has no disk");
@@ -125,14 +126,22 @@ fn show(
     watching_room(machine, disks, &views, scratch, || {
         let thawed = agent::thaw(machine, scratch);
         let frozen = frozen.and_then(|frozen| thawed.map(|()| frozen));
+        let mut stages = BTreeMap::new();
         let export = |(disk, view): (&Disk, &View)| {
-            disk.export(machine, &view.node, disk.trusted().as_ref().map(std::slice::from_ref))
+            let mut shown = view.node.clone();
+            if disk.is_staged {
+                let stage = Stage::add(machine, &view.node, disk.node.image.virtual_size, scratch)?;
+                shown.clone_from(&stage.shown);
+                stages.insert(disk.file_name.clone(), stage);
+            }
+            disk.export(machine, &shown, disk.trusted().as_ref().map(std::slice::from_ref))
         };
         let exports = disks.iter().zip(&views).map(export).collect::<Result<_>>()?;
         relay::during(&socket, scratch, |socket| {
             let moment = Moment { socket, exports, files, frozen };
             let thaw_again = || agent::thaw(machine, scratch).is_ok();
-            if !repeating(THAW_AGAIN_EVERY, thaw_again, || backup.read(&moment))? {
+            let fill = |name: &str, bytes| stages[name].fill(machine, bytes);
+            if !repeating(THAW_AGAIN_EVERY, thaw_again, || backup.read(&moment, fill))?? {
                 return Ok(false);
             }
             check_held(machine, &views, &moment).map(|()| true)

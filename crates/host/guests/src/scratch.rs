@@ -94,11 +94,15 @@ impl Scratch {
         UnixListener::bind(self.socket(name)).context(|| format!("can't make a socket in {:?}", self.path))
     }
 
+    pub fn create_file(&self, name: &str) -> io::Result<File> {
+        File::options().read(true).write(true).create_new(true).mode(0o600).open(self.path.join(name))
+    }
+
     /// An empty qcow2 image for a disk of that size, with its reserve.
     pub fn create_image(&self, name: &str, disk_bytes: u64) -> Result<File> {
         self.check_spare(0, disk_bytes)?;
         let path = self.path.join(name);
-        let image = File::options().read(true).write(true).create_new(true).mode(0o600).open(&path)?;
+        let image = self.create_file(name)?;
         let mut create = Command::new("qemu-img");
         create.args(["create", "-q", "-f", "qcow2"]).arg(&path).arg(disk_bytes.to_string());
         tools::run(create)?;

@@ -110,11 +110,13 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
             disk.new = old;
             exports.push(disk.export(&line, &disk.node.node_name, Some(&[]))?);
         } else {
-            let bitmap = disk.new.bitmap.clone();
+            // Nor is one whose bitmap is empty. Two jobs would otherwise touch a template in turns for ever.
+            let empty = disk.trusted().filter(|name| !disk.node.has_marks_in(name));
+            let (bitmap, needs_bitmap) = (empty.unwrap_or(&disk.new.bitmap).to_owned(), empty.is_none());
             // The daemon would go on looking for the list of bitmaps where it was.
             line.call("blockdev-del", json!({"node-name": disk.node.node_name}))?;
             // Another hypervisor may be running a guest on a shared device, and no lock would show that.
-            if disk.node.image.can_keep_bitmaps() && path.is_file() && !order.is_dry_run {
+            if needs_bitmap && disk.node.image.can_keep_bitmaps() && path.is_file() && !order.is_dry_run {
                 // An image may be read-only, or shared with a running guest. Without its bitmap it is just read whole next time.
                 disk.useless(order).for_each(|name| _ = change_bitmap(&disk.node, &["--remove"], name));
                 let _ = change_bitmap(&disk.node, &["--add", "-g", &disk.granularity().to_string()], &bitmap);
@@ -133,12 +135,9 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
         stamps.push((path, before));
     }
     ensure!(!exports.is_empty(), Invalid, "the guest has no disk");
-    if backup.read(&Moment {
-        socket: scratch.socket(SERVER),
-        exports,
-        files: domain.files()?,
-        frozen: Ok(false),
-    }) {
+    let moment =
+        Moment { socket: scratch.socket(SERVER), exports, files: domain.files()?, frozen: Ok(false) };
+    if backup.read(&moment, |_, _| unreachable!("none of these disks is staged"))? {
         ensure!(!domain.definition_now()?.is_running, Io, "the guest was started during its backup");
         for (path, before) in stamps {
             ensure!(stamps::of_image(&path)? == before, Io, "{path:?} changed while it was read");

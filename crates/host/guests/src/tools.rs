@@ -3,7 +3,7 @@
 use std::{
     fs::File,
     io::{self, Read, Seek},
-    os::fd::AsFd,
+    os::fd::{AsFd, BorrowedFd},
     process::{Command, Stdio},
 };
 
@@ -13,11 +13,16 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use crate::monitor::wait_until;
 
 /// Returns what the program printed. One that doesn't end, as when libvirt hangs, is killed.
-pub fn run(mut command: Command) -> Result<String> {
+pub fn run(command: Command) -> Result<String> {
+    run_on(command, None)
+}
+
+/// The same, with a standard input.
+pub fn run_on(mut command: Command, input: Option<BorrowedFd>) -> Result<String> {
     let name = command.get_program().to_string_lossy().into_owned();
     let (output, errors) = (capture()?, capture()?);
     command.env("LC_ALL", "C").stdin(Stdio::null());
-    let mut child = cairn_sys::launcher::spawn(command, [None, Some(output.as_fd()), Some(errors.as_fd())])
+    let mut child = cairn_sys::launcher::spawn(command, [input, Some(output.as_fd()), Some(errors.as_fd())])
         .context(|| format!("can't run {name}"))?;
     let ended = wait_until(&name, || Ok(child.try_wait()?.is_some()));
     let status = child.kill().and_then(|()| child.wait())?;

@@ -91,17 +91,22 @@ impl Disks for GuestsDisks {
             self.listener.hear(Notice::Trouble(Error { message, ..cause }));
         }
         futures::executor::block_on(self.env.step("guest.held"));
-        let disk = |Export { file_name, name, bitmap, note, cluster_bytes }| Disk {
+        let disk = |Export { file_name, name, bitmap, note, cluster_bytes, is_staged }| Disk {
             name: file_name,
             address: Address::unix(&moment.socket, name),
             bitmap,
             note,
             cluster_bytes,
+            is_staged,
         };
         Ok(Moment {
             disks: moment.exports.into_iter().map(disk).collect(),
             files: Vec::from_iter(moment.files),
         })
+    }
+
+    fn fill_stage(&self, name: &str, bytes: u64) -> Result<()> {
+        self.keeper.lock().as_mut().ok_or_else(cairn_client::passes::interrupted)?.fill_stage(name, bytes)
     }
 
     fn confirm(&self) -> Result<()> {

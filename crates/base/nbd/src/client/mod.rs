@@ -1,4 +1,4 @@
-//! A blocking client, which only reads.
+//! A blocking client, which reads, maps and zeroes.
 //!
 //! Nothing that a server says is trusted to be well formed. No length of its choosing is allocated, and a read succeeds
 //! only if each byte was given exactly once. After any error the client must be dropped.
@@ -91,6 +91,26 @@ impl Client {
     pub fn read(&mut self, ranges: &[Range<u64>], bytes: &mut [u8]) -> Result<()> {
         assert_eq!(ranges.iter().map(|range| range.end - range.start).sum::<u64>(), bytes.len() as u64);
         self.read_ranges(ranges, bytes).context(|| format!("can't read {}", self.address))
+    }
+
+    /// Has the server make the `ranges` zeros. Each is shorter than 4 GiB.
+    pub fn zero(&mut self, ranges: &[Range<u64>]) -> Result<()> {
+        let mut lots = ranges.chunks(READS_IN_FLIGHT);
+        lots.try_for_each(|lot| self.zero_at_once(lot)).context(|| format!("can't write to {}", self.address))
+    }
+
+    fn zero_at_once(&mut self, ranges: &[Range<u64>]) -> Result<()> {
+        let mut pending =
+            Vec::from_iter(ranges.iter().map(|it| self.request(command::WRITE_ZEROES, it.clone())));
+        self.wire.renew_patience();
+        self.wire.send(pending.as_bytes())?;
+        while !pending.is_empty() {
+            let Part { cookie, structure, is_last } = self.next_part()?;
+            demand(is_last && matches!(structure, None | Some((reply::NONE, 0))), "data for a write")?;
+            let number = pending.iter().position(|request| request.cookie == cookie);
+            pending.swap_remove(number.ok_or_else(|| broken("a reply to no request"))?);
+        }
+        Ok(())
     }
 
     /// Calls `visit` with a context's number, a range and its flags. For each context that the server has, the ranges

@@ -16,13 +16,13 @@ use cairn_nbd::{client::Client, protocol::context};
 use cairn_source::trust::SpotCheck;
 
 use super::{
-    Disk, DiskReport, Reason,
+    Disk, DiskReport, Disks, Reason,
     old::OldImage,
     scan::{ALLOCATION, BITMAP, Batch, Choice, Scan, Section},
     section::Saver,
-    tail::{LastBlock, Tail, telling_range},
+    tail::{LastBlock, Tail, changed_block, telling_range},
 };
-use crate::{cut::is_zero, stages::Stages};
+use crate::stages::Stages;
 
 /// For each answer of the server, whose disk may be very busy.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -34,6 +34,7 @@ const SECTOR_BYTES: usize = 512;
 pub struct DiskPass<'a> {
     pub stages: &'a Stages<'a>,
     pub disk: &'a Disk,
+    pub holder: &'a dyn Disks,
     /// The parent's version, which is `None` if that was empty. The error says why the parent has none.
     pub earlier: Result<Option<Extent>, Reason>,
     pub spot_check: SpotCheck,
@@ -101,6 +102,10 @@ impl DiskPass<'_> {
         }
     }
 
+    fn scan<'s>(&'s self, client: &'s mut Client, choice: Choice<'s>) -> Scan<'s> {
+        Scan { client, choice, disk: self.disk, holder: self.holder, pace: &self.stages.reader.pace }
+    }
+
     fn attempt(
         &self,
         client: &mut Client,
@@ -111,8 +116,7 @@ impl DiskPass<'_> {
         (report.bytes_marked, report.bytes_changed) = (uses_bitmap.then_some(0), 0);
         let disk_bytes = client.size_bytes();
         let choice = if uses_bitmap { Choice::MarkedAnd(stripes) } else { Choice::All };
-        let (scan, (sender, batches)) =
-            (Scan { client, choice, pace: &self.stages.reader.pace }, mpsc::sync_channel(1));
+        let (scan, (sender, batches)) = (self.scan(client, choice), mpsc::sync_channel(1));
         let built = thread::scope(|scope| {
             let scanning = thread::Builder::new()
                 .spawn_scoped(scope, move || scan.run(|batch| sender.send(batch).is_ok()))?;
@@ -138,21 +142,15 @@ impl DiskPass<'_> {
     ) -> Result<Option<Reason>> {
         let choice = Choice::UnmarkedIn(telling_range(last, self.disk.cluster_bytes, client.size_bytes()));
         let (key, mut reason) = (PrintKey::of(&self.stages.keys), None);
-        Scan { client, choice, pace: &self.stages.reader.pace }.run(|Batch { sections, bytes }| {
+        self.scan(client, choice).run(|Batch { sections, bytes }| {
             report.bytes_checked += bytes.len() as u64;
             self.stages.report.observer.counters().bytes_checked.fetch_add(bytes.len() as u64, Relaxed);
-            let mut contents = bytes.chunks(BLOCK_BYTES);
-            // Blocks that the server calls zeros have been compared already.
-            let changed = sections.iter().find_map(|section| {
-                section.offsets(&section.read()).zip(&mut contents).find(|&(offset, block)| {
-                    (!is_zero(block)).then(|| key.print(block)) != last.and_then(|last| last.print_at(offset))
-                })
-            });
-            reason = changed.map(|(_, block)| match self.disk.cluster_bytes {
-                _ if block.ends_with(&[0; SECTOR_BYTES]) => Reason::UnmarkedZeros,
-                Some(_) => Reason::UnmarkedEnd,
-                None => Reason::ChangeMissed,
-            });
+            reason =
+                changed_block(last, &key, &sections, &bytes).map(|block| match self.disk.cluster_bytes {
+                    _ if block.ends_with(&[0; SECTOR_BYTES]) => Reason::UnmarkedZeros,
+                    Some(_) => Reason::UnmarkedEnd,
+                    None => Reason::ChangeMissed,
+                });
             reason.is_none() && !self.stages.report.is_stopped()
         })?;
         self.stages.report.verdict().map(|()| reason)

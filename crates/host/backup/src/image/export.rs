@@ -38,8 +38,14 @@ impl Disks for Export {
         let note = self.next_bitmap.clone().unwrap_or_default();
         // NBD doesn't tell the format.
         let cluster_bytes = Some(LARGEST_CLUSTER_BYTES);
-        let disk =
-            Disk { name: self.name.clone(), address: self.address.clone(), bitmap, note, cluster_bytes };
+        let disk = Disk {
+            name: self.name.clone(),
+            address: self.address.clone(),
+            bitmap,
+            note,
+            cluster_bytes,
+            is_staged: false,
+        };
         Ok(Moment { disks: vec![disk], files: Vec::new() })
     }
 

@@ -47,6 +47,10 @@ pub trait Disks: Send + Sync {
     /// Is called once for each pass, when the backup has its place and its parent. `notes` has the [`Disk::note`] of each of
     /// the parent's disks, by name. It is empty if the parent can't be relied on.
     fn open(&self, notes: &BTreeMap<String, String>) -> Result<Moment>;
+    /// Empties the export of a [staged](Disk::is_staged) disk, and puts into it the `bytes` that were just zeroed there.
+    fn fill_stage(&self, name: &str, _bytes: u64) -> Result<()> {
+        unreachable!("{name} isn't staged")
+    }
     /// Is called after the last read, and before the commit. It fails unless all that was read was of that moment.
     fn confirm(&self) -> Result<()>;
     /// Whether an export with a bitmap also has the blocks that aren't marked. If not, the bitmap can't be checked.
@@ -72,6 +76,8 @@ pub struct Disk {
     pub note: String,
     /// The size of its image's clusters, or a multiple of that. It divides 2 MiB. A raw image has none.
     pub cluster_bytes: Option<u64>,
+    /// Its export has only the blocks that were asked for with [`Disks::fill_stage`].
+    pub is_staged: bool,
 }
 
 /// What a pass must know besides its [`Stages`].
@@ -129,6 +135,7 @@ impl Images {
             let pass = DiskPass {
                 stages,
                 disk,
+                holder: &*self.disks,
                 earlier: outset.earlier(stages, name),
                 spot_check,
                 can_read_unmarked,

@@ -6,15 +6,15 @@ use cairn_core::Result;
 use cairn_format::tree::{BLOCK_BYTES, SECTION_BLOCKS, SECTION_BYTES};
 use cairn_nbd::{client::Client, protocol::context};
 
-use super::blocks::Blocks;
+use super::{Disk, Disks, blocks::Blocks};
 use crate::read::Pace;
 
 /// The numbers of the client's contexts.
 pub const BITMAP: usize = 0;
 pub const ALLOCATION: usize = 1;
 
-/// So much is mapped at once, which keeps memory independent of the disk's size.
-const WINDOW_BYTES: u64 = 2 << 30;
+/// So much is mapped at once, which keeps memory independent of the disk's size. It is also the most that a stage holds.
+const WINDOW_BYTES: u64 = 1 << 30;
 /// A batch is read once it has this much. It may have a section more.
 const BATCH_BYTES: usize = 2 << 20;
 
@@ -65,6 +65,8 @@ pub enum Choice<'a> {
 pub struct Scan<'a> {
     pub client: &'a mut Client,
     pub choice: Choice<'a>,
+    pub disk: &'a Disk,
+    pub holder: &'a dyn Disks,
     pub pace: &'a Pace<'a>,
 }
 
@@ -78,7 +80,7 @@ impl Scan<'_> {
         for start in whole.clone().step_by(WINDOW_BYTES as usize) {
             let end = whole.end.min(start + WINDOW_BYTES);
             let (mut sections, mut blocks) = (Vec::new(), 0);
-            for section in self.map(start..end)? {
+            for section in self.prepare(start..end)? {
                 blocks += section.read().count();
                 sections.push(section);
                 if blocks * BLOCK_BYTES >= BATCH_BYTES || section.start + section.len == end {
@@ -90,6 +92,22 @@ impl Scan<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Maps the window, once the export has the wanted blocks.
+    fn prepare(&mut self, window: Range<u64>) -> Result<Vec<Section>> {
+        let mut sections = self.map(window.clone())?;
+        if self.disk.is_staged {
+            let wanted = ranges(&sections, |section| section.wanted);
+            if !wanted.is_empty() {
+                self.client.zero(&wanted)?;
+                self.holder.fill_stage(&self.disk.name, wanted.iter().map(|it| it.end - it.start).sum())?;
+                sections = self.map(window)?;
+            }
+            // The stage's other holes say nothing of the disk.
+            sections.iter_mut().for_each(|section| section.zeros = section.wanted.without(&section.read()));
+        }
+        Ok(sections)
     }
 
     fn map(&mut self, window: Range<u64>) -> Result<Vec<Section>> {

@@ -6,13 +6,14 @@
 
 use std::ops::Range;
 
-use cairn_format::tree::{BLOCK_BYTES, Extent, Layer, Print};
+use cairn_format::tree::{BLOCK_BYTES, Extent, Layer, Print, PrintKey};
 
 use super::{
     blocks::Blocks,
     old::{Chain, OldImage, Unreadable},
     scan::Section,
 };
+use crate::cut::is_zero;
 
 /// It keeps memory independent of the disk's size, and costs a look at one section's layers for each 4 GiB of data.
 const MOST_CANDIDATES: usize = 1024;
@@ -27,7 +28,7 @@ pub struct LastBlock {
 
 impl LastBlock {
     /// What the parent has in an unmarked block of this section or a later one. `None` is zeros.
-    pub fn print_at(&self, offset: u64) -> Option<Print> {
+    fn print_at(&self, offset: u64) -> Option<Print> {
         let block = (offset - self.section_start) as usize / BLOCK_BYTES;
         self.section.map.slots.get(block)?.chunk().map(|_| self.section.prints[block])
     }
@@ -37,6 +38,25 @@ impl LastBlock {
 pub fn telling_range(last: Option<&LastBlock>, cluster_bytes: Option<u64>, disk_bytes: u64) -> Range<u64> {
     let block = last.map_or(0..0, |last| last.offset..last.offset + BLOCK_BYTES as u64);
     cluster_bytes.map_or(block.clone(), |bytes| block.start - block.start % bytes..disk_bytes)
+}
+
+/// The bytes of a wanted block of that range which isn't as the parent has it. `bytes` are what was read of `sections`.
+pub fn changed_block<'b>(
+    last: Option<&LastBlock>,
+    key: &PrintKey,
+    sections: &[Section],
+    bytes: &'b [u8],
+) -> Option<&'b [u8]> {
+    let (mut contents, before) = (bytes.chunks(BLOCK_BYTES), |offset| last?.print_at(offset));
+    sections.iter().find_map(|section| {
+        let (read, had_data) = (section.read(), last.is_some_and(|last| last.section_start == section.start));
+        if had_data && section.offsets(&section.wanted.without(&read)).any(|offset| before(offset).is_some())
+        {
+            return Some(&[0; BLOCK_BYTES][..]);
+        }
+        let mut blocks = section.offsets(&read).zip(&mut contents);
+        Some(blocks.find(|&(offset, block)| (!is_zero(block)).then(|| key.print(block)) != before(offset))?.1)
+    })
 }
 
 #[derive(Default)]

@@ -147,6 +147,7 @@ impl Disks for Hypervisor {
             bitmap: Some("b".into()),
             note: "next".into(),
             cluster_bytes,
+            is_staged: false,
         };
         Ok(Moment { disks: vec![disk], files: vec![("definition".into(), b"text".into())] })
     }

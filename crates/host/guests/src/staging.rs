@@ -1,0 +1,152 @@
+//! Shows a disk that QEMU's NBD server can't safely read, because it has an I/O thread. See `journal/io-threads.md`.
+//!
+//! The export is then of a sparse scratch file, the *stage*, which no I/O thread serves. The backup zeroes the blocks that it
+//! wants there, and so marks them in a bitmap. A job of QEMU's copies what that marks from the view to the same file.
+
+use std::{fs::File, os::fd::AsFd};
+
+use cairn_core::{Result, ensure, error};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::{
+    monitor::{Monitor, add_node_on, node_names, query, wait_until},
+    scratch::Scratch,
+    tools::random,
+};
+
+/// Of the node that the job reads, before the name of its view. QEMU lets no job read the view itself, as it is another's target.
+const SOURCE: &str = "cairn-of-";
+/// Of the job, and of the node that it writes to.
+const COPY: &str = "cairn-copy-";
+const SHOWN: &str = "cairn-stage-";
+const WANTED: &str = "wanted";
+/// QEMU copies no less at a time.
+const COPIED_BYTES: u64 = 64 << 10;
+
+pub struct Stage {
+    /// The node to export.
+    pub shown: String,
+    source: String,
+    copy: String,
+    file: File,
+    disk_bytes: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct Job {
+    id: String,
+    status: String,
+    current_progress: u64,
+    error: Option<String>,
+}
+
+impl Stage {
+    pub fn add(monitor: &dyn Monitor, view: &str, disk_bytes: u64, scratch: &Scratch) -> Result<Self> {
+        let (source, [copy, shown]) =
+            (format!("{SOURCE}{view}"), [COPY, SHOWN].map(|it| format!("{it}{}", random())));
+        let file = scratch.create_file(&shown)?;
+        file.set_len(disk_bytes)?;
+        // Without rules, this filter only passes reads on. Adding `raw` or another filter above an I/O thread crashes QEMU 7.2.
+        let above_view = json!({"driver": "blkdebug", "node-name": source, "image": view, "read-only": true, "force-share": true});
+        monitor.call("blockdev-add", above_view)?;
+        for name in [&copy, &shown] {
+            let node = json!({"driver": "raw", "node-name": name, "discard": "unmap"});
+            add_node_on(monitor, file.as_fd(), node)?;
+        }
+        let add = |node| {
+            action(
+                "block-dirty-bitmap-add",
+                json!({"node": node, "name": WANTED, "granularity": COPIED_BYTES}),
+            )
+        };
+        monitor.call("transaction", json!({"actions": [add(&source), add(&shown)]}))?;
+        Ok(Self { shown, source, copy, file, disk_bytes })
+    }
+
+    /// Empties the stage, and copies to it the `bytes` that the backup has zeroed since the last call.
+    pub fn fill(&self, monitor: &dyn Monitor, bytes: u64) -> Result<()> {
+        let Self { shown, source, copy, file, disk_bytes } = self;
+        file.set_len(0).and_then(|()| file.set_len(*disk_bytes))?;
+        let wanted = json!({"node": shown, "name": WANTED});
+        let job = json!({
+            "job-id": copy, "device": source, "target": copy, "sync": "incremental", "bitmap": WANTED, "auto-dismiss": false,
+        });
+        let actions = [
+            action(
+                "block-dirty-bitmap-merge",
+                json!({"node": source, "target": WANTED, "bitmaps": [wanted]}),
+            ),
+            action("block-dirty-bitmap-clear", wanted),
+            action("blockdev-backup", job),
+        ];
+        monitor.call("transaction", json!({"actions": actions}))?;
+        let look = || {
+            let found = query::<Vec<Job>>(monitor, "query-jobs")?.into_iter().find(|job| job.id == *copy);
+            found.ok_or_else(|| error!(Io, "QEMU stopped copying the guest's disk"))
+        };
+        let mut job = look()?;
+        while !job.has_ended() {
+            let before = job.current_progress;
+            wait_until("QEMU to copy the guest's disk", || {
+                job = look()?;
+                Ok(job.has_ended() || job.current_progress > before)
+            })?;
+        }
+        monitor.call("job-dismiss", json!({"id": copy}))?;
+        let reason = job.error.or((job.current_progress < bytes).then(|| "it left some out".into()));
+        ensure!(
+            reason.is_none(),
+            Io,
+            "QEMU can't copy the guest's disk to the scratch folder: {}",
+            reason.unwrap_or_default()
+        );
+        Ok(())
+    }
+}
+
+impl Job {
+    fn has_ended(&self) -> bool {
+        self.status == "concluded"
+    }
+}
+
+fn action(kind: &str, data: Value) -> Value {
+    json!({"type": kind, "data": data})
+}
+
+/// Removes whatever there is of any stage, around a `release` that ends the hold and the exports.
+pub fn remove_around(monitor: &dyn Monitor, release: impl FnOnce() -> Result<()>) -> Result<()> {
+    // The guest is released whatever becomes of the stages.
+    let had_none = remove(monitor, false) == Ok(false);
+    release()?;
+    if had_none { Ok(()) } else { remove(monitor, true).map(drop) }
+}
+
+/// Returns whether there was any. Their exported nodes can go only once the guest `is_released`.
+fn remove(monitor: &dyn Monitor, is_released: bool) -> Result<bool> {
+    let mut names = node_names(monitor)?;
+    names.retain(|name| [SOURCE, COPY, SHOWN].iter().any(|prefix| name.starts_with(prefix)));
+    if names.is_empty() {
+        return Ok(false);
+    }
+    wait_until("the copies to end", || {
+        let mut jobs: Vec<Job> = query(monitor, "query-jobs")?;
+        jobs.retain(|job| job.id.starts_with(COPY));
+        for job in &jobs {
+            let _ = monitor
+                .call(if job.has_ended() { "job-dismiss" } else { "job-cancel" }, json!({"id": job.id}));
+        }
+        Ok(jobs.is_empty())
+    })?;
+    let delete = |name: &str| monitor.call("blockdev-del", json!({"node-name": name}));
+    for name in names.iter().filter(|name| is_released || !name.starts_with(SHOWN)) {
+        delete(name)?;
+        // If libvirt's backup was ended first, it had to leave its view behind. QEMU refuses this while the view is in use.
+        if let Some(view) = name.strip_prefix(SOURCE).and_then(|view| view.strip_suffix("-format")) {
+            let _ = delete(&format!("{view}-format")).and_then(|_| delete(&format!("{view}-storage")));
+        }
+    }
+    Ok(true)
+}

@@ -1,0 +1,27 @@
+# Saving a disk that has an I/O thread
+
+## The problem
+
+QEMU 7.2's NBD server [crashes beside an I/O thread](bugs/backup-crashes-guest-with-io-thread.md), in three ways. Such disks are common, and Cairn refused them.
+A client of an export runs in the disk's thread, while the server's lists and its draining belong to the main one, and no lock joins them.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| The export's `iothread` or `fixed-iothread` | The first can't move a disk that its device holds. The second keeps the client in the thread, which is the trouble |
+| An export through FUSE or vhost-user | Neither has bitmaps. QEMU's user may not mount under libvirt |
+| An external snapshot, read from outside and then committed | The guest's own writes would lie in Cairn's scratch folder |
+| One push of all marked blocks with `blockdev-backup` | A first backup needs scratch room for the whole disk. Unmarked blocks can't be read, so no spot check, no check for a cut, and any doubt fails the backup |
+| **Push what the backup asks for, a GiB of the disk at a time** | Chosen. The hold, the bitmaps and every check stay as they are |
+
+QMP can't set a bitmap's bits, but a write can. So the backup zeroes the wanted blocks in an export of the stage, and that bitmap is merged into the job's. The stage's file is open twice, and only the job's node moves to the thread.
+The job must report at least as many bytes as were asked for.
+
+No job may read the view, which is the hold's target, so a node goes above it. Adding `raw`, `copy-on-read`, `compress` or `preallocate` there aborts QEMU 7.2 at once, on a lock that it doesn't hold. `blkdebug` without rules doesn't.
+
+**Cost.** QEMU copies 64 KiB at least, so a lone block is read 16 times over. The copy believes QEMU's map of zeros at the first look, where a plain export gets two ([image-layers.md](image-layers.md)).
+
+## The threshold
+
+It was 9.0, untested. No package of 8 or 9 was at hand, so it is now 10.0, which was tested.
