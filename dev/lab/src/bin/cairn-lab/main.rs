@@ -1,6 +1,7 @@
 //! Cairn's development binary: workloads, faults and benchmarks.
 
 mod added;
+mod aged_guest;
 mod aging;
 mod catalog;
 mod client;
@@ -86,6 +87,8 @@ enum Command {
     Restores(restores::Args),
     /// Time every command that reads a snapshot
     Reads(reads::Args),
+    /// Age a guest's disk on modelled disks, and measure its room, its restores and its collection
+    AgedGuest(aged_guest::Args),
     /// Time random reads, a restore and a dump of a saved disk image, new or aged
     ImageReads(image_reads::Args),
     /// Time the job that saves every guest of a hypervisor, after scattered writes
@@ -168,6 +171,7 @@ fn main() -> Result<()> {
         Command::Ledger(args) => ledger::run(&args),
         Command::Restores(args) => restores::run(&args),
         Command::Reads(args) => reads::run(&args),
+        Command::AgedGuest(args) => aged_guest::run(&args),
         Command::ImageReads(args) => image_reads::run(&args),
         Command::Guests(args) => guests::run(&args),
         Command::Catalog(args) => catalog::run(&args),

@@ -22,7 +22,7 @@ use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
 use self::streams::{MEGABYTE, Streams};
 
-const SEQUENTIAL_BYTES_A_SECOND: f64 = 200e6;
+pub const SEQUENTIAL_BYTES_A_SECOND: f64 = 200e6;
 /// An aged disk is 70% full, and its free space lies in runs of about this length.
 const FREE_RUN_BYTES: u64 = 2_500_000;
 const SCRUB_TIME: Duration = Duration::from_secs(4);

@@ -22,11 +22,15 @@ use anyhow::{Context, Result, ensure};
 use cairn_lab::harness::ClusterSpec;
 
 use self::{
-    calendar::{Calendar, DAY},
+    calendar::Calendar,
     ideal::Ideal,
     machine::Fleet,
     shape::Shape,
     store::{Fault, Store},
+};
+pub use self::{
+    calendar::{DAY, GUESTS_EVERY, is_kept},
+    source::{BLOCK, writes},
 };
 
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;

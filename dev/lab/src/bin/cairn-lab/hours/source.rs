@@ -145,7 +145,7 @@ fn update(root: &Path, files: usize, version: u64) -> Result<()> {
 }
 
 /// Offsets and lengths. Half of the bytes are in runs of 16 to 256 KiB, and the rest in lone blocks.
-fn writes(extents: &[usize], share: f64) -> Vec<(u64, usize)> {
+pub fn writes(extents: &[usize], share: f64) -> Vec<(u64, usize)> {
     let total = ((extents.len() * MIB / BLOCK) as f64 * share).ceil() as usize;
     let (mut writes, mut written) = (Vec::new(), 0);
     while written < total {
