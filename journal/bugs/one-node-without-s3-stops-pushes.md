@@ -8,6 +8,6 @@ Scripts: `one-node-without-s3-stops-pushes`. Found by an independent test of the
 so did a push with one node whose clock S3 refuses.
 
 **Fix.** A worker that fails that step while another passes it is left out of the push, which names it. The step also writes, since a mount may be read-only. A leader that can't reach the mirror asks every
-node to try, and resigns if it fails again while a voter succeeds. The refusal of a wrong clock now names the clock.
+node to try, and [hands the push](../long-tasks.md) to a voter that succeeds. The refusal of a wrong clock now names the clock.
 
 **Test.** `a_push_does_without_a_node_that_cannot_reach_the_mirror_even_if_that_leads` and `a_push_does_without_a_node_that_can_only_read_the_mirror`.

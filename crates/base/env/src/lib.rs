@@ -3,6 +3,7 @@
 //! Code that takes its tasks, randomness, wall clock, disk and network from here, and its timers from
 //! `tokio::time`, runs unchanged in the simulator.
 
+mod backoff;
 mod direct;
 mod disk;
 pub mod limits;
@@ -14,6 +15,7 @@ pub mod serving;
 pub mod sorter;
 pub mod wire;
 
+pub use backoff::Backoff;
 pub use disk::{Disk, File, Space, is_shortage};
 pub use os::{OsDisk, OsRuntime};
 pub use outage::Outage;

@@ -35,6 +35,7 @@ mod serve;
 mod serve_nbd;
 mod snapshots;
 mod status;
+mod task;
 mod undelete;
 mod vm;
 mod watch_writes;
@@ -94,6 +95,9 @@ pub enum Command {
     Hold(hold::Args),
     /// Free the space that no snapshot needs, and wait for that
     Gc(gc::Args),
+    /// List or cancel collections, pushes and fills
+    #[command(subcommand)]
+    Task(task::Args),
     /// Show or set what the cluster expires and collects by itself
     Policy(policy::Args),
     /// Keep a second copy in S3 or a folder, or fill a new cluster from one (admin only)
@@ -161,6 +165,7 @@ impl Command {
             Self::Forget(args) => forget::run(args, context).await,
             Self::Undelete(args) => undelete::run(args, context).await,
             Self::Hold(args) => hold::run(args, context).await,
+            Self::Task(args) => task::run(args, context).await,
             Self::Gc(args) => gc::run(args, context).await,
             Self::Policy(args) => policy::run(args, context).await,
             Self::Mirror(args) => mirror::run(args, context).await,

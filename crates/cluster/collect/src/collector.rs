@@ -1,20 +1,17 @@
 //! A node's part in collection. Every node marks and copies; the leader coordinates.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use cairn_core::{ErrorKind, NodeId, Principal, Result, error};
-use cairn_env::{Disk, Router, Task};
-use cairn_ledger::{
-    Command, Ledger, Replica,
-    messages::{Routed, ToLeader},
-    queries::GetLostChunks,
-    waits::Purpose,
-};
+use cairn_env::{Access, Backoff, Disk, Router};
+use cairn_ledger::{Command, Ledger, Replica, queries::GetLostChunks, waits::Purpose};
 use cairn_mark::Worker;
 use cairn_reader::Cluster;
-use cairn_upkeep::{clock::ReadClock, recoding};
-use futures::{FutureExt, future::Shared};
-use parking_lot::Mutex;
+use cairn_upkeep::{
+    clock::ReadClock,
+    recoding,
+    tasks::{self, Runner, Task},
+};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
@@ -28,15 +25,11 @@ use crate::{
     schedule,
 };
 
-/// How often a caller hears of progress.
-const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 /// A job fails after this many attempts in a row that got nowhere. With their pauses, they take about a minute.
 const MAX_ATTEMPTS: u32 = 12;
-const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(10));
 /// No attempt is given up sooner for lack of nodes, since a short lease makes no machine restart faster.
 const SHORTEST_WAIT_FOR_NODES: Duration = Duration::from_secs(60);
-/// How many finished jobs the leader remembers, for callers that have yet to hear the outcome.
-const FINISHED_JOBS_KEPT: usize = 64;
 /// A new leader waits this long for the caller of an interrupted round to ask again, with its own options.
 const RESUME_DELAY: Duration = Duration::from_secs(5);
 /// The same for a round that has a bookmark. Leaders may be changing often, and a late caller loses little.
@@ -53,13 +46,22 @@ enum Goal {
     OnlyResume,
 }
 
-#[derive(Clone)]
+#[derive(Default)]
 struct Job {
-    ticket: u64,
-    id: u64,
-    progress: watch::Receiver<Progress>,
+    figures: watch::Sender<Progress>,
     notices: Notices,
-    outcome: Shared<Task<Result<()>>>,
+}
+
+impl tasks::Kind for Job {
+    const NAME: &'static str = "collection";
+    const CANCELLED_BY: Access = Access::Managers;
+    const NEEDS_CALLER: bool = false;
+}
+
+impl tasks::Progress for Job {
+    fn describe(&self) -> String {
+        format!("{:?}", self.figures.borrow().phase).to_lowercase()
+    }
 }
 
 pub struct Collector {
@@ -67,7 +69,7 @@ pub struct Collector {
     replica: Replica,
     worker: Arc<Worker<Collection>>,
     endings: watch::Sender<Option<Ending>>,
-    jobs: Mutex<VecDeque<Job>>,
+    runner: Arc<Runner>,
     /// Overlapping rounds are safe, but would make each other start over.
     turn: tokio::sync::Mutex<()>,
     /// Held during each assessment, which pins the snapshots that were listed when it began.
@@ -80,6 +82,7 @@ impl Collector {
     pub async fn start(
         cluster: Cluster,
         replica: Replica,
+        runner: Arc<Runner>,
         scratch: Arc<dyn Disk>,
         router: &mut Router,
     ) -> Result<Arc<Self>> {
@@ -95,12 +98,12 @@ impl Collector {
         Worker::<Inspection>::start(cluster.clone(), replica.clone(), scratch.clone(), steps, router).await?;
         let worker =
             Worker::start(cluster.clone(), replica.clone(), scratch, collection::steps(), router).await?;
-        let (jobs, turn, assessing, endings, lost_chunks) = Default::default();
+        let (turn, assessing, endings, lost_chunks) = Default::default();
         let collector =
-            Arc::new(Self { cluster, replica, worker, jobs, turn, assessing, endings, lost_chunks });
-        router.on(&collector, Self::serve);
-        router.on(&collector, Self::inspect);
-        router.on(&collector, Self::tell_lost_chunks);
+            Arc::new(Self { cluster, replica, worker, runner, turn, assessing, endings, lost_chunks });
+        collector.runner.on_leader(router, &collector, Self::serve);
+        collector.runner.on_leader(router, &collector, Self::inspect);
+        collector.runner.on_leader(router, &collector, Self::tell_lost_chunks);
         router
             .on(&collector, |collector, _, ReadClock| async move { Ok(collector.cluster.env.wall_clock()) });
         collector.cluster.env.spawn(collector.clone().lead_when_elected()).detach();
@@ -134,25 +137,18 @@ impl Collector {
                 () = self.replica.until_leader_is(false) => {}
                 _ = duties => {}
             }
-            self.jobs.lock().clear();
         }
     }
 
-    async fn serve(self: Arc<Self>, peer: Principal, call: ToLeader<Collect>) -> Result<Routed<Report>> {
-        if !self.replica.is_leader() {
-            return Ok(Routed::Redirect(None));
-        }
-        call.check_ledger(self.replica.read().id())?;
-        if let Options { grace: Some(grace), dry_run: false, .. } = call.request.options {
+    async fn serve(self: Arc<Self>, peer: Principal, request: Collect) -> Result<Report> {
+        if let Options { grace: Some(grace), dry_run: false, .. } = request.options {
             self.replica.read().settings().policy.check_may_spare_only(peer, grace)?;
         }
-        let job = self.job(call.request, Goal::OwnRound);
-        let Some(outcome) = self.replica.as_leader(timeout(REPORT_INTERVAL, job.outcome)).await else {
-            return Ok(Routed::Redirect(None));
-        };
-        let outcome = outcome.ok();
-        let retired = self.ending_of(job.ticket).map(|ending| ending.retired).unwrap_or_default();
-        let (mut waits, mut notices) = (Vec::new(), Vec::from_iter(job.notices.lock().values().cloned()));
+        let (ticket, job) = (request.ticket, self.job(request, Goal::OwnRound));
+        let outcome = job.outcome_so_far().await;
+        let retired = self.ending_of(ticket).map(|ending| ending.retired).unwrap_or_default();
+        let (mut waits, mut notices) =
+            (Vec::new(), Vec::from_iter(job.progress.notices.lock().values().cloned()));
         for wait in self.replica.waits().named() {
             let Purpose::Collection(to) = wait.purpose else { continue };
             let name = self.replica.name_of(wait.node);
@@ -161,42 +157,22 @@ impl Collector {
             }
             waits.push(format!("node {name} to {to}"));
         }
-        let progress = *job.progress.borrow();
-        Ok(Routed::Served(Report {
-            job: job.id,
-            progress,
-            outcome,
-            retired,
-            waits,
-            notices,
-            can_purge: true,
-        }))
+        let progress = *job.progress.figures.borrow();
+        Ok(Report { job: job.run, progress, outcome, retired, waits, notices, can_purge: true })
     }
 
     async fn tell_lost_chunks(
         self: Arc<Self>,
         peer: Principal,
-        call: ToLeader<GetLostChunks>,
-    ) -> Result<Routed<Option<Vec<u64>>>> {
-        if !self.replica.is_leader() {
-            return Ok(Routed::Redirect(None));
-        }
+        request: GetLostChunks,
+    ) -> Result<Option<Vec<u64>>> {
         let ledger = self.replica.read();
-        call.check_ledger(ledger.id()).and_then(|()| ledger.admit(peer))?;
-        Ok(Routed::Served(self.lost_chunks.answer(&ledger, &call.request)))
+        ledger.admit(peer)?;
+        Ok(self.lost_chunks.answer(&ledger, &request))
     }
 
-    async fn inspect(
-        self: Arc<Self>,
-        _: Principal,
-        call: ToLeader<Inspect>,
-    ) -> Result<Routed<Result<Inspected>>> {
-        if !self.replica.is_leader() {
-            return Ok(Routed::Redirect(None));
-        }
-        call.check_ledger(self.replica.read().id())?;
-        let inspecting = inspection::inspect(&self.cluster, &self.replica, call.request.0);
-        Ok(self.replica.as_leader(inspecting).await.map_or(Routed::Redirect(None), Routed::Served))
+    async fn inspect(self: Arc<Self>, _: Principal, request: Inspect) -> Result<Result<Inspected>> {
+        Ok(inspection::inspect(&self.cluster, &self.replica, request.0).await)
     }
 
     fn ending_of(&self, ticket: u64) -> Option<Ending> {
@@ -206,31 +182,12 @@ impl Collector {
             .find(|end| end.ticket == ticket)
     }
 
-    fn job(self: &Arc<Self>, Collect { ticket, options }: Collect, goal: Goal) -> Job {
-        let mut jobs = self.jobs.lock();
-        if let Some(job) = jobs.iter().find(|job| job.ticket == ticket) {
-            return job.clone();
-        }
-        // Jobs finish in order, and a job's sender of progress ends with it.
-        while jobs.len() > FINISHED_JOBS_KEPT && jobs[0].progress.has_changed().is_err() {
-            jobs.pop_front();
-        }
-        let (env, (tell, progress)) = (&self.cluster.env, watch::channel(Progress::default()));
-        let notices = Notices::default();
-        let outcome =
-            env.spawn(self.clone().run(Collect { ticket, options }, goal, tell, notices.clone())).shared();
-        let job = Job { ticket, id: env.random(), progress, notices, outcome };
-        jobs.push_back(job.clone());
-        job
+    fn job(self: &Arc<Self>, request: Collect, goal: Goal) -> Task<Job> {
+        self.runner.start(request.ticket, |job| self.clone().run(request, goal, job))
     }
 
-    async fn run(
-        self: Arc<Self>,
-        request: Collect,
-        goal: Goal,
-        progress: watch::Sender<Progress>,
-        notices: Notices,
-    ) -> Result<()> {
+    async fn run(self: Arc<Self>, request: Collect, goal: Goal, job: Arc<Job>) -> Result<()> {
+        let (progress, notices, mut backoff) = (&job.figures, job.notices.clone(), BACKOFF);
         let _collecting = (!request.options.dry_run).then(|| self.replica.note_collecting());
         let _turn = self.turn.lock().await;
         // An admin forgets a damaged snapshot and then collects. Beside the assessment of that loss, the round would keep it.
@@ -257,7 +214,7 @@ impl Collector {
                 return Ok(());
             }
             let (nodes_up, began) = (nodes_up(&self.replica.read()), Instant::now());
-            match collection::collect(&self.cluster, &self.replica, &mut attempt, &progress).await {
+            match collection::collect(&self.cluster, &self.replica, &mut attempt, progress).await {
                 Ok(begun_by) if begun_by != ticket && goal == Goal::OwnRound => failures = 0,
                 Ok(_) => {
                     let Progress { epoch, packs_retired, bytes_freed, bytes_copied, .. } = *progress.borrow();
@@ -293,7 +250,10 @@ impl Collector {
                 *progress =
                     if options.dry_run { Progress::default() } else { Progress::default().after(progress) }
             });
-            sleep((Duration::from_millis(50) * (1 << failures)).min(LONGEST_PAUSE)).await;
+            if failures <= 1 {
+                backoff = BACKOFF;
+            }
+            backoff.wait().await;
         }
     }
 
@@ -312,7 +272,7 @@ impl Collector {
     async fn collect_unasked(self: &Arc<Self>, goal: Goal) -> Option<Progress> {
         let request = Collect { ticket: self.cluster.env.random(), options: Options::default() };
         let job = self.job(request, goal);
-        job.outcome.await.ok().map(|()| *job.progress.borrow())
+        job.outcome().await.ok().map(|()| *job.progress.figures.borrow())
     }
 
     /// Takes over a round that an earlier leader left with a bookmark, or with packs condemned.
@@ -329,7 +289,7 @@ impl Collector {
         };
         let _collecting = self.replica.note_collecting();
         sleep(delay).await;
-        if self.jobs.lock().is_empty() {
+        if !self.runner.has_begun::<Job>() {
             self.collect_unasked(if collector.is_some() { Goal::AnyRound } else { Goal::OnlyResume }).await;
         }
     }

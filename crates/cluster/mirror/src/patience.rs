@@ -143,7 +143,7 @@ impl Patience {
     ) -> Result<T> {
         // Only the failures count before and after which the witness was read.
         let (mut failures, mut failed_for, mut in_service_at) = (0, Duration::ZERO, None::<Instant>);
-        let (mut tried_for, mut pause) = (Duration::ZERO, SHORTEST_PAUSE);
+        let (mut tried_for, mut backoff) = (Duration::ZERO, cairn_env::Backoff::new(SHORTEST_PAUSE, LATE));
         loop {
             let began = Instant::now();
             let error = match request().await {
@@ -176,9 +176,9 @@ impl Patience {
                 }
             }
             in_service_at = is_in_service.then(Instant::now);
-            sleep(pause).await;
+            backoff.wait().await;
             // This process may have been frozen.
-            (tried_for, pause) = (tried_for + began.elapsed().min(self.limit / 2), LATE.min(pause * 2));
+            tried_for += began.elapsed().min(self.limit / 2);
         }
     }
 

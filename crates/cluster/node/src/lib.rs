@@ -27,7 +27,7 @@ use cairn_reader::{ClosedPacks, Cluster, ReadByName};
 use cairn_recovery::{ForgottenNote, RosterNote, Witness};
 pub use cairn_store::DiskFolder;
 use cairn_store::{Objects, Redundancy, Store, messages::Read};
-use cairn_upkeep::salvage;
+use cairn_upkeep::{salvage, tasks::Runner};
 use futures::future::{BoxFuture, join_all};
 
 use crate::{contact::Contact, invitations::Invitations};
@@ -194,12 +194,19 @@ impl Node {
 
         self.caught_up().await;
         let _closing = env.spawn(self.close_earlier_jobs());
-        Collector::start(cluster.clone(), replica.clone(), watched(MARKS_FOLDER).await?, &mut routes).await?;
+        let runner = Runner::serve(env.clone(), replica.clone(), &mut routes);
+        Collector::start(
+            cluster.clone(),
+            replica.clone(),
+            runner.clone(),
+            watched(MARKS_FOLDER).await?,
+            &mut routes,
+        )
+        .await?;
         if let Some(buckets) = config.buckets.clone() {
             let scratch = watched(MARKS_FOLDER).await?;
-            let service = self.ledger_service.clone();
-            let make_way = Box::new(move |nodes: &[NodeId]| service.make_way_for(nodes));
-            Pusher::start(cluster.clone(), replica.clone(), buckets, make_way, scratch, &mut routes).await?;
+            Pusher::start(cluster.clone(), replica.clone(), buckets, runner.clone(), scratch, &mut routes)
+                .await?;
         }
         let (objects, index_folder) = (&cluster.objects, watched(INDEX_FOLDER).await?);
         let index =

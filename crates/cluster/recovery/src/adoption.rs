@@ -7,6 +7,7 @@ use std::{
 };
 
 use cairn_core::{Context, Entry, ErrorKind, IdRange, Level, ObjectId, ObjectKind, ObjectRef, Result};
+use cairn_env::Backoff;
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{Adoption, Batch, Command, Lease, Lineage, Recovery, Role, queries::GetRecovery};
 use cairn_reader::Cluster;
@@ -25,7 +26,7 @@ const ENTRIES_PER_ADOPTION: usize = 1 << 20;
 const RECORD_BYTES_PER_ADOPTION: usize = 4 << 20;
 /// Nodes have just restarted, and take a while to serve.
 const ATTEMPTS: u32 = 8;
-const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(15));
 /// A node notices within this time that a disk has died.
 const DISK_FAULT_NOTICE: Duration = Duration::from_secs(5);
 
@@ -113,7 +114,7 @@ async fn list(
     // Every node that the groups were drawn from must answer, or its snapshots would be passed over unnoticed.
     let witnesses = map.members().filter(|node| lineage.witnesses.contains(&node.id));
     let pages = try_join_all(witnesses.map(async |node| {
-        let listed = persist(async || cluster.env.call(&node.endpoint(), &page).await).await;
+        let listed = BACKOFF.retry(ATTEMPTS, async || cluster.env.call(&node.endpoint(), &page).await).await;
         listed.context(|| format!("node {} must be up, or else use --anew", node.spec.name))
     }))
     .await?;
@@ -148,7 +149,7 @@ async fn read(cluster: &Cluster, kind: ObjectKind, object: ObjectRef) -> Result<
             || Lineage::is_earlier(writer, object.id.writer())
             || (moves_records && writer < object.id.writer() && object.len as usize > SMALL_OBJECT_BYTES)
     };
-    match persist(attempt).await {
+    match BACKOFF.retry(ATTEMPTS, attempt).await {
         Ok(Find::Snapshot(record)) if !may_have_stored(record.writer) => Ok(Find::Unreadable),
         Err(error) => match error.kind {
             ErrorKind::NotFound | ErrorKind::Corrupt | ErrorKind::Invalid => Ok(Find::Unreadable),
@@ -158,14 +159,4 @@ async fn read(cluster: &Cluster, kind: ObjectKind, object: ObjectRef) -> Result<
         },
         found => found,
     }
-}
-
-async fn persist<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
-    for doubling in 0..ATTEMPTS {
-        match attempt().await {
-            Err(error) if error.is(ErrorKind::Unavailable) => sleep(FIRST_PAUSE * (1 << doubling)).await,
-            settled => return settled,
-        }
-    }
-    attempt().await
 }

@@ -7,11 +7,10 @@
 
 use std::time::Duration;
 
-use cairn_core::{Context, ErrorKind, LedgerId, Position, Principal, Result, ensure, error};
-use cairn_env::Env;
+use cairn_core::{Context, LedgerId, Position, Principal, Result, ensure, error};
+use cairn_env::{Backoff, Env};
 use cairn_ledger::{ClusterMap, Command, Ledger, Node, Proposal, messages::Succeed, policy};
 use futures::future::try_join_all;
-use tokio::time::sleep;
 
 use super::{
     Inquest, Plan,
@@ -83,15 +82,8 @@ async fn testimony_under(env: &Env, node: &Node, ledger: LedgerId) -> Result<Tes
 
 /// Does this for each of the ledger's nodes that is up, again and again while that node is unavailable.
 async fn on_each_node<T>(ledger: &Ledger, attempt: impl AsyncFn(&Node) -> Result<T>) -> Result<Vec<T>> {
-    let persist = async |node: &Node| {
-        for _ in 0..ATTEMPTS {
-            match attempt(node).await {
-                Err(error) if error.is(ErrorKind::Unavailable) => sleep(PAUSE).await,
-                settled => return settled,
-            }
-        }
-        attempt(node).await
-    };
+    let persist =
+        async |node: &Node| Backoff::new(PAUSE, PAUSE).retry(ATTEMPTS, async || attempt(node).await).await;
     let nodes = ledger.map().members().filter(|node| node.up);
     try_join_all(nodes.map(async |node| persist(node).await.context(|| format!("node {}", node.spec.name))))
         .await

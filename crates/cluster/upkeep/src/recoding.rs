@@ -43,7 +43,8 @@ pub async fn keep_recoding<F: Future>(
             let ledger = replica.read();
             (ledger.settings().code, ledger.last_writer())
         };
-        let (mut pause, mut rest, mut next_round) = (SHORTEST_PAUSE, SHORTEST_PAUSE, Instant::now());
+        let mut backoff = cairn_env::Backoff::new(SHORTEST_PAUSE, LONGEST_PAUSE);
+        let (mut rest, mut next_round) = (SHORTEST_PAUSE, Instant::now());
         loop {
             tokio::select! {
                 biased;
@@ -67,7 +68,7 @@ pub async fn keep_recoding<F: Future>(
                 {
                     drop(state);
                     collect().await;
-                    (next_round, pause) = (Instant::now() + pause, (pause * 2).min(LONGEST_PAUSE));
+                    next_round = Instant::now() + backoff.next_pause();
                 }
                 Left::Packs | Left::Waiting => {}
             }

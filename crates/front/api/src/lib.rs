@@ -40,6 +40,7 @@ pub mod running;
 pub mod snapshot_choice;
 pub mod snapshots;
 pub mod status;
+pub mod tasks;
 pub mod undelete;
 
 pub use cairn_credentials::Connection;

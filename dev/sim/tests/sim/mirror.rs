@@ -2,6 +2,7 @@
 
 mod filling;
 mod outages;
+mod tasks;
 mod wear;
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
@@ -129,6 +130,20 @@ impl Buckets for Memory {
     fn open(&self, _: &Address, _: Option<&Access>, _: bool) -> Result<Arc<dyn Bucket>> {
         Ok(Arc::new(self.clone()))
     }
+}
+
+fn blueprint_with(bucket: &Memory, nodes: usize) -> Blueprint {
+    let bucket = bucket.clone();
+    let configure =
+        Arc::new(move |config: &mut cairn_node::Config| config.buckets = Some(Arc::new(bucket.clone())));
+    Blueprint { configure, ..Blueprint::new(nodes) }
+}
+
+async fn push(cluster: &TestCluster) -> Result<cairn_mirror::push::Progress> {
+    let (address, access, delay, bytes_per_second) = (URL.parse()?, None, None, None);
+    let options =
+        cairn_mirror::push::Options { address, access, delay, bytes_per_second, purge: false, anew: false };
+    cairn_mirror::push::push(&cluster.admin.ledger, options, |_| {}).await
 }
 
 /// Opens every chunk of every snapshot that these objects list.

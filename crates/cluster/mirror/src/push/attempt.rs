@@ -1,4 +1,4 @@
-//! One attempt at a push, on the leader. It changes nothing that a reader sees before its last write, and the next attempt
+//! One attempt at a push, on its coordinator. It changes nothing that a reader sees before its last write, and the next attempt
 //! takes up the packs that it has sent.
 
 use std::{
@@ -81,6 +81,13 @@ struct Holdings {
 }
 
 impl Attempt<'_> {
+    /// A coordinator that doesn't lead may lose its seat, and with it the catalog.
+    fn ledger(&self) -> Result<Ledger> {
+        let ledger = self.replica.copy();
+        ensure!(ledger.has_catalog(), Unavailable, "the node that led the push no longer votes");
+        Ok(ledger)
+    }
+
     fn enter(&self, phase: Phase) {
         self.progress.send_modify(|progress| progress.phase = phase);
     }
@@ -90,7 +97,7 @@ impl Attempt<'_> {
         let Self { cluster, replica, site, options, .. } = *self;
         let old = site.newest().await?.unwrap_or(Manifest { delay: DEFAULT_DELAY, ..Manifest::default() });
         self.enter(Phase::Surveying);
-        self.check_may_follow(&old, &replica.copy())?;
+        self.check_may_follow(&old, &self.ledger()?)?;
         self.check_erases_no_protection(&old).await?;
         let (mut old_snapshots, _) = self.read_list::<SnapshotRow>(&old.snapshots).await?;
         let (mut old_packs, has_lost_packs) = self.read_list::<PackRow>(&old.packs).await?;
@@ -111,9 +118,9 @@ impl Attempt<'_> {
         // This attempt may leave packs and never end. If it does end, it reports such a failure.
         let _ = locking::forget_if_off(site, now).await;
         replica.reach(view.position).await;
-        self.check_has_had_all(&old, &old_snapshots, &replica.copy())?;
+        self.check_has_had_all(&old, &old_snapshots, &self.ledger()?)?;
         let (age, delay, clock, listing, is_recovering, copying_since) = {
-            let ledger = replica.copy();
+            let ledger = self.ledger()?;
             let (age, is_recovering) = (ledger.age(), ledger.recovery().is_some());
             // Collection may retire a writer's packs while they are being sent.
             ledger.add_uploaders(&mut uploaders);
@@ -151,7 +158,7 @@ impl Attempt<'_> {
         self.enter(Phase::Comparing);
         let packs = holdings.packs.iter().map(|pack| (pack.id, pack.condition)).collect();
         let unseen_since = {
-            let ledger = replica.copy();
+            let ledger = self.ledger()?;
             // To a successor every pack is a new copy, and it would read the whole mirror back.
             ledger.first_to_copy_unseen(old_horizon).filter(|_| old.ledger == ledger.id())
         };
@@ -246,7 +253,7 @@ impl Attempt<'_> {
         let Listing { rows, new, protected, left_out } = listing;
         let snapshots = clock.snapshots(old_snapshots, rows, |id| protected.contains_key(&id));
         let (mut remnant, last_writer) = {
-            let ledger = replica.copy();
+            let ledger = self.ledger()?;
             ledger.add_uploaders(&mut uploaders);
             (remnant_of(&ledger, &snapshots), ledger.last_writer())
         };
@@ -392,9 +399,9 @@ impl Attempt<'_> {
     /// A push replaces the only record of what a predecessor protected. A fill takes that over only from level 4, and only
     /// as it stood then.
     async fn check_erases_no_protection(&self, old: &Manifest) -> Result<()> {
-        let Self { cluster, replica, site, .. } = *self;
+        let Self { cluster, site, .. } = *self;
         let is_taking_over = {
-            let ledger = replica.copy();
+            let ledger = self.ledger()?;
             old.number > 0 && old.ledger != ledger.id() && ledger.recovery().is_some()
         };
         if !is_taking_over {
@@ -403,7 +410,7 @@ impl Attempt<'_> {
         let comparing = async {
             let theirs = fill::legacy(cluster, site, old).await?;
             // What the admin has released since it was taken over isn't missed.
-            if !replica.copy().remnant().may_learn_from(&theirs) {
+            if !self.ledger()?.remnant().may_learn_from(&theirs) {
                 return Ok(BTreeSet::new());
             }
             fill::protections_lacked(cluster, site, old, &theirs).await

@@ -26,7 +26,6 @@ mod survey;
 
 pub use self::{
     caller::{Options, Phase, Progress, push},
-    reach::MakeWay,
     revocations::{Untold, tell_mirrors},
     rules::DEFAULT_DELAY,
     service::Pusher,

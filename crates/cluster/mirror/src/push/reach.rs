@@ -1,23 +1,32 @@
-//! The leader writes a push's manifest, so one that can't reach the mirror makes way for a voter that can.
+//! A push's coordinator writes its manifest. So a leader that can't reach the mirror has another node coordinate, and waits for it.
 
 use std::{sync::Arc, time::Duration};
 
 use cairn_core::{Error, ErrorKind, NodeId, ObjectId, Principal, Result};
-use cairn_env::rpc;
+use cairn_env::{Endpoint, rpc};
+use cairn_ledger::{queries::GetPosition, waits::Purpose};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::{sync::watch, time::timeout};
 
-use super::{Options, Pusher};
+use super::{
+    Options, Progress, Pusher,
+    service::{Job, Report, report},
+};
 use crate::{Access, Address, Kind, Name, Site, name::new_id};
 
 /// A node that reaches the mirror takes a few round trips to say so.
 const TRYING_PATIENCE: Duration = Duration::from_secs(30);
-/// The push is dropped as soon as this node sees that it no longer leads.
-const ELECTION_PATIENCE: Duration = Duration::from_secs(30);
 
-/// Has the leader resign if one of these nodes could succeed it, and says whether it did.
-pub type MakeWay = Box<dyn Fn(&[NodeId]) -> bool + Send + Sync>;
+/// Has a node coordinate a push, or asks after the one that has this id.
+#[derive(Serialize, Deserialize)]
+pub(super) struct PushForLeader(u64);
+rpc!(PushForLeader, "mirror.push_for_leader", Nodes, Report);
+
+/// The options of that push, and the least manifest. They come from the leader, so that no other node can order a purge.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct GetOrder(u64);
+cairn_ledger::leader_rpc!(GetOrder, "mirror.order", Nodes, (Options, u32));
 
 /// Without `access` the node uses its own keys.
 #[derive(Serialize, Deserialize)]
@@ -50,28 +59,84 @@ impl Pusher {
         if site.newest().await?.is_some() { try_writing(&site, 0).await.map(drop) } else { Ok(()) }
     }
 
-    /// It returns only if this node goes on leading. The next leader's caller, or its schedule, begins the push again.
-    pub(super) async fn make_way_if_cut_off(&self, options: &Options, cause: &Error) {
+    pub(super) async fn push_for_leader(
+        self: Arc<Self>,
+        _: Principal,
+        PushForLeader(id): PushForLeader,
+    ) -> Result<Report> {
+        cairn_core::ensure!(self.replica.read().has_catalog(), Unavailable, "this node doesn't vote");
+        let pusher = self.clone();
+        let work = |job: Arc<Job>| async move {
+            let ledger = &pusher.cluster.ledger;
+            let (options, least_manifest) = ledger.ask(GetOrder(id)).await?;
+            pusher.replica.reach(ledger.ask(GetPosition).await?).await;
+            pusher.persist(options, least_manifest, &job.figures).await
+        };
+        report(self.runner.start(id, work)).await
+    }
+
+    pub(super) async fn give_order(
+        self: Arc<Self>,
+        _: Principal,
+        GetOrder(id): GetOrder,
+    ) -> Result<(Options, u32)> {
+        let order = self.orders.lock().get(&id).and_then(std::sync::Weak::upgrade);
+        order
+            .map(Arc::unwrap_or_clone)
+            .ok_or_else(|| cairn_core::error!(Stale, "the leader asks for no such push"))
+    }
+
+    /// Returns the outcome of the push, or `None` if no other node has seen it through.
+    pub(super) async fn delegate(
+        &self,
+        options: Options,
+        least_manifest: u32,
+        progress: &watch::Sender<Progress>,
+    ) -> Option<Result<()>> {
+        let able = self.nodes_that_reach(&options).await;
+        // The outage has just ended, so it wasn't this node's own.
+        if able.iter().any(|(node, _)| *node == self.replica.node()) {
+            return None;
+        }
+        let (id, order) = (self.cluster.env.random(), Arc::new((options, least_manifest)));
+        self.orders.lock().retain(|_, order| order.strong_count() > 0);
+        self.orders.lock().insert(id, Arc::downgrade(&order));
+        for (node, endpoint) in able {
+            let following = async {
+                loop {
+                    let (figures, outcome) = self.cluster.env.call(&endpoint, &PushForLeader(id)).await?;
+                    progress.send_replace(figures);
+                    if let Some(outcome) = outcome {
+                        return Ok(outcome);
+                    }
+                }
+            };
+            if let Ok(outcome) =
+                self.replica.wait_on(node, Purpose::Mirror("push in the leader's place"), following).await
+            {
+                tracing::warn!(
+                    node = self.replica.name_of(node),
+                    "this node can't reach the mirror, so another has led the push"
+                );
+                return Some(outcome);
+            }
+        }
+        None
+    }
+
+    async fn nodes_that_reach(&self, options: &Options) -> Vec<(NodeId, Endpoint)> {
         let request = &TryMirror { address: options.address.clone(), access: options.access.clone() };
         let nodes: Vec<_> = {
             let ledger = self.replica.read();
             ledger.map().members().filter(|node| node.up).map(|node| (node.id, node.endpoint())).collect()
         };
         if nodes.len() == 1 {
-            return;
+            return Vec::new();
         }
-        // This node tries once more too, since an outage may just have ended.
-        let asking = nodes.iter().map(|(node, endpoint)| async move {
-            timeout(TRYING_PATIENCE, self.cluster.env.call(endpoint, request))
-                .await
-                .ok()?
-                .ok()
-                .map(|()| *node)
+        let asking = nodes.into_iter().map(|(node, endpoint)| async move {
+            let tried = timeout(TRYING_PATIENCE, self.cluster.env.call(&endpoint, request)).await;
+            matches!(tried, Ok(Ok(()))).then_some((node, endpoint))
         });
-        let able = Vec::from_iter(join_all(asking).await.into_iter().flatten());
-        if !able.contains(&self.replica.node()) && (self.make_way)(&able) {
-            tracing::warn!(%cause, "other nodes reach the mirror and this one doesn't, so it gives up the lead");
-            sleep(ELECTION_PATIENCE).await;
-        }
+        join_all(asking).await.into_iter().flatten().collect()
     }
 }

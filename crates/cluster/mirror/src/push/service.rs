@@ -3,21 +3,18 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cairn_core::{ErrorKind, Principal, Result, error};
-use cairn_env::{Disk, Router, Task};
-use cairn_ledger::{
-    Command, Ledger, MirrorSchedule, Replica,
-    messages::{Routed, ToLeader},
-};
+use cairn_env::{Backoff, Disk, Router};
+use cairn_ledger::{Command, Ledger, MirrorSchedule, Replica};
 use cairn_mark::{Enlistment, Steps, Worker};
 use cairn_reader::Cluster;
-use cairn_upkeep::clock::agreed_time;
-use futures::{
-    FutureExt,
-    future::{Shared, join_all},
+use cairn_upkeep::{
+    clock::agreed_time,
+    tasks::{self, Runner, Task},
 };
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, watch},
+    sync::watch,
     time::{sleep, timeout},
 };
 
@@ -27,21 +24,18 @@ use super::{
     caller::Push,
     compare::{Absorb, Compare, ReportNeeds},
     job::{Connect, Load, Pushing, ReadHeaders, WriteLayer},
-    reach::{MakeWay, is_cut_off},
+    reach::is_cut_off,
     reserve,
     revocations::{self, TellMirrors, Untold},
     send::SendChunks,
 };
 use crate::{Access, Address, Buckets, Site};
 
-/// How often a caller hears of progress.
-const REPORT_INTERVAL: Duration = Duration::from_millis(200);
-/// A push ends, and its secrets are dropped, once its caller hasn't asked after it for this long.
-const CALLER_PATIENCE: Duration = Duration::from_secs(30);
 /// A push fails after this many attempts in a row that got nowhere. With their pauses, they take about a minute.
 const MAX_ATTEMPTS: u32 = 10;
 const MAX_ATTEMPTS_WHEN_FULL: u32 = 3;
 const LONGEST_PAUSE: Duration = Duration::from_secs(15);
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(200), LONGEST_PAUSE);
 /// How long the schedule waits after a failure, and the longest that it trusts the wall clock not to have been corrected.
 const LONGEST_NAP: Duration = Duration::from_secs(600);
 const REVOCATION_POLL: Duration = Duration::from_secs(1);
@@ -50,20 +44,40 @@ const TELLING_PATIENCE: Duration = Duration::from_secs(30);
 /// Every node keeps the reason for a failure.
 const MAX_REASON_BYTES: usize = 500;
 
-#[derive(Clone)]
-struct Job {
-    progress: watch::Receiver<Progress>,
-    outcome: Shared<Task<Result<()>>>,
-    asked: Arc<Notify>,
+#[derive(Default)]
+pub(super) struct Job {
+    url: std::sync::OnceLock<String>,
+    pub figures: watch::Sender<Progress>,
+}
+
+impl tasks::Kind for Job {
+    const NAME: &'static str = "push";
+    const CANCELLED_BY: cairn_env::Access = cairn_env::Access::Admin;
+    const NEEDS_CALLER: bool = true;
+}
+
+impl tasks::Progress for Job {
+    fn describe(&self) -> String {
+        let phase = format!("{:?}", self.figures.borrow().phase).to_lowercase();
+        self.url.get().map_or_else(String::new, |url| format!("{url}: {phase}"))
+    }
+}
+
+/// The progress, and the outcome once there is one.
+pub(super) type Report = (Progress, Option<Result<()>>);
+
+pub(super) async fn report(task: Task<Job>) -> Result<Report> {
+    let outcome = task.outcome_so_far().await;
+    Ok((task.progress.figures.borrow().clone(), outcome))
 }
 
 pub struct Pusher {
     pub(super) cluster: Cluster,
     pub(super) replica: Replica,
     pub(super) buckets: Arc<dyn Buckets>,
-    pub(super) make_way: MakeWay,
-    /// By their callers' tickets.
-    jobs: Mutex<BTreeMap<u64, Job>>,
+    pub(super) runner: Arc<Runner>,
+    /// The pushes that this node has delegated, by their ids. Each lasts only as long as its task, since it may hold keys.
+    pub(super) orders: Mutex<BTreeMap<u64, std::sync::Weak<(Options, u32)>>>,
     /// By address. Overlapping pushes to one are safe, but only one of them could commit.
     turns: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<()>>>>,
 }
@@ -74,7 +88,7 @@ impl Pusher {
         cluster: Cluster,
         replica: Replica,
         buckets: Arc<dyn Buckets>,
-        make_way: MakeWay,
+        runner: Arc<Runner>,
         scratch: Arc<dyn Disk>,
         router: &mut Router,
     ) -> Result<()> {
@@ -92,13 +106,15 @@ impl Pusher {
             cluster,
             replica,
             buckets,
-            make_way,
-            jobs: Mutex::default(),
+            runner,
+            orders: Mutex::default(),
             turns: Mutex::default(),
         });
-        router.on(&pusher, Self::serve);
-        router.on(&pusher, Self::tell_mirrors);
+        pusher.runner.on_leader(router, &pusher, Self::serve);
+        pusher.runner.on_leader(router, &pusher, Self::tell_mirrors);
+        pusher.runner.on_leader(router, &pusher, Self::give_order);
         router.on(&pusher, Self::try_mirror);
+        router.on(&pusher, Self::push_for_leader);
         pusher.cluster.env.spawn(pusher.clone().lead_when_elected()).detach();
         Ok(())
     }
@@ -109,42 +125,18 @@ impl Pusher {
             let schedule = self.replica.read().mirroring().schedule.clone();
             tokio::select! {
                 biased;
-                () = self.replica.until_leader_is(false) => self.jobs.lock().clear(),
+                () = self.replica.until_leader_is(false) => {}
                 () = self.replica.until(|ledger| ledger.mirroring().schedule != schedule) => {}
                 () = async { self.follow(schedule.as_ref().expect("it is polled only with one")).await }, if schedule.is_some() => {}
             }
         }
     }
 
-    async fn serve(
-        self: Arc<Self>,
-        _: Principal,
-        call: ToLeader<Push>,
-    ) -> Result<Routed<(Progress, Option<Result<()>>)>> {
-        if !self.replica.is_leader() {
-            return Ok(Routed::Redirect(None));
-        }
-        call.check_ledger(self.replica.read().id())?;
-        let Push { ticket, options } = call.request;
-        let job =
-            self.jobs.lock().entry(ticket).or_insert_with(|| self.clone().begin(ticket, options)).clone();
-        job.asked.notify_one();
-        let Some(outcome) = self.replica.as_leader(timeout(REPORT_INTERVAL, job.outcome)).await else {
-            return Ok(Routed::Redirect(None));
-        };
-        let progress = job.progress.borrow().clone();
-        Ok(Routed::Served((progress, outcome.ok())))
+    async fn serve(self: Arc<Self>, _: Principal, Push { ticket, options }: Push) -> Result<Report> {
+        report(self.runner.start(ticket, |job| self.clone().push(options, job))).await
     }
 
-    async fn tell_mirrors(
-        self: Arc<Self>,
-        peer: Principal,
-        call: ToLeader<TellMirrors>,
-    ) -> Result<Routed<Vec<Untold>>> {
-        if !self.replica.is_leader() {
-            return Ok(Routed::Redirect(None));
-        }
-        call.check_ledger(self.replica.read().id())?;
+    async fn tell_mirrors(self: Arc<Self>, peer: Principal, request: TellMirrors) -> Result<Vec<Untold>> {
         // A new leader may have yet to apply the revocation.
         self.cluster.ledger.refresh_map().await?;
         self.replica.reach(self.cluster.ledger.position()).await;
@@ -152,7 +144,7 @@ impl Pusher {
             let ledger = self.replica.read();
             (ledger.known_mirrors(), ledger.mirroring().url.clone())
         };
-        let lent = call.request.0.filter(|_| peer == Principal::Admin);
+        let lent = request.0.filter(|_| peer == Principal::Admin);
         let tell = async |url: String| {
             let is_watched = watched.as_ref() == Some(&url);
             let telling = async {
@@ -166,7 +158,7 @@ impl Pusher {
             let error = told.unwrap_or_else(|_| Err(error!(Unavailable, "it doesn't answer"))).err()?;
             Some(Untold { url, is_watched, reason: error.message })
         };
-        Ok(Routed::Served(join_all(urls.into_iter().map(tell)).await.into_iter().flatten().collect()))
+        Ok(join_all(urls.into_iter().map(tell)).await.into_iter().flatten().collect())
     }
 
     pub(super) fn access_to(&self, address: &Address, lent: Option<Access>) -> Result<Option<Access>> {
@@ -179,20 +171,7 @@ impl Pusher {
         })
     }
 
-    fn begin(self: Arc<Self>, ticket: u64, options: Options) -> Job {
-        let (env, pusher) = (self.cluster.env.clone(), self.clone());
-        let ((tell, progress), asked) = (watch::channel(Progress::default()), Arc::new(Notify::new()));
-        let outcome = env.spawn(async move { pusher.push(options, &tell).await }).shared();
-        let job = Job { progress, outcome, asked: asked.clone() };
-        let ending = async move {
-            while timeout(CALLER_PATIENCE, asked.notified()).await.is_ok() {}
-            self.jobs.lock().remove(&ticket);
-        };
-        env.spawn(ending).detach();
-        job
-    }
-
-    async fn follow(&self, schedule: &MirrorSchedule) {
+    async fn follow(self: &Arc<Self>, schedule: &MirrorSchedule) {
         let began = |ledger: &Ledger| ledger.mirroring().last_push.as_ref().map(|pushed| pushed.began);
         loop {
             let last = began(&self.replica.read());
@@ -212,7 +191,7 @@ impl Pusher {
             let Ok(address) = url.parse() else { return std::future::pending().await };
             let options =
                 Options { address, access: None, delay, bytes_per_second, purge: false, anew: false };
-            if self.push(options, &watch::Sender::default()).await.is_err() {
+            if self.runner.run(|job| self.clone().push(options, job)).await.is_err() {
                 sleep(schedule.every.min(LONGEST_NAP)).await;
             }
             self.replica.reach(self.cluster.ledger.position()).await;
@@ -226,16 +205,16 @@ impl Pusher {
         }
     }
 
-    async fn push(&self, options: Options, progress: &watch::Sender<Progress>) -> Result<()> {
-        let url = options.address.to_string();
+    async fn push(self: Arc<Self>, options: Options, job: Arc<Job>) -> Result<()> {
+        let (url, progress) = (job.url.get_or_init(|| options.address.to_string()).clone(), &job.figures);
         let turn = self.turns.lock().entry(url.clone()).or_default().clone();
         let _turn = turn.lock().await;
         self.replica.reach(self.cluster.ledger.position()).await;
         let known = self.replica.read().known_mirror(&url);
         let least_manifest = if options.anew { 0 } else { known.manifest };
-        let outcome = self.persist(options.clone(), least_manifest, progress).await;
-        if let Some(error) = outcome.as_ref().err().filter(|error| is_cut_off(error)) {
-            self.make_way_if_cut_off(&options, error).await;
+        let mut outcome = self.persist(options.clone(), least_manifest, progress).await;
+        if outcome.as_ref().is_err_and(is_cut_off) {
+            outcome = self.delegate(options, least_manifest, progress).await.unwrap_or(outcome);
         }
         match &outcome {
             Ok(()) => {
@@ -252,7 +231,7 @@ impl Pusher {
         outcome
     }
 
-    async fn persist(
+    pub(super) async fn persist(
         &self,
         mut options: Options,
         least_manifest: u32,
@@ -285,6 +264,7 @@ impl Pusher {
             needs_all_that_was_left: false.into(),
         };
         let (mut enlistment, mut failures, mut least_left) = (Enlistment::default(), 0, u64::MAX);
+        let mut backoff = BACKOFF;
         loop {
             progress.send_replace(Progress::default());
             site.patience.start_anew();
@@ -296,8 +276,10 @@ impl Pusher {
                 continue;
             }
             let has_advanced = phase == Phase::Sending && bytes_to_send < least_left;
-            (failures, least_left) =
-                if has_advanced { (1, bytes_to_send) } else { (failures + 1, least_left) };
+            if has_advanced {
+                (failures, least_left, backoff) = (0, bytes_to_send, BACKOFF);
+            }
+            failures += 1;
             let is_passing = matches!(
                 error.kind,
                 ErrorKind::Unavailable
@@ -319,7 +301,7 @@ impl Pusher {
                 return Err(error);
             }
             tracing::warn!(%error, "the push to the mirror was interrupted, and tries again");
-            sleep((Duration::from_millis(100) * (1 << failures)).min(LONGEST_PAUSE)).await;
+            backoff.wait().await;
         }
     }
 }

@@ -11,7 +11,7 @@ use cairn_format::pack::{self, PackBuilder};
 use cairn_ledger::{Batch, Command, Group, Lease, Ledger, LedgerClient, NodeState, Replica, Role, Writer};
 use cairn_store::{Listing, ObjectWriter, Objects, Scrutiny};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::{sync::Semaphore, time::sleep};
+use tokio::sync::Semaphore;
 
 use self::verdict::{Plan, judge};
 
@@ -19,9 +19,9 @@ use self::verdict::{Plan, judge};
 const WRITERS_AT_ONCE: usize = 8;
 /// With [`WRITERS_AT_ONCE`], this bounds the packs in memory.
 const PACKS_AT_ONCE: usize = 4;
-/// While nodes are silent, the pause between attempts doubles from the first of these to the second.
-const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
-const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// While nodes are silent.
+const BACKOFF: cairn_env::Backoff =
+    cairn_env::Backoff::new(Duration::from_millis(100), Duration::from_secs(5));
 
 struct Salvager {
     objects: Objects,
@@ -74,20 +74,19 @@ impl Salvager {
     }
 
     async fn persevere(self: Arc<Self>, id: WriterId) {
-        let mut pause = SHORTEST_PAUSE;
+        let mut backoff = BACKOFF;
         loop {
             let turn = self.turns.acquire().await;
             let Some(writer) = self.replica.read().writer(id).cloned() else { return };
             match self.salvage(&writer).await {
                 Ok(()) => return,
-                Err(error) if pause == SHORTEST_PAUSE => {
+                Err(error) if backoff == BACKOFF => {
                     tracing::info!(%error, writer = %id, "salvage must wait")
                 }
                 Err(error) => tracing::debug!(%error, writer = %id, "salvage must wait"),
             }
             drop(turn);
-            sleep(pause).await;
-            pause = (pause * 2).min(LONGEST_PAUSE);
+            backoff.wait().await;
         }
     }
 

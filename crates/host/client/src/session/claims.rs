@@ -10,7 +10,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep_until},
 };
 
 use super::{Nature, Origin, Shared, dedup::Verdict, verify::Met, work::Unfinished};
@@ -23,8 +23,8 @@ const PATIENCE: Duration = LONGEST_CLAIM.saturating_add(Duration::from_secs(5));
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(400);
 /// Rounds of keep-alives in flight. They span longer than a claim takes to lapse.
 const MAX_KEEP_ALIVES: usize = 16;
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+const BACKOFF: cairn_env::Backoff =
+    cairn_env::Backoff::new(Duration::from_millis(10), Duration::from_millis(400));
 /// Lookups for one request, and chunks read again in one go.
 const LOOKUP_BATCH: usize = 4096;
 const REREAD_BATCH: usize = 32;
@@ -125,16 +125,15 @@ impl Shared {
 
     pub(super) async fn resolve_claims(self: Arc<Self>) -> Result<()> {
         let mut waiting = Vec::new();
-        let (mut pause, mut last_progress) = (FIRST_PAUSE, Instant::now());
+        let (mut backoff, mut last_progress) = (BACKOFF, Instant::now());
         loop {
             if waiting.is_empty() {
                 self.claims.arrived.notified().await;
-                (pause, last_progress) = (FIRST_PAUSE, Instant::now());
+                (backoff, last_progress) = (BACKOFF, Instant::now());
             }
             // The hosts that we wait for may be waiting for us.
             self.checkpoints.hurry();
-            sleep(pause).await;
-            pause = (pause * 2).min(LONGEST_PAUSE);
+            backoff.wait().await;
             {
                 let mut queue = self.claims.queue.lock();
                 waiting.append(&mut queue.arrivals);

@@ -283,6 +283,7 @@ fn a_push_does_without_a_node_that_cannot_reach_the_mirror_even_if_that_leads() 
             scene.server.set(move |it| (it.from == victim).then_some(fate));
             let pushed = scene.push().await.unwrap();
             assert_eq!((pushed.snapshots_added, pushed.nodes_left_out.len()), (1, 1));
+            assert_eq!(scene.cluster.leader().unwrap().id, leader, "the mirror has caused an election");
         }
         let objects = scene.server.memory.0.lock().objects.clone();
         assert_eq!(super::read_all(&scene.cluster, &scene.host.keys, objects).await.unwrap().len(), 4);
