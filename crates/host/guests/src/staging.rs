@@ -17,7 +17,9 @@ use crate::{
 
 /// Of the node that the job reads, before the name of its view. QEMU lets no job read the view itself, as it is another's target.
 const SOURCE: &str = "cairn-of-";
-/// Of the job, and of the node that it writes to.
+/// Disks are read in turn, so one id will do. It lacks the prefix of the jobs that a release cancels.
+const JOB: &str = "copy-for-cairn";
+/// Of the node that the job writes to.
 const COPY: &str = "cairn-copy-";
 const SHOWN: &str = "cairn-stage-";
 const WANTED: &str = "wanted";
@@ -70,8 +72,10 @@ impl Stage {
         let Self { shown, source, copy, file, disk_bytes } = self;
         file.set_len(0).and_then(|()| file.set_len(*disk_bytes))?;
         let wanted = json!({"node": shown, "name": WANTED});
+        // A job that finalizes itself may do so in the middle of a pause of the guest, which crashes QEMU 7.2.
         let job = json!({
-            "job-id": copy, "device": source, "target": copy, "sync": "incremental", "bitmap": WANTED, "auto-dismiss": false,
+            "job-id": JOB, "device": source, "target": copy, "sync": "incremental", "bitmap": WANTED,
+            "auto-finalize": false, "auto-dismiss": false,
         });
         let actions = [
             action(
@@ -82,19 +86,8 @@ impl Stage {
             action("blockdev-backup", job),
         ];
         monitor.call("transaction", json!({"actions": actions}))?;
-        let look = || {
-            let found = query::<Vec<Job>>(monitor, "query-jobs")?.into_iter().find(|job| job.id == *copy);
-            found.ok_or_else(|| error!(Io, "QEMU stopped copying the guest's disk"))
-        };
-        let mut job = look()?;
-        while !job.has_ended() {
-            let before = job.current_progress;
-            wait_until("QEMU to copy the guest's disk", || {
-                job = look()?;
-                Ok(job.has_ended() || job.current_progress > before)
-            })?;
-        }
-        monitor.call("job-dismiss", json!({"id": copy}))?;
+        let job =
+            wait_for_job(monitor)?.ok_or_else(|| error!(Io, "QEMU stopped copying the guest's disk"))?;
         let reason = job.error.or((job.current_progress < bytes).then(|| "it left some out".into()));
         ensure!(
             reason.is_none(),
@@ -106,10 +99,33 @@ impl Stage {
     }
 }
 
-impl Job {
-    fn has_ended(&self) -> bool {
-        self.status == "concluded"
+fn find_job(monitor: &dyn Monitor) -> Result<Option<Job>> {
+    Ok(query::<Vec<Job>>(monitor, "query-jobs")?.into_iter().find(|job| job.id == JOB))
+}
+
+/// How far it has come, unless it is done, has failed or is gone.
+fn progress(job: &Option<Job>) -> Option<u64> {
+    job.as_ref()
+        .filter(|job| !["pending", "concluded"].contains(&&*job.status))
+        .map(|job| job.current_progress)
+}
+
+/// Removes the job once it has ended. It is never cancelled, as it would then finalize itself.
+fn wait_for_job(monitor: &dyn Monitor) -> Result<Option<Job>> {
+    let mut job = find_job(monitor)?;
+    while let before @ Some(_) = progress(&job) {
+        wait_until("QEMU to copy the guest's disk", || {
+            job = find_job(monitor)?;
+            Ok(progress(&job) != before)
+        })?;
     }
+    if let Some(job) = &job {
+        if job.status == "pending" {
+            monitor.call("job-finalize", json!({"id": JOB}))?;
+        }
+        monitor.call("job-dismiss", json!({"id": JOB}))?;
+    }
+    Ok(job)
 }
 
 fn action(kind: &str, data: Value) -> Value {
@@ -118,7 +134,7 @@ fn action(kind: &str, data: Value) -> Value {
 
 /// Removes whatever there is of any stage, around a `release` that ends the hold and the exports.
 pub fn remove_around(monitor: &dyn Monitor, release: impl FnOnce() -> Result<()>) -> Result<()> {
-    // The guest is released whatever becomes of the stages.
+    // Ending the hold during a copy can crash QEMU too. But the guest is released whatever becomes of the stages.
     let had_none = remove(monitor, false) == Ok(false);
     release()?;
     if had_none { Ok(()) } else { remove(monitor, true).map(drop) }
@@ -131,15 +147,7 @@ fn remove(monitor: &dyn Monitor, is_released: bool) -> Result<bool> {
     if names.is_empty() {
         return Ok(false);
     }
-    wait_until("the copies to end", || {
-        let mut jobs: Vec<Job> = query(monitor, "query-jobs")?;
-        jobs.retain(|job| job.id.starts_with(COPY));
-        for job in &jobs {
-            let _ = monitor
-                .call(if job.has_ended() { "job-dismiss" } else { "job-cancel" }, json!({"id": job.id}));
-        }
-        Ok(jobs.is_empty())
-    })?;
+    wait_for_job(monitor)?;
     let delete = |name: &str| monitor.call("blockdev-del", json!({"node-name": name}));
     for name in names.iter().filter(|name| is_released || !name.starts_with(SHOWN)) {
         delete(name)?;
