@@ -86,11 +86,18 @@ fn check_state(ledger: &Ledger, peer: Principal, command: &Command) -> Result<()
     ledger.check_limits(peer, command)?;
     let policy = &ledger.settings().policy;
     match command {
+        // A check or a search would take what has yet to be copied for lost.
+        Command::Open { role: Role::Reader { snapshot: None }, .. }
+            if ledger.is_copying_mirror() && !matches!(peer, Principal::Node(_)) =>
+        {
+            ledger.check_fill_is_checked()
+        }
         // A ledger adopts only at the start of its life, so none slips past. Nodes may read, since index servers load
         // what is adopted.
         Command::Open { role: Role::Reader { .. }, .. } if !matches!(peer, Principal::Node(_)) => {
             ledger.check_not_adopting()
         }
+        Command::Forget(_) => ledger.check_fill_is_checked(),
         Command::Discard { grace } => {
             ledger.check_not_recovering().and_then(|()| policy.check_may_spare_only(peer, *grace))
         }

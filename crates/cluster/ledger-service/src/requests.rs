@@ -52,6 +52,7 @@ impl LedgerService {
         router.on(self, Self::is_asking);
         router.on(self, Self::note_overdue);
         self.on_leader(router, Self::query::<GetRecovery>);
+        self.on_leader(router, Self::query::<cairn_ledger::queries::ListCopied>);
         self.on_leader(router, Self::query::<GetMirroring>);
         router.on(self, Self::get_levels);
         router.on(self, Self::hold);

@@ -60,7 +60,11 @@ impl Command {
             Access::Admin | Access::Enrollers | Access::Managers | Access::ManagersAndLeader
         ) && !matches!(
             self,
-            Self::Adopt { .. } | Self::Fill { .. } | Self::FillSnapshots { .. } | Self::Verified { .. }
+            Self::Adopt { .. }
+                | Self::Fill { .. }
+                | Self::FillSnapshots { .. }
+                | Self::AdvanceFill(_)
+                | Self::Verified { .. }
         )
     }
 

@@ -236,6 +236,19 @@ impl Query for GetMirroring {
     }
 }
 
+/// The next of the mirror's packs that a fill has copied, from this one on. An empty page is the last.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListCopied(pub cairn_core::ObjectId);
+leader_rpc!(ListCopied, "ledger.copied", Admin, Vec<cairn_core::ObjectId>);
+
+impl Query for ListCopied {
+    fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Self::Reply> {
+        /// About two megabytes.
+        const PAGE_PACKS: usize = 1 << 18;
+        Ok(ledger.copied_from_mirror(self.0).take(PAGE_PACKS).collect())
+    }
+}
+
 /// The ledger in figures.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {

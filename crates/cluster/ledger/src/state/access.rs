@@ -61,6 +61,7 @@ impl Command {
             | Self::ScheduleMirror(_)
             | Self::Fill { .. }
             | Self::FillSnapshots { .. }
+            | Self::AdvanceFill(_)
             | Self::Inherit(_)
             | Self::Adopt { .. }
             | Self::DeclareGone(_)
@@ -100,6 +101,7 @@ impl Command {
             | Self::Reindexed { .. }
             | Self::NotePush { .. }
             | Self::NoteGarbage { .. }
+            | Self::FillPacks { .. }
             | Self::Charge(_)
             | Self::Halt => Access::Trusted,
         }

@@ -219,6 +219,7 @@ impl Ledger {
             Command::Adopt { .. }
             | Command::Fill { .. }
             | Command::FillSnapshots { .. }
+            | Command::AdvanceFill(_)
             | Command::Inherit(_)
             | Command::Verified { .. } => {
                 return Vec::new();

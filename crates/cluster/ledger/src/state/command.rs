@@ -354,6 +354,14 @@ pub enum Command {
     },
     /// From level 5. Changes what "most of the members" means. Refused as `Stale` if it would skip [`super::Counting::Both`].
     SetCounting(super::Counting),
+    /// From level 5. The copies that a fill has made of the mirror's packs `sources`.
+    FillPacks {
+        writer: WriterId,
+        batch: Batch,
+        sources: Vec<ObjectId>,
+    },
+    /// From level 5.
+    AdvanceFill(super::FillStep),
 }
 
 impl Command {

@@ -29,7 +29,7 @@ impl Forgotten {
 }
 
 impl Ledger {
-    /// It comes after the packs that the snapshots need. What was left out may follow until the check passes.
+    /// What was left out may follow until the check passes.
     pub(super) fn fill_snapshots(
         &mut self,
         by: Principal,
@@ -47,6 +47,7 @@ impl Ledger {
             Invalid,
             "the mirror has snapshots of a later cluster than this one was made for; make it again"
         );
+        let is_copying = self.is_copying_mirror();
         let (purged, mut has_news) = (self.tombstones.ids(), false);
         for row in rows {
             let id = row.record.id();
@@ -57,8 +58,12 @@ impl Ledger {
                 has_news = true;
             } else if self.snapshots.get_kept(id).is_none() && !purged.contains(&id) {
                 self.keep_mirrored(row);
+                self.snapshots.copying.unfilled.extend(is_copying.then_some(id));
                 has_news = true;
             }
+        }
+        if is_copying {
+            return Ok(());
         }
         // A pack of the mirror may be mostly waste, so this holds for a host with nothing in the trash too.
         self.hosts.iter().for_each(|host| self.charges.allow_all_of(host.id));

@@ -24,8 +24,11 @@ pub struct Mirroring {
     pub last_push: Option<Pushed>,
     /// When and why a push has failed since.
     pub failure: Option<(Timestamp, String)>,
-    /// The cluster was made to be filled from a mirror, and that hasn't ended.
+    /// The cluster was made to be filled from a mirror, and takes no backups yet.
     pub awaits_fill: bool,
+    /// From level 5, how far the fill has come since.
+    #[n(6)]
+    pub fill: Option<super::FillStage>,
 }
 
 /// A script may push to a new place every night.
@@ -169,6 +172,8 @@ impl Mirroring {
     /// Positions start afresh in a successor, so all its snapshots count as waiting until it has pushed.
     pub(super) fn for_successor(mut self) -> Self {
         self.last_push.iter_mut().for_each(|pushed| pushed.position = Position(0));
+        // A recovery has its own check, to which whatever the fill hadn't copied is damage.
+        self.fill = self.fill.and(Some(super::FillStage::Checked));
         self
     }
 }

@@ -15,6 +15,7 @@ mod doubts;
 mod electorate;
 mod enrollers;
 mod enrolments;
+mod fill_stages;
 mod filling;
 mod garbage;
 mod groups;
@@ -79,6 +80,7 @@ pub use self::{
     decision::{Decision, Layout, SlotMove},
     electorate::{Counting, Electorate},
     enrolments::{Enrolment, NewHost},
+    fill_stages::{FillStage, FillStep},
     filling::MirroredSnapshot,
     garbage::Garbage,
     growth::Growth,
@@ -338,6 +340,8 @@ impl Ledger {
             Command::NotePush { url, outcome } => self.note_push(time, url, outcome),
             Command::Fill { writer, adoption } => self.fill(by, writer, adoption)?,
             Command::FillSnapshots { writer, snapshots } => self.fill_snapshots(by, writer, snapshots)?,
+            Command::FillPacks { writer, batch, sources } => self.fill_packs(by, writer, batch, sources)?,
+            Command::AdvanceFill(step) => self.advance_fill(step),
             Command::Inherit(remnant) => self.inherit_from_mirror(&remnant),
             Command::ReadOn { nonce, snapshot } => {
                 let role = Role::Reader { snapshot: Some(snapshot) };

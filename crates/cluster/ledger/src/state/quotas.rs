@@ -154,9 +154,12 @@ impl Ledger {
             if self.writer(pack.writer()).is_some()
                 && self.hosts.knows(host)
                 && self.charges.add(pack, host, bytes)
-                && !is_fill
             {
-                *self.charges.copied.entry(host).or_default() += u64::from(bytes);
+                if self.is_copying_mirror() {
+                    *self.charges.fill_allowances.entry(host).or_default() += u64::from(bytes);
+                } else if !is_fill {
+                    *self.charges.copied.entry(host).or_default() += u64::from(bytes);
+                }
             }
         }
     }

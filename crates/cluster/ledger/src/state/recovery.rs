@@ -631,6 +631,8 @@ impl Ledger {
             Stale,
             "the adoption hasn't ended"
         );
+        self.check_fill_is_checked()?;
+        self.mirroring.fill = None;
         if self.recovery.take().is_some() {
             // Has the nodes look at every shard.
             (self.last_retirement, self.last_removal) = (self.position, self.position);

@@ -42,6 +42,8 @@ pub struct Snapshots {
     #[n(12)]
     #[serde(with = "super::cautious")]
     pub(super) bounds_of_hosts: OrdMap<HostId, std::sync::Arc<super::reliance::Bound>>,
+    #[n(13)]
+    pub(super) copying: super::fill_stages::Copying,
     #[serde(skip)]
     summaries: Summaries,
     /// The size of the listed snapshots' files.
@@ -62,6 +64,7 @@ super::rows::rows!(Snapshots {
         10 trash: Rows,
         11 doubts: OneRow,
         12 bounds_of_hosts: Rows,
+        13 copying: Rows,
     }
     unstored { summaries, bytes }
 });
@@ -207,7 +210,9 @@ impl Snapshots {
     }
 
     pub fn wholeness(&self, snapshot: &Snapshot) -> Wholeness {
-        if self.damaged.contains(&snapshot.id) {
+        if self.copying.unfilled.contains(&snapshot.id) {
+            Wholeness::Unassessed
+        } else if self.damaged.contains(&snapshot.id) {
             Wholeness::Damaged
         } else if snapshot.checked_loss.max(self.assessed_loss) < self.last_loss
             && !self.bounds.has(snapshot.id)
@@ -224,7 +229,7 @@ impl Snapshots {
     }
 
     pub fn is_distrusted(&self, snapshot: SnapshotId) -> bool {
-        self.distrusted.contains(&snapshot)
+        self.distrusted.contains(&snapshot) || self.copying.unfilled.contains(&snapshot)
     }
 
     /// The listed snapshots that are whole only if copies which nobody has verified are right.

@@ -146,6 +146,7 @@ impl Command {
             Self::ConfirmJob { .. } | Self::SetDailyFloor(_) | Self::DeclareGone(_) | Self::CountAgain(_) => {
                 Level::FIFTH
             }
+            Self::FillPacks { .. } | Self::AdvanceFill(_) => Level::FIFTH,
             Self::EnrolHosts(_) | Self::FillSnapshots { .. } => Level::FIFTH,
             Self::NoteAccess { .. } => Level::FIFTH,
             Self::SetCounting(_) => Level::FIFTH,

@@ -216,6 +216,7 @@ impl Ledger {
                 let found = self.snapshots.get(id).or_else(in_trash);
                 let visible = found.is_some_and(|it| it.is_visible_to(owner));
                 ensure!(visible, NoSuchSnapshot, "there is no snapshot {id}; see `cairn snapshots`");
+                self.check_is_filled(id)?;
                 if let Some(cairn_core::OperatorRole::Support(group)) = owner.operator_role() {
                     let is_member = found
                         .and_then(|it| self.hosts.get(it.host))

@@ -369,6 +369,7 @@ impl Attempt<'_> {
     fn check_may_follow(&self, old: &Manifest, ledger: &Ledger) -> Result<()> {
         let address = &self.site.address;
         ledger.check_not_adopting()?;
+        ledger.check_fill_is_checked()?;
         ledger.check_not_halted()?;
         ensure!(
             ledger.level() >= Level::THIRD,

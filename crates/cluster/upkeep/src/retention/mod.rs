@@ -49,6 +49,9 @@ pub async fn expired(ledger: &LedgerClient, replica: &Replica, retention: Retent
     ensure!(state.has_catalog(), Unavailable, "this node no longer votes");
     state.check_not_halted()?;
     state.check_not_adopting()?;
+    if state.mirroring().fill.is_some() {
+        return Ok(Vec::new());
+    }
     let judge_all = move || {
         let snapshots = state.snapshots();
         let verdicts = snapshots.all_series().flat_map(|(host, source)| {
