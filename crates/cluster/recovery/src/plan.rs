@@ -74,6 +74,8 @@ impl Plan {
         let suits_inventory = |it: &&Remnant| whole.is_none_or(|whole| whole.map.ledger == it.map.ledger);
         let newest = remnants().filter(suits_inventory).chain(whole).max_by_key(|remnant| remnant.position);
         let mut remnant = newest.cloned().unwrap_or_default();
+        let noted_protections = inquest.protections_beyond(newest);
+        noted_protections.into_iter().for_each(|noted| remnant.replace_protections(noted.clone()));
         let mut inventory = inquest.inventory.clone();
         if let Some((later, _)) = &inquest.inventory_of_placement {
             inventory.catch_up(&mut remnant, later.clone(), inquest.time);
@@ -171,7 +173,7 @@ impl Plan {
             let silent = ledger.map().members().filter(|node| !node.up).map(|node| node.id);
             ledger.declare_gone(Vec::from_iter(silent.filter(|node| !electorate.nodes.contains_key(node))));
         }
-        let may_lack_protections = inquest.lacks_commits();
+        let may_lack_protections = inquest.lacks_commits() || noted_protections.is_some();
         if may_lack_protections {
             ledger.hold_everything(inquest.time);
             ledger.await_snapshots(inquest.inventory_of_placement.iter().flat_map(|(_, ids)| ids).copied());

@@ -1,5 +1,5 @@
-//! Every node's own note of the hosts, from level 5. Only voters keep the ledger on disk, and without this a recovery that
-//! lacks them would know neither the revocations nor the hosts that have yet to back up.
+//! Every node's own note of the hosts and the [`Protections`], from level 5. Only voters keep the ledger on disk, and without
+//! this a recovery that lacks them would know neither the revocations, the lock and the holds, nor the hosts that have yet to back up.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,7 +9,7 @@ use std::{
 
 use cairn_core::{LedgerId, Level, Numbered, Position, envelope::Envelope, numbered};
 use cairn_env::{Disk, Env};
-use cairn_ledger::{Hosts, Ledger, Replica};
+use cairn_ledger::{Hosts, Ledger, Protections, Remnant, Replica};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -27,6 +27,16 @@ pub(super) struct Roster {
     /// Of that ledger, when it had these hosts.
     position: Position,
     hosts: Hosts,
+    #[n(4)]
+    protections: Option<Protections>,
+}
+
+impl Roster {
+    fn says_as_much_as(&self, ledger: &Ledger) -> bool {
+        self.ledger == ledger.id()
+            && self.hosts.has_enrolments_of(ledger.hosts())
+            && self.protections.as_ref().is_some_and(|noted| !noted.differ_from(&ledger.protections()))
+    }
 }
 
 pub struct RosterNote {
@@ -46,9 +56,7 @@ impl RosterNote {
     /// `None` if the node's own copy of the ledger says as much.
     pub(super) fn beyond(&self, ledger: &Ledger) -> Option<Roster> {
         let saved = self.saved.lock();
-        let is_known = ledger.has_catalog()
-            && saved.ledger == ledger.id()
-            && saved.hosts.has_enrolments_of(ledger.hosts());
+        let is_known = ledger.has_catalog() && saved.says_as_much_as(ledger);
         (saved.ledger != LedgerId(0) && !is_known).then(|| saved.clone())
     }
 
@@ -73,12 +81,16 @@ impl RosterNote {
     fn look_at(&self, ledger: &Ledger) -> (Position, Option<Roster>) {
         let (saved, position) = (self.saved.lock(), ledger.position());
         // A ledger that has gone back knows less than the note.
-        let is_news = ledger.level() >= Level::FIFTH
-            && saved.position < position
-            && (saved.ledger != ledger.id() || !saved.hosts.has_enrolments_of(ledger.hosts()));
+        let is_news =
+            ledger.level() >= Level::FIFTH && saved.position < position && !saved.says_as_much_as(ledger);
         (
             position,
-            is_news.then(|| Roster { ledger: ledger.id(), position, hosts: ledger.hosts().without_jobs() }),
+            is_news.then(|| Roster {
+                ledger: ledger.id(),
+                position,
+                hosts: ledger.hosts().without_jobs(),
+                protections: Some(ledger.protections()),
+            }),
         )
     }
 }
@@ -87,6 +99,18 @@ impl Inquest {
     /// Only a ledger that has reached level 5 leaves such a note.
     pub(super) fn has_roster_of(&self, ledgers: &BTreeSet<LedgerId>) -> bool {
         self.testimonies.values().flat_map(|said| &said.roster).any(|noted| ledgers.contains(&noted.ledger))
+    }
+
+    /// Those of the newest note, if that is further on in the ledger of `base`, or there is no base.
+    pub(super) fn protections_beyond(&self, base: Option<&Remnant>) -> Option<&Protections> {
+        let is_beyond = |noted: &&Roster| {
+            base.is_none_or(|base| base.map.ledger == noted.ledger && base.position < noted.position)
+        };
+        let notes = self.testimonies.values().flat_map(|said| &said.roster).filter(is_beyond);
+        let newest = notes.max_by_key(|noted| noted.position)?;
+        // The end of a log is merged anyway, and shows that no commit is lacking.
+        let is_in_a_log = self.others.iter().any(|(tail, _)| tail.knows(newest.ledger, newest.position));
+        newest.protections.as_ref().filter(|_| !is_in_a_log)
     }
 
     /// Adds to a successor what the newest note of each predecessor knows, unless a copy of that ledger has gone as far.

@@ -251,8 +251,8 @@ fn describe(plan: &Plan) -> String {
         ),
         (None, Some(count)) => format!("The old ledger last listed {count} snapshots. They are kept, with its hosts and settings."),
         (None, None) => format!(
-            "No node remembers the old ledger, so every operator must be added again, and each host that `cairn host list` \
-             then lacks, or that is refused. The code will be {code}, and the chunk size {}.",
+            "No node remembers the old ledger, so add again each host and operator that their lists \
+             then lack, or that is refused. The code will be {code}, and the chunk size {}.",
             units::bytes((*chunk_bytes).into())
         ),
     });

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cairn_core::{Code, Level, NodeId, SnapshotId};
-use cairn_ledger::{Command, LOST_LEDGER_HOLD, Ledger, messages::GetStatus};
+use cairn_ledger::{Command, LOST_LEDGER_HOLD, Ledger, Policy, messages::GetStatus};
 use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
 use tokio::time::sleep;
 
@@ -296,5 +296,26 @@ fn a_recovery_without_a_catalog_names_a_snapshot_whose_record_is_lost_and_waits_
             .await
             .unwrap();
         assert_eq!(cluster.recover(false).await, Ok(vec![]));
+    });
+}
+
+#[test]
+fn a_recovery_with_no_ledger_and_no_placement_keeps_the_protections_that_a_node_has_noted() {
+    World::run(1, async |world| {
+        let split @ Split { cluster, host, first, .. } = &Split::start(&world).await;
+        let hold = Command::AddHold { name: "case".into(), host: Some("web".into()), snapshots: vec![] };
+        let policy = Command::SetPolicy(Policy { keep_daily: 9, ..Policy::default() });
+        for command in [hold, policy, Command::SetLock(SECOND * 900)] {
+            cluster.admin.ledger.submit(command).await.unwrap();
+        }
+        split.until_observer_agrees().await;
+        split.lose_ledgers(&Vec::from_iter((1..=6).map(NodeId))).await;
+
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        let ledger = cluster.ledger();
+        assert_eq!((ledger.lock().period, ledger.retention().fleet.keep_daily), (SECOND * 900, 9));
+        assert_eq!(ledger.holds().on(ledger.snapshots().get(*first).unwrap()), Some("case"));
+        assert!(ledger.holds().0[LOST_LEDGER_HOLD].snapshots.contains(first));
+        host.restore(*first, &Tree::of(0..4)).await.unwrap();
     });
 }

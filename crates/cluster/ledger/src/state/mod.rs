@@ -36,6 +36,7 @@ mod operators;
 mod outcome;
 mod packs;
 mod placement;
+mod protections;
 mod pushes;
 mod quotas;
 mod ranges;
@@ -95,6 +96,7 @@ pub use self::{
     operators::{Operator, OperatorSpec, Operators},
     outcome::{Grant, Opened, Outcome, Parent, View},
     packs::{LivePacks, PackSet, Packs, WriterPacks},
+    protections::Protections,
     pushes::{MirrorSchedule, Pushed},
     quotas::Charges,
     records::KeptRecords,
