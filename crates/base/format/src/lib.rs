@@ -7,6 +7,7 @@ pub mod flags;
 pub mod keys;
 pub mod ledger;
 pub mod pack;
+pub mod revision;
 pub mod series;
 pub mod snapshot;
 pub mod surroundings;

@@ -1,6 +1,6 @@
 //! Snapshot records. The ledger lists them, and a copy lies on the nodes in case the ledger is lost.
 //!
-//! A record's id is the hash of its bytes, so [`SnapshotRecord`] never changes. Whatever a later level adds goes
+//! A snapshot's id is the hash of its first record, so [`SnapshotRecord`] never changes. Whatever a later level adds goes
 //! inside `sealed`, which nodes keep and pass on byte for byte, whether or not they can read it:
 //!
 //! ```text
@@ -21,6 +21,7 @@ use cairn_core::{
 use crate::{
     chunk::ChunkRef,
     keys::{HostKeys, Key, Owner},
+    revision::{Erasure, Revision},
     series::{Comparison, Contents, Doubt},
     surroundings::Surroundings,
 };
@@ -68,6 +69,9 @@ pub struct Public {
     /// Whose snapshot it is, and which key opens it. Sealing takes this from the keys.
     #[n(7)]
     pub owner: Option<Owner>,
+    /// Set if this record has taken the place of the one that the backup wrote.
+    #[n(8)]
+    pub revision: Option<Revision>,
     /// Makes this a record of level 5. Any other lacks the fields that level 5 added, here and in [`Private`].
     #[serde(skip)]
     pub is_numbered: bool,
@@ -135,6 +139,8 @@ pub struct Private {
     /// The next backup checks that their backing files are saved, without reading them again.
     #[n(10)]
     pub thin_images: Vec<ThinImage>,
+    #[n(11)]
+    pub erasure: Option<Erasure>,
 }
 
 /// A qcow2 image that was saved as a plain file, and needs another file.
@@ -327,7 +333,13 @@ impl SnapshotRecord {
         Ok((details, Some(Private { contents, surroundings: Surroundings::decode(surroundings), ..private })))
     }
 
+    /// The id of its snapshot, which a revision keeps.
     pub fn id(&self) -> SnapshotId {
+        self.revision().map_or_else(|| self.digest(), |revision| revision.of)
+    }
+
+    /// Names these very bytes. It is the id, unless this is a revision.
+    pub fn digest(&self) -> SnapshotId {
         SnapshotId(ChunkId(blake3::hash(&self.encode()).into()).prefix())
     }
 

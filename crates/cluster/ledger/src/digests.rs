@@ -36,6 +36,7 @@ impl Command {
                 | Self::MoveRecord { .. }
                 | Self::Filled { .. }
                 | Self::Forget(_)
+                | Self::Revise(_)
                 | Self::Discard { .. }
                 | Self::EndRecovery
                 | Self::RemoveHost(_)

@@ -42,7 +42,10 @@ impl Query for GetUsage {
     fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Vec<HostUsage>> {
         let (hosts, snapshots) = (ledger.hosts(), ledger.snapshots());
         let mut forgotten = std::collections::BTreeMap::<HostId, u64>::new();
-        snapshots.forgotten().for_each(|old| *forgotten.entry(old.snapshot.host).or_default() += 1);
+        snapshots
+            .forgotten()
+            .filter(|old| old.snapshot.former_of.is_none())
+            .for_each(|old| *forgotten.entry(old.snapshot.host).or_default() += 1);
         let usage = |(id, name): (HostId, String)| {
             let newest = snapshots.sources(id).filter_map(|source| snapshots.newest(id, source));
             let usage = HostUsage {

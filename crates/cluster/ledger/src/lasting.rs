@@ -26,6 +26,7 @@ impl Command {
                     | Self::SetLock(_)
                     | Self::SetDailyFloor(_)
                     | Self::Undelete(_)
+                    | Self::Revise(_)
                     | Self::SetPolicy(_)
                     | Self::SetRules { .. }
                     | Self::RemoveHost(_)

@@ -30,7 +30,8 @@ impl Query for ListForgotten {
             old.snapshot.record.sealed = Default::default();
             old
         };
-        Ok(ledger.snapshots().forgotten().map(brief).collect())
+        let can_be_undeleted = ledger.snapshots().forgotten().filter(|old| old.snapshot.former_of.is_none());
+        Ok(can_be_undeleted.map(brief).collect())
     }
 }
 

@@ -98,7 +98,16 @@ impl From<SnapshotRow> for Snapshot {
     fn from(SnapshotRow { record, host, bytes, .. }: SnapshotRow) -> Self {
         let (object, committed) =
             (ObjectRef { id: ObjectId(0), group: GroupId(0), len: 0 }, Position(record.writer.0));
-        Self { id: record.id(), host, record, object, committed, checked_loss: Epoch(0), bytes }
+        Self {
+            id: record.id(),
+            host,
+            record,
+            object,
+            committed,
+            checked_loss: Epoch(0),
+            bytes,
+            former_of: None,
+        }
     }
 }
 

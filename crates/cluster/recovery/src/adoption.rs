@@ -150,7 +150,9 @@ async fn read(cluster: &Cluster, kind: ObjectKind, object: ObjectRef) -> Result<
             || (moves_records && writer < object.id.writer() && object.len as usize > SMALL_OBJECT_BYTES)
     };
     match BACKOFF.retry(ATTEMPTS, attempt).await {
-        Ok(Find::Snapshot(record)) if !may_have_stored(record.writer) => Ok(Find::Unreadable),
+        Ok(Find::Snapshot(record)) if !may_have_stored(record.revised_by().unwrap_or(record.writer)) => {
+            Ok(Find::Unreadable)
+        }
         Err(error) => match error.kind {
             ErrorKind::NotFound | ErrorKind::Corrupt | ErrorKind::Invalid => Ok(Find::Unreadable),
             // If a snapshot needs this pack, the check will say so. Nothing would notice a missing snapshot.

@@ -248,6 +248,12 @@ impl Credential {
     /// The keys that `record` was sealed with. The admin has everyone's, and a host only its own.
     pub fn keys_for(&self, record: &SnapshotRecord) -> Result<HostKeys> {
         if let Keys::Admin(secret) = &self.keys {
+            ensure!(
+                !record.is_forged_revision(&Key(secret.0)),
+                Corrupt,
+                "a record claims to replace that of snapshot {}, and no `cairn erase` wrote it",
+                record.id()
+            );
             return Ok(HostKeys::derive_for(&Key(secret.0), &record.host, record.owner()));
         }
         if let Keys::Group(group) = &self.keys {

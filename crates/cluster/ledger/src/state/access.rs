@@ -65,6 +65,7 @@ impl Command {
             | Self::Inherit(_)
             | Self::Adopt { .. }
             | Self::DeclareGone(_)
+            | Self::Revise(_)
             | Self::EndRecovery => Access::Admin,
 
             Self::SetNodeHealth { .. }
@@ -124,6 +125,7 @@ impl Command {
                     | Self::ScheduleMirror(_)
                     | Self::Fill { .. }
                     | Self::FillSnapshots { .. }
+                    | Self::Revise(_)
             )
         {
             return Ok(());

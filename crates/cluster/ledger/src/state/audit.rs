@@ -192,6 +192,10 @@ impl Ledger {
                 touched.extend(ids.iter().filter_map(|&id| Some((self.removed_host_of_listed(id)?, id))));
                 (Command::Undelete(Vec::new()), touched)
             }
+            Command::Revise(revisions) => {
+                let touched = [false, true].map(|in_trash| self.hosts_of(&revisions.ids(), in_trash));
+                (Command::Revise(revisions.without_records().into()), touched.concat())
+            }
             Command::Discard { grace } => {
                 (command.clone(), self.hosts_of(&Vec::from_iter(self.discardable(*grace)), true))
             }

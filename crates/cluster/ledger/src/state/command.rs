@@ -362,6 +362,8 @@ pub enum Command {
     },
     /// From level 5.
     AdvanceFill(super::FillStep),
+    /// From level 5. Gives snapshots new records, to erase a path from them or to undo that. It does all or nothing.
+    Revise(Box<super::Revisions>),
 }
 
 impl Command {

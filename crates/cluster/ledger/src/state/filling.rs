@@ -33,6 +33,7 @@ impl Ledger {
     pub(super) fn fill_snapshots(
         &mut self,
         by: Principal,
+        time: Timestamp,
         writer: WriterId,
         rows: Vec<MirroredSnapshot>,
     ) -> Result<()> {
@@ -51,6 +52,7 @@ impl Ledger {
         let (purged, mut has_news) = (self.tombstones.ids(), false);
         for row in rows {
             let id = row.record.id();
+            has_news |= self.include_version(time, row.record.clone(), row.object, row.bytes);
             if row.forgotten.is_none() && self.snapshots.trash.get(&id).is_some_and(Forgotten::is_from_mirror)
             {
                 // The old cluster has brought it back, and has pushed again since.

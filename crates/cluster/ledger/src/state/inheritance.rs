@@ -109,8 +109,13 @@ impl Ledger {
             let is_new = self.snapshots.get_kept(id).is_none() && !forgotten.contains(&id);
             if is_new {
                 self.snapshots.inherit_distrust((self.level() >= Level::THIRD).then_some(id));
+            }
+            let former = snapshot.former_of.map(|_| snapshot.clone());
+            if former.is_none() && is_new {
                 self.recall_snapshot(&snapshot);
                 self.snapshots.list(snapshot);
+            } else if former.is_none() {
+                self.include_version(time, snapshot.record, snapshot.object, snapshot.bytes);
             }
             let Some(old) = old else {
                 // Only a hold or an undelete outweighs this side's forgetting. The rest goes through the trash once more.
@@ -129,7 +134,7 @@ impl Ledger {
                 continue;
             };
             let locked_until = self.age.after(other.age.until(old.locked_until));
-            if is_new && let Some(snapshot) = self.snapshots.unlist(id) {
+            if is_new && let Some(snapshot) = former.or_else(|| self.snapshots.unlist(id)) {
                 self.put_in_trash(Forgotten { snapshot, since: self.age, locked_until, ..old.clone() });
             } else if let Some(own) = self.snapshots.trash.get(&id).cloned() {
                 let since = if own.unlisted < old.unlisted { self.age } else { own.since };

@@ -216,9 +216,9 @@ impl Jobs {
 }
 
 impl Ledger {
-    /// `None` at level 1, whose state has no jobs.
+    /// `None` at level 1, whose state has no jobs, and for an erasure's writer.
     pub(super) fn job_mut(&mut self, host: HostId, source: SourceId) -> Option<&mut Job> {
-        if self.level() < Level::SECOND {
+        if self.level() < Level::SECOND || self.is_erasure(host, source) {
             return None;
         }
         if let Some(least) = self.hosts.jobs.in_the_way_of(host, source) {

@@ -16,6 +16,7 @@ mod electorate;
 mod enrollers;
 mod enrolments;
 mod fill_stages;
+mod erasure;
 mod filling;
 mod garbage;
 mod groups;
@@ -82,6 +83,7 @@ pub use self::{
     electorate::{Counting, Electorate},
     enrolments::{Enrolment, NewHost},
     fill_stages::{FillStage, FillStep},
+    erasure::{ERASURE_SOURCE, RevisedSnapshot, Revisions},
     filling::MirroredSnapshot,
     garbage::Garbage,
     growth::Growth,
@@ -344,6 +346,9 @@ impl Ledger {
             Command::FillSnapshots { writer, snapshots } => self.fill_snapshots(by, writer, snapshots)?,
             Command::FillPacks { writer, batch, sources } => self.fill_packs(by, writer, batch, sources)?,
             Command::AdvanceFill(step) => self.advance_fill(step),
+            Command::FillSnapshots { writer, snapshots } => {
+                self.fill_snapshots(by, time, writer, snapshots)?
+            }
             Command::Inherit(remnant) => self.inherit_from_mirror(&remnant),
             Command::ReadOn { nonce, snapshot } => {
                 let role = Role::Reader { snapshot: Some(snapshot) };
@@ -362,6 +367,7 @@ impl Ledger {
             Command::DeclareGone(nodes) => self.declare_gone(nodes),
             Command::CountAgain(node) => self.count_again(node),
             Command::SetCounting(counting) => self.set_counting(counting)?,
+            Command::Revise(revisions) => self.revise(by, time, *revisions)?,
         }
         Ok(Outcome::Done)
     }

@@ -157,7 +157,9 @@ impl Inventory {
         self.packs.include_later(later.packs);
         self.garbage = later.garbage;
         self.drop_purged(placement, placement.map.ledger, &placement.tombstones, time);
-        for Forgotten { snapshot, locked_until, .. } in self.trash.drain(..) {
+        for Forgotten { snapshot, locked_until, .. } in
+            self.trash.extract_if(.., |old| old.snapshot.former_of.is_none())
+        {
             if placement.age < locked_until {
                 let kept = placement.kept_locks.undeleted.entry(snapshot.id).or_default();
                 *kept = locked_until.max(*kept);
@@ -443,11 +445,14 @@ impl Ledger {
             hosts,
             ..Self::default()
         };
-        for snapshot in inventory.snapshots.iter().chain(inventory.trash.iter().map(|old| &old.snapshot)) {
+        let all = inventory.snapshots.iter().chain(inventory.trash.iter().map(|old| &old.snapshot));
+        for snapshot in all.filter(|snapshot| snapshot.former_of.is_none()) {
             ledger.snapshots.list(snapshot.inherited());
         }
         for old in &inventory.trash {
-            if let Some(snapshot) = ledger.snapshots.unlist(old.snapshot.id) {
+            if old.snapshot.former_of.is_some() {
+                ledger.trash_former(Forgotten { snapshot: old.snapshot.inherited(), ..old.clone() });
+            } else if let Some(snapshot) = ledger.snapshots.unlist(old.snapshot.id) {
                 ledger.put_in_trash(Forgotten { snapshot, ..old.clone() });
             }
         }
@@ -551,7 +556,9 @@ impl Ledger {
         for (record, object, bytes) in
             snapshots.into_iter().filter(|(record, ..)| !forgotten.contains(&record.id()))
         {
-            self.adopt_snapshot(record, object, bytes);
+            if !self.include_version(time, record.clone(), object, bytes) {
+                self.adopt_snapshot(record, object, bytes);
+            }
         }
         self.advance_adoption(next);
         if is_fourth && next.is_none() {

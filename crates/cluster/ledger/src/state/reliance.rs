@@ -133,6 +133,21 @@ impl Ledger {
         self.snapshots.bounds_of_hosts.insert(host, Arc::new(bound));
     }
 
+    /// Gives one version of a snapshot the bound of another, and has it cover `writers` too.
+    pub(super) fn copy_bound(&mut self, from: SnapshotId, to: SnapshotId, writers: &BTreeSet<WriterId>) {
+        let bounds = &mut self.snapshots.bounds.of;
+        match bounds.get(&from).map(|bound| Bound::clone(bound).with(writers.iter().copied(), &self.packs)) {
+            Some(bound) => bounds.insert(to, Arc::new(bound)),
+            None => bounds.remove(&to),
+        };
+    }
+
+    pub(super) fn widen_bound_of_host(&mut self, host: HostId, writers: &BTreeSet<WriterId>) {
+        if let Some(bound) = self.snapshots.bounds_of_hosts.get_mut(&host) {
+            *bound = Arc::new(Bound::clone(bound).with(writers.iter().copied(), &self.packs));
+        }
+    }
+
     /// Whether a restore of the snapshot may need a pack or a segment in one of these groups.
     pub fn may_need_groups(&self, snapshot: SnapshotId, groups: &BTreeSet<GroupId>) -> bool {
         let bounds = &self.snapshots.bounds;

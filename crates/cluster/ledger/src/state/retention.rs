@@ -90,8 +90,9 @@ super::rows::rows!(Holds { placement { 1 0: Rows } });
 impl Holds {
     /// The name of a hold on this snapshot.
     pub fn on(&self, snapshot: &Snapshot) -> Option<&str> {
-        let covers =
-            |hold: &NamedHold| hold.hosts.contains(&snapshot.host) || hold.snapshots.contains(&snapshot.id);
+        let covers = |hold: &NamedHold| {
+            hold.hosts.contains(&snapshot.host) || hold.snapshots.contains(&snapshot.lasting_id())
+        };
         self.0.iter().find(|(_, hold)| covers(hold)).map(|(name, _)| name.as_str())
     }
 
@@ -185,8 +186,8 @@ impl Ledger {
         (retention.holds, retention.daily_floor) = (self.holds().clone(), self.keeping.daily_floor());
         let open = || self.writers().filter(|writer| writer.closed.is_none());
         let running = BTreeSet::from_iter(open().filter_map(|writer| writer.series()));
-        let parents =
-            open().filter_map(|writer| Some((writer.series()?, self.snapshots.get(writer.parent?)?)));
+        let listed = |parent| self.snapshots.get(self.snapshots.get_kept(parent)?.lasting_id());
+        let parents = open().filter_map(|writer| Some((writer.series()?, listed(writer.parent?)?)));
         let own = parents.filter(|((_, source), parent)| parent.record.source == *source);
         retention.parents = own.map(|(_, parent)| parent.id).collect();
         for host in self.hosts.iter().map(|host| host.id).chain([HostId(0)]) {

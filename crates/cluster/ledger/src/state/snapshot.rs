@@ -19,11 +19,20 @@ pub struct Snapshot {
     pub checked_loss: Epoch,
     /// The size of its files, as the host reported it.
     pub bytes: u64,
+    /// Set if this is what that snapshot was before an erasure. It is then in the trash or pinned, and never listed.
+    #[n(8)]
+    pub former_of: Option<SnapshotId>,
 }
 
 impl Snapshot {
     pub(super) fn new(record: SnapshotRecord, object: ObjectRef, checked_loss: Epoch, bytes: u64) -> Self {
-        Self { id: record.id(), host: HostId(0), record, object, committed: Position(0), checked_loss, bytes }
+        let (host, committed) = (HostId(0), Position(0));
+        Self { id: record.id(), host, record, object, committed, checked_loss, bytes, former_of: None }
+    }
+
+    /// The id that people and holds know it by.
+    pub fn lasting_id(&self) -> SnapshotId {
+        self.former_of.unwrap_or(self.id)
     }
 
     /// What it lacks. A record of level 1 doesn't say, and counts as complete. One that can't be read doesn't.

@@ -27,7 +27,7 @@ pub struct Snapshots {
     pub(super) records: KeptRecords,
     last_loss: Epoch,
     assessed_loss: Epoch,
-    damaged: Shared<BTreeSet<SnapshotId>>,
+    pub(super) damaged: Shared<BTreeSet<SnapshotId>>,
     /// Snapshots that are whole unless a host has forged a copy. They stay so after the lost packs have been retired.
     #[serde(default)]
     distrusted: Shared<BTreeSet<SnapshotId>>,
@@ -353,6 +353,11 @@ impl Ledger {
         mut snapshot: Snapshot,
         reliance: Option<Reliance>,
     ) -> Result<()> {
+        if snapshot.record.revision().is_some() {
+            ensure!(self.level() < Level::FIFTH, Denied, "a backup's record can't replace another's");
+            // Earlier levels know no revisions, whatever a record claims.
+            snapshot.id = snapshot.record.digest();
+        }
         if let Some(listed) = self.snapshots.get_kept(snapshot.id) {
             ensure!(listed.record == snapshot.record, Stale, "snapshot id {} is taken", snapshot.id);
             return Ok(());

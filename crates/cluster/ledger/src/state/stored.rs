@@ -150,6 +150,7 @@ impl Command {
             Self::EnrolHosts(_) | Self::FillSnapshots { .. } => Level::FIFTH,
             Self::NoteAccess { .. } => Level::FIFTH,
             Self::SetCounting(_) => Level::FIFTH,
+            Self::NoteAccess { .. } | Self::Revise(_) => Level::FIFTH,
             Self::AddOperator(spec) if spec.role.host_group().is_some() => Level::FIFTH,
             _ => Level::THIRD,
         }

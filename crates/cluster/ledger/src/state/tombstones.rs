@@ -28,9 +28,13 @@ impl Tombstones {
         self.0.iter().copied().collect()
     }
 
+    pub(super) fn has(&self, id: SnapshotId) -> bool {
+        self.0.contains(&id)
+    }
+
     /// `false` only if the snapshot was surely never forgotten.
     pub(super) fn may_have_had(&self, id: SnapshotId) -> bool {
-        self.is_full() || self.0.contains(&id)
+        self.is_full() || self.has(id)
     }
 
     /// Whether some may have made room.

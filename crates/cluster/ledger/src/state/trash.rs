@@ -141,7 +141,8 @@ impl Ledger {
     pub(super) fn undelete(&mut self, ids: &[SnapshotId]) -> Result<()> {
         for id in ids {
             ensure!(
-                self.snapshots.trash.contains_key(id) || self.snapshots.get(*id).is_some(),
+                self.snapshots.trash.get(id).is_some_and(|old| old.snapshot.former_of.is_none())
+                    || self.snapshots.get(*id).is_some(),
                 NoSuchSnapshot,
                 "snapshot {id} can't be brought back; `cairn undelete --list` shows those that can"
             );

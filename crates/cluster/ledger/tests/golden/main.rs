@@ -4,6 +4,7 @@
 //! `level1.log` to `level4.log`, which must never change. The newest level's may change until it is released:
 //! `CAIRN_REWRITE_GOLDEN=1 cargo test -p cairn-ledger --test golden` writes it, from [`script`].
 
+mod erasure;
 mod roles;
 mod script;
 
@@ -132,6 +133,8 @@ fn command_names() -> &'static [&'static str] {
 
 fn write_newest_level() -> String {
     let (dice, mut lines, mut accepted) = (Dice::new(1), Vec::new(), BTreeSet::new());
+    // It has a part of its own.
+    accepted.insert("Revise".to_owned());
     let mut run = |mut ledger: Ledger, count: usize| {
         lines.push(format!("state {}", hex::encode(ledger.encode())));
         for left in (0..count).rev() {
@@ -188,6 +191,7 @@ fn write_newest_level() -> String {
     // Some commands need a state that few histories reach.
     (0..8).any(|_| run(script::founded(9, 4), 200).1);
     lines.extend(roles::lines());
+    lines.extend(erasure::lines());
     lines.join("\n") + "\n"
 }
 

@@ -6,16 +6,16 @@ use cairn_ledger::{Age, Command, Ledger, NewHost, OperatorSpec, Proposal, Role, 
 
 use super::{apply, script};
 
-struct Log(Ledger, Vec<String>);
+pub struct Log(pub Ledger, pub Vec<String>);
 
 impl Log {
-    fn new(ledger: Ledger) -> Self {
+    pub fn new(ledger: Ledger) -> Self {
         let state = format!("state {}", hex::encode(ledger.encode()));
         Self(ledger, vec![state])
     }
 
     /// Returns whether it was accepted.
-    fn run(&mut self, by: Principal, command: Command) -> bool {
+    pub fn run(&mut self, by: Principal, command: Command) -> bool {
         let Ok(decision) = policy::decide(&self.0, &Default::default(), by, &command, 0) else {
             return false;
         };

@@ -83,6 +83,7 @@ impl Job {
             }),
             expires_nothing: series.doubt(self).filter(|_| series.level >= Level::FIFTH),
             owner: keys.owner,
+            revision: None,
             is_numbered: series.level >= Level::FIFTH,
         };
         let emptied = losses.iter().filter(|loss| loss.unmounted.is_some() || survey.is_empty(&loss.path));

@@ -104,7 +104,7 @@ impl Host {
         let record = record.with_additions(&KEYS, &details, &public, &private);
         let (id, object) = (record.id(), ObjectRef { id: ObjectId(0), group: GroupId(0), len: 0 });
         let (host, committed, checked_loss) = (HostId(1), Position(writer.0), Epoch(0));
-        let snapshot = Snapshot { id, host, record, object, committed, checked_loss, bytes };
+        let snapshot = Snapshot { id, host, record, object, committed, checked_loss, bytes, former_of: None };
         let past = Past::open(&snapshot, &KEYS).expect("it was just sealed");
         self.listed.push((snapshot, past));
         Saved {
