@@ -41,7 +41,7 @@ impl Command {
 
     /// Whether it does nothing but shut a credential out.
     pub fn revokes(&self) -> bool {
-        matches!(self, Self::RevokeHost(_) | Self::RevokeOperator(_))
+        matches!(self, Self::RevokeHost(_) | Self::RevokeHostMember { .. } | Self::RevokeOperator(_))
     }
 }
 

@@ -92,6 +92,7 @@ fn host_of(event: &Event) -> Option<&String> {
         Command::SetQuota { host, .. } | Command::AllowImports { host, .. } | Command::RevokeHost(host) => {
             Some(host)
         }
+        Command::AddHostMember { host, .. } | Command::RevokeHostMember { host, .. } => Some(host),
         Command::AddHold { host, .. } => host.as_ref(),
         _ => event.snapshots.as_ref().map(|(host, _)| host),
     }
@@ -131,6 +132,12 @@ fn describe(event: &Event, map: &ClusterMap) -> (String, Vec<String>) {
         Command::EnrolHosts(hosts) => {
             let action = if event.command.rotates() { "host rotate" } else { "host add" };
             (action, hosts.iter().map(|host| host.name.clone()).collect())
+        }
+        Command::AddHostMember { host, name, .. } => {
+            ("host add", vec![host.clone(), format!("--member {name}")])
+        }
+        Command::RevokeHostMember { host, name } => {
+            ("host revoke", vec![host.clone(), format!("--member {name}")])
         }
         Command::RevokeHost(name) => ("host revoke", vec![name.clone()]),
         Command::RemoveHost(_) => ("host remove", ids()),

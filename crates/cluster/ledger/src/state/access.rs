@@ -39,6 +39,7 @@ impl Command {
             | Self::RevokeOperator(_)
             | Self::SetCode(_)
             | Self::RevokeHost(_)
+            | Self::RevokeHostMember { .. }
             | Self::Stop(_)
             | Self::NoteLevelHold(_)
             | Self::Drain(_)
@@ -56,6 +57,7 @@ impl Command {
             Self::Init { .. }
             | Self::AddOperator(_)
             | Self::AddHosts(_)
+            | Self::AddHostMember { .. }
             | Self::InviteNode(_)
             | Self::Verified { .. }
             | Self::ScheduleMirror(_)

@@ -364,6 +364,17 @@ pub enum Command {
     AdvanceFill(super::FillStep),
     /// From level 5. Gives snapshots new records, to erase a path from them or to undo that. It does all or nothing.
     Revise(Box<super::Revisions>),
+    /// From level 5. Lets in a certificate of the host that has this number.
+    AddHostMember {
+        host: String,
+        name: String,
+        number: u32,
+    },
+    /// From level 5. Refuses the credentials of one member of a host.
+    RevokeHostMember {
+        host: String,
+        name: String,
+    },
 }
 
 impl Command {

@@ -11,7 +11,7 @@ use cairn_format::{
     snapshot::SnapshotRecord,
 };
 
-use super::{Host, Hosts, Ledger};
+use super::{Host, HostMember, Hosts, Ledger};
 
 /// The default is that of a host from below level 5, whose only key follows from its name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
@@ -27,6 +27,9 @@ pub struct Enrolment {
     /// See [`NewHost::note_key`].
     #[n(5)]
     pub note_keys: BTreeMap<KeyId, Key>,
+    /// By the numbers in their certificates. Revoked ones stay, so that no merge lets them in again.
+    #[n(6)]
+    pub members: BTreeMap<u32, HostMember>,
 }
 
 /// A request for a host's credential.
@@ -104,6 +107,7 @@ impl Host {
         let at = if is_later { keys.len() } else { keys.len().saturating_sub(1) };
         keys.splice(at..at, lacking);
         self.enrolment.note_keys.extend(&other.enrolment.note_keys);
+        self.include_members(other);
         if is_later && self.id == other.id {
             (self.credential, self.revoked) = (other.credential, other.revoked);
             self.is_removed &= self.revoked;

@@ -141,6 +141,7 @@ impl Ledger {
             Command::Halt
             | Command::SetNodeHealth { .. }
             | Command::RevokeHost(_)
+            | Command::RevokeHostMember { .. }
             | Command::RevokeOperator(_)
             | Command::Close(_) => Ok(()),
             Command::Open { role: Role::Maintenance, .. } if by == Principal::Admin => Ok(()),

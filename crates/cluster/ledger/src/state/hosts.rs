@@ -213,7 +213,7 @@ impl Hosts {
     /// A host or credential that is newer than this state is let in: see
     /// [`Ledger::has_enrolled`](super::Ledger::has_enrolled).
     pub(super) fn admit(&self, id: HostId, credential: u32) -> Result<()> {
-        let revoked = self.get(id).is_some_and(|host| credential < host.credential);
+        let revoked = self.get(id).is_some_and(|host| host.has_revoked(credential));
         ensure!(
             id.0 > self.floor || self.get(id).is_some(),
             Denied,

@@ -80,9 +80,10 @@ impl Remnant {
         retention: &Retention,
         series: &BTreeSet<Scope>,
     ) -> BTreeSet<String> {
-        let hosts = hosts
-            .iter()
-            .filter(|&&Host { id, credential, .. }| self.has_revoked(Principal::Host { id, credential }));
+        let hosts = hosts.iter().filter(|host| {
+            let mut numbers = host.members().map(|(number, _)| number).chain([host.credential]);
+            numbers.any(|credential| self.has_revoked(Principal::Host { id: host.id, credential }))
+        });
         let mut missed =
             BTreeSet::from_iter(hosts.map(|host| format!("the revocation of host {}", host.name)));
         for (operator, _) in
@@ -117,7 +118,7 @@ impl Remnant {
     pub fn has_revoked(&self, peer: Principal) -> bool {
         match peer {
             Principal::Host { id, credential } => {
-                self.hosts.get(id).is_some_and(|host| credential < host.credential)
+                self.hosts.get(id).is_some_and(|host| host.has_revoked(credential))
             }
             Principal::Operator { id, .. } => self.operators.get(id).is_some_and(|operator| operator.revoked),
             Principal::Node(_) | Principal::Admin | Principal::Stranger => false,
@@ -299,7 +300,10 @@ impl Ledger {
             .any(|event| {
                 matches!(
                     event.command,
-                    Command::RevokeHost(_) | Command::RemoveHost(_) | Command::RevokeOperator(_)
+                    Command::RevokeHost(_)
+                        | Command::RevokeHostMember { .. }
+                        | Command::RemoveHost(_)
+                        | Command::RevokeOperator(_)
                 ) || event.command.rotates()
             })
     }

@@ -32,6 +32,7 @@ mod level1_policy;
 mod level4;
 mod limits;
 mod map;
+mod members;
 mod mirror;
 mod operators;
 mod outcome;
@@ -94,6 +95,7 @@ pub use self::{
     inheritance::LOST_LEDGER_HOLD,
     jobs::{Ending, Intent, Job, JobSchedule, Jobs, Run},
     map::{ClusterMap, Group, Node, NodeSpec, NodeState, Slot},
+    members::HostMember,
     mirror::{Horizon, KnownMirror, KnownMirrors, MirrorLag, Mirroring, Uploaders},
     operators::{Operator, OperatorSpec, Operators},
     outcome::{Grant, Opened, Outcome, Parent, View},
@@ -268,6 +270,10 @@ impl Ledger {
             Command::SetRules { scope, rules } => self.set_rules(scope, rules)?,
             Command::AddHold { name, host, snapshots } => self.add_hold(time, name, host, snapshots)?,
             Command::ReleaseHold(name) => self.release_hold(&name),
+            Command::AddHostMember { host, name, number } => {
+                return self.hosts.add_member(&host, name, number).map(|host| Outcome::Enrolled(vec![host]));
+            }
+            Command::RevokeHostMember { host, name } => self.hosts.revoke_member(&host, &name)?,
             Command::RevokeHost(name) => self.hosts.revoke(&name)?,
             Command::Open { nonce, role } => return self.open(by, time, nonce, role, None, decision),
             Command::OpenBackup { nonce, source, intent } => {
@@ -398,7 +404,7 @@ impl Ledger {
     pub fn has_enrolled(&self, peer: Principal) -> bool {
         match peer {
             Principal::Host { id, credential } => {
-                self.hosts.get(id).is_some_and(|host| host.credential == credential && !host.revoked)
+                self.hosts.get(id).is_some_and(|host| host.lets_in(credential))
             }
             Principal::Operator { id, .. } => self.operators.get(id).is_some_and(|it| it.principal() == peer),
             // A node that this ledger doesn't know may have the proof that it has gone back.

@@ -147,6 +147,7 @@ impl Command {
                 Level::FIFTH
             }
             Self::FillPacks { .. } | Self::AdvanceFill(_) => Level::FIFTH,
+            Self::AddHostMember { .. } | Self::RevokeHostMember { .. } => Level::FIFTH,
             Self::EnrolHosts(_) | Self::FillSnapshots { .. } => Level::FIFTH,
             Self::NoteAccess { .. } => Level::FIFTH,
             Self::SetCounting(_) => Level::FIFTH,

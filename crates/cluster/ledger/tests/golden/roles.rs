@@ -2,7 +2,7 @@
 
 use cairn_core::{LedgerId, Level, OperatorRole, Principal, Timestamp};
 use cairn_format::keys::KeyId;
-use cairn_ledger::{Age, Command, Ledger, NewHost, OperatorSpec, Proposal, Role, policy};
+use cairn_ledger::{Age, Command, HostMember, Ledger, NewHost, OperatorSpec, Proposal, Role, policy};
 
 use super::{apply, script};
 
@@ -44,6 +44,18 @@ fn enrol(name: &str, group: u32, issuer: u32, rotate: bool) -> Command {
     Command::EnrolHosts(vec![NewHost { name: name.into(), key, rotate, note_key: None }])
 }
 
+fn add_member(name: &str, number: u32) -> Command {
+    Command::AddHostMember {
+        host: "forum".into(),
+        name: name.into(),
+        number: HostMember::FIRST_NUMBER + number,
+    }
+}
+
+fn revoke_member(name: &str) -> Command {
+    Command::RevokeHostMember { host: "forum".into(), name: name.into() }
+}
+
 pub fn lines() -> Vec<String> {
     let mut log = Log::new(script::founded(3, 1));
     let (id, robot) = log.appoint("robot", OperatorRole::Enrol(2));
@@ -58,6 +70,12 @@ pub fn lines() -> Vec<String> {
         (Principal::Admin, enrol("forum", 2, 0, false), true),
         (Principal::Admin, enrol("shop", 3, 0, true), true),
         (robot, enrol("gallery", 2, id, false), true),
+        (robot, add_member("left", 1), false),
+        (Principal::Admin, add_member("left", 1), true),
+        (Principal::Admin, add_member("right", 1), false),
+        (Principal::Admin, add_member("right", 2), true),
+        (Principal::Admin, revoke_member("middle"), false),
+        (Principal::Admin, revoke_member("left"), true),
     ] {
         assert_eq!(log.run(by, command.clone()), is_accepted, "{command:?}");
     }

@@ -227,3 +227,26 @@ fn an_enrollers_certificates_count_only_once_used_and_its_stock_ends_with_a_reco
     assert!(successor.0.has_enrolled(first) && successor.run(robot, wanted(999..1000, id)).is_err());
     bench.run(robot, wanted(999..1000, id)).unwrap();
 }
+
+#[test]
+fn a_member_is_shut_out_alone_or_with_its_host_and_no_merge_lets_it_in_again() {
+    let mut bench = Bench::small();
+    let pool = bench.credential_for("pool", 1, false);
+    let [left, right, unknown] = [1, 2, 3].map(|it| HostMember::FIRST_NUMBER + it);
+    let admitted = |bench: &Bench| {
+        [pool.credential, left, right, unknown]
+            .map(|credential| bench.lets_in(&Host { credential, ..pool.clone() }))
+    };
+    for (name, number) in [("left", left), ("right", right)] {
+        bench.admin(Command::AddHostMember { host: "pool".into(), name: name.into(), number });
+    }
+    let mut apart = bench.successor(7).end_recovery();
+    assert_eq!([&bench, &apart].map(admitted), [[true, true, true, false]; 2]);
+    bench.admin(Command::RevokeHostMember { host: "pool".into(), name: "left".into() });
+    bench.0.include_hosts(apart.0.hosts());
+    apart.0.include_hosts(bench.0.hosts());
+    assert_eq!([&bench, &apart].map(admitted), [[true, false, true, false]; 2]);
+    assert!(bench.0.remnant().has_revoked(Principal::Host { id: pool.id, credential: left }));
+    bench.credential_for("pool", 2, true);
+    assert_eq!(admitted(&bench), [false; 4]);
+}
