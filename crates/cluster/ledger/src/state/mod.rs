@@ -15,8 +15,8 @@ mod doubts;
 mod electorate;
 mod enrollers;
 mod enrolments;
-mod fill_stages;
 mod erasure;
+mod fill_stages;
 mod filling;
 mod garbage;
 mod groups;
@@ -83,8 +83,8 @@ pub use self::{
     decision::{Decision, Layout, SlotMove},
     electorate::{Counting, Electorate},
     enrolments::{Enrolment, NewHost},
-    fill_stages::{FillStage, FillStep},
     erasure::{ERASURE_SOURCE, RevisedSnapshot, Revisions},
+    fill_stages::{FillStage, FillStep},
     filling::MirroredSnapshot,
     garbage::Garbage,
     growth::Growth,
@@ -349,7 +349,6 @@ impl Ledger {
             Command::ScheduleMirror(schedule) => self.schedule_mirror(schedule),
             Command::NotePush { url, outcome } => self.note_push(time, url, outcome),
             Command::Fill { writer, adoption } => self.fill(by, writer, adoption)?,
-            Command::FillSnapshots { writer, snapshots } => self.fill_snapshots(by, writer, snapshots)?,
             Command::FillPacks { writer, batch, sources } => self.fill_packs(by, writer, batch, sources)?,
             Command::AdvanceFill(step) => self.advance_fill(step),
             Command::FillSnapshots { writer, snapshots } => {

@@ -149,7 +149,6 @@ impl Command {
             Self::FillPacks { .. } | Self::AdvanceFill(_) => Level::FIFTH,
             Self::AddHostMember { .. } | Self::RevokeHostMember { .. } => Level::FIFTH,
             Self::EnrolHosts(_) | Self::FillSnapshots { .. } => Level::FIFTH,
-            Self::NoteAccess { .. } => Level::FIFTH,
             Self::SetCounting(_) => Level::FIFTH,
             Self::NoteAccess { .. } | Self::Revise(_) => Level::FIFTH,
             Self::AddOperator(spec) if spec.role.host_group().is_some() => Level::FIFTH,

@@ -200,7 +200,21 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Comma
     let own = dice.pick(ledger.writers())?;
     let url = format!("file:///{}", dice.below(2));
     let period = std::time::Duration::from_millis(dice.below(3) as u64 * 30);
-    let command = match dice.below(66) {
+    let command = match dice.below(68) {
+        67 => {
+            use cairn_ledger::FillStep::{Begin, Checked, Copied, Whole};
+            let whole = Whole(dice.pick(ledger.snapshots().kept()).map(|kept| kept.id).into_iter().collect());
+            Command::AdvanceFill(dice.pick([Begin, whole, Copied, Checked])?)
+        }
+        66 => {
+            let job =
+                dice.pick(ledger.writers().filter(|writer| writer.role == cairn_ledger::Role::Maintenance))?;
+            Command::FillPacks {
+                writer: job.id,
+                batch: Default::default(),
+                sources: vec![cairn_core::ObjectId(7)],
+            }
+        }
         65 => {
             let (name, domain) = ("witness".into(), "elsewhere".into());
             let is_witness = dice.chance(0.9);
