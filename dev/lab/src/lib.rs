@@ -1,6 +1,5 @@
 //! Drives the `cairn` binary from outside, as its users do. Tests and the `cairn-lab` benchmarks share this.
 
-pub mod faults;
 pub mod fleet;
 pub mod harness;
 pub mod manifest;

@@ -14,7 +14,6 @@ mod costs;
 mod delegation;
 mod dev;
 mod disks;
-mod faults;
 mod fleet;
 mod holes;
 mod hosts;

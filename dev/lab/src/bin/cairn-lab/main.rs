@@ -1,4 +1,4 @@
-//! Cairn's development binary: workloads, faults and benchmarks.
+//! Cairn's development binary: workloads and benchmarks.
 
 mod added;
 mod aged_guest;
@@ -11,7 +11,6 @@ mod crowd;
 mod data_paths;
 mod day;
 mod disks;
-mod faults;
 mod finds;
 mod guests;
 mod herd;
@@ -48,7 +47,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 
 #[derive(Parser)]
-#[command(about = "Workloads, faults and benchmarks for Cairn")]
+#[command(about = "Workloads and benchmarks for Cairn")]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -129,9 +128,6 @@ enum Command {
     Watch(watch::Args),
     /// Time the transport alone, over loopback
     Transport(transport::Args),
-    /// Record a fleet's load under faults, and check the record against the promises
-    #[command(subcommand)]
-    Faults(faults::Command),
     /// Time expiry and collection in a store with many chunks, with rustic's prune beside it
     Prune(prune::Args),
     /// Compare the processor time that builds take for a round of collection, in a store with many packs
@@ -164,7 +160,6 @@ fn main() -> Result<()> {
         Command::Night(args) => night::run(&args),
         Command::ColdWalk(args) => cold::walk::run(&args),
         Command::ColdStart(args) => cold::start::run(&args),
-        Command::Faults(command) => faults::run(&command),
         Command::Transport(args) => transport::run(&args),
         Command::Index(command) => index::run(&command),
         Command::Watch(args) => watch::run(&args),
