@@ -133,6 +133,10 @@ impl Book {
         book
     }
 
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
     /// `None` if the ledger refuses.
     pub fn submit(&mut self, command: Command) -> Option<Outcome> {
         self.submit_linked(command, None)

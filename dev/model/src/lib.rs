@@ -3,13 +3,14 @@
 //! The ledger is the code that ships. Backups, salvage, collectors and consolidation are small models of
 //! their rules, and any of their steps may be put off for ever, so pauses and crashes need no step of their
 //! own. Nodes remove an object at the first moment that the ledger allows. Shards and Raft are left to the
-//! simulation.
+//! simulation. A backup may hear any old answer of the index, which stands for its servers and relays. [`slices`] checks the servers.
 
 mod backup;
 mod book;
 mod chunks;
 mod collector;
 mod consolidator;
+pub mod slices;
 mod state;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};

@@ -1,6 +1,9 @@
 //! The model check at sizes that take seconds. `docs/testing.md` has the larger ones.
 
-use cairn_model::{Rule, Size, check};
+use cairn_model::{
+    Rule, Size, check,
+    slices::{Mistake, Slices},
+};
 use clap::ValueEnum;
 
 const THREADS: usize = 2;
@@ -62,5 +65,15 @@ fn every_rule_is_needed() {
             _ => BACKUP_AND_COLLECTION,
         };
         assert!(check(size, Some(rule), THREADS).violation.is_some(), "{rule:?} wasn't missed");
+    }
+}
+
+#[test]
+fn no_order_of_slices_makes_a_server_claim_what_it_lacks() {
+    let slices = Slices { deltas: 2, merges: 1, mistake: None };
+    slices.check(THREADS).unwrap();
+    for mistake in [Mistake::TakeFailureForEmptySlice, Mistake::DropReplacedAtOnce] {
+        let history = Slices { mistake: Some(mistake), ..slices }.check(THREADS).unwrap_err();
+        assert!(history.starts_with("broke"), "{history}");
     }
 }

@@ -22,7 +22,7 @@ pub use self::{
     consolidate::{Consolidator, range_bits},
     messages::Answer,
     segment::MAX_SEGMENT_ENTRIES,
-    server::{IndexServer, LONGEST_CLAIM},
+    server::{Coverage, Failure, IndexServer, LONGEST_CLAIM},
     union::Union,
     write::{write_delta, write_segments},
 };

@@ -13,14 +13,15 @@ use super::slice::is_on_demand;
 /// A longer backlog is left to consolidation: following it would cost time under the ledger's lock.
 const MAX_MISSING_DELTAS: usize = 1 << 14;
 
-pub(super) struct Missing {
+#[derive(Clone, Debug)]
+pub struct Missing {
     pub listing: Listing,
     /// Why the last attempt to load it failed.
     pub failure: Option<Failure>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Failure {
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Failure {
     /// The segment is damaged, or its nodes are down. No server can load it, so backups do without its entries.
     Unreadable,
     /// This server's disk or network is at fault, so another may well have it.
@@ -37,6 +38,7 @@ impl Missing {
     }
 }
 
+#[derive(Clone, Debug)]
 struct Held {
     listing: Listing,
     is_listed: bool,
@@ -45,7 +47,9 @@ struct Held {
 /// Segments in the order in which they were committed.
 type ByAge = BTreeMap<(Position, ObjectId), Missing>;
 
-pub(super) struct Coverage {
+/// It is public for the model check.
+#[derive(Clone, Debug)]
+pub struct Coverage {
     range: IdRange,
     /// Every segment committed up to here is held or missing, unless it was replaced.
     scanned: Position,

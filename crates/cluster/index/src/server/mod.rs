@@ -25,14 +25,16 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-pub use self::claims::LONGEST_CLAIM;
 pub(crate) use self::slice::SHARED_BITS;
 use self::{
     claims::Claims,
-    coverage::Coverage,
     loader::{ALERT_FOR, Loader},
     served::{Probe, Served},
     slicer::Slicer,
+};
+pub use self::{
+    claims::LONGEST_CLAIM,
+    coverage::{Coverage, Failure},
 };
 use crate::{
     Answer, live_places,
