@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use tempfile::NamedTempFile;
 
 use crate::record::Ending;
@@ -37,11 +37,24 @@ fn children_group() -> Result<i32> {
     Ok(Pid::from_child(leader).as_raw_pid())
 }
 
+/// Runs one of the system's programs to its end.
+pub fn run(command: &mut Command) -> Result<()> {
+    let output =
+        command.output().with_context(|| format!("can't run {:?}; install it", command.get_program()))?;
+    anyhow::ensure!(
+        output.status.success(),
+        "{command:?} failed: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    Ok(())
+}
+
 /// A child that is killed when dropped.
 pub struct Process(Child);
 
 impl Process {
     pub fn start(command: &mut Command) -> Result<Self> {
+        command.envs(crate::s3::variables());
         let child = command.stdin(Stdio::null()).process_group(children_group()?).spawn();
         Ok(Self(child.with_context(|| format!("can't run {:?}", command.get_program()))?))
     }
@@ -68,7 +81,7 @@ impl Process {
     pub fn wait_for(&mut self, limit: Duration) -> Result<bool> {
         let started = Instant::now();
         while !self.has_ended()? && started.elapsed() < limit {
-            sleep(POLL);
+            sleep(POLL.min(limit));
         }
         self.has_ended()
     }
@@ -115,6 +128,18 @@ impl Running {
 
     /// Waits for the end. A failed command may have printed its JSON too.
     pub fn finish<T: DeserializeOwned>(mut self) -> Result<(Ending, Option<T>)> {
+        self.await_end()
+    }
+
+    /// Also gives the code of its error, from the last line of its standard error.
+    pub fn finish_with_code(mut self) -> Result<(Ending, Option<String>)> {
+        let (ending, _) = self.await_end::<IgnoredAny>()?;
+        let last =
+            self.log()?.lines().last().and_then(|line| serde_json::from_str::<serde_json::Value>(line).ok());
+        Ok((ending, last.and_then(|last| Some(last["error"]["code"].as_str()?.into()))))
+    }
+
+    fn await_end<T: DeserializeOwned>(&mut self) -> Result<(Ending, Option<T>)> {
         if !self.process.wait_for(HANG_AFTER)? {
             return Ok((Ending::Broke(format!("it hung: {}", self.log()?)), None));
         }

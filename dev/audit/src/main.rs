@@ -1,6 +1,7 @@
 //! An independent check of Cairn's promises. It shares no code with the product: it runs the `cairn` binary's
 //! documented commands (`load`), writes down what went in and came back (`record`), and judges that afterwards
-//! (`check`). `local` does all three on one machine, under faults. `drills` stages what is too harsh for that load.
+//! (`check`). `local` does all three on one machine, under faults. `team` has the further actors of a full run.
+//! `drills` stages what is too harsh for that load.
 
 mod check;
 mod command;
@@ -10,6 +11,9 @@ mod load;
 mod local;
 mod manifest;
 mod record;
+mod release;
+mod s3;
+mod team;
 
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
@@ -24,6 +28,8 @@ enum Job {
     /// Stages disasters and upgrades on this machine, each on a cluster of its own, and follows the guide
     #[command(alias = "rollback")]
     Drills(drills::Options),
+    /// Runs every form of `local`, the drills and a planted loss, one after another. Needs root
+    Release(release::Options),
     /// Acts as some hosts of the fleet. Run it on any number of machines, and again after a crash
     Hosts {
         #[command(flatten)]
@@ -95,6 +101,7 @@ fn run(job: Job) -> Result<bool> {
     match job {
         Job::Local(options) => local::run(&options),
         Job::Drills(options) => drills::run(&options),
+        Job::Release(options) => release::run(&options),
         Job::Hosts { places, duration, large, credentials } => {
             load::hosts(&places, &credentials, large, duration).map(|()| true)
         }
@@ -112,7 +119,7 @@ fn run(job: Job) -> Result<bool> {
             Ok(true)
         }
         Job::Swap { disk } => disk::swap_for_empty(&disk).map(|()| true),
-        Job::Check { records } => check::run(&records, false),
+        Job::Check { records } => check::run(&records, check::Demands::default()),
     }
 }
 

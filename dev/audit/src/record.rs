@@ -2,6 +2,7 @@
 //! the check relies only on the order within one record.
 
 use std::{
+    fmt::Debug,
     fs::{self, File},
     io::Write,
     path::{Path, PathBuf},
@@ -11,7 +12,15 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::manifest::{ChunkPrefix, Manifest};
+use crate::{
+    check::Claim,
+    manifest::{ChunkPrefix, Manifest},
+};
+
+/// Whether this host's own actor forgets its snapshots. The keeper then leaves them alone until the end.
+pub fn is_solo(host: &str) -> bool {
+    host.starts_with("solo-")
+}
 
 /// How a command ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -136,6 +145,13 @@ pub enum Event {
     },
     /// The disk was shrunk and grown back, which can drop marks. The next snapshot may rightly name that as a flaw.
     Regrown,
+    /// The next backup is of a guest that runs.
+    Running,
+    /// The guest wrote during this backup, after which its disk had this digest. Only a backup that began again may have it.
+    Overwritten {
+        tag: String,
+        digest: String,
+    },
     /// The running backup has gone back to an earlier state of its memory.
     Rewound,
     BackedUp {
@@ -150,6 +166,20 @@ pub enum Event {
         digest: Option<String>,
         failed_files: u64,
     },
+    /// A restore by another role, or from another place, which only this claim is about.
+    RestoredFor {
+        claim: Claim,
+        snapshot: String,
+        ending: Ending,
+        digest: Option<String>,
+    },
+    /// An actor that works alone knew what the documents say must come back.
+    Probed {
+        claim: Claim,
+        what: String,
+        expected: String,
+        got: String,
+    },
     /// `host` is absent for the admin.
     Listed {
         host: Option<String>,
@@ -163,6 +193,7 @@ pub enum Event {
     },
     Forgetting(Vec<String>),
     Forgot(Vec<String>),
+    Undeleting(String),
     /// `forget --keep-last` was run on a job that had these snapshots, the oldest first.
     Expired {
         keep_last: usize,
@@ -211,6 +242,11 @@ impl Recorder {
         let recorder = Self(Mutex::new(File::options().create(true).append(true).open(path)?));
         recorder.note(Event::Started)?;
         Ok(recorder)
+    }
+
+    pub fn probe<T: Debug>(&self, claim: Claim, what: &str, expected: T, got: T) -> Result<()> {
+        let [expected, got] = [expected, got].map(|value| format!("{value:?}"));
+        self.note(Event::Probed { claim, what: what.into(), expected, got })
     }
 
     pub fn note(&self, event: Event) -> Result<()> {

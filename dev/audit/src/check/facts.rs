@@ -18,10 +18,15 @@ pub struct Facts<'a> {
     pub sent_by_tag: HashMap<&'a str, Sent<'a>>,
     /// The snapshots that a backup reported as complete.
     pub confirmed: HashSet<&'a str>,
-    /// Those that the keeper asked to forget at any time.
+    /// Those that any actor asked to forget at any time.
     pub expired: HashSet<&'a str>,
     pub snapshots_by_tag: HashMap<&'a str, HashSet<&'a str>>,
     pub lack_by_tag: HashMap<&'a str, Lack>,
+    pub undeleted: HashSet<&'a str>,
+    /// By tag, the digest of a guest's disk after a write during that backup.
+    overwritten: HashMap<&'a str, &'a str>,
+    /// The tags of the backups that are known never to have begun again.
+    straight: HashSet<&'a str>,
     tag_by_snapshot: HashMap<&'a str, &'a str>,
     /// The digests of each snapshot's successful restores.
     restores: HashMap<&'a str, Vec<Option<&'a str>>>,
@@ -39,6 +44,7 @@ impl<'a> Facts<'a> {
                 Event::BackedUp { tag, saved: Some(saved), .. } => {
                     facts.confirmed.insert(&saved.snapshot);
                     facts.link(&saved.snapshot, tag);
+                    facts.straight.extend((saved.retries == 0).then_some(tag.as_str()));
                 }
                 Event::Listed { snapshots, .. } => {
                     for snapshot in snapshots {
@@ -49,6 +55,8 @@ impl<'a> Facts<'a> {
                     facts.restores.entry(snapshot).or_default().push(digest.as_deref());
                 }
                 Event::Forgetting(ids) => facts.expired.extend(ids.iter().map(String::as_str)),
+                Event::Undeleting(id) => _ = facts.undeleted.insert(id),
+                Event::Overwritten { tag, digest } => _ = facts.overwritten.insert(tag, digest),
                 _ => {}
             }
         }
@@ -83,7 +91,10 @@ impl<'a> Facts<'a> {
     }
 
     pub fn is_exact(&self, snapshot: &str, digest: Option<&str>) -> bool {
-        self.sent_as(snapshot).is_some_and(|sent| Some(sent.manifest.digest.as_str()) == digest)
+        let tag = self.tag_by_snapshot.get(snapshot).filter(|&tag| !self.straight.contains(tag));
+        let later = tag.and_then(|tag| self.overwritten.get(tag).copied());
+        let sent = self.sent_as(snapshot).map(|sent| sent.manifest.digest.as_str());
+        digest.is_some() && [sent, later].contains(&digest)
     }
 
     /// Whether it was restored at least once, and never wrongly.

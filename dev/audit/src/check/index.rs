@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     manifest::ChunkPrefix,
-    record::{Ending, Event, Record},
+    record::{Ending, Event, Record, is_solo},
 };
 
 /// A round may rightly miss a pack while its writer, or a restore that pins it, awaits eviction. The keeper waits for
@@ -81,6 +81,10 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
 
 fn judge_snapshot(snapshot: &str, dump: &HashSet<ChunkPrefix>, facts: &Facts, verdict: &mut Verdict) {
     let Some(sent) = facts.sent_as(snapshot) else { return };
+    // Its own actor may have forgotten it since the keeper's listing.
+    if is_solo(sent.host) && facts.expired.contains(snapshot) {
+        return;
+    }
     let missing: Vec<_> =
         sent.manifest.chunks.iter().filter(|ids| !ids.is_in(dump)).map(|ids| ids.shared).collect();
     verdict

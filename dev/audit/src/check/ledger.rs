@@ -6,7 +6,7 @@ use super::{
     facts::Facts,
     verdict::{Claim, Verdict},
 };
-use crate::record::{Ending, Event, Record, Snapshot, Status};
+use crate::record::{Ending, Event, Record, Snapshot, Status, is_solo};
 
 /// What one actor has learnt so far.
 #[derive(Default)]
@@ -24,6 +24,7 @@ pub fn judge<'a>(record: &'a Record, facts: &Facts<'a>, verdict: &mut Verdict) {
             Event::BackedUp { saved: Some(saved), .. } => _ = known.existing.insert(&saved.snapshot),
             Event::Forgetting(ids) => known.expired.extend(ids.iter().map(String::as_str)),
             Event::Forgot(ids) => known.gone.extend(ids.iter().map(String::as_str)),
+            Event::Undeleting(id) => _ = known.gone.remove(id.as_str()),
             Event::Listed { host, snapshots } => {
                 snapshots.iter().for_each(|snapshot| judge_row(snapshot, host.as_deref(), facts, verdict));
                 known.judge_listing(snapshots, host.is_none(), facts, verdict);
@@ -71,11 +72,13 @@ impl<'a> Knowledge<'a> {
         let revived: Vec<_> = listed.intersection(&self.gone).collect();
         verdict.expect(Claim::ForgottenStaysGone, revived.is_empty(), || format!("{revived:?}"));
         // A host can't know when the keeper forgot a snapshot. But one that it has missed must not come back.
-        let expired = if is_keeper { &self.expired } else { &facts.expired };
+        // Nor can the keeper know when a host that it leaves alone forgot one, or brought it back.
+        let is_left_alone = |id| facts.sent_as(id).is_some_and(|sent| is_solo(sent.host));
+        let expired = |id| if is_keeper && !is_left_alone(id) { &self.expired } else { &facts.expired };
         let missing: Vec<&str> = self.existing.difference(&listed).copied().collect();
-        let lost: Vec<_> = missing.iter().filter(|id| !expired.contains(*id)).collect();
+        let lost: Vec<_> = missing.iter().filter(|id| !expired(id).contains(*id)).collect();
         verdict.expect(Claim::ConfirmedStays, lost.is_empty(), || format!("{lost:?}"));
-        self.gone.extend(missing);
+        self.gone.extend(missing.iter().filter(|&id| !(is_keeper && facts.undeleted.contains(id))));
         self.existing = listed;
     }
 }

@@ -6,6 +6,7 @@ mod good_news;
 mod index;
 mod ledger;
 mod privacy;
+mod probes;
 mod second_tries;
 #[cfg(test)]
 mod tests;
@@ -15,13 +16,14 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
+pub use self::verdict::{Claim, Demands};
 use self::{facts::Facts, verdict::Verdict};
 use crate::record::{self, Record};
 
 /// Prints the verdict, and says whether every promise was tested and kept.
-pub fn run(folders: &[PathBuf], is_short: bool) -> Result<bool> {
+pub fn run(folders: &[PathBuf], demands: Demands) -> Result<bool> {
     let mut verdict = judge(&record::read_all(folders)?);
-    verdict.is_short = is_short;
+    verdict.demands = demands;
     print!("{verdict}");
     Ok(verdict.passed())
 }
@@ -33,6 +35,7 @@ fn judge(records: &[Record]) -> Verdict {
         second_tries::judge(record, &facts, &mut verdict);
         index::judge(record, &facts, &mut verdict);
         ledger::judge(record, &facts, &mut verdict);
+        probes::judge(record, &facts, &mut verdict);
         good_news::judge(record, &facts, &mut verdict);
     }
     privacy::judge(records, &facts, &mut verdict);

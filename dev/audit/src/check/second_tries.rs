@@ -17,9 +17,11 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
         match event {
             Event::Started => (preface, follows_rewind, patched_nights) = (None, false, None),
             Event::NewDatabase => patched_nights = Some(0),
-            Event::Rewound | Event::Resuming { .. } | Event::Scattered { .. } | Event::Exported { .. } => {
-                preface = Some(event)
-            }
+            Event::Rewound
+            | Event::Running
+            | Event::Resuming { .. }
+            | Event::Scattered { .. }
+            | Event::Exported { .. } => preface = Some(event),
             Event::BackedUp { tag, saved, .. } => {
                 let is_rewound = matches!(preface, Some(Event::Rewound));
                 let restores = saved.as_ref().is_some_and(|saved| facts.restores(&saved.snapshot));
@@ -33,6 +35,11 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
                         if saved.bytes_read < data_bytes / 2 =>
                     {
                         expect(Claim::BitmapRestores, restores);
+                    }
+                    (Some(Event::Running), Some(saved))
+                        if saved.disks.iter().any(|disk| disk.read_whole.is_none()) =>
+                    {
+                        expect(Claim::RunningGuestRestores, restores);
                     }
                     // Old patches are larger than young ones. Whole chunks, compressed, would still come to half.
                     (Some(&Event::Scattered { bytes }), Some(saved)) if saved.bytes_new < bytes / 3 => {

@@ -145,7 +145,7 @@ fn a_short_run_is_excused_only_what_it_left_to_chance() {
     let passes = |record: Record| {
         let mut verdict = judge(&[record]);
         [false, true].map(|is_short| {
-            verdict.is_short = is_short;
+            verdict.demands.is_short = is_short;
             verdict.passed()
         })
     };
@@ -176,6 +176,13 @@ fn a_missed_change_is_excused_only_in_the_first_snapshot_after_a_cut() {
     assert!(!is_excused(vec![flawed("change_missed")]));
     assert!(!is_excused(vec![Event::Regrown, flawed("resized")]));
     assert!(!is_excused(vec![Event::Regrown, flawed("change_missed"), flawed("change_missed")]));
+}
+
+#[test]
+fn a_backup_that_never_began_again_may_not_have_what_its_guest_wrote_meanwhile() {
+    let mut record = with("restore", &restored(Ending::Succeeded, "later", 0));
+    record.push(Event::Overwritten { tag: "t".into(), digest: "later".into() });
+    assert!(judge(&[record]).violations.contains_key(&Claim::RestoreIsExact));
 }
 
 #[test]
@@ -225,6 +232,26 @@ fn each_claim_can_fail() {
         (Claim::CollectionEnds, "collection", collected(Ending::Failed("gave up".into()))),
         (Claim::DiscardedGoes, "last dump", dumped(&[], &[2, 3])),
         (Claim::RotIsMended, "mending", Event::AwaitedMending { degraded_at_first: 2, degraded: 1 }),
+        (
+            Claim::QuotasBind,
+            "overstep",
+            Event::Probed {
+                claim: Claim::QuotasBind,
+                what: String::new(),
+                expected: "1".into(),
+                got: "0".into(),
+            },
+        ),
+        (
+            Claim::FillRestores,
+            "overstep",
+            Event::RestoredFor {
+                claim: Claim::FillRestores,
+                snapshot: "s".into(),
+                ending: Ending::Succeeded,
+                digest: Some("wrong".into()),
+            },
+        ),
         (Claim::GarbageGoes, "last dump", dumped(&[], &[1, 2])),
     ] {
         let verdict = judge(&[with(label, &replacement)]);

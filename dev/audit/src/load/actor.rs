@@ -1,6 +1,7 @@
 //! The commands that hosts and the keeper share, each run and recorded.
 
 use std::{
+    fmt::Debug,
     fs,
     path::{Path, PathBuf},
     process::Command,
@@ -13,25 +14,28 @@ use tempfile::TempDir;
 
 use super::{Places, image};
 use crate::{
+    check::Claim,
     command::Running,
     manifest::{Keys, Manifest},
     record::{Ending, Event, Recorder, Saved, Snapshot, Status},
 };
 
 /// What a snapshot of a stream calls its one file.
-const STREAM_NAME: &str = "stream";
+pub const STREAM_NAME: &str = "stream";
 /// Where a snapshot of a guest has its disk.
-const DISK_PATH: &str = "guest/disk";
+const DISK_PATH: &str = "guest/disk.raw";
+/// The codes of the errors by which the cluster says no.
+const REFUSALS: [&str; 5] = ["denied", "held", "over_quota", "revoked", "no_such_snapshot"];
 
 pub struct Actor {
     pub host: String,
     pub recorder: Recorder,
     pub work: PathBuf,
-    cairn: PathBuf,
-    credential: PathBuf,
+    places: Places,
+    pub credential: PathBuf,
     /// If present, everything but backups runs under this credential.
     admin: Option<PathBuf>,
-    keys: Keys,
+    pub keys: Keys,
     /// Held from a listing's start until it is noted. The check takes a backup that was noted before a listing for one
     /// that ended before it began, and the keeper lists while its backups run.
     listing: Mutex<()>,
@@ -40,7 +44,7 @@ pub struct Actor {
 pub struct Backup {
     pub running: Running,
     pub tag: String,
-    _empty_cache: TempDir,
+    _empty_cache: Option<TempDir>,
 }
 
 #[derive(Deserialize)]
@@ -58,7 +62,7 @@ impl Actor {
             recorder: Recorder::open(&places.records, &host)?,
             host,
             work,
-            cairn: places.cairn.clone(),
+            places: places.clone(),
             credential: credential.to_owned(),
             admin: admin.map(Path::to_owned),
             keys,
@@ -70,18 +74,38 @@ impl Actor {
         Ok(TempDir::new_in(&self.work)?)
     }
 
-    fn command(&self, credential: &Path, cache: &Path) -> Command {
-        let mut command = Command::new(&self.cairn);
-        command.arg("--json").arg("--config").arg(credential).arg("--cache-dir").arg(cache);
-        // By default no file of so short a run would be old enough to be skipped, or for a backup to carry on in it.
-        command.env("CAIRN_SETTLE_SECONDS", "1");
-        command
+    pub fn cache(&self) -> PathBuf {
+        self.places.caches.join(&self.host)
+    }
+
+    /// The same host, with another record.
+    pub fn with_record(&self, name: &str) -> Result<Self> {
+        let recorder = Recorder::open(&self.places.records, name)?;
+        Ok(Self { recorder, ..Self::new(&self.places, &self.credential, self.admin.as_deref())? })
     }
 
     /// Runs a command with an empty cache.
     pub fn ask<T: DeserializeOwned>(&self, arguments: &[&str]) -> Result<(Ending, Option<T>)> {
-        let (credential, cache) = (self.admin.as_ref().unwrap_or(&self.credential), self.scratch()?);
-        Running::start(self.command(credential, cache.path()).args(arguments))?.finish()
+        self.places.ask(self.asker(), arguments)
+    }
+
+    fn asker(&self) -> &Path {
+        self.admin.as_ref().unwrap_or(&self.credential)
+    }
+
+    pub fn probe<T: Debug>(&self, claim: Claim, what: &str, expected: T, got: T) -> Result<()> {
+        self.recorder.probe(claim, what, expected, got)
+    }
+
+    /// A command that merely found no cluster hasn't been refused.
+    pub fn expect_refusal(&self, claim: Claim, credential: &Path, arguments: &[&str]) -> Result<()> {
+        let cache = self.scratch()?;
+        let running = Running::start(self.places.command(credential, cache.path()).args(arguments))?;
+        let (ending, code) = running.finish_with_code()?;
+        let code = code.as_deref();
+        let is_refused =
+            matches!(ending, Ending::Failed(_)) && code.is_some_and(|code| REFUSALS.contains(&code));
+        self.probe(claim, &format!("{arguments:?} ended with {code:?}, {ending:?}"), true, is_refused)
     }
 
     /// Without a `cache`, `source` must be new to the store, so that only the index can spare an upload.
@@ -106,20 +130,33 @@ impl Actor {
         })
     }
 
+    /// Saves the guest whose monitor is `cairn.qmp` in `folder`, and whose drive `disk` holds `content`.
+    pub fn start_vm(&self, content: &[u8], options: &[&str], folder: &Path) -> Result<Backup> {
+        let tag = self.announce(Manifest::of_stream(content), false)?;
+        let mut command = self.places.command(&self.credential, &self.cache());
+        command.args(["vm", "backup", "guest", "--label", &tag, "--qmp"]).arg(folder.join("cairn.qmp"));
+        command.arg("--scratch").arg(folder.join("scratch")).args(options);
+        Ok(Backup { running: Running::start(&mut command)?, tag, _empty_cache: None })
+    }
+
+    /// Notes that a backup of this is about to start, and returns the label that it must get.
+    pub fn announce(&self, manifest: Manifest, cold: bool) -> Result<String> {
+        let (tag, host) = (format!("{:016x}", fastrand::u64(..)), self.host.clone());
+        self.recorder.note(Event::Sending { tag: tag.clone(), host, manifest, cold }).map(|()| tag)
+    }
+
     fn start_sending(
         &self,
         manifest: Manifest,
         cache: Option<&Path>,
         name_source: impl FnOnce(&mut Command),
     ) -> Result<Backup> {
-        let (tag, empty_cache, host) =
-            (format!("{:016x}", fastrand::u64(..)), self.scratch()?, self.host.clone());
-        self.recorder.note(Event::Sending { tag: tag.clone(), host, manifest, cold: cache.is_none() })?;
-        let mut command = self.command(&self.credential, cache.unwrap_or(empty_cache.path()));
+        let (tag, empty_cache) = (self.announce(manifest, cache.is_none())?, self.scratch()?);
+        let mut command = self.places.command(&self.credential, cache.unwrap_or(empty_cache.path()));
         // Reading a chunk back before its reuse would hide a wrong answer from the index.
         command.args(["backup", "--label", &tag]).args(cache.is_none().then_some("--no-verify-reuse"));
         name_source(&mut command);
-        Ok(Backup { running: Running::start(&mut command)?, tag, _empty_cache: empty_cache })
+        Ok(Backup { running: Running::start(&mut command)?, tag, _empty_cache: Some(empty_cache) })
     }
 
     /// Returns its snapshot's id, if it saved one.
@@ -134,9 +171,39 @@ impl Actor {
 
     /// Says whether the command succeeded, not whether its result is right.
     pub fn restore(&self, snapshot: &Snapshot) -> Result<bool> {
+        let (ending, digest, failed_files) = self.restore_as(self.asker(), snapshot, &[])?;
+        let succeeded = ending == Ending::Succeeded;
+        self.recorder.note(Event::Restored {
+            snapshot: snapshot.id.clone(),
+            ending,
+            digest,
+            failed_files,
+        })?;
+        Ok(succeeded)
+    }
+
+    /// A restore that must succeed for `claim` to hold.
+    pub fn restore_for(
+        &self,
+        claim: Claim,
+        credential: &Path,
+        snapshot: &Snapshot,
+        options: &[&str],
+    ) -> Result<()> {
+        let (ending, digest, _) = self.restore_as(credential, snapshot, options)?;
+        self.recorder.note(Event::RestoredFor { claim, snapshot: snapshot.id.clone(), ending, digest })
+    }
+
+    /// Also returns the digest of what came back, and how many files the command named as not restored.
+    fn restore_as(
+        &self,
+        credential: &Path,
+        snapshot: &Snapshot,
+        options: &[&str],
+    ) -> Result<(Ending, Option<String>, u64)> {
         let target = self.scratch()?;
-        let (ending, report) =
-            self.ask::<RestoreReport>(&["restore", &snapshot.id, &target.path().to_string_lossy()])?;
+        let restore = ["restore", &snapshot.id, &target.path().to_string_lossy()];
+        let (ending, report) = self.places.ask::<RestoreReport>(credential, &[&restore, options].concat())?;
         let root = snapshot.paths.first().and_then(|path| path.strip_prefix("/").ok());
         let disk = Path::new(DISK_PATH);
         let root = if root == disk.parent() { Some(disk) } else { root };
@@ -146,14 +213,7 @@ impl Actor {
                 false => self.keys.manifest(&root).ok(),
             }
         });
-        let succeeded = ending == Ending::Succeeded;
-        self.recorder.note(Event::Restored {
-            snapshot: snapshot.id.clone(),
-            ending,
-            digest: manifest.map(|manifest| manifest.digest),
-            failed_files: report.map_or(0, |report| report.failed),
-        })?;
-        Ok(succeeded)
+        Ok((ending, manifest.map(|manifest| manifest.digest), report.map_or(0, |report| report.failed)))
     }
 
     /// Empty if the cluster didn't answer.

@@ -2,10 +2,11 @@
 //! a host and across hosts, so chunks are met again while they are being uploaded or collected.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File, Permissions},
     io::Write,
     os::unix::fs::{FileExt, PermissionsExt, symlink},
-    path::Path,
+    path::{Path, PathBuf},
     time::SystemTime,
 };
 
@@ -84,6 +85,20 @@ pub fn scatter(table: &Path) -> Result<u64> {
         file.write_all_at(&noise(20), at as u64)?;
     }
     Ok(len)
+}
+
+/// Each plain file below `root`, with its bytes.
+pub fn contents(root: &Path) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
+    let mut files = BTreeMap::new();
+    for entry in fs::read_dir(root)? {
+        let (kind, path) = entry.and_then(|entry| Ok((entry.file_type()?, entry.path())))?;
+        if kind.is_dir() {
+            files.extend(contents(&path)?);
+        } else if kind.is_file() {
+            files.insert(path.clone(), fs::read(path)?);
+        }
+    }
+    Ok(files)
 }
 
 pub fn folder(name: usize) -> String {

@@ -10,11 +10,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 
 use super::{Places, actor::Actor, files, host, random_time};
 use crate::{
-    command::{POLL, Process},
+    command::{self, POLL, Process},
     record::Event,
 };
 
@@ -26,7 +26,7 @@ const FILLED_BYTES: usize = 6 << 20;
 
 pub fn run(places: &Places, credential: &Path, duration: Duration) -> Result<()> {
     let (actor, started) = (Actor::new(places, credential, None)?, Instant::now());
-    let (scratch, cache) = (actor.scratch()?, places.caches.join(&actor.host));
+    let (scratch, cache) = (actor.scratch()?, actor.cache());
     let mut disk = Disk::create(scratch.path())?;
     while started.elapsed() < duration {
         for _ in 0..fastrand::u8(..3) {
@@ -97,7 +97,11 @@ impl<'a> Disk<'a> {
             self.write([(fastrand::usize(cut..sectors.min(cut + 64)) * SECTOR_BYTES, SECTOR_BYTES)])?;
         }
         self.resize(cut, "--shrink")?;
-        self.resize(sectors, if fastrand::bool() { "--preallocation=full" } else { "--preallocation=off" })
+        // QEMU refuses to preallocate if the cut has left the image's file longer than it would then be.
+        if fastrand::bool() && self.resize(sectors, "--preallocation=full").is_ok() {
+            return Ok(());
+        }
+        self.resize(sectors, "--preallocation=off")
     }
 
     fn write(&self, stretches: impl IntoIterator<Item = (usize, usize)>) -> Result<()> {
@@ -156,10 +160,6 @@ impl<'a> Disk<'a> {
     }
 
     fn run(&self, command: &mut Command) -> Result<()> {
-        let output = command.current_dir(self.folder).output();
-        let output =
-            output.with_context(|| format!("can't run {:?}; install QEMU's tools", command.get_program()))?;
-        ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
-        Ok(())
+        command::run(command.current_dir(self.folder))
     }
 }

@@ -24,7 +24,7 @@ const REST_BETWEEN_LARGE: Duration = Duration::from_secs(6);
 
 pub fn run(places: &Places, credential: &Path, makes_large: bool, duration: Duration) -> Result<()> {
     let (actor, started) = (Actor::new(places, credential, None)?, Instant::now());
-    let (source, cache) = (actor.work.join("source"), places.caches.join(&actor.host));
+    let (source, cache) = (actor.work.join("source"), actor.cache());
     // Hosts differ in size and in pace.
     let names = 15 << fastrand::u8(..5);
     let longest_rest_millis = 300 << fastrand::u8(..5);

@@ -1,4 +1,4 @@
-//! The admin. Only it forgets and collects, so its record alone says what may be gone at each point.
+//! The admin. Only it collects, and forgets the snapshots of hosts that aren't solo, so its record alone says what may be gone at each point.
 
 use std::{
     collections::HashSet,
@@ -14,14 +14,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, de::IgnoredAny};
 use tempfile::TempDir;
 
-use super::{Places, actor::Actor, both, crash::Crash, each_at_once, files, random_time, series};
+use super::{Places, actor::Actor, both, crash::Crash, each_at_once, files, random_time, series, wait_until};
 use crate::{
     manifest::{ChunkPrefix, parse_prefix},
-    record::{Ending, Event, Snapshot, Status},
+    record::{Ending, Event, Snapshot, Status, is_solo},
 };
 
-/// For salvage and repair, which may have to wait for a fault to end.
-const PATIENCE: Duration = Duration::from_secs(180);
 const RESTORES_AT_ONCE: usize = 8;
 const CRASHES_AT_ONCE: usize = 6;
 const LARGE_CRASHES_AT_ONCE: usize = 2;
@@ -200,7 +198,9 @@ impl Keeper {
     fn expire(&self) -> Result<()> {
         let mut snapshots = self.actor.list()?;
         // One in sixteen stays to the end, through every collection.
-        snapshots.retain(|snapshot| !snapshot.id.ends_with('0') && fastrand::u8(..3) > 0);
+        snapshots.retain(|snapshot| {
+            !is_solo(&snapshot.host) && !snapshot.id.ends_with('0') && fastrand::u8(..3) > 0
+        });
         fastrand::shuffle(&mut snapshots);
         snapshots.truncate(MAX_EXPIRED_AT_ONCE);
         self.forget(self.restore_all(&snapshots)?)?;
@@ -270,13 +270,4 @@ impl Keeper {
         *last = dump;
         self.actor.recorder.note(Event::Dumped { added, removed })
     }
-}
-
-/// Gives up quietly: the check finds in the record what never happened.
-fn wait_until(mut is_done: impl FnMut() -> Result<bool>) -> Result<()> {
-    let started = Instant::now();
-    while !is_done()? && started.elapsed() < PATIENCE {
-        sleep(Duration::from_millis(400));
-    }
-    Ok(())
 }

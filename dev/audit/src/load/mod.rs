@@ -4,7 +4,7 @@ mod actor;
 mod crash;
 pub mod files;
 pub mod guest;
-mod host;
+pub mod host;
 mod image;
 mod keeper;
 mod mapped;
@@ -16,12 +16,20 @@ pub mod stairs;
 
 use std::{
     path::{Path, PathBuf},
-    thread,
-    time::Duration,
+    process::Command,
+    thread::{self, sleep},
+    time::{Duration, Instant},
 };
 
-use anyhow::Result;
+pub use actor::{Actor, STREAM_NAME};
+use anyhow::{Result, bail};
 pub use keeper::{Keeper, KeeperOptions};
+use serde::de::DeserializeOwned;
+
+use crate::{command::Running, record::Ending};
+
+/// For salvage and repair, which may have to wait for a fault to end.
+const PATIENCE: Duration = Duration::from_secs(180);
 
 #[derive(Clone, clap::Args)]
 pub struct Places {
@@ -37,6 +45,33 @@ pub struct Places {
     /// Where the hosts keep their caches, which may lose power
     #[arg(long)]
     pub caches: PathBuf,
+}
+
+impl Places {
+    pub fn command(&self, credential: &Path, cache: &Path) -> Command {
+        let mut command = Command::new(&self.cairn);
+        command.arg("--json").arg("--config").arg(credential).arg("--cache-dir").arg(cache);
+        // By default no file of so short a run would be old enough to be skipped, or for a backup to carry on in it.
+        command.env("CAIRN_SETTLE_SECONDS", "1");
+        command
+    }
+
+    /// Runs a command with an empty cache.
+    pub fn ask<T: DeserializeOwned>(
+        &self,
+        credential: &Path,
+        arguments: &[&str],
+    ) -> Result<(Ending, Option<T>)> {
+        let cache = tempfile::tempdir_in(&self.work)?;
+        Running::start(self.command(credential, cache.path()).args(arguments))?.finish()
+    }
+
+    pub fn succeed<T: DeserializeOwned>(&self, credential: &Path, arguments: &[&str]) -> Result<T> {
+        match self.ask(credential, arguments)? {
+            (Ending::Succeeded, Some(output)) => Ok(output),
+            (ending, _) => bail!("{arguments:?}: {ending:?}"),
+        }
+    }
 }
 
 /// What one host does, given its credential, for some time.
@@ -75,6 +110,15 @@ fn seeded<T>(job: impl FnOnce() -> T) -> impl FnOnce() -> T {
         fastrand::seed(seed);
         job()
     }
+}
+
+/// Gives up quietly: the check finds in the record what never happened.
+pub fn wait_until(mut is_done: impl FnMut() -> Result<bool>) -> Result<()> {
+    let started = Instant::now();
+    while !is_done()? && started.elapsed() < PATIENCE {
+        sleep(Duration::from_millis(400));
+    }
+    Ok(())
 }
 
 pub fn random_time(millis: std::ops::Range<u64>) -> Duration {

@@ -33,7 +33,7 @@ pub fn run(places: &Places, credentials: &[PathBuf], duration: Duration) -> Resu
 
 fn run_one(places: &Places, credential: &Path, duration: Duration) -> Result<()> {
     let (actor, started) = (Actor::new(places, credential, None)?, Instant::now());
-    let (scratch, cache) = (actor.scratch()?, places.caches.join(&actor.host));
+    let (scratch, cache) = (actor.scratch()?, actor.cache());
     let mut site = Site::create(scratch.path())?;
     while started.elapsed() < duration {
         for _ in 0..fastrand::u8(..4) {

@@ -33,7 +33,7 @@ const PACK_BYTES: usize = 8 << 20;
 
 pub fn run(places: &Places, credential: &Path, duration: Duration) -> Result<()> {
     let (actor, started) = (Actor::new(places, credential, None)?, Instant::now());
-    let cache = places.caches.join(&actor.host);
+    let cache = actor.cache();
     while started.elapsed() < duration {
         // Mostly the image is from before the first pack, since a broken connection may use up a later name.
         let head = PACK_BYTES * 7 / 8 + PACK_BYTES * usize::from(fastrand::u8(..4) == 0);

@@ -24,7 +24,7 @@ const SIGNATURE_ROOM: [&str; 4] = ["1GB", "1GB", "2MB", "1MB"];
 
 pub fn run(places: &Places, credential: &Path, duration: Duration) -> Result<()> {
     let (actor, started) = (Actor::new(places, credential, None)?, Instant::now());
-    let cache = places.caches.join(&actor.host);
+    let cache = actor.cache();
     while started.elapsed() < duration {
         let source = actor.scratch()?;
         let mut tables: Vec<_> =

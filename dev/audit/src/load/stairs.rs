@@ -23,7 +23,7 @@ const RESTORES_IN_TURN: usize = 2;
 
 pub fn run(places: &Places, credential: &Path, duration: Duration) -> Result<()> {
     let (actor, started) = (Actor::new(places, credential, None)?, Instant::now());
-    let cache = places.caches.join(&actor.host);
+    let cache = actor.cache();
     let tops = || ROUND_COUNTS.into_iter().chain([fastrand::usize(STEPS_A_FLIGHT..1100)]);
     for top in std::iter::repeat_with(tops).flatten() {
         let source = actor.scratch()?;

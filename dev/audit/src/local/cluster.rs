@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     net::{Ipv4Addr, SocketAddr, TcpListener},
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::Command,
     thread::sleep,
@@ -16,7 +17,7 @@ use serde::{
     de::{DeserializeOwned, IgnoredAny},
 };
 
-use super::relay::Relay;
+use super::{machine::Volume, relay::Relay};
 use crate::{
     command::{Process, Running},
     disk::swap_for_empty,
@@ -27,6 +28,8 @@ use crate::{
 pub const DISK_NOTICE: Duration = Duration::from_secs(3);
 /// For whatever the cluster has to do by itself, on a store of a few hundred megabytes.
 const PATIENCE: Duration = Duration::from_secs(180);
+const FAKETIME: &str = "/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1";
+const FIRST_GROUP: u32 = 62_000;
 
 #[derive(Clone, Copy)]
 pub struct Shape {
@@ -34,6 +37,16 @@ pub struct Shape {
     pub racks: usize,
     /// Each node's folders for shards, if it has any apart from `data`.
     pub disks: usize,
+}
+
+/// What few clusters need.
+#[derive(Default)]
+pub struct Setup {
+    pub init_options: Vec<String>,
+    /// The nodes split the index and the ledger as those of a large store do.
+    pub acts_large: bool,
+    /// Each node gets a [`Volume`] and a group id. The process must be isolated.
+    pub has_machines: bool,
 }
 
 pub struct Cluster {
@@ -44,6 +57,7 @@ pub struct Cluster {
     pub dir: PathBuf,
     disks: usize,
     nodes_made: usize,
+    setup: Setup,
 }
 
 pub struct Node {
@@ -54,8 +68,16 @@ pub struct Node {
     pub relay: Relay,
     /// The binary that its next start runs.
     pub cairn: PathBuf,
-    address: SocketAddr,
+    /// How wrong its clock is from its next start, as `faketime` takes it.
+    pub clock_shift: Option<&'static str>,
+    /// The group id under which it runs, by which a cut knows its calls.
+    pub group: Option<u32>,
+    pub address: SocketAddr,
+    pub log: PathBuf,
+    acts_large: bool,
     process: Option<Process>,
+    /// It comes after the process, so that it is dropped last.
+    pub volume: Option<Volume>,
 }
 
 /// The part of `cairn status` that decides what happens next. An earlier release leaves some of it out.
@@ -67,6 +89,7 @@ pub struct Health {
     pub recovering: bool,
     pub leader: Option<String>,
     pub level: u32,
+    pub client_level: u32,
     pub bears: Option<Margin>,
     pub lost_packs: u64,
     pub nodes: Vec<Member>,
@@ -96,13 +119,20 @@ struct Invitation {
 
 impl Cluster {
     pub fn create(cairn: &Path, dir: &Path, shape: Shape, lease: &str) -> Result<Self> {
+        let cluster = Self::create_with(cairn, dir, shape, lease, Setup::default())?;
+        cluster.until_healthy().map(|_| cluster)
+    }
+
+    /// It may not be healthy yet, and one that awaits a fill won't be before that.
+    pub fn create_with(cairn: &Path, dir: &Path, shape: Shape, lease: &str, setup: Setup) -> Result<Self> {
         fs::create_dir(dir)?;
         let (cairn, dir) = (cairn.to_owned(), std::path::absolute(dir)?);
         let mut cluster =
-            Self { nodes: vec![], leaving: vec![], cairn, dir, disks: shape.disks, nodes_made: 0 };
+            Self { nodes: vec![], leaving: vec![], cairn, dir, disks: shape.disks, nodes_made: 0, setup };
         let first = cluster.plan_node(0)?;
         let mut init = Command::new(&cluster.cairn);
         init.args(["--json", "init", "--code", "4+2", "--lease", lease]).args(first.description());
+        init.args(&cluster.setup.init_options);
         let (ending, _) =
             Running::start(init.arg("--dir").arg(&first.dir).arg("--out").arg(cluster.admin()))?
                 .finish::<IgnoredAny>()?;
@@ -112,7 +142,10 @@ impl Cluster {
         (1..shape.nodes).try_for_each(|number| cluster.add_node(number % shape.racks))?;
         let addresses: Vec<_> = cluster.nodes.iter().map(|node| node.address.to_string()).collect();
         set(&cluster.admin(), "nodes", addresses)?;
-        cluster.until_healthy()?;
+        let has_joined = |member: &Member| !matches!(member.state.as_str(), "invited" | "down");
+        cluster.until("all have joined", |health| {
+            health.nodes.len() == shape.nodes && health.nodes.iter().all(has_joined)
+        })?;
         Ok(cluster)
     }
 
@@ -133,12 +166,29 @@ impl Cluster {
     fn plan_node(&mut self, rack: usize) -> Result<Node> {
         self.nodes_made += 1;
         let name = format!("node{}", self.nodes_made);
-        let dir = self.dir.join(&name);
+        let (dir, has_machines) = (self.dir.join(&name), self.setup.has_machines);
+        let (log, volume) =
+            (dir.with_extension("log"), has_machines.then(|| Volume::create(&dir)).transpose()?);
+        let dir = if has_machines { dir.join("node") } else { dir };
         let disks = (0..self.disks).map(|disk| dir.join("disks").join(disk.to_string())).collect();
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         let address = listener.local_addr()?;
         let relay = Relay::start(listener, behind_relay(address));
-        Ok(Node { name, rack, dir, disks, relay, cairn: self.cairn.clone(), address, process: None })
+        Ok(Node {
+            name,
+            rack,
+            dir,
+            disks,
+            relay,
+            cairn: self.cairn.clone(),
+            clock_shift: None,
+            group: has_machines.then_some(FIRST_GROUP + self.nodes_made as u32),
+            address,
+            log,
+            acts_large: self.setup.acts_large,
+            process: None,
+            volume,
+        })
     }
 
     fn launch(&mut self, mut node: Node) -> Result<()> {
@@ -249,21 +299,45 @@ impl Node {
     }
 
     pub fn start(&mut self) -> Result<()> {
-        let log = File::options().create(true).append(true).open(self.dir.join("node.log"))?;
+        let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(&self.cairn);
+        command.env("CAIRN_ACT_LARGE", if self.acts_large { "1" } else { "0" });
+        if let Some(group) = self.group {
+            command.gid(group);
+        }
+        if let Some(shift) = self.clock_shift {
+            ensure!(Path::new(FAKETIME).exists(), "install faketime");
+            command.envs([
+                ("LD_PRELOAD", FAKETIME),
+                ("FAKETIME", shift),
+                ("DONT_FAKE_MONOTONIC", "1"),
+                ("NO_FAKE_STAT", "1"),
+            ]);
+        }
+        self.sync()?;
         self.process = Some(Process::start(command.args(["node", "--dir"]).arg(&self.dir).stderr(log))?);
         Ok(())
     }
 
     pub fn signal(&mut self, signal: Signal) -> Result<()> {
         let process = self.process.as_mut().context("the node isn't running")?;
-        ensure!(!process.has_ended()?, "{} ended by itself; see its node.log", self.name);
+        ensure!(!process.has_ended()?, "{} ended by itself; see {:?}", self.name, self.log);
         process.signal(signal)
     }
 
+    pub fn id(&mut self) -> Result<i32> {
+        self.process.as_mut().context("the node isn't running")?.id()
+    }
+
+    /// Keeps a power cut from undoing what the audit has done to its files.
+    pub fn sync(&self) -> Result<()> {
+        self.volume.iter().try_for_each(Volume::sync)
+    }
+
+    /// On a volume of its own, this is a power cut.
     pub fn kill(&mut self) -> Result<()> {
         self.signal(Signal::KILL)?;
         self.process = None;
-        Ok(())
+        self.volume.iter().try_for_each(Volume::cut_power)
     }
 }

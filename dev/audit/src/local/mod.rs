@@ -2,18 +2,36 @@
 
 pub mod cluster;
 mod faults;
+mod machine;
 mod relay;
+mod upgrade;
 
-use std::{fs, path::PathBuf, time::Duration};
-
-use anyhow::{Context, Result};
-
-use self::cluster::{Cluster, Shape};
-use crate::{
-    check,
-    load::{self, Keeper, KeeperOptions, Places, both, each_at_once},
-    record::Recorder,
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
 };
+
+use anyhow::{Context, Result, ensure};
+
+use self::{
+    cluster::{Cluster, Setup, Shape},
+    faults::{Fault, Injector},
+};
+use crate::{
+    check::{self, Demands},
+    load::{self, Keeper, KeeperOptions, Places, both, each_at_once},
+    record::{Event, Recorder},
+    s3,
+    team::{self, Team},
+};
+
+/// During an upgrade each actor runs for this long, again and again.
+const SPELL: Duration = Duration::from_secs(20);
+
+/// An actor, or several of one kind, which run for the time that they are given.
+type Player<'a> = &'a (dyn Fn(Duration) -> Result<()> + Sync);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -42,6 +60,21 @@ pub struct Options {
     /// Passes though some claims that take a rare draw were never tested. A broken claim still fails the run
     #[arg(long)]
     short: bool,
+    /// Adds the slower faults, an actor for each further feature, a mirror in S3 on loopback, and a fill from it
+    #[arg(long)]
+    full: bool,
+    /// Makes every kill a power cut. With --full, disks also hang and fill up, and paths are cut. Needs root
+    #[arg(long)]
+    machines: bool,
+    /// Has the nodes split the index, and leave the catalog to the voters, as they do in a large store
+    #[arg(long)]
+    act_large: bool,
+    /// Begins with this binary of the release before, and upgrades under load before the --duration starts
+    #[arg(long)]
+    earlier: Option<PathBuf>,
+    /// Draws only these faults of nodes
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Fault>,
     /// Ends by removing more shards than the code bears, so the check must fail
     #[arg(long)]
     plant_loss: bool,
@@ -61,48 +94,106 @@ pub fn run(options: &Options) -> Result<bool> {
 }
 
 fn play(options: &Options) -> Result<bool> {
-    let temporary = tempfile::tempdir()?;
-    let dir = options.dir.clone().unwrap_or_else(|| temporary.path().join("audit"));
-    fs::create_dir(&dir).with_context(|| format!("can't make {dir:?}; name a new folder"))?;
-    let shape = Shape { nodes: options.nodes.into(), racks: options.racks.into(), disks: options.disks };
-    let mut cluster = Cluster::create(&options.cairn, &dir.join("cluster"), shape, &options.lease)?;
+    let (temporary, duration) = (tempfile::tempdir()?, options.duration);
+    let dir = std::path::absolute(options.dir.clone().unwrap_or_else(|| temporary.path().join("audit")))?;
+    let mut cluster = set_up(options, &dir)?;
     let places = Places {
         cairn: options.cairn.clone(),
         records: dir.join("records"),
         work: dir.join("work"),
         caches: dir.join("caches"),
     };
+    // These hosts are the last to be upgraded. The others have the binary under test from the start.
+    let late = Places { cairn: dir.join("cairn"), ..places.clone() };
+    upgrade::install(&cluster.cairn, &late.cairn)?;
     let hosts =
         (0..options.hosts).map(|host| cluster.enrol(&format!("host{host}"))).collect::<Result<Vec<_>>>()?;
     let keeper =
         KeeperOptions { places: places.clone(), admin: cluster.admin(), host: cluster.enrol("keeper")? };
     let (keeper, recorder) = (Keeper::new(&keeper)?, Recorder::open(&places.records, "faults")?);
-    let loners: [(_, load::Part); 4] = [
-        (cluster.enrol("stairs")?, load::stairs::run),
-        (cluster.enrol("rewinds")?, load::rewinds::run),
-        (cluster.enrol("seeding")?, load::seeding::run),
-        (cluster.enrol("guest")?, load::guest::run),
-    ];
+    let (stairs, rewinds, seeding) =
+        (cluster.enrol("stairs")?, cluster.enrol("rewinds")?, cluster.enrol("seeding")?);
     let databases = [cluster.enrol("nights0")?, cluster.enrol("nights1")?];
-    let others = || {
-        both(
-            || {
-                each_at_once(&loners, |(credential, part)| part(&places, credential, options.duration))
-                    .map(drop)
-            },
-            || load::nights::run(&places, &databases, options.duration),
-        )
-    };
-    let fleet = || both(|| load::hosts(&places, &hosts, 1, options.duration), others);
+    let players: [Player; 6] = [
+        &|time| keeper.run(time),
+        &|time| load::hosts(&late, &hosts, 1, time),
+        &|time| load::nights::run(&late, &databases, time),
+        &|time| load::seeding::run(&late, &seeding, time),
+        &|time| load::stairs::run(&places, &stairs, time),
+        &|time| load::rewinds::run(&places, &rewinds, time),
+    ];
+    let team = options.full.then(|| Team { places: places.clone(), admin: cluster.admin(), duration });
+    let is_any = options.full && options.faults.is_empty();
+    let kinds = if is_any { Fault::all(options.machines) } else { options.faults.clone() };
+    let mut faults = Injector::new(&mut cluster, &recorder, kinds);
+    if let Some(earlier) = &options.earlier {
+        under_load(&players, || upgrade::roll(&mut faults, earlier, &options.cairn, &late.cairn))?;
+    }
+    // The release before has none of what these use.
+    let guest = faults.cluster.enrol("guest")?;
+    let newer: [Player; 2] =
+        [&|time| load::guest::run(&places, &guest, time), &|_| team.iter().try_for_each(Team::run)];
     both(
-        || faults::inject(&mut cluster, &recorder, options.duration),
-        || both(|| keeper.run(options.duration), fleet),
+        || faults.inject_for(duration),
+        || each_at_once(players.iter().chain(&newer), |play| play(duration)).map(drop),
     )?;
+    if options.act_large {
+        expect_large(&cluster, &recorder)?;
+    }
+    if let Some(team) = &team {
+        team.noting_failure("fill", team::mirror::fill(team, &dir.join("filled")))?;
+    }
     faults::rot_two(&mut cluster, &recorder)?;
     if options.plant_loss {
         keeper.back_up_a_full_pack()?;
         faults::plant_loss(&mut cluster)?;
     }
     keeper.close()?;
-    check::run(&[places.records], options.short)
+    let demands =
+        Demands { is_short: options.short, has_team: options.full, has_upgrade: options.earlier.is_some() };
+    check::run(&[places.records], demands)
+}
+
+fn set_up(options: &Options, dir: &Path) -> Result<Cluster> {
+    fs::create_dir(dir).with_context(|| format!("can't make {dir:?}; name a new folder"))?;
+    if options.machines {
+        machine::isolate()?;
+    }
+    if options.full {
+        s3::start(&dir.join("s3"))?;
+    }
+    let shape = Shape { nodes: options.nodes.into(), racks: options.racks.into(), disks: options.disks };
+    let setup = Setup { acts_large: options.act_large, has_machines: options.machines, ..Setup::default() };
+    let cairn = options.earlier.as_ref().unwrap_or(&options.cairn);
+    let cluster = Cluster::create_with(cairn, &dir.join("cluster"), shape, &options.lease, setup)?;
+    cluster.until_healthy().map(|_| cluster)
+}
+
+fn under_load(players: &[Player], work: impl FnOnce() -> Result<()>) -> Result<()> {
+    let is_over = AtomicBool::new(false);
+    let keep_playing = |play: &Player| {
+        while !is_over.load(Ordering::Relaxed) {
+            play(SPELL)?;
+        }
+        Ok(())
+    };
+    let work = || {
+        let outcome = work();
+        is_over.store(true, Ordering::Relaxed);
+        outcome
+    };
+    both(work, || each_at_once(players, keep_playing).map(drop))
+}
+
+/// A binary that ignored the request would pass without having been tested.
+fn expect_large(cluster: &Cluster, recorder: &Recorder) -> Result<()> {
+    let logs = fs::read_dir(&cluster.dir)?.flatten().map(|entry| entry.path());
+    let mut logs =
+        logs.filter(|path| path.extension().is_some_and(|it| it == "log")).flat_map(fs::read_to_string);
+    ensure!(logs.any(|log| log.contains("the index's ranges were split")), "no node has split the index");
+    ensure!(
+        cluster.nodes.iter().any(|node| node.dir.join("data/ledger/part").exists()),
+        "every node has kept the catalog"
+    );
+    recorder.note(Event::Fault("the index was split, and nodes did without the catalog".into()))
 }

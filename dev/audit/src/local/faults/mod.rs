@@ -2,14 +2,18 @@
 //! harmed only while the cluster calls itself healthy. Rot that nobody has read doesn't show in its health, so one
 //! node rots throughout, and always counts as one of the two disks that may be harmed.
 
+mod further;
+
 use std::{
     fs,
+    io::Write,
     path::{Path, PathBuf},
     thread::sleep,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use clap::ValueEnum;
 use rustix::process::Signal;
 
 use super::cluster::{Cluster, DISK_NOTICE, Node};
@@ -24,8 +28,9 @@ const HEALTH_PATIENCE: Duration = Duration::from_secs(20);
 /// So that credentials, which name only the first nodes, still lead to the cluster.
 const MOST_NEW_NODES: usize = 4;
 
-#[derive(Clone, Copy, Debug)]
-enum Fault {
+/// They are in three runs: those of every audit, those of a full one, and those that need machines.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, ValueEnum)]
+pub enum Fault {
     Killed,
     Frozen,
     CutOff,
@@ -46,41 +51,108 @@ enum Fault {
     /// A machine is drained while it serves, and a new one joins.
     Drained,
     Joined,
+    /// One leader after another is killed or frozen.
+    Leaders,
+    CrashLoop,
+    /// For so long that commands can't just wait.
+    TwoAway,
+    Storm,
+    WrongClocks,
+    FailedSyncs,
+    LedgerRot,
+    DiskUnplugged,
+    DrainCancelled,
+    DiskHung,
+    DiskFull,
+    /// One or two nodes can't call the others, or be called, or both.
+    Isolated,
+    BrokenPaths,
+    FlakyLink,
+    HiddenFromHosts,
+    /// The nodes fall into two halves.
+    Split,
+    HostsOffline,
 }
 
-pub fn inject(cluster: &mut Cluster, recorder: &Recorder, duration: Duration) -> Result<()> {
-    use Fault::*;
-    for node in &mut cluster.nodes {
-        node.kill()?;
-        keep_copy(node)?;
-        node.start()?;
+impl Fault {
+    /// Those of a full run.
+    pub fn all(has_machines: bool) -> Vec<Self> {
+        Self::value_variants()
+            .iter()
+            .copied()
+            .filter(|&fault| has_machines || fault < Self::DiskHung)
+            .collect()
     }
-    let (started, mut new_nodes) = (Instant::now(), 0);
-    let common = [
-        Killed,
-        Killed,
-        Frozen,
-        CutOff,
-        EmptyDisk,
-        OldDisk,
-        Rot,
-        RackDown,
-        ShardDiskSwapped,
-        ShardDiskOld,
-        VolumeDeleted,
-    ];
-    while started.elapsed() < duration {
-        sleep(random_time(200..2000));
+
+    /// Whether it may cost shards or a copy of the ledger, or needs every other node.
+    fn needs_health(self) -> bool {
+        use Fault::*;
+        !matches!(self, Killed | Frozen | CutOff | RackDown | Leaders | WrongClocks)
+    }
+}
+
+pub struct Injector<'a> {
+    pub cluster: &'a mut Cluster,
+    pub recorder: &'a Recorder,
+    /// These are dealt like a pack of cards, so that a run meets each. Without any, the common ones are drawn.
+    kinds: Vec<Fault>,
+    undealt: Vec<Fault>,
+    new_nodes: usize,
+}
+
+impl<'a> Injector<'a> {
+    pub fn new(cluster: &'a mut Cluster, recorder: &'a Recorder, kinds: Vec<Fault>) -> Self {
+        Self { cluster, recorder, kinds, undealt: Vec::new(), new_nodes: 0 }
+    }
+
+    pub fn inject_for(&mut self, duration: Duration) -> Result<()> {
+        for node in &mut self.cluster.nodes {
+            node.kill()?;
+            keep_copy(node)?;
+            node.start()?;
+        }
+        let started = Instant::now();
+        while started.elapsed() < duration {
+            self.inject_one()?;
+        }
+        Ok(())
+    }
+
+    fn draw(&mut self) -> Fault {
+        use Fault::*;
+        if self.undealt.is_empty() {
+            self.undealt = self.kinds.clone();
+            fastrand::shuffle(&mut self.undealt);
+        }
+        let common = [
+            Killed,
+            Killed,
+            Frozen,
+            CutOff,
+            EmptyDisk,
+            OldDisk,
+            Rot,
+            RackDown,
+            ShardDiskSwapped,
+            ShardDiskOld,
+            VolumeDeleted,
+        ];
         // The members change only a few times, so the ways take turns and a run meets each.
-        let change = [Destroyed, Joined, Drained][new_nodes % 3];
+        let change = [Destroyed, Joined, Drained][self.new_nodes % 3];
         let rare = [EmptyDataFolder, change, change, change];
         let kinds = if fastrand::u8(..5) == 0 { &rare[..] } else { &common };
-        let (fault, nodes) = (kinds[fastrand::usize(..kinds.len())], cluster.nodes.len());
-        let needs_health = !matches!(fault, Killed | Frozen | CutOff | RackDown);
-        let adds_node = matches!(fault, Destroyed | Drained | Joined);
+        self.undealt.pop().unwrap_or_else(|| kinds[fastrand::usize(..kinds.len())])
+    }
+
+    pub fn inject_one(&mut self) -> Result<()> {
+        use Fault::*;
+        sleep(random_time(200..2000));
+        let (fault, Self { cluster, recorder, new_nodes, .. }) = (self.draw(), self);
+        let (nodes, needs_health) = (cluster.nodes.len(), fault.needs_health());
+        let adds_node = matches!(fault, Destroyed | Drained | Joined | DrainCancelled);
         let health = cluster.await_health(if needs_health { HEALTH_PATIENCE } else { Duration::ZERO })?;
-        if needs_health && !health.healthy || adds_node && new_nodes == MOST_NEW_NODES {
-            continue;
+        if needs_health && !health.healthy || adds_node && *new_nodes == MOST_NEW_NODES {
+            return Ok(());
         }
         // The guide lets a drained machine be switched off once it is no longer listed.
         cluster.leaving.retain(|node| !health.healthy || health.state_of(&node.name).is_some());
@@ -101,18 +173,29 @@ pub fn inject(cluster: &mut Cluster, recorder: &Recorder, duration: Duration) ->
             cluster.nodes.sort_by_key(|node| node.rack != rack);
             count = cluster.nodes.iter().filter(|node| node.rack == rack).count();
         }
+        *new_nodes += usize::from(adds_node);
+        log(cluster, fault)?;
+        if fault >= Leaders {
+            recorder.note(Event::Fault(format!("{fault:?}")))?;
+            return further::play(fault, cluster).with_context(|| format!("in the fault {fault:?}"));
+        }
         recorder.note(Event::Fault(format!("{fault:?}, {count} of the nodes")))?;
         if adds_node {
-            new_nodes += 1;
-            change_members(fault, cluster)?;
-            continue;
+            return change_members(fault, cluster);
         }
         let victims = &mut cluster.nodes[..count];
         victims.iter_mut().try_for_each(|node| begin(fault, node))?;
         sleep(random_time(100..5000));
-        victims.iter_mut().try_for_each(|node| end(fault, node))?;
+        victims.iter_mut().try_for_each(|node| end(fault, node))
     }
-    Ok(())
+}
+
+/// Records have no times, so this is what lines a fault up with the nodes' logs.
+fn log(cluster: &Cluster, fault: Fault) -> Result<()> {
+    let mut log = fs::File::options().create(true).append(true).open(cluster.dir.join("faults.log"))?;
+    let (time, [first, second]) =
+        (humantime::format_rfc3339_micros(SystemTime::now()), [0, 1].map(|at| &cluster.nodes[at].name));
+    Ok(writeln!(log, "{time} {fault:?}, whose first victims would be {first} and {second}")?)
 }
 
 fn change_members(fault: Fault, cluster: &mut Cluster) -> Result<()> {
@@ -183,9 +266,9 @@ fn begin(fault: Fault, node: &mut Node) -> Result<()> {
                 replace_with_copy(&disk, &old_copy(&disk))?;
             }
         }
-        Fault::Destroyed | Fault::Drained | Fault::Joined => unreachable!("these change the members"),
+        _ => unreachable!("{fault:?} is no fault of a single node"),
     }
-    Ok(())
+    node.sync()
 }
 
 fn end(fault: Fault, node: &mut Node) -> Result<()> {

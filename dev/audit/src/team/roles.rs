@@ -1,0 +1,48 @@
+//! Hosts that an `enrol` operator adds, a `support` operator restores, and the admin removes.
+
+use anyhow::Result;
+use serde::de::IgnoredAny;
+
+use super::Team;
+use crate::{check::Claim, load::Actor, record::Event};
+
+pub fn run(team: &Team) -> Result<()> {
+    let [enroller, support] = ["enrol", "support"].map(|role| team.credential(role));
+    for (role, file) in [("enrol", &enroller), ("support", &support)] {
+        team.order(&[
+            "operator",
+            "add",
+            role,
+            "--role",
+            role,
+            "--group=2",
+            "--out",
+            &file.to_string_lossy(),
+        ])?;
+    }
+    let outsider = team.enrol("solo-outsider")?;
+    let (foreign, unused) = (outsider.night(&[])?, outsider.work.join("unused").display().to_string());
+    for round in team.rounds() {
+        let host = format!("solo-member{round}");
+        let credential = team.credential(&host);
+        let add = ["host", "add", &host, "--out", &credential.to_string_lossy()];
+        team.places.ask::<IgnoredAny>(&enroller, &add)?;
+        let member = Actor::new(&team.places, &credential, None)?;
+        let snapshot = member.night(&[])?;
+        member.restore_for(Claim::SupportRestores, &support, &snapshot, &[])?;
+        for (operator, attempt) in [
+            (&support, &["restore", &foreign.id, &unused][..]),
+            (&support, &["forget", &snapshot.id]),
+            (&support, &["host", "add", "stranger", "--out", &unused]),
+            (&enroller, &["host", "add", &outsider.host, "--out", &unused]),
+            (&enroller, &["restore", &snapshot.id, &unused]),
+            (&enroller, &["forget", &snapshot.id]),
+        ] {
+            member.expect_refusal(Claim::RolesAreConfined, operator, attempt)?;
+        }
+        member.recorder.note(Event::Forgetting(vec![snapshot.id]))?;
+        team.order(&["host", "remove", &host, "--yes"])?;
+        member.expect_refusal(Claim::RemovedHostIsRefused, &credential, &["snapshots"])?;
+    }
+    Ok(())
+}
