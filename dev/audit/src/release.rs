@@ -20,7 +20,7 @@ pub struct Options {
     #[arg(long)]
     dir: PathBuf,
     /// How long each of the four loads runs
-    #[arg(long, default_value = "6m")]
+    #[arg(long, default_value = "10m")]
     duration: String,
 }
 

@@ -147,11 +147,15 @@ impl<'a> Injector<'a> {
     pub fn inject_one(&mut self) -> Result<()> {
         use Fault::*;
         sleep(random_time(200..2000));
-        let (fault, Self { cluster, recorder, new_nodes, .. }) = (self.draw(), self);
+        let (fault, Self { cluster, recorder, new_nodes, kinds, undealt }) = (self.draw(), self);
         let (nodes, needs_health) = (cluster.nodes.len(), fault.needs_health());
         let adds_node = matches!(fault, Destroyed | Drained | Joined | DrainCancelled);
         let health = cluster.await_health(if needs_health { HEALTH_PATIENCE } else { Duration::ZERO })?;
-        if needs_health && !health.healthy || adds_node && *new_nodes == MOST_NEW_NODES {
+        if needs_health && !health.healthy {
+            undealt.extend(kinds.contains(&fault).then_some(fault));
+            return Ok(());
+        }
+        if adds_node && *new_nodes == MOST_NEW_NODES {
             return Ok(());
         }
         // The guide lets a drained machine be switched off once it is no longer listed.
