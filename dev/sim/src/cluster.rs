@@ -231,7 +231,7 @@ impl TestCluster {
         (0..self.blueprint.disks).map(|_| self.world.drive()).collect()
     }
 
-    pub(crate) fn seeds(&self) -> Vec<Endpoint> {
+    pub fn seeds(&self) -> Vec<Endpoint> {
         seeds(self.machines.lock().len())
     }
 

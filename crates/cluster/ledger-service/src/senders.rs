@@ -30,7 +30,8 @@ impl LedgerService {
             }
             // A fill.
             Principal::Admin
-                if matches!(command, Command::Charge(_)) && self.replica.read().recovery().is_some() =>
+                if matches!(command, Command::Charge(_) | Command::FillPacks { .. })
+                    && self.replica.read().recovery().is_some() =>
             {
                 Ok(())
             }

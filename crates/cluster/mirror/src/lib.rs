@@ -16,7 +16,7 @@ mod unindexed;
 
 pub use self::{
     bucket::{Access, Address, Bucket, Buckets, ObjectLock, Secret},
-    fill::{Filled, fill, missed_protections, top_up},
+    fill::{Filled, Filler, fill, missed_protections, note_checked, top_up},
     manifest::{Condition, Manifest, PackRow, Part, SnapshotRow},
     name::{Kind, Name},
     reader::Mirror,

@@ -207,9 +207,11 @@ impl Mirror {
 
     /// Whether pushes may have removed what failed to be read of manifest `number`. It has then moved on to the newest.
     pub(crate) async fn was_overtaken(&self, number: u32, failure: &Error) -> Result<bool> {
-        if !failure.is(ErrorKind::NotFound) {
-            return Ok(false);
-        }
+        Ok(failure.is(ErrorKind::NotFound) && self.has_moved_past(number).await?)
+    }
+
+    /// Moves on to the newest manifest, and says whether that is later than `number`.
+    pub(crate) async fn has_moved_past(&self, number: u32) -> Result<bool> {
         *self.refreshed.lock().await = None;
         self.refresh().await?;
         Ok(self.manifest().number > number)

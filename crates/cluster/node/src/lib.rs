@@ -22,7 +22,7 @@ use cairn_ledger::{
     ClusterMap, Command, Ledger, LedgerClient, Milestone, NodeSpec, NodeState, Replica, Role,
 };
 use cairn_ledger_service::{self as service, LedgerService};
-use cairn_mirror::{Buckets, push::Pusher};
+use cairn_mirror::{Buckets, Filler, push::Pusher};
 use cairn_reader::{ClosedPacks, Cluster, ReadByName};
 use cairn_recovery::{ForgottenNote, RosterNote, Witness};
 pub use cairn_store::DiskFolder;
@@ -205,6 +205,7 @@ impl Node {
         .await?;
         if let Some(buckets) = config.buckets.clone() {
             let scratch = watched(MARKS_FOLDER).await?;
+            Filler::serve(cluster.clone(), buckets.clone(), runner.clone(), &mut routes);
             Pusher::start(cluster.clone(), replica.clone(), buckets, runner.clone(), scratch, &mut routes)
                 .await?;
         }

@@ -151,14 +151,19 @@ pub async fn fill(call: &Call, address: &Address, read_share: f64) -> Result<Fil
     call.credential()?.admin()?;
     let how = check::Request { read_share, ..Default::default() };
     let (cluster, mirror) = (call.cluster()?, mirrors::open(call, address).await?);
-    let show = |cairn_mirror::Filled { bytes, snapshots, .. }| {
-        call.inform(
-            Topic::FillProgress,
-            format!("copied {} and {snapshots} snapshots", cairn_units::bytes(bytes)),
-        )
+    let show = |cairn_mirror::Filled { bytes, snapshots, packs_left, jobs_left, .. }| {
+        let mut line = format!("copied {} and {snapshots} snapshots", cairn_units::bytes(bytes));
+        if packs_left > 0 {
+            line = format!(
+                "copied {}; {packs_left} packs are left, and the newest snapshots of {jobs_left} jobs",
+                cairn_units::bytes(bytes)
+            );
+        }
+        call.inform(Topic::FillProgress, line)
     };
+    let lent = if matches!(address, Address::S3 { .. }) { RealBuckets.own_access()? } else { None };
     let cairn_mirror::Filled { mut bytes, mut damaged_packs, .. } =
-        cairn_mirror::fill(&cluster, &mirror, show).await?;
+        cairn_mirror::fill(&cluster, &mirror, lent, show).await?;
     let mut report = check::examine(call, &cluster, how).await?;
     // The check doesn't look in the trash. Since an earlier run the mirror may have become another, or have had a push.
     if report.has_damage || damaged_packs > 0 || bytes == 0 {
@@ -190,6 +195,9 @@ pub async fn fill(call: &Call, address: &Address, read_share: f64) -> Result<Fil
         call.warn(Topic::OverQuota, format!("host {host} can't back up, since it is over its quota with what the mirror had kept; raise that \
              with `cairn host set {host} --quota`, until collection has freed what it no longer needs"
         ));
+    }
+    if report.ok || report.has_damage {
+        cairn_mirror::note_checked(&cluster).await?;
     }
     let ok = report.ok && missed.is_empty();
     if ok {

@@ -8,10 +8,10 @@ use cairn_core::{Code, Error, Level, Result, SnapshotId, ensure, error};
 use cairn_credentials::settings_file::Address;
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{
-    Command, LOST_LEDGER_HOLD, LedgerClient, Settings,
+    Command, FillStage, LOST_LEDGER_HOLD, LedgerClient, Settings,
     keeping::GetRetention,
     messages::GetStatus,
-    queries::{GetRecovery, ListHosts},
+    queries::{GetMirroring, GetRecovery, ListHosts},
 };
 use cairn_reader::Cluster;
 use cairn_recovery::{Adopted, Plan, Step, Wish, adopt, take_over};
@@ -197,14 +197,18 @@ async fn name_relabelled(call: &Call, ledger: &LedgerClient) -> Result<()> {
     Ok(())
 }
 
-/// Only the fill knows what its mirror protects. No level records which of the two a ledger was made for, but a fill stores
+/// Only the fill knows what its mirror protects. Below level 5 nothing records which of the two a ledger was made for, but a fill stores
 /// each snapshot's record again, and a recovery adopts them where they lie.
 async fn check_is_no_fill(ledger: &LedgerClient) -> Result<()> {
     let Some((lineage, _)) = ledger.ask(GetRecovery).await? else { return Ok(()) };
     let mut inherited = ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
     inherited.retain(|(snapshot, _)| lineage.has_inherited(snapshot.record.writer));
+    let is_unchecked =
+        ledger.ask(GetMirroring).await?.0.fill.is_some_and(|stage| stage != FillStage::Checked);
+    let are_adopted =
+        inherited.is_empty() || inherited.iter().any(|(it, _)| lineage.has_inherited(it.object.id.writer()));
     ensure!(
-        inherited.is_empty() || inherited.iter().any(|(it, _)| lineage.has_inherited(it.object.id.writer())),
+        are_adopted && !is_unchecked,
         Invalid,
         "this cluster was filled from a mirror, so run `cairn mirror fill` again; if that mirror is gone, set the lock and the \
          holds that it had, and add --anew"

@@ -112,6 +112,11 @@ fn every_mirrored_snapshot_outlives_killed_pushes_a_failing_s3_and_all_nodes() -
     for args in [&["snapshots"][..], &["mirror", "push", URL], &["recover", "--yes"]] {
         assert!(new_admin.run(args)?.stderr.contains("being filled"), "{args:?}");
     }
+    // A fill that is stopped after its copying doesn't copy again.
+    new.hooks().arm("mirror.all_copied")?;
+    let interrupted = Process::start(&mut new_admin.command(&["mirror", "fill", URL]))?;
+    new.hooks().reached("mirror.all_copied")?;
+    drop(interrupted);
     assert_eq!(figure(&new_admin.json(&["mirror", "fill", URL])?, "bytes_copied"), 0);
     s3.front.is_stormy.store(false, Relaxed);
 

@@ -391,3 +391,34 @@ fn a_filled_cluster_that_loses_its_ledger_may_still_push_to_the_mirror_that_it_c
     assert_eq!(listed(new.admin(), &url)?, [snapshot]);
     Ok(())
 }
+
+#[test]
+fn a_host_backs_up_and_restores_before_the_fill_has_copied_its_parent() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url), files) = (cluster.admin(), in_folder(&cluster), source(&cluster, 1, 2)?);
+    let old = cluster.host("web")?.snapshot(&files)?;
+    admin.run(&["host", "set", "web", "--quota", "3MB"])?.ok()?;
+    push(admin, &url, &[])?;
+    let new = made_for(&url, admin)?;
+    new.hooks().arm("mirror.packs_copied")?;
+    let fill = Process::start(&mut new.admin().command(&["mirror", "fill", &url]))?;
+    new.node_with_pid(new.hooks().reached("mirror.packs_copied")?)?;
+
+    let (web, target) = (new.admin().add_host("web")?, new.path("target"));
+    for args in [&["restore", "latest", text(&target)][..], &["ls", &old], &["check"]] {
+        let refusal = web.run(args)?;
+        assert!(refusal.code == Some(1) && refusal.stderr.contains("being filled"), "{refusal:?}");
+    }
+    let during = web.snapshot(&files)?;
+    web.expect_restores(&during, &files)?;
+    assert!(new.admin().run(&["recover", "--yes"])?.stderr.contains("`cairn mirror fill` again"));
+    assert!(new.admin().run(&["status"])?.stdout.contains("backups work"));
+    let is_listed = || Ok((new.admin().json(&["task", "list"])?[0]["kind"] == "fill").then_some(()));
+    cairn_lab::harness::wait_for("the fill among the tasks", is_listed)?;
+
+    new.hooks().release("mirror.packs_copied")?;
+    fill.wait()?.ok()?;
+    let after = web.snapshot(&files)?;
+    new.admin().run(&["gc", "--purge"])?.ok()?;
+    [old, during, after].iter().try_for_each(|snapshot| web.expect_restores(snapshot, &files))
+}

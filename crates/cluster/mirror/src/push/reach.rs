@@ -128,7 +128,12 @@ impl Pusher {
         let request = &TryMirror { address: options.address.clone(), access: options.access.clone() };
         let nodes: Vec<_> = {
             let ledger = self.replica.read();
-            ledger.map().members().filter(|node| node.up).map(|node| (node.id, node.endpoint())).collect()
+            ledger
+                .map()
+                .storage_nodes()
+                .filter(|node| node.up)
+                .map(|node| (node.id, node.endpoint()))
+                .collect()
         };
         if nodes.len() == 1 {
             return Vec::new();

@@ -90,7 +90,12 @@ pub(super) fn all(redundancy: &Redundancy, outlook: &Outlook, mirroring: &Mirror
     } else if mirroring.awaits_fill {
         add(
             Concern::Filling,
-            "nothing can be backed up or restored until `cairn mirror fill` has ended".into(),
+            "nothing can be backed up or restored yet; run `cairn mirror fill`, unless it is running".into(),
+        );
+    } else if mirroring.fill.is_some_and(|stage| stage != cairn_ledger::FillStage::Checked) {
+        add(
+            Concern::Filling,
+            "backups work, but snapshots may not restore yet, and nothing expires or is pushed until `cairn mirror fill` has ended".into(),
         );
     } else if summary.recovering {
         add(Concern::Recovering, "nothing is deleted until `cairn recover` has ended well".into());

@@ -79,7 +79,7 @@ fn a_mirror_of_hosts_with_own_keys_stops_an_older_fill_and_fills_no_cluster_that
         };
         let cluster = TestCluster::start_from(found, &world, blueprint());
         cluster.until("it leads", async || cluster.leader().is_some()).await;
-        let filled = cairn_mirror::fill(&cluster.admin, &open(&cluster).await.unwrap(), |_| {}).await;
+        let filled = cairn_mirror::fill(&cluster.admin, &open(&cluster).await.unwrap(), None, |_| {}).await;
         assert!(filled.is_err_and(|error| error.message.contains("`cairn init --mirror`")));
     });
 }
@@ -110,7 +110,7 @@ fn fill_at_the_third_level(rises: bool) {
         let cluster = TestCluster::start_from(found, &world, blueprint());
         cluster.until("it leads", async || cluster.leader().is_some()).await;
         let mirror = open(&cluster).await.unwrap();
-        assert_eq!(cairn_mirror::fill(&cluster.admin, &mirror, |_| {}).await.unwrap().snapshots, 1);
+        assert_eq!(cairn_mirror::fill(&cluster.admin, &mirror, None, |_| {}).await.unwrap().snapshots, 1);
         assert_eq!(cluster.ledger().recovery(), Some(Recovery::AwaitingCheck));
         let missed =
             async || Vec::from_iter(cairn_mirror::missed_protections(&cluster.admin, &mirror).await.unwrap());

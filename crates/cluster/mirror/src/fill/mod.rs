@@ -1,18 +1,19 @@
-//! Copying a mirror into a cluster that was made for it. The packs go in the order of their ids, and the ledger remembers
-//! how far that has come. The snapshots go last. The mirror's index isn't needed.
+//! Copying a mirror into a cluster that was made for it. The admin's process drives it, and the ledger remembers how far it has come.
+//!
+//! From level 5 the protections and the list of snapshots go first. Backups then work, while all [`nodes`] copy packs in the
+//! order of a [`plan`]. Below that level this process copies the packs in the order of their ids, and the snapshots go last.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+mod copier;
+mod nodes;
+mod plan;
+mod spreading;
+
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use cairn_core::{
-    Entry, HostId, IdRange, Level, ObjectId, ObjectKind, ObjectRef, Result, SnapshotId, ensure,
-};
-use cairn_format::pack::{Listed, PackBuilder, TARGET_BYTES, decode_header};
+use cairn_core::{Level, ObjectId, ObjectKind, Result, SnapshotId, ensure};
 use cairn_ledger::{
-    Adoption, Batch, Command, Lease, MirroredSnapshot, Recovery, Remnant, Role, Scope, WriterPacks,
+    Adoption, Batch, Command, FillStage, FillStep, MirroredSnapshot, Recovery, Remnant, Scope,
     keeping::GetRetention,
     queries::{GetMirroring, GetRecovery, ListHosts},
     team::{GetLock, ListOperators},
@@ -20,24 +21,35 @@ use cairn_ledger::{
 use cairn_reader::Cluster;
 use cairn_store::ObjectWriter;
 use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
 
-use crate::{
-    Condition, Manifest, Mirror, PackRow, Site, SnapshotRow, index::host_in, manifest::is_damage,
-    site::SHORT_TAIL_BYTES,
-};
+use self::copier::{Copier, Pass, bytes_of, copy_packs, open_writer};
+pub use self::nodes::Filler;
+use crate::{Access, Manifest, Mirror, PackRow, Site, SnapshotRow};
 
 /// Up to 2 GB, and a million entries. A stop wastes no more than that.
 const PACKS_A_STEP: usize = 128;
-const PACKS_AT_ONCE: usize = 4;
 const RECORDS_AT_ONCE: usize = 64;
 
 /// The figures are of one call alone.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Filled {
     pub bytes: u64,
     pub snapshots: u64,
     /// None of their chunks is taken, since without a key nobody can tell the good ones.
     pub damaged_packs: u64,
+    /// From level 5, the packs that have yet to be copied.
+    pub packs_left: u64,
+    /// And the jobs whose newest snapshot isn't known to be whole yet.
+    pub jobs_left: u64,
+}
+
+impl Filled {
+    fn count(&mut self, (batch, damaged): (Batch, Vec<ObjectId>)) -> Batch {
+        self.bytes += bytes_of(&batch);
+        self.damaged_packs += damaged.len() as u64;
+        batch
+    }
 }
 
 /// Does the work again from a later manifest, if pushes have removed the catalogue that it was reading.
@@ -51,16 +63,23 @@ async fn beside_pushes<T>(mirror: &Mirror, mut work: impl AsyncFnMut() -> Result
     }
 }
 
-/// Finishes the fill, if one is under way.
-pub async fn fill(cluster: &Cluster, mirror: &Mirror, mut show: impl FnMut(Filled)) -> Result<Filled> {
+/// Finishes the fill, if one is under way. Without `lent` keys to S3, the nodes use their own.
+pub async fn fill(
+    cluster: &Cluster,
+    mirror: &Arc<Mirror>,
+    lent: Option<Access>,
+    mut show: impl FnMut(Filled),
+) -> Result<Filled> {
     let mut filled = Filled::default();
-    beside_pushes(mirror, async || go_on(cluster, mirror, &mut filled, &mut show).await).await?;
+    beside_pushes(mirror, async || go_on(cluster, mirror, lent.as_ref(), &mut filled, &mut show).await)
+        .await?;
     Ok(filled)
 }
 
 async fn go_on(
     cluster: &Cluster,
-    mirror: &Mirror,
+    mirror: &Arc<Mirror>,
+    lent: Option<&Access>,
     filled: &mut Filled,
     mut show: impl FnMut(Filled),
 ) -> Result<()> {
@@ -80,21 +99,38 @@ async fn go_on(
         Newer,
         "a later release wrote this mirror; upgrade Cairn"
     );
-    let Some((_, Recovery::Adopting { next: mut first })) = recovery.filter(|_| mirroring.awaits_fill) else {
-        return Ok(());
+    let Some((lineage, recovery)) = recovery else { return Ok(()) };
+    let mut first = match recovery {
+        Recovery::Adopting { next } if mirroring.awaits_fill => next,
+        _ if mirroring.fill == Some(FillStage::Copying) => ObjectId(0),
+        _ => return Ok(()),
     };
     // The old cluster may have revoked, locked and pushed since `cairn init --mirror` read its hosts and settings.
-    if ledger.refresh_map().await?.level >= Level::FOURTH {
+    let level = ledger.refresh_map().await?.level;
+    if level >= Level::FOURTH {
         inherit(cluster, site, &manifest).await?;
     }
     check_has_keys(cluster, site, &manifest).await?;
+    if level >= Level::FIFTH && first == ObjectId(0) {
+        filled.snapshots += list_snapshots(cluster, site, &manifest).await?;
+        advance(cluster, FillStep::Begin).await?;
+        spreading::copy_all(cluster, mirror, lent, &lineage, filled, &mut show).await?;
+        // The old cluster may still be pushing, as in a drill. The fill catches up once, since it might otherwise never end.
+        if mirror.has_moved_past(manifest.number).await? {
+            inherit(cluster, site, &mirror.manifest()).await?;
+            filled.snapshots += list_snapshots(cluster, site, &mirror.manifest()).await?;
+            spreading::copy_all(cluster, mirror, lent, &lineage, filled, &mut show).await?;
+        }
+        cluster.env.step("mirror.all_copied").await;
+        return advance(cluster, FillStep::Copied).await;
+    }
     let (copier, mut parts) =
         (Copier::new(cluster, mirror, Pass::First).await?, site.rows::<PackRow>(&manifest.packs));
     while let Some(mut packs) = parts.try_next().await? {
         packs.retain(|pack| pack.id >= first);
         for packs in packs.chunks(PACKS_A_STEP) {
             let output = open_writer(cluster).await?;
-            let batch = copy_packs(&copier, &output, packs, filled).await?;
+            let batch = filled.count(copy_packs(&copier, &output, packs).await?);
             let next = ObjectId(packs[packs.len() - 1].id.0.saturating_add(1));
             commit(&output, Adoption { batch, snapshots: Vec::new(), first, next: Some(next) }).await?;
             first = next;
@@ -139,7 +175,7 @@ async fn take_the_rest(
     while let Some(packs) = parts.try_next().await? {
         for packs in packs.chunks(PACKS_A_STEP) {
             let output = open_writer(cluster).await?;
-            let batch = copy_packs(&copier, &output, packs, filled).await?;
+            let batch = filled.count(copy_packs(&copier, &output, packs).await?);
             let is_news = !batch.packs.is_empty();
             commit(&output, Adoption { batch, snapshots: Vec::new(), first: ObjectId(0), next: None })
                 .await?;
@@ -148,18 +184,40 @@ async fn take_the_rest(
             }
         }
     }
+    filled.snapshots = list_snapshots(cluster, site, &manifest).await?;
+    Ok(())
+}
+
+/// Copies the records of the snapshots that the cluster doesn't list. Returns how many more it lists afterwards, or at
+/// the start of a fill, how many the mirror has.
+async fn list_snapshots(cluster: &Cluster, site: &Site, manifest: &Manifest) -> Result<u64> {
     let listed = async || {
-        let all = ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
+        let all = cluster.ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
         Result::<_>::Ok(BTreeSet::from_iter(all.into_iter().map(|(snapshot, _)| snapshot.id)))
     };
-    let (mut parts, before) = (site.rows::<SnapshotRow>(&manifest.snapshots), listed().await?);
+    // Until then the ledger refuses to pass off a part of the list as the whole.
+    let has_list = !cluster.ledger.ask(GetMirroring).await?.0.awaits_fill;
+    let before = if has_list { listed().await? } else { BTreeSet::new() };
+    let (mut parts, mut offered) = (site.rows::<SnapshotRow>(&manifest.snapshots), BTreeSet::new());
     while let Some(mut rows) = parts.try_next().await? {
         // The ledger passes over those that it has forgotten.
         rows.retain(|row| !before.contains(&row.record.id()));
+        offered.extend(rows.iter().map(|row| row.record.id()));
         copy_records(cluster, rows, ObjectId(0), None).await?;
     }
-    filled.snapshots = listed().await?.difference(&before).count() as u64;
+    Ok(if has_list { listed().await?.intersection(&offered).count() } else { offered.len() } as u64)
+}
+
+async fn advance(cluster: &Cluster, step: FillStep) -> Result<()> {
+    cluster.ledger.submit(Command::AdvanceFill(step)).await?;
+    cluster.env.step("mirror.fill_advanced").await;
     Ok(())
+}
+
+/// Tells the ledger that the fill's check has come to a verdict, good or bad. `Command::EndRecovery` may then follow.
+pub async fn note_checked(cluster: &Cluster) -> Result<()> {
+    let is_due = cluster.ledger.ask(GetMirroring).await?.0.fill == Some(FillStage::AwaitingCheck);
+    if is_due { advance(cluster, FillStep::Checked).await } else { Ok(()) }
 }
 
 /// What the mirror protects, and a fill couldn't take over because the cluster was below level 4. Ask it last, since the level may
@@ -235,70 +293,6 @@ async fn copy_records(
     commit(&output, Adoption { batch: Batch::default(), snapshots, first, next }).await
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Pass {
-    First,
-    TopUp,
-}
-
-struct Copier {
-    cluster: Cluster,
-    site: Site,
-    pass: Pass,
-    /// By source, the host that is charged for a chunk, and blamed if it is forged.
-    uploaders: BTreeMap<u32, HostId>,
-}
-
-impl Copier {
-    async fn new(cluster: &Cluster, mirror: &Mirror, pass: Pass) -> Result<Arc<Self>> {
-        let (mut parts, mut uploaders) = (mirror.site.rows(&mirror.manifest().snapshots), BTreeMap::new());
-        let mut note = |source, host| {
-            // Writers of two generations may have the same low bits.
-            let known = uploaders.entry(source).or_insert(host);
-            *known = if *known == host { host } else { WriterPacks::UNKNOWN_HOST };
-        };
-        while let Some(rows) = parts.try_next().await? {
-            for SnapshotRow { record, host, .. } in rows {
-                note(record.writer.0 as u32, host);
-            }
-        }
-        for (host, sources) in mirror.site.uploaders(&mirror.manifest()).await? {
-            sources.into_iter().for_each(|source| note(source, host));
-        }
-        Ok(Arc::new(Self { cluster: cluster.clone(), site: mirror.site.clone(), pass, uploaders }))
-    }
-}
-
-async fn copy_packs(
-    copier: &Arc<Copier>,
-    output: &ObjectWriter,
-    packs: &[PackRow],
-    filled: &mut Filled,
-) -> Result<Batch> {
-    let copy = |&pack| copier.cluster.env.spawn(copy_pack(copier.clone(), output.clone(), pack));
-    let mut copies = stream::iter(packs).map(copy).buffer_unordered(PACKS_AT_ONCE);
-    let (mut batch, mut entries, mut charges) = (Batch::default(), Vec::new(), Vec::new());
-    while let Some(copied) = copies.try_next().await? {
-        filled.damaged_packs += u64::from(copied.is_none());
-        for Copied { pack, listed, bytes_by_origin } in copied.unwrap_or_default() {
-            charges.extend(bytes_by_origin.into_iter().map(|(host, bytes)| (pack.id, host, bytes)));
-            filled.bytes += u64::from(pack.len);
-            batch.packs.push(pack);
-            entries.extend(listed);
-        }
-    }
-    let ledger = &copier.cluster.ledger;
-    if !charges.is_empty() && ledger.map().await?.level >= Level::FOURTH {
-        ledger.submit(Command::Charge(charges)).await?;
-    }
-    batch.segments = cairn_index::write_segments(output, entries, IdRange::ALL).await?;
-    Ok(batch)
-}
-
-async fn open_writer(cluster: &Cluster) -> Result<ObjectWriter> {
-    Ok(ObjectWriter::new(&cluster.objects, &Lease::open(&cluster.ledger, Role::Maintenance).await?, None))
-}
-
 async fn commit(output: &ObjectWriter, adoption: Adoption) -> Result<()> {
     end_step(output, Command::Fill { writer: output.lease().writer(), adoption }).await
 }
@@ -308,75 +302,4 @@ async fn end_step(output: &ObjectWriter, command: Command) -> Result<()> {
     lease.ledger().submit(command).await?;
     lease.ledger().env().step("mirror.filled").await;
     lease.close().await
-}
-
-struct Copied {
-    pack: ObjectRef,
-    listed: Vec<Entry>,
-    bytes_by_origin: BTreeMap<HostId, u32>,
-}
-
-/// The cluster's packs that it has become, unless it is damaged.
-async fn copy_pack(copier: Arc<Copier>, output: ObjectWriter, row: PackRow) -> Result<Option<Vec<Copied>>> {
-    let Copier { ref cluster, ref site, pass, ref uploaders } = *copier;
-    // It may hold a forged chunk under a sound hash, so it gives only what no other pack has.
-    if pass == Pass::First && row.condition == Condition::Damaged && row.unneeded.is_some() {
-        return Ok(None);
-    }
-    let mut lacking = None;
-    if pass == Pass::TopUp {
-        let Some(listed) = unless_damaged(site.read_pack_header(row.object(), SHORT_TAIL_BYTES).await)?
-        else {
-            return Ok(None);
-        };
-        let ids: Vec<_> = listed.iter().map(|listed| listed.entry.chunk).collect();
-        let places = cluster.index.locate(cluster.ledger.position(), &ids).await?;
-        let absent = ids.into_iter().zip(places).filter(|(_, places)| places.is_empty()).map(|(id, _)| id);
-        if lacking.insert(BTreeSet::from_iter(absent)).is_empty() {
-            return Ok(Some(Vec::new()));
-        }
-    }
-    let read = site.read(row.name(), row.len).await;
-    let Some((mut listed, body)) =
-        unless_damaged(read.and_then(|body| Ok((decode_header(row.object(), &body)?, body))))?
-    else {
-        return Ok(None);
-    };
-    // A sound pack goes whole, since the cluster's copy of one of its chunks may be a forged one.
-    if let Some(lacking) = lacking.filter(|_| row.condition == Condition::Damaged) {
-        listed.retain(|listed| lacking.contains(&listed.entry.chunk));
-    }
-    // Trees get packs of their own, which are closed to other hosts.
-    let holds_tree =
-        |listed: &Listed| cairn_format::chunk::is_tree(&body[listed.entry.place.offset as usize..]);
-    let (trees, data): (Vec<_>, Vec<_>) = listed.into_iter().partition(holds_tree);
-    let (mut copied, mut listed) = (Vec::new(), data.into_iter().chain(trees).peekable());
-    while let Some(are_trees) = listed.peek().map(holds_tree) {
-        let mut builder = PackBuilder::default();
-        while builder.len() < TARGET_BYTES
-            && let Some(Listed { entry: Entry { chunk, place }, origin: HostId(source) }) =
-                listed.next_if(|listed| holds_tree(listed) == are_trees)
-        {
-            let host =
-                uploaders.get(&source).copied().or(host_in(source)).unwrap_or(WriterPacks::UNKNOWN_HOST);
-            builder.push(chunk, &body[place.offset as usize..place.range().end as usize], host);
-        }
-        let (object, pack) = output.put_pack(builder).await?;
-        copied.push(Copied {
-            pack: object,
-            listed: pack.entries(object).collect(),
-            bytes_by_origin: pack.bytes_by_origin(),
-        });
-    }
-    Ok(Some(copied))
-}
-
-fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
-    match read {
-        Err(error) if is_damage(&error) => {
-            tracing::warn!(%error, "a pack of the mirror is left out");
-            Ok(None)
-        }
-        read => read.map(Some),
-    }
 }
