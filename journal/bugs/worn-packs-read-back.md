@@ -10,5 +10,6 @@ was retired, so the push doubts every copy made since the last one. Wear makes t
 nearly always has one, and wear would never get its turn. They don't wait in a round without worn packs, so a mirror that is seldom pushed to keeps no space from being freed.
 
 **What remains.** Two rounds between two pushes can do one each. Closing that needs the ledger to record which round's copies came from unpushed uploads.
+`two_rounds_between_two_pushes_cost_no_more_than_a_read_of_what_was_unpushed` is expected to fail.
 
 **Test.** `worn_packs_are_not_read_back_whatever_else_their_round_could_retire`, in the simulation.

@@ -3,7 +3,7 @@
 use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{Principal, Result, SnapshotId};
 use cairn_ledger::{Command, Lease, Role, Snapshot};
-use cairn_recovery::{Wish, adopt, take_over};
+use cairn_recovery::{Plan, Step, Wish, adopt, take_over};
 use cairn_world::Process;
 
 use crate::{TestCluster, host::keys_for};
@@ -58,6 +58,19 @@ impl TestCluster {
         let outcome = outcome.await;
         process.crash();
         outcome
+    }
+
+    /// Looks at the plan of a recovery with `--anew`, and changes nothing.
+    pub async fn plan_recovery<T>(&self, look: impl Fn(&Plan) -> T) -> T {
+        let (wish, seen) = (Wish { anew: true, gone: self.gone_for_recovery() }, std::cell::Cell::new(None));
+        let refuse = |step: Step| {
+            if let Step::Replace(plan) = step {
+                seen.set(Some(look(plan)));
+            }
+            Err(cairn_core::error!(NotConfirmed, "it only looks"))
+        };
+        let refusal = take_over(&self.admin.env, self.seeds(), &wish, Clone::clone, refuse).await.err();
+        seen.take().unwrap_or_else(|| panic!("there is no plan: {refusal:?}"))
     }
 
     /// The same cluster with a new connection for the admin. The old one is refused once the ledger is replaced.

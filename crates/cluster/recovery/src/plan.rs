@@ -28,6 +28,8 @@ pub struct Plan {
     pub shards: u64,
     /// The nodes' copies differ, and whatever any of them protects is kept.
     pub has_merged: bool,
+    /// The hosts that need a new credential, since each side of a split has given them a key.
+    pub rotated_apart: Vec<String>,
     /// No copy has all that the old ledger committed, so every snapshot is put on hold.
     pub may_lack_protections: bool,
     /// Besides, so many nodes are lost that a snapshot may have left no trace on the others.
@@ -183,6 +185,7 @@ impl Plan {
         let has_merged =
             inquest.others.iter().any(|(other, _)| Some(other.map.ledger) != newest.map(|it| it.map.ledger));
         Ok(Self {
+            rotated_apart: inquest.rotated_apart(&ledger),
             ledger,
             listed_snapshots,
             snapshots_of_placement: inquest.placement_ahead().map(|said| said.kept_snapshots),

@@ -9,7 +9,7 @@ use std::{
 
 use cairn_core::{LedgerId, Level, Numbered, Position, envelope::Envelope, numbered};
 use cairn_env::{Disk, Env};
-use cairn_ledger::{Hosts, Ledger, Protections, Remnant, Replica};
+use cairn_ledger::{Host, Hosts, Ledger, Protections, Remnant, Replica};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -111,6 +111,25 @@ impl Inquest {
         // The end of a log is merged anyway, and shows that no commit is lacking.
         let is_in_a_log = self.others.iter().any(|(tail, _)| tail.knows(newest.ledger, newest.position));
         newest.protections.as_ref().filter(|_| !is_in_a_log)
+    }
+
+    /// The names of the hosts to which different ledgers have given keys. Each of their credentials lacks some of those.
+    pub(super) fn rotated_apart(&self, successor: &Ledger) -> Vec<String> {
+        let said = || self.testimonies.values();
+        let copies = said().flat_map(|said| &said.remnant).chain(self.others.iter().map(|(other, _)| other));
+        let noted = said().flat_map(|said| &said.roster).map(|noted| &noted.hosts);
+        let lists = Vec::from_iter(copies.map(|copy| &copy.hosts).chain(noted));
+        let is_merged = |host: &&Host| {
+            let mut known = lists.iter().filter_map(|hosts| hosts.get(host.id)).peekable();
+            known.peek().is_some() && known.all(|it| it.owners().count() < host.owners().count())
+        };
+        successor
+            .hosts()
+            .iter()
+            .filter(|host| !host.revoked)
+            .filter(is_merged)
+            .map(|host| host.name.clone())
+            .collect()
     }
 
     /// Adds to a successor what the newest note of each predecessor knows, unless a copy of that ledger has gone as far.

@@ -265,6 +265,9 @@ fn describe(plan: &Plan) -> String {
          and rules; see `cairn policy` afterwards."
             .into()
     }));
+    lines.extend(plan.rotated_apart.iter().map(|host| {
+        format!("Host {host} was given different keys by those ledgers, and its credential opens only one side's snapshots. Run `cairn host add {host}` afterwards.")
+    }));
     lines.extend(plan.may_lack_protections.then(|| {
         "No node that answers has all of the old ledger's commits, so holds, a lock, longer rules or revocations may be lost."
             .into()

@@ -580,3 +580,43 @@ fn a_recovery_with_no_ledger_keeps_to_a_level_that_every_node_supports() {
         assert_eq!(cluster.ledger().level(), Level::THIRD);
     });
 }
+
+#[test]
+fn a_merge_names_the_host_whose_key_both_sides_rotated() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+        for name in ["both", "left", "right"] {
+            cluster.enrol(name).await;
+        }
+        sleep(SECOND * 2).await;
+        for (half, own) in [([1, 2, 3], "left"), ([4, 5, 6], "right")] {
+            stop(&cluster, &[1, 2, 3, 4, 5, 6]);
+            start(&cluster, &half).await;
+            assert_eq!(cluster.recover(true).await, Ok(vec![]));
+            for name in ["both", own] {
+                cluster.reconnected().rotate(name).await;
+            }
+        }
+        start(&cluster, &[1, 2, 3]).await;
+        assert_eq!(cluster.plan_recovery(|plan| plan.rotated_apart.clone()).await, ["both"]);
+    });
+}
+
+#[test]
+fn a_recovery_doubts_its_list_once_more_nodes_are_empty_than_the_code_has_parity() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+        cluster.enrol("web").await.back_up(&Tree::of(0..8)).await.unwrap();
+        sleep(SECOND * 2).await;
+        for emptied in [2, 3] {
+            stop(&cluster, &[1, 2, 3, 4, 5, 6]);
+            for machine in cluster.machines() {
+                let paths = machine.drive.files().into_iter().map(|(path, _)| path);
+                let lost = paths.filter(|path| machine.id.0 <= emptied || path.starts_with(LEDGER_FOLDER));
+                lost.for_each(|path| machine.drive.lose_file(&path));
+            }
+            start(&cluster, &[1, 2, 3, 4, 5, 6]).await;
+            assert_eq!(cluster.plan_recovery(|plan| plan.may_lack_snapshots).await, emptied > 2);
+        }
+    });
+}

@@ -49,6 +49,10 @@ const RETRYING_READS: RetryConfig = RetryConfig {
 const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 /// A write is begun again once it has taken so many times as long as the slowest before it, or as its own last try.
 const WRITE_SLACK: u32 = 4;
+/// Writes of this size go one at a time until the first has ended, and has shown how wide the line is.
+const PACK_BYTES: usize = 8 << 20;
+/// How many of them then share the line.
+const PACKS_AT_ONCE: u32 = 4;
 /// What S3 puts on a page unless it is told otherwise.
 const PAGE_KEYS: usize = 1000;
 /// Delete markers can fill a page, so a sound listing may have many in a row that show nothing.
@@ -82,6 +86,8 @@ pub struct S3 {
     errors: Errors,
     reads: Semaphore,
     slowest_write: Mutex<Duration>,
+    /// It is closed once a pack has been written.
+    first_pack: Semaphore,
     locks: Locks,
 }
 
@@ -145,6 +151,7 @@ impl S3 {
             errors,
             reads: Semaphore::new(reads_at_once(cores)),
             slowest_write: Mutex::default(),
+            first_pack: Semaphore::new(1),
         })
     }
 }
@@ -288,6 +295,11 @@ impl Bucket for S3 {
         Box::pin(async move {
             let (path, payload) = (name.into(), PutPayload::from_iter(parts));
             // The library shows no progress of an upload, so only the earlier ones tell a thin line from a lost answer.
+            let alone = if payload.content_length() >= PACK_BYTES {
+                self.first_pack.acquire().await.ok()
+            } else {
+                None
+            };
             let longest = limit_for(payload.content_length());
             let mut limit = (*self.slowest_write.lock() * WRITE_SLACK).clamp(SHORT_LIMIT, longest);
             let (written, began) = loop {
@@ -301,7 +313,10 @@ impl Bucket for S3 {
             match written {
                 Ok(_) => {
                     let mut slowest = self.slowest_write.lock();
-                    *slowest = began.elapsed().max(*slowest);
+                    *slowest = slowest.max(began.elapsed() * if alone.is_some() { PACKS_AT_ONCE } else { 1 });
+                    if alone.is_some() {
+                        self.first_pack.close();
+                    }
                     Ok(true)
                 }
                 Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
@@ -449,6 +464,35 @@ mod tests {
         tokio::select! {
             written = bucket.create("pack".into(), vec![vec![0; 1 << 17].into()]) => panic!("{written:?}"),
             method = waiting => assert_eq!(&method, b"PUT "),
+        }
+    }
+
+    #[tokio::test]
+    async fn the_first_pack_goes_alone_and_its_time_sets_the_limit_of_the_others() {
+        use tokio::io::AsyncWriteExt;
+        let (server, bucket) = silent_server(1).await;
+        let pack = || bucket.create("pack".into(), vec![vec![0; PACK_BYTES].into()]);
+        let serving = async {
+            let (mut first, _) = next_request(&server).await;
+            first.read_exact(&mut vec![0; PACK_BYTES]).await.unwrap();
+            assert!(
+                futures::poll!(std::pin::pin!(server.accept())).is_pending(),
+                "a second pack shares the line"
+            );
+            tokio::time::pause();
+            tokio::time::advance(Duration::from_secs(40)).await;
+            tokio::time::resume();
+            first
+                .write_all(
+                    b"HTTP/1.1 200 OK\r\netag: \"1\"\r\nconnection: close\r\ncontent-length: 0\r\n\r\n",
+                )
+                .await
+                .unwrap();
+            let _both = [next_request(&server).await, next_request(&server).await];
+        };
+        tokio::select! {
+            written = futures::future::join3(pack(), pack(), pack()) => panic!("{written:?}"),
+            () = serving => assert!(*bucket.slowest_write.lock() >= Duration::from_secs(160)),
         }
     }
 

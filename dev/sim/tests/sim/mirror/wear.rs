@@ -54,3 +54,31 @@ fn worn_packs_are_not_read_back_whatever_else_their_round_could_retire() {
         });
     }
 }
+
+/// An expected failure. With a push between the rounds, as above, nothing is read back.
+#[test]
+#[should_panic = "open bug worn-packs-read-back"]
+fn two_rounds_between_two_pushes_cost_no_more_than_a_read_of_what_was_unpushed() {
+    World::run(1, async |world| {
+        let bucket = Memory::default();
+        let cluster = TestCluster::start(&world, super::blueprint_with(&bucket, 1)).await;
+        let host = cluster.enrol("web1").await;
+        let repack = async |snapshot| {
+            cluster.forget(vec![snapshot]).await.unwrap();
+            let options =
+                cairn_collect::Options { grace: Some(Duration::ZERO), purge: true, ..Default::default() };
+            cairn_collect::collect(&cluster.admin.ledger, options, |_| {}).await.unwrap().bytes_copied
+                as usize
+        };
+        let pushed = host.back_up(&Tree::of(0..48)).await.unwrap();
+        host.back_up(&Tree::of(8..48)).await.unwrap();
+        super::push(&cluster).await.unwrap();
+        let pushed_bytes = repack(pushed).await;
+        let unpushed = host.back_up(&Tree::of(101..104)).await.unwrap();
+        host.back_up(&Tree::of(102..104)).await.unwrap();
+        assert!(repack(unpushed).await * 4 < pushed_bytes);
+
+        super::push(&cluster).await.unwrap();
+        assert!(bucket.0.lock().pack_bytes_read < pushed_bytes / 2, "open bug worn-packs-read-back");
+    });
+}
