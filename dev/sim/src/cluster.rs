@@ -44,6 +44,26 @@ impl Blueprint {
             Settings { code: Code::default_for(nodes), lease: Duration::from_secs(5), ..Settings::default() };
         Self { nodes, settings, disks: 0, configure: Arc::new(|_| {}) }
     }
+
+    /// Nodes in the sites `dc1`, `dc2` and so on, so many in each, and then a witness.
+    pub fn in_sites(sizes: &[usize], code: Code) -> Self {
+        let sites = (1..).zip(sizes).flat_map(|(site, &size)| vec![format!("dc{site}"); size]);
+        let sites = Vec::from_iter(sites);
+        let mut blueprint = Self::new(sites.len() + 1);
+        blueprint.settings.code = code;
+        blueprint.configure = Arc::new(move |config| match sites.get(config.ledger.node.0 as usize - 1) {
+            Some(site) => config.spec.domain = format!("{site}/{}", config.spec.name),
+            None => config.spec.is_witness = true,
+        });
+        blueprint
+    }
+
+    /// What the ledger is first told of a node. The node itself tells its domain, but can't make itself a witness.
+    fn invitation(&self, id: NodeId) -> NodeSpec {
+        let mut config = Config::new(id, spec(id), seeds(1));
+        (self.configure)(&mut config);
+        NodeSpec { is_witness: config.spec.is_witness, ..spec(id) }
+    }
 }
 
 /// A node's drives, and the latest life of its process.
@@ -122,7 +142,11 @@ impl TestCluster {
     pub fn start_from(change: impl FnOnce(Ledger) -> Ledger, world: &World, blueprint: Blueprint) -> Self {
         let ids = || (1..=blueprint.nodes as u32).map(NodeId);
         let ledger = LedgerId(world.dice().roll());
-        let genesis = cairn_node::genesis(ledger, blueprint.settings.clone(), ids().map(spec).collect());
+        let genesis = cairn_node::genesis(
+            ledger,
+            blueprint.settings.clone(),
+            ids().map(|id| blueprint.invitation(id)).collect(),
+        );
         let genesis = change(genesis.expect("the settings are valid"));
         let admin = Cluster::connect(world.start("admin", Principal::Admin).env(), seeds(blueprint.nodes));
         let cluster = Self {
@@ -212,7 +236,10 @@ impl TestCluster {
     /// Starts one more node, on an empty drive. Add one at a time.
     pub async fn add_node(&self) -> Result<NodeId> {
         let id = NodeId(self.machines.lock().len() as u32 + 1);
-        assert_eq!(self.admin.ledger.submit(Command::InviteNode(spec(id))).await?, Outcome::Node(id));
+        assert_eq!(
+            self.admin.ledger.submit(Command::InviteNode(self.blueprint.invitation(id))).await?,
+            Outcome::Node(id)
+        );
         self.boot(id, self.world.drive(), self.new_disks());
         Ok(id)
     }

@@ -4,6 +4,7 @@ use std::{io, path::PathBuf, time::Duration};
 
 use cairn_api::nodes;
 use cairn_core::{Result, ensure};
+use cairn_ledger::NodeSpec;
 use cairn_node::invitations::LONGEST_VALIDITY;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 
@@ -37,6 +38,9 @@ enum Action {
         name: String,
         #[command(flatten)]
         placement: Placement,
+        /// The node only votes, and holds no shards. In a third place, it lets either of two sites be lost
+        #[arg(long)]
+        witness: bool,
         /// How long the token works, up to 24h
         #[arg(long, default_value = "1h", value_parser = parse_validity, value_name = "DURATION")]
         valid_for: Duration,
@@ -60,6 +64,12 @@ enum Action {
         #[command(flatten)]
         consent: Consent,
     },
+    /// Rebuild the shards of a site that is away on the other nodes. Its nodes stay members (admin only)
+    Rebuild {
+        /// The outer level of those nodes' domain
+        #[arg(long, value_parser = units::parse_name)]
+        site: String,
+    },
 }
 
 impl Args {
@@ -81,8 +91,9 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             }
             process::run(&args.dir.expect("clap requires it")).await?;
         }
-        Some(Action::Invite { name, placement, valid_for }) => {
-            let invited = nodes::invite(context, placement.of(name), valid_for).await?;
+        Some(Action::Invite { name, placement, witness, valid_for }) => {
+            let spec = NodeSpec { is_witness: witness, ..placement.of(name) };
+            let invited = nodes::invite(context, spec, valid_for).await?;
             context.print(&invited, || invited.token.clone())?
         }
         Some(Action::Join { token, dir }) => {
@@ -104,6 +115,13 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             })?
         }
         Some(Action::Drain { name, consent, .. }) => drain(context, &name, &consent).await?,
+        Some(Action::Rebuild { site }) => {
+            let reply = nodes::rebuild_site(context, &site).await?;
+            context.print(&reply, || {
+                let size = units::bytes(reply.bytes);
+                format!("rebuilding {size} of {site}'s shards on the other nodes; see `cairn status`")
+            })?
+        }
     }
     Ok(Exit::Complete)
 }

@@ -40,6 +40,8 @@ fn label(concern: Concern) -> Option<&'static str> {
         Concern::Redundancy | Concern::NoRedundancy => "Redundancy",
         Concern::LedgerMargin | Concern::MoreWaiting => "",
         Concern::Domains => "Domains",
+        Concern::Sites | Concern::SiteAtRisk => "Sites",
+        Concern::SiteAway => "SITE AWAY",
         Concern::DrainingWhileDown => "Draining",
         Concern::GoneNodes => "Gone",
         Concern::Waiting => "Waiting for",
@@ -167,6 +169,7 @@ pub fn node_table(nodes: &[NodeRow]) -> String {
     let row = |node: &NodeRow| {
         let [name, address, domain, state, role] =
             [&*node.name, &node.address, &node.domain, node.state, node.role].map(output::escape);
+        let role = if node.witness && node.role == "voter" { "witness".into() } else { role };
         let missing = node.missing_shards.map_or("-".into(), |shards| shards.to_string());
         let version = output::escape(node.version.as_deref().unwrap_or("-"));
         [name, address, domain, state, role, size(node.used_bytes), size(node.free_bytes), missing, version]

@@ -98,7 +98,7 @@ impl LedgerService {
     fn sample_growth(&self, ledger: &Ledger, usage: &Usage) -> Option<Command> {
         let (map, loads) = (ledger.map(), Loads::of(ledger.map(), usage));
         // Every group has some node that reports its size, unless more are silent than its parity.
-        let silent = map.members().filter(|node| usage.node(node.id).is_none()).count();
+        let silent = map.storage_nodes().filter(|node| usage.node(node.id).is_none()).count();
         (silent <= map.settings.code.parity.into() && ledger.growth().is_due(self.env.wall_clock()))
             .then(|| Command::NoteStored(loads.total_bytes()))
     }

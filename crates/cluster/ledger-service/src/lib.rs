@@ -71,6 +71,8 @@ pub struct Settings {
     /// How long a voter is down before another node takes its seat. A restart shouldn't move it: a move costs an
     /// election and a copy of the state.
     pub voter_patience: Duration,
+    /// This node leads only until another voter can, and runs none of the leader's jobs.
+    pub is_witness: bool,
     /// How far this node saw the ledger come, if that was noted somewhere apart from its disk.
     pub seen: Option<Milestone>,
     /// The highest format level that this node supports. A test lowers it to stand for an older build.
@@ -90,6 +92,7 @@ impl Settings {
             seeds,
             log_bytes: 8 << 20,
             voter_patience: Duration::from_secs(120),
+            is_witness: false,
             seen: None,
             newest_level: Level::NEWEST,
             part_bytes: 8 << 20,

@@ -18,6 +18,8 @@ const CHECK_PAUSE: Duration = Duration::from_secs(1);
 const CALL_PATIENCE: Duration = Duration::from_secs(2);
 /// If every voter has such a fault, the lead mustn't go round and round.
 const RESIGNATION_PAUSE: Duration = Duration::from_secs(60);
+/// How often a witness that leads looks for a voter to take over.
+const HANDOVER_PAUSE: Duration = Duration::from_millis(50);
 /// How many of the silent nodes one check looks at.
 const SAMPLE_NODES: usize = 16;
 
@@ -53,6 +55,18 @@ impl LedgerService {
         has_successor
     }
 
+    /// For a witness that leads. It may have had the only complete log, so it waits until a storage node has that too.
+    pub(crate) async fn keep_making_way(&self) {
+        loop {
+            let position = self.raft.confirm().await.map(|_| self.replica.read().position());
+            sleep(HANDOVER_PAUSE).await;
+            let mut heirs =
+                Vec::from_iter(position.and_then(|it| self.raft.holders_of(it.0)).unwrap_or_default());
+            heirs.retain(|&node| !self.replica.read().map().is_witness(node));
+            self.make_way_for(&heirs);
+        }
+    }
+
     /// Some of the nodes that don't report, if they are all the others, or more than the code bears.
     fn too_many_silent(&self) -> Vec<NodeId> {
         let (mut nodes, parity) = {
@@ -75,7 +89,13 @@ impl LedgerService {
     /// Whether the path between `node` and this one is broken, in either direction, where that of another voter isn't.
     async fn reaches_only_others(&self, node: NodeId) -> bool {
         let me = self.settings.node;
-        let voters = Vec::from_iter(self.status().voters.nodes().filter(|voter| ![me, node].contains(voter)));
+        let mut voters =
+            Vec::from_iter(self.status().voters.nodes().filter(|voter| ![me, node].contains(voter)));
+        // If the link between two sites is cut, a leader in the other one would be no better off.
+        voters.retain(|&voter| {
+            let ledger = self.replica.read();
+            !ledger.map().has_sites() || ledger.map().domain_of(voter) == ledger.map().domain_of(me)
+        });
         if self.is_answered_by(node).await {
             let reached = self.ask_to_call(node, [&[me], &voters[..]].concat()).await;
             reached.first() == Some(&false) && reached.contains(&true)

@@ -43,6 +43,7 @@ impl LedgerService {
                         | Command::MarkLost(_)
                         | Command::MarkFound(_)
                         | Command::Distrust(_)
+                        | Command::Evacuate(_)
                         | Command::Halt
                 );
                 ensure!(is_harmless, Denied, "while a lock is set, only the nodes may do that");

@@ -5,7 +5,10 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use cairn_core::{NodeId, Principal, WriterId};
 use cairn_env::Endpoint;
 use cairn_ledger::{
-    Age, ClusterMap, Command, Ledger, NodeState, level::Patience, messages::WhoLeads, policy,
+    Age, ClusterMap, Command, Ledger, NodeState,
+    level::Patience,
+    messages::{NodeReport, WhoLeads},
+    policy,
 };
 use cairn_raft::Members;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
@@ -46,6 +49,7 @@ enum Subject {
     Membership(NodeId),
     Greeting(NodeId),
     Slots,
+    Counting,
     Level,
     Age,
 }
@@ -67,13 +71,15 @@ impl LedgerService {
             let mut liveness = Liveness::after(&self.overdue.lock(), &settings);
             liveness.queue = admitting::first_queue(&self.replica.copy(), self.env.wall_clock());
             *self.liveness.lock() = liveness;
-            self.replica.set_leader(term.is_some());
+            let is_witness = self.settings.is_witness;
+            self.replica.set_leader(term.is_some() && !is_witness);
             // This starts the term's clock.
             self.age();
             tokio::select! {
                 biased;
                 _ = self.raft.status().until(|status| status.leading != term) => {}
                 () = self.supervise(), if term.is_some() => {}
+                () = self.keep_making_way(), if term.is_some() && is_witness => {}
                 () = self.keep_judging(), if term.is_some() => {}
                 () = self.keep_balancing(), if term.is_some() => {}
                 () = self.keep_sharing_overdue(), if term.is_some() => {}
@@ -113,6 +119,7 @@ impl LedgerService {
     fn plan_chores(&self, is_just_seated: bool, is_rare_round: bool) -> Vec<(Subject, Chore)> {
         let (voters, usage, age) = (self.status().voters, self.usage.lock().clone(), self.age());
         let is_age_due = is_rare_round && is_age_due(&self.replica.copy(), age);
+        let (_, electorate) = self.electorate();
         let ledger = self.replica.read();
         let raise =
             (is_just_seated && !ledger.is_halted()).then(|| self.next_level(&ledger, Patience::Everyone));
@@ -132,14 +139,16 @@ impl LedgerService {
         chores.extend(is_age_due.then(|| (Subject::Age, Chore::Record(Command::MarkFound(Vec::new())))));
         for node in ledger.map().members().chain(ledger.map().gone()) {
             let health = |up, full| Command::SetNodeHealth { node: node.id, up, full };
+            // Jobs hold back while any node is full, and nothing is written to a witness.
+            let is_full = |report: &NodeReport| report.full && !node.spec.is_witness;
             let chore = match liveness.report(node.id, SUSPICIOUS_SILENCE / 2) {
                 // A removed node is switched off, and a restarted voter may need every other one (rule 20).
                 _ if is_just_seated && ledger.is_drained(node.id) && !voters.contains(node.id) => {
                     chores.push((Subject::Membership(node.id), Chore::Record(Command::Remove(node.id))));
                     continue;
                 }
-                Some(report) if (node.up, node.full) != (report.failure().is_none(), report.full) => {
-                    let command = health(report.failure().is_none(), report.full);
+                Some(report) if (node.up, node.full) != (report.failure().is_none(), is_full(report)) => {
+                    let command = health(report.failure().is_none(), is_full(report));
                     // A report can outlive its sender. Marking that up would count its shards again, and undo its giving up.
                     match node.up {
                         true => Chore::Record(command),
@@ -171,6 +180,9 @@ impl LedgerService {
             chores.push((Subject::Greeting(node.id), Chore::Greet(node.endpoint(), REMOVED_GREETING_PAUSE)));
         }
         if is_just_seated && !ledger.is_halted() {
+            let counting = electorate.next_counting(|node| ledger.map().is_up(node));
+            chores
+                .extend(counting.map(|next| (Subject::Counting, Chore::Record(Command::SetCounting(next)))));
             let moves = policy::slots::upkeep(&ledger, &usage, is_rare_round);
             chores.extend(
                 (!moves.is_empty()).then(|| (Subject::Slots, Chore::Record(Command::MoveSlots(moves)))),

@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 
 use cairn_core::NodeId;
-use cairn_ledger::{ClusterMap, Node, NodeState, policy::domains::crowding};
+use cairn_ledger::{
+    ClusterMap, Node, NodeState,
+    policy::domains::{Domains, crowding},
+};
 use cairn_raft::Members;
 
 pub const MOST_VOTERS: usize = 5;
@@ -23,10 +26,11 @@ pub fn choose(map: &ClusterMap, seats: &Seats) -> Members {
     let is_seated = |node: &Node| seats.voters.contains(&node.id);
     let is_eligible = |node: &&Node| node.state == NodeState::Active && (node.up || is_seated(node));
     let mut eligible: Vec<&Node> = map.members().filter(is_eligible).collect();
-    let count = [MOST_VOTERS, 3, 1].into_iter().find(|&count| count <= eligible.len()).unwrap_or(0);
+    let most = most_voters(map);
+    let count = [most, 3, 1].into_iter().find(|&count| count <= eligible.len()).unwrap_or(0);
     // A node that is down for a while mustn't make a drain shrink the voters further than it has to.
     let active = map.members().filter(|node| node.state == NodeState::Active).count();
-    if count < seats.voters.len().min(active.saturating_sub(1) | 1) {
+    if count < seats.voters.len().min(active.saturating_sub(1) | 1).min(most) {
         return Members::new();
     }
     let mut chosen: Vec<&Node> = Vec::new();
@@ -37,6 +41,8 @@ pub fn choose(map: &ClusterMap, seats: &Seats) -> Members {
             (
                 seats.absent.contains(&node.id) && !node.up,
                 crowding,
+                // A witness is there to vote, but runs no jobs, so it mustn't be the only one that can lead.
+                node.spec.is_witness == chosen.is_empty(),
                 // Every commit waits for the leader, so a slow one gives its seat to a node that has none.
                 node.slow.is_some() && (!is_seated(node) || seats.leader == Some(node.id)),
                 !is_seated(node),
@@ -53,4 +59,11 @@ pub fn choose(map: &ClusterMap, seats: &Seats) -> Members {
         return Members::new();
     }
     chosen.into_iter().map(|node| (node.id, node.spec.address.clone())).collect()
+}
+
+/// Beside a site of one node, three of five voters would be in the other site. Three voters bear the loss of either.
+fn most_voters(map: &ClusterMap) -> usize {
+    let needs_fewer =
+        |domains: Domains| !domains.can_seat(MOST_VOTERS) && domains.can_seat(3) && domains.can_bear_a_loss();
+    if map.has_sites() && needs_fewer(Domains::of(map)) { 3 } else { MOST_VOTERS }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cairn_core::{Level, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, Group, NodeCondition, Slot, messages::Status, policy};
+use crate::{ClusterMap, Counting, Electorate, Group, NodeCondition, Slot, messages::Status, policy};
 
 /// How many more nodes, or else whole failure domains, may be lost, whichever they are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,18 @@ impl Margin {
             lost <= nodes
         });
         Some(Self { nodes, domains: borne.count() })
+    }
+
+    /// The margin of [`Counting::Sites`]. The cheapest way to end it is to take their majorities from the weakest sites.
+    fn of_sites(electorate: &Electorate, answers: impl Fn(&NodeId) -> bool) -> Option<Self> {
+        let sites = electorate.sites();
+        let spare_nodes = |nodes: &Vec<NodeId>| {
+            nodes.iter().copied().filter(&answers).count().checked_sub(nodes.len() / 2 + 1)
+        };
+        let mut spares = Vec::from_iter(sites.values().filter_map(spare_nodes));
+        spares.sort_unstable();
+        let domains = spares.len().checked_sub(sites.len() / 2 + 1)?;
+        Some(Self { nodes: spares[..=domains].iter().sum::<usize>() + domains, domains })
     }
 
     fn min(self, other: Self) -> Self {
@@ -75,18 +87,23 @@ impl Status {
         if self.map.level < Level::FIFTH {
             return Some(of_voters);
         }
-        let (answering, counted) = self.counted_members();
-        let of_members = Margin::of(&self.map, answering.into_iter().map(|node| [node]), counted / 2 + 1)?;
-        Some(of_voters.min(of_members))
+        let electorate = self.electorate();
+        let answers = |node: &NodeId| self.reports.contains_key(node);
+        let by_nodes = || {
+            let answering = electorate.nodes.keys().copied().filter(answers);
+            Margin::of(&self.map, answering.map(|node| [node]), electorate.nodes.len() / 2 + 1)
+        };
+        let by_sites = || Margin::of_sites(&electorate, answers);
+        Some(of_voters.min(match electorate.counting {
+            Counting::Nodes => by_nodes()?,
+            Counting::Both => by_nodes()?.min(by_sites()?),
+            Counting::Sites => by_sites()?,
+        }))
     }
 
-    /// Of the members that aren't declared gone: those that the leader hears from, and how many there are in all.
-    pub fn counted_members(&self) -> (Vec<NodeId>, usize) {
-        let counted =
-            self.map.members().map(|node| node.id).filter(|node| !self.declared_gone.contains(node));
-        let (answering, silent): (Vec<_>, Vec<_>) = counted.partition(|node| self.reports.contains_key(node));
-        let count = answering.len() + silent.len();
-        (answering, count)
+    /// The members that aren't declared gone.
+    pub fn electorate(&self) -> Electorate {
+        self.map.electorate(|node| self.declared_gone.contains(&node))
     }
 
     /// What the ledger can lose now, and still have a leader.

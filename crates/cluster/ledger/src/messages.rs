@@ -360,7 +360,8 @@ impl Status {
         let parity = self.map.settings.code.parity;
         self.map.members().all(|node| node.up && self.reports.get(&node.id).is_some_and(is_sound))
             && self.is_seated
-            && self.map.members().count() > parity.into()
+            && self.electorate().best_counting() == self.map.counting
+            && self.map.storage_nodes().count() > parity.into()
             && self.map.standing_groups().all(|group| group.code().parity >= parity)
             && !self.map.has_moves()
             && Domains::of(&self.map).are_used_in_full()

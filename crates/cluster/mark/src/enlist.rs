@@ -90,7 +90,7 @@ impl Enlistment {
             let was_interrupted =
                 fit.kept.values().filter(|kept| kept.was_interrupted).count() * 2 > fit.kept.len();
             let (now, map) = (clock().await?, cluster.ledger.map().await?);
-            let nodes: Vec<_> = map.members().map(|node| node.id).collect();
+            let nodes: Vec<_> = map.storage_nodes().map(|node| node.id).collect();
             let (roster, label) = match judge(&fit.kept, map.ledger, &nodes, now) {
                 Resumption::Resume(label) => {
                     let peer = |node| fit.peers.iter().find(|peer| peer.node == node).cloned();
@@ -119,7 +119,7 @@ impl Enlistment {
 
     async fn find_fit<J: Job>(&mut self, cluster: &Cluster, replica: &Replica, run: WriterId) -> Result<Fit> {
         let (first_run, map) = (*self.first_run.get_or_insert(run), cluster.ledger.refresh_map().await?);
-        let up: Vec<&Node> = map.members().filter(|node| node.up).collect();
+        let up: Vec<&Node> = map.storage_nodes().filter(|node| node.up).collect();
         let enlist = up.iter().map(|&node| (node, For::<J, _>::from(Enlist { run }))).collect();
         let enlisted = ask_each(cluster, replica, J::PURPOSE("begin marking"), enlist).await;
         let disk_failure = |node: NodeId| {

@@ -112,7 +112,7 @@ impl Node {
         let folder = folder(&env, &disk, LEDGER_FOLDER).await?;
         let ledger_service = LedgerService::start(
             env.clone(),
-            config.ledger.clone(),
+            service::Settings { is_witness: config.spec.is_witness, ..config.ledger.clone() },
             folder,
             replica.clone(),
             &mut early_routes,

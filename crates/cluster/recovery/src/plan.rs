@@ -234,6 +234,7 @@ fn take_back_removed(map: &mut ClusterMap, inquest: &Inquest, newest: &Remnant) 
 fn enrol_nodes(map: &mut ClusterMap, inquest: &Inquest) {
     // A node's note of the members may be newer than any copy of the ledger.
     let noted = inquest.electorate().map(|electorate| &electorate.nodes);
+    map.counting = inquest.electorate().map_or(map.counting, |electorate| electorate.counting);
     let known = inquest.testimonies.keys().chain(noted.into_iter().flat_map(|nodes| nodes.keys()));
     let last = known.max().map_or(0, |node| node.0);
     while map.nodes.len() < last as usize {
@@ -283,7 +284,7 @@ fn regroup(map: &mut ClusterMap, id: GroupId, remembered: Option<&Group>, mut cl
     let claimed = claims.iter().map(|claim| (usize::from(claim.holding.slot), claim.node));
     let members = || map.members().map(|node| node.id);
     let recalled = remembered.into_iter().flat_map(|group| group.nodes().enumerate());
-    let mut spares: Vec<_> = map.members().collect();
+    let mut spares: Vec<_> = map.storage_nodes().collect();
     spares.sort_by_key(|node| !node.up);
     let anywhere = spares.iter().flat_map(|node| (0..width).map(|slot| (slot, node.id)));
     for (slot, node) in

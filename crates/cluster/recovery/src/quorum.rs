@@ -82,7 +82,8 @@ impl Inquest {
             self.silent_seeds.iter().filter(|address| !known.contains(&***address)).map(|address| NodeSpec {
                 name: address.to_string(),
                 address: address.clone(),
-                domain: String::new(),
+                // Its site is unknown, so it counts as one of its own.
+                domain: address.to_string(),
                 is_witness: false,
             });
         let mut seeded = electorate.clone();

@@ -25,6 +25,7 @@ mod recovery;
 mod regressions;
 mod reuse;
 mod salvage;
+mod sites;
 mod slow;
 mod successors;
 mod uncommitted;

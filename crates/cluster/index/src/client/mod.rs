@@ -157,7 +157,7 @@ impl IndexClient {
     /// Asks each node in turn, from a random one on, and those that are down last.
     async fn search(&self, ids: &[ChunkId]) -> Result<Vec<Vec<Place>>> {
         let (map, request) = (self.ledger.map().await?, Search(ids.to_vec()));
-        let mut nodes: Vec<_> = map.members().collect();
+        let mut nodes: Vec<_> = map.storage_nodes().collect();
         nodes.sort_by_cached_key(|node| (!node.up, node.slow.is_some(), self.env.random()));
         let mut failure = error!(Unavailable, "no node can search the index");
         for node in nodes {

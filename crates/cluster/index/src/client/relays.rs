@@ -39,12 +39,12 @@ impl Relays {
         }
         if self.servers.len() <= MOST_DIRECT_SERVERS
             || map.level < Level::FIFTH
-            || map.members().count() <= MOST_NODES_WITHOUT_RELAYS
+            || map.storage_nodes().count() <= MOST_NODES_WITHOUT_RELAYS
         {
             return None;
         }
         // The first nodes are the likeliest to be voters, which have enough to do.
-        let relays: Vec<_> = map.members().skip(NODES_PER_RELAY / 2).step_by(NODES_PER_RELAY).collect();
+        let relays: Vec<_> = map.storage_nodes().skip(NODES_PER_RELAY / 2).step_by(NODES_PER_RELAY).collect();
         let (before, after) = relays.split_at((self.turn % relays.len() as u64) as usize);
         after
             .iter()

@@ -6,7 +6,7 @@ use std::{
 };
 
 use cairn_core::{ErrorKind, NodeId, ObjectId, Position, Result, SegmentRef};
-use cairn_ledger::{ClusterMap, Command, Ledger, NodeState};
+use cairn_ledger::{ClusterMap, Command, Ledger};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -178,7 +178,7 @@ impl<'a> Planner<'a> {
 
     fn has_room(&self, lane: Lane, map: &ClusterMap) -> bool {
         let for_cores = (self.consolidator.segments.env.cores() / 2).clamp(FEWEST_JOBS, MOST_JOBS_FOR_CORES);
-        let limit = if lane == Lane::Rebuild { 1 } else { map.members().count().max(for_cores) };
+        let limit = if lane == Lane::Rebuild { 1 } else { map.storage_nodes().count().max(for_cores) };
         self.running.get(&lane).is_none_or(|&running| running < limit)
     }
 
@@ -186,7 +186,7 @@ impl<'a> Planner<'a> {
     fn start(&mut self, situation: &Situation, lane: Lane, jobs: impl IntoIterator<Item = Job>) {
         let (env, map, planned) = (&self.consolidator.segments.env, &situation.map, situation.position);
         for job in jobs {
-            let able = map.nodes.iter().filter(|node| node.up && node.state == NodeState::Active);
+            let able = map.active().filter(|node| node.up);
             let chosen =
                 able.min_by_key(|node| (self.load.get(&node.id).copied().unwrap_or(0), env.random()));
             let Some(node) = chosen.filter(|_| self.has_room(lane, map)) else { return };
@@ -245,7 +245,7 @@ async fn split_ranges(consolidator: &Consolidator, Situation { map, segments, ..
     // A host could list any number of entries for a delta.
     let entries = segments.iter().filter(|segment| segment.level > 0).map(weight).sum();
     let entries = if consolidator.splits_fully { u64::MAX } else { entries };
-    let bits = plan::range_bits(entries, map.members().count());
+    let bits = plan::range_bits(entries, map.storage_nodes().count());
     if bits > map.range_bits {
         match consolidator.segments.ledger.submit(Command::SplitRanges { bits }).await {
             Ok(_) => tracing::info!(ranges = 1u64 << bits, "the index's ranges were split"),

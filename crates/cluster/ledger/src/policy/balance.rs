@@ -10,7 +10,7 @@ use super::{
     domains::Domains,
     usage::{Loads, Usage},
 };
-use crate::{ClusterMap, Group, Node, NodeState, SlotMove};
+use crate::{ClusterMap, Group, Node, SlotMove};
 
 /// Nodes whose fills differ by less than this are left alone.
 const TOLERANCE: f64 = 0.03;
@@ -129,7 +129,7 @@ impl<'a> Draft<'a> {
             let is_fit = usage
                 .node(node.id)
                 .is_some_and(|said| said.is_whole || node.full || loads.fill(node.id) > 1.0);
-            node.state == NodeState::Active && node.up && is_fit
+            node.is_active() && node.up && is_fit
         };
         let mut groups_of: BTreeMap<_, _> =
             map.nodes.iter().filter(takes_part).map(|node| (node.id, Vec::new())).collect();

@@ -10,7 +10,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use cairn_core::{Code, NodeId};
 
 use super::usage::{Loads, Usage};
-use crate::{ClusterMap, Group, Node, NodeSpec, NodeState, SlotMove};
+use crate::{ClusterMap, Group, Node, NodeSpec, SlotMove};
 
 /// How many of `members` share the node's rack, and how many its server.
 pub fn crowding(map: &ClusterMap, members: &[NodeId], node: &Node) -> (usize, usize) {
@@ -55,7 +55,9 @@ impl<'a> Domains<'a> {
     /// Whether this many voters could be placed so that most of them survive the loss of any one rack.
     pub fn can_seat(&self, voters: usize) -> bool {
         let most_in_one = voters.saturating_sub(1) / 2;
-        self.tiers[0].nodes.values().map(|nodes| nodes.len().min(most_in_one)).sum::<usize>() >= voters
+        let candidates = self.map.active().chain(self.map.witnesses()).map(|node| node.id);
+        self.tiers[0].shares(candidates).into_values().map(|nodes| nodes.min(most_in_one)).sum::<usize>()
+            >= voters
     }
 
     /// Like [`Self::can_bear_a_loss`], for any one server.
@@ -115,7 +117,7 @@ impl<'a> Domains<'a> {
 impl<'a> Tier<'a> {
     fn of(map: &'a ClusterMap, domain: fn(&NodeSpec) -> &str) -> Self {
         let mut nodes = BTreeMap::<_, Vec<_>>::new();
-        for node in map.nodes.iter().filter(|node| node.state == NodeState::Active) {
+        for node in map.active() {
             nodes.entry(domain(&node.spec)).or_default().push(node);
         }
         let widest = std::array::from_fn(|parity| nodes.values().map(|nodes| nodes.len().min(parity)).sum());

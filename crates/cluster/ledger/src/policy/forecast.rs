@@ -39,7 +39,7 @@ impl Forecast {
         after.begin_leaving(id)?;
         let node = map.node(id).expect("it has begun to leave");
         let moves = slots::evacuate(&after, usage, id, true);
-        if node.state != NodeState::Invited {
+        if node.state != NodeState::Invited && !node.spec.is_witness {
             check_width(&after, id, &moves)?;
         }
         let (mut written_bytes, crowded) = (0, Domains::of(map).crowded().count());
@@ -132,6 +132,33 @@ impl Forecast {
             will_bear: margin_at_best(&after),
         })
     }
+}
+
+/// What it takes to rebuild these nodes' shards on others. It fails if none can move, or they wouldn't fit.
+pub fn bytes_to_evacuate(
+    map: &ClusterMap,
+    usage: &Usage,
+    nodes: impl Iterator<Item = NodeId>,
+) -> Result<u64> {
+    let (mut after, mut all_moves) = (map.clone(), Vec::new());
+    for node in nodes {
+        let moves = slots::evacuate(&after, usage, node, false);
+        after.move_slots(&moves, Position(0));
+        all_moves.extend(moves);
+    }
+    ensure!(
+        !all_moves.is_empty(),
+        Invalid,
+        "no shard can move: either they have moved already, or no other node is free to take one, since each holds \
+         only one shard of an object; see `cairn status`, or add nodes first"
+    );
+    let lacking = lacking_bytes(map, &after, usage).div_ceil(1 << 20);
+    ensure!(
+        lacking == 0,
+        Full,
+        "the other nodes lack {lacking} MiB for those shards; add nodes or disks first"
+    );
+    Ok(all_moves.iter().map(|step| usage.slot_bytes(step.group)).sum())
 }
 
 fn settle(slot: &mut Slot) {

@@ -4,11 +4,11 @@ use cairn_core::{Code, GroupId, NodeId, Result, ensure};
 use cairn_format::pack;
 
 use super::{
-    domains::{crowding, rank},
+    domains::{Domains, crowding, rank},
     ring::{Seat, ring},
     usage::{FULL_WEIGHT, Usage},
 };
-use crate::{ClusterMap, Group, Layout, Node, NodeState};
+use crate::{ClusterMap, Group, Layout, Node};
 
 /// How many groups a large upload may choose from. Each costs it connections, and salvage more nodes to hear from.
 const SPREAD_GROUPS: usize = 8;
@@ -24,7 +24,7 @@ pub fn grant(map: &ClusterMap, turn: u64, avoid: &[NodeId], use_reserve: bool) -
 /// Whether only rewriting under the code can give full nodes room. A round then borrows from their reserves.
 pub fn may_make_room(map: &ClusterMap) -> bool {
     let code = map.settings.code;
-    map.members().all(|node| node.up)
+    map.storage_nodes().all(|node| node.up)
         && map.active().count() >= code.width()
         && !map.has_moves()
         && !map.standing_groups().any(|group| group.is_too_wide(code))
@@ -141,7 +141,23 @@ impl Placer<'_> {
         let is_away = |node: &&Node| (!node.up || self.avoid.contains(&node.id)) && !self.is_full(node);
         let [full, away] = [map.active().filter(is_full).count(), map.active().filter(is_away).count()];
         self.check_width(nodes.len(), full, away)?;
-        Ok(nodes)
+        Ok(self.within_sites(nodes))
+    }
+
+    /// A site that is short of nodes makes the group narrower, where a rack would make it crowded. It then costs more space, but
+    /// still bears the loss of a site. Only a site that is left alone takes more slots than the parity.
+    fn within_sites(&self, nodes: Vec<NodeId>) -> Vec<NodeId> {
+        let map = self.map;
+        if !map.has_sites() || self.largest_shares(&nodes)[0] <= self.parity() {
+            return nodes;
+        }
+        let mut kept = Vec::new();
+        for node in nodes.iter().filter_map(|&id| map.node(id)) {
+            if crowding(map, &kept, node).0 < self.parity() {
+                kept.push(node.id);
+            }
+        }
+        if kept.len() > self.parity() && Domains::of(map).can_bear_a_loss() { kept } else { nodes }
     }
 
     /// A pack that one node refuses leaves its other shards behind as garbage. A backup that took each scrap of room as
@@ -204,5 +220,5 @@ fn is_too_narrow(code: Code, width: usize, with_room: usize) -> bool {
 /// The nodes that are active and up, beginning with the one whose turn it is.
 pub fn in_turn(map: &ClusterMap, turn: u64) -> impl Iterator<Item = &Node> {
     let (before, after) = map.nodes.split_at((turn % map.nodes.len().max(1) as u64) as usize);
-    after.iter().chain(before).filter(|node| node.state == NodeState::Active && node.up)
+    after.iter().chain(before).filter(|node| node.is_active() && node.up)
 }

@@ -6,6 +6,7 @@ pub mod capacity;
 pub mod domains;
 pub mod forecast;
 pub mod groups;
+pub(crate) mod index;
 mod ring;
 pub mod slots;
 #[cfg(test)]
@@ -47,10 +48,13 @@ pub fn decide(
             decision.groups = Placer { map, usage, avoid, use_reserve }.spread(writer.0, groups)?;
         }
         Command::AddNode(spec) => {
+            let changes_site =
+                map.has_sites() && map.named(&spec.name).is_some_and(|node| node.spec.rack() != spec.rack());
             let mut map = map.clone();
-            if let (_, true) = map.admit_node(spec.clone())? {
+            let (_, is_new) = map.admit_node(spec.clone())?;
+            if is_new || changes_site {
                 decision.moves = slots::widen(&map, usage, |_| true);
-                decision.index_servers = Some(index_servers(map));
+                decision.index_servers = Some(index::servers(map));
             }
         }
         // The newcomer would get the old one's id, and pass for its return with an empty disk.
@@ -74,13 +78,13 @@ pub fn decide(
             let mut map = map.clone();
             map.stay(*node)?;
             decision.moves = slots::take_back(&map, *node);
-            decision.index_servers = Some(index_servers(map));
+            decision.index_servers = Some(index::servers(map));
         }
         Command::SetCode(code) => return Forecast::of_code(map, usage, *code).map(|_| None),
         Command::SplitRanges { bits } => {
             let mut map = map.clone();
             map.halve_ranges_to(*bits)?;
-            decision.index_servers = Some(index_servers(map));
+            decision.index_servers = Some(index::servers(map));
         }
         _ => return Ok(None),
     }
@@ -94,11 +98,5 @@ fn drain(mut map: ClusterMap, usage: &Usage, id: NodeId) -> Result<Decision> {
     }
     let Forecast { moves, .. } = Forecast::of_drain(&map, usage, id)?;
     map.begin_leaving(id)?;
-    Ok(Decision { moves, index_servers: Some(index_servers(map)), ..Decision::default() })
-}
-
-/// Level 1's choice still serves. To change it, write another here and leave that one alone.
-fn index_servers(mut map: ClusterMap) -> Vec<Vec<NodeId>> {
-    map.assign_ranges();
-    map.range_servers
+    Ok(Decision { moves, index_servers: Some(index::servers(map)), ..Decision::default() })
 }

@@ -44,7 +44,7 @@ pub struct NodeUsage {
 impl Usage {
     pub fn of<'a>(map: &ClusterMap, reports: impl IntoIterator<Item = (NodeId, &'a NodeReport)>) -> Self {
         let mut usage = Self { slot_bytes: vec![0; map.groups.len()], ..Self::default() };
-        for (node, report) in reports {
+        for (node, report) in reports.into_iter().filter(|(node, _)| !map.is_witness(*node)) {
             for &(group, bytes) in &report.group_bytes {
                 // A slot that is being filled or repaired will grow to the size of the others.
                 usage

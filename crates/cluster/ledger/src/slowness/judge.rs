@@ -274,7 +274,7 @@ impl Judge {
 
     /// The nodes whose verdict in the map should change, each with its new one. `now` never goes back.
     pub fn judge(&mut self, map: &ClusterMap, now: Duration) -> Vec<(NodeId, Option<Part>)> {
-        let nodes: Vec<NodeId> = map.members().filter(|node| node.up).map(|node| node.id).collect();
+        let nodes: Vec<NodeId> = map.storage_nodes().filter(|node| node.up).map(|node| node.id).collect();
         // Reads can go round only as many nodes as there is parity, and the rest must be able to carry the load.
         let quota = (nodes.len() / 4).min(map.settings.code.parity.into()).max(1);
         let (mut outliers, mut lagging) = (BTreeMap::new(), BTreeMap::new());
@@ -292,9 +292,9 @@ impl Judge {
             lagging.extend(in_a_long_spell(part, &tracks, map).map(|node| (node, part)));
         }
         let mut room =
-            quota.saturating_sub(map.members().filter(|node| node.up && node.slow.is_some()).count());
+            quota.saturating_sub(map.storage_nodes().filter(|node| node.up && node.slow.is_some()).count());
         let mut changes = Vec::new();
-        for node in map.members() {
+        for node in map.storage_nodes() {
             let (record, outlier) =
                 (self.records.entry(node.id).or_default(), outliers.get(&node.id).copied());
             let time = std::mem::take(&mut record.unjudged);
@@ -330,7 +330,7 @@ impl Judge {
     /// The trial that is due, if any. It begins with a link's spell, so that it delays no verdict.
     pub fn next_trial(&self, map: &ClusterMap, leader: NodeId, now: Duration) -> Option<Trial> {
         let usual = self.usual[Part::Link as usize]?;
-        let sound = map.members().filter(|node| node.up && node.slow.is_none());
+        let sound = map.storage_nodes().filter(|node| node.up && node.slow.is_none());
         let records = sound.filter_map(|node| Some((node.id, self.records.get(&node.id)?)));
         let mut links =
             Vec::from_iter(records.map(|(id, it)| (id, &it.tracks[Part::Link as usize], it.trial.1)));

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use cairn_core::{LedgerId, Level, NodeId, Numbered, Position, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{Command, Ledger, Node, NodeSpec, NodeState};
+use super::{ClusterMap, Command, Ledger, Node, NodeSpec, NodeState};
 
 /// What "most of the members" means.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,12 +74,19 @@ impl Electorate {
     }
 }
 
+impl ClusterMap {
+    /// The map doesn't know its position, so that is left at zero.
+    pub(crate) fn electorate(&self, is_declared_gone: impl Fn(NodeId) -> bool) -> Electorate {
+        let counted = self.members().filter(|node| !is_declared_gone(node.id));
+        let nodes = counted.map(|node| (node.id, node.spec.clone())).collect();
+        Electorate { ledger: self.ledger, position: Position(0), nodes, counting: self.counting }
+    }
+}
+
 impl Ledger {
     /// It changes only with the map's version.
     pub fn electorate(&self) -> Electorate {
-        let counted = self.map.members().filter(|node| self.counts(node));
-        let nodes = counted.map(|node| (node.id, node.spec.clone())).collect();
-        Electorate { ledger: self.id(), position: self.position, nodes, counting: self.map.counting }
+        Electorate { position: self.position, ..self.map.electorate(|node| self.is_declared_gone(node)) }
     }
 
     fn counts(&self, node: &Node) -> bool {

@@ -424,7 +424,8 @@ impl Ledger {
         map.version = first;
         map.level = map.level.max(Level::SECOND);
         map.client_level = map.client_level.max(Level::SECOND);
-        map.assign_ranges();
+        map.range_servers = crate::policy::index::servers(map.clone());
+        map.version += 1;
         let witnesses = map.members().filter(|node| node.up).map(|node| node.id).collect();
         let mut ledger = Self {
             position,

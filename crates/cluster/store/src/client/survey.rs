@@ -131,7 +131,7 @@ impl Objects {
     /// Waits until each node that is up has removed what was garbage at `position`. Returns those that have failed
     /// to, and why. They go on trying, as silent nodes do when they return.
     pub async fn wait_swept(&self, position: Position, replica: &Replica) -> Vec<(NodeId, Error)> {
-        let nodes: Vec<_> = replica.read().map().members().filter(|node| node.up).cloned().collect();
+        let nodes: Vec<_> = replica.read().map().storage_nodes().filter(|node| node.up).cloned().collect();
         let sweeps = nodes.into_iter().map(async |node| {
             let sweep = async { self.env.call(&node.endpoint(), &AwaitSweep(position)).await };
             let swept = replica.wait_on(node.id, Purpose::Collection("remove retired packs"), sweep).await;

@@ -306,7 +306,7 @@ impl Shared {
             .map_or(len, |pace| (pace.bytes_in(PACED_STEP) / width).max(SMALLEST_STEP_BYTES));
         // Going round a slow node is worth space, but not redundancy.
         let has_spare_node =
-            map.members().filter(|node| node.up).count() > usize::from(map.settings.code.parity) + 1;
+            map.storage_nodes().filter(|node| node.up).count() > usize::from(map.settings.code.parity) + 1;
         let leniency = (has_spare_node && attempt < 2).then_some(1 + 3 * attempt);
         let watch = Watch { ledger: self.lease.ledger(), map, object: header.object.id, leniency };
         let (mut offset, needs_confirming) = (0, &AtomicBool::new(false));

@@ -45,7 +45,12 @@ impl Store {
                 let ledger = self.replica.read();
                 let has_slot =
                     |node| ledger.map().groups.iter().any(|group| group.nodes().any(|n| n == node));
-                let down = ledger.map().members().filter(|node| !node.up && has_slot(node.id));
+                // A site's shards would fill the others, and all cross the link again on its return. That is for the admin to decide.
+                let away = ledger.map().sites_away();
+                let down = ledger
+                    .map()
+                    .members()
+                    .filter(|node| !node.up && !away.contains(node.spec.rack()) && has_slot(node.id));
                 down.map(|node| (node.id, times_down.get(&node.id).map_or(0, |times| times + 1))).collect()
             };
             // Slots that have nowhere to go are tried again, in case a node has been added.

@@ -45,7 +45,7 @@ impl Store {
 /// The node that counts for a host with a quota. Hosts are spread over the nodes, and the next sound one stands in.
 fn counter_of(ledger: &Ledger, host: Principal) -> Option<Endpoint> {
     ledger.quota_of(host)?;
-    let nodes = Vec::from_iter(ledger.map().members());
+    let nodes = Vec::from_iter(ledger.map().storage_nodes());
     let (before, from) = nodes.split_at((host.host().0 as usize).checked_rem(nodes.len())?);
     let mut sound = from
         .iter()

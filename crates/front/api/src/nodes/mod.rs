@@ -1,6 +1,7 @@
 //! Listing, adding and removing nodes.
 
 mod drain;
+mod rebuild;
 pub mod settings;
 mod token;
 
@@ -14,7 +15,10 @@ use cairn_net::TcpNetwork;
 use cairn_node::invitations::{Invite, Redeem, founding_of};
 use serde::Serialize;
 
-pub use self::drain::{DrainCancelled, DrainPlan, Draining, cancel_drain, plan_drain};
+pub use self::{
+    drain::{DrainCancelled, DrainPlan, Draining, cancel_drain, plan_drain},
+    rebuild::{Rebuilding, rebuild_site},
+};
 use self::{
     settings::{NodeSettings, SETTINGS_FILE},
     token::Token,
@@ -54,6 +58,16 @@ pub async fn invite(call: &Call, spec: NodeSpec, valid_for: Duration) -> Result<
             "there is a node called {name} already; give the new one another name"
         );
         ensure!(!node.up || *address != spec.address, Invalid, "node {name} is running at {address} already");
+    }
+    let neighbour = (status.map.members())
+        .find(|node| node.spec.is_witness != spec.is_witness && node.spec.rack() == spec.rack());
+    if let Some(neighbour) = neighbour {
+        return Err(error!(
+            Invalid,
+            "{} is in {} too, and a witness would be lost together with a site that it shares; choose another --domain",
+            neighbour.spec.name,
+            spec.rack()
+        ));
     }
     // Someone else may have used the earlier token. A new id voids the certificate that they got.
     if let Some(invited) = status.map.named(&spec.name) {

@@ -37,6 +37,12 @@ pub enum Concern {
     LedgerMargin,
     /// The loss of one domain would lose data or stop the ledger.
     Domains,
+    /// Any one site can be lost.
+    Sites,
+    /// The loss of a site would lose data or stop work.
+    SiteAtRisk,
+    /// Most of a site's nodes are down.
+    SiteAway,
     /// A node that is being drained is down.
     DrainingWhileDown,
     /// Nodes were given up that may still have lost packs.
@@ -68,7 +74,7 @@ pub enum Concern {
 impl Finding {
     pub(super) fn new(concern: Concern, message: String) -> Self {
         let severity = match concern {
-            Concern::Redundancy | Concern::Waiting | Concern::MoreWaiting => Severity::Info,
+            Concern::Redundancy | Concern::Sites | Concern::Waiting | Concern::MoreWaiting => Severity::Info,
             Concern::LedgerMargin | Concern::GoneNodes | Concern::VotersMoving | Concern::DiskWorn => {
                 Severity::Note
             }
@@ -101,13 +107,16 @@ pub(super) fn all(redundancy: &Redundancy, outlook: &Outlook, mirroring: &Mirror
         add(Concern::Recovering, "nothing is deleted until `cairn recover` has ended well".into());
     }
     // The leader knows that a node is silent before the ledger says so.
-    let (answering, members) = status.counted_members();
-    let up = answering.len();
-    if status.map.level >= Level::FIFTH && up * 2 <= members {
+    let (electorate, answers) = (status.electorate(), |node| status.reports.contains_key(&node));
+    if status.map.level >= Level::FIFTH && !electorate.is_most(answers) {
+        let members = electorate.nodes.len();
+        let up = members - electorate.names_of_others(answers).len();
+        let place =
+            if electorate.counting == cairn_ledger::Counting::Nodes { "" } else { " in most of the sites" };
         add(
             Concern::TooFewNodes,
             format!(
-                "only {up} of {members} nodes are up. No backup or change is confirmed until most are, not counting those that \
+                "only {up} of {members} nodes are up. No backup or change is confirmed until most are{place}, not counting those that \
                  `cairn recover --gone` has named"
             ),
         );

@@ -6,6 +6,7 @@ mod mirror;
 mod node_row;
 mod outlook;
 mod redundancy;
+mod sites;
 
 use std::time::Duration;
 
@@ -29,6 +30,7 @@ pub use self::{
     node_row::NodeRow,
     outlook::{Addition, Outlook, Transfer, TransferKind},
     redundancy::{Losses, Resilience, Wait},
+    sites::SiteRow,
 };
 use crate::{Call, jobs::OLD_AFTER, json::as_text};
 
@@ -197,10 +199,12 @@ impl Space {
         let used_bytes: u64 = status.reports.values().map(|report| report.used_bytes).sum();
         let code = status.map.settings.code;
         let one_copy = used_bytes as f64 * f64::from(code.data) / code.width() as f64;
-        let all_reported = status.map.members().all(|node| status.reports.contains_key(&node.id));
+        let all_reported = status.map.storage_nodes().all(|node| status.reports.contains_key(&node.id));
         Self {
             used_bytes,
-            free_bytes: status.reports.values().map(|report| report.free_bytes).sum(),
+            free_bytes: (status.map.storage_nodes().filter_map(|node| status.reports.get(&node.id)))
+                .map(|report| report.free_bytes)
+                .sum(),
             dedup_ratio: (used_bytes > 0 && all_reported)
                 .then(|| status.summary.snapshot_bytes as f64 / one_copy),
         }

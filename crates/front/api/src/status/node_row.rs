@@ -18,6 +18,8 @@ pub struct NodeRow {
     pub state: &'static str,
     /// `leader`, `voter` or `follower`.
     pub role: &'static str,
+    /// It only votes, and holds no shards.
+    pub witness: bool,
     pub used_bytes: Option<u64>,
     pub free_bytes: Option<u64>,
     pub missing_shards: Option<u64>,
@@ -66,6 +68,7 @@ impl NodeRow {
             domain: node.spec.domain.clone(),
             state,
             role,
+            witness: node.spec.is_witness,
             used_bytes: report.map(|report| report.used_bytes),
             free_bytes: report.map(|report| report.free_bytes),
             missing_shards: report.and_then(|report| report.missing_shards),

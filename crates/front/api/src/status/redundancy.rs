@@ -8,7 +8,7 @@ use cairn_units as units;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::{Concern, Finding};
+use super::{Concern, Finding, SiteRow, sites};
 use crate::json::as_text;
 
 /// The findings name this many writers. `waiting_for` names them all.
@@ -25,6 +25,8 @@ pub struct Resilience {
     #[schema(value_type = Option<Object>)]
     pub ledger_bears: Option<Margin>,
     pub layout_bears_domain: bool,
+    /// Empty unless the cluster has a witness.
+    pub sites: Vec<SiteRow>,
     /// Nodes that were drained while down, and whose return could bring back lost packs.
     pub gone_nodes: Vec<String>,
     pub waiting_for: Vec<Wait>,
@@ -70,6 +72,7 @@ impl Redundancy<'_> {
             data: status.condition_of_data(),
             ledger_bears: status.ledger_margin(),
             layout_bears_domain: domains.can_bear_a_loss() && domains.can_seat(status.voters.len()),
+            sites: SiteRow::all(status),
             gone_nodes: self.gone().into_iter().map(Into::into).collect(),
             waiting_for: self.awaited.iter().map(wait).collect(),
         }
@@ -88,6 +91,7 @@ impl Redundancy<'_> {
             ));
         }
         lines.extend(self.domains().map(|text| (Concern::Domains, text)));
+        lines.extend(sites::findings(&SiteRow::all(status)));
         let silent = map.members().filter(|node| node.state == NodeState::Draining && !node.up);
         lines.extend(silent.map(|node| {
             let name = escape(&node.spec.name);
@@ -120,7 +124,7 @@ impl Redundancy<'_> {
     }
 
     fn data_margin(&self) -> String {
-        let (code, members) = (self.status.map.settings.code, self.status.map.members().count());
+        let (code, members) = (self.status.map.settings.code, self.status.map.storage_nodes().count());
         match self.status.margin() {
             _ if members <= code.parity.into() => {
                 let width = code.width();
@@ -170,9 +174,15 @@ impl Redundancy<'_> {
     fn domains(&self) -> Option<String> {
         let (map, domains) = (&self.status.map, Domains::of(&self.status.map));
         let code = map.settings.code;
+        if !domains.can_bear_a_loss() && map.sites().len() == 2 && code.parity < code.data {
+            return Some(format!(
+                "code {code} can't survive the loss of one of two sites; that takes as much parity as data, such as \
+                 `cairn code set 3+3`"
+            ));
+        }
         if !domains.can_bear_a_loss() {
             // With too few nodes for any redundancy, the line above says all there is to say.
-            return (code.parity > 0 && map.members().count() > code.parity.into()).then(|| {
+            return (code.parity > 0 && map.storage_nodes().count() > code.parity.into()).then(|| {
                 let needed = code.width().div_ceil(code.parity.into());
                 format!(
                     "these nodes can never survive the loss of a domain; code {code} needs {} nodes in at least \

@@ -1,0 +1,267 @@
+//! Two sites and a witness.
+
+use std::{sync::Arc, time::Duration};
+
+use cairn_core::{ErrorCode, NodeId, Principal};
+use cairn_ledger::{
+    Command, Counting, LedgerClient, NodeSpec, SiteLoss, SlotMove,
+    messages::{GetStatus, Status},
+};
+use cairn_recovery::Wish;
+use cairn_sim::{Blueprint, TestCluster, Tree, World};
+use tokio::time::{sleep, timeout};
+
+const SECOND: Duration = Duration::from_secs(1);
+const MINUTE: Duration = Duration::from_secs(60);
+
+async fn start(world: &World, sizes: &[usize], code: &str) -> TestCluster {
+    let mut blueprint = Blueprint::in_sites(sizes, code.parse().unwrap());
+    let place = blueprint.configure.clone();
+    blueprint.configure = Arc::new(move |config| {
+        place(config);
+        (config.store.evacuate_after, config.ledger.voter_patience) = (SECOND * 20, SECOND * 20);
+    });
+    let cluster = TestCluster::start(world, blueprint).await;
+    cluster
+        .until("all have told their sites", async || cluster.ledger().map().sites().len() == sizes.len())
+        .await;
+    cluster.until_healthy().await;
+    cluster
+}
+
+async fn status(cluster: &TestCluster) -> Status {
+    cluster.admin.ledger.ask(GetStatus).await.unwrap()
+}
+
+fn nodes_of(cluster: &TestCluster, site: &str) -> Vec<NodeId> {
+    cluster.ledger().map().members().filter(|node| node.spec.rack() == site).map(|node| node.id).collect()
+}
+
+fn witness(cluster: &TestCluster) -> NodeId {
+    cluster.ledger().map().witnesses().next().unwrap().id
+}
+
+fn names(nodes: &[NodeId]) -> Vec<String> {
+    nodes.iter().map(|node| format!("node{node}")).collect()
+}
+
+fn stop(cluster: &TestCluster, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| cluster.machine(node).process.lose_power());
+}
+
+async fn until_down(cluster: &TestCluster, nodes: &[NodeId]) {
+    cluster
+        .until("they are down", async || !nodes.iter().any(|&node| cluster.ledger().map().is_up(node)))
+        .await;
+}
+
+fn slots_on(cluster: &TestCluster, nodes: &[NodeId]) -> usize {
+    cluster
+        .ledger()
+        .map()
+        .groups
+        .iter()
+        .flat_map(|group| group.nodes())
+        .filter(|node| nodes.contains(node))
+        .count()
+}
+
+/// Each site goes at the first moment at which the status says that it may.
+#[test]
+fn each_site_can_be_lost_in_turn_with_what_was_written_while_the_last_was_away() {
+    for (sizes, code) in [([2, 2], "2+2"), ([3, 3], "3+3"), ([7, 3], "3+3")] {
+        World::run(1, async |world| {
+            let cluster = start(&world, &sizes, code).await;
+            let host = cluster.enrol("web").await;
+            let mut saved = vec![(host.back_up(&Tree::of(0..16)).await.unwrap(), Tree::of(0..16))];
+            let third = format!("node{}", witness(&cluster));
+            for (turn, site) in (1..).zip(["dc1", "dc2", "dc1", &third]) {
+                while status(&cluster).await.loss_of_site(site) != SiteLoss::Borne {
+                    assert!(world.elapsed() < MINUTE * 10, "{site} can never be lost");
+                }
+                let nodes = nodes_of(&cluster, site);
+                stop(&cluster, &nodes);
+                let work = async {
+                    let tree = Tree::of(turn * 16..turn * 16 + 16);
+                    saved.push((host.back_up(&tree).await.unwrap(), tree));
+                    for (snapshot, tree) in &saved {
+                        host.restore(*snapshot, tree).await.unwrap();
+                    }
+                };
+                timeout(MINUTE, work).await.expect("backups and restores go on");
+                if site != third {
+                    let other = if site == "dc1" { "dc2" } else { "dc1" };
+                    assert_eq!(status(&cluster).await.loss_of_site(other), SiteLoss::LosesData);
+                }
+                nodes.iter().for_each(|&node| cluster.restart(node));
+            }
+            cluster.until_healthy().await;
+        });
+    }
+}
+
+#[test]
+fn the_larger_site_alone_neither_confirms_nor_recovers_though_it_has_most_voters() {
+    World::run(1, async |world| {
+        let cluster = start(&world, &[7, 3], "3+3").await;
+        let (stranded, web) = (cluster.enrol("stranded").await, cluster.enrol("web").await);
+        let (large, small) = (nodes_of(&cluster, "dc1"), nodes_of(&cluster, "dc2"));
+        let rest = [&small[..], &[witness(&cluster)]].concat();
+        let first = web.back_up(&Tree::of(0..8)).await.unwrap();
+        sleep(SECOND).await;
+        world.net().partition(&names(&large), &names(&small));
+        let has_the_seats = async || status(&cluster).await.voters.iter().all(|voter| !small.contains(voter));
+        stop(&cluster, &small);
+        cluster.until("the larger site has four voters", has_the_seats).await;
+
+        let side = [names(&large), vec!["stranded.*".into(), "rescuer.*".into()]].concat();
+        world.net().partition(&side, &names(&rest));
+        small.iter().for_each(|&node| cluster.restart(node));
+        assert_eq!(stranded.back_up(&Tree::of(8..12)).await.unwrap_err().code, ErrorCode::TooFewNodes);
+        let wish = || Wish { anew: true, gone: Vec::new() };
+        assert_eq!(cluster.recover_with(wish()).await.unwrap_err().code, ErrorCode::TooFewNodes);
+
+        // The smaller site and the witness are most, and need nobody's word for that.
+        world.net().heal();
+        world
+            .net()
+            .partition(&names(&large), &[names(&rest), vec!["web.*".into(), "rescuer.*".into()]].concat());
+        assert_eq!(cluster.recover_with(wish()).await, Ok(vec![]));
+        web.restore(first, &Tree::of(0..8)).await.unwrap();
+        web.back_up(&Tree::of(12..16)).await.unwrap();
+    });
+}
+
+#[test]
+fn one_site_keeps_the_lead_if_only_the_link_between_the_sites_is_cut() {
+    World::run(1, async |world| {
+        let cluster = start(&world, &[4, 4], "3+3").await;
+        let (host, tree) = (cluster.enrol("web").await, Tree::of(0..16));
+        let leader = cluster.leader().unwrap().id;
+        world.net().partition(&names(&nodes_of(&cluster, "dc1")), &names(&nodes_of(&cluster, "dc2")));
+        for _ in 0..40 {
+            sleep(SECOND).await;
+            assert_eq!(cluster.leader().map(|machine| machine.id), Some(leader));
+        }
+        let snapshot = host.back_up(&tree).await.unwrap();
+        host.restore(snapshot, &tree).await.unwrap();
+        world.net().heal();
+        cluster.until_healthy().await;
+    });
+}
+
+#[test]
+fn a_witness_gets_no_slots_ranges_or_work_and_hands_the_lead_on() {
+    World::run(1, async |world| {
+        let cluster = start(&world, &[3, 2], "2+2").await;
+        let (host, witness) = (cluster.enrol("web").await, witness(&cluster));
+        let admin = &cluster.admin.ledger;
+        admin.submit(Command::SplitRanges { bits: 3 }).await.unwrap();
+        host.back_up(&Tree::of(0..16)).await.unwrap();
+        cluster.collect().await.unwrap();
+        let group = cluster.ledger().map().groups[0].clone();
+        let step = SlotMove { group: group.id, slot: 0, from: Some(group.slots[0].node), to: witness };
+        admin.submit(Command::MoveSlots(vec![step])).await.unwrap();
+        assert_eq!(slots_on(&cluster, &[witness]), 0);
+        let map = cluster.ledger().map().clone();
+        let ranges = |nodes: &[NodeId]| {
+            let mut all =
+                Vec::from_iter(nodes.iter().flat_map(|&node| map.ranges_served_by(node)).map(|it| it.index));
+            all.sort_unstable();
+            all
+        };
+        let served =
+            [nodes_of(&cluster, "dc1"), nodes_of(&cluster, "dc2"), vec![witness]].map(|nodes| ranges(&nodes));
+        assert_eq!(served, [Vec::from_iter(0..8), Vec::from_iter(0..8), vec![]]);
+        for machine in cluster.machines() {
+            let calls = world.net().calls_by(machine.process.name()).into_keys();
+            for (_, method) in calls.filter(|(to, _)| **to == format!("node{witness}")) {
+                assert!(
+                    ["raft.", "ledger.", "node."].iter().any(|part| method.starts_with(part)),
+                    "{method}"
+                );
+            }
+        }
+        let spec = NodeSpec { is_witness: false, ..map.node(witness).unwrap().spec.clone() };
+        assert!(admin.submit(Command::AddNode(spec)).await.unwrap_err().message.contains("witness = true"));
+
+        // Only the witness can win an election while each other node reaches nobody else.
+        let others = names(&Vec::from_iter(map.storage_nodes().map(|node| node.id)));
+        let mut elected = world.stop_at("ledger.elected");
+        world.net().partition(&others, &others);
+        assert_eq!(elected.reached().await.principal(), Principal::Node(witness));
+        world.net().heal();
+        drop(elected);
+        timeout(MINUTE, cluster.collect()).await.expect("another node takes the lead").unwrap();
+        assert_ne!(status(&cluster).await.leader, witness);
+    });
+}
+
+#[test]
+fn a_site_that_is_away_is_not_rebuilt_unasked_but_a_single_node_is() {
+    World::run(1, async |world| {
+        let cluster = start(&world, &[4, 4], "2+2").await;
+        cluster.enrol("web").await.back_up(&Tree::of(0..16)).await.unwrap();
+        let site = nodes_of(&cluster, "dc2");
+        let before = cluster.ledger().map().groups.clone();
+        stop(&cluster, &site);
+        sleep(MINUTE).await;
+        assert_eq!(cluster.ledger().map().groups[..before.len()], before);
+
+        let dead = *site.iter().find(|&&node| slots_on(&cluster, &[node]) > 0).unwrap();
+        site.iter().filter(|&&node| node != dead).for_each(|&node| cluster.restart(node));
+        cluster.until("its slots have moved", async || slots_on(&cluster, &[dead]) == 0).await;
+    });
+}
+
+#[test]
+fn what_is_written_while_the_smaller_site_lacks_a_node_survives_the_loss_of_the_larger() {
+    World::run(1, async |world| {
+        let cluster = start(&world, &[6, 3], "3+3").await;
+        let (host, tree, voters) =
+            (cluster.enrol("web").await, Tree::of(0..16), status(&cluster).await.voters);
+        let mut down = nodes_of(&cluster, "dc2");
+        down.retain(|node| !voters.contains(node));
+        stop(&cluster, &down);
+        until_down(&cluster, &down).await;
+        let snapshot = host.back_up(&tree).await.unwrap();
+        stop(&cluster, &nodes_of(&cluster, "dc1"));
+        timeout(MINUTE, host.restore(snapshot, &tree)).await.unwrap().unwrap();
+    });
+}
+
+#[test]
+fn a_dead_witness_is_replaced_and_the_way_to_count_follows_it() {
+    World::run(1, async |world| {
+        let cluster = start(&world, &[5, 2], "2+2").await;
+        let (old, admin): (_, &LedgerClient) = (witness(&cluster), &cluster.admin.ledger);
+        let counting = || cluster.ledger().map().counting;
+        assert!(admin.submit(Command::SetCounting(Counting::Nodes)).await.is_err(), "it would skip a step");
+        stop(&cluster, &[old]);
+        until_down(&cluster, &[old]).await;
+        assert_eq!(status(&cluster).await.loss_of_site("dc2"), SiteLoss::StopsLedger);
+        admin.change(vec![Command::Drain(old), Command::GiveUp(old)]).await.unwrap();
+        cluster.until("nodes are counted", async || counting() == Counting::Nodes).await;
+
+        let new = cluster.add_node().await.unwrap();
+        cluster.until("it has joined", async || cluster.ledger().map().has_sites()).await;
+        cluster.until_healthy().await;
+        assert!(counting() == Counting::Sites && status(&cluster).await.voters.contains(&new));
+        stop(&cluster, &nodes_of(&cluster, "dc1"));
+        timeout(MINUTE, cluster.enrol("web")).await.unwrap();
+    });
+}
+
+#[test]
+fn the_status_says_what_a_layout_cannot_bear() {
+    for (sizes, code, loss) in [([3, 3], "4+2", SiteLoss::LosesData), ([3, 1], "1+1", SiteLoss::StopsBackups)]
+    {
+        World::run(1, async |world| {
+            let cluster = start(&world, &sizes, code).await;
+            assert_eq!(status(&cluster).await.loss_of_site("dc1"), loss, "with nothing stored");
+            cluster.enrol("web").await.back_up(&Tree::of(0..16)).await.unwrap();
+            cluster.until_healthy().await;
+            assert_eq!(status(&cluster).await.loss_of_site("dc1"), loss);
+        });
+    }
+}
