@@ -76,7 +76,7 @@ async fn replace(run: &Run, lost: &BTreeSet<NodeId>, delay: Duration) {
     with_backups(run, async {
         sleep(delay).await;
         let ledger = cluster.ledger();
-        if ledger.level() >= Level::FIFTH && lost.len() * 2 >= ledger.electorate().nodes.len() {
+        if ledger.level() >= Level::FIFTH && !ledger.electorate().is_most(|node| !lost.contains(&node)) {
             // Nothing else is confirmed, or may join, until then.
             let declare = Command::DeclareGone(lost.iter().copied().collect());
             cluster

@@ -205,7 +205,7 @@ impl Storm {
                 self.machines().iter().for_each(|machine| machine.process.lose_power())
             }
             (Fault::RackOutage, _) => {
-                let rack = |node: NodeId| node.0 % run.scenario.racks;
+                let rack = |node: NodeId| run.scenario.rack(node);
                 for machine in self.machines().iter().filter(|machine| rack(machine.id) == rack(id)) {
                     machine.process.lose_power();
                     self.outages.lock().insert(machine.id, end);

@@ -132,7 +132,12 @@ impl Run {
 
         let nodes = status.map.members().map(|node| BTreeSet::from([node.id])).collect();
         let down: BTreeSet<_> = status.map.nodes.iter().filter(|node| !node.up).map(|node| node.id).collect();
-        let losses = [unions(nodes, margin.nodes), unions(domains(&status.map), margin.domains)].concat();
+        let losses = [
+            unions(nodes, margin.nodes),
+            unions(domains(&status.map), margin.domains),
+            super::sites::said_to_be_borne(&status),
+        ]
+        .concat();
         for (spread, object) in &spreads {
             if let Some(lost) = losses.iter().find(|&lost| !spread.outlives(&(lost | &down))) {
                 panic!(
@@ -215,8 +220,7 @@ pub fn domains(map: &ClusterMap) -> Vec<BTreeSet<NodeId>> {
 /// Whether a full-width group can be laid out with no more than its parity in any one domain.
 pub fn could_outlive_a_domain(map: &ClusterMap) -> bool {
     let code = map.settings.code;
-    let is_active =
-        |node: &&NodeId| map.node(**node).is_some_and(|node| node.state == cairn_ledger::NodeState::Active);
+    let is_active = |node: &&NodeId| map.is_active(**node);
     let room = |domain: &BTreeSet<NodeId>| domain.iter().filter(is_active).count().min(code.parity.into());
     domains(map).iter().map(room).sum::<usize>() >= code.width()
 }

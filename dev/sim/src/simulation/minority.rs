@@ -3,16 +3,17 @@
 use std::sync::atomic::Ordering;
 
 use cairn_core::{ErrorCode, Level, NodeId, Principal};
+use cairn_env::Env;
 use cairn_ledger::{Command, LedgerClient, keeping::GetRetention};
 use cairn_node::LEDGER_FOLDER;
 use cairn_recovery::{Wish, take_over};
 use tokio::time::{sleep, timeout};
 
 use super::{Run, audit::until_sound, catastrophe::until_healthy, faults::SECOND, recovery};
-use crate::Tree;
+use crate::{Host, Tree};
 
 /// The host and the admin that reach only the minority.
-const STRANDED: &str = "stranded";
+pub const STRANDED: &str = "stranded";
 const HOLD: &str = "lasting";
 
 /// The members, in random order but with the voters first, and how many of them vote.
@@ -24,7 +25,7 @@ async fn voters_first(run: &Run) -> (Vec<NodeId>, usize) {
     (nodes, status.voters.len())
 }
 
-fn names(nodes: &[NodeId]) -> Vec<String> {
+pub fn names(nodes: &[NodeId]) -> Vec<String> {
     nodes.iter().map(|node| format!("node{node}")).collect()
 }
 
@@ -53,6 +54,18 @@ pub async fn cut_off(run: &Run) {
         assert!(!matches!(&outcome, Err(error) if error.code == ErrorCode::TooFewNodes), "{outcome:?}");
         run.note("recovery: beside a minority that runs");
     }
+    expect_powerless(run, &host, &env).await;
+
+    net.heal();
+    if is_replaced {
+        recovery::finish(run).await;
+    }
+    run.is_recovering.store(false, Ordering::Relaxed);
+}
+
+/// The host and the admin's `env` reach only a minority.
+pub async fn expect_powerless(run: &Run, host: &Host, env: &Env) {
+    let (dice, cluster) = (&run.dice, &run.cluster);
     let admin = LedgerClient::new(env.clone(), cluster.seeds());
     let change = admin.submit(Command::SetQuota { host: STRANDED.into(), bytes: Some(u64::MAX) });
     let (process, backup) = host.start_backup(Tree::of([2000]).into());
@@ -61,14 +74,8 @@ pub async fn cut_off(run: &Run) {
     assert!(!matches!(change, Ok(Ok(_))), "a minority has confirmed a change");
     assert!(!matches!(backup, Ok(Some(Ok(_)))), "a minority has confirmed a backup");
     let wish = Wish { anew: dice.chance(0.5), gone: Vec::new() };
-    let recovery = take_over(&env, cluster.seeds(), &wish, Clone::clone, |_| Ok(())).await;
+    let recovery = take_over(env, cluster.seeds(), &wish, Clone::clone, |_| Ok(())).await;
     assert!(recovery.is_err(), "a minority has replaced the ledger");
-
-    net.heal();
-    if is_replaced {
-        recovery::finish(run).await;
-    }
-    run.is_recovering.store(false, Ordering::Relaxed);
 }
 
 /// A hold is made while voters are down. If it is called lasting, it must outlast a power cut after which two of its holders have old

@@ -16,6 +16,7 @@ mod minority;
 mod outage;
 mod recovery;
 mod rising;
+mod sites;
 mod unequal;
 mod watch;
 mod workload;
@@ -58,6 +59,7 @@ enum Finale {
     Outage,
     MinorityCutOff,
     OldVoters,
+    SiteLoss,
 }
 
 /// What a seed has chosen for its run.
@@ -66,6 +68,8 @@ struct Scenario {
     nodes: usize,
     /// Nodes are dealt to the racks in turn.
     racks: u32,
+    /// Set if the racks are two sites, with a witness beside them.
+    sites: Option<sites::Sites>,
     /// For shards, on each node.
     disks: usize,
     /// What the nodes' sizes are drawn from, if they are unequal.
@@ -141,9 +145,10 @@ impl Scenario {
         ];
         let spare_finale =
             [Some(Finale::MinorityCutOff), Some(Finale::OldVoters), None][(seed / 4 % 3) as usize];
-        Self {
+        let scenario = Self {
             nodes,
             racks,
+            sites: None,
             disks,
             finale: finales[dice.below(finales.len())]
                 .or(spare_finale)
@@ -171,7 +176,8 @@ impl Scenario {
                 0 => Guard::Hold,
                 seconds => Guard::Lock(Duration::from_secs(seconds)),
             }),
-        }
+        };
+        if seed % 13 == 12 && !begins_at_level_4 { scenario.over_sites(dice) } else { scenario }
     }
 
     /// With fewer nodes the ledger has one voter, whose disk only `cairn recover` can replace.
@@ -190,7 +196,8 @@ impl Scenario {
                 if self.splits_ledger {
                     config.ledger.snapshots_on_every_node = 0;
                 }
-                config.spec.domain = format!("rack{}", config.ledger.node.0 % self.racks);
+                config.spec.domain = format!("rack{}", self.rack(config.ledger.node));
+                config.spec.is_witness = self.is_witness(config.ledger.node);
                 config.store.capacity_bytes = self.capacity_bytes(config.ledger.node);
                 config.store.scrub_period = Duration::from_secs(600);
             }),
@@ -358,6 +365,7 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
                     Some(Finale::Outage) => outage::hide_disks(&run).await,
                     Some(Finale::MinorityCutOff) => Box::pin(minority::cut_off(&run)).await,
                     Some(Finale::OldVoters) => Box::pin(minority::return_with_old_disks(&run)).await,
+                    Some(Finale::SiteLoss) => Box::pin(sites::lose_each_site(&run)).await,
                     None => {}
                 }
             })
