@@ -34,6 +34,7 @@ mod resuming;
 mod roles;
 mod series;
 mod serve;
+mod sites;
 mod sources;
 mod storage;
 mod teams;

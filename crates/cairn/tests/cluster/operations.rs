@@ -20,7 +20,7 @@ use tempfile::TempDir;
 use crate::{mistakes::expect_failure, text};
 
 /// On a loopback address from which nothing connects, so no other test's connection can take the port.
-fn free_address() -> Result<String> {
+pub fn free_address() -> Result<String> {
     Ok(TcpListener::bind("127.0.0.2:0")?.local_addr()?.to_string())
 }
 
