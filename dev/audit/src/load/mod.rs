@@ -9,6 +9,7 @@ mod image;
 mod keeper;
 mod mapped;
 pub mod nights;
+pub mod probe;
 pub mod rewinds;
 pub mod seeding;
 mod series;

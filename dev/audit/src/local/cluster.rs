@@ -93,6 +93,12 @@ pub struct Health {
     pub bears: Option<Margin>,
     pub lost_packs: u64,
     pub nodes: Vec<Member>,
+    pub sites: Vec<Site>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Site {
+    pub loss: String,
 }
 
 #[derive(Debug, Deserialize)]
@@ -152,8 +158,12 @@ impl Cluster {
     pub fn add_node(&mut self, rack: usize) -> Result<()> {
         let node = self.plan_node(rack)?;
         let description = node.description();
-        let invite: Vec<_> =
-            ["node", "invite"].into_iter().chain(description.iter().map(String::as_str)).collect();
+        let witness = (rack == super::sites::WITNESS_RACK).then_some("--witness");
+        let invite: Vec<_> = ["node", "invite"]
+            .into_iter()
+            .chain(witness)
+            .chain(description.iter().map(String::as_str))
+            .collect();
         // A token is void once the leader has changed, and the guide then says to invite the name again.
         let join = || {
             let Invitation { token } = self.succeed(&invite)?;
@@ -317,6 +327,10 @@ impl Node {
         self.sync()?;
         self.process = Some(Process::start(command.args(["node", "--dir"]).arg(&self.dir).stderr(log))?);
         Ok(())
+    }
+
+    pub fn process_id(&mut self) -> Result<i32> {
+        self.process.as_mut().context("the node isn't running")?.id()
     }
 
     pub fn signal(&mut self, signal: Signal) -> Result<()> {

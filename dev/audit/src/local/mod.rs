@@ -4,6 +4,7 @@ pub mod cluster;
 mod faults;
 mod machine;
 mod relay;
+mod sites;
 mod upgrade;
 
 use std::{
@@ -49,6 +50,9 @@ pub struct Options {
     /// The nodes are dealt to this many failure domains
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..))]
     racks: u8,
+    /// Puts the nodes in two sites, adds two to the first and a witness, and has whole sites fail instead of nodes
+    #[arg(long, conflicts_with_all = ["racks", "plant_loss", "faults", "earlier"])]
+    sites: bool,
     /// Each node's folders for shards. With none, shards lie beside the ledger
     #[arg(long, default_value_t = 3)]
     disks: usize,
@@ -97,6 +101,7 @@ fn play(options: &Options) -> Result<bool> {
     let (temporary, duration) = (tempfile::tempdir()?, options.duration);
     let dir = std::path::absolute(options.dir.clone().unwrap_or_else(|| temporary.path().join("audit")))?;
     let mut cluster = set_up(options, &dir)?;
+    let sites = options.sites.then(|| sites::Sites::stretch(&mut cluster)).transpose()?;
     let places = Places {
         cairn: options.cairn.clone(),
         records: dir.join("records"),
@@ -133,10 +138,17 @@ fn play(options: &Options) -> Result<bool> {
     let guest = faults.cluster.enrol("guest")?;
     let newer: [Player; 2] =
         [&|time| load::guest::run(&places, &guest, time), &|_| team.iter().try_for_each(Team::run)];
-    both(
-        || faults.inject_for(duration),
-        || each_at_once(players.iter().chain(&newer), |play| play(duration)).map(drop),
-    )?;
+    match &sites {
+        // The load lasts until each site has had each fault.
+        Some(sites) => both(
+            || under_load(&players, || sites.inject(faults.cluster, &places, &recorder, duration)),
+            || each_at_once(newer, |play| play(duration)).map(drop),
+        )?,
+        None => both(
+            || faults.inject_for(duration),
+            || each_at_once(players.iter().chain(&newer), |play| play(duration)).map(drop),
+        )?,
+    }
     if options.act_large {
         expect_large(&cluster, &recorder)?;
     }
@@ -162,7 +174,8 @@ fn set_up(options: &Options, dir: &Path) -> Result<Cluster> {
     if options.full {
         s3::start(&dir.join("s3"))?;
     }
-    let shape = Shape { nodes: options.nodes.into(), racks: options.racks.into(), disks: options.disks };
+    let racks = if options.sites { 2 } else { options.racks.into() };
+    let shape = Shape { nodes: options.nodes.into(), racks, disks: options.disks };
     let setup = Setup { acts_large: options.act_large, has_machines: options.machines, ..Setup::default() };
     let cairn = options.earlier.as_ref().unwrap_or(&options.cairn);
     let cluster = Cluster::create_with(cairn, &dir.join("cluster"), shape, &options.lease, setup)?;

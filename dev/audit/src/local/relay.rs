@@ -4,7 +4,7 @@ use std::{
     io::{self, Read, Write},
     net::{Shutdown, SocketAddr, TcpListener, TcpStream},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
     thread,
@@ -15,7 +15,11 @@ use crate::command::POLL;
 #[derive(Clone, Default)]
 pub struct Relay {
     is_cut: Arc<AtomicBool>,
+    carrier: Arc<OnceLock<Carrier>>,
 }
+
+/// It is given the connection from a caller, and the one to the node.
+type Carrier = Box<dyn Fn(TcpStream, TcpStream) -> io::Result<()> + Send + Sync>;
 
 impl Relay {
     /// It runs until the process ends.
@@ -36,8 +40,21 @@ impl Relay {
         self.is_cut.store(is_cut, Ordering::Relaxed);
     }
 
+    /// Leaves all later connections to `carrier`.
+    pub fn hand_over(
+        &self,
+        carrier: impl Fn(TcpStream, TcpStream) -> io::Result<()> + Send + Sync + 'static,
+    ) {
+        self.carrier.get_or_init(|| Box::new(carrier));
+    }
+
     fn connect(&self, caller: TcpStream, node: SocketAddr) -> io::Result<()> {
         let node = TcpStream::connect(node)?;
+        if self.carrier.get().is_some() {
+            let carrier = self.carrier.clone();
+            thread::spawn(move || carrier.wait()(caller, node));
+            return Ok(());
+        }
         for (mut from, mut to) in [(caller.try_clone()?, node.try_clone()?), (node, caller)] {
             to.set_nodelay(true)?;
             let relay = self.clone();
