@@ -57,6 +57,8 @@ pub struct Link {
     pub delay: Duration,
 }
 
+/// Each way.
+const DELAY_BETWEEN_SITES: Duration = Duration::from_millis(10);
 const PACKET_BYTES: usize = 1500;
 /// Messages take turns on a link, this much at a time.
 const TURN_BYTES: usize = 16 << 10;
@@ -83,6 +85,9 @@ struct State {
     without_ledger: BTreeSet<Arc<str>>,
     closed_ports: BTreeSet<Arc<str>>,
     intakes: BTreeMap<Arc<str>, Intake>,
+    /// The site of each process, or of each family of them.
+    sites: BTreeMap<Arc<str>, Arc<str>>,
+    bytes_between_sites: u64,
     weather: Weather,
     calls: BTreeMap<&'static str, usize>,
     calls_by: BTreeMap<Arc<str>, Calls>,
@@ -121,6 +126,15 @@ impl Net {
             .lock()
             .links
             .insert(name.into(), Shaped { link, free_at: [Instant::now(); 2], bytes: [0; 2] });
+    }
+
+    /// Puts the process `name` in a site, and all whose names begin with `name.`. Messages between sites take longer.
+    pub fn set_site(&self, name: &str, site: &str) {
+        self.state.lock().sites.insert(name.into(), site.into());
+    }
+
+    pub fn bytes_between_sites(&self) -> u64 {
+        self.state.lock().bytes_between_sites
     }
 
     /// Has each message from `from` to `to` trickle, as on a connection that has lost packets. No link is busier for it.
@@ -250,6 +264,18 @@ impl Net {
         wait(link.delay).await;
     }
 
+    async fn cross_sites(&self, from: &str, to: &str, bytes: usize) {
+        {
+            let mut state = self.state.lock();
+            let site = |name: &str| state.sites.get(name.split('.').next()?);
+            if site(from).zip(site(to)).is_none_or(|(from, to)| from == to) {
+                return;
+            }
+            state.bytes_between_sites += bytes as u64;
+        }
+        sleep(DELAY_BETWEEN_SITES).await;
+    }
+
     /// Carries one message, and says whether it arrived.
     async fn carry(&self, from: &Arc<str>, to: &Arc<str>, bytes: usize) -> bool {
         let trickle = self.state.lock().paths.get(&(from.clone(), to.clone())).copied();
@@ -261,6 +287,7 @@ impl Net {
             }
         }
         self.cross_link(from, 0, bytes).await;
+        self.cross_sites(from, to, bytes).await;
         self.cross_link(to, 1, bytes).await;
         let weather = self.state.lock().weather;
         sleep(Duration::from_millis(1) + self.dice.up_to(weather.jitter)).await;

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Build, ErrorCode, ErrorKind, Position, Result, SnapshotId, ensure, error};
+use cairn_core::{Build, ErrorCode, ErrorKind, NodeId, Position, Result, SnapshotId, ensure, error};
 use cairn_env::{Endpoint, Env};
 use cairn_format::excerpt::Excerpts;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -46,6 +46,7 @@ pub struct LedgerClient {
     known: Arc<Mutex<Known>>,
     /// Only a node's client has this.
     asking: Option<Asking>,
+    node: Option<NodeId>,
     excerpts: Option<Arc<Excerpts>>,
     /// See [`Self::has_fragile_change`].
     fragile: Arc<AtomicBool>,
@@ -111,6 +112,7 @@ impl LedgerClient {
             fragile: Arc::default(),
             listening: Arc::default(),
             asking: None,
+            node: None,
             waits_once: false,
             excerpts: None,
         }
@@ -118,7 +120,12 @@ impl LedgerClient {
 
     /// The client of a node's own jobs. The node confirms their commands to the leader.
     pub fn of_node(env: Env, seeds: Vec<Endpoint>, replica: &Replica) -> Self {
-        Self { asking: Some(replica.asking().clone()), ..Self::new(env, seeds) }
+        Self { asking: Some(replica.asking().clone()), node: Some(replica.node()), ..Self::new(env, seeds) }
+    }
+
+    /// The node whose client this is, if any.
+    pub fn node(&self) -> Option<NodeId> {
+        self.node
     }
 
     /// The client of a credential that can read only these.

@@ -54,6 +54,13 @@ pub fn rebuild(code: Code, sources: &[Option<Bytes>], slot: u8) -> Bytes {
     rebuilt.into()
 }
 
+/// Adds stretches of up to `len` bytes in the code's field.
+pub fn sum<'a>(len: usize, stretches: impl Iterator<Item = &'a Bytes>) -> Bytes {
+    let mut sum = vec![0; len];
+    stretches.for_each(|stretch| sum.iter_mut().zip(&stretch[..]).for_each(|(sum, byte)| *sum ^= byte));
+    sum.into()
+}
+
 /// The stretch of shard `slot`, from among `sources` if it is there.
 pub fn read_or_rebuild(code: Code, sources: &[Option<Bytes>], slot: u8) -> Bytes {
     sources[usize::from(slot)].clone().unwrap_or_else(|| rebuild(code, sources, slot))

@@ -114,6 +114,19 @@ pub struct RebuildShard {
 }
 rpc!(RebuildShard, "store.rebuild_shard", Nodes, ());
 
+/// Has a node work out what the shards in its site add to a rebuilt one, and to the check of that. The reply is the hash of the
+/// latter, the residue. Its bulk is the former, and then the residue if that is wanted.
+#[derive(Serialize, Deserialize)]
+pub struct SumShards {
+    pub shard: RebuildShard,
+    /// The `k` slots to rebuild from, and then the one that must agree with them.
+    pub sources: Vec<u8>,
+    /// Those of them to read. The others count as zeros.
+    pub own: Vec<u8>,
+    pub wants_residue: bool,
+}
+rpc!(SumShards, "store.sum_shards", Nodes, [u8; 32]);
+
 /// Asks for the digest of some parts of a pack's shard. Each is a start and an end in the payload, and they are in
 /// order. The node remembers each part's digest, so callers should cut where chunks end.
 #[derive(Serialize, Deserialize)]

@@ -25,6 +25,9 @@ async fn start(world: &World, sizes: &[usize], code: &str) -> TestCluster {
     cluster
         .until("all have told their sites", async || cluster.ledger().map().sites().len() == sizes.len())
         .await;
+    for node in cluster.ledger().map().members() {
+        world.net().set_site(&node.spec.name, node.spec.rack());
+    }
     cluster.until_healthy().await;
     cluster
 }
@@ -262,6 +265,90 @@ fn the_status_says_what_a_layout_cannot_bear() {
             cluster.enrol("web").await.back_up(&Tree::of(0..16)).await.unwrap();
             cluster.until_healthy().await;
             assert_eq!(status(&cluster).await.loss_of_site("dc1"), loss);
+        });
+    }
+}
+
+/// Enough large files for the nodes' own talk not to count.
+fn large_tree() -> Tree {
+    Tree::of((0..60).map(|file| file * 8))
+}
+
+/// The bytes that cross between the sites during `work`.
+async fn crossing(world: &World, work: impl Future<Output = ()>) -> f64 {
+    let before = world.net().bytes_between_sites();
+    work.await;
+    (world.net().bytes_between_sites() - before) as f64
+}
+
+async fn until_mended(cluster: &TestCluster, node: NodeId) {
+    cluster.restart(node);
+    sleep(SECOND).await;
+    cluster.until_healthy().await;
+}
+
+fn lose_shards(cluster: &TestCluster, node: NodeId) {
+    stop(cluster, &[node]);
+    let drive = cluster.machine(node).drive;
+    let paths = drive.files().into_iter().map(|(path, _)| path);
+    paths.filter(|path| path.starts_with(cairn_node::STORE_FOLDER)).for_each(|path| drive.lose_file(&path));
+}
+
+#[test]
+fn a_rebuilt_byte_crosses_once_between_two_sites_and_three_times_between_three() {
+    for (sizes, code, most) in [(&[3, 3][..], "3+3", 1.1), (&[6, 6], "6+6", 1.1), (&[3, 3, 3], "6+3", 3.1)] {
+        World::run(1, async |world| {
+            let cluster = start(&world, sizes, code).await;
+            let (host, tree, node) = (cluster.enrol("web").await, large_tree(), NodeId(3));
+            let snapshot = host.back_up(&tree).await.unwrap();
+            sleep(SECOND * 5).await;
+            let held = status(&cluster).await.reports[&node].used_bytes as f64;
+            lose_shards(&cluster, node);
+            let ratio = crossing(&world, until_mended(&cluster, node)).await / held;
+            println!("{code}: {ratio:.2} bytes crossed for each of the {held} that were rebuilt");
+            assert!(ratio < most);
+            stop(&cluster, &nodes_of(&cluster, "dc2"));
+            host.restore(snapshot, &tree).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_restore_reads_whole_packs_in_its_own_site() {
+    World::run(1, async |world| {
+        let cluster = start(&world, &[3, 3], "3+3").await;
+        let (host, tree) = (cluster.enrol("web").await, large_tree());
+        let snapshot = host.back_up(&tree).await.unwrap();
+        sleep(SECOND * 5).await;
+        let size = status(&cluster).await.reports[&NodeId(1)].used_bytes as f64 * 3.0;
+        for site in ["dc1", "dc2"] {
+            world.net().set_site("web", site);
+            let share = crossing(&world, async { host.restore(snapshot, &tree).await.unwrap() }).await / size;
+            println!("{site}: {share:.2} bytes crossed for each of the {size} that were restored");
+            assert!(share < 0.1);
+        }
+    });
+}
+
+/// The sums show that the shards disagree, and the node then reads them all to find the wrong one (rule 27).
+#[test]
+fn wrong_parity_spoils_neither_a_restore_in_its_site_nor_a_shard_that_is_rebuilt_from_sums() {
+    for (sizes, code, wrong_slot) in [(&[3, 3][..], "3+3", 3), (&[3, 3], "3+3", 4), (&[3, 3, 3], "6+3", 6)] {
+        World::run(1, async |world| {
+            let cluster = start(&world, sizes, code).await;
+            let (host, tree) = (cluster.enrol("web").await, Tree::of((0..8).map(|file| file * 8)));
+            let snapshot = cluster.with_wrong_shards(wrong_slot, host.back_up(&tree)).await.unwrap();
+            let map = cluster.ledger().map().clone();
+            let slots = &map.groups.iter().find(|group| group.data_shards > 1).unwrap().slots;
+            world.net().set_site("web", map.domain_of(slots[usize::from(wrong_slot)].node).unwrap());
+            host.restore(snapshot, &tree).await.unwrap();
+
+            lose_shards(&cluster, slots[0].node);
+            until_mended(&cluster, slots[0].node).await;
+            assert!(world.net().calls().contains_key("store.sum_shards"));
+            world.net().set_site("web", "elsewhere");
+            host.restore(snapshot, &tree).await.unwrap();
+            assert!(world.net().calls().contains_key("store.rebuild_shard"), "the sums were believed");
         });
     }
 }

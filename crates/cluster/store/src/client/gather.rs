@@ -59,7 +59,7 @@ impl Objects {
             self.cross_checks && (code.data > 1 || matches!(self.errand, Errand::Repair { .. }));
         let least = usize::from(code.data);
         let needed = least + usize::from(cross_checks);
-        let mut untried = self.preference(at, wanted);
+        let mut untried = self.sources(at, wanted);
         let mut pieces: Vec<Option<Bytes>> = vec![None; code.width()];
         let (mut fetches, mut failures) = (FuturesUnordered::new(), Vec::new());
         // The slots that have answered or are expected to, and those that are keeping us waiting.
@@ -158,13 +158,14 @@ impl Objects {
         // Spreads the reads of copies and of parity over the group.
         slots.rotate_left((id.writer().0 as usize + id.sequence() as usize) % width);
         slots.sort_by_cached_key(|&slot| {
-            let at_slot = &at.group.slots[usize::from(slot)];
-            // A node that is still filling the slot may well lack the shard.
-            let mut holders = at_slot.holders().skip(at_slot.filling.is_some().into());
             let is_direct = at.group.data_shards == 1 || wanted.contains(&slot);
-            (holders.all(|node| self.health.is_suspect(at.map, node)), !is_direct)
+            (self.is_doubtful(at, slot), !is_direct)
         });
         slots
+    }
+
+    pub(super) fn is_doubtful(&self, at: Located<'_>, slot: u8) -> bool {
+        at.likely_holders(slot).all(|node| self.health.is_suspect(at.map, node))
     }
 
     /// Waits until no node of the slot is worth waiting for. One whose disk hangs keeps its connections alive.

@@ -1,5 +1,6 @@
 //! The side of the store that talks to nodes. Backups, restores and the nodes' own jobs all use it.
 
+mod across_sites;
 mod batches;
 mod compare;
 mod compared;
@@ -8,6 +9,7 @@ mod health;
 mod holders;
 mod laggards;
 mod located;
+mod nearness;
 mod objects;
 mod parity;
 mod reads;

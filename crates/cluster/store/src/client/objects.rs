@@ -7,7 +7,7 @@ use cairn_env::{Endpoint, Env};
 use cairn_ledger::{ClusterMap, LedgerClient};
 use tokio::sync::Mutex;
 
-use super::{batches::Batches, health::Health};
+use super::{batches::Batches, health::Health, nearness::Nearness};
 
 /// Reads objects, going round nodes that are dead, slow or rotten. Cheap to clone.
 ///
@@ -18,6 +18,7 @@ pub struct Objects {
     pub(super) env: Env,
     pub(super) ledger: LedgerClient,
     pub(super) health: Arc<Health>,
+    pub(super) nearness: Arc<Nearness>,
     pub(super) batches: Arc<Batches>,
     pub(super) errand: Errand,
     /// Whether it reads one shard more than it needs to rebuild a range, and compares them.
@@ -44,6 +45,7 @@ impl Objects {
             env,
             ledger,
             health,
+            nearness: Arc::default(),
             batches,
             errand: Errand::Plain,
             cross_checks: false,

@@ -95,15 +95,25 @@ impl Objects {
         }
     }
 
-    /// The same, by another of the object's nodes.
-    pub(crate) async fn ask_to_rebuild(&self, request: &RebuildShard) -> Result<Bytes> {
+    /// The same, by another of the object's nodes. `is_only_gap` says that each other node that answers has its shard.
+    pub(crate) async fn ask_to_rebuild(&self, request: &RebuildShard, is_only_gap: bool) -> Result<Bytes> {
         let header = request.header;
         let map = self.map_with(header.object.group).await?;
         let at = Located::new(&map, header.object);
         ensure!(!at.group.is_dissolved(), Unavailable, "group {} has been dissolved", at.group.id);
+        if let Some(parts) = self.parts_by_site(at, header.slot).filter(|_| is_only_gap) {
+            match self.rebuild_from_sums(at, *request, parts).await {
+                Ok(payload) => return Ok(payload),
+                Err(error) => tracing::debug!(%error, "can't rebuild {header} from each site's sum"),
+            }
+        }
         let others = self.preference(at, &[]).into_iter().filter(|&slot| slot != header.slot);
         let nodes = others.map(|slot| at.group.slots[usize::from(slot)].node);
-        let well = Vec::from_iter(nodes.filter(|&node| !self.health.is_suspect(&map, node)));
+        let mut well = Vec::from_iter(nodes.filter(|&node| !self.health.is_suspect(&map, node)));
+        // Several shards are missing, most likely all in this site. From another one, only the result crosses.
+        if let Some(here) = self.ledger.node().filter(|_| map.has_sites()) {
+            well.sort_by_key(|&node| map.domain_of(node) == map.domain_of(here));
+        }
         ensure!(!well.is_empty(), Unavailable, "none of the object's other nodes is well");
         // The node's own shard should be among the first `k`, which it reads.
         let node = well[self.env.random() as usize % well.len().min(header.code.data.into())];

@@ -65,6 +65,7 @@ impl Objects {
         let wanted: Wanted =
             parts.into_iter().map(|(slot, parts)| (slot, parts.into_iter().collect())).collect();
         let slots: Vec<u8> = wanted.keys().copied().collect();
+        self.find_near_site(at.map, ranges.len()).await;
         // Nearly all of an object is read as one, so that a node that fails costs only one more shard.
         let shards = if code.data > 1 && !ranges.is_empty() && ranges.len() >= (len - len / 16) as usize {
             let whole = Ranges::from(0..shard_len);
@@ -99,7 +100,7 @@ impl Objects {
     /// what is wanted of it anyway. `None` if nothing needs rebuilding, or `k` shards aren't enough for this reader.
     async fn read_round_suspects(&self, at: Located<'_>, wanted: &Wanted) -> Option<Result<Shards>> {
         let code = at.group.code();
-        let mut sources = self.preference(at, &wanted.keys().copied().collect::<Vec<_>>());
+        let mut sources = self.sources(at, &wanted.keys().copied().collect::<Vec<_>>());
         sources.truncate(code.data.into());
         let avoided: Vec<u8> = wanted.keys().copied().filter(|slot| !sources.contains(slot)).collect();
         if code.data == 1 || self.cross_checks || avoided.is_empty() {

@@ -89,6 +89,7 @@ impl Store {
         router.on_bulk(&store, Self::read_trees);
         router.on_bulk(&store, Self::read_for_host);
         router.on_bulk(&store, Self::rebuild_shard);
+        router.on_bulk(&store, Self::sum_shards);
         router.on(&store, Self::count_upload);
         router.on(&store, Self::digest);
         router.on(&store, Self::verify_parity);

@@ -9,7 +9,10 @@ use bytes::Bytes;
 use cairn_core::{ObjectKind, Principal, Result, ensure};
 use tokio::sync::SemaphorePermit;
 
-use crate::{Redundancy, ShardHeader, Store, messages::RebuildShard};
+use crate::{
+    Redundancy, ShardHeader, Store,
+    messages::{RebuildShard, SumShards},
+};
 
 impl Store {
     /// The payload of the shard that `header` describes: copied if some node has it, and else rebuilt.
@@ -19,7 +22,11 @@ impl Store {
         let may_be_copied = header.code.data == 1 || state.is_complete() || state.rotten > 0;
         if !may_be_copied && state.is_readable() {
             // Whether an object is lost is only ever judged by this node's own reads.
-            match self.objects.ask_to_rebuild(&request).await {
+            match self
+                .objects
+                .ask_to_rebuild(&request, state.sound + state.silent + 1 >= header.code.width())
+                .await
+            {
                 Ok(payload) => return Ok(payload),
                 Err(error) => tracing::debug!(%error, "no other node rebuilds {header}"),
             }
@@ -42,6 +49,20 @@ impl Store {
         // Only now, since the reads need room for their replies, on nodes that may be waiting for this one in turn.
         cairn_env::serving::reserve_reply(payload.len()).await;
         Ok(((), payload))
+    }
+
+    pub(in crate::node) async fn sum_shards(
+        self: Arc<Self>,
+        peer: Principal,
+        request: SumShards,
+        _: Bytes,
+    ) -> Result<([u8; 32], Bytes)> {
+        self.admit(peer)?;
+        ensure!(request.shard.header.is_valid(), Invalid, "the shard's header is malformed");
+        let _room = self.room_for(request.shard, request.shard.header.code.data + 1).await;
+        let (hash, sums) = self.objects.for_repair(request.shard.is_urgent).sum_shards(request).await?;
+        cairn_env::serving::reserve_reply(sums.len()).await;
+        Ok((hash, sums))
     }
 
     async fn room_for(&self, request: RebuildShard, shards: u8) -> SemaphorePermit<'_> {
