@@ -13,5 +13,9 @@ and the error may pass, so there the node still exits, and names the file.
 **Tests.** `health::unreadable::a_node_that_cannot_read_its_log_does_not_wait_for_one_that_has_left`, and `a_node_that_cannot_read_its_note_of_a_held_level_serves_and_holds_every_level`.
 The first failed at first with the fix in place: its power cut came half a second after the drain, which the others didn't yet know to be committed. They are right to wait then.
 
-**Left.** With a second fault at the same time, such as a dead member or a bad sector on another voter, the node still waits. Move the file away by hand then. The dead member may have the only other copy of a commit, and
-`a_node_gives_up_a_file_of_the_ledger_that_it_cannot_read_only_if_the_others_can_do_without_it` demands that wait, so no test is expected to fail.
+**A second fix.** The node still waited for every member, so one that was dead kept a ledger without a leader, even if it had no vote. That demanded more than safety does. Each commit is on a
+majority of the voters, so the file is needless once every majority has a voter that runs with its ledger. Raft has that test already, for restarts (`Voters::is_witnessed`). The node now asks the voters who the
+voters are, and applies it. The test is `a_node_that_cannot_read_its_log_waits_for_a_dead_member_only_if_a_commit_may_depend_on_it`.
+
+**Where no fix can exist.** With one of three voters dead, or two of five, the unreadable file may have the only reachable copy of a commit. Setting it aside would gain nothing either, since the rest are too
+few for a restarted voter (rule 20). The node exits, and says to start the others, or else to move the file and run `cairn recover`.

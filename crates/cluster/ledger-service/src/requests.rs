@@ -55,6 +55,7 @@ impl LedgerService {
         self.on_leader(router, Self::query::<cairn_ledger::queries::ListCopied>);
         self.on_leader(router, Self::query::<GetMirroring>);
         router.on(self, Self::get_levels);
+        router.on(self, Self::get_voters);
         router.on(self, Self::hold);
         self.on_leader(router, Self::raise);
         router.on(self, Self::get_digest);

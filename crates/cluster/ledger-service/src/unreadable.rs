@@ -1,22 +1,36 @@
 //! Starting although a bad sector lies in one of Raft's files.
 //!
 //! The error may pass, and the file may have commits that no other node has. So it is given up only once a leader has shown
-//! that it has a quorum without this node, which serves nothing yet, or all other nodes run and two have the ledger. Even then its bytes stay.
+//! that it has a quorum without this node, which serves nothing yet, or every majority of the voters has one that runs with its
+//! ledger. Even then its bytes stay.
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
-use cairn_core::{Context, Result};
-use cairn_env::{Disk, Endpoint, Env};
-use cairn_ledger::{LedgerClient, level::GetLevels, queries::GetPosition};
+use cairn_core::{Context, NodeId, Principal, Result};
+use cairn_env::{Disk, Endpoint, Env, rpc};
+use cairn_ledger::{LedgerClient, queries::GetPosition};
+use cairn_raft::{Members, Voters};
 use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::Settings;
+use crate::{LedgerService, Settings};
 
 /// Enough for an election.
 const PATIENCE: Duration = Duration::from_secs(15);
 const ANSWER: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(500);
+
+/// Answered with the voters that the node knows. It knows none if its disk is empty.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetVoters;
+rpc!(GetVoters, "ledger.voters", Nodes, Voters);
+
+impl LedgerService {
+    pub(crate) async fn get_voters(self: Arc<Self>, _: Principal, _: GetVoters) -> Result<Voters> {
+        Ok(Voters::clone(&self.status().voters))
+    }
+}
 
 /// Says whether there was such a file, and it has gone.
 pub async fn set_aside(env: &Env, settings: &Settings, disk: &Arc<dyn Disk>) -> Result<bool> {
@@ -35,12 +49,16 @@ pub async fn set_aside(env: &Env, settings: &Settings, disk: &Arc<dyn Disk>) -> 
     let is_needless = async {
         tokio::select! {
             biased;
-            () = until_all_have_loaded(env, &others, is_other) => true,
+            () = until_every_quorum_has_loaded(env, &others, settings.node) => true,
             position = ledger.ask(GetPosition) => position.is_ok(),
         }
     };
     if timeout(PATIENCE, is_needless).await != Ok(true) {
-        tracing::error!(?names, "can't read the ledger's files, and too few other nodes answer; start those");
+        tracing::error!(
+            ?names,
+            "can't read the ledger's files, and too few other voters answer; start those, or if they are \
+             gone for good, move these files out of data/ledger and run `cairn recover`"
+        );
         return Ok(false);
     }
     tracing::warn!(?names, "can't read the ledger's files, so this node fetches it from the others");
@@ -55,17 +73,24 @@ pub async fn set_aside(env: &Env, settings: &Settings, disk: &Arc<dyn Disk>) -> 
         .map(|()| true)
 }
 
-/// After a power cut, two voters of three elect no leader until the third answers them.
-/// The seeds may name nodes that have left, so those that answer say who the members are.
-async fn until_all_have_loaded(env: &Env, seeds: &[Endpoint], is_other: impl Fn(&Endpoint) -> bool) {
-    let ask = async |node: &Endpoint| timeout(ANSWER, env.call(node, &GetLevels)).await.ok()?.ok();
+/// After a power cut, the voters that run may elect no leader until this one answers them.
+/// The seeds may name nodes that have left, so those that answer say who the voters are.
+async fn until_every_quorum_has_loaded(env: &Env, seeds: &[Endpoint], me: NodeId) {
+    let ask = async |node: &Endpoint| timeout(ANSWER, env.call(node, &GetVoters)).await.ok()?.ok();
+    let mut named = Members::new();
     loop {
-        let answers = join_all(seeds.iter().map(&ask)).await.into_iter().flatten();
-        let members =
-            answers.flat_map(|levels| levels.members).map(|(_, member)| (member.address.clone(), member));
-        let members = BTreeMap::from_iter(members.filter(|(_, member)| is_other(member)));
-        let answers = Option::<Vec<_>>::from_iter(join_all(members.values().map(&ask)).await);
-        if answers.is_some_and(|all| all.iter().filter(|levels| !levels.members.is_empty()).count() >= 2) {
+        let voters =
+            named.iter().map(|(&node, address)| Endpoint { address: address.clone(), node: Some(node) });
+        let asked = Vec::from_iter(voters.chain(seeds.iter().cloned()));
+        let mut loaded = BTreeMap::new();
+        for (endpoint, answer) in asked.iter().zip(join_all(asked.iter().map(&ask)).await) {
+            let Some(voters) = answer else { continue };
+            named.extend(voters.outgoing.clone().into_iter().chain(voters.current.clone()));
+            loaded.extend(endpoint.node.filter(|&node| voters.contains(node)).map(|node| (node, voters)));
+        }
+        named.remove(&me);
+        let is_covered = |voters: &Voters| voters.is_witnessed(me, |node| loaded.contains_key(&node));
+        if loaded.len() >= 2 && loaded.values().all(is_covered) {
             return;
         }
         sleep(PAUSE).await;

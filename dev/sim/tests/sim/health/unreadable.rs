@@ -316,6 +316,29 @@ fn a_node_that_cannot_read_its_log_does_not_wait_for_one_that_has_left() {
     });
 }
 
+/// Of four nodes, the dead one doesn't vote. Of five it does, and the three others have every commit between them. Of three, it
+/// may have the only other copy of one.
+#[test]
+fn a_node_that_cannot_read_its_log_waits_for_a_dead_member_only_if_a_commit_may_depend_on_it() {
+    for nodes in [3, 4, 5] {
+        crate::collection::scenario(Blueprint::new(nodes), async |cluster, host| {
+            let tree = Tree::of(0..4);
+            let snapshot = host.back_up(&tree).await?;
+            let voters = cluster.admin.ledger.ask(cairn_ledger::messages::GetStatus).await?.voters;
+            let mut machines = cluster.machines();
+            machines.sort_by_key(|machine| !voters.contains(&machine.id));
+            machines.iter().for_each(|machine| machine.process.crash());
+            machines[0].drive.set_unreadable(&["log"]);
+            machines[..nodes - 1].iter().for_each(|machine| cluster.restart(machine.id));
+            sleep(MINUTE / 3).await;
+            let is_set_aside =
+                machines[0].drive.files().iter().any(|(path, _)| path.ends_with(".unreadable"));
+            assert_eq!(is_set_aside, nodes > 3, "{nodes} nodes");
+            if is_set_aside { host.restore(snapshot, &tree).await } else { Ok(()) }
+        });
+    }
+}
+
 #[test]
 fn a_node_that_cannot_read_its_note_of_a_held_level_serves_and_holds_every_level() {
     crate::collection::scenario(Blueprint::new(3), async |cluster, _| {
