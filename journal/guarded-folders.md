@@ -20,11 +20,11 @@ A watch no longer needs its folder's path, so there can be 917,000. Paths are ke
 | Option | Why not |
 |---|---|
 | End the search at the first sound sweep | It leaves four or more whole visits, and the limit of watches |
-| A `fanotify` mark | It needs no watches, but serves only root, and reports folders outside the backup too |
+| A `fanotify` mark | It needs no watches, but serves only root, and reports folders outside the backup too. It [came later](marked-volumes.md) |
 | Guide the recheck by write events too | They miss mappings, and links from outside the tree |
 | Watch from the start | A still tree, such as a volume's snapshot, would pay for nothing |
 
-None of those was built.
+The others weren't built.
 
 ## Results
 

@@ -14,7 +14,7 @@ An independent test, by a model, found both.
 | Count the user's watches first | The kernel has no such count. It would take a search of `/proc`, and be out of date at once |
 | `fanotify` marks, which root can have without a limit | They pin inodes too, and their events are merged, so the proof would have to be made again |
 
-**Still open.** A program that needs more than the other half can be refused, as can one beside two backups with different caches. No share rules that out, since any watch may be the one that it lacks.
-Without a limit on memory, the pinned inodes are bounded only by the watches.
+**The rest.** A program that needed more than the other half could still be refused. Root now [marks the volume, or counts its watches against another user](../marked-volumes.md). For other users no fix can exist, which the case
+`watches-crowd-out-other-program` shows.
 
-**Tests.** `allowance::backups_with_one_cache_have_one_allowance_between_them`, and the open case `watches-crowd-out-other-program`.
+**Tests.** `backups_with_one_cache_have_one_allowance_between_them`, `the_backup_of_a_busy_volume_holds_none_of_its_inodes` and `roots_inotify_watches_leave_its_other_programs_all_of_theirs`.

@@ -11,12 +11,12 @@ it. After 45 moves the backup exited 0 without it.
 of 960, with 24 copies on two cores. A file counted as seen once a `stat` had found it. If it moved before it was opened, that was one escape of the
 six that name a file, and it was never suspected again. Coarse ctimes were a wrong guess. Links, shares and fresh folders weren't covered at all.
 
-**Fix.** The burden of proof is turned round (`walk/departures.rs`). Exit 0 needs an undisturbed look, or a sweep in which every disturbing folder was
+**Fix.** The burden of proof is turned round (`walk/departures`). Exit 0 needs an undisturbed look, or a sweep in which every disturbing folder was
 watched throughout, and all that left a name is saved or new. From the third sweep without one, every folder is watched. After the eighth, the folders
 are named.
 
 **Test.** The four that have `dodges` in their names in `host/backup/src/tests/displacing.rs`, and
-`a_sweep_is_sound_only_if_all_that_left_in_it_is_saved_or_new` in `walk/departures.rs`. The first test passed 120 runs of 120 under the same load.
+`a_sweep_is_sound_only_if_all_that_left_in_it_is_saved_or_new` in `walk/departures/tests.rs`. The first test passed 120 runs of 120 under the same load.
 
 **Cost.** A share that never rests for one sweep now gives exit 3, and so can a busy local tree with more folders than watches. A busy tree may get
 three more sweeps, and up to 114,000 watches.
@@ -28,7 +28,7 @@ A second independent test, also by a model, found three more gaps.
 | How it showed | Cause | Fix |
 |---|---|---|
 | A file that dodged by `RENAME_EXCHANGE` was missing with exit 0 | A swap's events are those of a move there and back | When a name is left straight after a move to it, both readings are followed: a double of the mover stays at that name. It is dropped if the name proves empty |
-| So was one that moved by `link` and `unlink`, and was then opened for writing | A name that was created and then written counted as a new file | Between looks each mover is looked up (`walk/whereabouts.rs`). It is new only by its time of birth. For up to 128 others a handle shows whether they were removed for good |
+| So was one that moved by `link` and `unlink`, and was then opened for writing | A name that was created and then written counted as a new file | Between looks each mover is looked up (`walk/departures/whereabouts.rs`). It is new only by its time of birth. For up to 128 others a handle shows whether they were removed for good |
 | Renaming an excluded folder during each sweep gave exit 3 | Any folder's move spoilt a sweep | A folder that leaves an excluded name doesn't |
 
 A `fanotify` mark had been thought necessary for swaps. It would have served only root.

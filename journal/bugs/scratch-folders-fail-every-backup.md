@@ -10,8 +10,9 @@ looks don't enter it again. So its names stayed in doubt, and their removal spoi
 **Fix.** If a folder's stamp is the same once it is watched as when it was listed, its names count as saved. With hundreds of such folders a second, some
 still change in between, and the backup exits 3.
 
-**Test.** `what_leaves_a_folder_that_was_listed_only_once_is_saved_if_the_folder_held_still_until_its_watch` in `walk/departures.rs`.
+**Test.** `what_leaves_a_folder_that_was_listed_only_once_is_saved_if_the_folder_held_still_until_its_watch` in `walk/departures/tests.rs`.
 
 The tester's guess, that only a closed write clears a new name, wasn't the cause that we mended.
 
-**What is left.** The script `scratch-folders-fail-every-backup` now pauses for only 1 ms between folders, and so shows the rest.
+**The rest.** On [a marked volume](../marked-volumes.md) a folder is watched from its birth, which ends this (`guarding::scratch_folders_that_come_and_go_in_every_look_are_no_flaw`). inotify can't watch a folder before it
+has been found, so there a file may pass through one unseen, and the doubt must be named. The script `scratch-folders-fail-every-backup` shows that, in a user namespace.

@@ -6,6 +6,7 @@ mod beneath;
 pub mod btrfs;
 mod descriptors;
 mod extents;
+pub mod fanotify;
 pub mod file_map;
 pub mod launcher;
 mod lock;

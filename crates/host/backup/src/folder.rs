@@ -65,8 +65,10 @@ pub struct Folder {
     pub public_before: OnceLock<bool>,
     /// It is set as soon as the folder is open.
     pub ground: OnceLock<Ground>,
-    /// The number of its watch, if an event there leads a sweep to this path.
+    /// The number of its watch.
     pub watch: OnceLock<i32>,
+    /// The same, if an event there leads a sweep to this path.
+    pub located_watch: OnceLock<i32>,
     descriptor: Mutex<Option<Arc<OwnedFd>>>,
     /// See [`Folder::close_when_idle`].
     while_in_use: OnceLock<Mutex<Weak<OwnedFd>>>,
@@ -119,6 +121,7 @@ impl Folder {
             public_before: OnceLock::new(),
             ground: OnceLock::new(),
             watch: OnceLock::new(),
+            located_watch: OnceLock::new(),
             descriptor: Mutex::default(),
             while_in_use: OnceLock::new(),
             deep: parent.map(|parent| parent.deep.clone()).unwrap_or_default(),

@@ -201,9 +201,9 @@ pub fn magic_number(file: BorrowedFd) -> Option<u32> {
     timed(|| fs::fstatfs(file)).ok().map(|found| found.f_type as u32)
 }
 
-/// When `name` was created, if its file system says, and its mtime.
+/// When `name` was created, if its file system says, and its mtime. An empty name stands for the open file.
 pub fn birth_and_mtime(directory: BorrowedFd, name: &[u8]) -> Result<(Option<Time>, Time)> {
-    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT;
+    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::EMPTY_PATH;
     let found = ask(|| fs::statx(directory, name, flags, fs::StatxFlags::BTIME | fs::StatxFlags::MTIME))?;
     let [born, mtime] = [found.stx_btime, found.stx_mtime]
         .map(|time| Time { seconds: time.tv_sec, nanoseconds: time.tv_nsec });

@@ -5,7 +5,7 @@ use std::{os::fd::AsRawFd, sync::mpsc, thread};
 use rustix::fs::{CWD, FileType, Mode, RenameFlags, mknodat, renameat_with};
 
 use super::{
-    rig::{Rig, shell},
+    rig::{Rig, shell, without_marks},
     share::Server,
     *,
 };
@@ -379,6 +379,18 @@ fn an_excluded_folder_may_be_renamed_in_every_look_and_another_may_not() {
         let flaws = host.back_up_only(&[""], Filter { patterns, ..Filter::default() }).flaws;
         assert_eq!(!flaws.is_empty(), is_named, "{flaws:?}");
     }
+}
+
+#[test]
+fn no_file_dodges_a_backup_that_watches_with_inotify() {
+    without_marks(|| {
+        a_file_that_dodges_every_listing_is_named();
+        a_file_that_is_seen_once_and_gone_when_it_is_opened_and_dodges_all_other_listings_is_named();
+        a_file_that_dodges_every_listing_by_links_is_named();
+        a_file_that_dodges_every_listing_by_links_and_is_then_written_is_named();
+        an_excluded_folder_may_be_renamed_in_every_look_and_another_may_not();
+        a_file_that_moves_is_saved_in_its_folder_and_in_a_view_of_it();
+    });
 }
 
 #[test]

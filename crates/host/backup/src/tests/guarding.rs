@@ -6,7 +6,7 @@ use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
 use super::{
     displacing::{at_each_step, saved_marks},
-    rig::shell,
+    rig::{Rig, shell, without_marks},
     *,
 };
 
@@ -54,4 +54,67 @@ fn a_file_that_dodges_the_recheck_into_a_guarded_folder_is_saved() {
     });
     assert_eq!(host.back_up().flaws, [""; 0]);
     assert!(saved_marks(&host).contains(&"z/draft".into()));
+}
+
+#[test]
+fn inotify_guards_folders_too() {
+    without_marks(|| {
+        a_still_folder_of_a_busy_tree_is_opened_three_times_at_most();
+        a_file_that_dodges_the_recheck_into_a_guarded_folder_is_saved();
+    });
+}
+
+fn markable_volume(kind: &str) -> Option<Rig> {
+    cairn_sys::fanotify::Queue::new().inspect_err(|cause| eprintln!("skipped: no fanotify: {cause}")).ok()?;
+    let rig = Rig::with(&format!("mkfs.{kind}"))?;
+    rig.run(&format!("truncate -s 400M image; mkfs.{kind} -q image; mount image $M"));
+    Some(rig)
+}
+
+#[test]
+fn the_backup_of_a_busy_volume_holds_none_of_its_inodes() {
+    for kind in ["ext4", "xfs", "btrfs"] {
+        let Some(mut rig) = markable_volume(kind) else { continue };
+        keep_busy(&mut rig.host);
+        // This is how the kernel prints the volume's device beside each watch or mark.
+        let device = rig
+            .run("findmnt -no MAJ:MIN $M | { IFS=' :' read a b; printf 'sdev:%x' $((a << 20 | b)); }")
+            + " ";
+        let (mut stir, seen) = (rig.host.on_open.take().unwrap(), Arc::new(Mutex::new(Vec::new())));
+        let lines = seen.clone();
+        rig.host.on_open = Some(Box::new(move || {
+            stir();
+            for state in fs::read_dir("/proc/self/fdinfo").unwrap().flatten() {
+                let state = fs::read_to_string(state.path()).unwrap_or_default();
+                lines.lock().extend(state.lines().filter(|line| line.contains(&device)).map(String::from));
+            }
+        }));
+        assert_eq!(rig.host.back_up().flaws, [""; 0]);
+        let seen = seen.lock();
+        assert!(
+            !seen.is_empty() && seen.iter().all(|line| line.starts_with("fanotify sdev:")),
+            "{kind}: {seen:?}"
+        );
+    }
+}
+
+#[test]
+fn scratch_folders_that_come_and_go_in_every_look_are_no_flaw() {
+    let Some(mut rig) = markable_volume("ext4") else { return };
+    rig.run("cd $M; mkdir -p a z/0 z/1; touch a/bait z/0/x z/1/x");
+    let top = rig.host.path("");
+    // Each look reads a new file in `a`. The oldest scratch folder then goes, before its turn.
+    at_each_step(&mut rig.host, move |step| {
+        let next = step + 2;
+        shell(&top, &format!("rm -r z/{step}; mkdir z/{next}; mkfifo z/{next}/x; touch a/{step}")).unwrap();
+    });
+    let (scratch, mut numbers) = (rig.host.path("scratch"), 0..);
+    let work = || {
+        let number: u64 = numbers.next().unwrap();
+        fs::create_dir_all(scratch.join(number.to_string())).unwrap();
+        std::os::unix::fs::symlink("y", scratch.join(format!("{number}/x"))).unwrap();
+        number.checked_sub(5).inspect(|old| fs::remove_dir_all(scratch.join(old.to_string())).unwrap());
+        std::thread::sleep(Duration::from_millis(1));
+    };
+    assert_eq!(moving::while_repeating(work, || rig.host.back_up()).flaws, [""; 0]);
 }

@@ -16,7 +16,7 @@ mod reading;
 mod rechecking;
 mod renaming;
 mod resuming;
-mod rig;
+pub mod rig;
 mod selecting;
 mod settling;
 mod shapes;
@@ -189,7 +189,7 @@ struct Outcome {
     made_inventory: bool,
 }
 
-struct Host {
+pub struct Host {
     source: TempDir,
     cache: TempDir,
     store: Store,
@@ -243,7 +243,7 @@ impl Host {
         }
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.source.path().join(name)
     }
 

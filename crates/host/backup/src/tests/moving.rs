@@ -94,7 +94,7 @@ fn an_old_file_that_is_written_and_renamed_over_a_saved_one_is_saved_on_an_overl
 }
 
 /// Runs `work` while another thread calls `change` again and again.
-fn while_repeating<T>(mut change: impl FnMut() + Send, work: impl FnOnce() -> T) -> T {
+pub fn while_repeating<T>(mut change: impl FnMut() + Send, work: impl FnOnce() -> T) -> T {
     let is_done = AtomicBool::new(false);
     thread::scope(|scope| {
         scope.spawn(|| {
@@ -351,7 +351,7 @@ fn whatever_exists_throughout_is_saved_or_named_in_the_temporary_folder() {
     for seed in seeds() {
         let mut host = Host::new();
         let tree = Churn::plant(host.source.path(), seed);
-        churn(&mut host, seed, tree);
+        rig::without_marks(|| churn(&mut host, seed, tree));
     }
 }
 

@@ -5,7 +5,7 @@ use std::{cell::OnceCell, process::Command};
 use rustix::{
     mount::{MountPropagationFlags, mount_change},
     process::geteuid,
-    thread::{UnshareFlags, unshare_unsafe},
+    thread::{CapabilitySet, UnshareFlags, capabilities, set_capabilities, unshare_unsafe},
 };
 
 use super::*;
@@ -21,6 +21,30 @@ pub fn keep_mounts_private() -> rustix::io::Result<()> {
         mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
     };
     OUTCOME.with(|outcome| *outcome.get_or_init(enter))
+}
+
+/// Runs `test` on a thread that can't mark a volume, so that its backups watch with inotify.
+pub fn without_marks<T: Send>(test: impl FnOnce() -> T + Send) -> T {
+    let run = || {
+        let mut sets = capabilities(None).unwrap();
+        sets.effective -= CapabilitySet::DAC_READ_SEARCH;
+        set_capabilities(None, sets).unwrap();
+        test()
+    };
+    std::thread::scope(|scope| scope.spawn(run).join().unwrap())
+}
+
+/// Runs `test` with each kind of watch. It gets an empty folder, on a volume of its own if that can be.
+pub fn with_and_without_marks(test: impl Fn(&Path) + Sync) {
+    let run = || match Rig::with("mount") {
+        Some(rig) => {
+            rig.run("mount -t tmpfs x $M");
+            test(rig.host.source.path());
+        }
+        None => test(tempfile::tempdir().unwrap().path()),
+    };
+    run();
+    without_marks(run);
 }
 
 /// Runs a shell script in `folder`, and returns its output.

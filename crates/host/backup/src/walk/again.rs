@@ -148,7 +148,7 @@ impl<'a> Worker<'_, 'a> {
     }
 
     fn see_again(&self, site: &Site<'_, 'a>, name: &[u8], hint: Hint) -> Sight<'a> {
-        self.moves.note_sought(site.folder, name);
+        self.moves.note_sought(site.folder, site.directory, name);
         let sight = self.see(site, name, hint);
         if matches!(sight, Sight::Gone) {
             self.moves.note_missed(site.folder, name);

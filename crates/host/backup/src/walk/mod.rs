@@ -7,7 +7,6 @@
 //! judges the changed folders' names [`again`], with what the pass remembers of [`moves`].
 
 mod again;
-mod allowance;
 mod assembly;
 mod departures;
 mod directory;
@@ -38,7 +37,6 @@ mod sight;
 mod stream;
 mod threads;
 mod twins;
-mod whereabouts;
 mod worker;
 
 use std::{

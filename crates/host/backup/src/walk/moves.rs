@@ -7,7 +7,7 @@ use std::{
     collections::hash_map,
     hash::{BuildHasher, Hash, RandomState},
     mem,
-    os::fd::{AsFd, OwnedFd},
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -20,8 +20,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::{
-    allowance::Allowance,
-    departures::Departures,
+    departures::{Allowance, Departures, Visit},
     identity::{Border, Identity, Saved},
     itinerary::Itinerary,
     looks::{Look, Outcome},
@@ -304,7 +303,7 @@ impl Moves {
     fn has_only_gained(&self, folder: &Arc<Folder>, is_whole: bool) -> bool {
         is_whole
             && folder.ground().shows_all_changes()
-            && self.state.lock().departures.has_kept_all_names(folder.status.identity())
+            && folder.watch.get().is_some_and(|&watch| self.state.lock().departures.has_kept_all_names(watch))
     }
 
     /// Call once the folder is listed, or found not to need that. See [`Self::note_listed`] for `held_still`.
@@ -317,20 +316,28 @@ impl Moves {
         let is_newborn = has_changed && self.look_start.birth_of(open.as_fd(), b".") == Birth::After;
         // No event tells of a mount that goes.
         let may_guard = !has_changed && !folder.is_mount_root && folder.ground().shows_all_changes();
-        let (identity, above) =
-            (folder.status.identity(), folder.chain().nth(1).and_then(|above| above.watch.get().copied()));
+        let identity = folder.status.identity();
+        let above = folder.chain().nth(1).and_then(|above| above.located_watch.get().copied());
+        let top_of_volume = || {
+            let on_volume = folder.chain().take_while(|above| above.status.device == folder.status.device);
+            folder.ancestor(on_volume.count() - 1)?.descriptor().ok()
+        };
+        let visit =
+            Visit { identity, folder: open.as_fd(), has_changed, progress, top_of_volume: &top_of_volume };
         let mut state = self.state.lock();
-        state.departures.watch(identity, open.as_fd(), has_changed, progress);
-        let number = state.departures.locate(identity, self.place_of(folder), above);
-        number.inspect(|&number| _ = folder.watch.set(number));
-        let guard = number.filter(|_| may_guard && above.is_some());
-        number.inspect(|&number| state.departures.set_guard(number, guard.is_some()));
+        let watch = state.departures.watch(&visit).inspect(|&number| _ = folder.watch.set(number));
+        let located = watch.filter(|&number| state.departures.locate(number, self.place_of(folder), above));
+        let guard = located.filter(|_| may_guard && above.is_some());
+        if let Some(number) = located {
+            folder.located_watch.get_or_init(|| number);
+            state.departures.set_guard(number, guard.is_some());
+        }
         drop(state);
         // A change between the listing and the watch has left no event.
         let is_as_listed =
             held_still && Status::of(open.as_fd()).is_ok_and(|now| now.stamp == folder.status.stamp);
         if is_as_listed {
-            self.state.lock().departures.note_unchanged(identity);
+            watch.inspect(|&number| self.state.lock().departures.note_unchanged(number));
         } else if let Some(number) = guard {
             self.state.lock().departures.set_guard(number, false);
         }
@@ -350,13 +357,15 @@ impl Moves {
     }
 
     /// A later look is about to save what has this name, unless that is saved already.
-    pub fn note_sought(&self, folder: &Folder, name: &[u8]) {
-        self.state.lock().departures.note_sought(folder.status.identity(), name);
+    pub fn note_sought(&self, folder: &Folder, open: BorrowedFd, name: &[u8]) {
+        if let Some(&watch) = folder.watch.get() {
+            self.state.lock().departures.note_sought((watch, name), folder.status.device, open);
+        }
     }
 
     /// It hasn't, after all.
     pub fn note_missed(&self, folder: &Folder, name: &[u8]) {
-        self.state.lock().departures.note_missed(folder.status.identity(), name);
+        folder.watch.get().inspect(|&&watch| self.state.lock().departures.note_missed(watch, name));
     }
 
     /// A name in the folder is no longer what its listing said.
@@ -367,7 +376,7 @@ impl Moves {
     fn note_change(&self, folder: &Folder, stamp: Option<Stamp>, is_disturbing: bool) {
         let state = &mut *self.state.lock();
         if is_disturbing && !state.newborn.rows.contains_key(&folder.status.identity()) {
-            state.departures.note_disturbed(folder.status.identity());
+            state.departures.note_disturbed(folder.watch.get().copied());
         }
         state.outcome.found_new_change |= !state.changed.rows.contains_key(&self.place_of(folder));
         state.changed.set(self.place_of(folder), stamp);

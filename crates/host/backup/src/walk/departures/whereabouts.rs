@@ -2,7 +2,7 @@
 
 use std::{
     mem::MaybeUninit,
-    os::fd::{AsFd, OwnedFd},
+    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
 };
 
 use cairn_source::{
@@ -16,7 +16,8 @@ use rustix::{
     io::Errno,
 };
 
-use super::moment::{Birth, Moment};
+use super::Visit;
+use crate::walk::moment::{Birth, Moment};
 
 const MOST_PATH_BYTES: usize = 8 << 20;
 /// Some 10 MB without their paths.
@@ -29,10 +30,33 @@ pub struct Whereabouts {
     path_bytes: usize,
 }
 
-struct Watched {
+/// Leads back to a folder that isn't kept open.
+pub struct Location {
     identity: (u64, u64),
-    /// Without symlinks. It is empty if there was no room.
+    /// Without symlinks.
     path: Box<[u8]>,
+}
+
+pub fn link_to(folder: BorrowedFd) -> String {
+    format!("/proc/self/fd/{}", folder.as_raw_fd())
+}
+
+impl Location {
+    pub fn of(folder: BorrowedFd, identity: (u64, u64)) -> Option<Self> {
+        Some(Self { identity, path: fs::readlink(link_to(folder), Vec::new()).ok()?.as_bytes().into() })
+    }
+
+    pub fn open(&self) -> Option<OwnedFd> {
+        let root = fs::open("/", OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        let way = [b".", self.path.strip_suffix(b"/").unwrap_or(&self.path)].concat();
+        let folder = open_beneath(root.as_fd(), &way, OFlags::RDONLY, Mounts::Enter).ok()?;
+        Status::of(folder.as_fd()).is_ok_and(|found| found.identity() == self.identity).then_some(folder)
+    }
+}
+
+struct Watched {
+    /// `None` if there was no room.
+    location: Option<Location>,
     /// Nothing matches in a folder that was met with two different ones.
     progress: Progress,
 }
@@ -47,34 +71,29 @@ pub enum Found {
 }
 
 impl Whereabouts {
-    /// `link` is the folder's in `/proc`. Some room is kept for the folders that have changed.
-    pub fn note(
-        &mut self,
-        watch: i32,
-        identity: (u64, u64),
-        link: &str,
-        progress: &Progress,
-        has_changed: bool,
-    ) {
+    /// Some room is kept for the folders that have changed.
+    pub fn note(&mut self, watch: i32, visit: &Visit) {
+        let Visit { identity, has_changed, progress, .. } = *visit;
         let share = |most: usize| if has_changed { most } else { most / 8 * 7 };
         if self.folders.len() >= share(MOST_FOLDERS) && !self.folders.contains_key(&watch) {
             return;
         }
-        let new = || Watched { identity, path: Box::default(), progress: progress.clone() };
+        let new = || Watched { location: None, progress: progress.clone() };
         let folder = self.folders.entry(watch).or_insert_with(new);
         if folder.progress != *progress {
             folder.progress = Progress::default();
         }
         if self.path_bytes < share(MOST_PATH_BYTES)
-            && let Ok(path) = fs::readlink(link, Vec::new())
+            && let Some(location) = Location::of(visit.folder, identity)
         {
-            self.path_bytes = self.path_bytes - folder.path.len() + path.as_bytes().len();
-            folder.path = path.as_bytes().into();
+            self.path_bytes += location.path.len();
+            self.path_bytes -= folder.location.replace(location).map_or(0, |former| former.path.len());
         }
     }
 
     pub fn forget(&mut self, watch: i32) {
-        self.path_bytes -= self.folders.remove(&watch).map_or(0, |folder| folder.path.len());
+        self.path_bytes -=
+            self.folders.remove(&watch).and_then(|it| it.location).map_or(0, |it| it.path.len());
     }
 
     pub fn excludes_folder(&self, patterns: &Patterns, watch: i32, name: &[u8]) -> bool {
@@ -101,10 +120,6 @@ impl Whereabouts {
     }
 
     fn open(&self, watch: i32) -> Option<OwnedFd> {
-        let Watched { identity, path, .. } = self.folders.get(&watch)?;
-        let root = fs::open("/", OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
-        let way = [b".", path.strip_suffix(b"/").unwrap_or(path)].concat();
-        let folder = open_beneath(root.as_fd(), &way, OFlags::RDONLY, Mounts::Enter).ok()?;
-        Status::of(folder.as_fd()).is_ok_and(|found| found.identity() == *identity).then_some(folder)
+        self.folders.get(&watch)?.location.as_ref()?.open()
     }
 }
