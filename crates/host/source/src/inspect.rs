@@ -116,6 +116,13 @@ impl Status {
         same_kind && old.stamp == Some(self.stamp) && old.mtime == self.mtime
     }
 
+    /// Whether `old` has what [`Self::entry`] would give it, beyond what [`Self::matches`] compares.
+    pub fn has_owner_mode_and_links_of(&self, old: &Entry) -> bool {
+        (self.permissions, self.uid, self.gid) == (old.permissions, old.uid, old.gid)
+            && old.hard_link.map(|link| (link.device, link.inode))
+                == self.has_other_names.then(|| self.identity())
+    }
+
     /// Whether nothing shows that a file has changed. That is no proof, and is only for reports.
     pub fn resembles(&self, old: &Entry) -> bool {
         (old.size(), old.mtime) == (self.size, self.mtime) && old.stamp.is_none_or(|was| was == self.stamp)

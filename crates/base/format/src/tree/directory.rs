@@ -123,6 +123,19 @@ impl DirectoryBuilder {
         }
     }
 
+    /// Like following a plain leaf and pushing all its `entries`, but it isn't encoded again. No later name may belong to it.
+    pub fn keep(&mut self, keys: &HostKeys, old: OldLeaf, entries: Vec<Entry>, nodes: &mut Vec<Chunk>) {
+        self.ahead.clear();
+        self.leave_old(keys, false, nodes);
+        if self.leaf.is_empty() {
+            self.old = None;
+            self.branches.push(keys, Branch { first_name: old.first_name, node: old.node.reference }, nodes);
+        } else {
+            self.old = Some(old);
+            entries.into_iter().for_each(|entry| self.push(keys, entry, nodes));
+        }
+    }
+
     /// Returns the directory's top node.
     pub fn finish(mut self, keys: &HostKeys, nodes: &mut Vec<Chunk>) -> ChunkRef {
         self.leave_old(keys, true, nodes);

@@ -21,6 +21,11 @@ const PAGE_SIZES: [usize; 3] = [4 << 10, 16 << 10, 64 << 10];
 const QUOTA_MAGICS: [u32; 3] = [0xd9c0_1f11, 0xd9c0_1927, 0xd9c0_3f14];
 
 impl Reader<'_> {
+    /// What this backup compares of an unchanged file.
+    pub fn stripes_to_check(&self, status: &Status) -> Vec<Range<u64>> {
+        self.trust.stripes_to_check(status, (STRIPE_CHUNKS * self.cutter.chunker.mean_bytes()) as u64)
+    }
+
     /// Whether it is this file's turn to be checked, and it has other bytes than `old` under the same stamp.
     /// A file that can't be read keeps its saved version.
     pub fn finds_unseen_change(
@@ -30,8 +35,7 @@ impl Reader<'_> {
         open: impl FnOnce() -> Option<OwnedFd>,
     ) -> bool {
         let Kind::File(saved) = &old.kind else { return false };
-        let stripe_bytes = (STRIPE_CHUNKS * self.cutter.chunker.mean_bytes()) as u64;
-        let stripes = self.trust.stripes_to_check(status, stripe_bytes);
+        let stripes = self.stripes_to_check(status);
         if stripes.is_empty() {
             return false;
         }

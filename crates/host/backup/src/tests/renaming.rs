@@ -159,6 +159,22 @@ fn an_amended_leaf_serves_as_a_parent_and_one_without_its_base_is_read_again() {
 }
 
 #[test]
+fn later_looks_give_the_same_tree_whichever_of_its_leaves_are_amended() {
+    let mut host = backed_up_host();
+    [3, 90]
+        .iter()
+        .for_each(|number| rename(&host, &format!("a/0/file-{number}"), &format!("a/0/file-{number}:2,S")));
+    host.write("z/session", "");
+    super::displacing::at_each_step(&mut host, drop);
+    host.back_up();
+    let (before, top) = (host.entry(&host.path("a")), host.path(""));
+    host.write("b/bait", "");
+    super::displacing::at_step(&mut host, 0, &top, "rm z/session");
+    host.back_up();
+    assert_eq!(host.entry(&host.path("a")), before);
+}
+
+#[test]
 fn an_unchanged_folder_of_many_leaves_needs_no_inventory() {
     let mut host = Host::new();
     (0..8000).for_each(|number| host.write(&number.to_string(), ""));

@@ -19,6 +19,7 @@ use cairn_format::{
 use rustc_hash::FxHashSet;
 
 use super::{
+    in_place::Compared,
     shelf::{Kept, Shelf},
     threads::{MOST_RUNS_AHEAD, Mutex},
 };
@@ -66,6 +67,8 @@ pub struct LatelyRead {
 #[derive(Default)]
 struct Finished {
     entries: Vec<Option<Waiting>>,
+    /// If there is one, `entries` are only those that it has in doubt.
+    compared: Option<Compared>,
     old: LatelyRead,
     is_last: bool,
 }
@@ -124,7 +127,7 @@ impl<C> Assembly<C> {
         old: LatelyRead,
         is_last: bool,
     ) -> OpenRun<C> {
-        let state = Mutex::new((Finished { entries: Vec::new(), old, is_last }, 1));
+        let state = Mutex::new((Finished { entries: Vec::new(), compared: None, old, is_last }, 1));
         OpenRun {
             run: Arc::new(Run { directory: self.clone(), number, state }),
             entries: Vec::with_capacity(len),
@@ -151,7 +154,7 @@ impl<C> Assembly<C> {
             state.early_runs.extend(next.map(|run| (number, run)));
             return None;
         }
-        while let Some(Finished { entries, old, is_last }) = next {
+        while let Some(Finished { entries, compared, old, is_last }) = next {
             state.reusable.drain(..state.reusable.len().saturating_sub(REUSABLE_LEAVES));
             state.reusable.extend(old.reusable);
             state.reusable_branches.extend(old.reusable_branches);
@@ -170,9 +173,20 @@ impl<C> Assembly<C> {
                 }
             };
             let mut built = Vec::new();
-            for (entry, xattrs) in entries.into_iter().flatten() {
-                state.builder.push(tools.keys, Entry { xattrs: xattrs.take(), ..entry }, &mut built);
-                keep_new(&mut built);
+            let entries =
+                entries.into_iter().flatten().map(|(entry, xattrs)| Entry { xattrs: xattrs.take(), ..entry });
+            let mut push = |builder: &mut DirectoryBuilder, entry, built: &mut Vec<Chunk>| {
+                builder.push(tools.keys, entry, built);
+                keep_new(built);
+            };
+            let builder = &mut state.builder;
+            match compared {
+                None => entries.for_each(|entry| push(builder, entry, &mut built)),
+                Some(compared) => {
+                    if let Some(entries) = compared.settle(entries, (builder, tools.keys, &mut built)) {
+                        entries.for_each(|entry| push(builder, entry, &mut built));
+                    }
+                }
             }
             top = is_last.then(|| mem::take(&mut state.builder).finish(tools.keys, &mut built));
             keep_new(&mut built);
@@ -196,6 +210,11 @@ impl<C> Assembly<C> {
 impl<C> OpenRun<C> {
     pub fn push(&mut self, entry: Option<Entry>) {
         self.entries.push(entry.map(|entry| self.run.directory.shelve(entry)));
+    }
+
+    /// From now on, the run gets only the entries that are in doubt there.
+    pub fn build_on(&mut self, compared: Compared) {
+        self.run.state.lock().0.compared = Some(compared);
     }
 
     /// Keeps the next place for an entry that another job will finish.

@@ -15,7 +15,7 @@ use super::{
     found::Found,
     identity::{Border, numbers_by_file},
     job::{Job, SMALL_FILE_BYTES, Slot},
-    listing::{Listing, Name},
+    listing::{Dealt, Listing, Name},
     looks::Look,
     moment::{Birth, Moment},
     names::Page,
@@ -328,9 +328,9 @@ impl<'a> Worker<'_, 'a> {
         if self.stages.report.is_stopped() || self.old_trees.has_lost_node() {
             (listing.names, listing.was_saved) = (Page::default(), false);
         }
-        let (names, mut run, has_more) = listing.deal(self.old_trees);
-        self.hand.expect(names.len() as u64 * NAME_NANOSECONDS);
-        self.territory.as_ref().inspect(|territory| territory.note_walked(names.len()));
+        let (dealt, mut run, has_more) = listing.deal(self.old_trees);
+        self.hand.expect(dealt.len() as u64 * NAME_NANOSECONDS);
+        self.territory.as_ref().inspect(|territory| territory.note_walked(dealt.len()));
         if has_more && let Some(listing) = listing.assembly.clone().pace(listing.next_run, listing) {
             self.hand.push(Job::Run(listing));
         }
@@ -339,6 +339,14 @@ impl<'a> Worker<'_, 'a> {
             Some(descriptor) => {
                 let (folder, progress, directory) = (&folder, &progress, descriptor.as_fd());
                 let site = Site { folder, descriptor, directory, standing, progress, was_saved };
+                let names = match dealt {
+                    Dealt::Names(names) => names,
+                    Dealt::Leaf(hints, leaf) => {
+                        let (compared, names) = self.compare(&site, leaf, &hints);
+                        run.build_on(compared);
+                        names
+                    }
+                };
                 jobs = match self.moves.look {
                     Look::First => self.examine(&site, names, &mut run),
                     Look::Sweep | Look::Quick | Look::Recheck => {
@@ -346,7 +354,10 @@ impl<'a> Worker<'_, 'a> {
                     }
                 };
             }
-            None => names.into_iter().for_each(|name| run.push(name.old)),
+            None => match dealt {
+                Dealt::Names(names) => names.into_iter().for_each(|name| run.push(name.old)),
+                Dealt::Leaf(_, leaf) => leaf.entries.into_iter().for_each(|old| run.push(Some(old))),
+            },
         }
         self.territory.iter().filter(|_| !has_more).for_each(|territory| territory.note_finished(&folder));
         self.with_tools(|tools| run.close(tools));

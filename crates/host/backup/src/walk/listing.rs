@@ -7,7 +7,7 @@ use cairn_format::tree::Entry;
 use super::{
     assembly::{Assembly, OpenRun},
     names::{Hint, Page},
-    old::{OldListing, OldTrees},
+    old::{OldListing, OldTrees, WholeLeaf},
     scope::Standing,
     scout::Territory,
     shelf,
@@ -36,6 +36,22 @@ pub struct Listing<'a> {
     pub next_run: u64,
 }
 
+/// The names of one run.
+pub enum Dealt {
+    Names(Vec<Name>),
+    /// Just those of a stored leaf. There is a hint for each if the folder was listed. See [`super::in_place`].
+    Leaf(Vec<Hint>, Box<WholeLeaf>),
+}
+
+impl Dealt {
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Names(names) => names.len(),
+            Self::Leaf(_, leaf) => leaf.entries.len(),
+        }
+    }
+}
+
 pub struct Name {
     pub name: Vec<u8>,
     pub hint: Hint,
@@ -62,25 +78,44 @@ impl Listing<'_> {
         Some(Name { name, hint, old, similar })
     }
 
+    /// Whether the next names are just those of the next stored leaf.
+    fn is_at_whole_leaf(&mut self, trees: &OldTrees) -> bool {
+        let Some((entries, next_leaf)) = self.old.peek_whole(trees) else { return false };
+        if self.was_saved {
+            return !self.is_listed;
+        }
+        let mut listed = self.names.ahead().map(|(name, _)| name);
+        entries.iter().all(|entry| listed.next() == Some(&entry.name))
+            && listed.next().map_or(self.names.is_last(), |next| next_leaf.is_some_and(|first| first <= next))
+    }
+
     /// Also returns whether names are left for another run.
-    pub fn deal(&mut self, trees: &OldTrees) -> (Vec<Name>, OpenRun<Box<Self>>, bool) {
+    pub fn deal(&mut self, trees: &OldTrees) -> (Dealt, OpenRun<Box<Self>>, bool) {
+        let dealt = match self.is_at_whole_leaf(trees).then(|| self.old.take_whole()).flatten() {
+            Some(leaf) => Dealt::Leaf(self.names.take_hints(leaf.entries.len()), leaf),
+            None => Dealt::Names(self.deal_names(trees)),
+        };
+        // The builder must get the next leaf only after this one.
+        let lately_read = self.old.take_lately_read();
+        let has_more = !self.names.is_finished() || self.was_saved && self.old.peek(trees).is_some();
+        let len = if let Dealt::Names(names) = &dealt { names.len() } else { 0 };
+        let run = self.assembly.begin_run(self.next_run, len, lately_read, !has_more);
+        self.next_run += 1;
+        (dealt, run, has_more)
+    }
+
+    fn deal_names(&mut self, trees: &OldTrees) -> Vec<Name> {
         let mut names = Vec::with_capacity(self.names.len().min(RUN_NAMES));
         let mut xattr_bytes = 0;
         while names.len() < RUN_NAMES
             && xattr_bytes < RUN_XATTR_BYTES
+            && !self.is_at_whole_leaf(trees)
             && let Some(name) = self.next_name(trees)
         {
             let stored = name.old.iter().chain(name.similar.as_deref());
             xattr_bytes += stored.map(|entry| shelf::bytes_of(&entry.xattrs)).sum::<u64>();
             names.push(name);
         }
-        if names.is_empty() {
-            // The old node for an empty directory is reusable too.
-            self.old.peek(trees);
-        }
-        let has_more = !self.names.is_finished() || self.was_saved && self.old.peek(trees).is_some();
-        let run = self.assembly.begin_run(self.next_run, names.len(), self.old.take_lately_read(), !has_more);
-        self.next_run += 1;
-        (names, run, has_more)
+        names
     }
 }

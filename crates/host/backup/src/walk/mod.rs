@@ -14,6 +14,7 @@ mod files;
 mod forerunner;
 mod found;
 mod identity;
+mod in_place;
 mod itinerary;
 mod job;
 mod line;

@@ -96,6 +96,18 @@ impl Page {
         (name(&self.bytes, (start, len)), Hint { inode: u64::from_le_bytes(inode), file_type })
     }
 
+    /// The names that are left, in order.
+    pub fn ahead(&self) -> impl Iterator<Item = (&[u8], Hint)> {
+        (0..self.len()).rev().map(|number| self.get(number))
+    }
+
+    /// Takes the next names, which the caller knows already.
+    pub fn take_hints(&mut self, count: usize) -> Vec<Hint> {
+        let hints = Vec::from_iter(self.ahead().take(count).map(|(_, hint)| hint));
+        self.spans.truncate(self.len() - hints.len());
+        hints
+    }
+
     pub fn pop(&mut self) -> Option<(Vec<u8>, Hint)> {
         let (name, hint) = self.get(self.len().checked_sub(1)?);
         let name = name.to_vec();

@@ -2,7 +2,6 @@
 //! those that the look before it built.
 
 use std::{
-    iter::Peekable,
     mem,
     sync::{
         Arc,
@@ -109,10 +108,8 @@ impl<'a> OldTrees<'a> {
                 }
             };
             let first_name = entries.first().map(|entry| entry.name.clone()).unwrap_or_default();
-            Some(OldNode::Leaf(
-                entries,
-                Box::new(OldLeaf { first_name, node, base, now: Moment::now().time() }),
-            ))
+            let old = OldLeaf { first_name, node, base, now: Moment::now().time() };
+            Some(OldNode::Leaf(Box::new(WholeLeaf { entries, old })))
         });
         if node.is_none() && !self.is_first_look {
             self.has_lost_node.store(true, Relaxed);
@@ -121,81 +118,117 @@ impl<'a> OldTrees<'a> {
     }
 
     /// A base refers to chunks that the walk never looks at, so a parent that may have lost some gives none (rule 18).
-    fn may_amend(&self) -> bool {
-        self.stages.parent.parent.is_none_or(|parent| parent.is_whole)
+    fn may_build_on(&self, leaf: &OldLeaf) -> bool {
+        let bytes: usize = leaf.base.iter().chain([&leaf.node]).map(|node| node.content.len()).sum();
+        bytes <= MOST_LEAF_BYTES && self.stages.parent.parent.is_none_or(|parent| parent.is_whole)
+    }
+
+    /// Its id, if the node needn't be stored again.
+    fn reusable(&self, node: ChunkRef) -> Option<ChunkId> {
+        if self.is_first_look { self.stages.parent.reusable(vec![node]).next() } else { Some(node.id) }
     }
 }
 
 enum OldNode {
     Branches(Vec<Branch>),
-    Leaf(Vec<Entry>, Box<OldLeaf>),
+    Leaf(Box<WholeLeaf>),
+}
+
+/// A plain leaf that the new tree may refer to again, and its entries.
+pub struct WholeLeaf {
+    pub entries: Vec<Entry>,
+    pub old: OldLeaf,
 }
 
 /// One stored directory, read once in the order of its names. What can't be read seems absent.
 pub struct OldListing {
     /// The nodes still to read, the next one last.
-    nodes: Vec<ChunkRef>,
-    leaf: Peekable<vec::IntoIter<Shelved>>,
+    nodes: Vec<Branch>,
+    /// The next leaf, while none of its entries has been taken.
+    whole: Option<Box<WholeLeaf>>,
+    leaf: vec::IntoIter<Shelved>,
     lately_read: LatelyRead,
     passed: Neighbours,
 }
 
 impl OldListing {
     pub fn new(top: Option<ChunkRef>) -> Self {
-        Self {
-            nodes: top.into_iter().collect(),
-            leaf: Vec::new().into_iter().peekable(),
-            lately_read: LatelyRead::default(),
-            passed: Neighbours::default(),
-        }
+        let (whole, leaf, lately_read, passed) = Default::default();
+        let nodes = Vec::from_iter(top.map(|node| Branch { first_name: Vec::new(), node }));
+        Self { nodes, whole, leaf, lately_read, passed }
     }
 
     pub fn peek(&mut self, trees: &OldTrees) -> Option<&[u8]> {
-        while self.leaf.peek().is_none() {
-            let reference = self.nodes.pop()?;
-            let reusable = match trees.node(reference) {
-                Some(OldNode::Leaf(entries, leaf)) => {
-                    let entries = entries.into_iter().map(|entry| trees.shelf.keep_entry(entry));
-                    self.leaf = Vec::from_iter(entries).into_iter().peekable();
-                    let leaves = &mut self.lately_read.leaves;
-                    leaves.drain(..leaves.len().saturating_sub(MOST_LEAVES));
-                    let bytes: usize = leaf.base.iter().chain([&leaf.node]).map(|it| it.content.len()).sum();
-                    leaves.extend((trees.may_amend() && bytes <= MOST_LEAF_BYTES).then_some(*leaf));
-                    &mut self.lately_read.reusable
+        while self.whole.is_none() && self.leaf.len() == 0 {
+            let reference = self.nodes.pop()?.node;
+            match trees.node(reference) {
+                Some(OldNode::Leaf(leaf)) => {
+                    let WholeLeaf { entries, old } = &*leaf;
+                    match old.base.is_none() && !entries.is_empty() && trees.may_build_on(old) {
+                        true => self.whole = Some(leaf),
+                        false => self.take_apart(trees, *leaf),
+                    }
                 }
                 Some(OldNode::Branches(branches)) => {
-                    self.nodes.extend(branches.iter().rev().map(|branch| branch.node));
-                    &mut self.lately_read.reusable_branches
+                    self.nodes.extend(branches.into_iter().rev());
+                    self.lately_read.reusable_branches.extend(trees.reusable(reference));
                 }
-                None => continue,
-            };
-            match trees.is_first_look {
-                true => reusable.extend(trees.stages.parent.reusable(vec![reference])),
-                false => reusable.push(reference.id),
+                None => {}
             }
         }
-        self.leaf.peek().map(|entry| &entry.bare.name[..])
+        Some(
+            &self
+                .whole
+                .as_ref()
+                .map_or_else(|| &self.leaf.as_slice()[0].bare, |whole| &whole.entries[0])
+                .name,
+        )
+    }
+
+    fn take_apart(&mut self, trees: &OldTrees, WholeLeaf { entries, old }: WholeLeaf) {
+        self.leaf =
+            Vec::from_iter(entries.into_iter().map(|entry| trees.shelf.keep_entry(entry))).into_iter();
+        let LatelyRead { leaves, reusable, .. } = &mut self.lately_read;
+        reusable.extend(trees.reusable(old.node.reference));
+        leaves.drain(..leaves.len().saturating_sub(MOST_LEAVES));
+        leaves.extend(Some(old).filter(|old| trees.may_build_on(old)));
+    }
+
+    /// Like [`Self::peek`], and that entry is then the first of `leaf`.
+    fn peek_singly(&mut self, trees: &OldTrees) -> Option<&[u8]> {
+        self.peek(trees)?;
+        self.whole.take().into_iter().for_each(|whole| self.take_apart(trees, *whole));
+        self.peek(trees)
+    }
+
+    /// The entries of the next leaf if it can be taken whole, and the name at which the leaf after it begins.
+    pub fn peek_whole(&mut self, trees: &OldTrees) -> Option<(&[Entry], Option<&[u8]>)> {
+        self.peek(trees)?;
+        Some((&self.whole.as_ref()?.entries, self.nodes.last().map(|next| &next.first_name[..])))
+    }
+
+    pub fn take_whole(&mut self) -> Option<Box<WholeLeaf>> {
+        let whole = self.whole.take()?;
+        whole.entries.iter().filter(|_| !self.nodes.is_empty()).for_each(|entry| self.passed.note(entry));
+        Some(whole)
     }
 
     pub fn pop(&mut self, trees: &OldTrees) -> Option<Entry> {
-        self.peek(trees)?;
+        self.peek_singly(trees)?;
         self.leaf.next().map(Shelved::take)
     }
 
     /// Skips the entries before `name`, and takes its own.
     pub fn take(&mut self, trees: &OldTrees, name: &[u8]) -> Option<Entry> {
-        while self.peek(trees)? < name {
+        while self.peek_singly(trees)? < name {
             self.passed.note(&self.leaf.next()?.take());
         }
-        self.leaf
-            .next_if(|entry| entry.bare.name == name)
-            .map(Shelved::take)
-            .inspect(|entry| self.passed.note(entry))
+        (self.peek(trees)? == name).then(|| self.pop(trees))?.inspect(|entry| self.passed.note(entry))
     }
 
     /// For a name that [`Self::take`] has just missed: a folder or large file nearby whose name is like it.
     pub fn similar(&mut self, name: &[u8]) -> Option<Box<Entry>> {
-        self.passed.like(name, self.leaf.peek().map(|entry| &entry.bare))
+        self.passed.like(name, self.leaf.as_slice().first().map(|entry| &entry.bare))
     }
 
     pub fn take_lately_read(&mut self) -> LatelyRead {

@@ -3,6 +3,7 @@
 
 #![allow(clippy::duplicate_mod)]
 
+#[expect(dead_code, reason = "no stored leaf is compared here")]
 #[path = "assembly.rs"]
 mod assembly;
 #[path = "pool.rs"]
@@ -23,7 +24,7 @@ use self::{
     assembly::{Assembly, Slot, Target, Tools},
     pool::{Hand, Limits, Pool},
 };
-use super::shelf;
+use super::{in_place, shelf};
 
 mod threads {
     use shuttle::{rand::Rng, sync::MutexGuard};

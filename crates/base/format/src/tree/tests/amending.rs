@@ -50,6 +50,26 @@ impl Folder {
         vec![OldLeaf { first_name, node, base, now: self.now() }]
     }
 
+    /// The top node, if each plain leaf that is unchanged is kept whole.
+    fn build_keeping(&self) -> ChunkRef {
+        let (mut builder, mut nodes) = (DirectoryBuilder::default(), Vec::new());
+        let mut leaves = self.top.map(|top| self.old_leaves(top)).unwrap_or_default().into_iter().peekable();
+        let mut entries = self.entries.values().cloned().peekable();
+        while let Some(old) = leaves.next() {
+            let is_its = |entry: &Entry| leaves.peek().is_none_or(|next| entry.name < next.first_name);
+            let own = Vec::from_iter(entries.clone().take_while(is_its));
+            entries.by_ref().take(own.len()).for_each(drop);
+            if old.base.is_none() && !own.is_empty() && own == list(old.node.reference, &self.nodes) {
+                builder.keep(&KEYS, old, own, &mut nodes);
+            } else {
+                builder.follow(old);
+                own.into_iter().for_each(|entry| builder.push(&KEYS, entry, &mut nodes));
+            }
+        }
+        entries.for_each(|entry| builder.push(&KEYS, entry, &mut nodes));
+        builder.finish(&KEYS, &mut nodes)
+    }
+
     /// Checks that it reads back, and returns the bytes of the new nodes.
     fn save(&mut self) -> usize {
         let (mut builder, mut nodes) = (DirectoryBuilder::default(), Vec::new());
@@ -60,7 +80,9 @@ impl Folder {
                 .for_each(|old| builder.follow(old));
             builder.push(&KEYS, entry.clone(), &mut nodes);
         }
+        let kept = self.build_keeping();
         let top = *self.top.insert(builder.finish(&KEYS, &mut nodes));
+        assert_eq!(kept, top);
         nodes.retain(|node| self.nodes.insert(node.id(), node.clone()).is_none());
         assert!(list(top, &self.nodes).iter().eq(self.entries.values()));
         self.day += 1;
