@@ -1,6 +1,6 @@
 # Two edges of a disk that goes during its first backup
 
-Open in part. Scripts: `unmount-is-misjudged`. Found by an independent test of [that fix](disk-unmounted-during-backup-exits-0.md), by a model.
+Scripts: `unmount-is-misjudged`. Found by an independent test of [that fix](disk-unmounted-during-backup-exits-0.md), by a model.
 
 **How it showed.** If the mount point was removed too, as udisks does, the disk was missing with exit 0. And a disk whose every name is excluded gave exit 3 when it went.
 
@@ -13,4 +13,5 @@ Once the disk has gone, nothing shows that it had no name to save. So a backup b
 
 **Cost.** One more listing of the top of each local mount. A share isn't asked, so an empty one that goes is still named.
 
-**What is open.** That excuse [lost a file](file-moved-to-empty-disk-is-missing.md), so it counts only if the tree held still. In a busy tree the false exit 3 remains, which the script shows.
+**Where no fix can exist.** That excuse [lost a file](file-moved-to-empty-disk-is-missing.md), so it counts only if the tree held still. Otherwise a file may have been moved to the disk, and have left with it. To the backup, `mv` between
+disks is a removal like any other, and the disk can no longer be asked. Even a read-only one can be made writable for a moment. So the doubt is real, and is named. The script shows that exit 3.

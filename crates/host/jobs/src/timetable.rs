@@ -17,13 +17,14 @@ use cairn_credentials::settings_file;
 use cairn_format::keys::HostKeys;
 use cairn_ledger::JobSchedule;
 use cairn_sys::Lockable;
-use jiff::Zoned;
+use jiff::{Timestamp, Zoned, civil, tz::TimeZone};
 use serde::{Deserialize, Serialize};
 
 use crate::{Hours, Job, Listener, Notice, turn};
 
 /// The seconds between two starts of `cairn-periodic.timer`.
 const TICK: i64 = 300;
+const DAY: i64 = 86_400;
 const LONGEST_PERIOD: Duration = Duration::from_secs(14 * 86_400);
 /// A job that has failed is tried again after a quarter of its period, or after this many ticks.
 const MOST_TICKS_TO_RETRY: i64 = 6;
@@ -51,10 +52,18 @@ impl FromStr for Period {
 impl Period {
     /// What the cluster is told, so that it can flag a job that has stopped.
     pub(crate) fn within(self, hours: Option<Hours>) -> JobSchedule {
-        let pause =
-            hours.map_or(0, |hours| hours.end.duration_until(hours.start).as_secs().rem_euclid(86_400));
+        let pause = hours.map_or(0, |hours| seconds_between(hours.end, hours.start));
         JobSchedule { period_seconds: (self.ticks * TICK) as u32, pause_seconds: pause as u32 }
     }
+}
+
+fn seconds_between(earlier: civil::Time, later: civil::Time) -> i64 {
+    earlier.duration_until(later).as_secs().rem_euclid(DAY)
+}
+
+/// Those of a job that runs once a day at most. Most machines' periods would begin outside them.
+fn hours_for_one_run(job: &Job) -> Option<Hours> {
+    job.hours.filter(|_| job.every.is_some_and(|every| every.ticks * TICK >= DAY))
 }
 
 pub struct Timetable {
@@ -106,14 +115,30 @@ impl Timetable {
     fn is_due(&self, job: &Job, now: &Zoned) -> bool {
         let Some(Period { ticks }) = job.every else { return false };
         let is_owed = |last: &LastRun| {
-            let [then, now] =
-                [last.began_second, now.timestamp().as_second()].map(|second| second / TICK + self.shift);
+            let seconds @ [then, this] = [last.began_second, now.timestamp().as_second()];
+            let periods = seconds.map(|second| self.period_at(job, second, now.time_zone()));
             // Any other period counts, so that a clock which was once ahead can't keep the job from running.
-            then / ticks != now / ticks
-                || !last.is_saved && (now - then).abs() >= (ticks / 4).clamp(1, MOST_TICKS_TO_RETRY)
+            periods[0] != periods[1]
+                || !last.is_saved
+                    && (this / TICK - then / TICK).abs() >= (ticks / 4).clamp(1, MOST_TICKS_TO_RETRY)
+        };
+        // The second half of the hours is left for the run itself.
+        let has_had_turn = |Hours { start, end }| {
+            seconds_between(start, now.time()) / TICK
+                >= self.shift % (seconds_between(start, end) / TICK / 2).max(1)
         };
         job.hours.is_none_or(|hours| hours.contain(now.time()))
+            && hours_for_one_run(job).is_none_or(has_had_turn)
             && self.last_runs.get(job.label()).is_none_or(is_owed)
+    }
+
+    /// The number of the job's period. One day's [`hours_for_one_run`] lie in one period, also when the clocks change.
+    fn period_at(&self, job: &Job, mut second: i64, zone: &TimeZone) -> Option<i64> {
+        if let Some(hours) = hours_for_one_run(job) {
+            second += i64::from(zone.to_offset(Timestamp::from_second(second).ok()?).seconds());
+            second -= (second - seconds_between(civil::Time::MIN, hours.start)).rem_euclid(DAY);
+        }
+        Some((second / TICK + self.shift).div_euclid(job.every?.ticks))
     }
 
     pub(crate) fn saved_guests(&mut self, job: &Job) -> Option<&mut Vec<String>> {
@@ -122,11 +147,9 @@ impl Timetable {
 
     /// Call before a run too, since it may be killed.
     pub(crate) fn note(&mut self, job: &Job, began_second: i64, is_saved: bool, listener: &dyn Listener) {
-        let period = |second: i64| job.every.map(|every| (second / TICK + self.shift) / every.ticks);
-        let earlier_try = self
-            .last_runs
-            .remove(job.label())
-            .filter(|last| period(last.began_second) == period(began_second));
+        let last = self.last_runs.remove(job.label());
+        let period = |second| self.period_at(job, second, &TimeZone::system());
+        let earlier_try = last.filter(|last| period(last.began_second) == period(began_second));
         let saved_guests = earlier_try.map(|last| last.saved_guests).unwrap_or_default();
         // Another run may have noted other jobs meanwhile.
         self.last_runs = read_last_runs(&self.state_dir);
@@ -144,16 +167,25 @@ impl Timetable {
 #[cfg(test)]
 mod tests {
     use cairn_format::keys::Key;
-    use jiff::{Timestamp, tz::TimeZone};
 
     use super::*;
     use crate::{Files, Input, Options};
 
     /// The minutes at which a job starts, if the timer asks at each of `minutes`.
     fn starts(every: &str, hours: &str, is_saved: bool, minutes: impl IntoIterator<Item = i64>) -> Vec<i64> {
+        starts_on(2, every, hours, is_saved, minutes)
+    }
+
+    fn starts_on(
+        shift: i64,
+        every: &str,
+        hours: &str,
+        is_saved: bool,
+        minutes: impl IntoIterator<Item = i64>,
+    ) -> Vec<i64> {
         let mut job = Job::new(Some("a".into()), Input::Files(Files::default()), Options::default());
         (job.every, job.hours) = (every.parse().ok(), hours.parse().ok());
-        let mut timetable = Timetable { state_dir: PathBuf::new(), shift: 2, last_runs: BTreeMap::new() };
+        let mut timetable = Timetable { state_dir: PathBuf::new(), shift, last_runs: BTreeMap::new() };
         let runs = |minute: &i64| {
             let began_second = minute * 60;
             let is_due = timetable
@@ -175,6 +207,20 @@ mod tests {
         assert_eq!(starts("5m", "", true, until(15)), [0, 5, 10]);
         assert_eq!(starts("", "", true, until(1440)), [0; 0]);
         assert_eq!(starts("1h", "", true, [9000, 0, 5, 50]), [9000, 0, 50], "the clock was set back");
+    }
+
+    #[test]
+    fn a_fleets_daily_or_weekly_job_is_spread_over_the_first_half_of_its_hours() {
+        for days in [1, 7] {
+            let mut hosts = BTreeMap::<i64, u32>::new();
+            for shift in 0..288 {
+                let minutes = (720..30 * 1440).step_by(5);
+                let starts = starts_on(shift, &format!("{days}d"), "22:00-06:00", true, minutes);
+                assert!(starts[1..].windows(2).all(|two| two[1] - two[0] == days * 1440), "{starts:?}");
+                *hosts.entry((starts[1] - 22 * 60) % 1440).or_default() += 1;
+            }
+            assert_eq!(hosts, BTreeMap::from_iter((0..240).step_by(5).map(|minute| (minute, 6))));
+        }
     }
 
     #[test]
