@@ -30,6 +30,9 @@ use super::{
 use crate::{folder::Folder, report::Flaw, stages::Stages, store::Outbox};
 use cairn_source::{inspect::Status, mounts::calls::Subject};
 
+/// Asking whether a thread has waited for a disk costs a system call. Away from spinning disks, this often is enough.
+const BETWEEN_WAIT_CHECKS: Duration = Duration::from_micros(500);
+
 pub struct Worker<'w, 'a> {
     pub stages: &'a Stages<'a>,
     pub scope: &'a Scope<'a>,
@@ -85,6 +88,10 @@ impl<'a> Worker<'_, 'a> {
     /// Call between the steps in a folder. If they wait for a spinning disk, the scout takes over. Any other source can
     /// serve more threads at once.
     pub fn note_waits(&mut self, folder: &Folder) {
+        let is_local = self.territory.is_none() && !folder.ground().has_foreign_clock();
+        if is_local && self.last_step.time.elapsed() < BETWEEN_WAIT_CHECKS {
+            return;
+        }
         let last = mem::replace(&mut self.last_step, Step::now());
         let wait = self.last_step.wait_since(&last);
         match &self.territory {

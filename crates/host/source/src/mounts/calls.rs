@@ -4,7 +4,10 @@ use std::{
     cell::RefCell,
     io,
     path::PathBuf,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -18,6 +21,8 @@ pub struct Calls {
     subjects: Mutex<Vec<Weak<Attention>>>,
     /// These aren't asked about again.
     hung: RwLock<FxHashSet<PathBuf>>,
+    /// It spares the walk's threads that lock, which they would share for each name.
+    has_any_hung: AtomicBool,
 }
 
 struct Attention {
@@ -41,8 +46,7 @@ impl Calls {
     }
 
     pub fn ensure_not_hung(&self, path: impl Fn() -> PathBuf) -> io::Result<()> {
-        let hung = self.hung.read();
-        if hung.is_empty() || !hung.contains(&path()) {
+        if !self.has_any_hung.load(Relaxed) || !self.hung.read().contains(&path()) {
             return Ok(());
         }
         Err(io::Error::new(
@@ -58,6 +62,7 @@ impl Calls {
             |it: &&Arc<Attention>| it.waits_since.lock().is_some_and(|since| since.elapsed() >= limit);
         let paths: Vec<_> = subjects.iter().filter(is_hung).map(|subject| (subject.path)()).collect();
         self.hung.write().extend(paths.iter().cloned());
+        self.has_any_hung.fetch_or(!paths.is_empty(), Relaxed);
         paths
     }
 

@@ -19,7 +19,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
         mpsc,
     },
     thread,
@@ -83,6 +83,8 @@ pub struct Mounts {
     first: Points,
     /// From [`Self::look_again`], which may be hours later.
     latest: RwLock<Arc<Points>>,
+    /// Whether that has had a name that `first` lacks. Until then the walk's threads needn't share its lock for each name.
+    has_new_names: AtomicBool,
     pub patience: Duration,
     /// The paths that the walk was let into, or may have walked into unasked, and when each last answered.
     entered: Mutex<FxHashMap<PathBuf, Option<Instant>>>,
@@ -103,8 +105,8 @@ pub struct Mount {
 impl Mounts {
     pub fn read(patience: Duration) -> Self {
         let (first, latest) = (Points::of(Table::read()), Arc::new(Points::of(Table::default())).into());
-        let (entered, silent, fallen, calls) = Default::default();
-        Self { first, latest, patience, entered, silent, fallen, calls }
+        let (has_new_names, entered, silent, fallen, calls) = Default::default();
+        Self { first, latest, has_new_names, patience, entered, silent, fallen, calls }
     }
 
     /// Takes in the mounts that have come since, of which the walk `may_be_inside` some already.
@@ -116,6 +118,7 @@ impl Mounts {
         for point in now.served.iter().filter(is_new).filter(|point| may_be_inside(point)) {
             self.entered.lock().entry(point.clone()).or_insert(None);
         }
+        self.has_new_names.fetch_or(!now.names.is_subset(&self.first.names), Relaxed);
         *self.latest.write() = now.into();
     }
 
@@ -162,6 +165,9 @@ impl Mounts {
 
     /// What is mounted on `name`.
     pub fn at(&self, directory: BorrowedFd, name: &[u8]) -> Option<Mount> {
+        if !self.has_new_names.load(Relaxed) && !self.first.names.contains(name) {
+            return None;
+        }
         // A server may hold up the call, and mustn't hold the lock with it.
         let latest = || {
             Some(self.latest.read()).filter(|latest| latest.names.contains(name)).map(|latest| latest.clone())

@@ -209,7 +209,8 @@ impl Trust {
 
     /// For an open folder, which is called `name` in the one above. Above `/` lies the default ground.
     pub fn folder(&self, above: &Ground, name: &[u8], folder: BorrowedFd, status: &Status) -> Ground {
-        self.step(above, name, status, self.learn(status.device, folder))
+        let is_known = status.device == above.device && !above.has_foreign_clock();
+        self.step(above, name, status, if is_known { above.known } else { self.learn(status.device, folder) })
     }
 
     /// For any other name. It can be a mount point, and an overlay gives files other devices than their folders.
