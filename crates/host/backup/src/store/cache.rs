@@ -65,6 +65,27 @@ pub struct FileCache {
     appending: Mutex<()>,
 }
 
+/// Reads the blocks' indexes in order. Each small backup adds a small block, so one read often brings several.
+#[derive(Default)]
+struct Loading {
+    size: u64,
+    start: u64,
+    bytes: Vec<u8>,
+    records: usize,
+}
+
+impl Loading {
+    const LEAST_BYTES: u64 = 16 << 10;
+
+    fn read(&mut self, cache: &FileCache, offset: u64, len: u32) -> Option<&[u8]> {
+        if offset + u64::from(len) > self.start + self.bytes.len() as u64 {
+            let ahead = self.size.saturating_sub(offset).min(Self::LEAST_BYTES) as u32;
+            (self.start, self.bytes) = (offset, cache.read(offset, len.max(ahead))?);
+        }
+        self.bytes.get((offset - self.start) as usize..)?.get(..len as usize)
+    }
+}
+
 /// Chunks on their way into the cache.
 #[derive(Default)]
 pub struct Block {
@@ -163,13 +184,21 @@ impl FileCache {
         let size = file.metadata()?.len();
         let (places, appending) = (RwLock::new(scratch(&path, suffix, PLACES_BYTES)), Mutex::default());
         let mut cache = Self { path, file, places, live_bytes: 0, sound_bytes: 0, appending };
+        let mut loading = Loading { size, ..Loading::default() };
         while cache.sound_bytes < size
-            && let Some((end, is_base)) = cache.load_block(cache.sound_bytes).filter(|&(end, _)| end <= size)
+            && let Some((end, is_base)) =
+                cache.load_block(cache.sound_bytes, &mut loading).filter(|&(end, _)| end <= size)
         {
             cache.sound_bytes = end;
             cache.live_bytes = if is_base { end } else { cache.live_bytes };
         }
-        cache.places.get_mut().sort();
+        let places = cache.places.get_mut();
+        places.sort();
+        if loading.records * size_of::<[u64; 2]>() > 2 * PLACES_BYTES
+            && let Ok(merged) = merge(places, scratch(&cache.path, &format!("merged-{suffix}"), PLACES_BYTES))
+        {
+            *places = merged;
+        }
         Ok(cache)
     }
 
@@ -182,11 +211,11 @@ impl FileCache {
     }
 
     /// Notes where the records of the block at `offset` are. Returns its end, and whether it is a base block.
-    fn load_block(&mut self, offset: u64) -> Option<(u64, bool)> {
-        let len = u32::from_le_bytes(*self.read(offset, 4)?.first_chunk()?);
-        let index = self.read(offset + 4, len)?;
-        let (&is_base, listed) = INDEX.open(&index).ok()?.split_first()?;
+    fn load_block(&mut self, offset: u64, loading: &mut Loading) -> Option<(u64, bool)> {
+        let len = u32::from_le_bytes(*loading.read(self, offset, 4)?.first_chunk()?);
+        let (&is_base, listed) = INDEX.open(loading.read(self, offset + 4, len)?).ok()?.split_first()?;
         let end = note_places(self.places.get_mut(), listed, offset + 4 + u64::from(len));
+        loading.records += listed.len() / LISTED_BYTES;
         Some((end, is_base != 0))
     }
 
@@ -327,6 +356,17 @@ fn unless_gone(removed: io::Result<()>) -> io::Result<()> {
 fn scratch<T: Record>(log: &Path, suffix: &str, memory_bytes: usize) -> Sorter<T> {
     let name = format!("{}.{suffix}", log.file_name().unwrap_or_default().display());
     Sorter::new(OsDisk::named(log.parent().expect("a log is inside a folder")), name, memory_bytes)
+}
+
+/// Adds the places to `merged` in order. A lookup there reads one block, and not one of each run that has spilled.
+fn merge(places: &Sorter<[u64; 2]>, mut merged: Sorter<[u64; 2]>) -> cairn_core::Result<Sorter<[u64; 2]>> {
+    let mut next = Some(0);
+    while let Some(first) = next {
+        let page;
+        (page, next) = places.page(first, PLACES_BYTES / 128)?;
+        merged.add(&page)?;
+    }
+    Ok(merged.take())
 }
 
 /// Returns the end of the records, which start at `offset`.
