@@ -422,3 +422,31 @@ fn a_host_backs_up_and_restores_before_the_fill_has_copied_its_parent() -> Resul
     new.admin().run(&["gc", "--purge"])?.ok()?;
     [old, during, after].iter().try_for_each(|snapshot| web.expect_restores(snapshot, &files))
 }
+
+#[test]
+fn a_ledger_that_is_lost_during_a_fill_loses_neither_the_new_backups_nor_the_fill() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let ((_, url), files, later_files) =
+        (in_folder(&cluster), source(&cluster, 1, 1)?, source(&cluster, 2, 1)?);
+    let old = cluster.host("web")?.snapshot(&files)?;
+    push(cluster.admin(), &url, &[])?;
+    let mut new = made_for(&url, cluster.admin())?;
+    new.hooks().arm("mirror.fill_advanced")?;
+    let fill = Process::start(&mut new.admin().command(&["mirror", "fill", &url]))?;
+    new.hooks().reached("mirror.fill_advanced")?;
+    drop(fill);
+    let web = new.admin().add_host("web")?;
+    let during = web.snapshot(&later_files)?;
+    cairn_lab::harness::wait_for("a milestone", || {
+        Ok(new.node_dir(0).join("milestone").exists().then_some(()))
+    })?;
+    crate::recovery::lose_ledger(&mut new, 0..1)?;
+    crate::recovery::await_plan(new.admin(), 0)?;
+
+    let recovery = new.admin().run(&["recover", "--yes"])?;
+    assert!(recovery.code == Some(1) && recovery.stdout.contains(&old), "{recovery:?}");
+    new.admin().run(&["mirror", "fill", &url])?.ok()?;
+    new.admin().run(&["gc", "--purge"])?.ok()?;
+    web.expect_restores(&old, &files)?;
+    web.expect_restores(&during, &later_files)
+}

@@ -52,7 +52,10 @@ impl Ledger {
         let (purged, mut has_news) = (self.tombstones.ids(), false);
         for row in rows {
             let id = row.record.id();
-            has_news |= self.include_version(time, row.record.clone(), row.object, row.bytes);
+            if self.include_version(time, row.record.clone(), row.object, row.bytes) {
+                self.snapshots.copying.unfilled.extend(is_copying.then_some(id));
+                has_news = true;
+            }
             if row.forgotten.is_none() && self.snapshots.trash.get(&id).is_some_and(Forgotten::is_from_mirror)
             {
                 // The old cluster has brought it back, and has pushed again since.

@@ -193,7 +193,7 @@ async fn take_the_rest(
 async fn list_snapshots(cluster: &Cluster, site: &Site, manifest: &Manifest) -> Result<u64> {
     let listed = async || {
         let all = cluster.ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
-        Result::<_>::Ok(BTreeSet::from_iter(all.into_iter().map(|(snapshot, _)| snapshot.id)))
+        Result::<_>::Ok(BTreeSet::from_iter(all.into_iter().map(|(snapshot, _)| snapshot.record.digest())))
     };
     // Until then the ledger refuses to pass off a part of the list as the whole.
     let has_list = !cluster.ledger.ask(GetMirroring).await?.0.awaits_fill;
@@ -201,8 +201,8 @@ async fn list_snapshots(cluster: &Cluster, site: &Site, manifest: &Manifest) -> 
     let (mut parts, mut offered) = (site.rows::<SnapshotRow>(&manifest.snapshots), BTreeSet::new());
     while let Some(mut rows) = parts.try_next().await? {
         // The ledger passes over those that it has forgotten.
-        rows.retain(|row| !before.contains(&row.record.id()));
-        offered.extend(rows.iter().map(|row| row.record.id()));
+        rows.retain(|row| !before.contains(&row.record.digest()));
+        offered.extend(rows.iter().map(|row| row.record.digest()));
         copy_records(cluster, rows, ObjectId(0), None).await?;
     }
     Ok(if has_list { listed().await?.intersection(&offered).count() } else { offered.len() } as u64)
