@@ -11,6 +11,7 @@ mod demo;
 mod dev;
 mod diff;
 mod dump;
+mod erase;
 mod find;
 mod forget;
 mod gc;
@@ -90,6 +91,8 @@ pub enum Command {
     Forget(forget::Args),
     /// Bring back forgotten snapshots, or list those that can be
     Undelete(undelete::Args),
+    /// Take a customer's files out of all of a host's snapshots
+    Erase(erase::Args),
     /// Keep snapshots from being forgotten or expired
     #[command(subcommand)]
     Hold(hold::Args),
@@ -163,6 +166,7 @@ impl Command {
             Self::Index(args) => index::run(args, context).await,
 
             Self::Forget(args) => forget::run(args, context).await,
+            Self::Erase(args) => erase::run(args, context).await,
             Self::Undelete(args) => undelete::run(args, context).await,
             Self::Hold(args) => hold::run(args, context).await,
             Self::Task(args) => task::run(args, context).await,

@@ -14,6 +14,7 @@ mod costs;
 mod delegation;
 mod dev;
 mod disks;
+mod erasing;
 mod fleet;
 mod holes;
 mod hosts;

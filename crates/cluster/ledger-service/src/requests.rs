@@ -93,6 +93,8 @@ impl LedgerService {
         self.on_leader(router, Self::list_awaited);
         self.on_leader(router, Self::query::<ListOperators>);
         self.on_leader(router, Self::query::<ListForgotten>);
+        self.on_leader(router, Self::query::<cairn_ledger::versions::ListVersions>);
+        self.on_leader(router, Self::query::<cairn_ledger::versions::ListOpenBackups>);
         self.on_leader(router, Self::query::<GetAudit>);
         self.on_leader(router, Self::query::<cairn_ledger::keeping::GetRetention>);
         self.on_leader(router, Self::query::<cairn_ledger::keeping::GetUsage>);

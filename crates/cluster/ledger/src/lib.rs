@@ -31,6 +31,7 @@ mod state;
 pub mod successors;
 pub mod team;
 mod to_leader;
+pub mod versions;
 pub mod views;
 pub mod waits;
 

@@ -11,6 +11,7 @@ mod name;
 mod patience;
 pub mod push;
 mod reader;
+mod revised;
 mod site;
 mod unindexed;
 

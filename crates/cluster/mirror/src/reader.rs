@@ -105,6 +105,7 @@ impl Mirror {
         while let Some(rows) = parts.try_next().await? {
             found.extend(rows.into_iter().filter(&is_wanted));
         }
+        crate::revised::keep_only_latest(&mut found);
         cairn_ledger::sort_by_age(&mut found, |row| &row.record);
         Ok(found)
     }

@@ -78,9 +78,15 @@ pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
     let by_name: HashMap<_, _> = hosts.iter().map(|host| (&host.name, host)).collect();
     let listed = |(kind, name, event): (ActorKind, &str, &Event)| {
         let (action, mut details) = describe(event, &map);
-        if let Command::NoteAccess { path, .. } = &event.command {
+        let sealed = match &event.command {
+            Command::NoteAccess { path, .. } => Some((path, details.len())),
+            // The ids are many, and a table shows only the first details.
+            Command::Revise(revisions) => Some((&revisions.paths, 0)),
+            _ => None,
+        };
+        if let Some((path, place)) = sealed {
             let host = host_of(event).and_then(|name| by_name.get(name)).copied();
-            details.extend(credential.keyring_if_any(host).open_note(path));
+            details.splice(place..place, credential.keyring_if_any(host).open_note(path));
         }
         Listed { time: event.time, by: name.into(), kind, action, host: host_of(event).cloned(), details }
     };
@@ -114,6 +120,7 @@ fn describe(event: &Event, map: &ClusterMap) -> (String, Vec<String>) {
     let node = |&id| vec![map.node(id).map_or(format!("{id}"), |node| node.spec.name.clone())];
     let (action, details) = match &event.command {
         Command::Forget(_) => ("forget", ids()),
+        Command::Revise(revisions) => (if revisions.is_undo { "erase --undo" } else { "erase" }, ids()),
         Command::Undelete(_) => ("undelete", ids()),
         Command::Discard { grace } if event.snapshots.is_none() => {
             ("gc", vec![format!("--grace {}", units::period(*grace))])

@@ -15,6 +15,7 @@ pub mod check;
 pub mod code;
 pub mod diff;
 pub mod dump;
+pub mod erase;
 pub mod find;
 pub mod forecast;
 pub mod forget;

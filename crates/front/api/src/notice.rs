@@ -54,6 +54,8 @@ pub enum Topic {
     AuditRecordFull,
     /// A collection goes on without a node, or awaits one that is down.
     CollectionHindered,
+    /// An erasure waits for backups, or some of its data may stay.
+    Erasure,
     /// A mirror's manifest has no spare.
     ManifestLacksCopy,
     /// The credential can't read jobs' names.

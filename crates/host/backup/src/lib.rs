@@ -19,7 +19,7 @@ mod report;
 mod resume;
 mod run;
 pub mod series;
-mod similar_names;
+pub mod similar_names;
 mod source;
 mod stages;
 mod store;

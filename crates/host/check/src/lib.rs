@@ -176,7 +176,15 @@ impl<'a> Check<'a> {
         let view = lease.pin(true).await?;
         let listed = cluster.ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
         let is_due = |snapshot: &Snapshot| snapshot.committed <= view.position && scope.has(snapshot);
-        let due = listed.into_iter().map(|(snapshot, _)| snapshot).filter(is_due).collect();
+        let due = Vec::from_iter(listed.into_iter().map(|(snapshot, _)| snapshot).filter(is_due));
+        // The view's index lacks the listings that an erasure has written since.
+        let roots = std::collections::HashMap::<_, _>::from_iter(view.roots.iter().copied());
+        ensure!(
+            due.iter().all(|it| roots.get(&it.id).is_none_or(|root| *root == it.record.root)
+                || it.record.revision().is_none()),
+            Fenced,
+            "an erasure has changed snapshots just as the check began; run it again"
+        );
         let reader = ChunkReader::with_patience(cluster, view.position, PATIENCE);
         let rejected = verdicts::rejected(&cluster.ledger, &view.packs, options.is_admin).await?;
         Ok(Self { cluster, options, scope, view, rejected, reading: Reading::of(due, options, reader)? })

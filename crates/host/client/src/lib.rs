@@ -4,4 +4,4 @@ pub mod passes;
 mod session;
 
 pub use cairn_reader::{ChunkReader, ChunkSource, Cluster, Located, Open, Wants};
-pub use session::{Life, Nature, Offer, Options, Origin, Reread, Session, Totals};
+pub use session::{Draft, Life, Nature, Offer, Options, Origin, Reread, Session, Totals};

@@ -109,7 +109,7 @@ impl Keys {
 
 /// What only the admin's credential can do.
 pub struct Admin {
-    pub(crate) key: Key,
+    pub key: Key,
     pub authority: Authority,
 }
 

@@ -1,6 +1,7 @@
 //! Disasters and upgrades, each staged on a cluster of its own. A drill does what the guides tell an operator to do,
 //! and fails at the first thing that goes otherwise than they say.
 
+mod erasure;
 mod guards;
 mod losses;
 mod mirror;
@@ -58,6 +59,8 @@ enum Drill {
     Operators,
     /// All nodes are killed during pushes that copy and delete, and the mirror is read while they are down
     Mirror,
+    /// Customers are erased beside backups and collection, under kills. Their chunks go, and the others' files stay
+    Erasure,
     /// The nodes are upgraded in a random order and killed as they start, while hosts back up
     Upgrade,
 }
@@ -100,6 +103,7 @@ fn stage(drill: Drill, Options { cairn, earlier, .. }: &Options, dir: &Path) -> 
         Drill::Holds => guards::holds(cairn, dir),
         Drill::Operators => guards::operators(cairn, dir),
         Drill::Mirror => mirror::killed(cairn, dir),
+        Drill::Erasure => erasure::killed(cairn, dir),
         Drill::Upgrade => upgrade::run(earlier.as_ref().context("name a binary with --earlier")?, cairn, dir),
     }
 }

@@ -66,6 +66,18 @@ impl Extent {
     }
 }
 
+impl Region {
+    /// The regions of a node that lists any patch. Every other kind of node gives none.
+    pub fn beside_patches(node: &Chunk) -> Result<Vec<Self>> {
+        if !Tag::Patched.marks(node) {
+            return Ok(Vec::new());
+        }
+        let rows: Vec<(u64, Row)> = Tag::Patched.decode(node)?;
+        let len = rows.iter().map(|(len, _)| *len).fold(0, u64::saturating_add);
+        Extent { len, chunk: Some(node.reference) }.parts(node)
+    }
+}
+
 /// What follows a length in a node with patches.
 #[derive(Serialize, Deserialize)]
 enum Row {

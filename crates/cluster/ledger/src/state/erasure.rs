@@ -58,7 +58,7 @@ impl Revisions {
 }
 
 impl Ledger {
-    pub(super) fn is_erasure(&self, host: HostId, source: SourceId) -> bool {
+    pub(crate) fn is_erasure(&self, host: HostId, source: SourceId) -> bool {
         self.level() >= Level::FIFTH && (host, source) == (Principal::Admin.host(), ERASURE_SOURCE)
     }
 

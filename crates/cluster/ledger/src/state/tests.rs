@@ -2,6 +2,7 @@
 //! interleavings.
 
 mod enrolments;
+mod erasure;
 mod fourth;
 mod halves;
 mod history;

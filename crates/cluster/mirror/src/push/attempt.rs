@@ -182,7 +182,7 @@ impl Attempt<'_> {
         let is_irreplaceable =
             |(pack, &bytes): (&PackRow, &u32)| pack.condition != Condition::Sound && bytes > 0;
         let is_kept_by_lock = || {
-            let gone = old_snapshots.iter().filter(|row| !listing.rows.contains_key(&row.record.id()));
+            let gone = old_snapshots.iter().filter(|row| !listing.rows.contains_key(&row.record.digest()));
             let unneeded = holdings.packs.iter().zip(&needs).filter(|(_, bytes)| **bytes == 0);
             let dates = gone.map(|row| row.forgotten).chain(unneeded.map(|(pack, _)| pack.unneeded));
             dates

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_core::{ChunkId, SnapshotId};
-use cairn_ledger::{Forgotten, Ledger, View, Wholeness};
+use cairn_core::{ChunkId, SnapshotId, Timestamp};
+use cairn_ledger::{Forgotten, Ledger, Snapshot, View, Wholeness};
 
 use super::rules::Clock;
-use crate::SnapshotRow;
+use crate::{SnapshotRow, revised::Revised};
 
+/// It goes by the digests of records, which are the snapshots' ids unless [an erasure](crate::revised) wrote them.
 #[derive(Default)]
 pub struct Listing {
     /// The cluster's snapshots that the next manifest lists as such.
@@ -22,23 +23,45 @@ pub struct Listing {
 
 impl Listing {
     pub fn of(ledger: &Ledger, view: &View, old: &[SnapshotRow], clock: Clock, takes_new: bool) -> Self {
-        let old: BTreeMap<_, _> = old.iter().map(|row| (row.record.id(), row.forgotten)).collect();
+        let revised = Revised::of(view, old);
+        let old: BTreeMap<_, _> = old.iter().map(|row| (row.record.digest(), row.forgotten)).collect();
+        let can_send = |snapshot: &Snapshot| {
+            takes_new
+                && ledger.snapshots().wholeness(snapshot) == Wholeness::Whole
+                && revised.is_in_view(snapshot)
+        };
         let mut listing = Self::default();
         for snapshot in view.roots.iter().filter_map(|(id, _)| ledger.snapshots().get(*id)) {
-            if !old.contains_key(&snapshot.id) {
-                if !takes_new || ledger.snapshots().wholeness(snapshot) != Wholeness::Whole {
+            let digest = snapshot.record.digest();
+            if !old.contains_key(&digest) {
+                if !can_send(snapshot) {
                     listing.left_out += 1;
+                    // The record that the mirror has may be the only one that restores.
+                    let stand_in = revised
+                        .other_row_of(snapshot)
+                        .map(|row| SnapshotRow { forgotten: None, ..row.clone() });
+                    listing.rows.extend(stand_in.map(|row| (row.record.digest(), row)));
                     continue;
                 }
-                listing.new.insert(snapshot.id);
+                listing.new.insert(digest);
             }
-            let (record, host, bytes) = (snapshot.record.clone(), snapshot.host, snapshot.bytes);
-            listing.rows.insert(snapshot.id, SnapshotRow { record, host, bytes, forgotten: None });
+            listing.rows.insert(digest, row_of(snapshot, None));
         }
         for Forgotten { snapshot, locked_until, .. } in ledger.snapshots().forgotten() {
-            let is_due = old.get(&snapshot.id).is_some_and(|&date| !clock.keeps(clock.dated(date)));
-            if is_due && (ledger.age() < *locked_until || ledger.holds().on(snapshot).is_some()) {
-                listing.protected.insert(snapshot.id, snapshot.record.root);
+            let digest = snapshot.record.digest();
+            let date = clock.dated(old.get(&digest).copied().flatten());
+            let is_protected = ledger.age() < *locked_until || ledger.holds().on(snapshot).is_some();
+            // The mirror must stop showing what was erased from a forgotten snapshot, too.
+            if !old.contains_key(&digest) {
+                let would_stay = date.is_some() && (clock.keeps(date) || is_protected);
+                if !(would_stay && revised.other_row_of(snapshot).is_some() && can_send(snapshot)) {
+                    continue;
+                }
+                listing.new.insert(digest);
+                listing.rows.insert(digest, row_of(snapshot, date));
+            }
+            if !clock.keeps(date) && is_protected {
+                listing.protected.insert(digest, snapshot.record.root);
             }
         }
         listing
@@ -49,7 +72,7 @@ impl Listing {
     pub fn renumber_hosts(&self, ledger: &Ledger, old: &mut [SnapshotRow]) {
         let unknown = old.iter().filter(|row| ledger.hosts().get(row.host).is_none());
         let numbers: BTreeMap<_, _> =
-            unknown.filter_map(|row| Some((row.host, self.rows.get(&row.record.id())?.host))).collect();
+            unknown.filter_map(|row| Some((row.host, self.rows.get(&row.record.digest())?.host))).collect();
         for row in old {
             row.host = numbers.get(&row.host).copied().unwrap_or(row.host);
         }
@@ -60,4 +83,8 @@ impl Listing {
         let all = listed.chain(self.protected.iter().map(|(id, root)| (*id, *root)));
         all.filter(|(id, _)| self.new.contains(id) == are_new).collect()
     }
+}
+
+fn row_of(snapshot: &Snapshot, forgotten: Option<Timestamp>) -> SnapshotRow {
+    SnapshotRow { record: snapshot.record.clone(), host: snapshot.host, bytes: snapshot.bytes, forgotten }
 }

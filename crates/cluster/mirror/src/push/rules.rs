@@ -106,12 +106,12 @@ impl Clock {
     ) -> Vec<SnapshotRow> {
         for row in old {
             listed
-                .entry(row.record.id())
+                .entry(row.record.digest())
                 .or_insert(SnapshotRow { forgotten: self.dated(row.forgotten), ..row });
         }
         listed
             .into_values()
-            .filter(|row| self.keeps(row.forgotten) || is_protected(row.record.id()))
+            .filter(|row| self.keeps(row.forgotten) || is_protected(row.record.digest()))
             .collect()
     }
 

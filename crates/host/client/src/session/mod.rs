@@ -18,6 +18,7 @@ mod outage;
 mod packer;
 mod reach;
 mod reuse;
+mod revising;
 mod verify;
 mod work;
 
@@ -43,6 +44,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::Semaphore;
 
+pub use self::revising::Draft;
 use self::{
     activity::Gauges, cache::CachedIndex, checkpoint::Checkpoints, claims::Claims, opening::open_lease,
     packer::Packer, reach::Reach, reuse::Reuse, work::Work,

@@ -1,0 +1,66 @@
+//! Erased data in the mirror, and after a fill or a recovery.
+
+use std::fs;
+
+use anyhow::Result;
+use cairn_lab::harness::ClusterSpec;
+
+use super::site::{Site, expect_gone, planted_chunks};
+use crate::{
+    mirror::{in_folder, listed, push, successors::made_for},
+    recovery::await_plan,
+};
+
+#[test]
+fn the_mirror_hides_it_at_the_next_push_and_drops_it_after_the_delay_and_the_holds() -> Result<()> {
+    let mut site = Site::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url)) = (site.admin.clone(), in_folder(&site.cluster));
+    let (forgotten, held) = (site.back_up()?, site.back_up()?);
+    let chunks = planted_chunks(&admin)?;
+    push(&admin, &url, &[])?;
+    admin.run(&["forget", &forgotten])?.ok()?;
+    site.erase(&["--yes"])?.ok()?;
+    push(&admin, &url, &[])?;
+    assert_eq!((listed(&admin, &url)?.len(), site.count_with_acme(&site.host, &["--mirror", &url])?), (2, 0));
+
+    // Whoever erases and then destroys the cluster has destroyed nothing yet.
+    let filled = made_for(&url, &admin)?;
+    filled.admin().run(&["mirror", "fill", &url])?.ok()?;
+    filled.admin().run(&["undelete", &forgotten])?.ok()?;
+    assert_eq!(site.count_with_acme(filled.admin(), &[])?, 0);
+    site.start_erasing(filled.admin(), &["--undo"])?.wait()?.ok()?;
+    assert_eq!(site.count_with_acme(filled.admin(), &[])?, 2);
+
+    let purge = || admin.run(&["mirror", "push", &url, "--purge", "--delay", "0s"]).map(|pushed| pushed.code);
+    admin.run(&["undelete", &forgotten])?.ok()?;
+    admin.run(&["hold", "add", "case", &held])?.ok()?;
+    assert_eq!([purge()?, purge()?, purge()?], [Some(3); 3]);
+    assert_eq!(site.count_in_mirror(&chunks)?, chunks.len());
+    admin.run(&["hold", "release", "case"])?.ok()?;
+    assert_eq!([purge()?, purge()?, purge()?], [Some(0); 3]);
+    assert_eq!(site.count_in_mirror(&chunks)?, 0);
+    admin.run(&["check", "--read-data", "--mirror", &url])?.ok()?;
+    let filled = made_for(&url, &admin)?;
+    filled.admin().run(&["mirror", "fill", &url])?.ok()?;
+    assert_eq!(site.count_with_acme(filled.admin(), &[])?, 0);
+    expect_gone(filled.admin(), &chunks)
+}
+
+#[test]
+fn a_recovery_from_the_disks_alone_keeps_the_erasure_and_its_undoing() -> Result<()> {
+    let mut site = Site::start(ClusterSpec::nodes(1))?;
+    site.back_up()?;
+    let (admin, chunks) = (site.admin.clone(), planted_chunks(&site.admin)?);
+    for (deed, with_acme) in [("--yes", 0), ("--undo", 1), ("--yes", 0)] {
+        site.erase(&[deed])?.ok()?;
+        site.cluster.kill_all()?;
+        fs::remove_dir_all(site.cluster.node_dir(0).join("data/ledger"))?;
+        site.cluster.restart(0)?;
+        await_plan(&admin, 0)?;
+        admin.run(&["recover", "--yes"])?.ok()?;
+        assert_eq!(admin.json(&["snapshots"])?.as_array().map(Vec::len), Some(1));
+        assert_eq!(site.count_with_acme(&admin, &[])?, with_acme, "{deed}");
+    }
+    admin.run(&["hold", "release", "lost-ledger"])?.ok()?;
+    expect_gone(&admin, &chunks)
+}

@@ -1,0 +1,116 @@
+//! Revisions, and the former versions that they leave in the trash.
+
+use std::time::Duration;
+
+use cairn_format::{
+    chunk::ChunkRef,
+    keys::{HostKeys, Key},
+    revision::Revision,
+    snapshot::{Details, Public},
+};
+
+use super::*;
+
+const ADMIN: Principal = Principal::Admin;
+const KEY: Key = Key([1; 32]);
+
+fn revision_of(record: &SnapshotRecord, of: SnapshotId, writer: WriterId) -> SnapshotRecord {
+    let keys = HostKeys::derive(&KEY, &record.host);
+    let root = ChunkRef::of_data(&keys, &writer.0.to_le_bytes());
+    let details = Details { root, paths: Vec::new(), tags: Vec::new(), files: 0, bytes: 0, flawed_files: 0 };
+    let revision = Some(Revision::new(&KEY, of, writer, root.id));
+    let public = Public { revision, is_numbered: true, ..Public::default() };
+    SnapshotRecord { root: root.id, ..record.clone() }.with_additions(
+        &keys,
+        &details,
+        &public,
+        &Default::default(),
+    )
+}
+
+impl Bench {
+    /// Opens an erasure's writer, and returns the command that would end it.
+    fn prepare_revision(&mut self, id: SnapshotId, made_from: SnapshotId) -> Command {
+        let opened = self.open(ADMIN, Role::Backup { source: ERASURE_SOURCE });
+        let (old, writer) = (&self.0.snapshots.get_kept(id).unwrap().record, opened.writer);
+        let (record, object) = (revision_of(old, id, writer), object(&opened, 0));
+        let snapshots = vec![RevisedSnapshot { record, object, bytes: 0, replaces: old.digest(), made_from }];
+        let checked_loss = opened.last_loss;
+        Command::Revise(
+            Revisions { writer, snapshots, checked_loss, is_last: true, ..Revisions::default() }.into(),
+        )
+    }
+
+    fn purge(&mut self) {
+        self.run(ADMIN, Command::Discard { grace: Duration::ZERO }).unwrap();
+    }
+}
+
+fn successor_of(remnant: Remnant, inventory: &Inventory) -> Ledger {
+    Ledger::succeeding(remnant, inventory, WriterId(100)).unwrap()
+}
+
+/// The writer of each listed snapshot's revision, and how much is in the trash.
+fn shape(ledger: &Ledger) -> (Vec<Option<WriterId>>, usize) {
+    let listed = Vec::from_iter(ledger.snapshots.iter().map(|it| it.record.revised_by()));
+    assert_eq!(
+        [listed.len(), ledger.snapshots.kept().count()],
+        [ledger.snapshots.count(), ledger.records().count()]
+    );
+    (listed, ledger.snapshots.forgotten().count())
+}
+
+#[test]
+fn a_revision_counts_only_while_what_it_was_made_from_is_a_root_and_assessed() {
+    let mut bench = Bench::small();
+    let (first, id) = bench.back_up(ALICE);
+    let [erasure, rival] = [(); 2].map(|()| bench.prepare_revision(id, id));
+    for _repeat in 0..2 {
+        bench.run(ADMIN, erasure.clone()).unwrap();
+    }
+    assert_eq!(bench.run(ADMIN, rival), Err(ErrorKind::Stale));
+    let former = record(&first).former_id();
+    assert_eq!(bench.run(ADMIN, Command::Undelete(vec![former])), Err(ErrorKind::NotFound));
+
+    bench.run(NODE, Command::MarkLost(vec![object(&first, 0).id])).unwrap();
+    let undo = bench.prepare_revision(id, former);
+    assert_eq!([ALICE, NODE].map(|by| bench.run(by, undo.clone()).unwrap_err()), [ErrorKind::Denied; 2]);
+    assert_eq!(bench.run(ADMIN, undo.clone()), Err(ErrorKind::Stale));
+    bench.run(NODE, Command::Assess { loss: bench.0.last_loss(), damaged: vec![former] }).unwrap();
+    let mut too_late = Bench(bench.0.clone());
+    too_late.purge();
+    assert_eq!(too_late.run(ADMIN, undo.clone()), Err(ErrorKind::Stale));
+    bench.run(ADMIN, undo).unwrap();
+    assert!(bench.0.snapshots.damaged().contains(&id));
+}
+
+#[test]
+fn a_host_cannot_pass_its_record_off_as_a_revision() {
+    let mut bench = Bench::small();
+    let opened = bench.open(BOB, BACKUP);
+    let mut command = finish(&opened);
+    let Command::Finish { snapshot, .. } = &mut command else { unreachable!() };
+    *snapshot = revision_of(snapshot, SnapshotId(7), opened.writer);
+    assert_eq!([KEY, Key([2; 32])].map(|admin| snapshot.is_forged_revision(&admin)), [false, true]);
+    assert_eq!(bench.run(BOB, command), Err(ErrorKind::Denied));
+}
+
+#[test]
+fn a_successor_lists_the_revision_whichever_copy_it_is_made_from() {
+    let mut bench = Bench::small();
+    let id = bench.back_up(ALICE).1;
+    let (before, erasure) = (bench.0.clone(), bench.prepare_revision(id, id));
+    bench.run(ADMIN, erasure).unwrap();
+    for in_trash in [1, 0] {
+        let expected = (vec![Some(bench.0.last_writer)], in_trash);
+        for (base, other) in [(&before, &bench.0), (&bench.0, &before)] {
+            let mut successor = successor_of(base.remnant(), &base.inventory());
+            successor.inherit(&other.remnant(), &other.inventory(), Timestamp(9));
+            assert_eq!(shape(&successor).0, expected.0);
+        }
+        let (mut remnant, mut inventory) = (bench.0.remnant(), bench.0.inventory());
+        inventory.catch_up(&mut remnant, bench.0.inventory_of_placement(), Timestamp(9));
+        assert_eq!(shape(&successor_of(remnant, &inventory)), expected);
+        bench.purge();
+    }
+}

@@ -1,0 +1,76 @@
+//! What an erasure asks: every record that the ledger keeps for a host.
+
+use cairn_core::{Principal, Result, SnapshotId, Timestamp, WriterId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Age, Ledger, Snapshot, leader_rpc, queries::Query};
+
+/// Keeps a page well inside one message.
+const PAGE_BYTES: usize = 4 << 20;
+
+/// One page of a host's listed and forgotten snapshots, and of their former versions, by id.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListVersions {
+    pub host: String,
+    pub first: SnapshotId,
+}
+leader_rpc!(ListVersions, "ledger.versions", Admin, VersionPage);
+
+#[derive(Serialize, Deserialize)]
+pub struct VersionPage {
+    pub versions: Vec<SnapshotVersion>,
+    pub next: Option<SnapshotId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SnapshotVersion {
+    pub snapshot: Snapshot,
+    pub in_trash: Option<TimeInTrash>,
+    pub hold: Option<String>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct TimeInTrash {
+    pub time: Timestamp,
+    pub grace_until: Age,
+    pub locked_until: Age,
+}
+
+impl Query for ListVersions {
+    fn answer(&self, ledger: &Ledger, _: Principal) -> Result<VersionPage> {
+        ledger.check_not_halted()?;
+        ledger.check_not_adopting()?;
+        let (host, snapshots) = (ledger.hosts().id_of_label(&self.host)?, ledger.snapshots());
+        let trash = snapshots.forgotten().filter(|old| old.snapshot.host == host).map(|old| {
+            let grace_until = old.since.after(ledger.settings().policy.grace());
+            (&old.snapshot, Some(TimeInTrash { time: old.time, grace_until, locked_until: old.locked_until }))
+        });
+        let all = snapshots.of_host(host).map(|listed| (listed, None)).chain(trash);
+        let mut rest = Vec::from_iter(all.filter(|(snapshot, _)| snapshot.id >= self.first));
+        rest.sort_by_key(|(snapshot, _)| snapshot.id);
+        let (mut rest, mut versions, mut bytes) = (rest.into_iter(), Vec::new(), 0);
+        while bytes < PAGE_BYTES
+            && let Some((snapshot, in_trash)) = rest.next()
+        {
+            bytes += size_of::<SnapshotVersion>() + snapshot.record.sealed.len();
+            let hold = ledger.holds().on(snapshot).map(Into::into);
+            versions.push(SnapshotVersion { snapshot: snapshot.clone(), in_trash, hold });
+        }
+        Ok(VersionPage { versions, next: rest.next().map(|(snapshot, _)| snapshot.id) })
+    }
+}
+
+/// The writers of the named host that may yet commit a snapshot.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListOpenBackups(pub String);
+leader_rpc!(ListOpenBackups, "ledger.open_backups", Admin, Vec<WriterId>);
+
+impl Query for ListOpenBackups {
+    fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Vec<WriterId>> {
+        let host = ledger.hosts().id_of_label(&self.0)?;
+        let is_own = |(owner, source)| owner == host && !ledger.is_erasure(owner, source);
+        let open =
+            ledger.writers().filter(|writer| writer.closed.is_none() && writer.series().is_some_and(is_own));
+        Ok(open.map(|writer| writer.id).collect())
+    }
+}

@@ -1,0 +1,53 @@
+//! Snapshots from which a path was erased have several records under one id. Each record has a row of its own. The earlier
+//! ones count as forgotten, and so wait out the delay, the lock and the holds (rule 38), but readers see only the latest.
+
+use std::cell::OnceCell;
+
+use cairn_core::{ChunkId, SnapshotId};
+use cairn_ledger::{Snapshot, View};
+use rustc_hash::FxHashMap;
+
+use crate::SnapshotRow;
+
+pub fn keep_only_latest(rows: &mut Vec<SnapshotRow>) {
+    let mut latest = FxHashMap::default();
+    for revision in rows.iter().filter_map(|row| row.record.revision()) {
+        let writer = latest.entry(revision.of).or_insert(revision.writer);
+        *writer = revision.writer.max(*writer);
+    }
+    if !latest.is_empty() {
+        rows.retain(|row| latest.get(&row.record.id()).copied() == row.record.revised_by());
+    }
+}
+
+/// What a push asks about revisions. Most pushes meet none, and never build these tables.
+pub struct Revised<'a> {
+    view: &'a View,
+    rows: &'a [SnapshotRow],
+    roots: OnceCell<FxHashMap<SnapshotId, ChunkId>>,
+    latest_rows: OnceCell<FxHashMap<SnapshotId, &'a SnapshotRow>>,
+}
+
+impl<'a> Revised<'a> {
+    pub fn of(view: &'a View, rows: &'a [SnapshotRow]) -> Self {
+        Self { view, rows, roots: Default::default(), latest_rows: Default::default() }
+    }
+
+    /// The view's index lacks the listings that an erasure has written since it was pinned.
+    pub fn is_in_view(&self, snapshot: &Snapshot) -> bool {
+        let roots = || self.roots.get_or_init(|| self.view.roots.iter().copied().collect());
+        let revision = snapshot.record.revision();
+        revision.is_none_or(|it| it.of == snapshot.id && roots().get(&it.of) == Some(&snapshot.record.root))
+    }
+
+    /// What the mirror shows in place of this revision, which it lacks.
+    pub fn other_row_of(&self, snapshot: &Snapshot) -> Option<&'a SnapshotRow> {
+        snapshot.record.revision()?;
+        let latest = self.latest_rows.get_or_init(|| {
+            let mut rows = Vec::from_iter(self.rows);
+            rows.sort_by_cached_key(|row| row.record.revised_by());
+            rows.into_iter().map(|row| (row.record.id(), row)).collect()
+        });
+        latest.get(&snapshot.id).copied()
+    }
+}

@@ -1,0 +1,171 @@
+//! Erasing paths from all of a host's snapshots.
+
+use std::time::Duration;
+
+use cairn_core::{Level, Result, SnapshotId, Timestamp, ensure, escape};
+use cairn_erase::{Eraser, Report};
+use cairn_ledger::team::ListOperators;
+use cairn_restore::read::SnapshotPath;
+use serde::Serialize;
+
+use crate::{
+    Call, Topic,
+    json::{as_seconds, as_text},
+};
+
+#[derive(Clone)]
+pub struct Request {
+    pub host: String,
+    pub paths: Vec<SnapshotPath>,
+    pub dry_run: bool,
+}
+
+/// What an erasure has done, or its undoing.
+#[derive(Serialize)]
+pub struct Erased {
+    pub dry_run: bool,
+    pub host: String,
+    pub paths: Vec<String>,
+    /// Those that have changed, oldest first.
+    pub snapshots: Vec<Changed>,
+    pub bytes_stored_whole: u64,
+    pub unfinished: Vec<Unfinished>,
+    pub is_complete: bool,
+    /// What keeps the data in the cluster for now.
+    pub pending: Option<Pending>,
+}
+
+#[derive(Serialize)]
+pub struct Changed {
+    #[serde(serialize_with = "as_text")]
+    pub id: SnapshotId,
+    #[serde(serialize_with = "as_text")]
+    pub time: Timestamp,
+    pub is_forgotten: bool,
+    pub files: u64,
+    pub bytes: u64,
+}
+
+#[derive(Serialize)]
+pub struct Unfinished {
+    #[serde(serialize_with = "as_text")]
+    pub id: SnapshotId,
+    pub reason: String,
+}
+
+/// An erasure that can still be undone.
+#[derive(Serialize)]
+pub struct Pending {
+    pub paths: Vec<String>,
+    pub snapshots: u64,
+    #[serde(serialize_with = "as_text")]
+    pub erased: Timestamp,
+    #[serde(rename = "grace_left_seconds", serialize_with = "as_seconds")]
+    pub grace_left: Duration,
+    #[serde(rename = "locked_for_seconds", serialize_with = "as_seconds")]
+    pub locked_for: Duration,
+    pub holds: Vec<String>,
+}
+
+pub async fn erase(call: &Call, request: &Request) -> Result<Erased> {
+    let (eraser, host) = (eraser(call, request).await?, escape(&request.host));
+    let on_wait = |count| {
+        call.inform(
+            Topic::Erasure,
+            format!("waiting for {count} running backups of {host}, to erase from those too"),
+        )
+    };
+    let report = eraser.erase(request.dry_run, on_wait).await?;
+    for (path, target) in &report.pointers {
+        if !SnapshotPath::parse(target).is_ok_and(|to| eraser.paths().iter().any(|path| path.contains(&to))) {
+            let target = escape(target);
+            call.warn(
+                Topic::Symlink,
+                format!("in some snapshots {path} only leads to {target}, which stays"),
+            );
+        }
+    }
+    if report.is_outrun {
+        call.warn(
+            Topic::Erasure,
+            format!("{host} keeps saving these paths; delete them there, and run this again"),
+        );
+    }
+    if !report.changed.is_empty() {
+        warn_of_folder_credentials(call, &request.host).await?;
+    }
+    let mut erased = reply(request, &eraser, report);
+    erased.pending =
+        list(call, &request.host).await?.into_iter().find(|pending| pending.paths == erased.paths);
+    Ok(erased)
+}
+
+pub async fn undo(call: &Call, request: &Request) -> Result<Erased> {
+    let eraser = eraser(call, request).await?;
+    Ok(reply(request, &eraser, eraser.undo(request.dry_run).await?))
+}
+
+/// Oldest first.
+pub async fn list(call: &Call, host: &str) -> Result<Vec<Pending>> {
+    let (admin, ledger) = (call.credential()?.admin()?.key, call.ledger_of_level(Level::FIFTH).await?);
+    let listed = |pending: cairn_erase::Pending| Pending {
+        paths: pending.paths.iter().map(SnapshotPath::to_json).collect(),
+        snapshots: pending.snapshots,
+        erased: pending.time,
+        grace_left: pending.grace_left,
+        locked_for: pending.locked_for,
+        holds: pending.holds.into_iter().collect(),
+    };
+    Ok(cairn_erase::pending(&ledger, &admin, host).await?.into_iter().map(listed).collect())
+}
+
+async fn eraser(call: &Call, request: &Request) -> Result<Eraser> {
+    let admin = call.credential()?.admin()?.key;
+    let eraser = Eraser::new(call.cluster()?, admin, request.host.clone(), request.paths.clone())?;
+    let level = call.ledger_of_level(Level::FIFTH).await?.map().await?.client_level;
+    ensure!(
+        level >= Level::FIFTH,
+        LevelTooLow,
+        "hosts of an earlier release couldn't read the snapshots afterwards; upgrade them, and see `cairn level`"
+    );
+    Ok(eraser)
+}
+
+/// Such a credential has its own copy of the way into each snapshot, as that was when it was issued.
+async fn warn_of_folder_credentials(call: &Call, host: &str) -> Result<()> {
+    for (operator, own_host) in call.ledger()?.ask(ListOperators).await?.0 {
+        if own_host == host && operator.spec.folder.is_some() && !operator.revoked {
+            let name = escape(&operator.spec.name);
+            call.warn(
+                Topic::Erasure,
+                format!("operator {name} still sees its folder as it was; revoke it, and add it again if it is needed"),
+            );
+        }
+    }
+    Ok(())
+}
+
+fn reply(request: &Request, eraser: &Eraser, report: Report) -> Erased {
+    let mut snapshots = Vec::from_iter(report.changed.into_iter().map(|(id, it)| Changed {
+        id,
+        time: it.time,
+        is_forgotten: it.is_forgotten,
+        files: it.totals.files,
+        bytes: it.totals.bytes,
+    }));
+    snapshots.sort_by_key(|snapshot| snapshot.time);
+    Erased {
+        dry_run: request.dry_run,
+        host: request.host.clone(),
+        paths: eraser.paths().iter().map(SnapshotPath::to_json).collect(),
+        snapshots,
+        bytes_stored_whole: report.bytes_stored_whole,
+        is_complete: report.doubts.is_empty() && !report.is_outrun,
+        unfinished: report
+            .doubts
+            .into_iter()
+            .map(|(id, cause)| Unfinished { id, reason: cause.message })
+            .collect(),
+        pending: None,
+    }
+}

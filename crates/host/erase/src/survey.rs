@@ -1,0 +1,176 @@
+//! What lies below the paths, in every record of the host. Former versions count too, since a run that was killed may
+//! have hidden the paths before it had dealt with every patch that rests on them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cairn_backup::similar_names::without_digits;
+use cairn_client::ChunkReader;
+use cairn_core::{Error, Result, SnapshotId};
+use cairn_format::{
+    chunk::{Chunk, ChunkKind, ChunkRef},
+    series::Totals,
+    tree::{Entry, Kind, Region},
+};
+use cairn_restore::read::{SnapshotPath, Tree};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::{
+    scan::Scan,
+    versions::{Version, by_key},
+};
+
+/// The starts of the ids of data chunks. A false match only stores a region whole that needn't have been.
+pub type Chunks = FxHashSet<u64>;
+
+#[derive(Default)]
+pub struct Survey {
+    /// No patch may go on resting on one of these.
+    pub erased: Chunks,
+    pub pointers: BTreeSet<(SnapshotPath, Vec<u8>)>,
+    found: BTreeMap<SnapshotId, Vec<(SnapshotPath, Totals)>>,
+    /// The paths that some record has, or may have below a listing that can't be read.
+    known: BTreeSet<SnapshotPath>,
+    doubts: BTreeMap<SnapshotId, Error>,
+}
+
+/// The chunks of the files beside a path whose names differ from its name only in their digits, such as other customers' dumps.
+#[derive(Default)]
+struct Namesakes {
+    whole: Chunks,
+    bases: Chunks,
+}
+
+fn data_in(chunks: impl IntoIterator<Item = ChunkRef>) -> impl Iterator<Item = u64> {
+    chunks.into_iter().filter(|chunk| chunk.kind == ChunkKind::Data).map(|chunk| chunk.id.prefix())
+}
+
+impl Namesakes {
+    fn add(&mut self, node: &Chunk) -> Result<()> {
+        let regions = Region::beside_patches(node)?;
+        if regions.is_empty() {
+            self.whole.extend(data_in(node.children.iter().copied()));
+        }
+        for region in regions {
+            match region.patch {
+                Some(patch) => self.bases.extend(data_in(patch.bases.iter().copied())),
+                None => self.whole.extend(data_in(region.chunk)),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Survey {
+    pub async fn take(reader: &ChunkReader, versions: &[Version], paths: &[SnapshotPath]) -> Result<Self> {
+        let (mut survey, mut namesakes) = (Self::default(), Namesakes::default());
+        for same_key in by_key(versions) {
+            for path in paths {
+                survey.add(reader, &same_key, path, &mut namesakes).await?;
+            }
+        }
+        // A backup patches a new file against its namesake. If no snapshot that is left shows whose a base was, it may have
+        // come from a version of the erased file that has expired.
+        survey.erased.extend(namesakes.bases.difference(&namesakes.whole));
+        Ok(survey)
+    }
+
+    pub fn may_have(&self, path: &SnapshotPath) -> bool {
+        self.known.contains(path)
+    }
+
+    /// Each of the paths that this version has, with its files.
+    pub fn found_in(&self, version: &Version) -> &[(SnapshotPath, Totals)] {
+        self.found.get(&version.id()).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn doubt_of(&self, version: &Version) -> Option<Error> {
+        self.doubts.get(&version.id()).cloned()
+    }
+
+    async fn add(
+        &mut self,
+        reader: &ChunkReader,
+        versions: &[&Version],
+        path: &SnapshotPath,
+        namesakes: &mut Namesakes,
+    ) -> Result<()> {
+        let (keys, name) = (versions[0].keys, path.components().last().unwrap_or_default());
+        let (mut inside, mut beside) = (Scan::new(reader, keys, true), Scan::new(reader, keys, false));
+        // The path's entry, by the folder that it is in.
+        let mut entries = FxHashMap::<_, Result<Option<Entry>>>::default();
+        for version in versions {
+            let tree =
+                Tree { env: reader.env().clone(), reader: reader.clone(), keys, root: version.details.root };
+            let entry = match tree.kind_at(&path.parent()).await {
+                Ok(Some(Kind::Directory(folder))) => {
+                    if let Some(known) = entries.get(&folder.id) {
+                        known.clone()
+                    } else {
+                        let entry = self.search(folder, name, [&mut inside, &mut beside], namesakes).await?;
+                        entries.entry(folder.id).or_insert(entry).clone()
+                    }
+                }
+                other => other.map(|_| None),
+            };
+            let doubt = match entry {
+                Ok(None) => continue,
+                Ok(Some(entry)) => {
+                    self.note_pointers(version, path, &entry);
+                    self.found
+                        .entry(version.id())
+                        .or_default()
+                        .push((path.clone(), inside.totals_of(&entry)));
+                    inside
+                        .trouble
+                        .clone()
+                        .filter(|_| entry.chunk().is_some_and(|top| inside.of(top).has_unreadable))
+                }
+                Err(cause) => Some(cause),
+            };
+            self.known.insert(path.clone());
+            self.doubts.extend(doubt.map(|cause| (version.kept.snapshot.lasting_id(), cause)));
+        }
+        Ok(())
+    }
+
+    /// Takes in the chunks of `name` and of its namesakes, and returns its entry. The inner error is the folder's.
+    async fn search(
+        &mut self,
+        folder: ChunkRef,
+        name: &[u8],
+        [inside, beside]: [&mut Scan; 2],
+        namesakes: &mut Namesakes,
+    ) -> Result<Result<Option<Entry>>> {
+        let listing = match inside.list(folder).await? {
+            Ok(listing) => listing,
+            Err(cause) => return Ok(Err(cause)),
+        };
+        let own = listing.entries.iter().chain(&listing.in_bases).filter(|entry| entry.name == name);
+        let (trees, data): (Vec<_>, Vec<_>) =
+            own.filter_map(Entry::chunk).partition(|chunk| chunk.kind == ChunkKind::Tree);
+        self.erased.extend(data_in(data));
+        let gather = |node: &Chunk| {
+            self.erased.extend(data_in(node.children.iter().copied()));
+            Ok(false)
+        };
+        inside.visit(trees, gather).await?;
+        let is_namesake =
+            |entry: &&Entry| entry.name != name && without_digits(&entry.name).eq(without_digits(name));
+        let others =
+            listing.entries.iter().filter(is_namesake).filter_map(|entry| entry.kind.extent()?.node());
+        beside.visit(others.collect(), |node| namesakes.add(node).map(|()| false)).await?;
+        Ok(Ok(listing.entries.into_iter().find(|entry| entry.name == name)))
+    }
+
+    fn note_pointers(&mut self, version: &Version, path: &SnapshotPath, entry: &Entry) {
+        if let Kind::Symlink(target) = &entry.kind {
+            self.pointers.insert((path.clone(), target.clone()));
+        }
+        let Some(surroundings) = &version.private.surroundings else { return };
+        let views = surroundings.views.iter().map(|view| (&view.path, &view.origin));
+        for (from, to) in views.chain(surroundings.links.iter().map(|link| (&link.named, &link.real))) {
+            let from = SnapshotPath::parse(from).ok().filter(|from| path.contains(from));
+            self.pointers.extend(from.map(|from| (from, to.clone())));
+        }
+    }
+}

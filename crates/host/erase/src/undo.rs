@@ -1,0 +1,132 @@
+//! The erasures whose former versions are still in the trash, and taking one back.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use cairn_core::{Result, SnapshotId, Timestamp, ensure, error, escape};
+use cairn_format::keys::Key;
+use cairn_ledger::{LedgerClient, team::GetLock};
+use cairn_restore::read::SnapshotPath;
+
+use crate::{
+    Eraser, Progress, Report,
+    output::Output,
+    pause_before_retry,
+    versions::{self, Version},
+};
+
+/// An erasure whose data the cluster still keeps.
+#[derive(Default)]
+pub struct Pending {
+    pub paths: Vec<SnapshotPath>,
+    pub snapshots: u64,
+    /// These three are of the snapshot whose data stays longest.
+    pub time: Timestamp,
+    pub grace_left: Duration,
+    pub locked_for: Duration,
+    pub holds: BTreeSet<String>,
+}
+
+struct ById<'a>(BTreeMap<SnapshotId, &'a Version>);
+
+impl<'a> ById<'a> {
+    fn new(versions: &'a [Version]) -> Self {
+        Self(versions.iter().map(|version| (version.id(), version)).collect())
+    }
+
+    /// The erasures in force that can be traced, the latest first: the paths of each, and the version before it if that is kept.
+    fn erasures_of(&self, mut version: &'a Version) -> Vec<(&'a [Vec<u8>], Option<&'a Version>)> {
+        let mut erasures = Vec::new();
+        // A host may write anything in its own record.
+        while let Some(erasure) =
+            version.private.erasure.as_ref().filter(|_| version.public.revision.is_some())
+        {
+            let former = self.0.get(&erasure.former).copied().filter(|former| {
+                former.kept.snapshot.former_of == Some(version.kept.snapshot.lasting_id())
+                    && former.record().revised_by() < version.record().revised_by()
+            });
+            erasures.push((&erasure.paths[..], former));
+            let Some(former) = former else { break };
+            version = former;
+        }
+        erasures
+    }
+}
+
+/// Oldest first.
+pub async fn pending(ledger: &LedgerClient, admin: &Key, host: &str) -> Result<Vec<Pending>> {
+    let ((versions, _), (_, now)) = (versions::list(ledger, admin, host).await?, ledger.ask(GetLock).await?);
+    let (by_id, mut by_paths) = (ById::new(&versions), BTreeMap::<_, Pending>::new());
+    let current = versions.iter().filter(|version| !version.is_former());
+    for (paths, former) in current.flat_map(|version| by_id.erasures_of(version)) {
+        let Some((former, in_trash)) = former.and_then(|former| Some((former, former.kept.in_trash?))) else {
+            continue;
+        };
+        let pending = by_paths.entry(paths).or_default();
+        pending.paths = paths.iter().filter_map(|path| SnapshotPath::parse(path).ok()).collect();
+        pending.snapshots += 1;
+        pending.time = pending.time.max(in_trash.time);
+        pending.grace_left = pending.grace_left.max(now.until(in_trash.grace_until));
+        pending.locked_for = pending.locked_for.max(now.until(in_trash.locked_until));
+        pending.holds.extend(former.kept.hold.clone());
+    }
+    let mut all = Vec::from_iter(by_paths.into_values());
+    all.sort_by_key(|pending| pending.time);
+    Ok(all)
+}
+
+impl Eraser {
+    /// Takes back the erasure of exactly these paths. [`Report::doubts`] has the snapshots for which it is too late.
+    pub async fn undo(&self, dry_run: bool) -> Result<Report> {
+        let (mut progress, mut attempts) = (Progress::default(), 0);
+        while let Err(cause) = self.try_to_undo(dry_run, &mut progress).await {
+            pause_before_retry(cause, &mut attempts).await?;
+        }
+        ensure!(
+            !progress.report.changed.is_empty(),
+            NoSuchPath,
+            "no erasure of exactly these paths can be undone; `cairn erase --host {} --list` shows those that can",
+            escape(&self.host)
+        );
+        Ok(progress.report)
+    }
+
+    async fn try_to_undo(&self, dry_run: bool, progress: &mut Progress) -> Result<()> {
+        let (versions, _) = versions::list(&self.cluster.ledger, &self.admin, &self.host).await?;
+        let (by_id, wanted, mut goals) = (ById::new(&versions), self.stored_paths(), BTreeMap::new());
+        for version in versions.iter().filter(|version| !version.is_former()) {
+            let erasures = by_id.erasures_of(version);
+            let (own, earlier) =
+                erasures.split_at(erasures.iter().take_while(|(paths, _)| *paths == wanted).count());
+            // The version before it also has what the later erasure took out.
+            ensure!(
+                !earlier.iter().any(|(paths, former)| *paths == wanted && former.is_some())
+                    || !own.is_empty(),
+                Invalid,
+                "{} was erased later from the same snapshots; undo that first, and erase it again afterwards",
+                Vec::from_iter(erasures[0].0.iter().map(escape)).join(" and ")
+            );
+            if let Some(goal) = own.iter().rev().find_map(|(_, former)| *former) {
+                goals.insert(version.id(), goal);
+            }
+            if own.last().is_some_and(|(_, former)| former.is_none()) {
+                progress.report.doubts.insert(version.id(), error!(NotFound, "its grace period is over"));
+            }
+        }
+        for same_key in versions::by_key(goals.keys().map(|id| by_id.0[id])) {
+            let mut output = Output::new(self, same_key[0].keys, dry_run, true);
+            let adding = async {
+                for version in same_key {
+                    let goal = goals[&version.id()];
+                    output.add(version, goal.id(), goal.content.clone(), progress).await?;
+                }
+                Ok(())
+            };
+            let outcome = adding.await;
+            output.end(outcome, progress).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,101 @@
+//! A host's records, opened.
+
+use std::collections::BTreeMap;
+
+use cairn_core::{Error, Result, SnapshotId, ensure};
+use cairn_format::{
+    keys::{HostKeys, Key},
+    snapshot::{Details, Private, Public, SnapshotRecord},
+};
+use cairn_ledger::{
+    LedgerClient, Snapshot,
+    versions::{ListVersions, SnapshotVersion},
+};
+
+/// What a record says.
+#[derive(Clone, PartialEq)]
+pub struct Content {
+    pub details: Details,
+    pub public: Public,
+    pub private: Private,
+}
+
+/// A snapshot that is listed or forgotten, or a former version of one.
+pub struct Version {
+    pub kept: SnapshotVersion,
+    pub keys: HostKeys,
+    pub content: Content,
+}
+
+impl std::ops::Deref for Version {
+    type Target = Content;
+
+    fn deref(&self) -> &Content {
+        &self.content
+    }
+}
+
+impl Version {
+    fn open(admin: &Key, kept: SnapshotVersion) -> Result<Self> {
+        let record = &kept.snapshot.record;
+        ensure!(!record.is_forged_revision(admin), Corrupt, "no `cairn erase` wrote its revised record");
+        let keys = HostKeys::derive_for(admin, &record.host, record.owner());
+        let (details, private) = record.open_all(&keys)?;
+        // Expiry takes an empty snapshot of level 1 for one that has lost its data, and must go on doing so.
+        let of_level_1 = Public { emptied_paths: (details.bytes == 0).into(), ..Public::default() };
+        let public = record.public()?.unwrap_or(of_level_1);
+        Ok(Self { kept, keys, content: Content { details, public, private: private.unwrap_or_default() } })
+    }
+
+    pub fn record(&self) -> &SnapshotRecord {
+        &self.kept.snapshot.record
+    }
+
+    /// A former version has an id of its own.
+    pub fn id(&self) -> SnapshotId {
+        self.kept.snapshot.id
+    }
+
+    pub fn digest(&self) -> SnapshotId {
+        self.record().digest()
+    }
+
+    pub fn is_former(&self) -> bool {
+        self.kept.snapshot.former_of.is_some()
+    }
+}
+
+/// Also gives the snapshots whose records don't open.
+pub async fn list(
+    ledger: &LedgerClient,
+    admin: &Key,
+    host: &str,
+) -> Result<(Vec<Version>, Vec<(SnapshotId, Error)>)> {
+    let (mut versions, mut unreadable, mut next) = (Vec::new(), Vec::new(), Some(SnapshotId(0)));
+    while let Some(first) = next {
+        let page = ledger.ask(ListVersions { host: host.into(), first }).await?;
+        ensure!(
+            page.next.is_none_or(|next| next > first),
+            Corrupt,
+            "the node that leads lists snapshots in a circle; stop it"
+        );
+        for kept in page.versions {
+            // The admin is about to vouch for this record under this id.
+            let id = kept.snapshot.lasting_id();
+            Snapshot { id, ..kept.snapshot.clone() }.check_answers(&(id..=id), Some(host))?;
+            match Version::open(admin, kept) {
+                Ok(version) => versions.push(version),
+                Err(cause) => unreadable.push((id, cause)),
+            }
+        }
+        next = page.next;
+    }
+    Ok((versions, unreadable))
+}
+
+/// Snapshots share no trees across a rotation of the host's key, and a session writes under one key.
+pub fn by_key<'a>(versions: impl IntoIterator<Item = &'a Version>) -> Vec<Vec<&'a Version>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    versions.into_iter().for_each(|version| groups.entry(version.keys.host.0).or_default().push(version));
+    groups.into_values().collect()
+}
