@@ -31,6 +31,12 @@ pub struct Owner {
     pub since: Time,
 }
 
+impl Owner {
+    pub fn is_in(&self, gid: u32) -> bool {
+        gid == self.gid || self.groups.contains(&gid)
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Account {
     pub name: String,

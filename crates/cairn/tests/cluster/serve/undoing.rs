@@ -63,7 +63,7 @@ fn a_restore_is_refused_if_its_undo_point_would_be_dropped_or_of_no_use() -> Res
 }
 
 #[test]
-fn the_web_servers_group_is_kept_or_its_loss_is_named() -> Result<()> {
+fn the_web_servers_group_is_given_back_and_opens_nothing_else() -> Result<()> {
     let Some(site) = Site::start(&[])? else { return Ok(()) };
     site.shell(0, "cd home/ann; chgrp -R 33 www; chmod -R o= www; chmod g+s www")?;
     site.back_up()?;
@@ -75,7 +75,27 @@ fn the_web_servers_group_is_kept_or_its_loss_is_named() -> Result<()> {
 
     site.shell(ANN, "cd home/ann/www; rm photos/cat.jpg; chmod 600 index.html")?;
     let task = site.restore("2", "missing", "ann/www")?;
-    assert!(task["problem_count"] == 1 && word(&task["problems"][0]).contains("cat.jpg"), "{task}");
+    let photo = || site.shell(0, "stat -c '%a %g' home/ann/www/photos/cat.jpg");
+    assert_eq!([word(&task["state"]), rights()?, photo()?], ["done", "2750 33\n600 33\n", "640 33\n"]);
+
+    // So many that tar's complaints about their group would crowd out any other.
+    site.shell(0, "cd home/ann; mkdir new; touch new/{1..1100}; chown -R --reference=www new; chmod -R 640 new; chmod 2750 new")?;
+    site.shell(ANN, "rm -r home/ann/www")?;
+    let task = site.restore("3", "replace", "ann")?;
+    assert_eq!([word(&task["state"]), rights()?, photo()?], ["done", "2750 33\n640 33\n", "640 33\n"]);
+    let (undo, new) = (site.undo(&task)?, site.shell(0, "stat -c '%a %g' home/ann/new{,/999}")?);
+    assert_eq!([word(&undo["state"]), new], ["done", "2750 33\n640 33\n"], "{undo}");
+
+    // No program runs under that group afterwards, and the restore can't write where only the group can.
+    site.shell(
+        0,
+        &format!("cd home/ann; install -o {ANN} -g 33 -m 2755 /dev/null tool; install -d -g 33 -m 775 shut"),
+    )?;
+    site.shell(0, &format!("install -o {ANN} -g 33 -m 640 /dev/null home/ann/shut/file"))?;
+    site.back_up()?;
+    site.shell(0, "rm home/ann/{tool,shut/file}")?;
+    assert_eq!(site.restore("4", "missing", "ann")?["state"], "incomplete");
+    assert_eq!(site.shell(0, "ls home/ann/shut; stat -c '%a %g' home/ann/tool")?, "755 33\n");
     Ok(())
 }
 

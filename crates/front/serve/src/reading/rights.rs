@@ -28,8 +28,7 @@ fn allows(owner: &Owner, entry: &Entry, wanted: u16) -> bool {
     let of_class = |class| rules.iter().filter(move |rule| rule.class == class);
     let mask = of_class("mask").next().map_or(7, |rule| rule.rights);
     let grants = |rule: &Rule| rule.rights & mask & wanted == wanted;
-    let is_member = |gid| gid == owner.gid || owner.groups.contains(&gid);
-    let mut groups = of_class("group").filter(|rule| is_member(rule.id.unwrap_or(entry.gid))).peekable();
+    let mut groups = of_class("group").filter(|rule| owner.is_in(rule.id.unwrap_or(entry.gid))).peekable();
     match of_class("user").find(|rule| rule.id == Some(owner.uid)) {
         Some(own) => grants(own),
         None if groups.peek().is_some() => groups.any(grants),

@@ -1,9 +1,11 @@
 //! The process that carries out one task.
 //!
-//! It reads an [`Order`] from its standard input, opens the credential and the undo points, and then takes the customer's
-//! ids for good. Only then does it touch their folder, so the kernel judges every symlink, permission and quota. It
+//! It reads an [`Order`] from its standard input, opens the credential and the undo points, lists the snapshot, and then
+//! takes the customer's ids for good.
+//! Only then does it touch their folder, so the kernel judges every symlink, permission and quota. It
 //! prints its [`Progress`] as lines of JSON. The end of its input cancels it, so it also stops when the server dies.
 
+mod groups;
 mod owners;
 mod undo;
 
@@ -28,8 +30,8 @@ use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::sleep};
 
-use self::owners::Foreign;
 pub(crate) use self::undo::UndoPoint;
+use self::{groups::GroupGiver, owners::Foreign};
 use crate::{
     accounts::{Account, Owner},
     reading::rights::{self, Survey},
@@ -91,17 +93,18 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
     let saved = order.put_back.as_ref().map(UndoPoint::open).transpose()?;
     let draft = order.save_to.as_ref().map(|point| point.create(order.max_undo_bytes)).transpose()?;
     let (owner, home) = (&order.account.owner, &order.account.owner.folder.0);
-    become_customer(owner)
-        .context(|| format!("can't act as user {}; the server must run as root", owner.uid))?;
     if let Some(saved) = saved {
+        let giver = become_customer(owner, saved.owners())?;
         if let Some(draft) = draft {
             draft.save(home, saved.touched(), follower)?;
         }
         follower.begin_writing()?;
-        return saved.put_back(home, follower);
+        return saved.put_back(home, &giver, follower);
     }
-    let (mut request, foreign) =
+    let (mut request, mut foreign) =
         follower.unless_cancelled(Duration::ZERO, plan(call, order, follower)).await?;
+    let giver = become_customer(owner, foreign.iter().map(|file| file.owner))?;
+    foreign.retain(|file| file.is_restored_in_place(order.task.mode));
     if let Some(draft) = draft {
         let rehearsal = Request { dry_run: true, ..request.clone() };
         let Restored { changes, problems, .. } = follower.restore(call, &rehearsal).await?;
@@ -120,23 +123,35 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
         folder.recursive(true).create(local(&target.0.parent())).context(|| target.0.parent())?;
         folder.recursive(false).mode(0o700).create(local(&target.0)).context(|| &target.0)?;
     }
-    let Restored { failed, problems, flaws, .. } = follower.restore(call, &request).await?;
+    let restored = follower.restore(call, &request).await;
+    // A restore that was cancelled or has failed may have replaced files too.
+    let losses = Vec::from_iter(foreign.iter().filter_map(|file| file.give_back(&giver)));
+    let Restored { failed, problems, flaws, .. } = restored?;
     let mut progress = follower.progress.lock();
     progress.problem_count += failed - problems.len() as u64;
     problems.iter().for_each(|it| progress.add_problem(format!("{}: {}", it.path, it.error)));
     flaws.iter().for_each(|it| {
         progress.add_problem(format!("{}, when it was backed up: {}", escape(&it.path), it.problem))
     });
-    drop(progress);
-    foreign.iter().filter_map(Foreign::loss).for_each(|loss| follower.progress.lock().add_problem(loss));
+    losses.into_iter().for_each(|loss| progress.add_problem(loss));
     Ok(())
 }
 
+/// `owners` are the users and groups that the files had.
+fn become_customer(owner: &Owner, owners: impl Iterator<Item = [u32; 2]>) -> Result<GroupGiver> {
+    take_ids(owner, owners)
+        .context(|| format!("can't act as user {}; the server must run as root", owner.uid))
+}
+
 /// The C library changes the ids of every thread.
-fn become_customer(owner: &Owner) -> io::Result<()> {
+fn take_ids(owner: &Owner, owners: impl Iterator<Item = [u32; 2]>) -> io::Result<GroupGiver> {
     let (uid, gid) = (Uid::from_raw(owner.uid), Gid::from_raw(owner.gid));
-    if Uid::effective() != uid {
+    let is_another = Uid::effective() != uid;
+    if is_another {
         setgroups(&Vec::from_iter(owner.groups.iter().copied().map(Gid::from_raw)))?;
+    }
+    let giver = GroupGiver::start(owner, owners)?;
+    if is_another {
         setresgid(gid, gid, gid)?;
         // This process holds the host's key. A change of the effective id resets the flag that forbids tracing it, so
         // the saved id stays root's, and keeps the customer out, until the flag is set.
@@ -144,7 +159,8 @@ fn become_customer(owner: &Owner) -> io::Result<()> {
         set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
         setresuid(uid, uid, uid)?;
     }
-    Ok(set_dumpable_behavior(DumpableBehavior::NotDumpable)?)
+    set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+    Ok(giver)
 }
 
 /// The restore, without what the customer may not read.
@@ -165,8 +181,7 @@ async fn plan(
             let is_followed = links.iter().any(|(named, _)| named.contains(path));
             ensure!(!is_followed, Invalid, "{path} was a symlink; restore the folder that it led to");
         }
-        let note =
-            |folder: &_, entry: &_| foreign.extend(Foreign::of(&account.owner, task.mode, folder, entry));
+        let note = |folder: &_, entry: &_| foreign.extend(Foreign::of(&account.owner, folder, entry));
         Survey::of(Some(&account.owner), &pinned.tree, &paths, |_| false, note).await
     };
     let survey = survey.await;

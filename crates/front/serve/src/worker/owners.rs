@@ -1,43 +1,56 @@
 //! Files whose owner or group the customer can't give. A restore makes them the customer's own, which may shut the web
-//! server out, so it must not then end as done.
+//! server out. So their groups are given back afterwards, and whatever can't be is named.
 
 use std::os::unix::fs::MetadataExt;
 
 use cairn_format::tree::{Entry, Kind};
 use cairn_restore::read::SnapshotPath;
 
+use super::groups::GroupGiver;
 use crate::{accounts::Owner, tasks::Mode, text::local};
 
 pub const SET_GID: u32 = 0o2000;
 
 pub struct Foreign {
     path: SnapshotPath,
-    /// Its user, group and mode in the snapshot.
-    saved: [u32; 3],
+    /// These are as in the snapshot.
+    pub owner: [u32; 2],
+    mode: u32,
+    /// In seconds. A folder has none.
+    mtime: Option<i64>,
 }
 
 impl Foreign {
-    /// Call it before the restore.
-    pub fn of(owner: &Owner, mode: Mode, folder: &SnapshotPath, entry: &Entry) -> Option<Self> {
-        let rights = u32::from(entry.permissions);
-        let is_member = entry.gid == owner.gid || owner.groups.contains(&entry.gid);
-        let group_matters = rights >> 3 & !rights & 7 != 0 || rights & SET_GID != 0;
-        let is_foreign = entry.uid != owner.uid || !is_member && group_matters;
-        let path =
-            (is_foreign && !matches!(entry.kind, Kind::Symlink(_))).then(|| folder.join(&entry.name))?;
-        let is_restored_in_place = match mode {
-            Mode::Beside => false,
-            Mode::Missing => local(&path).symlink_metadata().is_err(),
-            Mode::Merge | Mode::Replace => true,
-        };
-        is_restored_in_place.then_some(Self { path, saved: [entry.uid, entry.gid, rights] })
+    pub fn of(owner: &Owner, folder: &SnapshotPath, entry: &Entry) -> Option<Self> {
+        let is_foreign = entry.uid != owner.uid || !owner.is_in(entry.gid);
+        (is_foreign && !matches!(entry.kind, Kind::Symlink(_))).then(|| Self {
+            path: folder.join(&entry.name),
+            owner: [entry.uid, entry.gid],
+            mode: entry.permissions.into(),
+            mtime: (!matches!(entry.kind, Kind::Directory(_))).then_some(entry.mtime.seconds),
+        })
     }
 
-    /// Call it after the restore.
-    pub fn loss(&self) -> Option<String> {
-        let found = local(&self.path).symlink_metadata().ok()?;
-        let (now, [uid, gid, mode]) = ([found.uid(), found.gid(), found.mode() & 0o7777], self.saved);
-        (now != self.saved).then(|| {
+    /// Call it before the restore.
+    pub fn is_restored_in_place(&self, mode: Mode) -> bool {
+        match mode {
+            Mode::Beside => false,
+            Mode::Missing => local(&self.path).symlink_metadata().is_err(),
+            Mode::Merge | Mode::Replace => true,
+        }
+    }
+
+    /// Call it after the restore. It returns what is still wrong.
+    pub fn give_back(&self, giver: &GroupGiver) -> Option<String> {
+        let (look, [uid, gid], mode) = (|| local(&self.path).symlink_metadata().ok(), self.owner, self.mode);
+        // The restore may have left the file as it was.
+        let is_restored = self.mtime.is_none_or(|mtime| look().is_some_and(|found| found.mtime() == mtime));
+        if giver.can_give(self.owner) && is_restored {
+            // A failure shows below.
+            let _ = giver.give(&self.path, gid, mode);
+        }
+        let (found, group_matters) = (look()?, mode >> 3 & !mode & 7 != 0 || mode & SET_GID != 0);
+        (found.uid() != uid || found.gid() != gid && group_matters || found.mode() & 0o7777 != mode).then(|| {
             format!(
                 "{}: it had the owner {uid}:{gid} and the mode {mode:o}, which only the admin can give back",
                 self.path

@@ -2,13 +2,13 @@
 //!
 //! It is two files that only the server can open. `ID.tar` has those of the paths that existed, as GNU tar writes them.
 //! `ID.paths` lists them all, so that an undo also knows what to remove: [`MAGIC`], then for each path a byte for its
-//! [`Form`], four octal digits for its mode, its bytes and a NUL, and then [`END`]. The list is written last, and both are
-//! synced before anything changes.
+//! [`Form`], its mode, user and group as eight hex digits each, its bytes and a NUL, and then [`END`]. The list is written last,
+//! and both are synced before anything changes.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File, Metadata, Permissions},
-    io::{self, ErrorKind::NotFound, Read, Write},
+    io::{self, BufRead, ErrorKind::NotFound, Read, Write},
     os::{
         fd::AsFd,
         unix::fs::{FileExt, MetadataExt, PermissionsExt},
@@ -28,12 +28,14 @@ use cairn_restore::{
 use rustix::process::{Gid, getegid, geteuid, getgroups};
 use serde::{Deserialize, Serialize};
 
-use super::{Follower, owners::SET_GID};
+use super::{Follower, groups::GroupGiver, owners::SET_GID};
 use crate::text::{MAX_PATH_BYTES, local};
 
-const MAGIC: &[u8] = b"cairn undo point 2\0";
+const MAGIC: &[u8] = b"cairn undo point 3\0";
 /// No path's record begins so, and it follows a NUL.
 const END: &[u8] = b".\0";
+/// Far more than a task shows.
+const MOST_COMPLAINTS: usize = 1000;
 
 /// The path of its files, without their endings.
 #[derive(Serialize, Deserialize)]
@@ -58,6 +60,7 @@ pub struct Saved {
     archive: File,
     forms: BTreeMap<SnapshotPath, Form>,
     modes: BTreeMap<SnapshotPath, u32>,
+    owners: Vec<(SnapshotPath, [u32; 2])>,
 }
 
 /// The paths that a task will change.
@@ -105,18 +108,20 @@ impl UndoPoint {
             (fs::read(list).context(|| "the undo point is no longer kept")?, File::open(archive)?);
         let record = |record: &[u8]| {
             let (&form, rest) = record.strip_suffix(b"\0")?.split_first()?;
-            let (mode, path) = rest.split_at_checked(4)?;
-            let (mode, path) =
-                (u32::from_str_radix(str::from_utf8(mode).ok()?, 8).ok()?, SnapshotPath::parse(path).ok()?);
+            let (digits, path) = rest.split_at_checked(24)?;
+            let number = |at: usize| u32::from_str_radix(str::from_utf8(&digits[at..at + 8]).ok()?, 16).ok();
+            let (mode, owner, path) =
+                (number(0)?, [number(8)?, number(16)?], SnapshotPath::parse(path).ok()?);
             let form =
                 [Form::Absent, Form::Folder, Form::Other].into_iter().find(|known| *known as u8 == form);
-            Some(((path.clone(), form?), (path, mode)))
+            Some(((path.clone(), form?), (path.clone(), mode), (path, owner)))
         };
         let records = list.strip_prefix(MAGIC).and_then(|rest| rest.strip_suffix(END));
         let parsed =
             records.and_then(|records| records.split_inclusive(|&byte| byte == 0).map(record).collect());
-        let (forms, modes) = parsed.ok_or_else(|| error!(Corrupt, "the undo point's list is damaged"))?;
-        Ok(Saved { archive, forms, modes })
+        let (forms, modes, owners) =
+            parsed.ok_or_else(|| error!(Corrupt, "the undo point's list is damaged"))?;
+        Ok(Saved { archive, forms, modes, owners })
     }
 }
 
@@ -261,8 +266,11 @@ impl Draft {
         }
         let (mut list, mut names) = (MAGIC.to_vec(), Vec::new());
         for (path, form) in forms {
-            let mode = local(&path).symlink_metadata().map_or(0, |found| found.mode() & 0o7777);
-            list.extend([&[form as u8], format!("{mode:04o}").as_bytes(), path.relative(), b"\0"].concat());
+            let found = local(&path).symlink_metadata();
+            let [mode, uid, gid] =
+                found.map_or([0; 3], |found| [found.mode() & 0o7777, found.uid(), found.gid()]);
+            let numbers = format!("{mode:08x}{uid:08x}{gid:08x}");
+            list.extend([&[form as u8], numbers.as_bytes(), path.relative(), b"\0"].concat());
             // Another user's folder on the way could not be given its time back.
             let takes_folder = || {
                 own_mode(&path).is_some() && (going.contains(&path) || !hands_down_other_group(&path, mode))
@@ -297,7 +305,7 @@ impl Draft {
             "--no-unquote",
             "--files-from=-",
         ];
-        let saved = tar(home, &options, &names[..], keep).and_then(|(code, said)| {
+        let saved = tar(home, &options, &[], &names[..], keep).and_then(|(code, said)| {
             // With 1, a file was written to while it was read, as a log may always be.
             ensure!(
                 matches!(code, Some(0 | 1)),
@@ -318,6 +326,10 @@ impl Draft {
 }
 
 impl Saved {
+    pub(super) fn owners(&self) -> impl Iterator<Item = [u32; 2]> {
+        self.owners.iter().map(|&(_, owner)| owner)
+    }
+
     pub(super) fn touched(&self) -> Touched {
         let going = self.forms.iter().filter(|(_, form)| **form != Form::Folder);
         Touched {
@@ -327,7 +339,7 @@ impl Saved {
     }
 
     /// It can't be cancelled, as that would leave a file half written. If it is killed, running it again completes it.
-    pub(super) fn put_back(self, home: &SnapshotPath, follower: &Follower) -> Result<()> {
+    pub(super) fn put_back(self, home: &SnapshotPath, giver: &GroupGiver, follower: &Follower) -> Result<()> {
         let paths = self.touched().paths;
         let (now, bytes) = (look(home, &paths)?, self.archive.metadata()?.len());
         follower.progress.lock().total_bytes = Some(bytes);
@@ -358,7 +370,11 @@ impl Saved {
             "--delay-directory-restore",
             "--warning=no-timestamp",
         ];
-        let (code, said) = tar(home, &options, self.archive, |_| Ok(()))?;
+        let given = BTreeSet::from_iter(self.owners().filter(|&owner| giver.can_give(owner)));
+        let refusals = given.iter().map(|[uid, gid]| {
+            format!(": Cannot change ownership to uid {uid}, gid {gid}: Operation not permitted")
+        });
+        let (code, mut said) = tar(home, &options, &Vec::from_iter(refusals), self.archive, |_| Ok(()))?;
         ensure!(code == Some(0) || code.is_some() && !said.is_empty(), Io, "tar was killed; undo it again");
         let is_for_space = |line: &&String| {
             [": Wrote only ", ": No space left on device", ": Disk quota exceeded"]
@@ -371,7 +387,19 @@ impl Saved {
                 "the disk or the quota is full, so files are cut short or missing ({line}); make room, and undo the restore again"
             ));
         }
+        said.retain(|line| !line.ends_with("Exiting with failure status due to previous errors"));
         let now = look(home, &paths)?;
+        for (path, owner @ [_, gid]) in &self.owners {
+            if given.contains(owner)
+                && now.get(path) == self.forms.get(path)
+                && let Err(error) = giver.give(path, *gid, self.modes[path])
+            {
+                follower
+                    .progress
+                    .lock()
+                    .add_problem(format!("{path}: couldn't get its group {gid} back: {error}"));
+            }
+        }
         for (path, &form) in now
             .iter()
             .rev()
@@ -402,10 +430,11 @@ impl Saved {
     }
 }
 
-/// Runs GNU tar in `home`, and returns its exit code and its complaints.
+/// Runs GNU tar in `home`, and returns its exit code and its first complaints, but for those with an `expected` ending.
 fn tar(
     home: &SnapshotPath,
     options: &[&str],
+    expected: &[String],
     mut input: impl Read + Send,
     take_output: impl FnOnce(ChildStdout) -> Result<()>,
 ) -> Result<(Option<i32>, Vec<String>)> {
@@ -419,20 +448,21 @@ fn tar(
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().context(|| "can't run GNU tar")?;
     let pipes = child.stdin.take().zip(child.stdout.take()).zip(child.stderr.take());
-    let ((mut stdin, stdout), mut stderr) = pipes.expect("all three are pipes");
+    let ((mut stdin, stdout), stderr) = pipes.expect("all three are pipes");
     let mut said = Vec::new();
     let taken = thread::scope(|scope| {
         // Input that ends early makes tar complain.
         scope.spawn(move || io::copy(&mut input, &mut stdin));
         scope.spawn(|| {
-            stderr
-                .by_ref()
-                .take(64 << 10)
-                .read_to_end(&mut said)
-                .and_then(|_| io::copy(&mut stderr, &mut io::sink()))
+            let lines = io::BufReader::new(stderr).split(b'\n').map_while(io::Result::ok);
+            for line in lines.map(|line| String::from_utf8_lossy(&line).into_owned()) {
+                if said.len() < MOST_COMPLAINTS && !expected.iter().any(|ending| line.ends_with(ending)) {
+                    said.push(line);
+                }
+            }
         });
         take_output(stdout).inspect_err(|_| _ = child.kill())
     });
     let status = child.wait()?;
-    taken.map(|()| (status.code(), String::from_utf8_lossy(&said).lines().map(String::from).collect()))
+    taken.map(|()| (status.code(), said))
 }
