@@ -6,6 +6,7 @@ mod nights;
 mod quotas;
 mod record;
 mod room;
+mod serving;
 mod zfs;
 
 use anyhow::Result;
