@@ -20,6 +20,9 @@ pub struct ListFleetJobs {
     /// Runs that ended earlier are left out, but for each job's last.
     pub since: Timestamp,
     pub age: Age,
+    /// The first host that isn't wanted. A leader of 0.4.0 passes over this.
+    #[serde(default)]
+    pub end: Option<HostId>,
 }
 leader_rpc!(ListFleetJobs, "ledger.fleet_jobs", Monitors, Vec<(String, ListedJob)>);
 
@@ -28,6 +31,7 @@ impl Query for ListFleetJobs {
         ledger.check_not_halted()?;
         let first = self.after.map(|(host, _)| host);
         let hosts = ledger.hosts().iter().filter(|host| !host.revoked && Some(host.id) >= first);
+        let hosts = hosts.filter(|host| self.end.is_none_or(|end| host.id < end));
         let jobs =
             hosts.flat_map(|host| ledger.sources(host.id).into_iter().map(move |source| (host, source)));
         let page = jobs.filter(|&(host, source)| Some((host.id, source)) > self.after).take(PAGE_JOBS);

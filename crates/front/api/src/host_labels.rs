@@ -28,6 +28,10 @@ impl HostLabels {
         Ok(Self(known.hosts.labelled().into_iter().map(|host| (host.id, host)).collect()))
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = HostId> {
+        self.0.keys().copied()
+    }
+
     pub fn of<'a>(&'a self, snapshot: &'a Snapshot) -> &'a str {
         self.0.get(&snapshot.host).map_or(&snapshot.record.host, |host| &host.name)
     }

@@ -1,9 +1,10 @@
 //! Jobs as the ledger lists them, with as much of their text as the credential can decrypt.
 
-use std::collections::{BTreeSet, HashMap};
+use std::{collections::HashMap, sync::Arc};
 
 use cairn_backup::series::{Label, job_name, name_id};
-use cairn_core::{Result, SnapshotId, SourceId, Timestamp};
+use cairn_core::{HostId, Result, SnapshotId, SourceId, Timestamp};
+use cairn_credentials::credential::Credential;
 use cairn_env::Access;
 use cairn_format::{keys::Keyring, series::is_called};
 use cairn_ledger::{
@@ -11,9 +12,13 @@ use cairn_ledger::{
     fleet::{Age, ListJobs, ListedJob},
     report::ListFleetJobs,
 };
+use futures::future::try_join_all;
 
 use super::OLD_AFTER;
 use crate::{Call, host_labels::HostLabels};
+
+/// The leader answers each on a thread of its own, and must keep cores for the backups.
+const QUESTIONS_AT_ONCE: usize = 4;
 
 pub struct Found {
     pub host: String,
@@ -30,46 +35,86 @@ pub fn means_fleet(call: &Call, host: Option<&str>) -> Result<bool> {
 pub async fn fetch(call: &Call, host: Option<String>, since: Timestamp) -> Result<Vec<Found>> {
     let (credential, ledger) = (call.credential()?, call.ledger()?);
     let age = Age { now: ledger.env().wall_clock(), old_after: OLD_AFTER };
-    let mut listed: Vec<(String, ListedJob)> = Vec::new();
-    let is_fleet = means_fleet(call, host.as_deref())?;
+    let (is_fleet, hosts) =
+        (means_fleet(call, host.as_deref())?, Arc::new(HostLabels::of_cluster(call).await?));
+    let mut jobs = Vec::new();
     if is_fleet {
-        let ledger = call.ledger_of_third_level().await?;
-        loop {
-            let after = listed.last().map(|(_, last)| (last.host, last.source));
-            let page = ledger.ask(ListFleetJobs { after, since, age }).await?;
-            if page.is_empty() {
-                break;
-            }
-            listed.extend(page);
-        }
+        call.ledger_of_third_level().await?;
+        let start = |(after, end)| {
+            ledger.env().spawn(fetch_some_hosts(
+                call.clone(),
+                hosts.clone(),
+                ListFleetJobs { after, since, age, end },
+            ))
+        };
+        jobs.extend(try_join_all(ranges(hosts.ids().collect()).map(start)).await?.into_iter().flatten());
     } else {
         let (name, mut next) = (host.as_deref().unwrap_or(credential.name()), Some(SourceId(0)));
         while let Some(first) = next {
             let page = ledger.ask(ListJobs { host: host.clone(), first, age }).await?;
             next = page.last().and_then(|last| last.source.0.checked_add(1)).map(SourceId);
-            listed.extend(page.into_iter().map(|job| (name.to_owned(), job)));
+            open(credential, &hosts, page.into_iter().map(|job| (name.to_owned(), job)), &mut jobs);
         }
     }
     // The ledger has no label for a series from level 1, or one that a recovery found on the disks.
-    let unlabelled = listed.iter().filter(|(_, listed)| credential.has_keys() && listed.job.label.is_empty());
-    let mut newest = HashMap::new();
-    for name in BTreeSet::from_iter(unlabelled.map(|(name, _)| name)) {
-        let host = if is_fleet { Some(name.clone()) } else { host.clone() };
+    for own in jobs.chunk_by_mut(|one, other| one.listed.host == other.listed.host) {
+        if !credential.has_keys() || own.iter().all(|job| !job.listed.job.label.is_empty()) {
+            continue;
+        }
+        let host = if is_fleet { Some(own[0].host.clone()) } else { host.clone() };
         let snapshots = ledger.snapshots(host, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
-        newest.extend(snapshots.into_iter().map(|(it, _)| ((it.host, it.record.source), it.record)));
+        let newest: HashMap<_, _> =
+            snapshots.into_iter().map(|(it, _)| ((it.host, it.record.source), it.record)).collect();
+        for Found { listed, label, keys, .. } in own.iter_mut().filter(|job| job.listed.job.label.is_empty())
+        {
+            let record = newest.get(&(listed.host, listed.source));
+            *label = record
+                .and_then(|record| Label::of_record(&keys.for_record(record), record))
+                .unwrap_or_default();
+        }
     }
-    let hosts = HostLabels::of_cluster(call).await?;
-    let open = |(host, listed): (String, ListedJob)| {
-        let keys = hosts.keyring_of(credential, listed.host);
-        let label = keys.all().iter().find_map(|keys| Label::open(keys, &listed.job.label)).or_else(|| {
-            let record = newest.get(&(listed.host, listed.source))?;
-            Label::of_record(&keys.for_record(record), record)
-        });
-        Found { host, listed, label: label.unwrap_or_default(), keys }
-    };
-    let mut jobs: Vec<_> = listed.into_iter().map(open).collect();
     jobs.sort_by_cached_key(|job| (job.host.clone(), job.last_run().map(|run| run.time)));
     Ok(jobs)
+}
+
+/// Cuts all numbers of hosts into ranges with about as many of these each, as the `after` and the `end` of a question.
+fn ranges(mut hosts: Vec<HostId>) -> impl Iterator<Item = (Option<(HostId, SourceId)>, Option<HostId>)> {
+    hosts.sort_unstable();
+    let step = hosts.len().div_ceil(QUESTIONS_AT_ONCE).max(1);
+    let cuts = Vec::from_iter(hosts.into_iter().step_by(step).skip(1));
+    let afters = cuts.clone().into_iter().map(|first| Some((HostId(first.0 - 1), SourceId(u64::MAX))));
+    [None].into_iter().chain(afters).zip(cuts.into_iter().map(Some).chain([None]))
+}
+
+async fn fetch_some_hosts(
+    call: Call,
+    hosts: Arc<HostLabels>,
+    mut question: ListFleetJobs,
+) -> Result<Vec<Found>> {
+    let (credential, ledger, mut jobs) = (call.credential()?, call.ledger()?, Vec::new());
+    loop {
+        let mut page = ledger.ask(question.clone()).await?;
+        page.retain(|(_, job)| question.end.is_none_or(|end| job.host < end));
+        let Some((_, last)) = page.last() else { return Ok(jobs) };
+        question.after = Some((last.host, last.source));
+        open(credential, &hosts, page, &mut jobs);
+    }
+}
+
+/// Appends the jobs to `found`. A host's keys are worked out only for the first of its jobs.
+fn open(
+    credential: &Credential,
+    hosts: &HostLabels,
+    page: impl IntoIterator<Item = (String, ListedJob)>,
+    found: &mut Vec<Found>,
+) {
+    for (host, listed) in page {
+        let sibling = found.last().filter(|last| last.listed.host == listed.host);
+        let keys =
+            sibling.map_or_else(|| hosts.keyring_of(credential, listed.host), |last| last.keys.clone());
+        let label = keys.all().iter().find_map(|keys| Label::open(keys, &listed.job.label));
+        found.push(Found { host, listed, label: label.unwrap_or_default(), keys });
+    }
 }
 
 impl Found {
@@ -110,5 +155,18 @@ impl Found {
 
     pub fn why_test_failed(&self, test: &TestRestore) -> Option<String> {
         Some(self.keys.open_note(test.failure.as_ref()?).unwrap_or("a sample couldn't be restored".into()))
+    }
+}
+
+#[test]
+fn each_job_lies_in_one_range_also_if_its_host_is_new() {
+    for count in 0..20 {
+        let all = Vec::from_iter(ranges((1..=count).rev().map(|number| HostId(3 * number)).collect()));
+        assert!(all.len() <= QUESTIONS_AT_ONCE);
+        for job in (0..70).flat_map(|host| [0, u64::MAX].map(|source| (HostId(host), SourceId(source)))) {
+            let holding =
+                all.iter().filter(|(after, end)| Some(job) > *after && end.is_none_or(|end| job.0 < end));
+            assert_eq!(holding.count(), 1);
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cairn_core::{Result, Timestamp};
 use cairn_ledger::Ending;
 
-use super::found;
+use super::{Job, found};
 use crate::Call;
 
 #[derive(Default)]
@@ -21,7 +21,13 @@ pub struct Period {
 }
 
 /// The last `count` periods, oldest first. The last is the present one. It counts only the runs that the ledger still keeps.
-pub async fn periods(call: &Call, host: Option<String>, length: Duration, count: u64) -> Result<Vec<Period>> {
+/// The same reading gives the jobs that need a look, each with only its last run.
+pub async fn periods(
+    call: &Call,
+    host: Option<String>,
+    length: Duration,
+    count: u64,
+) -> Result<(Vec<Period>, Vec<Job>)> {
     let (now, millis) = (call.ledger()?.env().wall_clock(), (length.as_millis() as u64).max(1));
     let first = (now.0 / millis + 1).saturating_sub(count);
     let empty = |number| Period { began: Timestamp(number * millis), ..Period::default() };
@@ -44,5 +50,10 @@ pub async fn periods(call: &Call, host: Option<String>, length: Duration, count:
             period.longest = period.longest.max(Duration::from_millis(figures.millis));
         }
     }
-    Ok(periods)
+    let troubled = jobs.into_iter().filter(|job| job.listed.needs_a_look()).map(|mut job| {
+        let runs = &mut job.listed.job.runs;
+        runs.drain(..runs.len().saturating_sub(1));
+        Job::of(&job)
+    });
+    Ok((periods, troubled.collect()))
 }

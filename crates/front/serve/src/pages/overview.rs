@@ -75,10 +75,9 @@ fn begin_reading(call: Call) -> Reading {
 }
 
 async fn read_jobs(call: &Call) -> Result<Jobs> {
-    let mut troubled =
-        jobs::list(call, None, &jobs::Filter { troubled: true, ..jobs::Filter::default() }).await?;
+    let (hours, mut troubled) = jobs::periods(call, None, Duration::from_secs(3600), 24).await?;
     troubled.sort_by_key(|job| std::cmp::Reverse((job.failed, job.runs.last().map(|run| run.time))));
-    Ok(Jobs { troubled, hours: jobs::periods(call, None, Duration::from_secs(3600), 24).await? })
+    Ok(Jobs { troubled, hours })
 }
 
 fn loading() -> Html {

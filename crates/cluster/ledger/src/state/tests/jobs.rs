@@ -102,7 +102,9 @@ fn the_fleets_jobs_come_once_each_over_several_pages() {
     apply(&mut ledger, 2, failure(0, None, "second".into())).unwrap();
     let page = |after, since| {
         let age = Age { now: Timestamp(0), old_after: Duration::MAX };
-        ListFleetJobs { after, since: Timestamp(since), age }.answer(&ledger, Principal::Admin).unwrap()
+        ListFleetJobs { after, since: Timestamp(since), age, end: None }
+            .answer(&ledger, Principal::Admin)
+            .unwrap()
     };
     let first = page(None, 9);
     let rest = page(first.last().map(|(_, last)| (last.host, last.source)), 9);
