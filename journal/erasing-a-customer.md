@@ -28,6 +28,9 @@ that holds look at the id which it once had, and that nothing lists it again.
 
 An undo could have moved the old record back. But a recovery that found both records would then need to know which happened last, so an undo is one more revision.
 
+A record is stored before it is committed, so a recovery can meet a revision that never was, long after its chunks have gone. Nothing on the disks tells that from a committed one
+whose listings were lost. To fall back unasked could undo an erasure, so the check names the snapshot, which stops all deletion, and the admin chooses with `--mend`.
+
 In the mirror, each record has a row of its own, and the former one counts as forgotten. Replacing the row would have let someone with the admin's key erase everything, push, and destroy the
 cluster within the lock.
 

@@ -14,7 +14,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     host: String,
     /// A folder, file or dump, by its path in the snapshots. May be repeated
-    #[arg(long = "path", value_name = "PATH", required_unless_present = "list")]
+    #[arg(long = "path", value_name = "PATH", required_unless_present_any = ["list", "mend"])]
     paths: Vec<OsString>,
     /// Do it
     #[arg(long)]
@@ -28,9 +28,15 @@ pub struct Args {
     /// Show the erasures that can still be undone
     #[arg(long, conflicts_with_all = ["paths", "yes", "dry_run", "undo"])]
     list: bool,
+    /// Take damaged snapshots back to their last version that is whole, whatever was erased since
+    #[arg(long, conflicts_with_all = ["paths", "yes", "undo", "list"])]
+    mend: bool,
 }
 
-pub async fn run(Args { host, paths, yes, dry_run, undo, list }: Args, context: &Context) -> Result<Exit> {
+pub async fn run(
+    Args { host, paths, yes, dry_run, undo, list, mend }: Args,
+    context: &Context,
+) -> Result<Exit> {
     if list {
         let pending = erase::list(context, &host).await?;
         let headings = ["ERASED", "SNAPSHOTS", "KEPT FOR", "PATHS"];
@@ -38,17 +44,21 @@ pub async fn run(Args { host, paths, yes, dry_run, undo, list }: Args, context: 
         return Ok(Exit::Complete);
     }
     let paths = paths.iter().map(|path| SnapshotPath::parse(path.as_bytes())).collect::<Result<_>>()?;
-    let is_confirmed = yes || dry_run || undo;
+    let is_confirmed = yes || dry_run || undo || mend;
     let request = Request { host, paths, dry_run: dry_run || !is_confirmed };
-    let erased =
-        if undo { erase::undo(context, &request).await? } else { erase::erase(context, &request).await? };
+    let erased = match (undo, mend) {
+        (true, _) => erase::undo(context, &request).await?,
+        (_, true) => erase::mend(context, &request).await?,
+        _ => erase::erase(context, &request).await?,
+    };
     ensure!(is_confirmed, NotConfirmed, "this would erase {}; pass --yes to do so", summary(&erased, "from"));
-    context.print(&erased, || text(&erased, undo))?;
+    context.print(&erased, || text(&erased, undo || mend))?;
     Ok(Exit::complete_if(erased.is_complete))
 }
 
 fn summary(erased: &Erased, preposition: &str) -> String {
     let [paths, host] = [&erased.paths.join(", "), &erased.host].map(output::escape);
+    let paths = if paths.is_empty() { "an earlier version" } else { &paths };
     format!("{paths} {preposition} {} snapshots of {host}", erased.snapshots.len())
 }
 

@@ -3,7 +3,7 @@
 use cairn_core::{Principal, Result, SnapshotId, Timestamp, WriterId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Age, Ledger, Snapshot, leader_rpc, queries::Query};
+use crate::{Age, Ledger, Snapshot, Wholeness, leader_rpc, queries::Query};
 
 /// Keeps a page well inside one message.
 const PAGE_BYTES: usize = 4 << 20;
@@ -27,6 +27,7 @@ pub struct SnapshotVersion {
     pub snapshot: Snapshot,
     pub in_trash: Option<TimeInTrash>,
     pub hold: Option<String>,
+    pub wholeness: Wholeness,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -54,7 +55,12 @@ impl Query for ListVersions {
         {
             bytes += size_of::<SnapshotVersion>() + snapshot.record.sealed.len();
             let hold = ledger.holds().on(snapshot).map(Into::into);
-            versions.push(SnapshotVersion { snapshot: snapshot.clone(), in_trash, hold });
+            versions.push(SnapshotVersion {
+                snapshot: snapshot.clone(),
+                in_trash,
+                hold,
+                wholeness: snapshots.wholeness(snapshot),
+            });
         }
         Ok(VersionPage { versions, next: rest.next().map(|(snapshot, _)| snapshot.id) })
     }

@@ -94,7 +94,7 @@ pub async fn erase(call: &Call, request: &Request) -> Result<Erased> {
     if !report.changed.is_empty() {
         warn_of_folder_credentials(call, &request.host).await?;
     }
-    let mut erased = reply(request, &eraser, report);
+    let mut erased = reply(request, eraser.paths(), report);
     erased.pending =
         list(call, &request.host).await?.into_iter().find(|pending| pending.paths == erased.paths);
     Ok(erased)
@@ -102,7 +102,18 @@ pub async fn erase(call: &Call, request: &Request) -> Result<Erased> {
 
 pub async fn undo(call: &Call, request: &Request) -> Result<Erased> {
     let eraser = eraser(call, request).await?;
-    Ok(reply(request, &eraser, eraser.undo(request.dry_run).await?))
+    Ok(reply(request, eraser.paths(), eraser.undo(request.dry_run).await?))
+}
+
+/// Takes damaged snapshots back to a version that is whole. The request's paths don't count.
+pub async fn mend(call: &Call, request: &Request) -> Result<Erased> {
+    let admin = call.credential()?.admin()?.key;
+    call.ledger_of_level(Level::FIFTH).await?;
+    Ok(reply(
+        request,
+        &[],
+        cairn_erase::mend(call.cluster()?, admin, request.host.clone(), request.dry_run).await?,
+    ))
 }
 
 /// Oldest first.
@@ -145,7 +156,7 @@ async fn warn_of_folder_credentials(call: &Call, host: &str) -> Result<()> {
     Ok(())
 }
 
-fn reply(request: &Request, eraser: &Eraser, report: Report) -> Erased {
+fn reply(request: &Request, paths: &[SnapshotPath], report: Report) -> Erased {
     let mut snapshots = Vec::from_iter(report.changed.into_iter().map(|(id, it)| Changed {
         id,
         time: it.time,
@@ -157,7 +168,7 @@ fn reply(request: &Request, eraser: &Eraser, report: Report) -> Erased {
     Erased {
         dry_run: request.dry_run,
         host: request.host.clone(),
-        paths: eraser.paths().iter().map(SnapshotPath::to_json).collect(),
+        paths: paths.iter().map(SnapshotPath::to_json).collect(),
         snapshots,
         bytes_stored_whole: report.bytes_stored_whole,
         is_complete: report.doubts.is_empty() && !report.is_outrun,

@@ -202,7 +202,7 @@ async fn name_relabelled(call: &Call, ledger: &LedgerClient) -> Result<()> {
 async fn check_is_no_fill(ledger: &LedgerClient) -> Result<()> {
     let Some((lineage, _)) = ledger.ask(GetRecovery).await? else { return Ok(()) };
     let mut inherited = ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
-    inherited.retain(|(snapshot, _)| lineage.has_inherited(snapshot.record.writer));
+    inherited.retain(|(it, _)| lineage.has_inherited(it.record.revised_by().unwrap_or(it.record.writer)));
     let is_unchecked =
         ledger.ask(GetMirroring).await?.0.fill.is_some_and(|stage| stage != FillStage::Checked);
     let are_adopted =

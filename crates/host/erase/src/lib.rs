@@ -24,7 +24,7 @@ use cairn_ledger::{Lease, Role, queries::GetPosition, versions::ListOpenBackups}
 use cairn_restore::read::SnapshotPath;
 use tokio::time::sleep;
 
-pub use self::undo::{Pending, pending};
+pub use self::undo::{Pending, mend, pending};
 use self::{output::Output, rewrite::Rewriter, survey::Survey, versions::Version};
 
 /// A host that still saves the paths, and never rests, would otherwise keep an erasure going for ever.
@@ -69,6 +69,8 @@ struct Progress {
     report: Report,
     /// The digests of the records that need no further look.
     settled: BTreeSet<SnapshotId>,
+    /// A purge between two passes may take the last records that show what the paths held.
+    erased: survey::Chunks,
 }
 
 impl Eraser {
@@ -146,7 +148,9 @@ impl Eraser {
         // It is there for the audit record, since even a dry run reads every listing.
         Lease::open(ledger, Role::Reader { snapshot: None }).await?.close().await?;
         let reader = ChunkReader::for_a_command(&self.cluster, ledger.ask(GetPosition).await?);
-        let survey = Survey::take(&reader, &versions, &self.paths).await?;
+        let mut survey = Survey::take(&reader, &versions, &self.paths).await?;
+        survey.erased.extend(&progress.erased);
+        progress.erased.clone_from(&survey.erased);
         if is_first {
             self.check_each_is_known(&versions, &survey)?;
         }

@@ -5,9 +5,10 @@ use std::{
     time::Duration,
 };
 
+use cairn_client::Cluster;
 use cairn_core::{Result, SnapshotId, Timestamp, ensure, error, escape};
 use cairn_format::keys::Key;
-use cairn_ledger::{LedgerClient, team::GetLock};
+use cairn_ledger::{LedgerClient, Wholeness, team::GetLock};
 use cairn_restore::read::SnapshotPath;
 
 use crate::{
@@ -77,6 +78,28 @@ pub async fn pending(ledger: &LedgerClient, admin: &Key, host: &str) -> Result<V
     Ok(all)
 }
 
+/// Gives each damaged snapshot the latest of its former versions that is whole.
+///
+/// A recovery can't tell whether a revision that it finds on a disk was ever committed. If it wasn't, its chunks may have been
+/// collected, and the record that it displaced is the only way to the snapshot's files.
+pub async fn mend(cluster: Cluster, admin: Key, host: String, dry_run: bool) -> Result<Report> {
+    let (eraser, mut progress) = (Eraser { cluster, admin, host, paths: Vec::new() }, Progress::default());
+    let (versions, _) = versions::list(&eraser.cluster.ledger, &admin, &eraser.host).await?;
+    let mut goals = BTreeMap::new();
+    for damaged in versions.iter().filter(|it| !it.is_former() && it.kept.wholeness == Wholeness::Damaged) {
+        let formers = versions.iter().filter(|it| it.kept.snapshot.former_of == Some(damaged.id()));
+        let whole = formers.filter(|it| it.kept.wholeness == Wholeness::Whole);
+        goals.extend(whole.max_by_key(|it| it.record().revised_by()).map(|goal| (damaged.id(), goal)));
+    }
+    ensure!(
+        !goals.is_empty(),
+        NoSuchSnapshot,
+        "no damaged snapshot of that host has an earlier version that is known to be whole; see `cairn status`"
+    );
+    eraser.go_back(&ById::new(&versions), goals, dry_run, &mut progress).await?;
+    Ok(progress.report)
+}
+
 impl Eraser {
     /// Takes back the erasure of exactly these paths. [`Report::doubts`] has the snapshots for which it is too late.
     pub async fn undo(&self, dry_run: bool) -> Result<Report> {
@@ -115,6 +138,17 @@ impl Eraser {
                 progress.report.doubts.insert(version.id(), error!(NotFound, "its grace period is over"));
             }
         }
+        self.go_back(&by_id, goals, dry_run, progress).await
+    }
+
+    /// `goals` has the former version that each snapshot is to be like again.
+    async fn go_back(
+        &self,
+        by_id: &ById<'_>,
+        goals: BTreeMap<SnapshotId, &Version>,
+        dry_run: bool,
+        progress: &mut Progress,
+    ) -> Result<()> {
         for same_key in versions::by_key(goals.keys().map(|id| by_id.0[id])) {
             let mut output = Output::new(self, same_key[0].keys, dry_run, true);
             let adding = async {

@@ -75,6 +75,7 @@ pub fn killed(cairn: &Path, dir: &Path) -> Result<()> {
         host.purge()?;
         ensure!(host.count_lacking(&name)?.1 == 0, "a snapshot still has customer {name}");
         ensure!(host.index()?.is_disjoint(chunks), "a purge has left chunks of customer {name}");
+        host.snapshots.values_mut().for_each(|saved| _ = saved.remove(&name));
     }
     host.cluster.succeed::<IgnoredAny>(&["check", "--read-data"]).map(drop)
 }

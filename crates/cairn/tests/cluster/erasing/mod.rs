@@ -184,3 +184,35 @@ fn running_backups_and_restores_keep_their_version_and_later_backups_are_whole()
     expect_gone(&admin, &chunks)?;
     site.host.expect_restores(&last.snapshot()?, &site.homes)
 }
+
+#[test]
+fn a_running_backups_patches_are_found_after_a_purge_and_later_ones_use_no_erased_base() -> Result<()> {
+    let mut site = Site::start(ClusterSpec::nodes(1))?;
+    let (admin, video, first) = (site.admin.clone(), site.homes.join("bob/video"), site.back_up()?);
+    fs::rename(site.homes.join("acme/www/video"), &video)?;
+    site.remove_acme()?;
+    let with_bobs_copy = site.host.snapshot(&site.homes)?;
+    fs::write(&video, noise(1, 600_000))?;
+    site.back_up()?;
+    admin.run(&["forget", &with_bobs_copy, &first])?.ok()?;
+    site.snapshots.remove(0);
+    let chunks = planted_chunks(&admin)?;
+    ["backup.record_stored", "erase.waiting"].iter().try_for_each(|step| site.cluster.hooks().arm(step))?;
+    let backup = Process::start(&mut site.host.command(&["backup", "--json", text(&site.homes)]))?;
+    site.cluster.hooks().reached("backup.record_stored")?;
+    let erasing = site.start_erasing(&admin, &["--yes"])?;
+    site.cluster.hooks().reached("erase.waiting")?;
+    admin.run(&["gc", "--purge"])?;
+    ["backup.record_stored", "erase.waiting"]
+        .iter()
+        .try_for_each(|step| site.cluster.hooks().release(step))?;
+    site.note(backup.wait()?.snapshot()?)?;
+    erasing.wait()?.ok()?;
+    expect_gone(&admin, &chunks)?;
+
+    // The host's cache still has the signatures of the bases that have gone.
+    fs::write(&video, [b"edited", &noise(1, 600_000)[6..]].concat())?;
+    site.back_up()?;
+    assert_eq!(site.count_with_acme(&admin, &[])?, 0);
+    Ok(())
+}

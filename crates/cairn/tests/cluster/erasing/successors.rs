@@ -8,7 +8,7 @@ use cairn_lab::harness::ClusterSpec;
 use super::site::{Site, expect_gone, planted_chunks};
 use crate::{
     mirror::{in_folder, listed, push, successors::made_for},
-    recovery::await_plan,
+    recovery::{await_plan, lose_ledger},
 };
 
 #[test]
@@ -63,4 +63,31 @@ fn a_recovery_from_the_disks_alone_keeps_the_erasure_and_its_undoing() -> Result
     }
     admin.run(&["hold", "release", "lost-ledger"])?.ok()?;
     expect_gone(&admin, &chunks)
+}
+
+#[test]
+fn an_undo_that_was_never_committed_can_be_mended_after_a_recovery_has_found_it() -> Result<()> {
+    let mut site =
+        Site::start(ClusterSpec { code: Some("2+1".into()), ..ClusterSpec::nodes(3) }.lease("4s"))?;
+    let (admin, id) = (site.admin.clone(), site.back_up()?);
+    let chunks = planted_chunks(&admin)?;
+    site.erase(&["--yes"])?.ok()?;
+    site.cluster.hooks().arm("erase.records_stored")?;
+    let undoing = site.start_erasing(&admin, &["--undo"])?;
+    site.cluster.hooks().reached("erase.records_stored")?;
+    site.cluster.kill(2)?;
+    drop(undoing);
+    site.cluster.hooks().release("erase.records_stored")?;
+    expect_gone(&admin, &chunks)?;
+    lose_ledger(&mut site.cluster, 0..3)?;
+    await_plan(&admin, 0)?;
+    let recovered = admin.run(&["recover", "--yes"])?;
+    assert!(recovered.code == Some(1) && (recovered.stdout + &recovered.stderr).contains(&id));
+    admin.wait_for_status("the damage", |status| status["damaged_snapshots"] == 1)?;
+    admin.run(&["erase", "--host", "web", "--mend"])?.ok()?;
+    admin.run(&["hold", "release", "lost-ledger"])?.ok()?;
+    admin.run(&["recover", "--yes"])?.ok()?;
+    expect_gone(&admin, &chunks)?;
+    assert_eq!(site.count_with_acme(&admin, &[])?, 0);
+    Ok(())
 }

@@ -108,8 +108,10 @@ impl Ledger {
         Ok(())
     }
 
-    pub fn check_may_revise(&self) -> Result<()> {
-        self.check_not_recovering()?;
+    /// A revision deletes nothing, and a recovery may need one before its check can pass.
+    fn check_may_revise(&self) -> Result<()> {
+        self.check_not_adopting()?;
+        self.check_fill_is_checked()?;
         ensure!(
             self.map.client_level >= Level::FIFTH,
             LevelTooLow,
@@ -211,6 +213,8 @@ impl Ledger {
     fn copy_damage(&mut self, from: SnapshotId, to: SnapshotId) {
         if self.snapshots.damaged.contains(&from) {
             self.snapshots.damaged.insert(to);
+        } else {
+            self.snapshots.damaged.remove(&to);
         }
         if self.snapshots.is_distrusted(from) {
             self.snapshots.inherit_distrust([to]);

@@ -229,7 +229,10 @@ impl Ledger {
                 self.check_is_whole(&old.snapshot, "is locked", "wait out its lock")?;
             } else if is_held(&old.snapshot) {
                 self.check_is_whole(&old.snapshot, "is under a hold", "release the hold")?;
-            } else if is_inherited(old) && self.age < old.since.after(self.settings().policy.grace()) {
+            } else if is_inherited(old)
+                && old.snapshot.former_of.is_none()
+                && self.age < old.since.after(self.settings().policy.grace())
+            {
                 self.check_is_whole(
                     &old.snapshot,
                     "can still be undeleted",

@@ -35,7 +35,7 @@ impl Session {
         let snapshots = shared.work.unless_failed(storing).await?;
         shared.cluster.env.step("erase.records_stored").await;
         shared.work.unless_failed(shared.await_readable(&[])).await?;
-        let checked_loss = shared.work.unless_failed(shared.check_losses()).await?;
+        let checked_loss = shared.work.unless_failed(shared.check_losses()).await?.loss;
         let relied_on = shared.reuse.lock().relied_on().iter().map(|pack| pack.writer()).collect();
         let (writer, is_last) = (shared.lease.writer(), terms.is_last);
         let revisions = Revisions { writer, snapshots, checked_loss, relied_on, ..terms };
