@@ -35,6 +35,10 @@ once a storage node has its log. That costs a second election.
 
 A leader gives way if a node that it can't reach is reached by another voter. With the link between the sites cut, the witness always is such a voter, and the lead would change sides for as long as the cut lasts. Only voters of the leader's own site count now.
 
+## Finding the cluster
+
+Credentials and hosts' caches named the twelve oldest nodes, which in a cluster that was stretched later are all in the first site. No test had that many nodes; it was found by reading. The sites now take turns in those lists.
+
 ## Data
 
 - A site that lacks a node used to crowd new groups into the other: four shards and two. They are now narrower, 2+3, which costs 2.5 times the data for a while and keeps the promise.

@@ -205,6 +205,17 @@ impl Metrics {
             slow.get_or_create(&labels).set((node.up && node.slow == Some(part)).into());
         }
         registry.register("slow_node", "Whether this part makes a node far slower than its peers", slow);
+        let borne = Family::<[(&str, String); 1], Gauge>::default();
+        for site in cairn_api::status::SiteRow::all(status) {
+            borne
+                .get_or_create(&[("site", site.name)])
+                .set((site.loss == cairn_ledger::SiteLoss::Borne).into());
+        }
+        registry.register(
+            "site_loss_borne",
+            "Whether backups and restores would go on without this site",
+            borne,
+        );
         registry.register("hosts_by_version", "Hosts, by the release that they last ran", versions);
         let mut gauge =
             |name: &str, help: &str, value: u64| registry.register(name, help, ConstGauge::new(value));

@@ -59,6 +59,7 @@ fn the_guide_for_two_sites_works() -> Result<()> {
         ["node", "invite", "judge2", "--address", "127.0.0.2:1", "--domain", "east/rack9", "--witness"];
     expect_failure(admin.run(&beside)?, &["choose another --domain"]);
     write(&shop.join("old"), &noise(1, 2 << 20))?;
+    admin.run(&["policy", "set", "--lock", "1h"])?.ok()?;
     let host = admin.add_host("web")?;
     host.snapshot(&shop)?;
 

@@ -50,6 +50,15 @@ impl ClusterMap {
         sites
     }
 
+    /// The members, oldest first, in the order in which a file should name them. The sites take turns, so that a short list still
+    /// leads to the cluster after the loss of one.
+    pub fn contacts(&self) -> Vec<&Node> {
+        let (mut nodes, sites) = (Vec::from_iter(self.members()), self.sites());
+        let turn = |node: &Node| sites.get(node.spec.rack())?.iter().position(|peer| peer.id == node.id);
+        nodes.sort_by_cached_key(|node| turn(node).unwrap_or(0));
+        nodes
+    }
+
     /// The sites that have most of their nodes down, and more than one. That is taken for one outage, which will end.
     pub fn sites_away(&self) -> BTreeSet<&str> {
         let is_away = |nodes: &[&Node]| {

@@ -182,6 +182,7 @@ fn describe(event: &Event, map: &ClusterMap) -> (String, Vec<String>) {
         Command::InviteNode(spec) => ("node invite", vec![spec.name.clone(), spec.address.to_string()]),
         Command::Drain(id) => ("node drain", node(id)),
         Command::CancelDrain(id) => ("node drain --cancel", node(id)),
+        Command::Evacuate(id) => ("node rebuild", node(id)),
         Command::GiveUp(id) => ("node gone", node(id)),
         Command::Stop(writers) => ("host stop", vec![format!("{} backups", writers.len())]),
         Command::RaiseLevel { level, .. } => ("level raise", vec![level.to_string()]),

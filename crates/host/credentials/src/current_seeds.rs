@@ -4,7 +4,7 @@
 use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use cairn_core::{Result, error};
-use cairn_ledger::{ClusterMap, NodeState};
+use cairn_ledger::{ClusterMap, Node, NodeState};
 use serde::Deserialize;
 
 use crate::settings_file::{self, Address};
@@ -31,7 +31,10 @@ pub fn update(path: &Path, map: &ClusterMap) -> Result<()> {
             .iter()
             .any(|node| node.spec.address == address.0 && (node.state == NodeState::Removed) == is_removed)
     };
-    if nodes.get_ref().iter().filter(|address| is_of(address, false)).count() >= wanted.len() {
+    let is_named = |node: &&Node| nodes.get_ref().iter().any(|address| node.spec.address == address.0);
+    let has_each_site = map.sites().values().all(|site| site.iter().any(is_named));
+    if has_each_site && nodes.get_ref().iter().filter(|address| is_of(address, false)).count() >= wanted.len()
+    {
         return Ok(());
     }
     // An address that the ledger doesn't know may be another way to a node.
@@ -41,4 +44,28 @@ pub fn update(path: &Path, map: &ClusterMap) -> Result<()> {
     let list: Vec<_> = wanted.iter().map(|address| toml::Value::from(&*address.0)).collect();
     text.replace_range(nodes.span(), &toml::Value::from(list).to_string());
     settings_file::write_private(&path, &text)
+}
+
+#[test]
+fn every_list_of_nodes_reaches_a_site_that_came_after_the_first_dozen_nodes() -> Result<()> {
+    use crate::{known_nodes::KnownNodes, settings_file::SEEDS};
+
+    let spec = |(number, site): (usize, &str)| cairn_ledger::NodeSpec {
+        name: format!("{site}{number}"),
+        address: format!("{site}{number}:7440").into(),
+        domain: site.into(),
+        is_witness: site == "office",
+    };
+    let specs = Vec::from_iter(["east"; SEEDS].into_iter().chain(["west", "office"]).enumerate().map(spec));
+    let (folder, east) =
+        (tempfile::tempdir()?, Vec::from_iter(specs[..SEEDS].iter().map(|spec| &*spec.address)));
+    let (file, known) = (folder.path().join("admin.toml"), KnownNodes(folder.path().join("known")));
+    settings_file::write_private(&file, &format!("nodes = {east:?}"))?;
+    let ledger = cairn_ledger::genesis(cairn_core::LedgerId(1), Default::default(), specs)?;
+
+    update(&file, ledger.map())?;
+    assert!(fs::read_to_string(&file)?.contains("west"));
+    known.save(ledger.map(), None);
+    assert!(known.before(Vec::new()).iter().any(|node| node.address.starts_with("west")));
+    Ok(())
 }

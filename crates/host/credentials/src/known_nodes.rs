@@ -27,7 +27,7 @@ impl KnownNodes {
     }
 
     pub fn save(&self, map: &ClusterMap, leader: Option<Endpoint>) {
-        let mut endpoints: Vec<_> = map.members().map(|node| node.endpoint()).collect();
+        let mut endpoints: Vec<_> = map.contacts().into_iter().map(|node| node.endpoint()).collect();
         endpoints.sort_by_key(|node| leader.as_ref().is_none_or(|leader| leader.address != node.address));
         endpoints.truncate(SEEDS);
         if endpoints != self.read() {

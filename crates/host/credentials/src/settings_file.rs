@@ -149,7 +149,12 @@ pub const SEEDS: usize = 12;
 /// count too, or a file that is made while the cluster forms would depend on the first node.
 pub fn seeds(map: &ClusterMap) -> Vec<Address> {
     let invited = map.nodes.iter().filter(|node| node.state == NodeState::Invited);
-    map.members().chain(invited).take(SEEDS).map(|node| Address(node.spec.address.clone())).collect()
+    map.contacts()
+        .into_iter()
+        .chain(invited)
+        .take(SEEDS)
+        .map(|node| Address(node.spec.address.clone()))
+        .collect()
 }
 
 pub fn check_seeds(seeds: &[Address]) -> Result<()> {
