@@ -20,6 +20,10 @@ Only the chosen ones were built.
 
 A chunk enters the index only with a durable pack, so P2 holds throughout. A tree that is present says nothing of its children (rule 6), so packs may come in any order.
 
+## Measured
+
+Six nodes were filled from a folder of 256 MiB, three times with each build. The admin's process read 256.5 MiB from files before, and now reads under 0.1 MiB.
+
 ## Pushes
 
 A push is refused until the check has given a verdict, and not until it has passed. To wait for a pass would bring back [a mended bug](bugs/lock-stops-pushes-after-fill.md):

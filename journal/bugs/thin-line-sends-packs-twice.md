@@ -7,6 +7,7 @@ Found by an independent test of the mirror's fixes, by a model. The fix of [a pa
 **Cause.** `S3::create` allows two minutes until it has seen a write end, and each push starts afresh.
 
 **Fix.** A node's first pack has the line to itself, and four times its duration counts as the slowest write. That costs a wide line one pack's time in each push.
+The same 62 MiB then took 164 s and went once, in one run.
 Below about 1.1 Mbit/s a node, that one pack is still begun again. The library shows no progress of an upload, so there a thin line can't be told from a lost answer.
 
 To keep the slowest write for the life of the node wouldn't have helped the first push. To let the first try run on beside the second would still have sent both.
