@@ -40,6 +40,11 @@ A region is stored whole if one of its bases is a chunk of the erased paths in a
 version that has expired. A backup takes bases from another file in two cases: a moved inode, and a neighbour whose name differs only in its digits. For those neighbours, every base that no
 kept snapshot shows as their own counts as erased. To apply that to all files would store most patches of every database whole, in every snapshot, so the moved file is a stated limit.
 
+## Second views
+
+The first version took a second view for a mere note in the record. A trial with a home that was mounted into its jail restored all 300 files from the jail after the purge: a view has its own entry in the
+tree. Each snapshot's views now add to its own paths, and to no other's, since a jail may have been another customer's on another day.
+
 ## Running backups
 
 A backup that began before the commit builds on the former parent. Evicting it would end a stream for good, so the erasure waits for it and makes another pass.

@@ -79,10 +79,7 @@ pub async fn erase(call: &Call, request: &Request) -> Result<Erased> {
     for (path, target) in &report.pointers {
         if !SnapshotPath::parse(target).is_ok_and(|to| eraser.paths().iter().any(|path| path.contains(&to))) {
             let target = escape(target);
-            call.warn(
-                Topic::Symlink,
-                format!("in some snapshots {path} only leads to {target}, which stays"),
-            );
+            call.warn(Topic::Symlink, format!("in some snapshots {path} leads to {target}, which stays"));
         }
     }
     if report.is_outrun {

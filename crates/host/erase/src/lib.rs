@@ -74,16 +74,14 @@ struct Progress {
 }
 
 impl Eraser {
-    pub fn new(cluster: Cluster, admin: Key, host: String, mut paths: Vec<SnapshotPath>) -> Result<Self> {
+    pub fn new(cluster: Cluster, admin: Key, host: String, paths: Vec<SnapshotPath>) -> Result<Self> {
         ensure!(!paths.is_empty(), Invalid, "name at least one path");
         ensure!(
             !paths.contains(&SnapshotPath::root()),
             Invalid,
             "/ can't be erased; to erase all of a host's snapshots, use `cairn host remove`"
         );
-        paths.sort();
-        paths.dedup_by(|later, earlier| earlier.contains(later));
-        Ok(Self { cluster, admin, host, paths })
+        Ok(Self { cluster, admin, host, paths: versions::outermost(paths) })
     }
 
     pub fn paths(&self) -> &[SnapshotPath] {
@@ -188,16 +186,16 @@ impl Eraser {
         progress: &mut Progress,
     ) -> Result<()> {
         let roots = versions.iter().map(|version| version.details.root).collect();
-        let mut rewriter =
-            Rewriter::new(reader, versions[0].keys, &self.paths, &survey.erased, roots).await?;
+        let mut rewriter = Rewriter::new(reader, versions[0].keys, &survey.erased, roots).await?;
         for version in versions {
-            let (root, doubt) = rewriter.root(version.details.root, output).await?;
+            let places = version.places_of(&self.paths);
+            let (root, doubt) = rewriter.root(version.details.root, &places, output).await?;
             progress.report.doubts.remove(&version.id());
             progress
                 .report
                 .doubts
                 .extend(survey.doubt_of(version).or(doubt).map(|doubt| (version.id(), doubt)));
-            match record::without(version, root, self, survey.found_in(version)) {
+            match record::without(version, root, self, &places, survey.found_in(version)) {
                 Some(content) => output.add(version, version.id(), content, progress).await?,
                 None => _ = progress.settled.insert(version.digest()),
             }

@@ -12,16 +12,16 @@ use crate::{
     versions::{Content, Version},
 };
 
-/// `None` if nothing changes. `found` has each of the paths that the snapshot had.
+/// `None` if nothing changes. `found` has each of the `places` that the snapshot had.
 pub fn without(
     version: &Version,
     root: ChunkRef,
     eraser: &Eraser,
+    places: &[SnapshotPath],
     found: &[(SnapshotPath, Totals)],
 ) -> Option<Content> {
-    let is_erased = |path: &[u8]| {
-        SnapshotPath::parse(path).is_ok_and(|path| eraser.paths.iter().any(|it| it.contains(&path)))
-    };
+    let is_erased =
+        |path: &[u8]| SnapshotPath::parse(path).is_ok_and(|path| places.iter().any(|it| it.contains(&path)));
     let mut content = version.content.clone();
     let Content { details, public, private } = &mut content;
     let flaws = private.contents.flaws.extract_if(.., |flaw| is_erased(&flaw.path)).count();
@@ -36,13 +36,11 @@ pub fn without(
     }
     if let Some(surroundings) = &mut private.surroundings {
         surroundings.views.retain(|view| !is_erased(&view.path));
-        let emptied = Vec::from_iter(surroundings.views.extract_if(.., |view| is_erased(&view.origin)));
         if let Some(coverage) = &mut surroundings.coverage {
             let stored = eraser.stored_paths();
             coverage.gaps.retain(|gap| !is_erased(gap) || stored.contains(gap));
             // The snapshot no longer says what was there, so `restore --delete` must leave it alone.
-            let unknown = found.iter().map(|(path, _)| [b"/", path.relative()].concat());
-            for gap in unknown.chain(emptied.into_iter().map(|view| view.path)) {
+            for gap in found.iter().map(|(path, _)| [b"/", path.relative()].concat()) {
                 if !coverage.gaps.contains(&gap) {
                     coverage.gaps.push(gap);
                 }

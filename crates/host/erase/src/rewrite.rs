@@ -21,7 +21,8 @@ type Rewritten = (ChunkRef, Option<Error>);
 pub struct Rewriter<'a> {
     reader: &'a ChunkReader,
     keys: HostKeys,
-    paths: &'a [SnapshotPath],
+    /// What the last tree was to lack.
+    paths: Vec<SnapshotPath>,
     erased: &'a Chunks,
     /// Its matches are the nodes with a patch that rests on an erased chunk.
     scan: Scan,
@@ -49,7 +50,6 @@ impl<'a> Rewriter<'a> {
     pub async fn new(
         reader: &'a ChunkReader,
         keys: HostKeys,
-        paths: &'a [SnapshotPath],
         erased: &'a Chunks,
         roots: Vec<ChunkRef>,
     ) -> Result<Self> {
@@ -59,11 +59,20 @@ impl<'a> Rewriter<'a> {
                 |node: &Chunk| Ok(Region::beside_patches(node)?.iter().any(|it| rests_on(erased, it)));
             scan.visit(roots, matches).await?;
         }
-        Ok(Self { reader, keys, paths, erased, scan, done: FxHashMap::default() })
+        Ok(Self { reader, keys, paths: Vec::new(), erased, scan, done: FxHashMap::default() })
     }
 
     /// A tree may be deeper than the stack.
-    pub async fn root(&mut self, root: ChunkRef, output: &mut Output<'_>) -> Result<Rewritten> {
+    pub async fn root(
+        &mut self,
+        root: ChunkRef,
+        paths: &[SnapshotPath],
+        output: &mut Output<'_>,
+    ) -> Result<Rewritten> {
+        if self.paths != paths {
+            self.paths = paths.to_vec();
+            self.done.retain(|(_, on_the_way), _| on_the_way.is_none());
+        }
         let mut open = Vec::from_iter(self.enter(root, Some(SnapshotPath::root())).await?);
         while let Some(folder) = open.last_mut() {
             let Some(mut entry) = folder.ahead.pop() else {

@@ -16,7 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     scan::Scan,
-    versions::{Version, by_key},
+    versions::{Version, by_key, part_in},
 };
 
 /// The starts of the ids of data chunks. A false match only stores a region whole that needn't have been.
@@ -64,8 +64,16 @@ impl Survey {
     pub async fn take(reader: &ChunkReader, versions: &[Version], paths: &[SnapshotPath]) -> Result<Self> {
         let (mut survey, mut namesakes) = (Self::default(), Namesakes::default());
         for same_key in by_key(versions) {
-            for path in paths {
-                survey.add(reader, &same_key, path, &mut namesakes).await?;
+            let mut by_place = BTreeMap::<_, Vec<_>>::new();
+            for &version in &same_key {
+                version
+                    .places_of(paths)
+                    .into_iter()
+                    .for_each(|place| by_place.entry(place).or_default().push(version));
+            }
+            let mut scans = [true, false].map(|counts| Scan::new(reader, same_key[0].keys, counts));
+            for (place, versions) in by_place {
+                survey.add(reader, &versions, &place, &mut scans, &mut namesakes).await?;
             }
         }
         // A backup patches a new file against its namesake. If no snapshot that is left shows whose a base was, it may have
@@ -92,10 +100,10 @@ impl Survey {
         reader: &ChunkReader,
         versions: &[&Version],
         path: &SnapshotPath,
+        [inside, beside]: &mut [Scan; 2],
         namesakes: &mut Namesakes,
     ) -> Result<()> {
         let (keys, name) = (versions[0].keys, path.components().last().unwrap_or_default());
-        let (mut inside, mut beside) = (Scan::new(reader, keys, true), Scan::new(reader, keys, false));
         // The path's entry, by the folder that it is in.
         let mut entries = FxHashMap::<_, Result<Option<Entry>>>::default();
         for version in versions {
@@ -106,7 +114,7 @@ impl Survey {
                     if let Some(known) = entries.get(&folder.id) {
                         known.clone()
                     } else {
-                        let entry = self.search(folder, name, [&mut inside, &mut beside], namesakes).await?;
+                        let entry = self.search(folder, name, [inside, beside], namesakes).await?;
                         entries.entry(folder.id).or_insert(entry).clone()
                     }
                 }
@@ -166,11 +174,11 @@ impl Survey {
         if let Kind::Symlink(target) = &entry.kind {
             self.pointers.insert((path.clone(), target.clone()));
         }
-        let Some(surroundings) = &version.private.surroundings else { return };
-        let views = surroundings.views.iter().map(|view| (&view.path, &view.origin));
-        for (from, to) in views.chain(surroundings.links.iter().map(|link| (&link.named, &link.real))) {
-            let from = SnapshotPath::parse(from).ok().filter(|from| path.contains(from));
-            self.pointers.extend(from.map(|from| (from, to.clone())));
+        let origins = version.views().filter_map(|(view, origin)| part_in(path, view, origin));
+        self.pointers.extend(origins.map(|origin| (path.clone(), [b"/", origin.relative()].concat())));
+        for link in version.private.surroundings.iter().flat_map(|surroundings| &surroundings.links) {
+            let named = SnapshotPath::parse(&link.named).ok().filter(|named| path.contains(named));
+            self.pointers.extend(named.map(|named| (named, link.real.clone())));
         }
     }
 }

@@ -11,6 +11,7 @@ use cairn_ledger::{
     LedgerClient, Snapshot,
     versions::{ListVersions, SnapshotVersion},
 };
+use cairn_restore::read::SnapshotPath;
 
 /// What a record says.
 #[derive(Clone, PartialEq)]
@@ -60,9 +61,36 @@ impl Version {
         self.record().digest()
     }
 
+    /// Each mount point that showed another saved folder again, such as a home in its jail, with that folder.
+    pub fn views(&self) -> impl Iterator<Item = (SnapshotPath, SnapshotPath)> {
+        let parse = |path: &[u8]| SnapshotPath::parse(path).ok();
+        let views = self.private.surroundings.iter().flat_map(|surroundings| &surroundings.views);
+        views.filter_map(move |view| parse(&view.path).zip(parse(&view.origin)))
+    }
+
+    /// These paths, and wherever a second view shows them in this snapshot. In another, that place may be someone else's.
+    pub fn places_of(&self, paths: &[SnapshotPath]) -> Vec<SnapshotPath> {
+        let shown = self.views().flat_map(|(view, origin)| {
+            paths.iter().filter_map(move |path| part_in(path, origin.clone(), view.clone()))
+        });
+        outermost(shown.filter(|path| *path != SnapshotPath::root()).chain(paths.iter().cloned()).collect())
+    }
+
     pub fn is_former(&self) -> bool {
         self.kept.snapshot.former_of.is_some()
     }
+}
+
+/// What `path` has in common with `folder`, as a path in its `twin`.
+pub fn part_in(path: &SnapshotPath, folder: SnapshotPath, twin: SnapshotPath) -> Option<SnapshotPath> {
+    if path.contains(&folder) { Some(twin) } else { path.behind(&[(folder, twin)]) }
+}
+
+/// In order, and without those that lie inside another.
+pub fn outermost(mut paths: Vec<SnapshotPath>) -> Vec<SnapshotPath> {
+    paths.sort();
+    paths.dedup_by(|later, earlier| earlier.contains(later));
+    paths
 }
 
 /// Also gives the snapshots whose records don't open.
