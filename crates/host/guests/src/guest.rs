@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{
-    libvirt::Virsh,
     monitor::{Line, Monitor},
+    virsh::Virsh,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,7 +65,7 @@ impl Guest {
         match &mut self.address {
             Address::Libvirt { .. } if self.uuid.is_some() => {}
             Address::Libvirt { uri } => {
-                let found = Virsh(uri.clone()).guests()?.into_iter().find(|guest| guest.name == *name);
+                let found = Virsh::new(uri).guests()?.into_iter().find(|guest| guest.name == *name);
                 let unknown =
                     || error!(NotFound, "libvirt has no guest {name:?}; `virsh list --all` names them");
                 return found.ok_or_else(unknown);
@@ -91,7 +91,7 @@ impl Hypervisor {
     /// In the order of their names.
     pub fn guests(&self) -> Result<Vec<Guest>> {
         let mut guests = match self {
-            Self::Libvirt { uri } => Virsh(uri.clone()).guests()?,
+            Self::Libvirt { uri } => Virsh::new(uri).guests()?,
             Self::Sockets { folder, prefix, suffix } => {
                 let entries = fs::read_dir(folder).and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
                 let guest = |entry: &fs::DirEntry| {

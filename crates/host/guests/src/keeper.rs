@@ -24,11 +24,12 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::{
     Address, Guest, agent,
     direct::Direct,
-    libvirt::{Domain, Virsh},
+    libvirt::Domain,
     monitor::Line,
     running::{self, Machine},
     scratch::Scratch,
     stopped, tools,
+    virsh::Virsh,
 };
 
 const CLEAR_AGAIN_EVERY: Duration = Duration::from_secs(3);
@@ -234,10 +235,10 @@ fn find_and_clear(guest: &Guest, scratch: &Scratch) -> Result<Found> {
             Err(cause) if cause.is(ErrorKind::NotFound) => Found::Gone(cause),
             line => Found::Running(Box::new(Direct(line?))),
         },
-        Address::Libvirt { uri } => match Domain::open(Virsh(uri.clone()), guest.identity()) {
+        Address::Libvirt { uri } => match Domain::open(Virsh::new(uri), guest.identity()) {
             Ok(domain) if domain.definition.is_running => Found::Running(Box::new(domain)),
             Ok(domain) => Found::Stopped(domain),
-            Err(cause) if Virsh(uri.clone()).guests()?.iter().any(|it| it.uuid == guest.uuid) => {
+            Err(cause) if Virsh::new(uri).guests()?.iter().any(|it| it.uuid == guest.uuid) => {
                 return Err(cause);
             }
             Err(cause) => Found::Gone(cause),

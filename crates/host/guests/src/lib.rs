@@ -20,6 +20,7 @@ mod staging;
 mod stamps;
 mod stopped;
 mod tools;
+mod virsh;
 
 pub use self::{
     guest::{Address, Guest, Hypervisor},

@@ -11,7 +11,6 @@ use std::{
         unix::fs::{MetadataExt, fchown},
     },
     path::{Path, PathBuf},
-    process::Command,
     time::Duration,
 };
 
@@ -19,7 +18,6 @@ use cairn_core::{Context, Result, ensure, error};
 use serde_json::{Value, json};
 
 use crate::{
-    Address, Guest,
     bitmaps::{Disk, Node},
     definition::{DefinedDisk, Definition, attribute, parse_xml},
     drives::{Drive, drives},
@@ -27,41 +25,17 @@ use crate::{
     monitor::{Monitor, outcome, query, wait_until},
     running::{Held, Hold, Listed, Machine, View},
     scratch::Scratch,
-    staging, tools,
+    staging,
+    virsh::Virsh,
 };
 
 /// A backup of libvirt's that listens at this name is Cairn's.
 const SOCKET: &str = "cairn.sock";
 
-/// It has libvirt's URI.
-pub struct Virsh(pub Option<String>);
-
 pub struct Domain {
     pub virsh: Virsh,
     uuid: String,
     pub definition: Definition,
-}
-
-impl Virsh {
-    pub fn run(&self, words: &[&str]) -> Result<String> {
-        tools::run(self.command(words))
-    }
-
-    fn command(&self, words: &[&str]) -> Command {
-        let mut command = Command::new("virsh");
-        command.arg("--quiet").args(self.0.iter().map(|uri| format!("--connect={uri}"))).args(words);
-        command
-    }
-
-    /// Guests are then named by their UUIDs, since `virsh` would take a name such as `101` for another guest's number.
-    pub fn guests(&self) -> Result<Vec<Guest>> {
-        let guest = |line: &str| {
-            let (uuid, name) = line.trim().split_once(' ')?;
-            let address = Address::Libvirt { uri: self.0.clone() };
-            Some(Guest { name: name.trim().into(), address, uuid: Some(uuid.into()) })
-        };
-        Ok(self.run(&["list", "--all", "--uuid", "--name"])?.lines().filter_map(guest).collect())
-    }
 }
 
 impl Domain {
@@ -122,10 +96,7 @@ impl Monitor for Domain {
     fn call_with(&self, command: &str, arguments: Value, file: Option<BorrowedFd>) -> Result<Value> {
         let request = json!({"execute": command, "arguments": arguments}).to_string();
         let answer = if file.is_some() {
-            tools::run_on(
-                self.virsh.command(&["qemu-monitor-command", "--pass-fds=0", &self.uuid, &request]),
-                file,
-            )
+            self.virsh.run_alone(&["qemu-monitor-command", "--pass-fds=0", &self.uuid, &request], file)
         } else {
             self.run("qemu-monitor-command", &[&request])
         };

@@ -2,10 +2,7 @@
 //!
 //! The daemon locks no image, so the guest can start meanwhile. That fails the backup.
 
-use std::{
-    os::fd::AsFd,
-    process::{Child, Command},
-};
+use std::{os::fd::AsFd, process::Command};
 
 use cairn_core::{Context, Result, ensure, error};
 use serde_json::{Value, json};
@@ -19,20 +16,12 @@ use crate::{
     monitor::{Line, Monitor, query},
     running::Machine,
     scratch::Scratch,
-    stamps, tools,
+    stamps,
+    tools::{self, Daemon},
 };
 
 const MONITOR: &str = "monitor";
 const SERVER: &str = "stopped";
-
-/// Dropping it ends it.
-struct Daemon(Child);
-
-impl Drop for Daemon {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
-}
 
 fn start_daemon(scratch: &Scratch) -> Result<(Daemon, Line)> {
     let (mut command, errors) = (Command::new("qemu-storage-daemon"), tools::capture()?);
@@ -44,8 +33,9 @@ fn start_daemon(scratch: &Scratch) -> Result<(Daemon, Line)> {
     };
     let daemon =
         Daemon(daemon.context(|| "can't run qemu-storage-daemon, which reads a stopped guest's disks")?);
-    let line = Line::to_monitor(&scratch.socket(MONITOR))
-        .context(|| format!("qemu-storage-daemon failed: {}", tools::one_line(errors).unwrap_or_default()))?;
+    let line = Line::to_monitor(&scratch.socket(MONITOR)).context(|| {
+        format!("qemu-storage-daemon failed: {}", tools::one_line(&errors).unwrap_or_default())
+    })?;
     Ok((daemon, line))
 }
 

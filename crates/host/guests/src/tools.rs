@@ -4,13 +4,22 @@ use std::{
     fs::File,
     io::{self, Read, Seek},
     os::fd::{AsFd, BorrowedFd},
-    process::{Command, Stdio},
+    process::{Child, Command, Stdio},
 };
 
 use cairn_core::{Context, Result, ensure};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::monitor::wait_until;
+
+/// Dropping it ends it.
+pub struct Daemon(pub Child);
+
+impl Drop for Daemon {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
 
 /// Returns what the program printed. One that doesn't end, as when libvirt hangs, is killed.
 pub fn run(command: Command) -> Result<String> {
@@ -27,19 +36,19 @@ pub fn run_on(mut command: Command, input: Option<BorrowedFd>) -> Result<String>
     let ended = wait_until(&name, || Ok(child.try_wait()?.is_some()));
     let status = child.kill().and_then(|()| child.wait())?;
     ended?;
-    ensure!(status.success(), Io, "{name} failed: {}", one_line(errors)?);
-    Ok(text_of(output)?)
+    ensure!(status.success(), Io, "{name} failed: {}", one_line(&errors)?);
+    Ok(text_of(&output)?)
 }
 
 pub fn capture() -> io::Result<File> {
     Ok(memfd_create("output", MemfdFlags::CLOEXEC)?.into())
 }
 
-pub fn one_line(captured: File) -> io::Result<String> {
+pub fn one_line(captured: &File) -> io::Result<String> {
     Ok(Vec::from_iter(text_of(captured)?.split_whitespace().filter(|word| *word != "error:")).join(" "))
 }
 
-fn text_of(mut captured: File) -> io::Result<String> {
+pub fn text_of(mut captured: &File) -> io::Result<String> {
     let mut bytes = Vec::new();
     captured.rewind()?;
     captured.read_to_end(&mut bytes)?;
