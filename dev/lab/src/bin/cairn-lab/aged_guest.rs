@@ -93,11 +93,12 @@ pub fn run(args: &Args) -> Result<()> {
                 let work = store
                     .restore_with_node_down(&Client { binary: binary.clone(), ..host.clone() }, snapshot)?;
                 println!(
-                    "day {}, {days} days old: heads {:.2} times the floor, read {:.2} times the image, {} seeks: {}",
+                    "day {}, {days} days old: heads {:.2} times the floor, read {:.2} times the image, {} seeks, {} flushes: {}",
                     hour / DAY,
                     work.head_seconds / floor,
                     work.read_bytes as f64 / image_bytes as f64,
                     work.seeks,
+                    work.flushes,
                     binary.display()
                 );
             }
@@ -176,6 +177,14 @@ fn hash_and_remove(file: PathBuf) -> Result<blake3::Hash> {
 
 impl Store {
     fn cold<T>(&self, mut job: impl FnMut() -> Result<T>) -> Result<(T, Work)> {
+        // The nodes verify new packs, and compact their volumes, for a while after a backup or a collection.
+        wait_for("the disks to rest", || {
+            let mut rest = || {
+                std::thread::sleep(std::time::Duration::from_secs(2));
+                Ok(())
+            };
+            Ok((crate::disks::modelled(&self.disks, &mut rest)?.1.reads == 0).then_some(()))
+        })?;
         // It fails if a node removes a file meanwhile.
         self.disks.iter().try_for_each(|disk| wait_for("a cold disk", || Ok(disk.evict_files().ok())))?;
         crate::disks::modelled(&self.disks, &mut job)
