@@ -28,6 +28,9 @@ enum Action {
         /// Where to write the credential
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
+        /// Write it for one of several hypervisors that share the host's guests. It can be revoked alone
+        #[arg(long, value_name = "NAME", value_parser = units::parse_name)]
+        member: Option<String>,
         #[command(flatten)]
         group: Group,
     },
@@ -53,7 +56,12 @@ enum Action {
     /// List the hosts, how their last backups went, and what those uploaded
     List,
     /// Refuse every credential that a host has been given. Its snapshots stay
-    Revoke { name: String },
+    Revoke {
+        name: String,
+        /// Refuse only this member's
+        #[arg(long, value_name = "NAME")]
+        member: Option<String>,
+    },
     /// Stop a host's running and waiting backups. Its next backup reuses what they uploaded
     Stop { name: String },
     /// Change a host's settings
@@ -97,7 +105,13 @@ fn parse_quota(text: &str) -> Result<Quota, String> {
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     match args.action {
-        Action::Add { name, out, group } => {
+        Action::Add { name, out, member: Some(member), group } => {
+            return print_enrolled(
+                context,
+                &hosts::add_member(context, name, member, out, group.number).await?,
+            );
+        }
+        Action::Add { name, out, member: None, group } => {
             let plan = hosts::plan_add(context, name).await?;
             if plan.hands_over_backups() {
                 confirm_handover()?;
@@ -127,8 +141,11 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         }
         Action::Usage => print_usage(context, &hosts::usage(context, None).await?)?,
         Action::Remove { name, yes } => return remove(context, &name, yes).await,
-        Action::Revoke { name } => {
-            let reply = hosts::revoke(context, name).await?;
+        Action::Revoke { name, member } => {
+            let reply = match member {
+                Some(member) => hosts::revoke_member(context, name, member).await?,
+                None => hosts::revoke(context, name).await?,
+            };
             context.print(&reply, || format!("revoked {}", reply.revoked))?;
             return Ok(Exit::complete_if(reply.is_complete));
         }
@@ -161,6 +178,9 @@ fn row(host: &Listed) -> [String; 8] {
     let state = if host.revoked { "revoked".into() } else { describe(&host.trouble) };
     let state =
         if host.group == 0 { state } else { format!("group {} {state}", host.group).trim_end().into() };
+    let members = Vec::from_iter(host.members.iter().map(String::as_str)).join(",");
+    let state =
+        if members.is_empty() { state } else { format!("members {members} {state}").trim_end().into() };
     let version = host.version.clone().unwrap_or("-".into());
     let last = host.last_success.map_or("never".into(), units::local_time);
     let Uploaded { changed_files, new_files, compressed_files, metadata } = host.uploaded;

@@ -139,10 +139,18 @@ fn no_other_job_dry_run_or_failed_forced_run_costs_a_series_its_bitmap() -> Resu
 #[test]
 fn a_series_and_its_bitmap_follow_a_guest_that_migrates_within_a_group() -> Result<()> {
     let Some(mut rig) = Rig::start()? else { return Ok(()) };
-    let (uuid, group) = (["-uuid", "11111111-2222-3333-4444-555555555555"], ["--machine=pool"]);
+    let uuid = ["-uuid", "11111111-2222-3333-4444-555555555555"];
+    let member = |name: &str| {
+        let (config, cache) = (rig.cluster.path(name), rig.cluster.path(&format!("cache-{name}")));
+        let words = ["host", "add", "pool", "--member", name, "--out"];
+        Process::run(rig.cluster.admin().command(&words).arg(&config))?.ok()?;
+        anyhow::Ok(cairn_lab::harness::Client { config, cache, ..rig.host.clone() })
+    };
+    let (here, there) = (member("here")?, member("there")?);
+    rig.host = here.clone();
     rig.image("a.qcow2")?;
     let source = rig.boot("g", DISK, &uuid)?;
-    let first = rig.back_up("g", &group)?;
+    let first = rig.back_up("g", &["--machine=here"])?;
     source.io("a", &["write -P 1 1M 4k"])?;
     let target = rig.boot("there", DISK, &[&uuid[..], &["-incoming", "unix:moving"]].concat())?;
     source.call("migrate", json!({"uri": "unix:moving"}))?;
@@ -153,8 +161,10 @@ fn a_series_and_its_bitmap_follow_a_guest_that_migrates_within_a_group() -> Resu
     target.io("a", &["write -P 2 2M 4k"])?;
 
     rig.sh("mv there.qmp g.qmp")?;
-    rig.host.cache = rig.cluster.path("cache-there");
-    let second = rig.back_up("g", &group)?;
+    rig.cluster.admin().run(&["host", "revoke", "pool", "--member=here"])?.ok()?;
+    assert!(here.run(&["snapshots"])?.stderr.contains("revoked"));
+    rig.host = there;
+    let second = rig.back_up("g", &["--machine=there"])?;
     assert_eq!((&second["job"], bytes_read(&second)), (&first["job"], 8 * KIB));
     rig.expect_saved(&second, "g", DISK)
 }

@@ -60,6 +60,9 @@ enum Keys {
         /// The keys that rotations have replaced, oldest first.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         earlier: Vec<EarlierKey>,
+        /// For a member of the host, the number of the host's own credential, which records name.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        member_of: Option<u32>,
     },
     /// For an operator who reads no backup.
     None,
@@ -96,14 +99,14 @@ struct KeyName {
 }
 
 impl Keys {
-    fn of_host(ring: &Keyring) -> Self {
+    fn of_host(ring: &Keyring, member_of: Option<u32>) -> Self {
         let stored = |keys: &HostKeys| EarlierKey {
             own: Secret(keys.host.0),
             id: keys.key_id().map(|KeyId { group, issuer, random }| KeyName { group, issuer, random }),
         };
         let mut earlier = Vec::from_iter(ring.all().iter().map(stored));
         let EarlierKey { own, id } = earlier.pop().expect("every host has a key");
-        Self::Host { fleet: Secret(ring.fleet.0), own, id, earlier }
+        Self::Host { fleet: Secret(ring.fleet.0), own, id, earlier, member_of }
     }
 }
 
@@ -142,7 +145,7 @@ impl Credential {
     }
 
     pub(crate) fn of_host(host: &Host, keys: &Keyring, identity: Identity, nodes: Vec<Address>) -> Self {
-        Self::new(host.name_in_records(), nodes, Keys::of_host(keys), identity)
+        Self::new(host.name_in_records(), nodes, Keys::of_host(keys, None), identity)
     }
 
     pub fn load(path: &Path) -> Result<Self> {
@@ -222,12 +225,13 @@ impl Credential {
             Keys::None | Keys::Notes(_) | Keys::Issuer(_) => {
                 return Err(error!(Denied, "{} has no key to any backup", self.owner()));
             }
-            &Keys::Host { fleet, own, id, ref earlier } => {
+            &Keys::Host { fleet, own, id, ref earlier, .. } => {
                 (fleet, [earlier, &[EarlierKey { own, id }][..]].concat())
             }
         };
         let principal = self.principal()?;
         let credential = if let Principal::Host { credential, .. } = principal { credential } else { 0 };
+        let credential = self.member_of().unwrap_or(credential);
         let id_of = |key: &EarlierKey| {
             key.id.map(|KeyName { group, issuer, random }| KeyId { group, issuer, random })
         };
@@ -301,6 +305,15 @@ impl Credential {
             _ => Vec::new(),
         };
         if some.is_empty() { HostKeys::for_excerpts(Key([0; 32])).into() } else { Keyring::new(some) }
+    }
+
+    /// Whether it is one of several machines' own credentials for one host.
+    pub fn is_of_member(&self) -> bool {
+        self.member_of().is_some()
+    }
+
+    fn member_of(&self) -> Option<u32> {
+        if let Keys::Host { member_of, .. } = self.keys { member_of } else { None }
     }
 
     pub fn has_keys(&self) -> bool {
@@ -385,6 +398,13 @@ impl Admin {
         Credential::of_host(host, &self.keyring_of(host), identity, nodes)
     }
 
+    /// The credential of the member that the ledger has enrolled under this number.
+    pub fn enrol_member(&self, host: &Host, number: u32, nodes: Vec<Address>) -> Credential {
+        let identity = self.authority.issue(Principal::Host { id: host.id, credential: number });
+        let keys = Keys::of_host(&self.keyring_of(host), Some(host.credential));
+        Credential::new(host.name_in_records(), nodes, keys, identity)
+    }
+
     /// The credential of an operator who is not confined to one host. `hosts` are all that the ledger lists.
     pub fn appoint_for_fleet(
         &self,
@@ -414,7 +434,7 @@ impl Admin {
     ) -> Credential {
         let ring = self.keyring_of(host);
         let keys = match excerpts {
-            None => Keys::of_host(&ring),
+            None => Keys::of_host(&ring, None),
             Some(parts) => Keys::Folder { fleet: Secret(ring.fleet.0), excerpts: EXCERPTS.encode(parts) },
         };
         Credential {

@@ -172,6 +172,9 @@ fn describe(run: &Run<'_>, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> R
         options,
         is_stream: !matches!(run.job.input, Input::Files(_) | Input::Guest(..) | Input::Guests(_)),
         guest: if let Input::Guest(guest, _) = &run.job.input { Some(guest.identity().into()) } else { None },
+        // Two hypervisors may have different guests of one name.
+        follows_guest: matches!(&run.job.input, Input::Guest(guest, _) if guest.uuid.is_some())
+            && run.runner.connection.credential()?.is_of_member(),
         labels: given.labels.clone(),
         command,
         doubt: None,

@@ -138,7 +138,7 @@ enum Purpose {
 }
 
 /// Returns each host as its new credential must have it.
-async fn enrol_in_ledger(
+pub(super) async fn enrol_in_ledger(
     ledger: &LedgerClient,
     enroller: &credential::Enroller,
     names: Vec<String>,

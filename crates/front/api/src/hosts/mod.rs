@@ -1,6 +1,9 @@
 //! Enrolling, listing, limiting, revoking and removing hosts.
 
 mod enrol;
+mod members;
+
+use std::collections::BTreeSet;
 
 use cairn_core::{Level, Result, Timestamp, ensure, error};
 use cairn_env::Access;
@@ -15,7 +18,10 @@ use cairn_ledger::{
 use serde::Serialize;
 use utoipa::ToSchema;
 
-pub use self::enrol::{AddPlan, Enrolled, Written, import, plan_add, rotate};
+pub use self::{
+    enrol::{AddPlan, Enrolled, Written, import, plan_add, rotate},
+    members::{add_member, revoke_member},
+};
 use crate::{
     Call,
     jobs::OLD_AFTER,
@@ -31,6 +37,8 @@ pub struct Listed {
     pub may_import: bool,
     /// Whose support operators open its snapshots.
     pub group: u32,
+    /// The machines that have credentials of their own for it.
+    pub members: BTreeSet<String>,
     /// The release that it last ran, and the highest format level that this supports.
     pub version: Option<String>,
     #[schema(value_type = Option<u32>)]
@@ -89,6 +97,7 @@ pub async fn list(call: &Call) -> Result<Vec<Listed>> {
     let hosts = ledger.ask(GetFleet(Age { now: ledger.env().wall_clock(), old_after: OLD_AFTER })).await?;
     let listed = |(host, trouble, uploaded): (Host, Trouble, Uploaded)| Listed {
         group: host.group(),
+        members: host.members().map(|(_, name)| name.into()).collect(),
         name: host.name,
         revoked: host.revoked,
         may_import: host.may_import,

@@ -188,7 +188,7 @@ impl Job {
 
     /// Whether `past` was made by a job that differs from this one in its paths at most.
     fn is_like(&self, keys: &HostKeys, past: &Past) -> bool {
-        past.private.machine == self.machine
+        (past.private.machine == self.machine || self.follows_guest)
             && past.private.job == self.name
             && (past.private.recipe == self.recipe(keys) || inherited::has_recipe(self, keys, past))
     }
@@ -196,7 +196,9 @@ impl Job {
     /// Everything but the machine, the name and the paths that tells one job from another.
     pub(super) fn recipe(&self, keys: &HostKeys) -> u64 {
         if let Some(guest) = &self.guest {
-            return hash(keys, "recipe of a guest", &(BTreeSet::from_iter(&self.tags), guest));
+            let purpose =
+                if self.follows_guest { "recipe of a guest that moves" } else { "recipe of a guest" };
+            return hash(keys, purpose, &(BTreeSet::from_iter(&self.tags), guest));
         }
         let options = self.name.is_none().then_some(&self.options);
         let command = self.command.as_ref().map(|command| (&command.words, &command.folder));
@@ -211,7 +213,8 @@ impl Job {
     /// The id of a series that this job begins.
     pub fn source(&self, keys: &HostKeys) -> SourceId {
         let paths = self.name.is_none().then_some(&self.paths);
-        SourceId(hash(keys, "series 5", &(&self.machine, &self.name, self.recipe(keys), paths)))
+        let machine = if self.follows_guest { "" } else { &self.machine };
+        SourceId(hash(keys, "series 5", &(machine, &self.name, self.recipe(keys), paths)))
     }
 }
 

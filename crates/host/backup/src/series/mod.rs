@@ -58,6 +58,8 @@ pub struct Job {
     pub is_stream: bool,
     /// The UUID of the virtual machine that it saves, or else that machine's name.
     pub guest: Option<String>,
+    /// Whether its series is the same on each of the host's machines.
+    pub follows_guest: bool,
     /// A command of the file of jobs isn't here, so that it can be edited.
     pub command: Option<Command>,
     /// Why its source makes a snapshot that expires nothing.
@@ -215,7 +217,7 @@ impl Series {
     /// The machine that made the parent, if that is another one than `job`'s.
     pub fn other_machine(&self, job: &Job) -> Option<&str> {
         let machine = &self.parent.as_ref().filter(|parent| !parent.is_of_level_1)?.private.machine;
-        (*machine != job.machine).then_some(machine)
+        (*machine != job.machine && !job.follows_guest).then_some(machine)
     }
 
     /// Begins the comparison with the `parent` that the ledger has pinned, if that is of this job. What was lost

@@ -1,0 +1,48 @@
+//! The members of a host: hypervisors that share its backups, each with a credential of its own.
+
+use std::path::PathBuf;
+
+use cairn_core::{Level, Result, check_name, ensure, error};
+use cairn_credentials::{credential, settings_file};
+use cairn_env::Access;
+use cairn_ledger::{Command, HostMember, Outcome, queries::ListHosts};
+
+use super::{Enrolled, Revoked, Written, enrol::enrol_in_ledger};
+use crate::{Call, mirrors::pass_on_revocation};
+
+/// Enrols the host too, if it is new. For a known member, the credential is another one, and they are revoked together.
+pub async fn add_member(
+    call: &Call,
+    host: String,
+    name: String,
+    file: PathBuf,
+    group: Option<u32>,
+) -> Result<Enrolled> {
+    let (admin, ledger) = (call.credential()?.admin()?, call.ledger()?);
+    [&host, &name].into_iter().try_for_each(|name| check_name(name))?;
+    credential::check_is_not_admins(&file)?;
+    settings_file::check_writable(&file)?;
+    let map = ledger.refresh_map().await?;
+    ensure!(map.level >= Level::FIFTH, LevelTooLow, "members need format level 5; see `cairn level`");
+    ensure!(
+        !ledger.ask(ListHosts).await?.iter().any(|known| known.name == host && known.revoked),
+        Invalid,
+        "host {host} was revoked; enrol it again first, with `cairn host add {host}` and no --member"
+    );
+    enrol_in_ledger(&ledger, &call.credential()?.enroller()?, vec![host.clone()], group, false).await?;
+    let (number, shown) = (HostMember::FIRST_NUMBER | ledger.env().random() as u32, format!("{host}/{name}"));
+    let Outcome::Enrolled(hosts) = ledger.submit(Command::AddHostMember { host, name, number }).await? else {
+        return Err(error!(Corrupt, "the ledger gave no host"));
+    };
+    let text = admin.enrol_member(&hosts[0], number, settings_file::seeds(&map)).render();
+    settings_file::write_private(&file, &text)?;
+    Ok(Enrolled { written: vec![Written { name: shown, file }], is_complete: true })
+}
+
+/// The host's other members, and its own credential, go on.
+pub async fn revoke_member(call: &Call, host: String, name: String) -> Result<Revoked> {
+    call.credential()?.require(Access::Monitors)?;
+    let revoked = format!("{host}/{name}");
+    call.ledger()?.submit(Command::RevokeHostMember { host, name }).await?;
+    Ok(Revoked { revoked, is_complete: pass_on_revocation(call).await })
+}
