@@ -75,6 +75,7 @@ fn the_guide_for_two_sites_works() -> Result<()> {
     expect_failure(admin.run(&["node", "rebuild", "--site", "east"])?, &["nothing to rebuild"]);
     expect_failure(admin.run(&["node", "rebuild", "--site", "north"])?, &["no site"]);
     run(rebuild)?;
+    assert!(run("cairn audit")?.contains("node rebuild"));
     admin.wait_for_status("a node's loss is borne", |status| status["bears"]["nodes"] == 1)?;
 
     for name in ["west1", "west2", "west3"] {

@@ -219,6 +219,10 @@ impl Ledger {
                 let touched = host.map(|host| (self.hosts.name_of(host).into(), Vec::from_iter(*snapshot)));
                 return vec![event(command.clone(), touched)];
             }
+            // The nodes issue it too, and that is no person's doing.
+            Command::Evacuate(_) if by == Principal::Admin && self.level() >= Level::FIFTH => {
+                return vec![event(command.clone(), None)];
+            }
             // These are steps of a longer job, and large.
             Command::Adopt { .. }
             | Command::Fill { .. }
