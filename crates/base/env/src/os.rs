@@ -52,6 +52,13 @@ impl Runtime for OsRuntime {
         self.tokio.spawn_blocking(work);
     }
 
+    fn in_place(&self, work: &mut dyn FnMut()) {
+        match tokio::runtime::Handle::try_current().map(|current| current.runtime_flavor()) {
+            Ok(tokio::runtime::RuntimeFlavor::MultiThread) => tokio::task::block_in_place(work),
+            _ => work(),
+        }
+    }
+
     fn wall_clock(&self) -> Timestamp {
         Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
     }
@@ -371,4 +378,16 @@ fn a_full_disk_is_named() -> io::Result<()> {
     assert_eq!(error.kind(), io::ErrorKind::StorageFull);
     assert!(error.to_string().contains(&format!("{}/scratch", folder.path().display())), "{error}");
     Ok(())
+}
+
+#[test]
+fn other_tasks_go_on_while_the_only_worker_is_busy_in_place() {
+    let tokio = tokio::runtime::Builder::new_multi_thread().worker_threads(1).build().unwrap();
+    let waiting = tokio.spawn(async {
+        let (runtime, (send, receive), mut heard) = (OsRuntime::current(), std::sync::mpsc::channel(), false);
+        runtime.spawn(Box::pin(async move { _ = send.send(()) }));
+        runtime.in_place(&mut || heard = receive.recv_timeout(std::time::Duration::from_secs(60)).is_ok());
+        heard
+    });
+    assert!(tokio.block_on(waiting).unwrap());
 }

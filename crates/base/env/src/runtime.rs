@@ -25,6 +25,10 @@ use crate::{Endpoint, Intake, Network, Payload, Rpc, rpc};
 pub trait Runtime: Send + Sync {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+    /// See [`Env::in_place`].
+    fn in_place(&self, work: &mut dyn FnMut()) {
+        work()
+    }
     fn wall_clock(&self) -> Timestamp;
     /// Unpredictable in production; seeded in the simulator.
     fn random(&self) -> u64;
@@ -35,6 +39,27 @@ pub trait Runtime: Send + Sync {
     }
     /// See [`Env::step`].
     fn step(&self, name: &'static str) -> BoxFuture<'static, ()>;
+}
+
+/// A task that is polled and dropped [in place](Env::in_place).
+struct Heavy<T> {
+    env: Env,
+    task: Option<BoxFuture<'static, T>>,
+}
+
+impl<T> Future for Heavy<T> {
+    type Output = T;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        let Self { env, task } = self.get_mut();
+        env.in_place(|| task.as_mut().expect("only dropping takes it").poll_unpin(context))
+    }
+}
+
+impl<T> Drop for Heavy<T> {
+    fn drop(&mut self) {
+        self.env.in_place(|| self.task = None);
+    }
 }
 
 /// One process's handle on the world. Cheap to clone.
@@ -59,6 +84,19 @@ impl Env {
         self.runtime
             .spawn(Box::pin(Abortable::new(task.map(|value| send.send(value)), registration).map(drop)));
         Task { result, abort: Some(abort) }
+    }
+
+    /// Like [`Env::spawn`], for a task that may compute for long between two waits, as over a whole view of the ledger.
+    pub fn spawn_heavy<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> Task<T> {
+        self.spawn(Heavy { env: self.clone(), task: Some(task.boxed()) })
+    }
+
+    /// Runs long work on this thread, and has another thread take over its other tasks meanwhile. Otherwise they would all
+    /// wait, and so might every socket, since idle threads don't watch those.
+    pub fn in_place<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (mut work, mut outcome) = (Some(work), None);
+        self.runtime.in_place(&mut || outcome = work.take().map(|work| work()));
+        outcome.expect("a runtime runs it once")
     }
 
     /// Runs work that waits for a disk. It starts at once, and finishes even if the handle is dropped.

@@ -15,6 +15,24 @@ pub fn encode<T: Serialize>(message: &T) -> Vec<u8> {
     postbag::to_vec(FORMAT, message).expect("our types always serialise")
 }
 
+/// Whether the encoded message has at most so many bytes. It stops encoding once it knows.
+pub fn fits<T: Serialize>(message: &T, bytes: usize) -> bool {
+    struct Room(usize);
+
+    impl std::io::Write for Room {
+        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+            self.0 = self.0.checked_sub(bytes.len()).ok_or(std::io::ErrorKind::WriteZero)?;
+            Ok(bytes.len())
+        }
+
+        fn flush(&mut self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+
+    postbag::serialize(FORMAT, Room(bytes), message).is_ok()
+}
+
 /// TLS has vouched for the bytes, so what can't be decoded is no sign of damage, and must never be taken for one.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8], method: &str) -> Result<T> {
     postbag::from_slice(FORMAT, bytes).map_err(|cause| not_understood(method, cause))
@@ -57,6 +75,13 @@ mod tests {
     #[test]
     fn an_unknown_variant_is_newer() {
         assert_eq!(decode::<Old>(&encode(&New::Move), "test").unwrap_err().kind, ErrorKind::Newer);
+    }
+
+    #[test]
+    fn a_message_fits_in_exactly_its_length() {
+        let message = New::Put { len: 1, note: "a".repeat(200_000) };
+        let len = encode(&message).len();
+        assert!(fits(&message, len) && !fits(&message, len - 1) && !fits(&message, 0));
     }
 
     #[test]

@@ -106,7 +106,7 @@ impl Collector {
         collector.runner.on_leader(router, &collector, Self::tell_lost_chunks);
         router
             .on(&collector, |collector, _, ReadClock| async move { Ok(collector.cluster.env.wall_clock()) });
-        collector.cluster.env.spawn(collector.clone().lead_when_elected()).detach();
+        collector.cluster.env.spawn_heavy(collector.clone().lead_when_elected()).detach();
         Ok(collector)
     }
 

@@ -58,6 +58,10 @@ use self::{liveness::Liveness, machine::Applier};
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// A node whose log has taken no write for this long has failed, and so can't hold up a change of voters.
 const LOG_FAILURE_BORNE: Duration = Duration::from_secs(5);
+/// Thousands of hosts that begin at once can hold the leader up for a second, and an election only sends them all to
+/// the next one. So Raft's clock runs slower by one step for so many hosts.
+const HOSTS_PER_SLOWDOWN: usize = 1000;
+const MOST_SLOWDOWN: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -125,9 +129,12 @@ pub struct LedgerService {
     changes: changing::Changes,
     acknowledging: acknowledging::Acknowledging,
     majority: majority::Majority,
+    doubting: doubts::Doubting,
     openings: Mutex<openings::Openings>,
     last_comparison: comparing::LastComparison,
     long_replies: Mutex<long_replies::LongReplies>,
+    /// Long replies are encoded one at a time, so that they take one core at most.
+    turn_to_encode: tokio::sync::Mutex<()>,
     voters_down_since: Mutex<BTreeMap<NodeId, Instant>>,
     caught_up: watch::Sender<bool>,
     /// The lock keeps two recoveries from writing one draft.
@@ -194,6 +201,8 @@ impl LedgerService {
         let service = Arc::new(Self {
             env,
             last_comparison: Default::default(),
+            doubting: Default::default(),
+            turn_to_encode: Default::default(),
             long_replies: long_replies::LongReplies::new(settings.part_bytes).into(),
             settings,
             raft,
@@ -271,6 +280,8 @@ impl LedgerService {
         let mut log_worked = Instant::now();
         loop {
             self.note_down_voters();
+            let thousands = self.replica.read().hosts().count() / HOSTS_PER_SLOWDOWN;
+            self.raft.slow_clock((1 + thousands).min(MOST_SLOWDOWN) as u32);
             self.long_replies.lock().drop_unused();
             let log_failure = self.raft.disk_failure();
             if log_failure.is_none() {

@@ -9,10 +9,30 @@ use cairn_ledger::messages::{GetPart, Routed};
 use serde::Serialize;
 use tokio::time::Instant;
 
+use crate::LedgerService;
+
 /// A reply that nobody has fetched from for this long is dropped. Its caller can ask again.
 const LIFE: Duration = Duration::from_secs(60);
 /// Past this the least recently used replies are dropped, though never the newest.
 const MAX_KEPT_BYTES: usize = 1 << 30;
+/// Encoding this much takes a few milliseconds at most.
+const PROMPT_BYTES: usize = 256 << 10;
+
+impl LedgerService {
+    /// Any service of the node may answer in this way. The caller then uses [`Routed::fetch`].
+    pub async fn whole_or_in_parts<T: Serialize>(&self, peer: Principal, reply: T) -> Routed<T> {
+        let part_bytes = self.settings.part_bytes;
+        if wire::fits(&reply, PROMPT_BYTES.min(part_bytes)) {
+            return Routed::Served(reply);
+        }
+        if self.env.in_place(|| wire::fits(&reply, part_bytes)) {
+            return Routed::Served(reply);
+        }
+        let _turn = self.turn_to_encode.lock().await;
+        let bytes = self.env.in_place(move || wire::encode(&reply));
+        self.long_replies.lock().keep(self.env.random(), peer, bytes.into())
+    }
+}
 
 pub(crate) struct LongReplies {
     part_bytes: usize,
@@ -32,12 +52,7 @@ impl LongReplies {
         Self { part_bytes, kept: VecDeque::new() }
     }
 
-    /// The encoded reply, if it is too long for one part.
-    pub fn encode_if_long<T: Serialize>(reply: &T, part_bytes: usize) -> Option<Bytes> {
-        Some(wire::encode(reply)).filter(|bytes| bytes.len() > part_bytes).map(Bytes::from)
-    }
-
-    pub fn keep<T>(&mut self, ticket: u64, caller: Principal, bytes: Bytes) -> Routed<T> {
+    fn keep<T>(&mut self, ticket: u64, caller: Principal, bytes: Bytes) -> Routed<T> {
         let len = bytes.len();
         let mut total = len + self.kept.iter().map(|kept| kept.bytes.len()).sum::<usize>();
         while let Some(oldest) = self.kept.pop_front_if(|_| total > MAX_KEPT_BYTES) {

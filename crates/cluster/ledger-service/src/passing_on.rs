@@ -31,7 +31,8 @@ impl LedgerService {
             biased;
             reply = asking => match reply {
                 Err(error) if error.is(ErrorKind::Unavailable) => None,
-                reply => Some(reply.map(|reply| self.whole_or_in_parts(peer, reply))),
+                Err(error) => Some(Err(error)),
+                Ok(reply) => Some(Ok(self.whole_or_in_parts(peer, reply).await)),
             },
             _ = status.until(has_changed) => None,
         }

@@ -23,7 +23,7 @@ use cairn_ledger::{
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 
-use crate::{LedgerService, long_replies::LongReplies, openings::Step, supervision::SUSPICIOUS_SILENCE};
+use crate::{LedgerService, openings::Step, supervision::SUSPICIOUS_SILENCE};
 
 /// How long a request waits at a node that knows no leader, or is about to lead. Most elections end sooner.
 const ELECTION_WAIT: Duration = Duration::from_millis(200);
@@ -130,17 +130,9 @@ impl LedgerService {
                 Err(error) if error.is(ErrorKind::Unavailable) && !service.is_leading().await => {
                     service.redirect()
                 }
-                served => served.map(|reply| service.whole_or_in_parts(caller, reply)),
+                served => Ok(service.whole_or_in_parts(caller, served?).await),
             }
         });
-    }
-
-    /// Any service of the node may answer in this way. The caller then uses [`Routed::fetch`].
-    pub fn whole_or_in_parts<T: serde::Serialize>(&self, peer: Principal, reply: T) -> Routed<T> {
-        match LongReplies::encode_if_long(&reply, self.settings.part_bytes) {
-            Some(bytes) => self.long_replies.lock().keep(self.env.random(), peer, bytes),
-            None => Routed::Served(reply),
-        }
     }
 
     async fn is_leading(&self) -> bool {

@@ -158,7 +158,7 @@ impl<T: DeserializeOwned> Routed<T> {
             ensure!(!part.is_empty(), Unavailable, "the reply of {} is cut short", node.address);
             bytes.extend_from_slice(&part);
         }
-        wire::decode(&bytes, method)
+        env.in_place(|| wire::decode(&bytes, method))
     }
 }
 

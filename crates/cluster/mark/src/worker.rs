@@ -226,7 +226,7 @@ impl<J: Job> Worker<J> {
             let (latest, report) = latest_step.get_or_insert_with(|| {
                 let (share, ahead) = (share.clone(), std::mem::take(ahead));
                 let work = async move { performer(share, ahead.complete(number, offset, bulk)?).await };
-                (number, self.cluster.env.spawn(work).shared())
+                (number, self.cluster.env.spawn_heavy(work).shared())
             });
             ensure!(*latest == number, Stale, "step {number} is over");
             Ok(report.clone())

@@ -173,12 +173,12 @@ impl Witness {
         });
         router.on(&witness, async |witness: Arc<Self>, peer, RecallInventory(id)| {
             let rest = witness.recall(id, Ledger::inventory_without_snapshots)?;
-            Ok(witness.service.whole_or_in_parts(peer, rest))
+            Ok(witness.service.whole_or_in_parts(peer, rest).await)
         });
         router.on(&witness, async |witness: Arc<Self>, peer, RecallPlacement(id)| {
             let ledger = witness.copy_if(|ledger| ledger.id() == id)?;
             let inventory = (ledger.inventory_of_placement(), ledger.records().snapshots().collect());
-            Ok(witness.service.whole_or_in_parts(peer, inventory))
+            Ok(witness.service.whole_or_in_parts(peer, inventory).await)
         });
         witness
     }

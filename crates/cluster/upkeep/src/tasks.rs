@@ -175,7 +175,7 @@ impl Runner {
         let entry = tasks.entry(key).or_insert_with(|| {
             let (progress, cancel, asked) = <(Arc<K>, Arc<Notify>, Arc<Notify>)>::default();
             let (working, cancelled) = (work(progress.clone()), cancel.clone());
-            let outcome = self.env.spawn(async move {
+            let outcome = self.env.spawn_heavy(async move {
                 tokio::select! {
                     biased;
                     () = cancelled.notified() => Err(error!(Stopped, "this task was cancelled with `cairn task cancel`")),

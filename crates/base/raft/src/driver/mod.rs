@@ -118,6 +118,8 @@ pub struct Raft<M: Machine> {
     /// Why the machine can go no further. The node then takes no more part.
     stopped: SetOnce<Error>,
     status: StatusBoard,
+    /// How long a tick lasts.
+    tick: Mutex<Duration>,
 }
 
 struct State<O> {
@@ -230,6 +232,7 @@ impl<M: Machine> Raft<M> {
             replayed: SetOnce::new(),
             stopped: SetOnce::new(),
             status: StatusBoard::default(),
+            tick: Mutex::new(TICK),
         });
         router.on(&raft, Self::serve_peer);
         router.on(&raft, Self::serve_read_index);
@@ -243,6 +246,11 @@ impl<M: Machine> Raft<M> {
 
     pub fn status(&self) -> &StatusBoard {
         &self.status
+    }
+
+    /// Makes all of the protocol's waits this many times as long. Safety doesn't depend on it.
+    pub fn slow_clock(&self, times: u32) {
+        *self.tick.lock() = TICK * times;
     }
 
     /// On the leader: waits until the machine has all that was committed before this call.
@@ -411,7 +419,8 @@ impl<M: Machine> Raft<M> {
                     state.protocol.tick();
                 }
             });
-            sleep(TICK).await;
+            let tick = *self.tick.lock();
+            sleep(tick).await;
         }
     }
 

@@ -70,6 +70,26 @@ fn a_dead_or_frozen_leader_is_replaced_and_marked_down_promptly() {
 }
 
 #[test]
+fn a_large_fleets_leader_outlasts_a_short_stall_but_not_a_long_one() {
+    for_each_seed(5, async |world| {
+        let cluster = Cluster::found(world, 5).await;
+        for lot in 0..6 {
+            let names = (0..500).map(|number| format!("host{lot}-{number}")).collect();
+            cluster.admin.submit(cairn_ledger::Command::AddHosts(names)).await.unwrap();
+        }
+        sleep(SECOND).await;
+        let leader = cluster.status().await.leader;
+        for (stall, stays) in [(SECOND * 2, true), (SECOND * 6, false)] {
+            cluster.node(leader).process.pause();
+            sleep(stall).await;
+            cluster.node(leader).process.resume();
+            sleep(SECOND * 2).await;
+            assert_eq!(cluster.status().await.leader == leader, stays, "after {stall:?}");
+        }
+    });
+}
+
+#[test]
 fn slow_disks_cost_no_election_and_mark_no_node_down() {
     for_each_seed(10, async |world| {
         let cluster = Cluster::found(world, 5).await;

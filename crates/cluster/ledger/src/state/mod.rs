@@ -19,6 +19,7 @@ mod erasure;
 mod fill_stages;
 mod filling;
 mod garbage;
+mod group_use;
 mod groups;
 mod growth;
 mod halt;
@@ -87,6 +88,7 @@ pub use self::{
     fill_stages::{FillStage, FillStep},
     filling::MirroredSnapshot,
     garbage::Garbage,
+    group_use::GroupUse,
     growth::Growth,
     halt::{Deed, Milestone},
     history::{History, Link, gone_back},
@@ -455,6 +457,11 @@ impl Ledger {
 
     pub fn map(&self) -> &ClusterMap {
         &self.map
+    }
+
+    /// Unlike a clone of the map, this takes no time that grows with the groups.
+    pub fn shared_map(&self) -> std::sync::Arc<ClusterMap> {
+        self.map.to_arc()
     }
 
     pub fn settings(&self) -> &Settings {

@@ -65,15 +65,23 @@ impl LivePacks {
         self.0.get(&pack.writer()).is_some_and(|packs| packs.has(pack.sequence()))
     }
 
+    /// The writers whose packs differ `later`, in order, each with its packs before and after.
+    pub(super) fn changes_to<'a>(
+        &'a self,
+        later: &'a Self,
+    ) -> impl Iterator<Item = (WriterId, Option<&'a WriterPacks>, Option<&'a WriterPacks>)> {
+        self.0.diff(&later.0).map(|change| match change {
+            DiffItem::Add(&writer, new) => (writer, None, Some(new)),
+            DiffItem::Remove(&writer, old) => (writer, Some(old), None),
+            DiffItem::Update { old: (&writer, old), new: (_, new) } => (writer, Some(old), Some(new)),
+        })
+    }
+
     /// Those that are no longer live `later`, in order. It looks only at the writers whose packs have changed.
     pub fn retired_by<'a>(&'a self, later: &'a Self) -> impl Iterator<Item = ObjectId> + 'a {
-        self.0.diff(&later.0).flat_map(|change| {
-            let (writer, retired) = match change {
-                DiffItem::Add(&writer, _) => (writer, RoaringBitmap::new()),
-                DiffItem::Remove(&writer, old) => (writer, old.all()),
-                DiffItem::Update { old: (&writer, old), new: (_, new) } => (writer, old.all() - new.all()),
-            };
-            retired.into_iter().map(move |sequence| ObjectId::new(writer, sequence))
+        self.changes_to(later).flat_map(|(writer, old, new)| {
+            let retired = old.map(|old| old.all() - new.map(WriterPacks::all).unwrap_or_default());
+            retired.into_iter().flatten().map(move |sequence| ObjectId::new(writer, sequence))
         })
     }
 }

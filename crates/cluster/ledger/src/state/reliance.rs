@@ -148,18 +148,22 @@ impl Ledger {
         }
     }
 
-    /// Whether a restore of the snapshot may need a pack or a segment in one of these groups.
-    pub fn may_need_groups(&self, snapshot: SnapshotId, groups: &BTreeSet<GroupId>) -> bool {
+    /// Whether a restore of the snapshot may need a pack or a segment in one of these groups. `used` must have followed this ledger.
+    pub fn may_need_groups(
+        &self,
+        snapshot: SnapshotId,
+        groups: &BTreeSet<GroupId>,
+        used: &super::GroupUse,
+    ) -> bool {
         let bounds = &self.snapshots.bounds;
-        let Some(bound) = bounds.of.get(&snapshot) else {
-            return self.groups_in_use().any(|group| groups.contains(&group));
+        let Some(bound) = bounds.of.get(&snapshot) else { return self.has_data_in(groups, used) };
+        let is_covered = |writer| {
+            bound.covers(writer) || self.packs.of_writer(writer).is_some_and(|packs| packs.host.is_none())
         };
-        let covered =
-            self.packs.writers().filter(|(writer, packs)| packs.host.is_none() || bound.covers(*writer));
-        let of_survivors = bounds.survivors.iter().filter_map(|pack| self.packs.group_of(ObjectId(pack)));
-        let of_segments = self.segments.iter().map(|segment| segment.object.group);
-        let mut needed = of_segments.chain(covered.flat_map(|(_, packs)| packs.groups())).chain(of_survivors);
-        needed.any(|group| groups.contains(&group))
+        let mut of_survivors = bounds.survivors.iter().filter_map(|pack| self.packs.group_of(ObjectId(pack)));
+        self.has_segments_in(groups)
+            || used.writers_in(groups).any(is_covered)
+            || of_survivors.any(|group| groups.contains(&group))
     }
 
     /// A backup may trust a parent that is unassessed, but can't commit until the verdict is in.

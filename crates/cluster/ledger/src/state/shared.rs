@@ -17,6 +17,10 @@ impl<T: Clone> Shared<T> {
         Arc::ptr_eq(&self.0, &other.0)
     }
 
+    pub fn to_arc(&self) -> Arc<T> {
+        self.0.clone()
+    }
+
     pub fn into_inner(self) -> T {
         Arc::unwrap_or_clone(self.0)
     }

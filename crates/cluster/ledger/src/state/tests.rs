@@ -4,6 +4,7 @@
 mod enrolments;
 mod erasure;
 mod fourth;
+mod group_use;
 mod halves;
 mod history;
 mod jobs;

@@ -173,7 +173,7 @@ impl Store {
         pack: ObjectRef,
         is_urgent: bool,
     ) -> Result<(Arc<ClusterMap>, Stripe, Option<Vec<u8>>)> {
-        let map = Arc::new(self.replica.read().map().clone());
+        let map = self.replica.read().shared_map();
         map.group(pack.group).filter(|group| !group.is_dissolved()).ok_or_else(|| {
             error!(Unavailable, "node {} knows no group {}", self.replica.node(), pack.group)
         })?;
