@@ -29,7 +29,8 @@ pub fn start(folder: &Path) -> Result<()> {
     let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
     thread::spawn(move || {
         runtime.block_on(async {
-            while let Ok((socket, _)) = listener.accept().await {
+            loop {
+                let Ok((socket, _)) = listener.accept().await else { continue };
                 let _ = socket.set_nodelay(true);
                 tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(socket), service.clone()));
             }

@@ -20,6 +20,10 @@ use crate::{
     record::{Ending, Event, Snapshot, Status, is_solo},
 };
 
+/// A restore that can't end its pin within this time leaves it behind, and a forgotten snapshot then stays for 15 leases.
+const RELEASE_PATIENCE: Duration = Duration::from_secs(2);
+/// It allows for leases of up to 20 seconds.
+const PIN_PATIENCE: Duration = Duration::from_secs(320);
 const RESTORES_AT_ONCE: usize = 8;
 const CRASHES_AT_ONCE: usize = 6;
 const LARGE_CRASHES_AT_ONCE: usize = 2;
@@ -47,6 +51,7 @@ pub struct Keeper {
 #[derive(Deserialize)]
 struct CollectionReport {
     packs_retired: u64,
+    snapshots_pinned: u64,
 }
 
 #[derive(Deserialize)]
@@ -89,8 +94,13 @@ impl Keeper {
         let restored = self.restore_all(&snapshots)?;
         self.check_until_mended()?;
         self.forget(restored)?;
-        // The first round may find victims that the restores and the check still pin.
-        self.collect("0s")?;
+        // The first round without a pinned snapshot may still find victims that the check pins.
+        let started = Instant::now();
+        while self.collect("0s")?.is_some_and(|report| report.snapshots_pinned > 0)
+            && started.elapsed() < PIN_PATIENCE
+        {
+            sleep(RELEASE_PATIENCE);
+        }
         self.collect("0s")?;
         self.actor.list()?;
         self.dump()?;
@@ -127,7 +137,11 @@ impl Keeper {
         let Some(snapshot) = self.actor.list()?.into_iter().find(|row| Some(&row.id) == id.as_ref()) else {
             return Ok(());
         };
-        if self.actor.restore(&snapshot)? && self.forget(vec![snapshot.id.clone()])? {
+        let started = Instant::now();
+        if self.actor.restore(&snapshot)?
+            && started.elapsed() < RELEASE_PATIENCE
+            && self.forget(vec![snapshot.id.clone()])?
+        {
             self.actor.recorder.note(Event::Discarded(snapshot.id))?;
         }
         Ok(())
@@ -135,7 +149,8 @@ impl Keeper {
 
     /// A round outlives a `gc` command that failed, so only one that succeeds shows that the last round is over.
     fn is_quiet(&self) -> Result<bool> {
-        let is_quiet = self.collect("0s")? && self.actor.status()?.is_some_and(|status| !status.collecting);
+        let is_quiet =
+            self.collect("0s")?.is_some() && self.actor.status()?.is_some_and(|status| !status.collecting);
         if is_quiet {
             self.actor.recorder.note(Event::Quiet)?;
         }
@@ -235,13 +250,14 @@ impl Keeper {
         }
     }
 
-    /// Says whether it succeeded.
-    fn collect(&self, grace: &str) -> Result<bool> {
+    /// Returns its report, if it succeeded.
+    fn collect(&self, grace: &str) -> Result<Option<CollectionReport>> {
         self.actor.recorder.note(Event::Collecting)?;
         let (ending, report) = self.actor.ask::<CollectionReport>(&["gc", "--grace", grace])?;
-        let (succeeded, packs_retired) = (ending == Ending::Succeeded, report.map_or(0, |r| r.packs_retired));
+        let (succeeded, packs_retired) =
+            (ending == Ending::Succeeded, report.as_ref().map_or(0, |r| r.packs_retired));
         self.actor.recorder.note(Event::Collected { ending, packs_retired, had_grace: grace != "0s" })?;
-        Ok(succeeded)
+        Ok(report.filter(|_| succeeded))
     }
 
     fn collect_and_watch(&self) -> Result<()> {

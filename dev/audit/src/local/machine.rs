@@ -68,7 +68,9 @@ impl Volume {
         if !(0..500).any(|_| unmount().inspect_err(|_| sleep(POLL)).is_ok()) {
             unmount()?;
         }
-        self.mount()
+        self.mount()?;
+        // What was written and then lost would otherwise stay in the image.
+        run(Command::new("fstrim").arg(&self.0))
     }
 }
 

@@ -15,6 +15,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use self::{
     cluster::{Cluster, Setup, Shape},
@@ -119,13 +120,15 @@ fn play(options: &Options) -> Result<bool> {
     let (stairs, rewinds, seeding) =
         (cluster.enrol("stairs")?, cluster.enrol("rewinds")?, cluster.enrol("seeding")?);
     let databases = [cluster.enrol("nights0")?, cluster.enrol("nights1")?];
+    // The two hosts that write most would fill a disk in a full run, in which pushes keep their data for longer.
+    let (large, longest) = if options.full { (0, Duration::from_secs(60)) } else { (1, Duration::MAX) };
     let players: [Player; 6] = [
         &|time| keeper.run(time),
-        &|time| load::hosts(&late, &hosts, 1, time),
+        &|time| load::hosts(&late, &hosts, large, time),
         &|time| load::nights::run(&late, &databases, time),
         &|time| load::seeding::run(&late, &seeding, time),
         &|time| load::stairs::run(&places, &stairs, time),
-        &|time| load::rewinds::run(&places, &rewinds, time),
+        &|time| load::rewinds::run(&places, &rewinds, time.min(longest)),
     ];
     let team = options.full.then(|| Team { places: places.clone(), admin: cluster.admin(), duration });
     let is_any = options.full && options.faults.is_empty();
@@ -168,6 +171,8 @@ fn play(options: &Options) -> Result<bool> {
 
 fn set_up(options: &Options, dir: &Path) -> Result<Cluster> {
     fs::create_dir(dir).with_context(|| format!("can't make {dir:?}; name a new folder"))?;
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
     if options.machines {
         machine::isolate()?;
     }

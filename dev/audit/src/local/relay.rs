@@ -55,18 +55,20 @@ impl Relay {
             thread::spawn(move || carrier.wait()(caller, node));
             return Ok(());
         }
-        for (mut from, mut to) in [(caller.try_clone()?, node.try_clone()?), (node, caller)] {
+        // Fifty nodes have thousands of connections, so the two directions share their descriptors.
+        let (caller, node) = (Arc::new(caller), Arc::new(node));
+        for (from, to) in [(caller.clone(), node.clone()), (node, caller)] {
             to.set_nodelay(true)?;
             let relay = self.clone();
             thread::spawn(move || {
-                let _ = relay.pass_on(&mut from, &mut to);
+                let _ = relay.pass_on(&from, &to);
                 let _ = to.shutdown(Shutdown::Both);
             });
         }
         Ok(())
     }
 
-    fn pass_on(&self, from: &mut TcpStream, to: &mut TcpStream) -> io::Result<()> {
+    fn pass_on(&self, mut from: &TcpStream, mut to: &TcpStream) -> io::Result<()> {
         let mut buffer = vec![0; 64 << 10];
         loop {
             let len = from.read(&mut buffer)?;

@@ -26,7 +26,7 @@ pub fn run(team: &Team) -> Result<()> {
         let host = format!("solo-member{round}");
         let credential = team.credential(&host);
         let add = ["host", "add", &host, "--out", &credential.to_string_lossy()];
-        team.places.ask::<IgnoredAny>(&enroller, &add)?;
+        team.places.succeed::<IgnoredAny>(&enroller, &add)?;
         let member = Actor::new(&team.places, &credential, None)?;
         let snapshot = member.night(&[])?;
         member.restore_for(Claim::SupportRestores, &support, &snapshot, &[])?;
