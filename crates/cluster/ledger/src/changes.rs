@@ -48,7 +48,10 @@ impl crate::messages::LeaderRpc for Change {
     type Reply = Option<Submitted>;
 
     fn access(&self) -> Access {
-        Access::ManagersAndLeader
+        match self.last.command.access() {
+            Access::Enrollers => Access::Enrollers,
+            _ => Access::ManagersAndLeader,
+        }
     }
 }
 
@@ -145,4 +148,19 @@ impl LedgerClient {
         }
         self.learn_outcome(&held, submitted).map(Some)
     }
+}
+
+#[test]
+fn a_node_that_does_not_lead_refuses_an_enroller_no_enrolment() {
+    use cairn_core::{Build, OperatorRole, Principal};
+
+    use crate::messages::LeaderRpc;
+
+    let admits = |command| {
+        let last = Submit { command, map_version: 0, build: Build::this(), link: None, held_pieces: None };
+        let change =
+            Change { ticket: Ticket { term: 1, number: 1 }, rests_on_reading: false, earlier: vec![], last };
+        change.access().admits(Principal::Operator { id: 1, role: OperatorRole::Enrol(2) })
+    };
+    assert_eq!([Command::EnrolHosts(vec![]), Command::Forget(vec![])].map(admits), [true, false]);
 }
