@@ -49,4 +49,4 @@ backup, and not only the calls for each file. Both releases made 3 to 5 connecti
 
 ## Not done
 
-There are still two checkers of real processes, `cairn-audit` and `cairn-lab faults`. CI doesn't run the audit's drills, or the fuzzers themselves.
+[One checker of real processes](one-checker.md) came later. CI doesn't run the audit's drills, or the fuzzers themselves.
