@@ -20,8 +20,10 @@ const PATIENCE: Duration = Duration::from_secs(600);
 const EARLY_PATIENCE: Duration = Duration::from_secs(120);
 
 /// The timeouts are long, and the check of the timer is off, since a guest may go without a processor for seconds.
+/// Linux wouldn't otherwise start a RAID 5 that has lost both a disk and its power.
 const KERNEL_OPTIONS: &str = "root=/dev/vda rw console=ttyS0 quiet panic=-1 net.ifnames=0 no_timer_check \
-    mitigations=off cryptomgr.notests systemd.default_timeout_start_sec=600 systemd.default_device_timeout_sec=600";
+    mitigations=off md-mod.start_dirty_degraded=1 \
+    cryptomgr.notests systemd.default_timeout_start_sec=600 systemd.default_device_timeout_sec=600";
 
 /// Dropping it cuts the power.
 pub struct Qemu {

@@ -1,12 +1,15 @@
 //! PostgreSQL and MariaDB are saved exactly from each stack, whatever happens to it. Each test takes minutes, and prints
 //! what each backup has read: `cargo test -p cairn --test guest record -- --include-ignored --nocapture`.
 
+use std::{collections::BTreeMap, fs};
+
 use anyhow::Result;
 use cairn_guest::Host;
 
-use super::{CHECKSUMS, ENCRYPT, back_up, format_for_good, host_with_units, restored_checksums};
+use super::{CHECKSUMS, ENCRYPT, back_up, checksums_in, format_for_good, host_with_units, restore};
 
 /// Shell functions. Each table has about 35 MiB. MariaDB writes past the page cache, and PostgreSQL through it.
+/// The rows are random, since rows that repeat themselves offer no cuts, and all chunks then have the greatest length.
 const DATABASES: &str = r#"
 PATH=$PATH:$(echo /usr/lib/postgresql/*/bin)
 pg() { psql -qAt -h /tmp -U postgres "$@"; }
@@ -22,14 +25,16 @@ create() {
     install -d -o postgres /data/pg
     setpriv --reuid=postgres initdb --no-sync --no-locale --wal-segsize=1 /data/pg & mariadb-install-db $options; wait $!
     start
-    pg -c "create table t with (fillfactor = 50) as select n id, repeat(md5(n::text), 50) body from generate_series(1, 9000) n" &
-    my "create table test.t (id int primary key, body varchar(7000)) select seq id, repeat(md5(seq), 200) body from test.seq_1_to_4400"
+    rows() { head -c $(($1 * $2 * 3 / 4)) /dev/urandom | base64 -w $2 | nl -w 1; }
+    rows 9000 1600 | pg -c 'create table t (id int primary key, body text) with (fillfactor = 50)' -c 'copy t from stdin' &
+    rows 4400 6400 >/run/rows
+    my "create table test.t (id int primary key, body varchar(7000)); load data infile '/run/rows' into table test.t"
     wait $!; pg -c 'vacuum freeze t'; flush
 }
 flush() { pg -c checkpoint; my 'flush tables test.t for export'; }
-# It changes a row in 2% of the pages.
+# It changes a row in 2% of the pages. After a scan, XFS would cache them in folios of up to 128 KiB, and write those whole.
 change() {
-    pg -c "update t set body = md5(random()::text) where id in ($(shuf -n 90 -i 1-9000 | paste -sd,))"
+    pg -c "set enable_seqscan = off; update t set body = md5(random()::text) where id in ($(shuf -n 90 -i 1-9000 | paste -sd,))"
     my "update test.t set body = repeat(md5(rand()), 200) where id in ($(shuf -n 44 -i 1-4400 | paste -sd,))"
     flush
 }
@@ -40,6 +45,10 @@ const MIRROR: &str =
 const FAIL_DISK: &str = "mdadm /dev/md/data --fail /dev/vdb";
 const MOVE: &str =
     "vgextend vg /dev/vde; pvmove --interval 1 $(pvs --noheadings -o pv_name | head -n 1) /dev/vde";
+/// Prints the length of each extent that a table has only reserved. No record can vouch for those, so each backup reads their
+/// zeros, which takes no work of the disk.
+const UNWRITTEN: &str =
+    "find /data -type f -size +32M -exec filefrag -vk {} + | awk -F: '/unwritten/ { print $4 * 1024 }'";
 
 struct Stack<'a> {
     make: &'a str,
@@ -50,19 +59,52 @@ struct Stack<'a> {
     upheavals: &'a [&'a str],
 }
 
-impl Stack<'_> {
-    /// The databases stand still until the moment to save has been caught, so that its files are known. Returns the
-    /// share of the two tables that was read, or a little more.
-    fn save(&self, host: &Host, after: &str) -> Result<f64> {
-        let sums = host.sh(&format!("systemctl kill --signal=STOP pg my; sync; cd /data; {CHECKSUMS}"))?;
-        let sizes = |filter: &str| -> Result<f64> {
-            Ok(host
-                .sh(&format!("find /data -type f {filter} -printf '%s\\n'"))?
-                .lines()
-                .flat_map(str::parse::<f64>)
-                .sum())
+/// The files of the two tables, by their paths.
+type Tables = BTreeMap<String, Vec<u8>>;
+
+/// The most of the tables that a backup with the record of writes should read.
+///
+/// A page that changed has its chunks read. Those reach about 40 KiB beyond it on each side, on average, and this allows 64.
+/// Each table may also have one stripe read as a check.
+fn bytes_to_read(before: &Tables, now: &Tables) -> usize {
+    const PAGE_BYTES: usize = 8 << 10;
+    const REACH_PAGES: usize = (64 << 10) / PAGE_BYTES;
+    const STRIPE_BYTES: usize = 2 << 20;
+    let of_table = |(path, table): (&String, &Vec<u8>)| {
+        let mut old_pages = before.get(path).into_iter().flat_map(|old| old.chunks(PAGE_BYTES));
+        let changed = Vec::from_iter(table.chunks(PAGE_BYTES).map(|page| old_pages.next() != Some(page)));
+        let around = |page: usize| {
+            &changed[page.saturating_sub(REACH_PAGES)..changed.len().min(page + REACH_PAGES + 1)]
         };
-        let (tables, small) = (sizes("-size +32M")?, sizes("-size -33M -cnewer /root/saved")?);
+        (0..changed.len()).filter(|&page| around(page).contains(&true)).count() * PAGE_BYTES + STRIPE_BYTES
+    };
+    now.iter().map(of_table).sum()
+}
+
+/// Shares of the two tables.
+#[derive(Debug)]
+struct Reading {
+    /// All that the backup read, less the small files that had changed, and the [`UNWRITTEN`] space.
+    read: f64,
+    allowed: f64,
+}
+
+impl Reading {
+    fn expect_only_changes(self) {
+        assert!(self.read < self.allowed.min(0.6), "the record should have spared more: {self:.3?}");
+    }
+}
+
+impl Stack<'_> {
+    /// The databases stand still until the moment to save has been caught, so that its files are known. `tables` are
+    /// those of the last snapshot, before and after.
+    fn save(&self, host: &Host, tables: &mut Tables, after: &str) -> Result<Reading> {
+        let sums = host.sh(&format!("systemctl kill --signal=STOP pg my; sync; cd /data; {CHECKSUMS}"))?;
+        let paths = host.sh("cd /; find data -type f -size +32M")?;
+        let small = host.sh("find /data -type f -size -33M -cnewer /root/saved -printf '%s\\n'")?;
+        let small_bytes: f64 = small.lines().flat_map(str::parse::<f64>).sum();
+        let unwritten = host.sh(UNWRITTEN)?;
+        let reserved_bytes: f64 = unwritten.lines().flat_map(str::parse::<f64>).sum();
         host.sh("touch /root/saved; sync")?;
         let go_on = "systemctl kill --signal=CONT pg my";
         let job = if self.has_snapshots {
@@ -70,47 +112,53 @@ impl Stack<'_> {
         } else {
             format!("after = '{go_on}'")
         };
-        let read = back_up(host, "/data", &job)? as f64;
-        assert!(restored_checksums(host, "/data")? == sums, "the restore differs after {after}");
-        let share = (read - small) / tables;
+        let read_bytes = back_up(host, "/data", &job)? as f64;
+        let restored = restore(host)?;
+        assert!(checksums_in(&restored, "/data")? == sums, "the restore differs after {after}");
+        let load = |path: &str| Ok((path.to_owned(), fs::read(restored.path().join(path))?));
+        let before = std::mem::replace(tables, paths.lines().map(load).collect::<Result<_>>()?);
+        assert_eq!(tables.len(), 2, "{paths}");
+        let share = |bytes: f64| bytes / tables.values().map(Vec::len).sum::<usize>() as f64;
+        let reading = Reading {
+            read: share(read_bytes - small_bytes - reserved_bytes),
+            allowed: share(bytes_to_read(&before, tables) as f64),
+        };
         eprintln!(
-            "{}, after {after}: read {read} bytes, which is {share:.3} of the tables and the changed small files",
+            "{}, after {after}: {read_bytes} bytes, {small_bytes} in small files; {reading:.3?}",
             self.device
         );
-        Ok(share)
+        Ok(reading)
     }
 
     fn live_through_everything(&self) -> Result<()> {
         let Some(host) = host_with_units()? else { return Ok(()) };
         let sh = |script: &str| host.sh(&format!("{DATABASES}\n{script}"));
-        // The rows repeat themselves, which spares the emulator but makes long chunks. So about half is read.
-        let expect_gain = |after: &str| {
-            assert!(self.save(&host, after)? < 0.8, "the record should have spared much after {after}");
-            anyhow::Ok(())
-        };
+        let mut tables = Tables::new();
+        let mut save = |after: &str| self.save(&host, &mut tables, after);
         host.sh(&format!("{}; udevadm settle", self.make))?;
         format_for_good(&host, &format!("{} -L data", self.file_system), self.device, "/data")?;
         sh("touch /root/saved; create")?;
-        self.save(&host, "their making")?;
+        save("their making")?;
         for upheaval in ["true"].iter().chain(self.upheavals) {
             sh(&format!("change & {upheaval}; wait $!"))?;
-            expect_gain(upheaval)?;
+            save(upheaval)?.expect_only_changes();
         }
         sh("change")?;
         host.restart()?;
         sh("start")?;
-        self.save(&host, "a clean restart")?;
+        save("a clean restart")?;
         sh("change")?;
         host.cut_power()?;
         sh("start")?;
-        self.save(&host, "a power cut")?;
+        save("a power cut")?;
         let mount = "mdadm --incremental --run --scan; udevadm settle; vgchange --activate y; mount --mkdir LABEL=data /data";
         let unlock = if self.make == ENCRYPT { ENCRYPT } else { "" };
         host.restart_after_rescue(&format!("{DATABASES}\n{unlock}\n{mount}; start; change"))?;
         sh("start")?;
-        self.save(&host, "another system's use")?;
+        save("another system's use")?;
         sh("change")?;
-        expect_gain("all that")
+        save("all that")?.expect_only_changes();
+        Ok(())
     }
 }
 
@@ -131,8 +179,7 @@ fn on_a_mirror() -> Result<()> {
 #[ignore = "it takes minutes"]
 fn on_parity() -> Result<()> {
     let make =
-        "mdadm --create /dev/md/data --run --level=5 --raid-devices=3 --chunk=64 --assume-clean /dev/vd[bcd]
-        echo options md_mod start_dirty_degraded=1 >/etc/modprobe.d/raid.conf";
+        "mdadm --create /dev/md/data --run --level=5 --raid-devices=3 --chunk=64 --assume-clean /dev/vd[bcd]";
     Stack { make, device: "/dev/md/data", file_system: "xfs", has_snapshots: false, upheavals: &[FAIL_DISK] }
         .live_through_everything()
 }

@@ -9,6 +9,7 @@ use std::{path::Path, process::Command};
 use anyhow::Result;
 use cairn_guest::Host;
 use cairn_lab::harness::Process;
+use tempfile::TempDir;
 
 /// A guest with Cairn's units, and four empty disks. `CAIRN_BIN` names another program to measure.
 fn host_with_units() -> Result<Option<Host>> {
@@ -58,14 +59,22 @@ fn back_up(host: &Host, folder: &str, more: &str) -> Result<u64> {
 /// Prints a checksum of each file below the current folder.
 const CHECKSUMS: &str = "find . -type f -exec cksum {} + | LC_ALL=C sort";
 
-/// Restores the latest snapshot outside the guest, and gives the [`CHECKSUMS`] of the folder in it.
-fn restored_checksums(host: &Host, folder: &str) -> Result<String> {
+/// Restores the latest snapshot outside the guest.
+fn restore(host: &Host) -> Result<TempDir> {
     let target = tempfile::tempdir()?;
-    let target = target.path().to_str().unwrap();
-    host.outside.run(&["restore", "latest", target])?.ok()?;
+    host.outside.run(&["restore", "latest", target.path().to_str().unwrap()])?.ok()?;
+    Ok(target)
+}
+
+/// The [`CHECKSUMS`] of a folder of the guest, as it was restored.
+fn checksums_in(restored: &TempDir, folder: &str) -> Result<String> {
     let mut sums = Command::new("sh");
-    sums.args(["-c", CHECKSUMS]).current_dir(format!("{target}{folder}"));
+    sums.args(["-c", CHECKSUMS]).current_dir(restored.path().join(&folder[1..]));
     Ok(Process::run(&mut sums)?.ok()?.stdout.trim().into())
+}
+
+fn restored_checksums(host: &Host, folder: &str) -> Result<String> {
+    checksums_in(&restore(host)?, folder)
 }
 
 /// Like [`back_up`], for a folder that holds still. Its restore must equal it.
