@@ -28,7 +28,10 @@ pub use layer::{
     SECTION_BYTES, Slot,
 };
 pub use overlay::Overlay;
-pub use patch::{History, MAX_BASES, Match, Patch, Region, apply as apply_patch, encode_patch};
+pub use patch::{
+    History, MAX_BASES, Match, Patch, Piece, Region, apply as apply_patch, encode_patch,
+    follow as follow_patch,
+};
 pub use sections::{ImageBuilder, Span};
 use serde::{Deserialize, Serialize};
 

@@ -1,7 +1,8 @@
 //! Regions of a file that are stored as their difference from other chunks. This needs level 2.
 //!
 //! A patch and its bases are ordinary data chunks, and all are children of the node that lists the region. Nodes
-//! therefore keep, collect and repair them like any others. A base is never itself rebuilt from a patch.
+//! therefore keep, collect and repair them like any others. A base is never itself rebuilt from a patch, but
+//! it may be an earlier patch's chunk, of which the literals are then copied.
 
 use std::{ops::Range, sync::Arc};
 
@@ -158,7 +159,12 @@ struct Script<'a> {
     salt: [u8; 16],
     steps: Vec<Step>,
     /// What the steps leave of them ends the region.
+    #[serde(serialize_with = "all_at_once")]
     literals: &'a [u8],
+}
+
+fn all_at_once<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 /// So many literals, and then a copy from the bases, which count as one run of bytes.
@@ -189,34 +195,49 @@ pub fn encode_patch(new: (&ChunkRef, &[u8]), bases: &[(ChunkRef, usize)], matche
     envelope::encode(&Script { salt, steps, literals: &literals }).into()
 }
 
+/// Some of the bytes that a patch gives.
+pub enum Piece<'a> {
+    Literals(&'a [u8]),
+    /// The range lies within the base of that number.
+    Copy {
+        base: usize,
+        range: Range<usize>,
+    },
+}
+
+/// Passes `take` each piece in order, for bases of these `lengths`. `None` if the patch doesn't fit them, or `take` says so.
+pub fn follow(patch: &[u8], lengths: &[usize], mut take: impl FnMut(Piece) -> Option<()>) -> Option<()> {
+    let Script { steps, mut literals, .. } = envelope::decode(patch, "a patch").ok()?;
+    let mut position = 0usize;
+    for step in steps {
+        take(Piece::Literals(literals.split_off(..step.literals as usize)?))?;
+        position = (position + step.literals as usize).checked_add_signed(step.jump as isize)?;
+        take(copy_from(lengths, position, step.copied as usize)?)?;
+        position += step.copied as usize;
+    }
+    take(Piece::Literals(literals))
+}
+
 /// `None` unless `patch` makes exactly `len` bytes from these bases.
 pub fn apply(patch: &[u8], bases: &[Bytes], len: u64) -> Option<Bytes> {
     let len = usize::try_from(len).ok().filter(|&len| len <= MAX_CONTENT_BYTES)?;
-    let Script { steps, mut literals, .. } = envelope::decode(patch, "a patch").ok()?;
-    let (mut content, mut position) = (Vec::with_capacity(len), 0usize);
-    for step in steps {
-        let (gap, copied) = (literals.split_off(..step.literals as usize)?, step.copied as usize);
-        position = (position + gap.len()).checked_add_signed(step.jump as isize)?;
-        let copy = copy_from(bases, position, copied)?;
-        if content.len() + gap.len() + copied > len {
-            return None;
-        }
-        content.extend_from_slice(gap);
-        content.extend_from_slice(copy);
-        position += copied;
-    }
-    (content.len() + literals.len() == len).then(|| {
-        content.extend_from_slice(literals);
-        content.into()
-    })
+    let mut content = Vec::with_capacity(len);
+    follow(patch, &Vec::from_iter(bases.iter().map(Bytes::len)), |piece| {
+        let bytes = match piece {
+            Piece::Literals(bytes) => bytes,
+            Piece::Copy { base, range } => &bases[base][range],
+        };
+        (content.len() + bytes.len() <= len).then(|| content.extend_from_slice(bytes))
+    })?;
+    (content.len() == len).then(|| content.into())
 }
 
 /// A copy lies within one base.
-fn copy_from(bases: &[Bytes], mut start: usize, len: usize) -> Option<&[u8]> {
-    for base in bases {
-        match start.checked_sub(base.len()) {
+fn copy_from(lengths: &[usize], mut start: usize, len: usize) -> Option<Piece<'static>> {
+    for (base, &length) in lengths.iter().enumerate() {
+        match start.checked_sub(length) {
             Some(beyond) => start = beyond,
-            None => return base[start..].get(..len),
+            None => return (len <= length - start).then(|| Piece::Copy { base, range: start..start + len }),
         }
     }
     None

@@ -456,3 +456,68 @@ fn a_bit_that_flips_while_a_patch_is_made_fails_the_backup() {
         assert_eq!(failure.map(|error| error.message.contains("memory")), (flip != 0).then_some(true));
     }
 }
+
+impl Table {
+    const PAGE_BYTES: usize = 4 << 10;
+
+    /// It has 128 chunks of eight pages.
+    fn of_pages() -> Self {
+        let mut table = Self { host: Host::new(), bytes: noise(1, 4 << 20), night: 0 };
+        table.host.chunk_bytes = 32 << 10;
+        table.save("table");
+        table
+    }
+
+    fn rewrite_pages(&mut self, count: usize) {
+        self.night += 1;
+        let mut rng = fastrand::Rng::with_seed(self.night as u64);
+        for _ in 0..count {
+            let start = rng.usize(..self.bytes.len() / Self::PAGE_BYTES) * Self::PAGE_BYTES;
+            self.bytes[start..][..Self::PAGE_BYTES].copy_from_slice(&noise(rng.u64(..), Self::PAGE_BYTES));
+        }
+    }
+}
+
+#[test]
+fn a_late_patch_repeats_little_of_the_earlier_ones_and_none_of_those_is_kept_for_sixty_days() {
+    let mut table = Table::of_pages();
+    let night = |_| {
+        table.rewrite_pages(40);
+        table.save("table") * 100 / (40 * Table::PAGE_BYTES)
+    };
+    let percents = Vec::from_iter((0..10).map(night));
+    assert!(percents[5..].iter().sum::<usize>() / 5 < 180, "{percents:?}");
+
+    let scripts = FxHashSet::from_iter(table.patches().iter().flat_map(|region| region.chunk));
+    for (today, is_kept) in [(30, true), (60, false)] {
+        table.host.days = Days { today, of_parent: table.host.days.today };
+        table.rewrite_pages(40);
+        table.save("table");
+        let bases = Vec::from_iter(table.patches().iter().flat_map(|region| region.chunks().skip(1)));
+        assert_eq!(bases.iter().any(|base| scripts.contains(base)), is_kept);
+    }
+}
+
+#[test]
+fn an_earlier_patch_serves_as_no_base_once_it_is_lost_or_its_file_is_closed() {
+    for is_lost in [false, true] {
+        let mut table = Table { host: Host::open_to_all(), bytes: noise(1, 1 << 20), night: 0 };
+        table.host.chunk_bytes = 32 << 10;
+        table.host.write_public("table", 0);
+        for _ in 0..2 {
+            table.rewrite_pages(20);
+            table.save("table");
+        }
+        let scripts = FxHashSet::from_iter(table.patches().iter().map(|region| region.chunk.unwrap().id));
+        assert!(scripts.len() > 5);
+        if is_lost {
+            table.host.store.chunks.lock().retain(|id, _| !scripts.contains(id));
+            table.host.parent.as_mut().unwrap().is_whole = false;
+        } else {
+            table.host.set_mode("table", 0o600);
+        }
+        table.rewrite_pages(20);
+        table.save("table");
+        assert!(table.regions().iter().flat_map(Region::chunks).all(|chunk| !scripts.contains(&chunk.id)));
+    }
+}

@@ -90,7 +90,7 @@ struct Search<'s> {
     new: &'s [u8],
     doublings: u8,
     block_bytes: usize,
-    lengths: Vec<usize>,
+    rows: Vec<Row>,
     signatures: Vec<Cow<'s, [Signature]>>,
 }
 
@@ -107,11 +107,12 @@ pub fn find(
         let own = Cow::Borrowed(&base.signatures[..]);
         (base.row.doublings..doublings).fold(own, |finer, done| signer.double(&finer, done).into())
     });
-    let lengths = bases.iter().map(|base| base.row.content_bytes()).collect();
+    let rows = bases.iter().map(|base| base.row).collect();
     let block_bytes = block_bytes(doublings);
-    let search = Search { signer, new, doublings, block_bytes, lengths, signatures: signatures.collect() };
+    let search = Search { signer, new, doublings, block_bytes, rows, signatures: signatures.collect() };
     let (mut matches, mut table, mut spare) = (Vec::new(), None, most_missed);
     let (mut at, mut expected) = (0, Block { base: 0, number: 0 });
+    let mut left_off = (at, expected);
     loop {
         while let Some(len) = search.fits(expected, at, allowance) {
             push(
@@ -123,8 +124,12 @@ pub fn find(
         if at + block_bytes > new.len() {
             return matches;
         }
+        // A patch's literals stand in for blocks of a whole chunk, which goes on after them.
+        if !search.rows[expected.base].is_patch() {
+            left_off = (at, expected);
+        }
         let table = table.get_or_insert_with(|| Table::new(&search.signatures));
-        let Some((found_at, found)) = search.roll(table, at, expected, spare, allowance) else {
+        let Some((found_at, found)) = search.roll(table, at, left_off, spare, allowance) else {
             return matches;
         };
         let range = found_at..found_at + block_bytes;
@@ -157,24 +162,26 @@ impl Search<'_> {
 
     /// The block's length, if the new content has it `at` this offset. A base's last block may be short.
     fn fits(&self, block: Block, at: usize, allowance: &mut Allowance) -> Option<usize> {
-        let len =
-            self.lengths[block.base].saturating_sub(block.number * self.block_bytes).min(self.block_bytes);
+        let len = self.rows[block.base]
+            .content_bytes()
+            .saturating_sub(block.number * self.block_bytes)
+            .min(self.block_bytes);
         let bytes = self.new.get(at..at + len).filter(|_| len > 0)?;
         self.is_match(block, &self.signer.hash_of(bytes, self.doublings), allowance).then_some(len)
     }
 
     /// `None` for a short block, or one beyond the end.
     fn filter(&self, block: Block) -> Option<u16> {
-        let is_whole = (block.number + 1) * self.block_bytes <= self.lengths[block.base];
+        let is_whole = (block.number + 1) * self.block_bytes <= self.rows[block.base].content_bytes();
         is_whole.then(|| self.signatures[block.base][block.number].filter)
     }
 
-    /// The first match from `start` on, where `expected` would have been, and at most `spare` bytes further.
+    /// The first match from `start` on, and at most `spare` bytes further. The block `expected` would have been at `origin`.
     fn roll(
         &self,
         table: &Table,
         start: usize,
-        expected: Block,
+        (origin, expected): (usize, Block),
         spare: usize,
         allowance: &mut Allowance,
     ) -> Option<(usize, Block)> {
@@ -183,8 +190,8 @@ impl Search<'_> {
         let (mut filter, mut at) = (filter_of(&self.new[start..start + len], self.doublings), start);
         loop {
             if table.has(filter) {
-                let in_place = Block { number: expected.number + (at - start) / len, ..expected };
-                let is_aligned = at > start && (at - start).is_multiple_of(len);
+                let in_place = Block { number: expected.number + (at - origin) / len, ..expected };
+                let is_aligned = at > origin && (at - origin).is_multiple_of(len);
                 if let Some(found) = self.block_at(table, at, filter, (in_place, is_aligned), allowance) {
                     return Some((at, found));
                 }
@@ -216,8 +223,8 @@ impl Search<'_> {
             if self.filter(block) != Some(filter) {
                 return false;
             }
-            let is_near =
-                block.base == in_place.base && block.number.abs_diff(in_place.number) * len <= NEAR_BYTES;
+            let is_near = self.rows[block.base].is_patch()
+                || block.base == in_place.base && block.number.abs_diff(in_place.number) * len <= NEAR_BYTES;
             let mut goes_on = || {
                 let next = || Some(filter_of(self.new.get(at + len..at + 2 * len)?, self.doublings));
                 let next = *next_filter.get_or_insert_with(next);

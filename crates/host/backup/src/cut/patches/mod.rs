@@ -2,7 +2,8 @@
 //!
 //! The [`Patcher`] of each section follows its place in the file's last version, with the help of [`landmarks`]. It
 //! takes the [`Signatures`] of the chunks there, looks for [`matching`] blocks, and asks the [`rules`] whether a patch is
-//! worthwhile. One that is must pass a [`rehearsal`]. It also signs what is stored whole, for the next backup.
+//! worthwhile. One that is must pass a [`rehearsal`]. It also signs what is stored, so that the next backup can copy
+//! from that: from a whole chunk, or from the literals of a patch.
 
 mod landmarks;
 mod matching;

@@ -13,7 +13,7 @@ use cairn_core::{ChunkId, error};
 use cairn_format::{
     chunk::ChunkRef,
     keys::Key,
-    tree::{Extent, History, Match, Patch, Region, encode_patch},
+    tree::{Extent, History, MAX_BASES, Match, Patch, Region, encode_patch},
 };
 
 use super::{
@@ -26,16 +26,13 @@ use crate::{
         cutter::Cutter,
         old_content::OldContent,
         sharing::unpadded_bytes,
-        signatures::{Draft, Rows, Signatures},
+        signatures::{Draft, Row, Rows, Signatures},
     },
     store::Outbox,
 };
 
-/// Cuts move, so a chunk may span several old ones.
-const MOST_BASES: usize = 3;
-const MOST_CANDIDATES: usize = 6;
-/// A base must give one in so many of the chunk's bytes, or a restore would fetch it for next to nothing.
-const LEAST_SHARE: usize = 32;
+/// Cuts move, so a chunk may span three old regions, each with its patches.
+const MOST_CANDIDATES: usize = 12;
 /// After so many chunks in a row that have little in common with their bases, the content is taken to be new, compressed
 /// or encrypted. Only one chunk in [`SAMPLE_CHUNKS`] is then searched in the same place, to notice if that changes.
 const MOST_FAILURES: usize = 8;
@@ -167,7 +164,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
         let is_signed = self.signed.is_some_and(|(_, is_signed)| is_signed);
         match (new.filter(|_| region.patch.is_none() && !is_signed), section) {
             (Some(new), _) => self.sign(new),
-            (None, Some(section)) => bases_of(region).for_each(|base| self.draft.carry(&base.id, section)),
+            (None, Some(section)) => region.chunks().for_each(|base| self.draft.carry(&base.id, section)),
             (None, None) => {}
         }
     }
@@ -284,7 +281,7 @@ impl<'s, 'a> Patcher<'s, 'a> {
         }
         let (nearby, mut candidates) = (self.regions_near(&range), Vec::<Candidate>::new());
         for (offset, region) in &nearby {
-            for reference in bases_of(region) {
+            for reference in region.chunks() {
                 if candidates.len() < MOST_CANDIDATES
                     && !candidates.iter().any(|candidate| candidate.base.reference == reference)
                     && let Some(section) = self.window.section_at(*offset)
@@ -294,11 +291,12 @@ impl<'s, 'a> Patcher<'s, 'a> {
                 }
             }
         }
+        candidates.sort_by_key(|candidate| candidate.base.row.is_patch());
         let bases: Vec<_> = candidates.iter().map(|candidate| &*candidate.base).collect();
         let matches = matching::find(self.signatures.signer(), &bases, new.content, len / 4 * 3, allowance);
         let (chosen, matches) = choose(candidates, matches, len);
         let gives_a_base =
-            |region: &&Region| bases_of(region).any(|own| chosen.iter().any(|it| it.base.reference == own));
+            |region: &&Region| region.chunks().any(|own| chosen.iter().any(|it| it.base.reference == own));
         let regions = || nearby.iter().map(|(_, region)| region);
         let patches = regions().filter(gives_a_base).filter_map(|region| region.patch.as_deref());
         // A base stays as old as it is, whichever region takes it over.
@@ -358,9 +356,8 @@ impl<'s, 'a> Patcher<'s, 'a> {
             .zip(&attempt.chosen)
             .map(|(base, it)| self.read(*base, it.section).filter(|read| read.row == it.base.row));
         let bases = read.collect::<Option<Vec<_>>>()?;
-        let bytes =
-            rehearsal::outcome(self.signatures.signer(), script, &bases, &attempt.matches, new.content);
-        Some(bytes.is_some_and(|bytes| patch.names(&self.cutter.keys, &bytes)))
+        let gives_content = rehearsal::gives(self.signatures.signer(), script, &bases, new.content);
+        Some(gives_content && patch.names(&self.cutter.keys, new.content))
     }
 
     /// Stores the patch, if it is worthwhile.
@@ -375,11 +372,19 @@ impl<'s, 'a> Patcher<'s, 'a> {
         if chosen.is_empty() || self.is_renewal {
             return None;
         }
-        let named: Vec<_> =
-            chosen.iter().map(|it| (it.base.reference, it.base.row.content_bytes())).collect();
-        let script = Some(encode_patch((name, new.content), &named, matches))
-            .filter(|script| script.len() < new.content.len())?;
+        let named: Vec<_> = chosen.iter().map(|it| (it.base.reference, it.base.row.chunk_bytes())).collect();
+        let in_chunk = |found: &Match| Match {
+            from: found.from + chosen[found.base].base.row.head_bytes(),
+            ..found.clone()
+        };
+        let script =
+            Some(encode_patch((name, new.content), &named, &Vec::from_iter(matches.iter().map(in_chunk))))
+                .filter(|script| script.len() < new.content.len())?;
         let history = rules::after_patch(*history, rules::weight(&script), rules::weight(new.content))?;
+        let rows = || chosen.iter().map(|it| it.base.row);
+        let earlier_bytes: usize = rows().filter(Row::is_patch).map(|row| row.content_bytes()).sum();
+        let history =
+            rules::after_stacking(history, earlier_bytes, rules::weight(&script), new.content.len())?;
         let patch = Patch { content: new.id, bases: named.iter().map(|(base, _)| *base).collect(), history };
         if self.cutter.days.has_expired(&patch) {
             return None;
@@ -392,6 +397,11 @@ impl<'s, 'a> Patcher<'s, 'a> {
                 .fail(error!(Corrupt, "patch {id} changed while it was made; test this machine's memory"));
             return None;
         }
+        let literal_bytes = new.content.len() - attempt.matched_bytes;
+        if rules::is_worth_fetching(literal_bytes, new.content.len(), Some(literal_bytes)) {
+            let doublings = rows().fold(0, |most, row| most.max(row.doublings));
+            self.draft.sign_patch(&reference.id, &script, literal_bytes, doublings);
+        }
         outbox.push_data(reference, &script, None, Nature { life: Life::Short, is_change: true });
         Some(Region {
             len: new.content.len() as u64,
@@ -402,14 +412,9 @@ impl<'s, 'a> Patcher<'s, 'a> {
     }
 }
 
-/// Only whole chunks serve, so a reader never follows a chain.
-fn bases_of(region: &Region) -> impl Iterator<Item = ChunkRef> {
-    region.chunks().skip(region.patch.is_some().into())
-}
-
-/// The shift at the last match, if its base shows where that was in the old file.
+/// The shift at the last match in a whole chunk, if that shows where that was in the old file.
 fn shift_after(attempt: &Attempt, new: New) -> Option<i64> {
-    let last = attempt.matches.last()?;
+    let last = attempt.matches.iter().rfind(|found| !attempt.chosen[found.base].base.row.is_patch())?;
     let Candidate { base, offset, region, .. } = &attempt.chosen[last.base];
     // A patch is taken to end where its base does, if they are about as long.
     let len = base.row.content_bytes() as u64;
@@ -422,10 +427,13 @@ fn shift_after(attempt: &Attempt, new: New) -> Option<i64> {
 fn choose(candidates: Vec<Candidate>, mut matches: Vec<Match>, len: usize) -> (Vec<Candidate>, Vec<Match>) {
     let mut given = vec![0; candidates.len()];
     matches.iter().for_each(|found| given[found.base] += found.range.len());
-    let mut chosen: Vec<_> =
-        candidates.into_iter().enumerate().filter(|&(number, _)| given[number] > len / LEAST_SHARE).collect();
+    let mut chosen = Vec::from_iter(candidates.into_iter().enumerate());
+    chosen.retain(|(number, candidate)| {
+        let row = candidate.base.row;
+        rules::is_worth_fetching(given[*number], len, row.is_patch().then(|| row.content_bytes()))
+    });
     chosen.sort_by_key(|&(number, _)| Reverse(given[number]));
-    chosen.truncate(MOST_BASES);
+    chosen.truncate(MAX_BASES);
     matches.retain_mut(|found| {
         chosen.iter().position(|&(number, _)| number == found.base).map(|base| found.base = base).is_some()
     });

@@ -1,57 +1,48 @@
 //! Tries a patch before it is stored, in case faulty memory has spoilt it. Nothing here does I/O.
 //!
-//! The host lacks the bases, so it makes stand-ins: the new bytes where a match says that the base has them, and noise
-//! elsewhere. If the base's signatures confirm those places, and the patch makes the right bytes of the stand-ins, it has
-//! used nothing but those places, and makes the same of the real bases.
+//! The host lacks the bases, so it follows the patch as a reader would, and compares each piece with the new content: literals
+//! byte for byte, and copies by the base's signatures.
 
-use bytes::Bytes;
-use cairn_format::tree::{Match, apply_patch};
+use cairn_format::tree::{Piece, follow_patch};
 
 use super::matching::Base;
 use crate::cut::signatures::hashing::{Signer, block_bytes};
 
-/// What `script` will give, unless it relies on something that isn't confirmed. `bases` should be freshly read.
-pub fn outcome(
-    signer: &Signer,
-    script: &[u8],
-    bases: &[Base],
-    matches: &[Match],
-    new: &[u8],
-) -> Option<Bytes> {
-    let mut stand_ins =
-        Vec::from_iter(bases.iter().map(|base| noise(&base.reference.key.0, base.row.content_bytes())));
-    let place = |found: &Match| Some(found.from..found.from.checked_add(found.range.len())?);
-    for found in matches {
-        stand_ins.get_mut(found.base)?.get_mut(place(found)?)?.copy_from_slice(new.get(found.range.clone())?);
-    }
-    for found in matches {
-        let (Base { row, signatures, .. }, place) = (&bases[found.base], place(found)?);
-        let len = block_bytes(row.doublings);
-        let blocks = stand_ins[found.base].chunks(len).enumerate().take(place.end.div_ceil(len));
-        for (number, block) in blocks.skip(place.start / len) {
-            signatures
-                .get(number)
-                .filter(|signature| signature.hash == signer.hash_of(block, row.doublings))?;
+/// Whether `script` is certain to give `new`. `bases` should be freshly read.
+pub fn gives(signer: &Signer, script: &[u8], bases: &[Base], mut new: &[u8]) -> bool {
+    let confirm = |piece: Piece| match piece {
+        Piece::Literals(bytes) => (new.split_off(..bytes.len())? == bytes).then_some(()),
+        Piece::Copy { base, range } => {
+            let Base { row, signatures, .. } = &bases[base];
+            let (start, len) = (range.start.checked_sub(row.head_bytes())?, block_bytes(row.doublings));
+            let has_whole_blocks = start.is_multiple_of(len)
+                && (range.len().is_multiple_of(len) || range.end == row.chunk_bytes());
+            let blocks = new.split_off(..range.len())?.chunks(len);
+            let mut pairs = signatures.get(start / len..)?.get(..blocks.len())?.iter().zip(blocks);
+            let is_same =
+                pairs.all(|(signature, block)| signature.hash == signer.hash_of(block, row.doublings));
+            (has_whole_blocks && is_same).then_some(())
         }
-    }
-    apply_patch(script, &Vec::from_iter(stand_ins.into_iter().map(Bytes::from)), new.len() as u64)
-}
-
-fn noise(seed: &[u8; 32], len: usize) -> Vec<u8> {
-    let mut bytes = vec![0; len];
-    blake3::Hasher::new_keyed(seed).finalize_xof().fill(&mut bytes);
-    bytes
+    };
+    let lengths = Vec::from_iter(bases.iter().map(|base| base.row.chunk_bytes()));
+    follow_patch(script, &lengths, confirm).is_some() && new.is_empty()
 }
 
 #[test]
 fn whichever_bit_flips_a_patch_passes_only_if_it_gives_the_content() {
-    use cairn_format::tree::encode_patch;
+    use bytes::Bytes;
+    use cairn_format::tree::{Match, apply_patch, encode_patch};
 
     use super::matching::{
         Allowance, find,
         tests::{KEYS, base},
     };
 
+    let noise = |seed: &[u8; 32], len: usize| {
+        let mut bytes = vec![0; len];
+        blake3::Hasher::new_keyed(seed).finalize_xof().fill(&mut bytes);
+        bytes
+    };
     let (signer, old) =
         (Signer::new(&KEYS.host), [noise(&[1; 32], 1000), [noise(&[2; 32], 800), vec![0; 500]].concat()]);
     let new = [&old[0][..600], b"changed", &old[1], &old[0][640..]].concat();
@@ -61,7 +52,7 @@ fn whichever_bit_flips_a_patch_passes_only_if_it_gives_the_content() {
     let encode = |matches: &[Match]| encode_patch((&named[0].0, &new), &named, matches).to_vec();
     let (real, mut caught) = (old.map(Bytes::from), 0);
     let mut judge = |script: &[u8], matches: &[Match]| {
-        let passes = outcome(&signer, script, &bases, matches, &new).is_some_and(|bytes| bytes == new);
+        let passes = gives(&signer, script, &bases, &new);
         let is_sound = apply_patch(script, &real, new.len() as u64).is_some_and(|bytes| bytes == new);
         assert!(is_sound || !passes, "{matches:?}");
         caught += usize::from(!is_sound);

@@ -32,9 +32,32 @@ pub fn is_quiet(kept_bytes: u64, changed_bytes: u64) -> bool {
     kept_bytes >= LEAST_BYTES.max(3 * changed_bytes)
 }
 
+/// Whether a base that gives `given_bytes` of a region repays its place in the tree, and its fetching by each restore.
+/// An earlier patch has `literal_bytes`. Once most of those are overwritten, the rest are stored again.
+pub fn is_worth_fetching(given_bytes: usize, region_bytes: usize, literal_bytes: Option<usize>) -> bool {
+    const LEAST_SHARE: usize = 32;
+    // A base's reference is stored again whenever a neighbour changes.
+    const LEAST_OF_A_PATCH: usize = 1 << 10;
+    given_bytes > region_bytes / LEAST_SHARE
+        && literal_bytes.is_none_or(|bytes| given_bytes >= LEAST_OF_A_PATCH.max(bytes / 2))
+}
+
+/// The history of a region whose patch builds on `earlier_bytes` of other patches. It is `None` if a restore would read more
+/// in patches than the region has. The region falls due before that, so that its section starts afresh together.
+pub fn after_stacking(
+    history: History,
+    earlier_bytes: usize,
+    patch_bytes: usize,
+    region_bytes: usize,
+) -> Option<History> {
+    let bytes = earlier_bytes + patch_bytes;
+    (bytes <= region_bytes)
+        .then_some(History { is_due: history.is_due || bytes * 4 > region_bytes * 3, ..history })
+}
+
 /// The history after one more patch, or `None` if the patch is too large: a restore reads both it and its base.
 ///
-/// Each patch repeats all changes since the base, so patches grow. The mean cost of a night is least if the region
+/// A patch repeats the changes that none of its few bases has, so patches grow. The mean cost of a night is least if the region
 /// starts afresh once a patch would raise that mean. Being late costs little, so it then waits for its section.
 pub fn after_patch(before: History, patch_bytes: usize, whole_bytes: usize) -> Option<History> {
     let patches = before.patches.saturating_add(1);

@@ -41,8 +41,17 @@ impl<'a> Draft<'a> {
 
     /// `content` must be the very bytes that gave `id`.
     pub fn sign(&mut self, id: &ChunkId, content: &[u8], unpadded_bytes: usize) {
-        if !self.signatures.is_read_only && self.signed.insert(base_id(id)) {
-            let row = Row::new(id, content.len(), unpadded_bytes, self.doublings);
+        self.add(Row::new(id, content.len(), unpadded_bytes, self.doublings), content);
+    }
+
+    /// The same for a patch that ends with `literal_bytes`. Finer blocks than its bases' `doublings` would never be used.
+    pub fn sign_patch(&mut self, id: &ChunkId, script: &[u8], literal_bytes: usize, doublings: u8) {
+        let (head, literals) = script.split_at(script.len() - literal_bytes);
+        self.add(Row::of_patch(id, head.len(), literal_bytes, doublings.max(self.doublings)), literals);
+    }
+
+    fn add(&mut self, row: Row, content: &[u8]) {
+        if !self.signatures.is_read_only && self.signed.insert(row.base) {
             self.signatures.sealer.sign(row, content, &mut self.fresh);
         }
         if self.fresh.entries.len() >= HELD_BYTES {
@@ -84,6 +93,8 @@ impl<'a> Draft<'a> {
         // Its entries keep their order, so that as little as possible is written.
         self.old_sections.sort_by_key(|&old| Some(old) != replaces);
         let (mut sheet, mut same_bytes) = (Sheet::default(), 0);
+        // Short patches are carried too, and no sheet has their rows.
+        let has_one_source = self.old_sections.len() == 1;
         for old in std::mem::take(&mut self.old_sections) {
             let Some(rows) = logs.rows(old) else { continue };
             let old_count = rows.placed.len();
@@ -92,7 +103,7 @@ impl<'a> Draft<'a> {
             if Some(old) == replaces {
                 let stays = |row: &Row| row.doublings >= least_doublings;
                 let is_same = kept.iter().filter(|(row, _)| stays(row)).count() == old_count
-                    && self.carried.is_empty()
+                    && (has_one_source || self.carried.is_empty())
                     && self.fresh.rows.is_empty();
                 if is_same && logs.own.take_over(sheet_key(&old), key).is_some() {
                     return;

@@ -1,4 +1,5 @@
-//! A sheet holds the signatures of all the whole chunks that one section of a file refers to. Nothing here does I/O.
+//! A sheet holds the signatures of the whole chunks that one section of a file refers to, and of the literals of its longer
+//! patches. Nothing here does I/O.
 //!
 //! ```text
 //! sheet:  entry*count row*count count:u32
@@ -19,6 +20,8 @@ use super::hashing::{MOST_DOUBLINGS, SIGNATURE_BYTES, Signature, Signer, block_b
 
 const TAG_BYTES: usize = 16;
 pub const COUNT_BYTES: usize = 4;
+/// The bit of a row's `padding` that marks a patch.
+const PATCH_BIT: u32 = 1 << 31;
 
 /// Enough of an id that no two of a host's chunks have the same.
 pub type BaseId = [u8; 16];
@@ -32,7 +35,8 @@ pub fn base_id(id: &ChunkId) -> BaseId {
 pub struct Row {
     pub base: BaseId,
     len: U32<LE>,
-    /// The zeros at the chunk's ends, which the rules of sharing don't count.
+    /// The zeros at the chunk's ends, which the rules of sharing don't count. For a patch it is [`PATCH_BIT`] and the
+    /// length of what precedes its literals, which `len` then leaves out.
     padding: U32<LE>,
     pub doublings: u8,
 }
@@ -43,10 +47,34 @@ impl Row {
         Self { base: base_id(id), len, padding, doublings }
     }
 
+    /// For a patch that has `literal_bytes` after its `head_bytes`. Its blocks begin with the literals, which are mostly
+    /// whole blocks of the file.
+    pub fn of_patch(id: &ChunkId, head_bytes: usize, literal_bytes: usize, doublings: u8) -> Self {
+        Self {
+            padding: U32::new(PATCH_BIT | head_bytes as u32),
+            ..Self::new(id, literal_bytes, 0, doublings)
+        }
+    }
+
+    pub fn is_patch(&self) -> bool {
+        self.padding.get() & PATCH_BIT != 0
+    }
+
+    /// Where in the chunk the signed bytes begin.
+    pub fn head_bytes(&self) -> usize {
+        self.padding.get().saturating_sub(PATCH_BIT) as usize
+    }
+
+    pub fn chunk_bytes(&self) -> usize {
+        self.head_bytes() + self.content_bytes()
+    }
+
+    /// Those that are signed.
     pub fn content_bytes(&self) -> usize {
         self.len.get() as usize
     }
 
+    /// Zero for a patch, which a closed file never shares.
     pub fn unpadded_bytes(&self) -> usize {
         self.len.get().saturating_sub(self.padding.get()) as usize
     }
@@ -56,9 +84,11 @@ impl Row {
     }
 
     /// The id and the size of a block fix the signatures, so a nonce recurs only with the same plain text.
+    /// A patch has another one, so a build that would take it for a whole chunk can't open its entry.
     fn nonce(&self) -> Nonce {
         let mut nonce: [u8; NONCE_LEN] = *self.base.first_chunk().expect("an id is longer");
         nonce[0] ^= self.doublings;
+        nonce[1] ^= u8::from(self.is_patch());
         Nonce::assume_unique_for_key(nonce)
     }
 }
