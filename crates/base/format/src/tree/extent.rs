@@ -138,11 +138,47 @@ impl Link for Region {
     }
 }
 
+/// A link in the tree of a section that keeps changing. Its hash is that of a base, which stays when the region changes, so
+/// that a change rewrites one short node at each level.
+struct Changing(Region, u32);
+
+impl Link for Changing {
+    const FANOUT: Fanout = Fanout { least: 4, odds: 4, most: 32 };
+
+    fn split_hash(&self) -> u32 {
+        self.1
+    }
+
+    fn join(keys: &HostKeys, links: Vec<Self>) -> (Chunk, Self) {
+        let hash = links.last().map_or(0, Self::split_hash);
+        let (node, whole) = Region::join(keys, links.into_iter().map(|link| link.0).collect());
+        (node, Self(whole, hash))
+    }
+}
+
 /// Joins regions, in file order, into one extent. Finished nodes are appended to `nodes`, for the caller to store.
 #[derive(Default)]
 pub struct FileBuilder(Levels<Region>);
 
 impl FileBuilder {
+    /// Joins all the regions of one section. Long nodes take the least room, but one costs more than the patch for which it
+    /// is written again. So a section with a few patches, which is likely to get more, has short ones.
+    pub fn join_section(keys: &HostKeys, regions: Vec<Region>, nodes: &mut Vec<Chunk>) -> Option<Extent> {
+        const LEAST_PATCHES: usize = 3;
+        if regions.iter().filter(|region| region.patch.is_some()).count() < LEAST_PATCHES {
+            let mut builder = Self::default();
+            regions.into_iter().for_each(|region| builder.push(keys, region, nodes));
+            return builder.finish(keys, nodes);
+        }
+        let mut levels = Levels::default();
+        for region in regions {
+            let hash =
+                region.patch.as_ref().map_or(region.split_hash(), |patch| patch.bases[0].id.prefix() as u32);
+            levels.push(keys, Changing(region, hash), nodes);
+        }
+        levels.finish(keys, nodes)?.0.extent()
+    }
+
     pub fn push(&mut self, keys: &HostKeys, region: impl Into<Region>, nodes: &mut Vec<Chunk>) {
         let region = region.into();
         assert!(region.len > 0 && region.overlay.is_none());

@@ -11,7 +11,7 @@ use std::{
 use cairn_client::{Life, Nature, Origin, Reread};
 use cairn_core::ChunkId;
 use cairn_format::{
-    chunk::{Chunk, ChunkRef},
+    chunk::ChunkRef,
     tree::{Extent, FileBuilder, Region},
 };
 
@@ -47,7 +47,7 @@ pub struct Section<'s, 'a> {
     privacy: Privacy,
     digest: Option<SectionDigest<'s>>,
     nature: Nature,
-    builder: FileBuilder,
+    regions: Vec<Region>,
     /// The length of the hole that ends at `offset`. It is listed once it can grow no more.
     hole: u64,
 }
@@ -83,7 +83,7 @@ impl<'s, 'a> Section<'s, 'a> {
                 life: if range.end >= LARGE_FILE_BYTES { Life::WithFile } else { Life::Long },
                 is_change: old.is_some(),
             },
-            builder: FileBuilder::default(),
+            regions: Vec::new(),
             hole: 0,
         }
     }
@@ -208,31 +208,25 @@ impl<'s, 'a> Section<'s, 'a> {
         self.add(patch.unwrap_or(Extent { len: new.content.len() as u64, chunk: Some(reference) }.into()));
     }
 
-    fn end_hole(&mut self, nodes: &mut Vec<Chunk>) {
+    fn end_hole(&mut self) {
         if self.hole > 0 {
-            self.builder.push(
-                &self.cutter.keys,
-                Extent { len: mem::take(&mut self.hole), chunk: None },
-                nodes,
-            );
+            self.regions.push(Extent { len: mem::take(&mut self.hole), chunk: None }.into());
         }
     }
 
     fn add(&mut self, region: Region) {
-        let mut nodes = Vec::new();
-        self.end_hole(&mut nodes);
+        self.end_hole();
         self.offset += region.len;
-        self.builder.push(&self.cutter.keys, region, &mut nodes);
-        self.save(nodes);
+        self.regions.push(region);
     }
 
     /// `None` if nothing was added.
     pub fn finish(mut self) -> Option<Extent> {
         let mut nodes = Vec::new();
-        self.end_hole(&mut nodes);
+        self.end_hole();
         self.digest.take().into_iter().for_each(SectionDigest::finish);
-        let whole = mem::take(&mut self.builder).finish(&self.cutter.keys, &mut nodes);
-        self.save(nodes);
+        let whole = FileBuilder::join_section(&self.cutter.keys, self.regions, &mut nodes);
+        self.outbox.push_nodes(nodes, |id| self.old.reusable.contains(id));
         if let Some(patcher) = self.patcher {
             patcher.finish(whole, self.offset);
         }
@@ -242,10 +236,6 @@ impl<'s, 'a> Section<'s, 'a> {
             prints.finish(&section.id);
         }
         whole
-    }
-
-    fn save(&mut self, nodes: Vec<Chunk>) {
-        self.outbox.push_nodes(nodes, |id| self.old.reusable.contains(id));
     }
 }
 

@@ -518,6 +518,28 @@ fn an_earlier_patch_serves_as_no_base_once_it_is_lost_or_its_file_is_closed() {
         }
         table.rewrite_pages(20);
         table.save("table");
-        assert!(table.regions().iter().flat_map(Region::chunks).all(|chunk| !scripts.contains(&chunk.id)));
+        // A lost patch may have been made again.
+        let is_allowed = |chunk: ChunkRef| match is_lost {
+            true => table.host.store.chunks.lock().contains_key(&chunk.id),
+            false => !scripts.contains(&chunk.id),
+        };
+        assert!(table.regions().iter().flat_map(Region::chunks).all(is_allowed));
     }
+}
+
+#[test]
+fn a_lone_change_in_a_table_rewrites_only_short_nodes() {
+    let mut table = Table::of_pages();
+    table.rewrite_pages(100);
+    table.save("table");
+    let references = |table: &Table| -> usize {
+        table.host.store.chunks.lock().values().map(|it| it.children.len()).sum()
+    };
+    let before = references(&table);
+    for _ in 0..8 {
+        table.rewrite_pages(1);
+        table.save("table");
+    }
+    let each = (references(&table) - before) / 8;
+    assert!(each < 50, "{each} references");
 }
