@@ -27,6 +27,6 @@ pub use self::{
     days::Days,
     file::FileCut,
     section::{Section, fill},
-    stream::read_to_end,
+    stream::{StreamCut, read_to_end},
     zeros::is_zero,
 };

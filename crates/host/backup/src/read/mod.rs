@@ -10,6 +10,7 @@ mod file;
 mod pace;
 mod pipe;
 mod reader;
+mod reserve;
 mod spot_check;
 mod stream;
 mod sweep;

@@ -44,6 +44,7 @@ impl Pipes {
         }
         begun.push(identity);
         drop(begun);
+        cairn_sys::widen_pipe(file.as_fd());
         reader.read_stream(
             outbox,
             old,

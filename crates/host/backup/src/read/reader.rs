@@ -19,6 +19,7 @@ pub struct Reader<'a> {
     /// Without them every changed file is read whole.
     pub(super) lists: Option<&'a Lists>,
     pub(super) fetcher: Fetcher,
+    pub(super) cores: usize,
     pub pace: Pace<'a>,
     pub thin_images: ThinImages,
     pub(super) allowance: LazyLock<Allowance>,
@@ -53,6 +54,7 @@ impl<'a> Reader<'a> {
             resumption,
             lists,
             fetcher,
+            cores: limits.cores,
             pace,
             thin_images: ThinImages::default(),
             allowance,

@@ -1,30 +1,22 @@
-//! Takes a stream from its writer steadily, even while the upload stands still.
-//!
-//! Over a thin link the session takes a pack's worth at once, and then nothing for a minute or more. A database drops a
-//! client that keeps it waiting so long. So a thread of its own goes on reading, into a reserve, ever more slowly.
+//! Saves a stream. One thread reads it into a [`Reserve`], and others cut its sections. See `journal/parallel-streams.md`.
 
 use std::{
-    collections::VecDeque,
     io::{self, Read},
     thread,
-    time::Duration,
 };
 
 use cairn_format::tree::{Content, Extent};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 
-use super::reader::Reader;
-use crate::{cut, store::Outbox};
+use super::{reader::Reader, reserve::Reserve};
+use crate::{
+    cut::{self, StreamCut},
+    store::Outbox,
+};
 
-/// This much is read ahead at full speed.
-const EAGER_BYTES: usize = 1 << 20;
-const RESERVE_BYTES: usize = 8 << 20;
-/// Beyond that, each pause is followed by one part in `SHARE` of the room that is left. That is over 100 kB a second
-/// at first, and still 1 kB after five minutes.
-const PAUSE: Duration = Duration::from_millis(250);
-const SHARE: usize = 256;
-/// What a pipe holds.
-const READ_BYTES: usize = 64 << 10;
+/// Each thread after the first needs a section in memory. This allows three, which keep up with a pipe.
+const MOST_AHEAD_BYTES: u64 = 64 << 20;
+const MOST_THREADS: usize = 3;
 
 impl<'a> Reader<'a> {
     /// Saves all that `stream` gives. `old` is what it most likely resembles.
@@ -35,115 +27,66 @@ impl<'a> Reader<'a> {
         stream: &mut (dyn Read + Send),
         zeros_are_holes: bool,
     ) -> io::Result<Content> {
-        steadily(self.pace.of(stream), |bytes| {
-            cut::read_to_end(self.cutter, outbox, old, bytes, zeros_are_holes)
-        })
-    }
-}
-
-fn steadily<T>(
-    stream: impl Read + Send,
-    consume: impl FnOnce(&mut dyn Read) -> io::Result<T>,
-) -> io::Result<T> {
-    let (reserve, stream) = (Reserve::default(), Mutex::new(stream));
-    thread::scope(|scope| {
-        match thread::Builder::new().spawn_scoped(scope, || reserve.fill_from(&mut *stream.lock())) {
-            Ok(_) => consume(&mut Tap(&reserve)),
-            // Under a tight limit on tasks, the writer must wait whenever the upload does.
-            Err(_) => consume(&mut *stream.lock()),
-        }
-    })
-}
-
-#[derive(Default)]
-struct Reserve {
-    state: Mutex<State>,
-    changed: Condvar,
-}
-
-#[derive(Default)]
-struct State {
-    bytes: VecDeque<u8>,
-    /// How the stream ended, once it has.
-    end: Option<io::Result<()>>,
-    is_unwanted: bool,
-}
-
-impl Reserve {
-    fn fill_from(&self, mut stream: impl Read) {
-        let mut buffer = vec![0; READ_BYTES];
-        let end = loop {
-            let mut state = self.state.lock();
-            let is_well_stocked = |state: &mut State| state.bytes.len() >= EAGER_BYTES && !state.is_unwanted;
-            self.changed.wait_while_for(&mut state, is_well_stocked, PAUSE);
-            let len = match state.bytes.len() {
-                _ if state.is_unwanted => return,
-                ..EAGER_BYTES => READ_BYTES,
-                RESERVE_BYTES.. => continue,
-                stocked => (RESERVE_BYTES - stocked).div_ceil(SHARE),
-            };
-            drop(state);
-            match stream.read(&mut buffer[..len]) {
-                Ok(0) => break Ok(()),
-                Ok(read) => self.state.lock().bytes.extend(&buffer[..read]),
-                Err(cause) if cause.kind() == io::ErrorKind::Interrupted => {}
-                Err(cause) => break Err(cause),
+        let section_bytes = self.cutter.chunker.section_bytes();
+        // The time of a new stream goes to compression, which has threads of its own, and needs the memory.
+        let later_sections = old.map_or(0, |old| old.len.min(MOST_AHEAD_BYTES) / section_bytes);
+        let helpers = later_sections.min(self.cores.clamp(1, MOST_THREADS) as u64 - 1);
+        let reserve = Reserve::new(section_bytes, helpers);
+        let (cut, stream) =
+            (StreamCut::new(self.cutter, old, zeros_are_holes), Mutex::new(self.pace.of(stream)));
+        let cut_sections = |outbox: &mut Outbox<'a>| {
+            let (_wanted, mut buffer) = (reserve.want(), Vec::new());
+            loop {
+                let (offset, mut bytes) = reserve.next_section();
+                if !cut.add(outbox, offset, &mut bytes, &mut buffer)? {
+                    return io::Result::Ok(());
+                }
             }
-            self.changed.notify_all();
         };
-        self.state.lock().end = Some(end);
-        self.changed.notify_all();
-    }
-}
-
-struct Tap<'r>(&'r Reserve);
-
-impl Read for Tap<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let mut state = self.0.state.lock();
-        self.0.changed.wait_while(&mut state, |state| state.bytes.is_empty() && state.end.is_none());
-        match &state.end {
-            Some(Err(cause)) if state.bytes.is_empty() => {
-                Err(io::Error::new(cause.kind(), cause.to_string()))
-            }
-            _ => state.bytes.read(buffer).inspect(|_| _ = self.0.changed.notify_all()),
+        let outboxes = outbox.shared();
+        let outcome = thread::scope(|scope| {
+            thread::Builder::new().spawn_scoped(scope, || reserve.fill_from(&mut *stream.lock())).ok()?;
+            let start =
+                |_| thread::Builder::new().spawn_scoped(scope, || cut_sections(&mut outboxes.open())).ok();
+            let helpers = Vec::from_iter((0..helpers).filter_map(start));
+            let join = |helper: thread::ScopedJoinHandle<_>| helper.join().expect("cutting doesn't panic");
+            Some(cut_sections(outbox).and_then(|()| helpers.into_iter().try_for_each(join)))
+        });
+        match outcome {
+            Some(outcome) => outcome.map(|()| cut.finish(outbox)),
+            // Under a tight limit on tasks, the writer must wait whenever the upload does.
+            None => cut::read_to_end(self.cutter, outbox, old, &mut stream.into_inner(), zeros_are_holes),
         }
     }
 }
 
-impl Drop for Tap<'_> {
-    fn drop(&mut self) {
-        self.0.state.lock().is_unwanted = true;
-        self.0.changed.notify_all();
-    }
-}
+#[test]
+fn any_number_of_threads_give_the_same_content_and_the_same_failure() {
+    use cairn_format::keys::{HostKeys, Key};
 
-#[cfg(test)]
-mod tests {
-    use std::io::Write;
-
-    use super::*;
-
-    #[test]
-    fn the_writer_gets_on_while_nothing_is_consumed_and_every_byte_arrives() {
-        let (stream, mut writer) = io::pipe().unwrap();
-        // That is more than the pipe and the eager reading take.
-        let sent = Vec::from_iter((0..EAGER_BYTES + 2 * READ_BYTES + 9).map(|at| (at % 251) as u8));
-        let received = steadily(stream, |bytes| {
-            writer.write_all(&sent)?;
-            drop(writer);
-            let mut all = Vec::new();
-            bytes.read_to_end(&mut all).map(|_| all)
-        });
-        assert!(received.unwrap() == sent);
+    struct ShortReads<'b>(&'b [u8]);
+    impl Read for ShortReads<'_> {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            let len = fastrand::usize(1..=buffer.len());
+            self.0.read(&mut buffer[..len])
+        }
     }
 
-    #[test]
-    fn a_failure_comes_after_the_bytes_before_it_and_an_endless_stream_can_be_left() {
-        let folder = std::fs::File::open("/").unwrap();
-        let mut all = Vec::new();
-        let failure = steadily(b"dump".chain(folder), |bytes| bytes.read_to_end(&mut all)).unwrap_err();
-        assert_eq!((&all[..], failure.kind()), (&b"dump"[..], io::ErrorKind::IsADirectory));
-        steadily(io::repeat(1), |bytes| bytes.read_exact(&mut [0; 9])).unwrap();
-    }
+    const SECTION_BYTES: usize = 128 * 512;
+    let (counters, mut bytes) = (crate::Counters::default(), vec![0; 40 * SECTION_BYTES + 1]);
+    blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+    let setup = crate::stages::Setup::new(HostKeys::new(Key([1; 32]), Key([2; 32])), 128, &counters);
+    let limits = super::reader::Limits { cores: MOST_THREADS, bytes_per_second: None };
+    crate::stages::Setup { limits, ..setup }.run(|stages| {
+        let (outbox, old) = (&mut stages.outboxes.open(), Some(Extent { len: 1 << 30, chunk: None }));
+        for len in [0, 1, SECTION_BYTES, 9 * SECTION_BYTES - 1, 9 * SECTION_BYTES, bytes.len()] {
+            let alone = cut::read_to_end(stages.cutter, outbox, None, &mut &bytes[..len], false).unwrap();
+            assert_eq!(alone.size(), len as u64);
+            let mut save =
+                |stream: &mut (dyn Read + Send)| stages.reader.read_stream(outbox, old, stream, false);
+            assert_eq!(save(&mut ShortReads(&bytes[..len])).unwrap(), alone);
+            let failure = save(&mut ShortReads(&bytes[..len]).chain(std::fs::File::open("/").unwrap()));
+            assert_eq!(failure.unwrap_err().kind(), io::ErrorKind::IsADirectory);
+        }
+    });
 }

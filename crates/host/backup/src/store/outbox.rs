@@ -69,6 +69,11 @@ pub struct Outbox<'a> {
 }
 
 impl<'a> Outbox<'a> {
+    /// Where another thread gets an outbox of its own.
+    pub fn shared(&self) -> &'a Outboxes<'a> {
+        self.shared
+    }
+
     pub fn push_data(&mut self, reference: ChunkRef, content: &[u8], origin: Option<Origin>, nature: Nature) {
         if self.content.capacity() == 0 {
             self.content = self.spares().take((BATCH_BYTES + self.shared.max_chunk_bytes / 2) / self.divisor);

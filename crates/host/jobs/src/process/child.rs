@@ -231,6 +231,7 @@ impl Read for Child {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.process.is_none() {
             let (output, inlet) = io::pipe()?;
+            cairn_sys::widen_pipe(std::os::fd::AsFd::as_fd(&output));
             self.start(Some(inlet))?;
             self.output = Some(output);
         }
