@@ -17,6 +17,7 @@ pub fn checksum(bytes: &[u8]) -> u32 {
 }
 
 /// [`checksum`], of bytes that come in pieces.
+#[derive(Clone)]
 pub struct Checksum(crc_fast::Digest);
 
 impl Default for Checksum {

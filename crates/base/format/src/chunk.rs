@@ -188,14 +188,24 @@ impl Chunk {
             self.seal_as(None, out);
             return Ok(());
         }
-        with_room(zstd::zstd_safe::compress_bound(self.content.len()), |room| {
-            let len = COMPRESSOR.with_borrow_mut(|zstd| {
+        // The content comes from another core. One copy brings it into this one's cache, where zstd's strides through bytes
+        // that don't compress would miss each time.
+        let start = out.len();
+        let secret = self.lay_out(None, out);
+        let mut compressed = Vec::with_capacity(zstd::zstd_safe::compress_bound(self.content.len()));
+        COMPRESSOR
+            .with_borrow_mut(|zstd| {
                 effort.parameters().into_iter().try_for_each(|parameter| zstd.set_parameter(parameter))?;
-                zstd.compress_to_buffer(&self.content, room)
-            })?;
-            self.seal_as((len + NONCE_LEN < self.content.len()).then_some(&room[..len]), out);
-            Ok(())
-        })
+                zstd.compress_to_buffer(&out[out.len() - self.content.len()..], &mut compressed)
+            })
+            .inspect_err(|_| out.truncate(start))?;
+        if compressed.len() + NONCE_LEN < self.content.len() {
+            out.truncate(start);
+            self.seal_as(Some(&compressed), out);
+        } else {
+            self.encrypt(out, start, secret);
+        }
+        Ok(())
     }
 
     /// The stored form that is `len` bytes long, if this build makes one. It tries the `likely` effort first, and sets
@@ -215,6 +225,13 @@ impl Chunk {
     }
 
     fn seal_as(&self, compressed: Option<&[u8]>, out: &mut Vec<u8>) {
+        let start = out.len();
+        let secret = self.lay_out(compressed, out);
+        self.encrypt(out, start, secret);
+    }
+
+    /// Appends all but the tag, in the clear. Returns where the secret part begins, and its nonce.
+    fn lay_out(&self, compressed: Option<&[u8]>, out: &mut Vec<u8>) -> (usize, [u8; NONCE_LEN]) {
         let ChunkRef { kind, key, .. } = self.reference;
         let start = out.len();
         out.push(if compressed.is_some() { FLAG_COMPRESSED } else { 0 });
@@ -229,11 +246,16 @@ impl Chunk {
             nonce.copy_from_slice(&key.derive("nonce", blake3::hash(compressed).as_bytes()).0[..NONCE_LEN]);
             out.extend(nonce);
         }
-        let clear_len = out.len() - start;
+        let secret_start = out.len();
         out.extend(self.children.iter().flat_map(|child| child.key.0));
         out.extend_from_slice(compressed.unwrap_or(&self.content));
-        let (clear, secret) = out[start..].split_at_mut(clear_len);
-        let tag = key
+        (secret_start, nonce)
+    }
+
+    /// Finishes what [`Self::lay_out`] has put at `start`.
+    fn encrypt(&self, out: &mut Vec<u8>, start: usize, (secret_start, nonce): (usize, [u8; NONCE_LEN])) {
+        let (clear, secret) = out[start..].split_at_mut(secret_start - start);
+        let tag = (self.reference.key)
             .cipher()
             .seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::from(&*clear), secret)
             .expect("a chunk is far below GCM's limit");
@@ -303,10 +325,6 @@ fn newer(id: ChunkId, what: &str) -> Error {
 
 fn malformed(id: ChunkId) -> Error {
     error!(Corrupt, "chunk {id} is malformed")
-}
-
-fn with_room<T>(len: usize, work: impl FnOnce(&mut [u8]) -> T) -> T {
-    if len <= 8192 { work(&mut [0; 8192][..len]) } else { work(&mut vec![0; len]) }
 }
 
 fn declared_len(compressed: &[u8]) -> Option<usize> {

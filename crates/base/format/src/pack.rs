@@ -92,6 +92,8 @@ pub struct Listed {
 #[derive(Clone, Default)]
 pub struct PackBuilder {
     body: Vec<u8>,
+    /// It is taken while each chunk is in the cache.
+    body_sum: Checksum,
     spares: Spares,
     records: Vec<Record>,
     /// One for each record.
@@ -110,6 +112,7 @@ impl PackBuilder {
 
     pub fn push_guarded(&mut self, Guarded { record, guard }: Guarded, stored: &[u8]) {
         self.body.extend_from_slice(stored);
+        self.body_sum.update(stored);
         self.records.push(record);
         self.guards.push(guard);
     }
@@ -135,6 +138,7 @@ impl PackBuilder {
     }
 
     pub fn append(&mut self, mut other: Self) {
+        self.body_sum.update(&other.body);
         self.body.append(&mut other.body);
         self.records.append(&mut other.records);
         self.guards.append(&mut other.guards);
@@ -150,7 +154,8 @@ impl PackBuilder {
     }
 
     pub fn finish(self) -> Pack {
-        Pack { body: self.spares.lend(self.body), records: self.records, guards: self.guards, body_sum: None }
+        let Self { body, body_sum, spares, records, guards } = self;
+        Pack { body: spares.lend(body), records, guards, body_sum: body_sum.finish(), shows_sum: false }
     }
 }
 
@@ -160,13 +165,14 @@ pub struct Pack {
     body: Bytes,
     records: Vec<Record>,
     guards: Vec<u32>,
-    body_sum: Option<u32>,
+    body_sum: u32,
+    shows_sum: bool,
 }
 
 impl Pack {
     /// Has the header vouch for the chunks. Only level 4 can read that.
     pub fn add_checksum(&mut self) {
-        self.body_sum = Some(checksum(&self.body));
+        self.shows_sum = true;
     }
 
     /// The pack's bytes under the name `id`, in two parts.
@@ -175,7 +181,7 @@ impl Pack {
     }
 
     fn header(&self, id: ObjectId) -> Vec<u8> {
-        let (version, start) = match self.body_sum {
+        let (version, start) = match self.shows_sum.then_some(self.body_sum) {
             Some(sum) => (2, [id_sum(id), sum.to_le_bytes()].concat()),
             None => (1, id.0.to_le_bytes().to_vec()),
         };
