@@ -207,17 +207,17 @@ impl Bench<'_> {
         Ok(())
     }
 
-    /// Returns the size of the new pages, compressed together.
+    /// Returns the size of the new pages, each compressed by itself.
     fn rewrite_pages(&self, file: &File) -> Result<usize> {
         let (pages, mut rng) = (self.args.mebibytes as usize * MIB / PAGE_BYTES, Rng::new());
-        let mut compressor = zstd::Encoder::new(Vec::new(), zstd::DEFAULT_COMPRESSION_LEVEL)?;
+        let (mut compressor, mut bytes) = (zstd::bulk::Compressor::new(zstd::DEFAULT_COMPRESSION_LEVEL)?, 0);
         for _ in 0..(pages as f64 * self.args.percent / 100.0).ceil() as usize {
             let page = Content::Text.bytes(&mut rng, PAGE_BYTES);
             file.write_all_at(&page, (rng.usize(..pages) * PAGE_BYTES) as u64)?;
-            compressor.write_all(&page)?;
+            bytes += compressor.compress(&page)?.len();
         }
         file.sync_all()?;
-        Ok(compressor.finish()?.len())
+        Ok(bytes)
     }
 
     fn changing_file(&self, title: &str, is_piped: bool) -> Result<()> {
