@@ -164,7 +164,11 @@ impl<'s, 'a> Section<'s, 'a> {
                 return len;
             }
         }
-        let len = self.cutter.chunker.cut(ahead);
+        let old_offset = self.expected(ahead).map(|_| self.old_offset());
+        let len = match self.patcher.as_mut().zip(old_offset) {
+            Some((patcher, old_offset)) => patcher.cut(ahead, old_offset),
+            None => self.cutter.chunker.cut(ahead),
+        };
         let (_, reference) = named.filter(|&(same, _)| same == len).unwrap_or_else(|| name(len));
         let new = New { offset: self.offset, id: reference.id, content: &ahead[..len] };
         if !self.keep(new) {

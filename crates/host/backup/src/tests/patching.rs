@@ -543,3 +543,19 @@ fn a_lone_change_in_a_table_rewrites_only_short_nodes() {
     let each = (references(&table) - before) / 8;
     assert!(each < 50, "{each} references");
 }
+
+#[test]
+fn regions_keep_their_ends_when_pages_are_rewritten_and_an_insertion_changes_only_its_own() {
+    let lengths = |table: &Table| Vec::from_iter(table.regions().iter().map(|region| region.len));
+    let mut table = Table::of_pages();
+    table.bytes.insert(lengths(&table)[0] as usize - 1000, 7);
+    table.save("table");
+    assert_eq!(table.patches().len(), 1);
+
+    let mut table = Table::of_pages();
+    let before = lengths(&table);
+    table.rewrite_pages(60);
+    table.save("table");
+    // The last region has no end to keep.
+    assert_eq!(lengths(&table)[..before.len() - 1], before[..before.len() - 1]);
+}

@@ -5,6 +5,7 @@
 //! worthwhile. One that is must pass a [`rehearsal`]. It also signs what is stored, so that the next backup can copy
 //! from that: from a whole chunk, or from the literals of a patch.
 
+mod in_place;
 mod landmarks;
 mod matching;
 mod patcher;

@@ -17,7 +17,7 @@ use cairn_format::{
 };
 
 use super::{
-    FilePatches, landmarks,
+    FilePatches, in_place, landmarks,
     matching::{self, Allowance, Base},
     rehearsal, rules,
 };
@@ -176,6 +176,22 @@ impl<'s, 'a> Patcher<'s, 'a> {
 
     fn sign(&mut self, new: New) {
         self.draft.sign(&new.id, new.content, unpadded_bytes(new.content));
+    }
+
+    /// The length of the first chunk of `ahead`, which is longer than the old region at `old_offset`, and differs from it.
+    pub fn cut(&mut self, ahead: &[u8], old_offset: u64) -> usize {
+        let chunker = &self.cutter.chunker;
+        match self.base_of_same_length(old_offset) {
+            Some(base) => in_place::cut(self.signatures.signer(), &base, ahead, || chunker.cut(ahead)),
+            None => chunker.cut(ahead),
+        }
+    }
+
+    fn base_of_same_length(&mut self, old_offset: u64) -> Option<Rc<Base>> {
+        let old = (self.failures < MOST_FAILURES).then(|| self.old.clone())?;
+        let (region, section) = (old.at(old_offset)?, old.section_at(old_offset)?);
+        let mut bases = region.chunks().filter_map(|reference| self.load(reference, section));
+        bases.find(|base| !base.row.is_patch() && base.row.content_bytes() as u64 == region.len)
     }
 
     /// The region for a chunk that wasn't found nearby. With `None` the caller stores it whole.

@@ -35,7 +35,8 @@ impl Signatures {
 
     fn fit(&self, log: &mut Log, must_clean: bool) -> io::Result<()> {
         let live_bytes = log.live_bytes();
-        if must_clean || log.end() > 3 * live_bytes {
+        // A dump adds all its sheets each night, so its log then never holds more than three nights.
+        if must_clean || log.end() > live_bytes * 5 / 2 {
             log.compact(|_, _| false, &self.sealer)?;
         }
         // A dump needs room for last night's sheets and tonight's, which would be twice as large.
