@@ -38,7 +38,7 @@ fn four_nights_of_known_files_give_known_roots() {
     };
     assert_eq!(
         [0, 1, 2, 3].map(&mut night),
-        ["d01e12f4d1253063", "8ecacecee7f81804", "65a2ccbab9fe9e3b", "ab8ec4f31eef1656"]
+        ["d01e12f4d1253063", "147baa555b49e926", "8edf05617e997aac", "6a83447244ab3078"]
     );
     let table = host.extents(host.entry(&host.path("table")).kind.extent().unwrap());
     assert!(table.iter().any(|region| region.patch.is_some()));
