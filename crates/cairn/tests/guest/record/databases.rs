@@ -178,8 +178,12 @@ fn on_a_mirror() -> Result<()> {
 #[test]
 #[ignore = "it takes minutes"]
 fn on_parity() -> Result<()> {
-    let make =
-        "mdadm --create /dev/md/data --run --level=5 --raid-devices=3 --chunk=64 --assume-clean /dev/vd[bcd]";
+    // mdadm leaves it to the admin to start an array that has lost both a disk and its power. This unit stands in for them.
+    let make = r#"
+        mdadm --create /dev/md/data --run --level=5 --raid-devices=3 --chunk=64 --assume-clean /dev/vd[bcd]
+        printf '%s\n' '[Unit]' DefaultDependencies=no After=systemd-udev-trigger.service '[Service]' \
+            'ExecStart=-sh -c "udevadm settle; mdadm --run /dev/md[0-9]*"' >/etc/systemd/system/run-raid.service
+        systemctl add-wants sysinit.target run-raid.service"#;
     Stack { make, device: "/dev/md/data", file_system: "xfs", has_snapshots: false, upheavals: &[FAIL_DISK] }
         .live_through_everything()
 }
