@@ -34,7 +34,8 @@ impl Spares {
             return Vec::with_capacity(len);
         }
         // What is asked for differs a little in size.
-        self.take_idle(len).unwrap_or_else(|| Vec::with_capacity(len + len / 8))
+        let slack = if self.most_idle_bytes.is_some() { len / 32 } else { len / 8 };
+        self.take_idle(len).unwrap_or_else(|| Vec::with_capacity(len + slack))
     }
 
     fn take_idle(&self, len: usize) -> Option<Vec<u8>> {
@@ -42,7 +43,7 @@ impl Spares {
         if self.most_idle_bytes.is_none() {
             return idle.pop().filter(|spare| spare.capacity() >= len);
         }
-        let fitting = idle.iter().rposition(|spare| (len..=len + len / 4).contains(&spare.capacity()));
+        let fitting = idle.iter().rposition(|spare| (len..=len + len / 16).contains(&spare.capacity()));
         if fitting.is_none() {
             keep_newest(idle, bytes_in(idle).saturating_sub(len));
         }
@@ -95,7 +96,7 @@ fn buffers_of_many_sizes_are_reused_where_they_fit_and_never_pile_up() {
     let idle_count = || spares.idle.lock().len();
     drop([(); 6].map(|()| spares.lend(spares.take(2 * MIB))));
     assert_eq!(idle_count(), 4);
-    assert_eq!((spares.take(2 * MIB + 9000).capacity(), idle_count()), (2 * MIB + MIB / 4, 3));
-    assert_eq!((spares.take(MIB).capacity(), idle_count()), (MIB + MIB / 8, 2));
-    assert_eq!((spares.take(4 * MIB).capacity(), idle_count()), (4 * MIB + MIB / 2, 0));
+    assert_eq!((spares.take(2 * MIB + 9000).capacity(), idle_count()), (2 * MIB + MIB / 16, 3));
+    assert_eq!((spares.take(MIB).capacity(), idle_count()), (MIB + MIB / 32, 2));
+    assert_eq!((spares.take(4 * MIB).capacity(), idle_count()), (4 * MIB + MIB / 8, 0));
 }

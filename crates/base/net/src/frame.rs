@@ -26,8 +26,8 @@ pub(crate) const PARKING_AFTER: Duration = Duration::from_secs(2);
 pub(crate) const RECEIPT: u64 = 0;
 /// Up to this much is copied together, so that small frames share a TLS record and a system call.
 const GATHER_BYTES: usize = 16 << 10;
-/// Two packs. A node keeps this much while it is idle.
-const MOST_SPARE_BYTES: usize = 20 << 20;
+/// Room for a pack. A node keeps this much while it is idle.
+const MOST_SPARE_BYTES: usize = 10 << 20;
 
 /// For the bodies of large frames. A new buffer costs a page fault for each 4 KiB, which is more than receiving it.
 static SPARES: LazyLock<Spares> = LazyLock::new(|| Spares::of_many_sizes(MOST_SPARE_BYTES));
