@@ -1,6 +1,10 @@
 //! How far this host has seen the ledger come, kept from one command to the next.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs, io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
 
 use cairn_core::envelope::Envelope;
 use cairn_env::OsDisk;
@@ -9,6 +13,13 @@ use cairn_ledger::{Confirmed, Seen};
 const SEEN: Envelope = Envelope { name: "note of the ledger last seen", magic: *b"CRNE", version: 1 };
 /// A second file of the same kind, so backups leave it out too.
 const CONFIRMED: Envelope = Envelope { version: 2, ..SEEN };
+
+/// Every backup writes these notes. ext4 and XFS would send one that was emptied first to the disk as it is closed.
+fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    OsDisk::at(path.with_file_name(""))?;
+    let file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
+    file.write_all_at(bytes, 0).and_then(|()| file.set_len(bytes.len() as u64))
+}
 
 /// It lies in the cache, so a file that is damaged or can't be written is passed over.
 pub struct SeenLedger(pub PathBuf);
@@ -23,8 +34,7 @@ impl SeenLedger {
         let saved = self.read();
         let seen = saved.clone().and(seen);
         if seen != saved {
-            let _ =
-                OsDisk::at(self.0.with_file_name("")).and_then(|_| fs::write(&self.0, SEEN.encode(&seen)));
+            let _ = overwrite(&self.0, &SEEN.encode(&seen));
         }
     }
 }
@@ -44,8 +54,7 @@ impl LastSnapshots {
 
     pub fn save(&self, confirmed: &Confirmed) {
         if *confirmed != self.at_start {
-            let folder = OsDisk::at(self.path.with_file_name(""));
-            let _ = folder.and_then(|_| fs::write(&self.path, CONFIRMED.encode(confirmed)));
+            let _ = overwrite(&self.path, &CONFIRMED.encode(confirmed));
         }
     }
 }
