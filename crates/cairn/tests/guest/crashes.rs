@@ -226,3 +226,52 @@ fn a_volume_is_thawed_after_lvcreate_itself_is_killed() -> Result<()> {
     host.sh(&format!("kill -KILL {lvcreate}"))?;
     expect_thawed_and_clean(&host)
 }
+
+/// Kills a program of LVM when it has told a thin pool of a change, and is about to give that change its number.
+const KILLER: &str = r#"
+#include <linux/dm-ioctl.h>
+#include <signal.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int ioctl(int file, unsigned long request, struct dm_ioctl *about) {
+    if ((request & 0xffff) == (DM_IOCTL << 8 | DM_TARGET_MSG_CMD)) {
+        struct dm_target_msg *sent = (void *)((char *)about + about->data_start);
+        if (strstr(sent->message, "set_transaction_id")) raise(SIGKILL);
+    }
+    return syscall(SYS_ioctl, file, request, about);
+}
+"#;
+
+/// This is an expected failure: see `journal/bugs/killed-lvcreate-blocks-thin-pool.md`.
+#[test]
+#[ignore = "it takes minutes"]
+fn a_thin_snapshot_is_removed_only_by_hand_if_lvcreate_is_killed_as_it_tells_the_pool() -> Result<()> {
+    let Some(host) = host_with_group()? else { return Ok(()) };
+    std::fs::write(host.share().join("killer.c"), KILLER)?;
+    let mut compiler = std::process::Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o", "killer.so", "killer.c"]).current_dir(host.share());
+    assert!(compiler.status()?.success());
+    host.sh("lvcreate --size 200m --thin vg/pool --virtualsize 64m --name data")?;
+    format(&host, "ext4", "/dev/vg/data", "/data")?;
+    write_job(&host, &["/data"], "")?;
+    host.write(
+        "/opt/killed/lvcreate",
+        "#!/bin/sh\nLD_PRELOAD=/opt/killer.so exec /usr/sbin/lvcreate \"$@\"\n",
+    )?;
+    let said =
+        host.sh("cp /share/killer.so /opt; chmod +x /opt/killed/*; ! PATH=/opt/killed:$PATH cairn run 2>&1")?;
+    assert!(said.contains("SIGKILL"), "{said}");
+    assert_eq!(host.sh("dmsetup info -c --noheadings -o suspended | sort -u")?, "Active", "{said}");
+    assert!(said.contains("Manual intervention") && !left_over(&host)?.is_empty(), "it is mended: {said}");
+    // These are the manual's commands.
+    host.sh("N=$(lvs --noheadings -o transaction_id vg/pool)
+        dmsetup message vg-pool-tpool 0 set_transaction_id $((N - 1)) $N
+        cairn run --clean")?;
+    assert_eq!(left_over(&host)?, "");
+    host.sh("echo later >/data/file")?;
+    host.run_jobs(0)?;
+    assert_eq!(host.saved("/data/file")?, "later\n");
+    Ok(())
+}
