@@ -46,7 +46,6 @@ use cairn_core::Result;
 use crate::{context::Context, exit::Exit, mirrors::FromMirror};
 
 #[derive(clap::Subcommand)]
-#[command(defer = true)]
 pub enum Command {
     /// Back up files and folders, or the output of a command
     Backup(Box<backup::Args>),

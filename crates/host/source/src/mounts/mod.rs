@@ -46,6 +46,8 @@ const PATIENCE_FOR_A_FILE: u32 = 6;
 /// Each pass finds only as many files that hang as it has threads, and passes are limited. After this many, their mounts
 /// are left out too.
 const PASSES_FOR_FILES: u32 = 3;
+/// For more paths, one probe costs less than finding out that none of them needs it.
+const MOST_PATHS_WITHOUT_PROBE: usize = 32;
 
 /// One reading of the mount table.
 struct Points {
@@ -235,8 +237,14 @@ impl Mounts {
 
     /// Like [`Self::ensure_answers`], for paths that may lead anywhere.
     pub fn ensure_all_answer<'p>(&self, paths: impl Iterator<Item = &'p PathBuf>) -> io::Result<()> {
-        let paths: Vec<_> = paths.filter(|_| self.has_servers()).filter_map(|path| c_string(path)).collect();
-        if paths.is_empty() || probe::answer(CWD, &paths, self.patience)? { Ok(()) } else { Err(silence()) }
+        let (paths, latest) =
+            (Vec::from_iter(paths.filter(|_| self.has_servers())), self.latest.read().clone());
+        let may_wait = |path: &&PathBuf| reach::may_ask_a_server(&[&self.first.table, &latest.table], path);
+        if paths.len() <= MOST_PATHS_WITHOUT_PROBE && !paths.iter().any(may_wait) {
+            return Ok(());
+        }
+        let paths: Vec<_> = paths.into_iter().filter_map(|path| c_string(path)).collect();
+        if probe::answer(CWD, &paths, self.patience)? { Ok(()) } else { Err(silence()) }
     }
 
     /// How often mounts or files have fallen silent. A pass that sees this rise has been given up.

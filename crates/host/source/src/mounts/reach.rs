@@ -19,16 +19,31 @@ fn may_reach_fuse_in<'a>(table: &Table, paths: impl IntoIterator<Item = &'a Path
     );
     let reaches = |path: &Path| {
         let Ok(path) = std::path::absolute(path) else { return true };
-        let way = Vec::from_iter(path.ancestors());
-        // Where a symlink leads can't be told safely. They are looked for from the top, and on no server.
         points.iter().any(|point| point.starts_with(&path) || path.starts_with(point))
-            || path.components().any(|part| part == Component::ParentDir)
-            || way
-                .into_iter()
-                .rev()
-                .any(|step| table.holding(step).is_some_and(Row::has_server) || step.is_symlink())
+            || may_ask_a_server(&[table], &path)
     };
     !points.is_empty() && paths.into_iter().any(reaches)
+}
+
+/// Whether looking `path` up might wait for a server, by any of these readings of the mount table.
+pub(super) fn may_ask_a_server(tables: &[&Table], path: &Path) -> bool {
+    let Ok(path) = std::path::absolute(path) else { return true };
+    let is_served = |step| tables.iter().any(|table| table.holding(step).is_some_and(Row::has_server));
+    // Where a symlink leads can't be told safely. They are looked for from the top, and on no server.
+    let mut way = Vec::from_iter(path.components().as_path().ancestors()).into_iter().rev();
+    path.components().any(|part| part == Component::ParentDir)
+        || way.any(|step| is_served(step) || step.is_symlink())
+}
+
+#[test]
+fn only_a_path_that_may_lead_to_a_server_is_probed() {
+    let folder = tempfile::tempdir().unwrap();
+    let top = folder.path().canonicalize().unwrap();
+    std::os::unix::fs::symlink("/", top.join("link")).unwrap();
+    let table = Table::parse(b"1 1 8:1 / / rw - ext4 /dev/sda1 rw\n2 1 0:4 / /srv/share rw - nfs a: rw\n");
+    let asks = |path| may_ask_a_server(&[&Table::default(), &table], &top.join(path));
+    assert_eq!(["/srv/share", "/srv/share/a", "link", "link/", "link/a", "a/../b"].map(asks), [true; 6]);
+    assert_eq!(["/", "a/b"].map(asks), [false; 2]);
 }
 
 #[test]
