@@ -25,6 +25,7 @@ impl Record for u64 {
 }
 
 impl Record for [u64; 2] {
+    #[inline]
     fn key(&self) -> u64 {
         self[0]
     }
@@ -146,10 +147,14 @@ impl<T: Record> Sorter<T> {
 
     /// The greatest record with this key. It reads one block of each run, however many records share the key.
     pub fn last_with(&self, key: u64) -> Result<Option<T>> {
-        let mut last = within(self.sorted_buffer(), key, key).last().copied();
+        let last_in = |sorted: &[T]| {
+            let until = sorted.partition_point(|record| record.key() <= key);
+            sorted[..until].last().copied().filter(|record| record.key() == key)
+        };
+        let mut last = last_in(self.sorted_buffer());
         for run in &self.runs {
             let block = run.blocks_between(key, key).last().map_or(0..0, |block| block..block + 1);
-            last = last.max(within(&self.read(run, block)?, key, key).last().copied());
+            last = last.max(last_in(&self.read(run, block)?));
         }
         Ok(last)
     }
