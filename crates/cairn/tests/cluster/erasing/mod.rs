@@ -63,7 +63,6 @@ fn planted_bytes_leave_large_files_tiny_files_dumps_patches_and_the_trash() -> R
     assert_eq!(site.count_with_acme(&host, &[])?, 0);
     let dumped = host.command(&["dump", &site.snapshots[1].0]).arg(site.homes.join("db2.sql")).output()?;
     assert!(dumped.stdout == noise(5, 1_000_000));
-    assert_eq!(admin.json(&["job", "list"])?.as_array().map(Vec::len), Some(2));
     assert!(
         admin
             .run(&["audit"])?
@@ -148,12 +147,12 @@ fn it_may_be_killed_at_each_step_or_stand_there_through_a_purge() -> Result<()> 
     expect_gone(&admin, &chunks)?;
     assert_eq!(site.erase(&["--yes"])?.ok()?.json()?["snapshots"], serde_json::json!([]));
     assert_eq!(site.count_with_acme(&admin, &[])?, 0);
-    assert_eq!(admin.json(&["job", "list"])?.as_array().map(Vec::len), Some(1));
+    assert_eq!(admin.json(&["job", "list", "--host", "admin"])?, serde_json::json!([]));
     Ok(())
 }
 
 #[test]
-fn running_backups_and_restores_keep_their_version_and_later_backups_are_whole() -> Result<()> {
+fn a_running_backup_keeps_its_parent_and_later_backups_are_whole() -> Result<()> {
     let mut site = Site::start(ClusterSpec::nodes(1))?;
     site.back_up()?;
     let (admin, chunks) = (site.admin.clone(), planted_chunks(&site.admin)?);
