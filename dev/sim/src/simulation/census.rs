@@ -20,12 +20,18 @@ pub struct Store {
     pub drive: Drive,
     /// `None` if the whole drive is for shards.
     pub folder: Option<&'static str>,
+    /// The drive with its journals.
+    home: Option<Drive>,
 }
 
 impl Store {
     pub fn all_of(machine: &Machine) -> Vec<Self> {
-        let disks = machine.disks.iter().map(|drive| Self { drive: drive.clone(), folder: None });
-        disks.chain([Self { drive: machine.drive.clone(), folder: Some(STORE_FOLDER) }]).collect()
+        let disks = machine.disks.iter().map(|drive| Self {
+            drive: drive.clone(),
+            folder: None,
+            home: Some(machine.drive.clone()),
+        });
+        disks.chain([Self { drive: machine.drive.clone(), folder: Some(STORE_FOLDER), home: None }]).collect()
     }
 
     /// The path and size of each.
@@ -35,14 +41,15 @@ impl Store {
     }
 
     pub fn copy(&self) -> Self {
-        Self { drive: self.drive.copy(), folder: self.folder }
+        Self { drive: self.drive.copy(), folder: self.folder, home: self.home.as_ref().map(Drive::copy) }
     }
 
     /// Call it on a copy, since opening a shelf tidies it.
     pub async fn open(&self, env: &Env) -> Arc<Shelf> {
         let top = self.drive.mount();
         let folder = self.folder.map_or(Ok(top.clone()), |name| top.folder(name)).expect("the copy works");
-        Shelf::open(env, folder).await.expect("the copy works")
+        let home = self.home.as_ref().and_then(|home| home.mount().folder(STORE_FOLDER).ok());
+        Shelf::open_with(env, folder, home).await.expect("the copy works")
     }
 }
 

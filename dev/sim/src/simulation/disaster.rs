@@ -32,7 +32,7 @@ pub async fn strike(run: &Run) {
         run.note("fault: lost stores return");
         // They return without what was stored meanwhile.
         run.judge.note_harm();
-        for (id, Store { drive, folder }, before) in struck {
+        for (id, Store { drive, folder, .. }, before) in struck {
             run.cluster.machine(id).process.crash();
             drive.roll_back(
                 &folder.map_or(before.clone(), |folder| drive.image().with_folder_of(&before, folder)),

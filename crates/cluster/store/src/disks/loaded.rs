@@ -96,7 +96,8 @@ impl LoadedDisk {
         home: Arc<dyn Disk>,
         gaps: Arc<Gaps>,
     ) -> Result<Arc<Self>> {
-        let (shelf, asked) = (Shelf::open(&env, folder.clone()).await?, folder.clone());
+        let (shelf, asked) =
+            (Shelf::open_with(&env, folder.clone(), Some(home.clone())).await?, folder.clone());
         let prepare = move || {
             // A disk that takes no writes can still be read.
             let _ = asked
@@ -197,10 +198,11 @@ impl LoadedDisk {
     }
 
     /// Stores a verified shard durably, as [`Shelf::put_within`] does.
-    pub async fn put(&self, _turn: Turn, header: ShardHeader, body: Bytes, patience: Duration) -> Result<()> {
+    pub async fn put(&self, turn: Turn, header: ShardHeader, body: Bytes, patience: Duration) -> Result<()> {
         let put = async {
             let replaces_rot = self.shelf.find(header.object.id).is_some_and(|(_, is_sound)| !is_sound);
-            let mut stored = self.shelf.put_within(header, body, patience).await;
+            let mut stored =
+                self.shelf.put_within(header, body, patience, turn.purpose() == Purpose::Backup).await;
             // A disk may take writes that it can't give back.
             if replaces_rot && stored.is_ok() {
                 stored = self.shelf.verify(header).await.or_else(|error| match error.kind {

@@ -347,7 +347,7 @@ impl Disks {
         working(self.entries.read().iter().skip(1)).map(|disk| disk.folder.clone()).collect()
     }
 
-    fn loaded(&self) -> Vec<Arc<LoadedDisk>> {
+    pub(crate) fn loaded(&self) -> Vec<Arc<LoadedDisk>> {
         self.entries.read().iter().filter_map(|entry| entry.disk.clone()).collect()
     }
 

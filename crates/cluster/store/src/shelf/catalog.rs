@@ -333,6 +333,10 @@ impl Catalog {
         self.volume_keys.range(name..).find(is_left).map(|(name, _)| *name)
     }
 
+    pub fn has_volume(&self, name: VolumeName) -> bool {
+        self.volume_keys.contains_key(&name)
+    }
+
     pub fn last_volume_number(&self) -> u32 {
         self.volume_keys.last_key_value().map_or(0, |(name, _)| name.number)
     }

@@ -31,8 +31,10 @@ use self::{
 };
 pub(crate) use self::{
     failures::{from_io, remove_if_there, unless_damaged},
+    log::Journals,
     owner::LONGEST_LINGER,
     scrubbing::{Lap, Stretch},
+    volume::VolumeName,
 };
 use crate::{Ranges, ShardHeader};
 
@@ -53,12 +55,18 @@ pub struct Shelf {
 
 impl Shelf {
     pub async fn open(env: &Env, disk: Arc<dyn Disk>) -> Result<Arc<Self>> {
+        Self::open_with(env, disk, None).await
+    }
+
+    /// The same, for a disk whose journals lie in `home`, the store's own folder.
+    pub async fn open_with(env: &Env, disk: Arc<dyn Disk>, home: Option<Arc<dyn Disk>>) -> Result<Arc<Self>> {
         let catalog = Arc::<Mutex<Catalog>>::default();
         let (log_env, log_catalog, folder) = (env.clone(), catalog.clone(), disk.clone());
         let open = move || {
+            let journals = home.map(|home| Journals::open(&*home)).transpose().map_err(from_io)?;
             Result::<_>::Ok((
                 Arc::new(Files::open(&*disk).map_err(from_io)?),
-                Log::open(log_env, &*disk, log_catalog)?,
+                Log::open(log_env, &*disk, journals, log_catalog)?,
             ))
         };
         let (files, log) = env.blocking(open).await?;
@@ -236,6 +244,11 @@ impl Shelf {
     /// Whether [`Self::remove`] has work to do even without shards to remove.
     pub fn is_untidy(&self) -> bool {
         self.catalog.lock().is_untidy()
+    }
+
+    /// Whether the volume may yet take shards, and so use its journal.
+    pub(crate) fn may_append_to(&self, name: VolumeName) -> bool {
+        self.log.may_append_to(name)
     }
 
     pub fn needs_compacting(&self) -> bool {

@@ -13,7 +13,7 @@ use tokio::{
 use super::{
     Shelf,
     failures::from_io,
-    log::{Append, SHORT_BATCH_BYTES, count_within},
+    log::{Append, SHORT_BATCH_BYTES, SyncDue, count_within},
     volume::is_large,
 };
 use crate::ShardHeader;
@@ -26,36 +26,53 @@ const LINGER_BATCHES: u32 = 8;
 const AMPLE_BYTES: usize = 24 << 20;
 /// Batches grow until they take this long. Writers give up on a disk that ends none for two seconds.
 const BATCH_TIME: Duration = Duration::from_millis(750);
+/// The longest that a shard waits in the journal for its volume's sync to begin.
+const JOURNAL_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Queue {
     waiting: Vec<Waiter>,
     has_owner: bool,
     last_ticket: u64,
+    /// Of the last batch that the disk itself synced.
     last_batch_bytes: u64,
     last_batch_time: Duration,
+    sync_timer: Option<cairn_env::Task<()>>,
 }
 
 struct Waiter {
     ticket: u64,
     /// Whether it would still wait for others.
     lingers: bool,
+    may_journal: bool,
     header: ShardHeader,
     body: Bytes,
     reply: oneshot::Sender<Result<()>>,
 }
 
+fn is_due<'a>(mut waiting: impl Iterator<Item = &'a Waiter>) -> bool {
+    let mut bytes = 0;
+    waiting.any(|waiter| {
+        bytes += waiter.body.len();
+        !waiter.lingers || bytes >= AMPLE_BYTES
+    })
+}
+
 impl Queue {
     fn is_due(&self) -> bool {
-        self.waiting.iter().any(|waiter| !waiter.lingers)
-            || self.waiting.iter().map(|waiter| waiter.body.len()).sum::<usize>() >= AMPLE_BYTES
+        is_due(self.waiting.iter())
     }
 
     /// `None` dismisses the owner.
-    fn next_batch(&mut self, most_bytes: u64) -> Option<Vec<Waiter>> {
+    fn next_batch(&mut self, most_bytes: u64, has_journal: bool) -> Option<Vec<Waiter>> {
         self.has_owner = self.is_due();
         let bytes = batch_bytes(self.last_batch_bytes, self.last_batch_time).min(most_bytes);
-        self.has_owner.then(|| pick(&mut self.waiting, |waiter| &waiter.header, bytes))
+        // One shard that needs the disk's own sync would make the whole batch wait for that, so it stays while it may.
+        let may_stay = has_journal && !is_due(self.waiting.iter().filter(|waiter| !waiter.may_journal));
+        let staying = Vec::from_iter(self.waiting.extract_if(.., |waiter| may_stay && !waiter.may_journal));
+        let batch = self.has_owner.then(|| pick(&mut self.waiting, |waiter| &waiter.header, bytes));
+        self.waiting.splice(..0, staying);
+        batch
     }
 }
 
@@ -75,15 +92,19 @@ fn pick<T>(waiting: &mut Vec<T>, header: fn(&T) -> &ShardHeader, bytes: u64) -> 
 impl Shelf {
     /// Stores a shard in place of any other of its object. It is durable by the time it is listed as sound.
     pub async fn put(self: &Arc<Self>, header: ShardHeader, body: Bytes) -> Result<()> {
-        self.put_within(header, body, Duration::ZERO).await
+        self.put_within(header, body, Duration::ZERO, false).await
     }
 
     /// The same, but it may wait up to `patience` for other shards to share its sync.
+    ///
+    /// If it `may_journal`, it may be durable only on the node's SSD at first. That is for new data. A shard that lets an
+    /// older one be deleted never depends on the SSD.
     pub async fn put_within(
         self: &Arc<Self>,
         header: ShardHeader,
         body: Bytes,
         patience: Duration,
+        may_journal: bool,
     ) -> Result<()> {
         assert_eq!(body.len(), header.body_len(), "the caller has verified {header}");
         let (reply, synced) = oneshot::channel();
@@ -91,7 +112,7 @@ impl Shelf {
             let linger = patience.min(LONGEST_LINGER).min(queue.last_batch_time * LINGER_BATCHES);
             queue.last_ticket += 1;
             let (ticket, lingers) = (queue.last_ticket, !linger.is_zero());
-            queue.waiting.push(Waiter { ticket, lingers, header, body, reply });
+            queue.waiting.push(Waiter { ticket, lingers, may_journal, header, body, reply });
             (ticket, linger)
         });
         if !linger.is_zero() {
@@ -139,22 +160,45 @@ impl Shelf {
         self.blocking(|shelf| shelf.log.rest()).detach();
     }
 
+    /// A failure has the disk loaded again, which the timer mustn't hold up.
+    fn sync_when(self: &Arc<Self>, due: SyncDue) {
+        let delay = match due {
+            SyncDue::No => return,
+            SyncDue::Soon => JOURNAL_TIME,
+            SyncDue::Now => Duration::ZERO,
+        };
+        let shelf = Arc::downgrade(self);
+        let timer = self.env.spawn(async move {
+            sleep(delay).await;
+            shelf
+                .upgrade()
+                .inspect(|shelf| shelf.blocking(|shelf| drop(shelf.log.sync_journalled())).detach());
+        });
+        // This drops the timer of records that have been synced since.
+        self.queue.lock().sync_timer = Some(timer);
+    }
+
     /// Whatever arrives during one sync shares the next.
     fn own_queue(self: &Arc<Self>, mut began: Instant) {
-        while let Some(batch) = { self.queue.lock().next_batch(self.log.most_batch_bytes()) } {
+        while let has_journal = self.log.has_journal()
+            && let Some(batch) = { self.queue.lock().next_batch(self.log.most_batch_bytes(), has_journal) }
+        {
+            let may_journal = has_journal && batch.iter().all(|waiter| waiter.may_journal);
             let split = |Waiter { header, body, reply, .. }| (Append { header, body, from: None }, reply);
             let (appends, replies): (Vec<_>, Vec<_>) = batch.into_iter().map(split).unzip();
-            let result = self.log.append(&appends).and_then(|appended| {
+            let result = self.log.append_with(&appends, may_journal).and_then(|appended| {
+                self.sync_when(appended.sync_due);
                 if appended.needs_table {
                     // If this fails, the next sweep tries again and reports it.
                     self.blocking(|shelf| drop(shelf.log.tidy(0))).detach();
                 }
                 self.files.remove(&appended.spare_files)
             });
-            {
+            let time = std::mem::replace(&mut began, Instant::now()).elapsed();
+            if !may_journal {
                 let mut queue = self.queue.lock();
                 queue.last_batch_bytes = appends.iter().map(|append| append.body.len() as u64).sum();
-                queue.last_batch_time = std::mem::replace(&mut began, Instant::now()).elapsed();
+                queue.last_batch_time = time;
             }
             let result = result.map_err(from_io);
             replies.into_iter().for_each(|reply| drop(reply.send(result.clone())));

@@ -3,6 +3,7 @@
 mod changing;
 mod cluster;
 mod gaps;
+mod journal;
 mod links;
 mod newer;
 mod reading;

@@ -336,7 +336,7 @@ fn a_shard_waits_for_others_only_as_long_as_its_writer_and_its_disk_allow() {
             put(&shelf, 1).await.unwrap();
             let patient = async {
                 let began = Instant::now();
-                shelf.put_within(header(2), header(2).frame(&content(2)), ms(patience)).await.unwrap();
+                shelf.put_within(header(2), header(2).frame(&content(2)), ms(patience), false).await.unwrap();
                 began.elapsed().as_millis()
             };
             let follow = async {

@@ -3,10 +3,10 @@
 use std::{io, ops::Range, sync::Arc};
 
 use cairn_core::{Context, Result};
-use cairn_env::{Disk, Env, File};
+use cairn_env::{Disk, Env, File, is_shortage};
 use parking_lot::Mutex;
 
-use super::{BATCH_BYTES, Log, Roll};
+use super::{BATCH_BYTES, Journal, Journals, Log, Roll};
 use crate::{
     ShardHeader,
     shelf::{
@@ -27,11 +27,17 @@ const RUNWAY_BYTES: u64 = 2 << 20;
 
 impl Log {
     /// Loads the volumes into the catalog. None of them is appended to again, since its tail may be torn.
-    pub fn open(env: Env, disk: &dyn Disk, catalog: Arc<Mutex<Catalog>>) -> Result<Self> {
+    pub fn open(
+        env: Env,
+        disk: &dyn Disk,
+        journals: Option<Journals>,
+        catalog: Arc<Mutex<Catalog>>,
+    ) -> Result<Self> {
         let folder = disk.folder("volumes").map_err(from_io)?;
         let log = Self {
             env,
             roll: Roll::new(folder.clone())?,
+            journal: journals.clone().and_then(|all| Journal::of(all, folder.clone())),
             holes_free_space: folder.holes_free_space()?,
             failed_reads: Mutex::default(),
             folder,
@@ -40,9 +46,11 @@ impl Log {
             tidying: Mutex::new(()),
             allows_long_volumes: false.into(),
             allows_long_batches: false.into(),
+            allows_journal: false.into(),
         };
         let files = log.folder.list().map_err(from_io)?;
         let volumes: Vec<_> = files.iter().filter_map(|file| VolumeName::parse(file)).collect();
+        journals.map_or(Ok(()), |journals| log.replay(&journals, &volumes)).map_err(from_io)?;
         for &name in &volumes {
             log.load(name).context(|| format!("volumes/{}", name.file()))?;
             log.head.lock().last_number = name.number;
@@ -56,6 +64,19 @@ impl Log {
             let _ = log.folder.remove(file);
         }
         Ok(log)
+    }
+
+    /// A journal that can't be replayed stays for the next start. Repair rebuilds its shards meanwhile.
+    fn replay(&self, journals: &Journals, volumes: &[VolumeName]) -> io::Result<()> {
+        for name in journals.volumes()?.into_iter().filter(|name| volumes.contains(name)) {
+            match journals.replay(name, &*self.folder) {
+                Err(error) if !is_shortage(&error) => {
+                    tracing::warn!(%error, volume = name.file(), "can't replay a volume's journal");
+                }
+                replayed => replayed?,
+            }
+        }
+        Ok(())
     }
 
     fn load(&self, name: VolumeName) -> Result<()> {
@@ -102,7 +123,7 @@ impl Log {
                     unread.push(between);
                 }
             }
-            // Each batch was synced before the next was written, so only the last is in doubt.
+            // No more than this is ever unsynced.
             let doubtful_from = found.last().map_or(0, |last| last.end().saturating_sub(BATCH_BYTES));
             let last = found.split_off(found.partition_point(|record| record.end() <= doubtful_from));
             if make_durable(&*file, &last).is_ok() {

@@ -1,5 +1,6 @@
 //! A disk's one stream of writes: shards are appended to the open volume, many to a sync. Every call blocks.
 
+mod journal;
 mod load;
 mod roll;
 mod tidy;
@@ -18,8 +19,10 @@ use bytes::Bytes;
 use cairn_core::Level;
 use cairn_env::{Disk, Env, File};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use self::roll::Roll;
+pub use self::journal::{Journals, SyncDue};
+use self::{journal::Journal, roll::Roll};
 use super::{
     catalog::{Catalog, Home},
     reading::Body,
@@ -57,6 +60,8 @@ pub struct Log {
     folder: Arc<dyn Disk>,
     catalog: Arc<Mutex<Catalog>>,
     roll: Roll,
+    /// `None` if the node's SSD is this very disk.
+    journal: Option<Journal>,
     /// Without that, space comes back only by compaction.
     holes_free_space: bool,
     /// Where the reads of the start failed, in the order in which they are to be tried again.
@@ -68,6 +73,7 @@ pub struct Log {
     /// The first release can't read a long volume.
     allows_long_volumes: AtomicBool,
     allows_long_batches: AtomicBool,
+    allows_journal: AtomicBool,
 }
 
 #[derive(Default)]
@@ -94,12 +100,40 @@ pub struct Appended {
     /// The shards that it has replaced, and that had files of their own.
     pub spare_files: Vec<ShardHeader>,
     pub needs_table: bool,
+    /// For [`Log::sync_journalled`].
+    pub sync_due: SyncDue,
 }
 
 impl Log {
     pub fn note_level(&self, level: Level) {
         self.allows_long_volumes.store(level >= Level::SECOND, Relaxed);
         self.allows_long_batches.store(level >= Level::THIRD, Relaxed);
+        self.allows_journal.store(level >= Level::FIFTH, Relaxed);
+    }
+
+    fn journal_for(&self, batch_bytes: u64) -> Option<&Journal> {
+        self.journal
+            .as_ref()
+            .filter(|journal| self.allows_journal.load(Relaxed) && journal.takes(batch_bytes))
+    }
+
+    pub fn may_append_to(&self, name: VolumeName) -> bool {
+        let catalog = self.catalog.lock();
+        catalog.has_volume(name) && name.number == catalog.last_volume_number()
+    }
+
+    pub fn has_journal(&self) -> bool {
+        self.journal_for(0).is_some()
+    }
+
+    /// Makes all that is listed durable on this disk itself.
+    pub fn sync_journalled(&self) -> io::Result<()> {
+        self.journal.as_ref().map_or(Ok(()), |journal| self.or_reload(journal.sync_volume()))
+    }
+
+    /// After a failed sync the volume may lack shards that are listed. Loading the disk again replays them.
+    fn or_reload<T>(&self, synced: io::Result<T>) -> io::Result<T> {
+        synced.map_err(|error| self.roll.outdate(format!("a sync has failed ({error})")))
     }
 
     pub fn most_batch_bytes(&self) -> u64 {
@@ -108,6 +142,11 @@ impl Log {
 
     /// Makes the shards durable with one sync, and then lists them. The batch must keep to [`Self::most_batch_bytes`].
     pub fn append(&self, batch: &[Append]) -> io::Result<Appended> {
+        self.append_with(batch, false)
+    }
+
+    /// The same. If it `may_journal`, that sync may be the journal's.
+    pub fn append_with(&self, batch: &[Append], may_journal: bool) -> io::Result<Appended> {
         let mut head = self.head.lock();
         // A void copy would lie after the shard that has replaced it, so a restart would prefer it.
         let is_wanted = |&&Append { header, from, .. }: &&Append| {
@@ -123,8 +162,9 @@ impl Log {
         };
         let start = open.len;
         let end = start + batch.iter().map(|append| record_bytes(&append.header)).sum::<u64>();
-        let file = match self.write_durably(&mut open, batch, end) {
-            Ok(file) => file,
+        let journal = self.journal_for(end - start).filter(|_| may_journal);
+        let (file, sync_due) = match self.write_durably(&mut open, batch, end, journal) {
+            Ok(written) => written,
             Err(error) => {
                 self.finish(open);
                 return Err(error);
@@ -141,12 +181,18 @@ impl Log {
         } else {
             self.finish(open);
         }
-        Ok(Appended { spare_files, needs_table })
+        Ok(Appended { spare_files, needs_table, sync_due })
     }
 
     /// Writes, syncs, and then checks that a restart would find what was written. Nothing is ever written ahead, so a copy of
     /// the file that is made meanwhile can only be too short, which a start notices.
-    fn write_durably(&self, open: &mut Open, batch: &[Append], end: u64) -> io::Result<Arc<dyn File>> {
+    fn write_durably(
+        &self,
+        open: &mut Open,
+        batch: &[Append],
+        end: u64,
+        journal: Option<&Journal>,
+    ) -> io::Result<(Arc<dyn File>, SyncDue)> {
         let file = match &open.file {
             Some(file) => file.clone(),
             None => self.reopen(open)?,
@@ -157,14 +203,29 @@ impl Log {
         if file.size()? < open.len {
             self.roll.check_open(open.name, &*file, open.len)?;
         }
+        let sync_due = match journal {
+            Some(journal) => {
+                write(open, &*file, batch, false)?;
+                self.or_reload(journal.record(open.name, &file, open.len, batch))?
+            }
+            None => self.write_and_sync(open, &*file, batch, end).map(|()| SyncDue::No)?,
+        };
+        self.roll.check_open(open.name, &*file, end)?;
+        Ok((file, sync_due))
+    }
+
+    fn write_and_sync(&self, open: &Open, file: &dyn File, batch: &[Append], end: u64) -> io::Result<()> {
+        // A sync reports a failure only once, so this batch's mustn't cover shards that are listed already.
+        self.sync_journalled()?;
+        let began = Instant::now();
         // Asked for a piece at a time, an aged ext4 takes a part of any free run. Asked for all, it takes whole runs in order.
         if end - open.len > 2 * EARLY_BYTES {
             file.reserve(open.len..end);
         }
-        write(open, &*file, batch)?;
+        write(open, file, batch, true)?;
         file.sync()?;
-        self.roll.check_open(open.name, &*file, end)?;
-        Ok(file)
+        self.journal.iter().for_each(|journal| journal.note_direct(end - open.len, began.elapsed()));
+        Ok(())
     }
 
     fn reopen(&self, open: &mut Open) -> io::Result<Arc<dyn File>> {
@@ -179,6 +240,7 @@ impl Log {
     /// will never reach the disk, so a restart mustn't list it.
     fn put_down(&self, open: &mut Open) {
         let Some(file) = open.file.take() else { return };
+        self.journal.iter().for_each(|journal| drop(self.or_reload(journal.close(open.name))));
         if self.roll.outdated().is_none() && file.size().map_or(true, |size| size > open.len) {
             let _ = file.set_size(open.len);
         }
@@ -281,22 +343,32 @@ impl Log {
     }
 }
 
-fn write(open: &Open, file: &dyn File, batch: &[Append]) -> io::Result<()> {
-    let (mut buffer, mut offset) = (Vec::new(), open.len);
-    let mut write = |mut bytes: &[u8]| {
+fn write(open: &Open, file: &dyn File, batch: &[Append], is_synced_next: bool) -> io::Result<()> {
+    let mut offset = open.len;
+    let write = |mut bytes: &[u8]| {
         while !bytes.is_empty() {
             let part = bytes.split_off(..bytes.len().min((EARLY_BYTES - offset % EARLY_BYTES) as usize));
             let part = part.expect("it is no longer than the rest");
             file.write_at(part, offset)?;
             offset += part.len() as u64;
-            if offset.is_multiple_of(EARLY_BYTES) {
+            if is_synced_next && offset.is_multiple_of(EARLY_BYTES) {
                 file.start_sync(offset - EARLY_BYTES..offset);
             }
         }
         io::Result::Ok(())
     };
+    write_records(batch, |header| open.name.record_prefix(header), write)
+}
+
+/// Gives `write` each shard's `prefix` and body, in order.
+fn write_records(
+    batch: &[Append],
+    mut prefix: impl FnMut(&ShardHeader) -> Vec<u8>,
+    mut write: impl FnMut(&[u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut buffer = Vec::new();
     for Append { header, body, .. } in batch {
-        buffer.extend(open.name.record_prefix(header));
+        buffer.extend(prefix(header));
         if body.len() <= BUFFERED_BYTES {
             buffer.extend_from_slice(body);
         } else {

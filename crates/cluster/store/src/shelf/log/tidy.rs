@@ -94,6 +94,7 @@ impl Log {
 
     /// It ends where the volume couldn't be read, so that the next start looks there again.
     fn write_table(&self, name: VolumeName, table: &Table) -> io::Result<()> {
+        self.sync_journalled()?;
         let read_len = self.catalog.lock().unread(name).first().map_or(u64::MAX, |unread| unread.start);
         self.folder.replace(&name.table_file(), &table.up_to(read_len).encode())
     }
