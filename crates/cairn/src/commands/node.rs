@@ -118,8 +118,8 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         Some(Action::Rebuild { site }) => {
             let reply = nodes::rebuild_site(context, &site).await?;
             context.print(&reply, || {
-                let size = units::bytes(reply.bytes);
-                format!("rebuilding {size} of {site}'s shards on the other nodes; see `cairn status`")
+                let (size, all) = (units::bytes(reply.bytes), units::bytes(reply.bytes + reply.left_bytes));
+                format!("other nodes are free to take {size} of the {all} in {site}, and rebuild that; see `cairn status`")
             })?
         }
     }

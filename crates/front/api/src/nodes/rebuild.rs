@@ -2,7 +2,10 @@
 
 use cairn_core::{Result, ensure, error};
 use cairn_env::Access;
-use cairn_ledger::{Command, policy::forecast};
+use cairn_ledger::{
+    Command,
+    policy::{forecast, usage::Loads},
+};
 use serde::Serialize;
 
 use crate::{Call, status};
@@ -13,6 +16,8 @@ pub struct Rebuilding {
     pub nodes: Vec<String>,
     /// What the other nodes have to write.
     pub bytes: u64,
+    /// What stays in the site, since no other node is free to take it.
+    pub left_bytes: u64,
 }
 
 /// Returns once the rebuild has begun.
@@ -25,9 +30,16 @@ pub async fn rebuild_site(call: &Call, site: &str) -> Result<Rebuilding> {
     })?;
     nodes.retain(|node| !node.up);
     ensure!(!nodes.is_empty(), Invalid, "every node of {site} is up, so there is nothing to rebuild");
-    let bytes = forecast::bytes_to_evacuate(&status.map, &status.usage(), nodes.iter().map(|node| node.id))?;
+    let (map, usage) = (&status.map, status.usage());
+    let loads = Loads::of(map, &usage);
+    let held_bytes: u64 = nodes.iter().map(|node| loads.bytes(node.id)).sum();
+    let bytes = forecast::bytes_to_evacuate(map, &usage, nodes.iter().map(|node| node.id))?;
     for node in &nodes {
         ledger.submit(Command::Evacuate(node.id)).await?;
     }
-    Ok(Rebuilding { nodes: nodes.iter().map(|node| node.spec.name.clone()).collect(), bytes })
+    Ok(Rebuilding {
+        nodes: nodes.iter().map(|node| node.spec.name.clone()).collect(),
+        bytes,
+        left_bytes: held_bytes.saturating_sub(bytes),
+    })
 }
