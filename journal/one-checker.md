@@ -40,5 +40,5 @@ The model of the fence lets a backup hear any answer since its epoch, so it alre
 
 ## Not taken over
 
-The Python checker also played faults beyond the limits, recoveries, a change of the code and the lock under load, which the audit has only as drills. Its full store, added disks and limit on running backups are not in the audit at all.
+The Python checker also played faults beyond the limits, recoveries, a full store and the lock under load, which the audit has only as drills. Its limit on running backups is not in the audit at all.
 The lab's upgrade also killed nodes at step hooks; the simulation cuts the power at every write of an upgrade.

@@ -128,14 +128,17 @@ impl Verdict {
         self.violations.is_empty() && !CLAIMS.iter().any(|(claim, part, _)| self.lacks_trial(claim, *part))
     }
 
-    fn lacks_trial(&self, claim: &Claim, part: Part) -> bool {
-        let is_played = match part {
+    fn is_played(&self, part: Part) -> bool {
+        match part {
             Part::Load => true,
             Part::Team => self.demands.has_team,
             Part::Upgrade => self.demands.has_upgrade,
-        };
+        }
+    }
+
+    fn lacks_trial(&self, claim: &Claim, part: Part) -> bool {
         let is_excused = self.demands.is_short && TESTED_BY_CHANCE.contains(claim);
-        is_played && !is_excused && !self.trials.contains_key(claim)
+        self.is_played(part) && !is_excused && !self.trials.contains_key(claim)
     }
 }
 
@@ -145,7 +148,9 @@ impl fmt::Display for Verdict {
             writeln!(out, "{amount:>12}  {what}")?;
         }
         writeln!(out, "\n{:>12}  {:>8}  claim", "checked", "broken")?;
-        for (claim, _, text) in CLAIMS {
+        let shown =
+            CLAIMS.iter().filter(|(claim, part, _)| self.is_played(*part) || self.trials.contains_key(claim));
+        for (claim, _, text) in shown {
             let violations = self.violations.get(claim).map_or(&[][..], Vec::as_slice);
             let trials = self.trials.get(claim).map_or("NEVER".into(), u64::to_string);
             writeln!(out, "{trials:>12}  {:>8}  {text}", violations.len())?;

@@ -3,6 +3,7 @@
 
 mod erasure;
 mod guards;
+mod limits;
 mod losses;
 mod mirror;
 mod recovery;
@@ -47,6 +48,12 @@ enum Drill {
     RackLost,
     /// More machines die than the code bears, and are drained
     MachinesGone,
+    /// Three of seven nodes, with most voters, must confirm nothing. The other four are recovered, and then all merge
+    Minority,
+    /// One node more than the code bears loses its shards, a collection runs, and then one of those disks turns up
+    DiskReturns,
+    /// The store is filled until backups are refused, all nodes are killed, and collection must find a way out
+    FullStore,
     /// Most voters lose their ledger, and `recover` is killed again and again, each time a little later
     InterruptedRecovery,
     /// Forgotten snapshots come back after collections and kills, and `undelete` races with collection
@@ -97,6 +104,9 @@ fn stage(drill: Drill, Options { cairn, earlier, .. }: &Options, dir: &Path) -> 
         Drill::Recoded => losses::recoded(cairn, dir),
         Drill::RackLost => losses::rack(cairn, dir),
         Drill::MachinesGone => losses::machines(cairn, dir),
+        Drill::Minority => limits::minority(cairn, dir),
+        Drill::DiskReturns => limits::disk_returns(cairn, dir),
+        Drill::FullStore => limits::full_store(cairn, dir),
         Drill::InterruptedRecovery => recovery::interrupted(cairn, dir),
         Drill::Undelete => guards::undelete(cairn, dir),
         Drill::Lock => guards::lock(cairn, dir),

@@ -106,6 +106,8 @@ pub struct Member {
     pub name: String,
     pub state: String,
     pub role: Option<String>,
+    #[serde(default)]
+    pub disks: Vec<serde_json::Value>,
 }
 
 impl Health {
@@ -293,13 +295,22 @@ fn behind_relay(address: SocketAddr) -> SocketAddr {
 fn set(file: &Path, setting: &str, value: impl Into<toml::Value>) -> Result<()> {
     let mut settings: toml::Table = toml::from_str(&fs::read_to_string(file)?)?;
     settings.insert(setting.into(), value.into());
-    Ok(fs::write(file, toml::to_string(&settings)?)?)
+    // A running node may read it at any moment. The copy has the file's mode.
+    let draft = file.with_extension("new");
+    fs::copy(file, &draft)?;
+    fs::write(&draft, toml::to_string(&settings)?)?;
+    Ok(fs::rename(draft, file)?)
 }
 
 impl Node {
     /// As `init` and `node invite` take it.
     fn description(&self) -> [String; 3] {
         [self.name.clone(), format!("--address={}", self.address), format!("--domain=rack{}", self.rack)]
+    }
+
+    /// Changes a setting in its `node.toml`.
+    pub fn set(&self, setting: &str, value: impl Into<toml::Value>) -> Result<()> {
+        set(&self.dir.join("node.toml"), setting, value).and_then(|()| self.sync())
     }
 
     /// Empties every folder that may hold its shards. It must not be running.

@@ -9,7 +9,7 @@ use serde::de::IgnoredAny;
 use super::{Fault, ROTTING, begin};
 use crate::{
     command::{Process, run},
-    disk::rot,
+    disk::{rot, swap_for_empty},
     load::random_time,
     local::{
         cluster::{Cluster, DISK_NOTICE, Node},
@@ -33,6 +33,8 @@ pub fn play(fault: Fault, cluster: &mut Cluster) -> Result<()> {
             nodes[0].start()
         }
         Fault::DiskUnplugged => unplug(&mut nodes[0]),
+        Fault::DiskRetired => retire_disk(cluster),
+        Fault::CodeChanged => ["3+2", "4+2"].into_iter().try_for_each(|code| change_code(cluster, code)),
         Fault::DrainCancelled => cancel_drain(cluster),
         Fault::DiskHung => hang(&nodes[0]),
         Fault::DiskFull => fill(&mut nodes[0]),
@@ -114,6 +116,27 @@ fn unplug(node: &mut Node) -> Result<()> {
     fs::rename(aside, disk)?;
     node.sync()?;
     crash(std::slice::from_mut(node), Duration::ZERO, 1)
+}
+
+fn retire_disk(cluster: &mut Cluster) -> Result<()> {
+    let node = &mut cluster.nodes[0];
+    let Some(old) = node.disks.first().cloned() else { return Ok(()) };
+    node.disks[0].set_file_name(fastrand::u32(100..).to_string());
+    fs::create_dir(&node.disks[0])?;
+    node.set("disks", toml::Value::try_from(&node.disks)?)?;
+    sleep(DISK_NOTICE);
+    crash(&mut cluster.nodes[..fastrand::usize(..=2)], Duration::ZERO, 1)?;
+    cluster.until("the disk has left", |health| {
+        let mut disks = health.nodes.iter().flat_map(|member| &member.disks);
+        health.healthy && disks.all(|disk| disk["path"].as_str() != old.to_str())
+    })?;
+    swap_for_empty(&old)
+}
+
+fn change_code(cluster: &mut Cluster, code: &str) -> Result<()> {
+    cluster.succeed::<IgnoredAny>(&["code", "set", code, "--yes"])?;
+    sleep(random_time(0..2000));
+    crash(&mut cluster.nodes[..2], Duration::ZERO, 4000)
 }
 
 fn cancel_drain(cluster: &mut Cluster) -> Result<()> {

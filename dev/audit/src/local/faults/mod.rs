@@ -61,6 +61,9 @@ pub enum Fault {
     FailedSyncs,
     LedgerRot,
     DiskUnplugged,
+    /// A serving node gains a disk and gives up another, which is then destroyed.
+    DiskRetired,
+    CodeChanged,
     DrainCancelled,
     DiskHung,
     DiskFull,
