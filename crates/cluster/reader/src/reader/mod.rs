@@ -450,7 +450,10 @@ impl ChunkReader {
         opening: Opening,
     ) -> Vec<(Place, usize, Result<T>)> {
         let mut outcomes = Vec::with_capacity(places.len());
-        let mut reads = plan::merge(places);
+        // With a node down, a part of one of collection's large packs can cost the disks as much as all of it.
+        let reads_whole_packs = self.spool.is_some() && matches!(self.shared.source, Source::Cluster(_));
+        let mut reads =
+            plan::merge(places, if reads_whole_packs { IN_FLIGHT_BYTES.into() } else { plan::READ_BYTES });
         while !reads.is_empty() {
             let fetch =
                 |read| self.shared.env.spawn(self.clone().fetch(read, ids.clone(), open.clone(), opening));

@@ -3,8 +3,8 @@
 use cairn_core::{ObjectRef, Place};
 use cairn_format::pack::TARGET_BYTES;
 
-/// A full pack fits in one read.
-const MAX_READ_BYTES: u64 = TARGET_BYTES as u64 * 5 / 4;
+/// A host's full pack fits in one read.
+pub const READ_BYTES: u64 = TARGET_BYTES as u64 * 5 / 4;
 
 /// Chunks of one pack. Only their own bytes travel, however far apart they lie.
 #[derive(Debug, PartialEq, Eq)]
@@ -21,13 +21,13 @@ impl Read {
     }
 }
 
-/// Covers every chunk once, with a read for each pack.
-pub fn merge(mut chunks: Vec<(Place, usize)>) -> Vec<Read> {
+/// Covers every chunk once, with a read for each pack, or for each `most_bytes` of it.
+pub fn merge(mut chunks: Vec<(Place, usize)>, most_bytes: u64) -> Vec<Read> {
     chunks.sort_unstable();
     let mut reads: Vec<Read> = Vec::new();
     for (place, number) in chunks {
         match reads.last_mut() {
-            Some(read) if read.pack == place.pack && read.bytes + u64::from(place.len) <= MAX_READ_BYTES => {
+            Some(read) if read.pack == place.pack && read.bytes + u64::from(place.len) <= most_bytes => {
                 read.bytes += u64::from(place.len);
                 read.chunks.push((place, number));
             }
@@ -52,6 +52,7 @@ mod tests {
                 .map(|(id, offset, len)| Place { pack: pack(id), offset, len })
                 .zip(0..)
                 .collect(),
+            READ_BYTES,
         )
     }
 
@@ -67,7 +68,7 @@ mod tests {
         fn every_chunk_lies_in_exactly_one_bounded_read(places in vec((0u64..3, 0u32..8 << 20, 0u32..1 << 20), 0..200)) {
             let mut numbers = Vec::new();
             for read in merged(places.clone()) {
-                assert!(read.bytes <= MAX_READ_BYTES);
+                assert!(read.bytes <= READ_BYTES);
                 assert_eq!(read.bytes, read.chunks.iter().map(|(place, _)| u64::from(place.len)).sum());
                 for (place, number) in read.chunks {
                     assert_eq!((read.pack.id.0, place.offset, place.len), places[number]);

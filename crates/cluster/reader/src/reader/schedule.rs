@@ -16,6 +16,9 @@ use rustc_hash::FxHashMap;
 /// The batches that are known and haven't left take this share of a window's memory, besides the window. At 16 MiB
 /// that is some 4 GB of large files, or 25,000 small ones.
 const KNOWN_SHARE: u64 = 5;
+/// Once the spool is needed they may take this much, however small the window. The chunks are then scattered, and each stretch
+/// that is known at once costs a seek for each backup that has a part in it.
+const KNOWN_WHILE_SPOOLING_BYTES: u64 = 20 << 20;
 /// A visit begins once one of so many batches at the front needs it. That keeps the disks and a long link busy. Sooner, it
 /// would only take memory from those that need a window to save seeks.
 const LEAD_BATCHES: u64 = 16;
@@ -91,6 +94,7 @@ pub struct Schedule<T> {
     leftover_bytes: u64,
     /// Of the unread slots that are in the spool.
     spooled_bytes: u64,
+    needs_spool: bool,
     /// The part of the window's memory that whoever makes the batches is using.
     lent_bytes: u64,
 }
@@ -113,6 +117,7 @@ impl<T> Schedule<T> {
             held_bytes: 0,
             leftover_bytes: 0,
             spooled_bytes: 0,
+            needs_spool: false,
             lent_bytes: 0,
         }
     }
@@ -122,7 +127,10 @@ impl<T> Schedule<T> {
     }
 
     pub fn wants_batches(&self) -> bool {
-        !self.is_complete && self.known_bytes < (self.window_bytes - self.lent_bytes) / KNOWN_SHARE
+        let share = (self.window_bytes - self.lent_bytes) / KNOWN_SHARE;
+        let least =
+            if self.needs_spool { KNOWN_WHILE_SPOOLING_BYTES.saturating_sub(self.lent_bytes) } else { 0 };
+        !self.is_complete && self.known_bytes < share.max(least)
     }
 
     /// `memory_bytes` is what the batch itself takes.
@@ -196,7 +204,9 @@ impl<T> Schedule<T> {
         let is_on_nodes = |slot: &&u64| !self.slots[slot].is_spooled;
         let needs_nodes = unread.range(..near).any(|slot| is_on_nodes(&slot));
         // A pack that reaches beyond the window may reach much further, so its visit waits until all is known that can be.
-        if needs_nodes && near < unread.len() && self.spooled_bytes < spool_capacity && self.wants_batches() {
+        let may_spool = needs_nodes && near < unread.len() && self.spooled_bytes < spool_capacity;
+        self.needs_spool |= may_spool;
+        if may_spool && self.wants_batches() {
             return None;
         }
         let bytes = |slot: &u64| self.slots[slot].bytes();
@@ -342,6 +352,9 @@ mod tests {
                     visit.due.iter().map(|wanted| (wanted.slot, Ok(wanted.id.0.to_vec().into()))).unzip();
                 schedule.fill(&slots, stored);
             }
+            if schedule.wants_batches() {
+                continue;
+            }
             cost.most_held_bytes = cost.most_held_bytes.max(schedule.held_bytes);
             let Some((batch, stored)) = schedule.pop() else { break };
             assert_eq!(Some(batch), going.next());
@@ -379,6 +392,11 @@ mod tests {
         let wanted = aged(128 * 700, 100, 128);
         assert!(run(WINDOW, 32, CHUNK, &wanted).visits > 700 * 8);
         assert_eq!(run_with_spool(1 << 30, WINDOW, 32, CHUNK, &wanted).visits, 700);
+    }
+
+    #[test]
+    fn with_a_spool_a_small_window_needs_no_more_visits() {
+        assert_eq!(run_with_spool(1 << 30, 24 << 20, 32, CHUNK, &aged(128 * 700, 100, 128)).visits, 700);
     }
 
     #[test]

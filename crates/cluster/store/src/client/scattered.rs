@@ -113,13 +113,15 @@ impl Objects {
             (slot, wanted.get(&slot).into_iter().flat_map(Ranges::iter).chain(shared.iter()).collect())
         };
         Some(self.read_each(at, &sources.into_iter().map(with_shared).collect()).await.map(|mut shards| {
-            let piece = |slot: usize| {
-                let shard = shards.get(&(slot as u8))?;
-                Some(join(shared.iter().map(|range| shard.get(range)).collect()))
+            // Joining the ranges first would copy nearly all that was read.
+            let part = |slot, range: Range<u32>| {
+                let pieces =
+                    (0..code.width() as u8).map(|source| Some(shards.get(&source)?.get(range.clone())));
+                (range.start, erasure::rebuild(code, &Vec::from_iter(pieces), slot))
             };
-            let pieces: Vec<_> = (0..code.width()).map(piece).collect();
-            let rebuild = |slot| (slot, Scattered::of(&shared, erasure::rebuild(code, &pieces, slot)));
-            shards.extend(avoided.into_iter().map(rebuild));
+            let rebuild = |slot| (slot, shared.iter().map(|range| part(slot, range)).collect());
+            let rebuilt = Vec::from_iter(avoided.into_iter().map(rebuild));
+            shards.extend(rebuilt);
             shards
         }))
     }
