@@ -60,5 +60,13 @@ Through libvirt each step is a run of `virsh`. An unoptimised build took 1.5 s f
 
 ## Guests that move
 
-Groups of hosts with keys of their own ([host-identity.md](host-identity.md)) aren't built. A series is named by its host's first key, and its trees are closed to other hosts, so a group would have to share both.
-Hypervisors that share a credential and a machine's name have that already, and the manual says to group them so. The cost is that one of them can't be revoked alone.
+A series is named by its host's first key, and its trees are closed to other hosts ([host-identity.md](host-identity.md)). At first, grouped hypervisors shared one credential, so none could be revoked alone.
+
+| Option | Verdict |
+|---|---|
+| A group of hosts that may open each other's series | Every check of a pack's, a pin's or a snapshot's host would need the group, and so would quotas and retention. They would still have to share a key |
+| Hand a series over at each migration | Its trees would be written again under the other key, and the disks read whole |
+| **One host with members, each with a certificate of its own** | Chosen. Only admission changes. Records name the host's own number, so recoveries and mirrors read them as before |
+
+A member's number is random, so that two sides of a split don't issue the same. Records and labels keep the real machine, and only the choice of series ignores it.
+So a hypervisor that can't list its guests marks as failed only those that it saved last. A guest without a UUID doesn't follow, since two hypervisors may each have a `test`.

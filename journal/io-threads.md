@@ -25,3 +25,20 @@ No job may read the view, which is the hold's target, so a node goes above it. A
 ## The threshold
 
 It was 9.0, untested. No package of 8 or 9 was at hand, so it is now 10.0, which was tested.
+
+## Pauses
+
+A pause moves the disk to the main thread, and QEMU 7.2 runs a job's end in the middle of that move. The first version crashed so after some 140 backups, in a test that paused the guest several times a second.
+Its guest is a boot sector that writes a counter all over the disk, so each snapshot can be checked to be of one moment. A script then sent the bare commands, beside about 40 pauses a second:
+
+| Commands | Outcome |
+|---|---|
+| Copies that finalize themselves | A crash at the 8th pause |
+| Copies that are cancelled | At the 13th |
+| The hold is cancelled during a copy | At the 23rd |
+| **Copies that are waited for and finalized by command,** on virtio-blk, on SCSI and on a slow disk | None in 10,000 copies and 6,700 pauses |
+| The hold alone | None in 11,500 holds and 4,300 pauses |
+
+So a release waits for the copy, which is a GiB at most. `virsh domjobabort` doesn't wait, and a copy that fails ends by itself. Either can still meet a pause at that very instant.
+An export with `fixed-iothread` and no client forbids the move, and survived 431 pauses of the third row. It can't be made while the guest is paused, and isn't used.
+QEMU 10.0 served 100 backups directly, with 408 pauses.
