@@ -1,20 +1,12 @@
-//! The one process that starts each window, runs the upkeep beside it, and adds up the parts' figures.
+//! The one process that starts each window, has the cluster expire and collect beside it, and adds up the parts' figures.
 
-use std::{
-    path::PathBuf,
-    thread::{JoinHandle, sleep, spawn},
-    time::SystemTime,
-};
+use std::{path::PathBuf, thread::sleep, time::SystemTime};
 
 use anyhow::Result;
 use cairn_lab::harness::Client;
-use serde_json::json;
 
 use super::{Occasion, Schedule, meeting::Parts};
-use crate::hours::{
-    report::{Backup, Backups, Restores},
-    running::persist,
-};
+use crate::hours::report::{Backup, Backups, Restores};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,19 +37,18 @@ pub fn run(args: &Args) -> Result<()> {
     let (scratch, program) = (tempfile::tempdir()?, args.cairn.clone().map_or_else(crate::cairn_binary, Ok)?);
     let admin = Client::new(&program, &args.config, scratch.path());
     let mut parts = Parts::accept(&args.schedule.meet_at, args.parts)?;
-    let mut upkeep: Option<JoinHandle<Result<()>>> = None;
     for (hour, occasion) in args.schedule.hours() {
         parts.gather::<()>()?;
+        if hour.is_measured {
+            // The cluster then expires and collects all the time, where a real one would once a day.
+            let kept = format!("--keep-last={}", args.snapshots - hour.number);
+            admin.json(&["policy", "set", &kept, "--daily-floor=0", "--collect-every=1m", "--grace=0s"])?;
+        }
         let notice = if occasion == Occasion::Fault { *args.notice } else { Default::default() };
         let start = (SystemTime::UNIX_EPOCH.elapsed()? + notice).as_secs_f64();
         println!("hour {} ({occasion:?}) begins at {start:.1}", hour.number);
         sleep(notice);
         parts.release()?;
-        // A collection that outlasts its window goes on beside the next.
-        if hour.is_measured && upkeep.as_ref().is_none_or(JoinHandle::is_finished) {
-            let (admin, kept) = (admin.clone(), args.snapshots - hour.number);
-            end(upkeep.replace(spawn(move || expire(&admin, kept))))?;
-        }
         let backups = Vec::from_iter(parts.gather::<Vec<Backup>>()?.into_iter().flatten());
         parts.release()?;
         println!("{}", serde_json::to_string(&Backups::of(&backups))?);
@@ -68,20 +59,5 @@ pub fn run(args: &Args) -> Result<()> {
         }
         println!("all {} backups of hour {} restored equal", backups.len(), hour.number);
     }
-    end(upkeep)
-}
-
-fn end(upkeep: Option<JoinHandle<Result<()>>>) -> Result<()> {
-    upkeep.map_or(Ok(()), |thread| thread.join().expect("a thread panicked"))
-}
-
-fn expire(admin: &Client, kept: u64) -> Result<()> {
-    let (forget, failures) = persist(|| admin.run(&["forget", "--keep-last", &kept.to_string()]))?;
-    println!("{}", json!({ "expiry_seconds": forget.elapsed.as_secs_f64(), "failures": failures }));
-    let (gc, failures) = persist(|| admin.run(&["gc", "--grace=0s", "--json"]))?;
-    println!(
-        "{}",
-        json!({ "collection_seconds": gc.elapsed.as_secs_f64(), "failures": failures, "report": gc.json()? })
-    );
     Ok(())
 }
