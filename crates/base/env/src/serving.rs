@@ -1,6 +1,6 @@
 //! What a handler may ask of the transport that carries its request.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 
@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 pub trait Exchange: Send + Sync {
     /// Waits for room, which is then held until the reply has left.
     fn reserve_reply(&self, bytes: usize) -> BoxFuture<'_, ()>;
+    fn connection_age(&self) -> Duration;
 }
 
 tokio::task_local! {
@@ -24,4 +25,9 @@ pub async fn reserve_reply(bytes: usize) {
     if let Ok(exchange) = CURRENT.try_with(Arc::clone) {
         exchange.reserve_reply(bytes).await;
     }
+}
+
+/// For how long the caller has been connected. It is zero on a transport without connections.
+pub fn connection_age() -> Duration {
+    CURRENT.try_with(|exchange| exchange.connection_age()).unwrap_or_default()
 }

@@ -127,6 +127,7 @@ pub(crate) struct ConnectionBudget {
 
 /// One direction of one connection.
 pub(crate) struct Flow {
+    pub opened: std::time::Instant,
     pools: Pools,
     share: Pool,
     /// Its last large frame trickled.
@@ -152,7 +153,13 @@ impl Reservation {
 
 impl Flow {
     fn new(pools: Pools, share_bytes: usize) -> Self {
-        Self { pools, share: Pool::new(share_bytes), trickles: false.into(), turns: Default::default() }
+        Self {
+            opened: std::time::Instant::now(),
+            pools,
+            share: Pool::new(share_bytes),
+            trickles: false.into(),
+            turns: Default::default(),
+        }
     }
 
     /// Waits for room.

@@ -47,6 +47,10 @@ struct Exchange {
 }
 
 impl serving::Exchange for Exchange {
+    fn connection_age(&self) -> std::time::Duration {
+        self.replies.opened.elapsed()
+    }
+
     fn reserve_reply(&self, bytes: usize) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             // Handlers that waited for more room while they held some could all wait for each other.

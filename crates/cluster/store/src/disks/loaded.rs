@@ -23,6 +23,7 @@ use super::{
     gaps::Gaps,
     health::{LOOK_EVERY, LOOKS_TO_GIVE_UP, Service},
     label::DiskId,
+    readers::ReadQueue,
     rot::RotNote,
     schedule::{Purpose, Schedule, Turn, Work},
     space::Room,
@@ -67,6 +68,8 @@ pub struct LoadedDisk {
     loaded_at: Instant,
     pub shelf: Arc<Shelf>,
     schedule: Schedule,
+    /// Restores pass it before they take any memory, and then wait for their turns like all other work.
+    pub readers: ReadQueue,
     pub backlog: Backlog,
     /// Its place in the order of this [run](super::choice).
     pub rank: AtomicU64,
@@ -116,6 +119,7 @@ impl LoadedDisk {
             has_new_rot: Notify::new(),
             shelf,
             schedule: Schedule::default(),
+            readers: ReadQueue::default(),
             backlog: Backlog::default(),
             rank: 0.into(),
             service: watch::Sender::new(Service::Full),

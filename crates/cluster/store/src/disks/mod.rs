@@ -14,7 +14,9 @@ mod health;
 mod label;
 mod loaded;
 mod probe;
+mod readers;
 mod report;
+
 mod rot;
 mod routing;
 mod schedule;
@@ -52,6 +54,7 @@ pub(crate) use self::{
     evening::{Cursors, Shift},
     gaps::Basis,
     loaded::{LoadedDisk, STAGING_FOLDER},
+    readers::Admission,
     routing::{Berth, affinity},
     schedule::{Purpose, Turn},
 };

@@ -17,7 +17,7 @@ use tokio::{
 };
 
 /// A spinning disk could transfer this much in the time of one seek.
-const SEEK_BYTES: u64 = 1 << 20;
+pub(super) const SEEK_BYTES: u64 = 1 << 20;
 /// A write shares its seek with the rest of its batch.
 const APPEND_BYTES: u64 = 64 << 10;
 /// How far a purpose may get ahead, for each unit of its weight. Turns this long cost few seeks between them.

@@ -1,5 +1,6 @@
 //! A node's side of the store: it serves its shards, and keeps them in step with the ledger.
 
+mod ages;
 mod allowance;
 mod arrivals;
 mod copies;
@@ -47,6 +48,7 @@ pub struct Store {
     /// The last writer whose shards another node has listed here.
     last_listed_writer: Mutex<WriterId>,
     arrivals: Arrivals,
+    ages: ages::ReadersAges,
     uncommitted: quota::Uncommitted,
 }
 
@@ -74,6 +76,7 @@ impl Store {
             sweeper: Sweeper::default(),
             last_listed_writer: Mutex::default(),
             arrivals: Default::default(),
+            ages: Default::default(),
             uncommitted: Default::default(),
             env,
             replica,

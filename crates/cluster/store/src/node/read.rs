@@ -1,17 +1,23 @@
 //! Serving shards.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cairn_core::{ErrorKind, ObjectKind, Principal, Result, ensure, error};
 use futures::future::{join_all, try_join_all};
+use tokio::time::timeout;
 
 use super::Store;
 use crate::{
     MAX_OBJECT_BYTES, Ranges, ShardHeader,
-    disks::{LoadedDisk, Purpose},
+    disks::{Admission, LoadedDisk, Purpose},
     messages::{Held, MAX_BATCH, Piece, Read, ReadForHost, ReadForRepair, ReadTrees, Survey},
 };
+
+/// A read keeps its place at the disk for this long while there is no room for its reply. Its caller may be slow or frozen.
+const REPLY_PATIENCE: Duration = Duration::from_millis(100);
+
+type Found = Result<(Arc<LoadedDisk>, ShardHeader, Ranges)>;
 
 impl Store {
     pub(super) async fn read(
@@ -60,8 +66,15 @@ impl Store {
         self.admit(peer)?;
         let bytes: usize = pieces.iter().map(|piece| piece.ranges.span().len()).sum();
         ensure!(pieces.len() <= MAX_BATCH && bytes <= MAX_OBJECT_BYTES, Invalid, "too much in one read");
-        cairn_env::serving::reserve_reply(bytes).await;
-        let found: Vec<_> = pieces.into_iter().map(|piece| self.find(peer, piece)).collect();
+        let find = || Vec::from_iter(pieces.iter().map(|piece| self.find(peer, piece.clone())));
+        let is_queued = purpose == Purpose::Restore && !are_trees;
+        let mut admission = if is_queued { self.queue_among_restores(peer, &find()).await } else { None };
+        let mut room = pin!(cairn_env::serving::reserve_reply(bytes));
+        if timeout(REPLY_PATIENCE, &mut room).await.is_err() {
+            drop(admission.take());
+            room.await;
+        }
+        let found = find();
         let numbered = found.iter().enumerate().filter_map(|(number, found)| {
             found
                 .as_ref()
@@ -96,6 +109,16 @@ impl Store {
         Ok((results, if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() }))
     }
 
+    /// A request of many pieces waits only at the first one's disk. Metadata has copies on the SSD, and doesn't wait.
+    async fn queue_among_restores(&self, peer: Principal, found: &[Found]) -> Option<Admission> {
+        let is_data = |header: &ShardHeader| header.kind == ObjectKind::Pack && !header.is_closed;
+        let (disk, header, _) = found.iter().flatten().find(|(_, header, _)| is_data(header))?;
+        let here = found.iter().flatten().filter(|(other, ..)| Arc::ptr_eq(other, disk));
+        let (seeks, bytes) = (here.clone().count(), here.map(|(.., ranges)| ranges.span().len()).sum());
+        let address = disk.shelf.address(header.object.id).unwrap_or_default();
+        Some(disk.readers.enter(self.ages.note_read(peer), address, bytes, seeks).await)
+    }
+
     pub(super) async fn survey(
         self: Arc<Self>,
         peer: Principal,
@@ -126,11 +149,7 @@ impl Store {
         Ok(held)
     }
 
-    fn find(
-        &self,
-        peer: Principal,
-        Piece { object, slot, ranges }: Piece,
-    ) -> Result<(Arc<LoadedDisk>, ShardHeader, Ranges)> {
+    fn find(&self, peer: Principal, Piece { object, slot, ranges }: Piece) -> Found {
         let found = self.disks.locate(object.id);
         let Some((disk, Held { header, .. })) =
             found.filter(|(_, held)| held.header.object == object && held.header.fits(slot))

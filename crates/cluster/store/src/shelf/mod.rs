@@ -107,6 +107,14 @@ impl Shelf {
         catalog.get(id).map(|(header, _)| (header, catalog.is_sound(id)))
     }
 
+    /// The number of the shard's volume, and its offset there.
+    pub(crate) fn address(&self, id: ObjectId) -> Option<(u32, u64)> {
+        match self.catalog.lock().get(id)?.1 {
+            Home::Volume { name, offset } => Some((name.number, offset)),
+            Home::OwnFile => None,
+        }
+    }
+
     pub fn unsound(&self) -> Vec<ShardHeader> {
         self.catalog.lock().unsound()
     }

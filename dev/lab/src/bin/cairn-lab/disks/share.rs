@@ -35,7 +35,8 @@ const HOSTS: usize = 48;
 const FULL_PACKS: u32 = 36;
 /// A restore's 88 MiB in flight, over 40 nodes.
 const CUSTOMERS_READS: usize = 2;
-const CUSTOMERS_DELAY: Duration = Duration::from_secs(5);
+/// The customer begins this much later, and reads for a shorter time than that, as beside a restore of hours.
+const CUSTOMERS_DELAY: Duration = Duration::from_secs(12);
 
 #[derive(clap::Args)]
 pub struct Args {
