@@ -106,6 +106,21 @@ impl Machine for Applier {
         Ok((outcomes, before.map(|before| encode_change(Some(&before.0), &states))))
     }
 
+    /// In a small cluster the leader waits for every node, and most have a part in each backup.
+    async fn until_news_are_wanted(&self) {
+        if self
+            .replica
+            .read()
+            .map()
+            .members()
+            .filter(|node| node.up)
+            .nth(crate::majority::MOST_NODES_ASKED)
+            .is_some()
+        {
+            self.replica.until_hurried().await;
+        }
+    }
+
     fn level_of_command(command: &[u8]) -> Level {
         Proposal::level_of(command)
     }

@@ -19,7 +19,7 @@ use crate::{
 
 /// Up to this many nodes, the leader asks for acknowledgements. In a larger cluster it waits for the reports that every node sends
 /// four times a second anyway, so a commit costs no message at all.
-const MOST_NODES_ASKED: usize = 32;
+pub(crate) const MOST_NODES_ASKED: usize = 32;
 const RECOUNT_PAUSE: Duration = Duration::from_millis(10);
 /// How long a request waits while too few nodes are up. Its sender then asks again.
 const PATIENCE_WITH_THE_DOWN: Duration = Duration::from_secs(2);

@@ -30,6 +30,8 @@ struct Shared {
     ledger: SingleLock<Ledger>,
     position: watch::Sender<Position>,
     leading: watch::Sender<bool>,
+    /// How many wait in [`Replica::hurry_until`].
+    hurried: watch::Sender<usize>,
     report: Mutex<NodeReport>,
     digests: Digests,
     /// Each round of collection that this node is running holds a clone.
@@ -42,12 +44,13 @@ struct Shared {
 
 impl Replica {
     pub fn new(node: NodeId) -> Self {
-        let (position, leading) = Default::default();
+        let (position, leading, hurried) = Default::default();
         Self(Arc::new(Shared {
             node,
             ledger: SingleLock::default(),
             position,
             leading,
+            hurried,
             report: Mutex::default(),
             digests: Digests::default(),
             rounds: Arc::default(),
@@ -89,8 +92,28 @@ impl Replica {
         }
     }
 
+    /// The same, for what is known to be committed. In a large cluster, news otherwise comes only four times a second.
+    pub async fn hurry_until(&self, mut condition: impl FnMut(&Ledger) -> bool) {
+        struct Hurry<'a>(&'a watch::Sender<usize>);
+        impl Drop for Hurry<'_> {
+            fn drop(&mut self) {
+                self.0.send_modify(|count| *count -= 1);
+            }
+        }
+        if !condition(&self.read()) {
+            self.0.hurried.send_modify(|count| *count += 1);
+            let _hurry = Hurry(&self.0.hurried);
+            self.until(condition).await;
+        }
+    }
+
+    /// For the ledger service.
+    pub async fn until_hurried(&self) {
+        self.0.hurried.subscribe().wait_for(|&count| count > 0).await.expect("this replica holds the sender");
+    }
+
     pub async fn reach(&self, position: Position) {
-        self.until(|ledger| ledger.position() >= position).await;
+        self.hurry_until(|ledger| ledger.position() >= position).await;
     }
 
     /// The one way for a job to wait for a node. It fails as `Unavailable` when that node fails or leaves, and

@@ -5,6 +5,7 @@ mod changes;
 mod collection;
 mod costs;
 mod cut_off;
+mod following;
 mod going_back;
 mod health;
 mod hosts;

@@ -49,6 +49,8 @@ pub trait Machine: Send + Sync + 'static {
         through: Index,
         wants_change: bool,
     ) -> Result<(Vec<Self::Output>, Option<Bytes>)>;
+    /// Until this ends, an observer asks for news no more often than in an idle cluster, so that commits cost it no requests.
+    fn until_news_are_wanted(&self) -> impl Future<Output = ()> + Send;
     /// The state, and the index that it is as of. `None` if the machine has only the part.
     fn save(&self) -> Option<(Index, Bytes)>;
     /// Takes, in one step, the state that a saved one comes to after these commands.
@@ -110,6 +112,8 @@ pub struct Raft<M: Machine> {
     saved_part: Mutex<Option<M::Part>>,
     /// An observer needs the feed, though the state is no longer large.
     feed_wanted: Notify,
+    /// The last index that anybody has waited for.
+    awaited: watch::Sender<Index>,
     room: Semaphore,
     has_write: Notify,
     commit: watch::Sender<Index>,
@@ -225,6 +229,7 @@ impl<M: Machine> Raft<M> {
             feed: Mutex::new(None),
             saved_part: Mutex::new(None),
             feed_wanted: Notify::new(),
+            awaited: watch::Sender::new(0),
             room: Semaphore::new(proposing::MAX_UNDER_WAY),
             has_write: Notify::new(),
             commit: watch::Sender::default(),
@@ -341,6 +346,7 @@ impl<M: Machine> Raft<M> {
     }
 
     async fn reach(&self, index: Index) {
+        self.awaited.send_modify(|awaited| *awaited = index.max(*awaited));
         self.applied.subscribe().wait_for(|&applied| applied >= index).await.expect("we hold the sender");
     }
 

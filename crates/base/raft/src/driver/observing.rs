@@ -5,8 +5,9 @@ use std::{sync::Arc, time::Duration};
 
 use cairn_core::{LedgerId, NodeId, Principal, Result, error};
 use cairn_env::{Endpoint, rpc};
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{
     Machine, Raft, Status,
@@ -14,8 +15,8 @@ use super::{
     parts::{Follower, Offered, Wanted},
 };
 use crate::{
-    log::Index,
-    transfer::{Assembly, Cursor, Piece},
+    log::{Entry, Index},
+    transfer::{Assembly, Cursor, PIECE_BYTES, Piece},
     voters::Voters,
 };
 
@@ -55,6 +56,18 @@ pub struct Observed {
     part: Option<Offered>,
 }
 
+impl Observed {
+    fn has_all_news(&self) -> bool {
+        match (&self.piece, &self.part) {
+            (_, Some(offered)) => offered.has_all_news(),
+            (Some(Piece::Entries { entries, .. }), _) => {
+                entries.iter().map(Entry::weight_bytes).sum::<usize>() < PIECE_BYTES
+            }
+            (piece, _) => piece.is_none(),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Observer {
     source: Option<Endpoint>,
@@ -64,6 +77,8 @@ pub(super) struct Observer {
     /// The node that last failed to answer. It may be frozen, and the next wait would be twice as long.
     silent: Option<Endpoint>,
     assembly: Assembly,
+    /// When it last asked, if the answer had all the news.
+    up_to_date_at: Option<Instant>,
     /// When a leader last added a commit to this node's own log.
     pub own_log_grew: Option<Instant>,
 }
@@ -137,6 +152,15 @@ impl<M: Machine> Raft<M> {
         follower: &mut Follower<M>,
         applied: Index,
     ) -> Option<(Option<Piece>, Option<Offered>)> {
+        if let Some(asked) = observer.up_to_date_at.take() {
+            let mut awaited = self.awaited.subscribe();
+            tokio::select! {
+                biased;
+                () = self.machine.until_news_are_wanted() => {}
+                () = awaited.wait_for(|&awaited| awaited > applied).map(drop) => {}
+                () = sleep_until(asked + HOLD) => {}
+            }
+        }
         let slow_nodes = self.state.lock().slow_nodes.clone();
         let is_slow = |source: &Endpoint| slow_nodes.iter().any(|slow| slow.address == source.address);
         if observer.source.as_ref().is_some_and(is_slow)
@@ -155,6 +179,7 @@ impl<M: Machine> Raft<M> {
         let request = Observe { ledger, cursor: observer.assembly.cursor(applied + 1), is_first, part };
         // On an overloaded machine every answer is late, so patience grows until one arrives.
         let patience = HOLD * (2 << observer.timeouts.min(5));
+        let asked = Instant::now();
         let answer = timeout(patience, self.env.call(&source, &request)).await;
         observer.timeouts = if answer.is_err() { observer.timeouts + 1 } else { 0 };
         observer.silent = answer.is_err().then(|| source.clone());
@@ -165,6 +190,7 @@ impl<M: Machine> Raft<M> {
         self.meet(observed.ledger).await.ok()?;
         if observed.may_stay {
             (observer.source, observer.attempts) = (Some(source), 0);
+            observer.up_to_date_at = observed.has_all_news().then_some(asked);
         }
         self.drive(|state| {
             state.hearsay.0 = observed.leader;
@@ -216,7 +242,7 @@ impl<M: Machine> Raft<M> {
             let _ = timeout(HOLD, reached.wait_for(|&reached| reached >= next)).await;
             // Timers count whole milliseconds, so a few observers cause no delay.
             if delay.saturating_sub(began.elapsed()) > Duration::from_millis(1) {
-                tokio::time::sleep_until(began + delay.min(HOLD)).await;
+                sleep_until(began + delay.min(HOLD)).await;
             }
         }
         let part = match self.part_for(observer, &request) {

@@ -191,7 +191,7 @@ impl Store {
             ruling = rule(ledger, self.replica.node(), peer, header).transpose();
             ruling.is_some()
         };
-        let _ = timeout(REPLICA_PATIENCE, self.replica.until(is_decided)).await;
+        let _ = timeout(REPLICA_PATIENCE, self.replica.hurry_until(is_decided)).await;
         let role = ruling.unwrap_or_else(|| Err(self.lagging()))?;
         self.check_quota(CountUpload { by: peer, header: *header, abandoned_bytes }).await.map(|()| role)
     }

@@ -35,7 +35,7 @@ impl Store {
         self.admit(peer)?;
         // Before that, the quota and the charges here may be older than the backup. The caller then goes by its own count.
         let writer = upload.header.object.id.writer();
-        timeout(COUNT_PATIENCE, self.replica.until(|ledger| ledger.has_issued(writer)))
+        timeout(COUNT_PATIENCE, self.replica.hurry_until(|ledger| ledger.has_issued(writer)))
             .await
             .map_err(|_| self.lagging())?;
         Ok(self.uncommitted.admit(&self.replica.read(), &upload))

@@ -12,7 +12,10 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::{feed::Feed, file::PartFile, follower::Follower};
 use super::Machine;
-use crate::log::{EntryId, Index};
+use crate::{
+    log::{EntryId, Index},
+    transfer::PIECE_BYTES,
+};
 
 /// An anchor is an index that this divides.
 const ANCHOR_SPACING: Index = 64;
@@ -77,6 +80,16 @@ pub(super) struct Offered {
     slices: Option<Vec<Slice>>,
     /// The voter's entries at those indexes, as far as it has committed them and still has them.
     witnessed: Vec<EntryId>,
+}
+
+impl Offered {
+    pub fn has_all_news(&self) -> bool {
+        self.slices.as_ref().is_some_and(|slices| {
+            let changes = || slices.iter().map(|slice| &slice.change);
+            !changes().any(Change::is_whole)
+                && changes().map(|change| change.bytes.len()).sum::<usize>() < PIECE_BYTES
+        })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
