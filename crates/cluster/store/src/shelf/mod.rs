@@ -193,6 +193,8 @@ impl Shelf {
                 Home::OwnFile => self.files.body(header),
                 Home::Volume { name, offset } => self.log.body(name, offset),
             };
+            let is_open = matches!(home, Home::Volume { name, .. } if self.log.is_open(name));
+            let source = if is_open && source == Source::Cache { Source::CacheOnly } else { source };
             let payload = body.read(header, ranges, source);
             // A failure means nothing if the shard has been moved or removed meanwhile.
             if payload.is_err() && locate() != Some(home) {

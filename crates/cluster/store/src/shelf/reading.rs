@@ -20,7 +20,10 @@ const PAGE_BYTES: u64 = 4 << 10;
 /// Where a read may get its bytes from.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Source {
+    /// Long reads of cold data go round it.
     Cache,
+    /// For a file that is being written. On ext4 and XFS, each write waits for the direct reads of its file.
+    CacheOnly,
     Medium,
 }
 
@@ -52,7 +55,7 @@ impl Body<'_> {
             range.start / block * block..range.end.next_multiple_of(block).min(header.payload_len())
         };
         let runs: Ranges = ranges.iter().map(whole_blocks).collect();
-        let file = (source == Source::Cache).then(|| self.folder.open(&self.file));
+        let file = (source != Source::Medium).then(|| self.folder.open(&self.file));
         let file = file.transpose().map_err(unreadable)?;
         let sweeps = sweeps(runs.iter().map(|run| in_file(&run)));
         let is_short = |sweep: &Range<u64>| sweep.end - sweep.start <= SHORT_SWEEP_BYTES;
@@ -67,7 +70,7 @@ impl Body<'_> {
             if end > sweep.end {
                 sweep = sweeps.next().expect("each run lies in a sweep");
                 swept = file.as_ref().filter(|_| !is_short(&sweep)).and_then(|file| {
-                    let swept = file.read_if_cold(sweep.clone());
+                    let swept = (source == Source::Cache).then(|| file.read_if_cold(sweep.clone())).flatten();
                     if swept.is_none() {
                         file.prefetch(sweep.clone());
                     }

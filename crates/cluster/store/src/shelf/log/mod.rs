@@ -122,6 +122,10 @@ impl Log {
         catalog.has_volume(name) && name.number == catalog.last_volume_number()
     }
 
+    pub fn is_open(&self, name: VolumeName) -> bool {
+        !self.roll.has(name)
+    }
+
     pub fn has_journal(&self) -> bool {
         self.journal_for(0).is_some()
     }

@@ -53,6 +53,10 @@ impl Roll {
         self.sizes.lock().insert(name, size);
     }
 
+    pub fn has(&self, name: VolumeName) -> bool {
+        self.sizes.lock().contains_key(&name)
+    }
+
     /// Call it before a volume is appended to or removed.
     pub fn strike(&self, name: VolumeName) {
         self.sizes.lock().remove(&name);
