@@ -16,6 +16,8 @@ const CURSOR: Envelope = Envelope { name: "scrub's cursor", magic: *b"CSCR", ver
 const CURSOR_FILE: &str = "scrub";
 /// A read goes on across a gap of up to this size, which costs less than a seek.
 const GAP_BYTES: u64 = 1 << 20;
+/// A stretch is read in parts of this size. A longer one would need a new buffer, which costs as much as checking it.
+const READ_BYTES: u64 = 9 << 20;
 
 /// What comes next in a lap: first the volumes, oldest first, and then the shards that have files of their own.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -150,17 +152,23 @@ impl Shelf {
     /// Reads a stretch from the medium, and gives the shards that it can't vouch for. They may only have moved, or lie
     /// beside a bad sector, so it is for [`Self::verify`] to judge them.
     pub async fn suspects_in(self: &Arc<Self>, stretch: Stretch) -> Vec<ShardHeader> {
-        let (Some(name), Some(&first)) = (stretch.volume, stretch.records.first()) else {
-            return stretch.headers().collect();
-        };
+        let Some(name) = stretch.volume else { return stretch.headers().collect() };
         self.blocking(move |shelf| {
-            let bytes = shelf.log.read_uncached(name, first.offset..first.offset + stretch.bytes());
-            let is_sound = |record: &Record| {
-                let body = (record.offset - first.offset) as usize + PREFIX_BYTES
-                    ..(record.end() - first.offset) as usize;
-                bytes.as_ref().is_ok_and(|bytes| record.header.verify(&bytes[body]).is_ok())
-            };
-            stretch.records.iter().filter(|record| !is_sound(record)).map(|record| record.header).collect()
+            let (mut rest, mut suspects) = (&stretch.records[..], Vec::new());
+            while let Some(&Record { offset: start, .. }) = rest.first() {
+                let records;
+                (records, rest) =
+                    rest.split_at(rest.partition_point(|it| it.end() - start <= READ_BYTES).max(1));
+                let bytes = shelf.log.read_uncached(name, start..records[records.len() - 1].end());
+                let is_sound = |record: &Record| {
+                    let body =
+                        (record.offset - start) as usize + PREFIX_BYTES..(record.end() - start) as usize;
+                    bytes.as_ref().is_ok_and(|bytes| record.header.verify(&bytes[body]).is_ok())
+                };
+                suspects
+                    .extend(records.iter().filter(|record| !is_sound(record)).map(|record| record.header));
+            }
+            suspects
         })
         .await
     }
