@@ -183,7 +183,7 @@ fn time_repair(
                 let heirs = doomed.map_or(0, |(_, heirs)| heirs.len());
                 admin.wait_for_status("the disks to be loaded", |status| {
                     let disks = status["nodes"][0]["disks"].as_array().into_iter().flatten();
-                    disks.filter(|disk| disk["state"] == "up").count() == heirs
+                    doomed.is_none() || disks.filter(|disk| disk["state"] == "up").count() == heirs
                 })?;
                 beside.back_up(args.megabytes_a_second)
             });
