@@ -63,7 +63,7 @@ impl Shelf {
         let catalog = Arc::<Mutex<Catalog>>::default();
         let (log_env, log_catalog, folder) = (env.clone(), catalog.clone(), disk.clone());
         let open = move || {
-            let journals = home.map(|home| Journals::open(&*home)).transpose().map_err(from_io)?;
+            let journals = home.map_or(Ok(None), |home| Journals::open_if_usable(&*home)).map_err(from_io)?;
             Result::<_>::Ok((
                 Arc::new(Files::open(&*disk).map_err(from_io)?),
                 Log::open(log_env, &*disk, journals, log_catalog)?,

@@ -14,7 +14,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use cairn_core::envelope::Envelope;
-use cairn_env::{Disk, File};
+use cairn_env::{Disk, File, is_shortage};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -55,6 +55,17 @@ impl Journals {
     /// `home` is the store's own folder.
     pub fn open(home: &dyn Disk) -> io::Result<Self> {
         home.folder(FOLDER).map(Self)
+    }
+
+    /// The other disks must load beside an SSD that is full or failing.
+    pub fn open_if_usable(home: &dyn Disk) -> io::Result<Option<Self>> {
+        match Self::open(home).and_then(|all| all.volumes().map(|_| all)) {
+            Err(error) if !is_shortage(&error) => {
+                tracing::warn!(%error, "can't use `{FOLDER}` in the store's folder");
+                Ok(None)
+            }
+            opened => opened.map(Some),
+        }
     }
 
     /// The volumes that have one.
