@@ -8,7 +8,7 @@ use serde::de::IgnoredAny;
 use super::Team;
 use crate::{
     check::Claim,
-    load::Actor,
+    load::{Actor, wait_until},
     local::cluster::{Cluster, Setup, Shape},
     record::{Ending, Snapshot},
     s3::URL,
@@ -35,7 +35,14 @@ pub(super) fn run(team: &Team) -> Result<()> {
 /// Returns what the mirror then lists.
 fn push(team: &Team, actor: &Actor) -> Result<Vec<Snapshot>> {
     let before = ids(&team.read::<Vec<Snapshot>>(&["snapshots"])?);
-    team.read::<IgnoredAny>(&["mirror", "push", URL, ["--delay=0s", "--delay=10s"][fastrand::usize(..2)]])?;
+    let (push, mut outcome) =
+        (["mirror", "push", URL, ["--delay=0s", "--delay=10s"][fastrand::usize(..2)]], Ok(IgnoredAny));
+    // S3 refuses a node for as long as its clock is wrong.
+    wait_until(|| {
+        outcome = team.read(&push);
+        Ok(!outcome.as_ref().is_err_and(|error| error.to_string().contains("RequestTimeTooSkewed")))
+    })?;
+    outcome?;
     let throughout = &before & &ids(&team.read::<Vec<Snapshot>>(&["snapshots"])?);
     let mirrored: Vec<Snapshot> = team.read(&["snapshots", "--mirror", URL])?;
     actor.probe(Claim::PushIsWhole, "what it left out", BTreeSet::new(), &throughout - &ids(&mirrored))?;
