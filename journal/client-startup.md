@@ -52,3 +52,13 @@ three alternating runs. The nodes changed between these commits too:
   would trust every file system's directory timestamps with whole files.
 - Linking statically or at a fixed address. The first changes how names are resolved, and the second gives up
   address randomisation in a program that faces the network, each for a few percent.
+
+## Fewer calls, and no gain
+
+On a host with any share mounted, a backup forked three probes for paths that couldn't lead there. Now only a path with a server, a symlink or `..` on its way is probed. The file cache is opened with fewer reads, and two notes are
+overwritten in place, where emptying them first had made ext4 flush them.
+
+A backup of one changed file to six nodes went from 4,050 system calls to 750, and from 32 sleeps to 21. Its processor time didn't move: 14.4 and 15.2 ms before, and 15.2 and 15.1 after, as medians of 41 runs in turn on an
+overloaded machine. The later build had other changes too.
+
+It has some 1,350 page faults, twice those of the first release. The loader's relocations cause 300, and loading the cached index at least 115. Building only the chosen command's options gained 0.3 ms, but replaced four commands' summaries, and was undone.
