@@ -67,7 +67,7 @@ So a section starts afresh on one night, once two fifths of its patches are due.
 and that night costs as much as one without patches.
 
 Letting last night's patch serve as a base, for the new bytes in it, keeps the depth at one and sent 1.93, 0.54, 0.62, 0.20 and 0.39 MB.
-But old patches then stay alive in every night's packs, and a restore read 18.4 MB from the disks for 14.1. It was dropped.
+But old patches then stay alive in every night's packs, and a restore read 18.4 MB from the disks for 14.1. It was dropped, and [came back](stacked-patches.md) with hourly backups.
 
 ## Finding the base
 

@@ -134,7 +134,10 @@ impl Tool for Restic {
         let line = command.join(OsStr::new(" "));
         let words = match self.flavour {
             Flavour::Restic => [&["--stdin-from-command".as_ref(), "--".as_ref()], command].concat(),
-            Flavour::Rustic => vec!["--stdin-command".as_ref(), line.as_os_str(), "-".as_ref()],
+            // With a parent, it would take the output to be unchanged.
+            Flavour::Rustic => {
+                vec!["--force".as_ref(), "--stdin-command".as_ref(), line.as_os_str(), "-".as_ref()]
+            }
         };
         self.run_backup(host, &words)
     }
