@@ -10,7 +10,7 @@ and a replay showed that reading each once would save 40 to 48% of the heads' ti
 | **Fetch all that is known to be wanted of the pack, and spool what lies beyond the window** | Chosen. The order of the output stays, so restores, archives and guests' disks all gain, and trees too |
 
 The schedule hardly changed. It plans the same visits, and a later one finds its chunks in the spool, next to each other. The spool holds stored chunks, which are verified when they are used, so if it fills up, fails or lies, the nodes are asked again.
-A first backup spools nothing, as each of its packs lies within a window. The schedule knows some 50,000 chunks ahead, or 13,000 on two cores, and a pack that spans more is visited once for each such stretch.
+A first backup spools nothing, as each of its packs lies within a window. The schedule knows some 50,000 chunks ahead ([at first 13,000 on two cores](aged-guests.md)), and a pack that spans more is visited once for each such stretch.
 
 ## Figures
 

@@ -56,7 +56,9 @@ These are from `cairn-lab guests`, through QMP, with disks of 40 GiB, an optimis
 | 1, idle | Later | 0 | 0 | Under 0.05 MB | 0.04 s | 0.13-0.20 s | 31 MiB |
 
 Four guests with 300 MiB each peaked at 153 MiB in their first window. Three guests at once weren't tried.
-Through libvirt each step is a run of `virsh`. An unoptimised build took 1.5 s for a nearly idle Debian guest, with its freeze.
+
+Through libvirt each step was a run of `virsh`. Now one interactive `virsh` takes them all, between two marks that it echoes. An idle guest without an agent went from 0.45-0.46 s of processor time to 0.07-0.08,
+and from 1.1-1.3 s to 0.33-0.74 on a busy machine (three runs each). libvirt's C library would have tied every host to it, and its wire protocol isn't public.
 
 ## Guests that move
 
