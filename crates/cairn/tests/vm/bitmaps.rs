@@ -166,7 +166,8 @@ fn a_series_and_its_bitmap_follow_a_guest_that_migrates_within_a_group() -> Resu
     rig.host = there;
     let second = rig.back_up("g", &["--machine=there"])?;
     assert_eq!((&second["job"], bytes_read(&second)), (&first["job"], 8 * KIB));
-    rig.expect_saved(&second, "g", DISK)
+    Process::run(rig.host.command(&["vm", "restore", "g", "back"]).current_dir(&rig.folder))?.ok()?;
+    rig.sh("qemu-img compare -U -F raw a.qcow2 back/a.raw").map(drop)
 }
 
 #[test]
