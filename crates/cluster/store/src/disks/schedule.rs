@@ -31,6 +31,7 @@ const LARGE_UNITS: usize = 256;
 const WRITE_UNIT_BYTES: usize = 1 << 20;
 /// Backups keep their claim for as long as their last write took, up to this.
 const LONGEST_CLAIM: Duration = Duration::from_secs(2);
+const QUIET_AFTER: Duration = Duration::from_secs(2);
 
 /// Why a disk is read or written.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -73,9 +74,14 @@ impl Purpose {
         matches!(self, Self::Backup | Self::Restore | Self::Rescue)
     }
 
-    /// What maintenance has handed to the kernel can't be overtaken, so it gets fewer.
-    fn large_reads_at_once(self) -> usize {
-        if self.is_pressing() { 16 } else { 4 }
+    /// What maintenance has handed to the kernel can't be overtaken, so it gets fewer. A repair that has the disk to itself
+    /// fills the disk's own queue, which shortens the seeks.
+    fn large_reads_at_once(self, is_quiet: bool) -> usize {
+        match self {
+            Self::Repair if is_quiet => 32,
+            _ if self.is_pressing() => 16,
+            _ => 4,
+        }
     }
 }
 
@@ -97,6 +103,8 @@ struct Share {
 struct Shares {
     all: Mutex<[Share; PURPOSES]>,
     changed: Notify,
+    /// When a pressing request last joined.
+    pressed_at: Mutex<Option<Instant>>,
 }
 
 /// Until when the disk is kept for backups that have no request just now. Other pressing work never waits for those.
@@ -149,9 +157,11 @@ impl Schedule {
     /// Waits for a turn at the disk.
     pub async fn enter(&self, purpose: Purpose, work: Work) -> Turn {
         let (bytes, overhead_bytes, units) = match work {
-            Work::Read { bytes, seeks } => {
-                (bytes, seeks as u64 * SEEK_BYTES, LARGE_UNITS / purpose.large_reads_at_once())
-            }
+            Work::Read { bytes, seeks } => (
+                bytes,
+                seeks as u64 * SEEK_BYTES,
+                LARGE_UNITS / purpose.large_reads_at_once(self.shares.is_quiet()),
+            ),
             Work::Write { bytes } => (bytes, APPEND_BYTES, bytes.div_ceil(WRITE_UNIT_BYTES).min(LARGE_UNITS)),
         };
         let lane = &self.lanes[purpose as usize];
@@ -170,7 +180,14 @@ impl Schedule {
 }
 
 impl Shares {
+    fn is_quiet(&self) -> bool {
+        self.pressed_at.lock().is_none_or(|at| at.elapsed() > QUIET_AFTER)
+    }
+
     fn join(self: &Arc<Self>, purpose: Purpose, place: OwnedSemaphorePermit) -> Turn {
+        if purpose.is_pressing() {
+            *self.pressed_at.lock() = Some(Instant::now());
+        }
         let mut all = self.all.lock();
         match slowest_clock(&*all, claim(&*all).is_some()) {
             // Time spent idle earns no credit.
