@@ -103,3 +103,19 @@ which would be 1 GB. That isn't mended.
 
 The ledger's protocol is unchanged. The model already lets a server give any subset of the offered packs, so it covers late slices and lost claims as it is.
 The simulation now splits the index into 8 to 128 ranges in two storms of five, and one in ten has 9 to 17 nodes. Relays need 49 nodes, so only a scenario tests them.
+
+## Following the ledger at leisure
+
+Above 32 nodes, a node that doesn't vote now asks for news four times a second, as when idle. It asks at once if a request waits for a commit. Each cell has the medians of three runs before and after, on an overloaded machine.
+
+| One backup of ten files | Requests for the log | The nodes' processor time, ms |
+|---|---|---|
+| 48 nodes, one host | 62; 17 | 86; 78 |
+| 150 nodes, one host | 203; 22 | 289; 275 |
+| 150 nodes, `--hosts 12` | 195; 10 | 152; 88 |
+| 12 nodes, `--hosts 12`, where it doesn't apply | 10; 10 | 23; 27 |
+
+**The guess that the requests were the cost was mostly wrong.** A lone backup still gives every node news, and each of its watchers then wakes. That profile is flat. The wakings are now bounded for each second, so
+backups that overlap share them, as the target's 55 a second would. The goal is still missed, and 1,000 nodes weren't run. The price is up to a quarter of a second more before most nodes have a snapshot's commit.
+
+On 12 nodes, a lone backup costs 38 ms where it cost 32 in 0.4.0 (one run each). It causes 9.5 requests for acknowledgements, which rule 43 added, and 4 more puts, as a pack of its own for the trees would. It saves 5 reads.

@@ -84,6 +84,12 @@ On modelled disks the window is still a little over its goal of 20% longer. Six 
 
 These hosts begin when the repair has all its shards in flight, which a long window meets only once.
 
+## A deeper queue
+
+Repair handed a disk four reads at a time, so that backups could overtake. It now hands over 32 if no backup or restore has used that disk for two seconds. With 48 modelled disks and a lost node
+(`--slowdown 8 --stored-megabytes 3000 --disk-gibibytes 2 --lose node`), two alternating runs went from 1.23 and 0.97 times a disk's rate to 1.54 and 1.60. The runs took 9 to 15 s, so their slopes say little: 2.6 and 1.2 before, and 3.9 and 5.5 after.
+The goal of 3 isn't shown. The first backup after a pause may wait for those 32 reads.
+
 ## Not built
 
 - **Reading in the order of the disks.** A night's shards lie in runs, so a helping node that rebuilt neighbours together could read at perhaps 80% of a disk's rate, for 3.9. It needs each shard's place from the peers.
