@@ -48,6 +48,11 @@ A disk goes without the journal for 16 batches whenever that was slower than the
 In proportion, a mean backup of 300 MB cost the cluster about 350 seeks and 330 flushes, and now costs 60 and 45. Saturated disks gained little rate, since they now idle a sixth of the time.
 That wasn't traced. The admitted requests may gather at one disk.
 
+## Power cuts
+
+One real node had its disk and its SSD on ext4, and both were shut down without flushing (`EXT4_IOC_SHUTDOWN`) just after a backup, three times. Each time the volume lacked 28 MB, which the start replayed.
+The last backup restored exactly, and `check --read-data` found nothing. The store's tests strike either disk before each change, with a power cut, a crash or a failed sync.
+
 ## What failed
 
 The first build compared the journal with the fastest sync that the disk had ever made, and gained nothing. The benchmark's disks run at full speed while they are filled, and a controller's cache would do the same.
