@@ -1,6 +1,10 @@
 //! Holds, the trash, quotas and the policy's expiry, while the keeper collects without a grace period.
 
-use std::{fs, thread::sleep, time::SystemTime};
+use std::{
+    fs,
+    thread::sleep,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context, Result};
 use serde_json::Value;
@@ -80,11 +84,13 @@ pub fn quota(team: &Team) -> Result<()> {
 /// Imports of any date come last, and must push out no backup.
 pub fn expiry(team: &Team) -> Result<()> {
     const KEPT: usize = 2;
+    /// The nodes' clocks may be three days behind, and they refuse a date in their future.
+    const LEAST_AGE: Duration = Duration::from_secs(4 * 24 * 3600);
     let actor = team.enrol("solo-expiry")?;
     team.order(&["host", "set", &actor.host, "--imports", "allow"])?;
     for _ in team.rounds() {
         let backups = (0..KEPT + 2).map(|_| actor.night(&["--job=files"])).collect::<Result<Vec<_>>>()?;
-        for age in [random_time(1000..5000), random_time(100_000..10_000_000_000)] {
+        for age in [LEAST_AGE, LEAST_AGE + random_time(0..10_000_000_000)] {
             let time = humantime::format_rfc3339_seconds(SystemTime::now() - age).to_string();
             actor.night(&["--job=files", "--time", &time])?;
         }

@@ -159,17 +159,27 @@ pub fn keep(rules: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Snapsh
     };
     let mut kept = BTreeMap::<_, Vec<_>>::new();
     let good = trustworthy(history, now);
-    let full: Vec<_> = good.iter().filter(|snapshot| snapshot.emptied_paths == 0).cloned().collect();
-    let complete: Vec<_> = full.iter().filter(|snapshot| !snapshot.is_flawed).cloned().collect();
-    // While a loss lasts no snapshot is complete, and only these have sound copies of what was written since.
-    let unflawed: Vec<_> = good.iter().filter(|snapshot| !snapshot.is_flawed).cloned().collect();
+    // A wrong date makes a snapshot no less complete, so the other kinds are also left out whatever the dates.
+    let whole = those(history, |snapshot| !snapshot.is_damaged);
+    let mut runs = vec![history.to_vec()];
+    for sound in [&good, &whole] {
+        runs.extend([
+            sound.clone(),
+            those(sound, |snapshot| snapshot.emptied_paths == 0),
+            // While a loss lasts no snapshot is complete, and only these have sound copies of what was written since.
+            those(sound, |snapshot| !snapshot.is_flawed),
+            those(sound, |snapshot| !snapshot.is_incomplete()),
+        ]);
+        if good.len() == whole.len() {
+            break;
+        }
+    }
     let mut keep = |snapshot: &Dated, reason| {
         let reasons = kept.entry(snapshot.id).or_default();
         reasons.extend((!reasons.contains(&reason)).then_some(reason));
     };
-    let runs = [history, &good, &full, &unflawed, &complete];
     for (reason, count, _) in counts(rules) {
-        for snapshots in runs {
+        for snapshots in &runs {
             let periods = snapshots.chunk_by(|a, b| reason.period(a, &zone) == reason.period(b, &zone));
             periods
                 .filter_map(<[_]>::last)
@@ -178,20 +188,28 @@ pub fn keep(rules: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Snapsh
                 .for_each(|newest| keep(newest, reason));
         }
     }
-    for snapshots in runs.into_iter().filter(|_| !rules.keep_within.is_zero()) {
+    for snapshots in runs.iter().filter(|_| !rules.keep_within.is_zero()) {
         let Some(newest) = snapshots.last() else { continue };
         let is_within = |snapshot: &&Dated| newest.time.since(snapshot.time) <= rules.keep_within;
         snapshots.iter().rev().take_while(is_within).for_each(|snapshot| keep(snapshot, Reason::Within));
     }
     // From level 3 the snapshot from before a loss is held by name instead, but a host can't follow every flaw.
-    let is_flawed = good.last().is_some_and(|newest| newest.is_flawed);
-    for snapshot in fullest(&good).into_iter().filter(|snapshot| is_flawed || snapshot.comparison.is_none()) {
-        kept.entry(snapshot.id).or_insert_with(|| vec![Reason::Fullest]);
+    for sound in [&good, &whole] {
+        let is_flawed = sound.last().is_some_and(|newest| newest.is_flawed);
+        for snapshot in
+            fullest(sound).into_iter().filter(|snapshot| is_flawed || snapshot.comparison.is_none())
+        {
+            kept.entry(snapshot.id).or_insert_with(|| vec![Reason::Fullest]);
+        }
     }
     for snapshot in overtaken(&good, rules.keep_last, now) {
         kept.entry(snapshot.id).or_insert_with(|| vec![Reason::Pace]);
     }
     kept
+}
+
+fn those(snapshots: &[Dated], is_wanted: impl Fn(&Dated) -> bool) -> Vec<Dated> {
+    snapshots.iter().filter(|snapshot| is_wanted(snapshot)).cloned().collect()
 }
 
 /// The snapshots that would still be among the last `count`, if their series had gone on at the pace at which it made them. So
@@ -439,6 +457,23 @@ mod tests {
             }
             let after = keep(&rules, &history, now);
             assert!(before.keys().all(|id| after.contains_key(id)));
+        }
+    }
+
+    #[test]
+    fn a_wrong_date_lets_no_worse_snapshot_take_a_complete_ones_place() {
+        let now = Timestamp(FIRST_DAY * DAY_MS);
+        let sound =
+            Dated { time: now, bytes: 100, comparison: Some(Comparison::default()), ..Dated::default() };
+        for worse in [
+            Dated { is_flawed: true, ..sound.clone() },
+            Dated { emptied_paths: 1, ..sound.clone() },
+            Dated { is_damaged: true, ..sound.clone() },
+        ] {
+            let misdated = Dated { time: Timestamp(now.0 + 3 * DAY_MS), ..sound.clone() };
+            let history = [misdated, Dated { id: SnapshotId(1), ..worse }];
+            let kept = keep(&Rules { keep_last: 1, ..Rules::default() }, &history, now);
+            assert_eq!(kept.len(), 2, "{history:?}");
         }
     }
 }
