@@ -365,3 +365,26 @@ fn a_change_that_old_disks_could_undo_is_made_and_exits_3_until_enough_voters_ha
     admin.wait_healthy()?;
     admin.run(&change)?.ok().map(drop)
 }
+
+#[test]
+fn a_recovery_exits_3_only_if_a_snapshot_may_have_left_no_trace() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(3))?;
+    let admin = cluster.admin().clone();
+    cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    for (emptied, code, snapshots) in [(1, 0, 1), (3, 3, 0)] {
+        (0..3).try_for_each(|node| cluster.kill(node))?;
+        (0..3).try_for_each(|node| fs::remove_dir_all(cluster.node_dir(node).join("data/ledger")))?;
+        (0..emptied).try_for_each(|node| cluster.wipe(node))?;
+        (0..3).try_for_each(|node| cluster.restart(node))?;
+        await_plan(&admin, 0)?;
+
+        let recovery = admin.run(&["recover", "--yes", "--json"])?;
+        assert_eq!(recovery.code, Some(code), "{recovery:?}");
+        let report: serde_json::Value = serde_json::from_str(&recovery.stdout)?;
+        assert_eq!(report["may_lack_snapshots"], code == 3);
+        assert_eq!(recovery.stderr.contains("can't be named"), code == 3);
+        assert_eq!(admin.json(&["snapshots"])?.as_array().map(Vec::len), Some(snapshots));
+        assert_eq!(admin.json(&["status"])?["recovering"], false);
+    }
+    Ok(())
+}

@@ -319,3 +319,37 @@ fn a_recovery_with_no_ledger_and_no_placement_keeps_the_protections_that_a_node_
         host.restore(*first, &Tree::of(0..4)).await.unwrap();
     });
 }
+
+#[test]
+fn voters_that_went_back_in_time_do_not_overwrite_the_saved_placement() {
+    World::run(1, async |world| {
+        let split @ Split { cluster, host, voters, observer, .. } = &Split::start(&world).await;
+        let pass_an_anchor = async || {
+            for _ in 0..64 {
+                cluster.admin.ledger.submit(Command::MARK).await.unwrap();
+            }
+            split.until_observer_agrees().await;
+        };
+        pass_an_anchor().await;
+        let images = Vec::from_iter(voters.iter().map(|&voter| cluster.machine(voter).drive.image()));
+        host.back_up(&Tree::of(4..8)).await.unwrap();
+        pass_an_anchor().await;
+        let usage = |ledger: Ledger| ledger.charges().of(ledger.hosts().named("web").unwrap().id);
+        let (before, fetches) = (usage(cluster.ledger()), split.whole_fetches());
+
+        cluster.machines().iter().for_each(|machine| machine.process.lose_power());
+        voters.iter().zip(&images).for_each(|(&voter, image)| cluster.machine(voter).drive.roll_back(image));
+        cluster.machines().iter().for_each(|machine| cluster.restart(machine.id));
+        cluster
+            .until("the observer has the earlier placement", async || split.whole_fetches() > fetches)
+            .await;
+        sleep(SECOND * 5).await;
+        cluster.machine(*observer).process.lose_power();
+        cluster.restart(*observer);
+        sleep(SECOND * 5).await;
+
+        // Only the saved placement knows what the second backup was charged.
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        assert_eq!(usage(cluster.ledger()), before);
+    });
+}
