@@ -19,5 +19,6 @@ A snapshot that is later than every placement, and whose record is lost too, can
 has parity. Nodes that were away already held the recovery up, but their empty replacements didn't count. Now they do, and the command names the doubt and exits 3.
 
 **Tests.** In `dev/sim/tests/sim/placement.rs`, `a_recovery_without_any_voter_uses_the_placement_that_a_restarted_node_has_saved`,
+`voters_that_went_back_in_time_do_not_overwrite_the_saved_placement`,
 `a_recovery_with_no_ledger_and_no_placement_keeps_the_protections_that_a_node_has_noted` and
 `a_recovery_without_a_catalog_names_a_snapshot_whose_record_is_lost_and_waits_for_the_admin`.

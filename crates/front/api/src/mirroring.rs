@@ -8,6 +8,7 @@ use cairn_ledger::{Command, MirrorSchedule, keeping::GetUsage, queries::GetMirro
 pub use cairn_mirror::push::{Phase, Progress};
 use cairn_mirror::{Address, Buckets, push};
 use serde::Serialize;
+use tokio::sync::watch;
 
 use crate::{
     Call, Topic, check,
@@ -149,9 +150,22 @@ pub async fn schedule(
 /// and like a check it blocks.
 pub async fn fill(call: &Call, address: &Address, read_share: f64) -> Result<Filled> {
     call.credential()?.admin()?;
+    let (cluster, figures) = (call.cluster()?, watch::Sender::default());
+    let work = fill_and_check(call, &cluster, address, read_share, &figures);
+    cairn_mirror::as_task(&cluster, figures.subscribe(), Box::pin(work)).await
+}
+
+async fn fill_and_check(
+    call: &Call,
+    cluster: &cairn_reader::Cluster,
+    address: &Address,
+    read_share: f64,
+    figures: &watch::Sender<cairn_mirror::Filled>,
+) -> Result<Filled> {
     let how = check::Request { read_share, ..Default::default() };
-    let (cluster, mirror) = (call.cluster()?, mirrors::open(call, address).await?);
-    let show = |cairn_mirror::Filled { bytes, snapshots, packs_left, jobs_left, .. }| {
+    let mirror = &mirrors::open(call, address).await?;
+    let show = |latest @ cairn_mirror::Filled { bytes, snapshots, packs_left, jobs_left, .. }| {
+        figures.send_replace(latest);
         let mut line = format!("copied {} and {snapshots} snapshots", cairn_units::bytes(bytes));
         if packs_left > 0 {
             line = format!(
@@ -163,18 +177,18 @@ pub async fn fill(call: &Call, address: &Address, read_share: f64) -> Result<Fil
     };
     let lent = if matches!(address, Address::S3 { .. }) { RealBuckets.own_access()? } else { None };
     let cairn_mirror::Filled { mut bytes, mut damaged_packs, .. } =
-        cairn_mirror::fill(&cluster, &mirror, lent, show).await?;
-    let mut report = check::examine(call, &cluster, how).await?;
+        cairn_mirror::fill(cluster, mirror, lent, show).await?;
+    let mut report = check::examine(call, cluster, how).await?;
     // The check doesn't look in the trash. Since an earlier run the mirror may have become another, or have had a push.
     if report.has_damage || damaged_packs > 0 || bytes == 0 {
         call.inform(Topic::FillProgress, "looking in the mirror for what the cluster lacks");
-        let more = cairn_mirror::top_up(&cluster, &mirror, show).await?;
+        let more = cairn_mirror::top_up(cluster, mirror, show).await?;
         (bytes, damaged_packs) = (bytes + more.bytes, more.damaged_packs);
         if more.bytes + more.snapshots > 0 {
-            report = check::examine(call, &cluster, how).await?;
+            report = check::examine(call, cluster, how).await?;
         }
     }
-    let missed = cairn_mirror::missed_protections(&cluster, &mirror).await?;
+    let missed = cairn_mirror::missed_protections(cluster, mirror).await?;
     for protection in &missed {
         call.warn(
             Topic::ProtectionMissed,
@@ -197,7 +211,7 @@ pub async fn fill(call: &Call, address: &Address, read_share: f64) -> Result<Fil
         ));
     }
     if report.ok || report.has_damage {
-        cairn_mirror::note_checked(&cluster).await?;
+        cairn_mirror::note_checked(cluster).await?;
     }
     let ok = report.ok && missed.is_empty();
     if ok {

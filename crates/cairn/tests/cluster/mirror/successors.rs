@@ -450,3 +450,27 @@ fn a_ledger_that_is_lost_during_a_fill_loses_neither_the_new_backups_nor_the_fil
     web.expect_restores(&old, &files)?;
     web.expect_restores(&during, &later_files)
 }
+
+#[test]
+fn a_fill_can_be_cancelled_before_and_after_it_copies_the_packs() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let ((_, url), files) = (in_folder(&cluster), source(&cluster, 1, 1)?);
+    let snapshot = cluster.host("web")?.snapshot(&files)?;
+    push(cluster.admin(), &url, &[])?;
+    let new = made_for(&url, cluster.admin())?;
+    let admin = new.admin();
+    for step in ["mirror.filled", "mirror.all_copied"] {
+        new.hooks().arm(step)?;
+        let fill = Process::start(&mut admin.command(&["mirror", "fill", &url]))?;
+        new.hooks().reached(step)?;
+        let task = cairn_lab::harness::wait_for("the fill among the tasks", || {
+            Ok(admin.json(&["task", "list"])?[0]["id"].as_str().map(str::to_owned))
+        })?;
+        admin.run(&["task", "cancel", &task])?.ok()?;
+        let cancelled = fill.wait()?;
+        assert!(cancelled.code == Some(1) && cancelled.stderr.contains("was cancelled"), "{cancelled:?}");
+        crate::recovery::expect_refusal(admin, &["gc"], "run `cairn mirror fill`")?;
+    }
+    admin.run(&["mirror", "fill", &url])?.ok()?;
+    admin.add_host("web")?.expect_restores(&snapshot, &files)
+}

@@ -496,9 +496,13 @@ impl Ledger {
     pub fn check_not_recovering(&self) -> Result<()> {
         self.check_not_halted()?;
         if self.recovery.is_some() {
+            let (origin, command) = match self.mirroring.awaits_fill || self.mirroring.fill.is_some() {
+                true => ("the cluster is being filled from a mirror", "mirror fill"),
+                false => ("the ledger was recovered", "recover"),
+            };
             let refusal = error!(
                 Invalid,
-                "the ledger was recovered, and deletes nothing until a check has passed; run `cairn recover`"
+                "{origin}, and deletes nothing until a check has passed; run `cairn {command}`"
             );
             return Err(refusal.with_code(ErrorCode::NeedsRecovery));
         }

@@ -7,6 +7,7 @@ mod copier;
 mod nodes;
 mod plan;
 mod spreading;
+mod task;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -24,7 +25,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use self::copier::{Copier, Pass, bytes_of, copy_packs, open_writer};
-pub use self::nodes::Filler;
+pub use self::{nodes::Filler, task::as_task};
 use crate::{Access, Manifest, Mirror, PackRow, Site, SnapshotRow};
 
 /// Up to 2 GB, and a million entries. A stop wastes no more than that.

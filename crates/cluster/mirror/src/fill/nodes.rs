@@ -67,6 +67,9 @@ impl tasks::Kind for Reported {
 impl tasks::Progress for Reported {
     fn describe(&self) -> String {
         let Filled { packs_left, jobs_left, .. } = *self.figures.lock();
+        if packs_left == 0 {
+            return "listing or checking the snapshots".into();
+        }
         format!("{packs_left} packs are left, and the newest snapshots of {jobs_left} jobs")
     }
 }

@@ -14,18 +14,17 @@ use cairn_env::Backoff;
 use cairn_ledger::{FillStep, Lineage, Node, Snapshot, Wholeness, queries::ListCopied};
 use cairn_reader::Cluster;
 use futures::{TryStreamExt, future::join_all};
-use tokio::{sync::watch, time::sleep};
+use tokio::sync::watch;
 
 use super::{
     Filled, advance,
     copier::Pass,
-    nodes::{DoWork, ReportFill, Source, Worker},
+    nodes::{DoWork, Source, Worker},
     plan::{Done, Plan, Work},
 };
 use crate::{Access, Mirror, PackRow};
 
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(60));
-const REPORT_PAUSE: Duration = Duration::from_secs(1);
 /// A fault that takes long to show could otherwise go round the nodes for ever.
 const FAILURES_UNTIL_STAND_IN: usize = 8;
 
@@ -88,16 +87,12 @@ pub(super) async fn copy_all(
         figures: Cell::from_mut(filled),
         show: RefCell::new(show),
     };
-    let outcome = tokio::select! {
+    tokio::select! {
         biased;
         ended = spreading.announce_whole_snapshots() => ended,
-        Err(error) = spreading.keep_reporting() => Err(error),
         Err(error) = spreading.stand_in(mirror) => Err(error),
         _ = join_all(nodes.iter().map(|node| spreading.employ(node))), if !nodes.is_empty() => unreachable!("they never end"),
-    };
-    // After a failure the leader drops the task by itself, since it may be out of reach.
-    outcome?;
-    spreading.report(true).await
+    }
 }
 
 impl Spreading<'_> {
@@ -195,20 +190,6 @@ impl Spreading<'_> {
         if matches!(work, Work::Copy(_)) {
             self.show.borrow_mut()(figures);
         }
-    }
-
-    async fn keep_reporting(&self) -> Result<Infallible> {
-        loop {
-            self.report(false).await?;
-            sleep(REPORT_PAUSE).await;
-        }
-    }
-
-    async fn report(&self, is_over: bool) -> Result<()> {
-        self.cluster
-            .ledger
-            .ask(ReportFill { run: self.source.run, figures: self.figures.get(), is_over })
-            .await
     }
 }
 
