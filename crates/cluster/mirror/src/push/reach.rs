@@ -7,7 +7,10 @@ use cairn_env::{Endpoint, rpc};
 use cairn_ledger::{queries::GetPosition, waits::Purpose};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use super::{
     Options, Progress, Pusher,
@@ -17,6 +20,7 @@ use crate::{Access, Address, Kind, Name, Site, name::new_id};
 
 /// A node that reaches the mirror takes a few round trips to say so.
 const TRYING_PATIENCE: Duration = Duration::from_secs(30);
+const ORDER_POLL: Duration = Duration::from_millis(500);
 
 /// Has a node coordinate a push, or asks after the one that has this id.
 #[derive(Serialize, Deserialize)]
@@ -70,7 +74,20 @@ impl Pusher {
             let ledger = &pusher.cluster.ledger;
             let (options, least_manifest) = ledger.ask(GetOrder(id)).await?;
             pusher.replica.reach(ledger.ask(GetPosition).await?).await;
-            pusher.persist(options, least_manifest, &job.figures).await
+            // The order ends with the leader's task, as when that is cancelled.
+            let withdrawal = async {
+                loop {
+                    sleep(ORDER_POLL).await;
+                    if let Err(error) = ledger.ask(GetOrder(id)).await {
+                        return error;
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                error = withdrawal => Err(error),
+                outcome = pusher.persist(options, least_manifest, &job.figures) => outcome,
+            }
         };
         report(self.runner.start(id, work)).await
     }

@@ -10,6 +10,7 @@ use cairn_mirror::{
     push::{Options, Progress},
 };
 use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
+use cairn_upkeep::tasks::{CancelTask, ListTasks};
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
     future::BoxFuture,
@@ -511,5 +512,25 @@ fn a_push_changes_nothing_while_the_index_and_all_of_many_packs_fail() {
         scene.server.set(|_| None);
         assert_eq!(scene.open().await.unwrap().manifest(), before);
         assert_eq!(scene.push().await.unwrap().objects_mended, 0);
+    });
+}
+
+#[test]
+fn a_cancelled_push_stops_although_another_node_leads_it() {
+    World::run(1, async |world| {
+        let scene = Scene::new(&world, 3).await;
+        let (leader, ledger) = (scene.cluster.leader().unwrap().id, &scene.cluster.admin.ledger);
+        scene.host.back_up(&Tree::of(8..16)).await.unwrap();
+        scene.server.set(move |it| (it.from == Some(leader)).then_some(Fate::Fails));
+        let mut stop = world.stop_at("mirror.sent");
+        let cancel = async {
+            stop.reached().await;
+            ledger.ask(CancelTask(ledger.ask(ListTasks).await.unwrap()[0].id)).await.unwrap();
+        };
+        assert_eq!(tokio::join!(scene.push(), cancel).0.unwrap_err().code, cairn_core::ErrorCode::Stopped);
+        sleep(Duration::from_secs(1)).await;
+        drop(stop);
+        sleep(MINUTE).await;
+        assert_eq!(scene.push().await.unwrap().snapshots_added, 1, "the cancelled push went on");
     });
 }

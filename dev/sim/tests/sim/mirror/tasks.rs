@@ -1,8 +1,11 @@
 //! Listing and cancelling the leader's long tasks.
 
+use std::time::Duration;
+
 use cairn_core::{ErrorCode, ErrorKind};
 use cairn_sim::{TestCluster, Tree, World};
 use cairn_upkeep::tasks::{CancelTask, ListTasks};
+use tokio::time::timeout;
 
 use super::{Memory, blueprint_with, push, read_all};
 
@@ -30,7 +33,8 @@ fn a_cancelled_task_fails_for_its_caller_lets_go_of_its_writer_and_can_be_run_ag
                 assert!(ledger.ask(CancelTask(!task.id)).await.unwrap_err().is(ErrorKind::NotFound));
                 let (_process, as_host) = host.connect();
                 assert!(as_host.ledger.ask(CancelTask(task.id)).await.unwrap_err().is(ErrorKind::Denied));
-                ledger.ask(CancelTask(task.id)).await.unwrap();
+                let ended = timeout(Duration::from_secs(60), ledger.ask(CancelTask(task.id))).await;
+                ended.expect("the task goes on").unwrap();
             };
             assert_eq!(tokio::join!(run(), cancel).0.unwrap_err().code, ErrorCode::Stopped);
             assert!(ledger.ask(ListTasks).await.unwrap().is_empty());
