@@ -32,7 +32,8 @@ struct Lost {
 impl Lost {
     /// Its protections come after the new cluster has been made.
     fn cluster() -> Self {
-        World::run(1, async |world| {
+        // With a successor's seed it would draw that one's ledger id, and the successor would be its own predecessor.
+        World::run(u64::MAX, async |world| {
             let (bucket, mut snapshots) = (Memory::default(), Vec::new());
             let cluster = TestCluster::start(&world, blueprint_with(&bucket, 1)).await;
             cluster.enrol("stolen").await;
@@ -71,7 +72,8 @@ impl Lost {
         // A command gives up on a server that has never answered. A real bucket has repeated its request by then, and this one hasn't.
         let retrying = cairn_env::Backoff::new(Duration::from_millis(100), Duration::from_secs(1));
         let mirror = retrying.retry(3, async || open(&self.bucket, admin).await).await?;
-        cairn_mirror::fill(admin, &mirror, None, |_| {}).await
+        let work = cairn_mirror::fill(admin, &mirror, None, |_| {});
+        cairn_mirror::as_task(admin, tokio::sync::watch::Sender::default().subscribe(), work).await
     }
 
     /// Restores each snapshot that the cluster doesn't refuse, and returns the nights of those.
