@@ -105,6 +105,8 @@ impl Stack<'_> {
         let small_bytes: f64 = small.lines().flat_map(str::parse::<f64>).sum();
         let unwritten = host.sh(UNWRITTEN)?;
         let reserved_bytes: f64 = unwritten.lines().flat_map(str::parse::<f64>).sum();
+        // The checksums were a scan too. See `change`.
+        host.sh("find /data -type f -size +32M -exec dd if={} iflag=nocache count=0 ';'")?;
         host.sh("touch /root/saved; sync")?;
         let go_on = "systemctl kill --signal=CONT pg my";
         let job = if self.has_snapshots {
