@@ -100,6 +100,22 @@ fn the_web_servers_group_is_given_back_and_opens_nothing_else() -> Result<()> {
 }
 
 #[test]
+fn folders_that_come_back_on_the_way_to_a_file_get_their_group_too() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(0, "cd home/ann; chgrp -R 33 www; chmod 2750 www; chmod 750 www/photos")?;
+    site.back_up()?;
+    let cases =
+        [("rm -r www", "2750 33\n750 33\n"), ("rm -r www/photos; chmod 00700 www", "700 33\n750 33\n")];
+    for (request, (mishap, expected)) in ["1", "2"].into_iter().zip(cases) {
+        site.shell(ANN, &format!("cd home/ann; {mishap}"))?;
+        let task = site.restore(request, "merge", "ann/www/photos/cat.jpg")?;
+        let rights = site.shell(0, "stat -c '%a %g' home/ann/www{,/photos}")?;
+        assert_eq!([word(&task["state"]), rights], ["done", expected], "{task}");
+    }
+    Ok(())
+}
+
+#[test]
 fn an_undo_that_runs_out_of_space_fails_and_can_be_run_again() -> Result<()> {
     let Some(site) = Site::start(&[])? else { return Ok(()) };
     site.back_up()?;

@@ -74,7 +74,7 @@ pub struct Survey {
 
 impl Survey {
     /// It stops early once `is_enough`. A folder that can't be listed fails it, as what that holds would go unjudged.
-    /// `note` gets each open entry that was asked for, with its folder.
+    /// `note` gets each open entry, also on the way to the paths, with its folder.
     pub async fn of(
         owner: Option<&Owner>,
         tree: &Tree,
@@ -93,9 +93,7 @@ impl Survey {
             match step {
                 Step::LostEntries(error) => return Err(error),
                 Step::Entry(entry) if owner.is_none_or(|owner| may_read(owner, &entry)) => {
-                    if is_asked(&walk.folder().join(&entry.name)) {
-                        note(walk.folder(), &entry);
-                    }
+                    note(walk.folder(), &entry);
                     survey.entries += 1;
                     survey.bytes = survey.bytes.saturating_add(entry.size());
                 }

@@ -181,7 +181,7 @@ async fn plan(
             let is_followed = links.iter().any(|(named, _)| named.contains(path));
             ensure!(!is_followed, Invalid, "{path} was a symlink; restore the folder that it led to");
         }
-        let note = |folder: &_, entry: &_| foreign.extend(Foreign::of(&account.owner, folder, entry));
+        let note = |folder: &_, entry: &_| foreign.extend(Foreign::of(&account.owner, &paths, folder, entry));
         Survey::of(Some(&account.owner), &pinned.tree, &paths, |_| false, note).await
     };
     let survey = survey.await;

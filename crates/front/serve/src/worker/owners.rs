@@ -13,6 +13,8 @@ pub const SET_GID: u32 = 0o2000;
 
 pub struct Foreign {
     path: SnapshotPath,
+    /// Otherwise it is a folder on the way, which a restore makes only if it is missing.
+    is_asked_for: bool,
     /// These are as in the snapshot.
     pub owner: [u32; 2],
     mode: u32,
@@ -21,10 +23,13 @@ pub struct Foreign {
 }
 
 impl Foreign {
-    pub fn of(owner: &Owner, folder: &SnapshotPath, entry: &Entry) -> Option<Self> {
+    pub fn of(owner: &Owner, asked: &[SnapshotPath], folder: &SnapshotPath, entry: &Entry) -> Option<Self> {
         let is_foreign = entry.uid != owner.uid || !owner.is_in(entry.gid);
-        (is_foreign && !matches!(entry.kind, Kind::Symlink(_))).then(|| Self {
-            path: folder.join(&entry.name),
+        let path =
+            (is_foreign && !matches!(entry.kind, Kind::Symlink(_))).then(|| folder.join(&entry.name))?;
+        owner.folder.0.contains(&path).then(|| Self {
+            is_asked_for: asked.iter().any(|asked| asked.contains(&path)),
+            path,
             owner: [entry.uid, entry.gid],
             mode: entry.permissions.into(),
             mtime: (!matches!(entry.kind, Kind::Directory(_))).then_some(entry.mtime.seconds),
@@ -35,8 +40,8 @@ impl Foreign {
     pub fn is_restored_in_place(&self, mode: Mode) -> bool {
         match mode {
             Mode::Beside => false,
-            Mode::Missing => local(&self.path).symlink_metadata().is_err(),
-            Mode::Merge | Mode::Replace => true,
+            Mode::Merge | Mode::Replace if self.is_asked_for => true,
+            Mode::Merge | Mode::Replace | Mode::Missing => local(&self.path).symlink_metadata().is_err(),
         }
     }
 
