@@ -77,6 +77,9 @@ fn text(erased: &Erased, is_undo: bool) -> String {
         let bytes = units::bytes(erased.bytes_stored_whole);
         text += &format!(", storing whole {bytes} of other files that were patches on that data");
     }
+    for view in &erased.views {
+        text += &format!("\nthe second view {} goes with it", output::escape(view));
+    }
     if let Some(pending) = &erased.pending {
         text += &format!(
             "\n`cairn erase --undo` brings it back, until a collection after {}; a mirror follows from its next push",

@@ -148,7 +148,8 @@ async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result
          is named above. Set that by hand, or let the level rise, and run `cairn mirror fill` again before any push."
     } else if report.ok {
         "Filled. Put the new nodes' addresses in the hosts' credentials, and set the policy and the mirror's schedule \
-         again. If a revocation warned that this mirror wasn't told, and no push followed, revoke again."
+         again. If a revocation warned that this mirror wasn't told, and no push followed, revoke again. Repeat each \
+         `cairn erase` that no complete push to this mirror followed."
     } else {
         "Backups, restores and pushes work, but nothing is deleted yet. Mend or forget what is damaged, and run `cairn mirror fill` again."
     };

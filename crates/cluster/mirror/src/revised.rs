@@ -3,21 +3,34 @@
 
 use std::cell::OnceCell;
 
-use cairn_core::{ChunkId, SnapshotId};
+use cairn_core::{ChunkId, SnapshotId, WriterId};
 use cairn_ledger::{Snapshot, View};
 use rustc_hash::FxHashMap;
 
 use crate::SnapshotRow;
 
-pub fn keep_only_latest(rows: &mut Vec<SnapshotRow>) {
+/// The writer of each revised snapshot's last revision.
+fn latest_in(rows: &[SnapshotRow]) -> FxHashMap<SnapshotId, WriterId> {
     let mut latest = FxHashMap::default();
     for revision in rows.iter().filter_map(|row| row.record.revision()) {
         let writer = latest.entry(revision.of).or_insert(revision.writer);
         *writer = revision.writer.max(*writer);
     }
-    if !latest.is_empty() {
-        rows.retain(|row| latest.get(&row.record.id()).copied() == row.record.revised_by());
-    }
+    latest
+}
+
+fn is_latest(row: &SnapshotRow, latest: &FxHashMap<SnapshotId, WriterId>) -> bool {
+    latest.is_empty() || latest.get(&row.record.id()).copied() == row.record.revised_by()
+}
+
+pub fn keep_only_latest(rows: &mut Vec<SnapshotRow>) {
+    let latest = latest_in(rows);
+    rows.retain(|row| is_latest(row, &latest));
+}
+
+pub fn count_snapshots(rows: &[SnapshotRow]) -> u64 {
+    let latest = latest_in(rows);
+    rows.iter().filter(|row| is_latest(row, &latest)).count() as u64
 }
 
 /// What a push asks about revisions. Most pushes meet none, and never build these tables.

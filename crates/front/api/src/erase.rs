@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cairn_core::{Level, Result, SnapshotId, Timestamp, ensure, escape};
 use cairn_erase::{Eraser, Report};
-use cairn_ledger::team::ListOperators;
+use cairn_ledger::{queries::GetMirroring, team::ListOperators};
 use cairn_restore::read::SnapshotPath;
 use serde::Serialize;
 
@@ -26,6 +26,8 @@ pub struct Erased {
     pub dry_run: bool,
     pub host: String,
     pub paths: Vec<String>,
+    /// The second views that went with them.
+    pub views: Vec<String>,
     /// Those that have changed, oldest first.
     pub snapshots: Vec<Changed>,
     pub bytes_stored_whole: u64,
@@ -82,6 +84,13 @@ pub async fn erase(call: &Call, request: &Request) -> Result<Erased> {
             call.warn(Topic::Symlink, format!("in some snapshots {path} leads to {target}, which stays"));
         }
     }
+    for (origin, views) in &report.shared {
+        let (count, first) = (views.len(), views.first().expect("it was noted for a view"));
+        call.warn(
+            Topic::Erasure,
+            format!("{origin} may be shared, so it stays at {count} other mount points, such as {first}; add with --path those that should go"),
+        );
+    }
     if report.is_outrun {
         call.warn(
             Topic::Erasure,
@@ -90,6 +99,15 @@ pub async fn erase(call: &Call, request: &Request) -> Result<Erased> {
     }
     if !report.changed.is_empty() {
         warn_of_folder_credentials(call, &request.host).await?;
+        if let Some(url) = call.ledger()?.ask(GetMirroring).await?.0.url.filter(|_| !request.dry_run) {
+            call.warn(
+                Topic::Erasure,
+                format!(
+                    "a fill from {} brings the data back, until `cairn mirror push` has left out no snapshot",
+                    escape(url)
+                ),
+            );
+        }
     }
     let mut erased = reply(request, eraser.paths(), report);
     erased.pending =
@@ -166,6 +184,7 @@ fn reply(request: &Request, paths: &[SnapshotPath], report: Report) -> Erased {
         dry_run: request.dry_run,
         host: request.host.clone(),
         paths: paths.iter().map(SnapshotPath::to_json).collect(),
+        views: report.views.iter().map(SnapshotPath::to_json).collect(),
         snapshots,
         bytes_stored_whole: report.bytes_stored_whole,
         is_complete: report.doubts.is_empty() && !report.is_outrun,

@@ -13,6 +13,11 @@ use parking_lot::Mutex;
 /// For each list. Every node keeps a snapshot's record in memory.
 const MOST_BYTES: usize = 256 << 10;
 
+/// Whether the list had room for every mount that the walk entered.
+pub fn lists_all_mounts(coverage: &Coverage) -> bool {
+    coverage.mounts.iter().map(|(path, fact)| path.len() + size_of_val(fact)).sum::<usize>() <= MOST_BYTES
+}
+
 /// What any pass of a backup has met.
 #[derive(Default)]
 pub struct Met {

@@ -34,6 +34,7 @@ pub use cairn_source::{
 };
 
 pub use self::{
+    coverage::lists_all_mounts,
     report::{Counters, Flaw, LeftOut, Observer, Shortage},
     run::{Request, backup},
     source::Source,

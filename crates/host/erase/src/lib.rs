@@ -51,8 +51,29 @@ pub struct Report {
     pub doubts: BTreeMap<SnapshotId, Error>,
     /// The paths that were only a symlink or a second view in some snapshot, each with where that led.
     pub pointers: BTreeSet<(SnapshotPath, Vec<u8>)>,
+    /// The second views that went with the paths.
+    pub views: BTreeSet<SnapshotPath>,
+    /// The folders below the paths that may have been only mounted there, each with its other mount points, which stay.
+    pub shared: BTreeMap<SnapshotPath, BTreeSet<SnapshotPath>>,
     /// Whether backups were still adding to the data when the erasure gave up waiting for them.
     pub is_outrun: bool,
+}
+
+impl Report {
+    fn note_views(
+        &mut self,
+        version: &Version,
+        places: &[SnapshotPath],
+        paths: &[SnapshotPath],
+        survey: &Survey,
+    ) {
+        let found = survey.found_in(version).iter().map(|(place, _)| place);
+        self.views.extend(found.filter(|place| !paths.contains(place)).cloned());
+        let goes = |path: &SnapshotPath| places.iter().any(|place| place.contains(path));
+        for (view, origin) in version.views().filter(|(view, origin)| goes(origin) && !goes(view)) {
+            self.shared.entry(origin).or_default().insert(view);
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -186,9 +207,10 @@ impl Eraser {
         progress: &mut Progress,
     ) -> Result<()> {
         let roots = versions.iter().map(|version| version.details.root).collect();
-        let mut rewriter = Rewriter::new(reader, versions[0].keys, &survey.erased, roots).await?;
+        let mut rewriter = Rewriter::new(reader, versions[0].keys, survey, roots).await?;
         for version in versions {
             let places = version.places_of(&self.paths);
+            progress.report.note_views(version, &places, &self.paths, survey);
             let (root, doubt) = rewriter.root(version.details.root, &places, output).await?;
             progress.report.doubts.remove(&version.id());
             progress

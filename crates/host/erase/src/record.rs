@@ -3,6 +3,8 @@
 //! It drops the names of files. It keeps how the job was set up, such as its paths and mount points, since the next backup
 //! and expiry go by that.
 
+use std::collections::BTreeMap;
+
 use cairn_format::{chunk::ChunkRef, revision::Erasure, series::Totals};
 use cairn_restore::read::SnapshotPath;
 
@@ -36,6 +38,12 @@ pub fn without(
     }
     if let Some(surroundings) = &mut private.surroundings {
         surroundings.views.retain(|view| !is_erased(&view.path));
+        // The first view of an erased origin takes its place, so that a restore still makes only one copy.
+        let mut heirs = BTreeMap::new();
+        for view in surroundings.views.iter_mut().filter(|view| is_erased(&view.origin)) {
+            view.origin = heirs.entry(view.origin.clone()).or_insert_with(|| view.path.clone()).clone();
+        }
+        surroundings.views.retain(|view| view.path != view.origin);
         if let Some(coverage) = &mut surroundings.coverage {
             let stored = eraser.stored_paths();
             coverage.gaps.retain(|gap| !is_erased(gap) || stored.contains(gap));

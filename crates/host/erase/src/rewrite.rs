@@ -1,7 +1,7 @@
 //! Making a tree that lacks the paths, and owes nothing to their chunks.
 
 use cairn_client::ChunkReader;
-use cairn_core::{ChunkId, Error, Result};
+use cairn_core::{ChunkId, Error, Result, error};
 use cairn_format::{
     chunk::{Chunk, ChunkRef, Sharing},
     keys::HostKeys,
@@ -10,7 +10,11 @@ use cairn_format::{
 use cairn_restore::read::SnapshotPath;
 use rustc_hash::FxHashMap;
 
-use crate::{output::Output, scan::Scan, survey::Chunks};
+use crate::{
+    output::Output,
+    scan::Scan,
+    survey::{Chunks, Survey},
+};
 
 /// Each has a patch and up to four bases, so this bounds the memory.
 const REGIONS_AT_ONCE: usize = 32;
@@ -23,8 +27,8 @@ pub struct Rewriter<'a> {
     keys: HostKeys,
     /// What the last tree was to lack.
     paths: Vec<SnapshotPath>,
-    erased: &'a Chunks,
-    /// Its matches are the nodes with a patch that rests on an erased chunk.
+    survey: &'a Survey,
+    /// Its matches are the erased folders' listings, and the nodes with a patch that rests on an erased chunk.
     scan: Scan,
     /// By the old top. A folder on the way to one of the paths also has its own path here.
     done: FxHashMap<(ChunkId, Option<SnapshotPath>), Rewritten>,
@@ -50,16 +54,19 @@ impl<'a> Rewriter<'a> {
     pub async fn new(
         reader: &'a ChunkReader,
         keys: HostKeys,
-        erased: &'a Chunks,
+        survey: &'a Survey,
         roots: Vec<ChunkRef>,
     ) -> Result<Self> {
         let mut scan = Scan::new(reader, keys, false);
-        if !erased.is_empty() {
-            let matches =
-                |node: &Chunk| Ok(Region::beside_patches(node)?.iter().any(|it| rests_on(erased, it)));
+        let Survey { erased, listings, .. } = survey;
+        if !erased.is_empty() || !listings.is_empty() {
+            let matches = |node: &Chunk| {
+                Ok(listings.contains(&node.id())
+                    || Region::beside_patches(node)?.iter().any(|it| rests_on(erased, it)))
+            };
             scan.visit(roots, matches).await?;
         }
-        Ok(Self { reader, keys, paths: Vec::new(), erased, scan, done: FxHashMap::default() })
+        Ok(Self { reader, keys, paths: Vec::new(), survey, scan, done: FxHashMap::default() })
     }
 
     /// A tree may be deeper than the stack.
@@ -100,11 +107,24 @@ impl<'a> Rewriter<'a> {
                 }
                 _ => (entry.kind.clone(), entry.chunk().and_then(|top| self.unreadable_below(top))),
             };
+            let doubt = doubt.or_else(|| self.same_as_erased(&open, &entry));
+            let folder = open.last_mut().expect("a folder is open");
             folder.has_changed |= kind != entry.kind;
             folder.doubt = folder.doubt.take().or(doubt);
             folder.kept.push(Entry { kind, ..entry });
         }
         Ok(self.done[&(root.id, Some(SnapshotPath::root()))].clone())
+    }
+
+    /// A record may lack a second view. The folder may also have been renamed or handed over, so the admin must judge.
+    fn same_as_erased(&self, open: &[OpenFolder], entry: &Entry) -> Option<Error> {
+        entry.chunk().filter(|top| self.survey.listings.contains(&top.id))?;
+        let way = open.split_last()?.1.iter().filter_map(|folder| folder.ahead.last()).chain([entry]);
+        let path = way.fold(SnapshotPath::root(), |above, entry| above.join(&entry.name));
+        Some(error!(
+            Invalid,
+            "{path} lists just what an erased folder did; if it is that folder, add it with --path"
+        ))
     }
 
     /// A patch that rests on erased data may lie below a node that can't be read now.
@@ -163,7 +183,8 @@ impl<'a> Rewriter<'a> {
             };
             (region.chunk, doubt) = (Some(new), doubt.or(own_doubt));
         }
-        let mut patches = Vec::from_iter(regions.iter_mut().filter(|region| rests_on(self.erased, region)));
+        let mut patches =
+            Vec::from_iter(regions.iter_mut().filter(|region| rests_on(&self.survey.erased, region)));
         for some in patches.chunks_mut(REGIONS_AT_ONCE) {
             doubt = self.store_whole(some, output).await?.or(doubt);
         }

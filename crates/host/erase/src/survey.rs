@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_backup::similar_names::without_digits;
 use cairn_client::ChunkReader;
-use cairn_core::{Error, Result, SnapshotId};
+use cairn_core::{ChunkId, Error, Result, SnapshotId};
 use cairn_format::{
     chunk::{Chunk, ChunkKind, ChunkRef},
     series::Totals,
@@ -26,6 +26,8 @@ pub type Chunks = FxHashSet<u64>;
 pub struct Survey {
     /// No patch may go on resting on one of these.
     pub erased: Chunks,
+    /// The erased folders' listings that name an inode which no other folder has.
+    pub listings: FxHashSet<ChunkId>,
     pub pointers: BTreeSet<(SnapshotPath, Vec<u8>)>,
     found: BTreeMap<SnapshotId, Vec<(SnapshotPath, Totals)>>,
     /// The paths that some record has, or may have below a listing that can't be read.
@@ -106,6 +108,7 @@ impl Survey {
         let (keys, name) = (versions[0].keys, path.components().last().unwrap_or_default());
         // The path's entry, by the folder that it is in.
         let mut entries = FxHashMap::<_, Result<Option<Entry>>>::default();
+        let mut listings = FxHashMap::default();
         for version in versions {
             let tree =
                 Tree { env: reader.env().clone(), reader: reader.clone(), keys, root: version.details.root };
@@ -124,6 +127,11 @@ impl Survey {
                 Ok(None) => continue,
                 Ok(Some(entry)) => {
                     self.note_pointers(version, path, &entry);
+                    if let Kind::Directory(top) = entry.kind
+                        && !version.views().any(|(view, _)| view.contains(path))
+                    {
+                        listings.insert(top, version);
+                    }
                     self.found
                         .entry(version.id())
                         .or_default()
@@ -137,6 +145,17 @@ impl Survey {
             };
             self.known.insert(path.clone());
             self.doubts.extend(doubt.map(|cause| (version.kept.snapshot.lasting_id(), cause)));
+        }
+        for (top, version) in listings {
+            let mounts = version.mounts_below(path);
+            let is_own = |entry: &Entry| {
+                entry.stamp.is_some()
+                    && entry.hard_link.is_none()
+                    && !mounts.contains(&path.join(&entry.name))
+            };
+            if inside.list(top).await?.is_ok_and(|listing| listing.entries.iter().any(is_own)) {
+                self.listings.insert(top.id);
+            }
         }
         Ok(())
     }

@@ -1,11 +1,13 @@
 //! A host's records, opened.
 
-use std::collections::BTreeMap;
+use std::{cell::LazyCell, collections::BTreeMap};
 
+use cairn_backup::lists_all_mounts;
 use cairn_core::{Error, Result, SnapshotId, ensure};
 use cairn_format::{
     keys::{HostKeys, Key},
     snapshot::{Details, Private, Public, SnapshotRecord},
+    surroundings::Coverage,
 };
 use cairn_ledger::{
     LedgerClient, Snapshot,
@@ -69,11 +71,33 @@ impl Version {
     }
 
     /// These paths, and wherever a second view shows them in this snapshot. In another, that place may be someone else's.
+    ///
+    /// What was merely mounted below a path may be everybody's, such as a `/usr` that is in every jail. If the backup didn't
+    /// save it under its own name, the record takes its oldest mount for the origin of all others. So those views stay.
     pub fn places_of(&self, paths: &[SnapshotPath]) -> Vec<SnapshotPath> {
-        let shown = self.views().flat_map(|(view, origin)| {
-            paths.iter().filter_map(move |path| part_in(path, origin.clone(), view.clone()))
-        });
-        outermost(shown.filter(|path| *path != SnapshotPath::root()).chain(paths.iter().cloned()).collect())
+        let (mut places, knows_all_mounts) = (paths.to_vec(), self.coverage().is_some_and(lists_all_mounts));
+        for path in paths {
+            let mounts = LazyCell::new(|| self.mounts_below(path));
+            for (view, origin) in self.views() {
+                let may_be_shared = *path != origin
+                    && path.contains(&origin)
+                    && (!knows_all_mounts || mounts.iter().any(|mount| mount.contains(&origin)));
+                let shown = part_in(path, origin, view);
+                places.extend(shown.filter(|place| !may_be_shared && *place != SnapshotPath::root()));
+            }
+        }
+        outermost(places)
+    }
+
+    fn coverage(&self) -> Option<&Coverage> {
+        self.private.surroundings.as_ref()?.coverage.as_ref()
+    }
+
+    /// Those that the record has room for.
+    pub fn mounts_below(&self, path: &SnapshotPath) -> Vec<SnapshotPath> {
+        let entered = self.coverage().into_iter().flat_map(|it| &it.mounts).map(|(point, _)| point);
+        let mounts = entered.chain(&self.private.mounts).filter_map(|point| SnapshotPath::parse(point).ok());
+        mounts.filter(|point| point != path && path.contains(point)).collect()
     }
 
     pub fn is_former(&self) -> bool {

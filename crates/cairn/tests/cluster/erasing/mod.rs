@@ -2,6 +2,7 @@
 
 mod site;
 mod successors;
+mod views;
 
 use std::fs;
 
@@ -213,34 +214,5 @@ fn a_running_backups_patches_are_found_after_a_purge_and_later_ones_use_no_erase
     fs::write(&video, [b"edited", &noise(1, 600_000)[6..]].concat())?;
     site.back_up()?;
     assert_eq!(site.count_with_acme(&admin, &[])?, 0);
-    Ok(())
-}
-
-#[test]
-fn a_second_view_goes_too_under_each_of_the_hosts_keys_but_not_what_was_there_on_another_day() -> Result<()> {
-    let mut site = Site::start(ClusterSpec::nodes(1))?;
-    let jail = site.homes.join("jail");
-    write(&jail.join("tiny"), b"another customer's")?;
-    let earlier = site.back_up()?;
-    site.admin.run(&["host", "rotate", "web", "--out", text(&site.host.config)])?.ok()?;
-    let backup = site.host.command(&[]);
-    let mut in_namespace = std::process::Command::new("unshare");
-    in_namespace.envs(backup.get_envs().filter_map(|(name, value)| Some((name, value?))));
-    in_namespace.args([
-        "--mount",
-        "sh",
-        "-c",
-        r#"mount --bind "$1/acme" "$1/jail" && "$0" backup --json "$1""#,
-    ]);
-    if Process::run(std::process::Command::new("unshare").args(["--mount", "true"]))?.code != Some(0) {
-        eprintln!("skipped: this needs the right to mount");
-        return Ok(());
-    }
-    site.note(Process::run(in_namespace.arg(backup.get_program()).arg(&site.homes))?.snapshot()?)?;
-    let chunks = planted_chunks(&site.admin)?;
-    assert_eq!(site.erase(&["--yes"])?.ok()?.stderr, "");
-    expect_gone(&site.admin, &chunks)?;
-    assert_eq!(site.count_with_acme(&site.host, &[])?, 0);
-    assert_eq!(site.host.run(&["dump", &earlier, text(&jail.join("tiny"))])?.stdout, "another customer's");
     Ok(())
 }

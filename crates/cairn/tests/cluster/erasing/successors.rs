@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::Result;
-use cairn_lab::harness::ClusterSpec;
+use cairn_lab::harness::{ClusterSpec, wait_for};
 
 use super::site::{Site, expect_gone, planted_chunks};
 use crate::{
@@ -44,6 +44,24 @@ fn the_mirror_hides_it_at_the_next_push_and_drops_it_after_the_delay_and_the_hol
     filled.admin().run(&["mirror", "fill", &url])?.ok()?;
     assert_eq!(site.count_with_acme(filled.admin(), &[])?, 0);
     expect_gone(filled.admin(), &chunks)
+}
+
+#[test]
+fn a_mirror_that_would_bring_it_back_is_named_and_a_schedule_pushes_at_once() -> Result<()> {
+    let mut site = Site::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url)) = (site.admin.clone(), in_folder(&site.cluster));
+    site.back_up()?;
+    push(&admin, &url, &[])?;
+    let warning = site.erase(&["--yes"])?.ok()?.stderr;
+    let count = push(&admin, &url, &[])?["snapshots"].as_u64();
+    site.erase(&["--undo"])?.ok()?;
+    push(&admin, &url, &[])?;
+    admin.run(&["mirror", "schedule", &url])?.ok()?;
+    site.erase(&["--yes"])?.ok()?;
+    wait_for("a push", || Ok((site.count_with_acme(&admin, &["--mirror", &url])? == 0).then_some(())))?;
+    assert!(warning.contains(&format!("a fill from {url} brings the data back")), "{warning}");
+    assert_eq!(count, Some(1));
+    Ok(())
 }
 
 #[test]

@@ -288,8 +288,8 @@ impl Ledger {
         urls.filter(|url| self.known_mirror(url).manifest > 0).cloned().collect()
     }
 
-    /// Whether a credential has been revoked since the last push. The mirror may have missed the word of that.
-    pub fn mirror_lacks_revocation(&self) -> bool {
+    /// Whether a credential has been revoked or a path erased since the last push. A fill from the mirror might undo that.
+    pub fn is_push_urgent(&self) -> bool {
         let Some(pushed) = &self.mirroring.last_push else { return false };
         let trails =
             self.audit.trails.iter().filter(|(actor, _)| matches!(actor, Actor::Admin | Actor::Operator(_)));
@@ -304,6 +304,7 @@ impl Ledger {
                         | Command::RevokeHostMember { .. }
                         | Command::RemoveHost(_)
                         | Command::RevokeOperator(_)
+                        | Command::Revise(_)
                 ) || event.command.rotates()
             })
     }

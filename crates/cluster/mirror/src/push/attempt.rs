@@ -296,9 +296,10 @@ impl Attempt<'_> {
         bytes_sent +=
             written.map(|(.., len)| u64::from(len)).sum::<u64>() + 2 * manifest.encode().len() as u64;
         let stored = manifest.objects().map(|(.., len)| len).chain(packs.iter().map(|pack| pack.len));
+        let count = crate::revised::count_snapshots(&snapshots);
         self.progress.send_modify(|progress| {
             (progress.phase, progress.manifest) = (Phase::Sweeping, number);
-            (progress.snapshots, progress.snapshots_added) = (snapshots.len() as u64, new.len() as u64);
+            (progress.snapshots, progress.snapshots_added) = (count, new.len() as u64);
             (progress.snapshots_left_out, progress.bytes_sent) = (left_out, bytes_sent);
             progress.bytes_stored = stored.map(u64::from).sum();
             progress.held_back = held_back.map(Into::into);

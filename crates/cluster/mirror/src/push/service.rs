@@ -175,7 +175,7 @@ impl Pusher {
         let began = |ledger: &Ledger| ledger.mirroring().last_push.as_ref().map(|pushed| pushed.began);
         loop {
             let last = began(&self.replica.read());
-            let last = last.filter(|_| !self.replica.read().mirror_lacks_revocation());
+            let last = last.filter(|_| !self.replica.read().is_push_urgent());
             let Ok(now) = agreed_time(&self.cluster.ledger).await else {
                 sleep(schedule.every.min(LONGEST_PAUSE)).await;
                 continue;
@@ -183,7 +183,7 @@ impl Pusher {
             // A date in the future says nothing, so it costs a whole interval.
             let wait = last.map_or(Duration::ZERO, |last| schedule.every.saturating_sub(now.since(last)));
             if !wait.is_zero() && last.is_some_and(|last| last <= now) {
-                let _ = timeout(wait.min(LONGEST_NAP), self.until_revocation()).await;
+                let _ = timeout(wait.min(LONGEST_NAP), self.until_urgent()).await;
                 continue;
             }
             sleep(wait).await;
@@ -199,8 +199,8 @@ impl Pusher {
     }
 
     /// It looks now and then, since to look at each commit would cost too much.
-    async fn until_revocation(&self) {
-        while !self.replica.read().mirror_lacks_revocation() {
+    async fn until_urgent(&self) {
+        while !self.replica.read().is_push_urgent() {
             sleep(REVOCATION_POLL).await;
         }
     }
