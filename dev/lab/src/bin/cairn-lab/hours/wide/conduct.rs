@@ -42,7 +42,7 @@ pub fn run(args: &Args) -> Result<()> {
         if hour.is_measured {
             // The cluster then expires and collects all the time, where a real one would once a day.
             let kept = format!("--keep-last={}", args.snapshots - hour.number);
-            admin.json(&["policy", "set", &kept, "--daily-floor=0", "--collect-every=1m", "--grace=0s"])?;
+            admin.json(&["policy", "set", &kept, "--daily-floor=0", "--collect-every=9s", "--grace=0s"])?;
         }
         let notice = if occasion == Occasion::Fault { *args.notice } else { Default::default() };
         let start = (SystemTime::UNIX_EPOCH.elapsed()? + notice).as_secs_f64();
