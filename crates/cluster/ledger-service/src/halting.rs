@@ -93,6 +93,7 @@ impl LedgerService {
                     ledger,
                     Submit {
                         held_pieces: None,
+                        omits_lists: false,
                         command: Command::Halt,
                         map_version: u64::MAX,
                         build: Build::this(),

@@ -133,8 +133,8 @@ pub struct LedgerService {
     openings: Mutex<openings::Openings>,
     last_comparison: comparing::LastComparison,
     long_replies: Mutex<long_replies::LongReplies>,
-    /// Long replies are encoded one at a time, so that they take one core at most.
-    turn_to_encode: tokio::sync::Mutex<()>,
+    /// Long replies are made one at a time, so that they take one core at most.
+    turn_at_long_reply: tokio::sync::Mutex<()>,
     voters_down_since: Mutex<BTreeMap<NodeId, Instant>>,
     caught_up: watch::Sender<bool>,
     /// The lock keeps two recoveries from writing one draft.
@@ -202,7 +202,7 @@ impl LedgerService {
             env,
             last_comparison: Default::default(),
             doubting: Default::default(),
-            turn_to_encode: Default::default(),
+            turn_at_long_reply: Default::default(),
             long_replies: long_replies::LongReplies::new(settings.part_bytes).into(),
             settings,
             raft,

@@ -28,7 +28,7 @@ impl LedgerService {
         if self.env.in_place(|| wire::fits(&reply, part_bytes)) {
             return Routed::Served(reply);
         }
-        let _turn = self.turn_to_encode.lock().await;
+        let _turn = self.turn_at_long_reply.lock().await;
         let bytes = self.env.in_place(move || wire::encode(&reply));
         self.long_replies.lock().keep(self.env.random(), peer, bytes.into())
     }

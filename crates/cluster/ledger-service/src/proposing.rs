@@ -41,7 +41,17 @@ impl Drop for Opening<'_> {
 impl LedgerService {
     /// The inner result is the ledger's verdict.
     pub(crate) async fn propose(&self, by: Principal, command: Command) -> Result<Result<Outcome>> {
-        self.propose_linked(by, command, None).await
+        let applied = self.propose_linked(by, command, None).await?;
+        Ok(self.outcome_of(applied).await)
+    }
+
+    pub(crate) async fn outcome_of(&self, applied: Result<Applied>) -> Result<Outcome> {
+        let applied = applied?;
+        if !applied.is_view() {
+            return Ok(applied.into_outcome());
+        }
+        let _turn = self.turn_at_long_reply.lock().await;
+        Ok(self.env.in_place(|| applied.into_outcome()))
     }
 
     pub(crate) async fn propose_linked(
@@ -49,7 +59,7 @@ impl LedgerService {
         by: Principal,
         command: Command,
         link: Option<Link>,
-    ) -> Result<Result<Outcome>> {
+    ) -> Result<Result<Applied>> {
         let _turn = match command {
             Command::AddNode(_)
             | Command::Drain(_)
@@ -81,10 +91,7 @@ impl LedgerService {
             let crowd = self.replica.read().writers().take(LARGE_CROWD).count().saturating_sub(SMALL_CROWD);
             match self.raft.propose(entry.into(), SPACING_PER_WRITER * crowd as u32).await? {
                 Err(error) if error.is(ErrorKind::Stale) && proposal.decision.is_some() => {}
-                Ok(applied) if applied.is_view() => {
-                    return Ok(Ok(self.env.blocking(|| applied.into_outcome()).await));
-                }
-                verdict => return Ok(verdict.map(Applied::into_outcome)),
+                verdict => return Ok(verdict),
             }
         }
         Err(error!(Unavailable, "the cluster's nodes keep changing"))

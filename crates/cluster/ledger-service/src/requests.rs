@@ -161,7 +161,7 @@ impl LedgerService {
     }
 
     async fn submit(self: Arc<Self>, peer: Principal, request: Submit) -> Result<Submitted> {
-        let Submit { command, map_version, build, link, held_pieces } = request;
+        let Submit { command, map_version, build, link, held_pieces, omits_lists } = request;
         command.check_access(peer)?;
         // Without a ticket, a copy that the network delivers late would act again.
         if command.is_change() {
@@ -176,7 +176,12 @@ impl LedgerService {
         if is_snapshot {
             self.check_most_are_up().await?;
         }
-        let outcome = self.propose_linked(peer, command, link).await?;
+        let applied = self.propose_linked(peer, command, link).await?;
+        let outcome = if omits_lists {
+            applied.map(cairn_ledger::Applied::without_lists)
+        } else {
+            self.outcome_of(applied).await
+        };
         if is_snapshot && outcome.is_ok() {
             self.until_confirmed().await?;
         }

@@ -157,7 +157,14 @@ fn a_node_that_does_not_lead_refuses_an_enroller_no_enrolment() {
     use crate::messages::LeaderRpc;
 
     let admits = |command| {
-        let last = Submit { command, map_version: 0, build: Build::this(), link: None, held_pieces: None };
+        let last = Submit {
+            command,
+            map_version: 0,
+            build: Build::this(),
+            link: None,
+            held_pieces: None,
+            omits_lists: false,
+        };
         let change =
             Change { ticket: Ticket { term: 1, number: 1 }, rests_on_reading: false, earlier: vec![], last };
         change.access().admits(Principal::Operator { id: 1, role: OperatorRole::Enrol(2) })

@@ -179,6 +179,11 @@ impl LedgerClient {
         Ok(outcome)
     }
 
+    pub(crate) async fn submit_for_no_lists(&self, command: Command) -> Result<Outcome> {
+        let (request, held) = self.request_for(command, None);
+        self.learn_outcome(&held, self.ask(Submit { omits_lists: true, ..request }).await?)
+    }
+
     pub(crate) fn note_asking(&self, command: &Command) -> Option<Asked<'_>> {
         self.asking.as_ref().map(|asking| asking.begin(command))
     }
@@ -186,7 +191,17 @@ impl LedgerClient {
     /// With the pieces of the map that the answer builds on.
     pub(crate) fn request_for(&self, command: Command, link: Option<Link>) -> (Submit, Arc<MapPieces>) {
         let (map_version, held) = (self.known_map().map_or(0, |map| map.version), self.map_pieces());
-        (Submit { command, map_version, build: Build::this(), link, held_pieces: Some(held.names()) }, held)
+        (
+            Submit {
+                command,
+                map_version,
+                build: Build::this(),
+                link,
+                held_pieces: Some(held.names()),
+                omits_lists: false,
+            },
+            held,
+        )
     }
 
     pub(crate) fn learn_outcome(&self, held: &MapPieces, submitted: Submitted) -> Result<Outcome> {

@@ -200,6 +200,29 @@ impl Lease {
         }
     }
 
+    /// Pins the listed segments, and returns them with the live packs. Both come from this node's replica, so the leader
+    /// does nothing that grows with the store.
+    pub async fn pin_segments(
+        &self,
+        replica: &crate::Replica,
+    ) -> Result<(Vec<cairn_core::SegmentRef>, crate::Packs)> {
+        loop {
+            let pin = Command::Pin { writer: self.writer(), snapshots: false };
+            let Outcome::View(view) = self.ledger().submit_for_no_lists(pin).await? else {
+                return Err(unexpected());
+            };
+            replica.reach(view.position).await;
+            let ledger = replica.copy();
+            // The chunks of a pack that was retired since may have places that only later segments list.
+            if ledger.last_retirement() <= view.position {
+                return Ok((
+                    ledger.segments_pinned_at(self.writer(), view.position)?,
+                    ledger.packs().clone(),
+                ));
+            }
+        }
+    }
+
     pub async fn close(&self) -> Result<()> {
         self.ledger().submit(Command::Close(self.writer())).await?;
         // Only now, so that dropping the lease makes up for a call that was cancelled.

@@ -233,6 +233,9 @@ pub struct Submit {
     /// The pieces of the map that the caller holds, if it can take a newer one as changes.
     #[serde(default)]
     pub held_pieces: Option<Vec<crate::map_pieces::PieceName>>,
+    /// A view may come without its lists, since the caller has a replica.
+    #[serde(default)]
+    pub omits_lists: bool,
 }
 
 impl LeaderRpc for Submit {

@@ -45,7 +45,14 @@ async fn ask_as_0_2_0(cluster: &TestCluster) -> Result<()> {
 }
 
 fn request(level: Level, command: Command) -> Submit {
-    Submit { command, map_version: 0, build: Build { level, ..Build::this() }, link: None, held_pieces: None }
+    Submit {
+        command,
+        map_version: 0,
+        build: Build { level, ..Build::this() },
+        link: None,
+        held_pieces: None,
+        omits_lists: false,
+    }
 }
 
 async fn submit_at(level: Level, ledger: &LedgerClient, command: Command) -> Result<()> {

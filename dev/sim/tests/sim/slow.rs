@@ -198,6 +198,7 @@ fn a_host_that_cannot_reach_the_leader_backs_up_and_gains_no_rights() {
             build,
             link: None,
             held_pieces: None,
+            omits_lists: false,
         };
         let mut request = ToLeader { is_passed_on: true, ..ToLeader::new(None, submit) };
         // The node could repeat a change for ever, so even the admin's own signature won't do.

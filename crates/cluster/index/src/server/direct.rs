@@ -1,10 +1,11 @@
 //! Locating chunks in the segments themselves, for ranges that no server has loaded.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use cairn_core::{ChunkId, Entry, ErrorKind, IdRange, Place, Result, SegmentRef};
+use cairn_core::{ChunkId, Entry, ErrorKind, IdRange, Place, Result, SegmentRef, error};
 use cairn_ledger::{Lease, Replica, Role};
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::timeout;
 
 use crate::{
     live_places,
@@ -17,6 +18,8 @@ const ENTRIES_PER_PROBE: usize = 2048;
 /// Bounds the memory of one step, along with the size of a segment.
 const LOT_ENTRIES: u64 = 1 << 17;
 const READS_AT_ONCE: usize = 16;
+/// After this the caller had better ask another node.
+const REPLICA_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Locates chunks as of the present position, from a pinned list of segments.
 ///
@@ -35,7 +38,8 @@ async fn locate_pinned(
     lease: &Lease,
     ids: &[ChunkId],
 ) -> Result<Vec<Vec<Place>>> {
-    let view = lease.pin(false).await?;
+    let pinned = timeout(REPLICA_PATIENCE, lease.pin_segments(replica)).await;
+    let (segments, packs) = pinned.map_err(|_| error!(Unavailable, "this node lags behind the ledger"))??;
     let mut found: BTreeMap<ChunkId, Vec<Place>> = ids.iter().map(|&id| (id, Vec::new())).collect();
     let sorted: Vec<ChunkId> = found.keys().copied().collect();
     let mut silent = Vec::new();
@@ -51,7 +55,7 @@ async fn locate_pinned(
         Result::<()>::Ok(())
     };
     let mut whole = Vec::new();
-    for segment in &view.segments {
+    for segment in &segments {
         let sought = &sorted[segment::stretch(&sorted, segment.range, ChunkId::prefix)];
         if sought.is_empty() {
             continue;
@@ -67,7 +71,7 @@ async fn locate_pinned(
             keep(segment, entries)?;
         }
     }
-    let places = |id: &ChunkId| live_places(&view.packs, found[id].clone());
+    let places = |id: &ChunkId| live_places(&packs, found[id].clone());
     let ledger = replica.read();
     for (range, error) in silent {
         let is_in_reach = |id| places(id).iter().any(|place| ledger.is_in_reach(place.pack));

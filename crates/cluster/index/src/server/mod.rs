@@ -310,7 +310,7 @@ impl IndexServer {
         lags: impl Fn(&Served) -> bool,
     ) {
         let is_awaited = |served: &Served| {
-            lags(served) && !served.coverage.is_hampered && !served.stretch(keys).is_empty()
+            !served.stretch(keys).is_empty() && !served.coverage.is_hampered && lags(served)
         };
         let mut progress = self.progress.subscribe();
         let map_version = self.replica.read().map().version;

@@ -115,6 +115,15 @@ impl Ledger {
         self.writers.with_views().flat_map(|writer| writer.segments_pinned.iter().copied()).collect()
     }
 
+    /// The segments that were listed at `position`. It fails unless this writer's pin still keeps them.
+    pub fn segments_pinned_at(&self, writer: WriterId, position: Position) -> Result<Vec<SegmentRef>> {
+        let is_pinned = self.writer(writer).is_some_and(|writer| writer.segments_pinned.contains(&position));
+        ensure!(is_pinned, Unavailable, "writer {writer} has lost its view");
+        let listed = self.segments.listed.values().filter(|listing| listing.committed <= position);
+        let replaced = self.segments.pinned.values().filter(|(_, listed)| listed.contains(&position));
+        Ok(listed.map(|listing| listing.segment).chain(replaced.map(|(segment, _)| *segment)).collect())
+    }
+
     pub(super) fn swap(
         &mut self,
         by: Principal,

@@ -8,6 +8,7 @@ mod group_use;
 mod halves;
 mod history;
 mod jobs;
+mod views;
 
 use cairn_core::{
     ChunkId, Code, ErrorKind, HostId, IdRange, NodeId, ObjectRef, SegmentRef, SnapshotId, SourceId,

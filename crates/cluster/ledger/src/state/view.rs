@@ -40,6 +40,10 @@ impl Applied {
         self.lists.is_some()
     }
 
+    pub fn without_lists(self) -> Outcome {
+        self.outcome
+    }
+
     pub fn into_outcome(self) -> Outcome {
         let (view, lists) = match (self.outcome, self.lists) {
             (Outcome::View(view), Some(lists)) => (view, lists),
