@@ -50,6 +50,9 @@ pub struct Lineage {
     pub predecessors: BTreeSet<LedgerId>,
     /// The nodes whose disks it was made from.
     pub witnesses: BTreeSet<NodeId>,
+    /// So many disks were lost that a snapshot may have left no trace on the others.
+    #[n(4)]
+    pub may_lack_snapshots: bool,
 }
 
 impl Lineage {
@@ -441,7 +444,7 @@ impl Ledger {
             epoch: Epoch(first),
             last_writer: first_writer(map.ledger, generation.into()),
             recovery: Some(Recovery::Adopting { next: ObjectId(0) }),
-            lineage: Lineage { generation, predecessors, witnesses },
+            lineage: Lineage { generation, predecessors, witnesses, may_lack_snapshots: false },
             map: map.into(),
             hosts,
             ..Self::default()
@@ -470,6 +473,11 @@ impl Ledger {
             ledger.hosts.former_hosts.clear();
         }
         Ok(ledger)
+    }
+
+    /// For a successor's first state. The levels below 5 have no place for it.
+    pub fn set_may_lack_snapshots(&mut self, may_lack: bool) {
+        self.lineage.may_lack_snapshots = may_lack && self.level() >= Level::FIFTH;
     }
 
     /// Drops what holds only for the commits, packs and snapshots that one ledger has seen come.
