@@ -377,6 +377,12 @@ fn a_recovery_exits_3_only_if_a_snapshot_may_have_left_no_trace() -> Result<()> 
         (0..emptied).try_for_each(|node| cluster.wipe(node))?;
         (0..3).try_for_each(|node| cluster.restart(node))?;
         await_plan(&admin, 0)?;
+        // The run that ends a recovery is seldom the one that made the ledger.
+        cluster.hooks().arm("recovery.adopted")?;
+        let interrupted = Process::start(&mut admin.command(&["recover", "--yes"]))?;
+        cluster.hooks().reached("recovery.adopted")?;
+        drop(interrupted);
+        cluster.hooks().release("recovery.adopted")?;
 
         let recovery = admin.run(&["recover", "--yes", "--json"])?;
         assert_eq!(recovery.code, Some(code), "{recovery:?}");

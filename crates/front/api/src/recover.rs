@@ -72,7 +72,7 @@ pub struct NewLedger {
     pub ok: bool,
     /// The old ledger's protections may not all be known, so its snapshots are on hold.
     pub on_hold: bool,
-    /// As in the [`Proposal`], if this call made the ledger.
+    /// As in the [`Proposal`]. Below level 5, only the call that made the ledger knows it.
     pub may_lack_snapshots: bool,
     pub ledger: String,
     pub unverified_snapshots: u64,
@@ -101,6 +101,9 @@ pub async fn recover(call: &Call, request: &Request) -> Result<Recovered> {
     let Some(cluster) = begin(call, request, approve).await? else {
         return Ok(Recovered::Kept { ok: true, gone: request.gone.clone() });
     };
+    let is_noted =
+        cluster.ledger.ask(GetRecovery).await?.is_some_and(|(lineage, _)| lineage.may_lack_snapshots);
+    let may_lack_snapshots = is_noted || may_lack_snapshots.get();
     let credential = call.credential()?;
     let show = |Adopted { packs, snapshots, unreadable }| {
         call.inform(
@@ -137,14 +140,14 @@ pub async fn recover(call: &Call, request: &Request) -> Result<Recovered> {
              and then run `cairn hold release {LOST_LEDGER_HOLD}`. Snapshots that were forgotten may be listed again."
         ));
     }
-    if may_lack_snapshots.get() {
+    if may_lack_snapshots {
         call.warn(Topic::LostData, MAY_LACK_SNAPSHOTS);
     }
     let ledger = map.ledger.to_string();
     Ok(Recovered::Replaced(Box::new(NewLedger {
         ok: report.ok,
         on_hold: is_on_hold,
-        may_lack_snapshots: may_lack_snapshots.get(),
+        may_lack_snapshots,
         ledger,
         unverified_snapshots: unverified,
         check: report,
