@@ -155,6 +155,8 @@ struct Churn {
     files: Vec<Tracked>,
     /// One in this many changes moves a folder.
     folder_odds: usize,
+    /// How many of the files have existed since the backup began.
+    survivors: usize,
 }
 
 struct Tracked {
@@ -171,8 +173,15 @@ const FIXED_NAMES: usize = 20;
 impl Churn {
     fn plant(top: &Path, seed: u64) -> Self {
         let (folders, files) = (vec![top.to_owned()], Vec::new());
-        let mut churn =
-            Self { top: top.into(), dice: Dice::new(seed), count: 0, folders, files, folder_odds: 1 };
+        let mut churn = Self {
+            top: top.into(),
+            dice: Dice::new(seed),
+            count: 0,
+            folders,
+            files,
+            folder_odds: 1,
+            survivors: 0,
+        };
         fs::create_dir(top.join("fixed")).unwrap();
         (0..FIXED_NAMES).for_each(|name| fs::write(top.join(format!("fixed/{name}")), "").unwrap());
         (0..25).for_each(|_| churn.add_folder());
@@ -199,7 +208,24 @@ impl Churn {
         self.files.push(Tracked { path, mark, names: None });
     }
 
+    fn forget_file(&mut self, file: usize) -> PathBuf {
+        let file = self.files.swap_remove(file);
+        self.survivors -= usize::from(file.names.is_some());
+        file.path
+    }
+
+    fn replace_fixed_name(&mut self) {
+        let draft = self.top.join("fixed/draft");
+        fs::write(&draft, "version").unwrap();
+        fs::rename(draft, self.top.join(format!("fixed/{}", self.dice.below(FIXED_NAMES)))).unwrap();
+    }
+
     fn change(&mut self) {
+        // Only a fixed name can still be lost then, so those get most changes. Each look saves the other files of its moment,
+        // and if they were all new each time, the test would take the square of the number of looks.
+        if self.survivors == 0 && self.dice.below(32) > 0 {
+            return self.replace_fixed_name();
+        }
         let [one, other] = [(); 2].map(|()| self.dice.below(self.files.len()));
         let (from, to) = (self.files[one].path.clone(), self.new_path());
         if self.dice.below(self.folder_odds) == 0 {
@@ -208,11 +234,11 @@ impl Churn {
         match self.dice.below(20) {
             0..3 => self.add_file(),
             3 if self.folders.len() < 60 => self.add_folder(),
-            4 | 5 if self.files.len() > 200 => fs::remove_file(self.files.swap_remove(one).path).unwrap(),
+            4 | 5 if self.files.len() > 200 => fs::remove_file(self.forget_file(one)).unwrap(),
             6 if one != other && self.files.len() > 200 => {
                 fs::rename(from, &self.files[other].path).unwrap();
                 self.note_move(one, self.files[other].path.clone());
-                self.files.swap_remove(other);
+                self.forget_file(other);
             }
             7 => {
                 let to = self.files[other].path.clone();
@@ -221,11 +247,7 @@ impl Churn {
                 self.note_move(other, from);
             }
             8 => fs::File::options().append(true).open(from).unwrap().write_all(b"more").unwrap(),
-            9..13 => {
-                let draft = self.top.join("fixed/draft");
-                fs::write(&draft, "version").unwrap();
-                fs::rename(draft, self.top.join(format!("fixed/{}", self.dice.below(FIXED_NAMES)))).unwrap();
-            }
+            9..13 => self.replace_fixed_name(),
             13 => {
                 fs::hard_link(&from, &to).and_then(|()| fs::remove_file(from)).unwrap();
                 self.note_move(one, to);
@@ -262,7 +284,7 @@ impl Churn {
     }
 
     fn begin_backup(&mut self, folder_odds: usize) {
-        self.folder_odds = folder_odds;
+        (self.folder_odds, self.survivors) = (folder_odds, self.files.len());
         for file in 0..self.files.len() {
             self.files[file].names = Some(BTreeSet::new());
             self.note_move(file, self.files[file].path.clone());
@@ -335,15 +357,19 @@ fn churn(host: &mut Host, seed: u64, churn: Churn) -> usize {
 
 /// `before` and `after` are scripts that run around the planting of the tree.
 fn churn_on(programs: &str, before: &str, after: &str) {
-    let mut complete = 0;
-    for seed in seeds() {
-        let Some(mut rig) = Rig::with(programs) else { return };
+    let run = |seed| {
+        let mut rig = Rig::with(programs)?;
         rig.run(before);
         let tree = Churn::plant(rig.host.source.path(), seed);
         rig.run(after);
-        complete += churn(&mut rig.host, seed, tree);
-    }
-    assert!(complete > 0, "naming everything is no way to pass");
+        Some(churn(&mut rig.host, seed, tree))
+    };
+    // Two seeds run at a time, each on a volume of its own.
+    let half = |first| seeds().skip(first).step_by(2).map(run).sum::<Option<usize>>();
+    let complete: Option<usize> = thread::scope(|scope| {
+        [0, 1].map(|first| scope.spawn(move || half(first))).into_iter().map(|it| it.join().unwrap()).sum()
+    });
+    assert_ne!(complete, Some(0), "naming everything is no way to pass");
 }
 
 #[test]
