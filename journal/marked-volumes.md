@@ -39,6 +39,25 @@ The backup keeps no descriptor on a marked volume, so it holds up no `umount`.
 
 Events for writes could have spared the [recheck](recheck.md) its look at every file. They miss mappings and `io_submit` while a file stays open, so they aren't used.
 
+## A volume that changes without pause
+
+The test that changes an XFS volume without pause took over 400 s unoptimised. There were two causes.
+
+**The snapshot outgrew the tree.** Each look saves the new files of its moment, and keeps those that are deleted afterwards. The test's 500 files were nearly all new in each look, so after some 190 looks the snapshot had 60,000, and each
+look built all their listings again. By then no file had existed throughout, so only the 20 fixed names could still be lost. From the moment that this is so, the test now gives those names 31 of 32 changes. Until then it is as it was.
+
+**XFS sleeps when it is asked for an inode that is being freed or used again.** The changed test showed that: four looks took over a minute, with the walk in `xfs_iget`. Each short-lived file was opened by its handle to learn that it was gone,
+and the queue filled again meanwhile. So on XFS the mark also asks for `FAN_DELETE_SELF`, which the kernel sends only once a file has no link left. Such a mover is forgotten without a call. That takes one more place in the
+queue for each deleted file, so the other file systems do without it. The whole test then took from 17 s to just over a minute, by the number of its looks. With its two seeds side by side, three runs took 9, 12 and 23 s.
+
+| Also tried | Result |
+|---|---|
+| The image in memory | The first seed still took over 40 s, so it wasn't the flushes |
+| `FAN_DELETE_SELF` with the old test | Likewise |
+| Stop reading the queue after a short read, which shows that it was empty | Kept, since it spares a call. It made no clear difference to the time |
+| Quick looks take the listing's word that a saved name is gone | No clear difference. Dropped |
+| Quick looks leave small new files to the recheck, like large ones | About 40 s for a seed. Dropped, since a copy would stay unsaved for longer |
+
 ## Where no fix can exist
 
 A user without privileges can neither mark a volume nor count as another user. Whatever watch such a backup takes may be the one that another program of that user lacks, and without watches it can't prove a busy tree complete.

@@ -46,6 +46,35 @@ Of 3,000 files in 100 folders, with a log that grew every 10 ms, six backups in 
 
 The files had just been made, so 0.4.0 took each for a possible copy in every sweep. On an older tree it should make fewer calls than now; that was not measured.
 
+## Why events don't guide it
+
+On a busy tree the recheck is a second `stat` for each file, which about doubles the processor time. Root [has a mark on the volume](marked-volumes.md), so it could ask for write events too, and look only at those files.
+That can't be made exact. A small program wrote to an open file under a mark for opening, access, modification, attributes and closing. On Linux 7.3, ext4, XFS and Btrfs gave the same answers:
+
+| Step | The mtime moves, so the recheck sees it | Event |
+|---|---|---|
+| `pwrite` | Yes | `FAN_MODIFY` |
+| A store to a shared mapping, and `msync` | Yes | None, as `fanotify(7)` warns |
+| A direct write by `io_submit`, and `fsync` | Yes | None |
+| `close`, while it is still mapped | | None |
+| `munmap` after that | | `FAN_CLOSE_WRITE` |
+
+So nothing tells of such a write while the file stays open. That is plain use: a database takes in a spooled file and deletes it, or QEMU mirrors a disk into an image of the same size, and the old one is removed.
+Each way to find those open files fails. None was built.
+
+| Option | Why not |
+|---|---|
+| Read the descriptors and mappings of all processes in `/proc` | That is itself a look that can be dodged, by `fork`, `dup2` or a descriptor in a socket. Nothing shows that it was, so there is no doubt to fall back on |
+| `FAN_OPEN` | It misses what was opened before the mark, and doesn't tell writers from readers, who would fill the queue |
+| Try a lease on each file | It costs more than the `stat`, and can fail another program's `open` |
+| Recheck the large and the lately changed files too | It is a guess, like those above |
+| Skip the recheck unless an old file lost its last name unread | That is exact, but on a hosting server one always has |
+
+Links would need care too, since a write is reported only under the name by which the file was opened. `guarding::a_copy_that_is_written_through_a_mapping_or_a_link_elsewhere_is_saved_whole` holds both cases.
+
+A source that could be exact is one beneath the file system's timestamps, such as the kernel's tracepoints for a new ctime. That wasn't tried.
+Trimming gains little: with ten files to a folder, the first look makes one call for each file and about eight for each folder, and no function of ours takes over 2% of a still or a busy backup.
+
 ## Trees that look alike
 
 On a share that numbers its inodes by path, a tree that takes a deleted one's place, with equal sizes and times throughout, differs only in its bytes. Any change to a folder could be that. So the first recheck reads again

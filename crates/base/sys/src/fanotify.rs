@@ -15,6 +15,9 @@ const HANDLE_HEAD_BYTES: usize = 8;
 const MOST_HANDLE_BYTES: usize = libc::MAX_HANDLE_SZ as usize;
 /// Each record of an event begins with its type, a spare byte and its length.
 const RECORD_HEAD_BYTES: usize = 4;
+/// A rename's three handles and two names take about a quarter of this at most.
+const MOST_EVENT_BYTES: usize = 4 << 10;
+const READ_BYTES: usize = 16 << 10;
 
 /// Names a file system in events. A copy of one may have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -46,6 +49,15 @@ pub struct Change {
     pub to: Option<Name>,
 }
 
+#[derive(Debug, PartialEq)]
+pub enum Event {
+    Changed(Change),
+    /// It has no name any more, and isn't open. This may come before the change that took its last name.
+    Ended(Handle),
+    /// Some events were lost here.
+    Gap,
+}
+
 /// The kernel keeps up to `fs.fanotify.max_queued_events` for it. No other program ever waits for it.
 pub struct Queue(OwnedFd);
 
@@ -66,9 +78,11 @@ impl Queue {
     }
 
     /// Follows the file system of this open folder. That keeps no inode in memory, and doesn't hold up an unmount.
-    pub fn mark(&self, folder: BorrowedFd) -> Result<()> {
+    /// With `reports_ends`, it also gives [`Event::Ended`].
+    pub fn mark(&self, folder: BorrowedFd, reports_ends: bool) -> Result<()> {
         let how = libc::FAN_MARK_ADD | libc::FAN_MARK_FILESYSTEM;
         let events = libc::FAN_CREATE | libc::FAN_DELETE | libc::FAN_RENAME | libc::FAN_ONDIR;
+        let events = if reports_ends { events | libc::FAN_DELETE_SELF } else { events };
         // SAFETY: both descriptors are open, and the path may be null.
         checked(unsafe {
             libc::fanotify_mark(self.0.as_raw_fd(), how, events, folder.as_raw_fd(), ptr::null())
@@ -82,27 +96,29 @@ impl Queue {
         Ok(state.lines().filter(|line| line.starts_with("fanotify sdev:")).count())
     }
 
-    /// The next few changes. It is empty if none is waiting, and `None` stands for some that were lost.
-    pub fn read(&self) -> Vec<Option<Change>> {
-        let mut buffer = [mem::MaybeUninit::uninit(); 16 << 10];
+    /// The next few events, and whether any that came before this call may still be waiting.
+    pub fn read(&self) -> (Vec<Event>, bool) {
+        let mut buffer = [mem::MaybeUninit::uninit(); READ_BYTES];
         let mut rest: &[u8] = match rustix::io::read(&self.0, &mut buffer) {
             Ok((events, _)) => events,
             Err(Errno::AGAIN) => &[],
-            Err(_) => return vec![None],
+            Err(_) => return (vec![Event::Gap], true),
         };
-        let mut changes = Vec::new();
+        // The kernel stops only when the queue is empty, or the next event doesn't fit.
+        let has_more = rest.len() + MOST_EVENT_BYTES > READ_BYTES;
+        let mut events = Vec::new();
         while !rest.is_empty() {
-            changes.push(take_change(&mut rest).or_else(|| {
+            events.push(take_event(&mut rest).unwrap_or_else(|| {
                 rest = &[];
-                None
+                Event::Gap
             }));
         }
-        changes
+        (events, has_more)
     }
 }
 
 /// Takes a `struct fanotify_event_metadata` and its records.
-fn take_change(events: &mut &[u8]) -> Option<Change> {
+fn take_event(events: &mut &[u8]) -> Option<Event> {
     let event = events.split_off(..u32::from_ne_bytes(*events.first_chunk()?) as usize)?;
     let head_bytes = u16::from_ne_bytes(*event.get(6..)?.first_chunk()?);
     let mask = u64::from_ne_bytes(*event.get(8..)?.first_chunk()?);
@@ -110,6 +126,10 @@ fn take_change(events: &mut &[u8]) -> Option<Change> {
     while let Some(&[kind, _, len @ ..]) = records.first_chunk::<RECORD_HEAD_BYTES>() {
         let mut record = records.split_off(..u16::from_ne_bytes(len).into())?.get(RECORD_HEAD_BYTES..)?;
         let handle = Handle::take(&mut record)?;
+        if mask & !libc::FAN_ONDIR == libc::FAN_DELETE_SELF && records.is_empty() {
+            // A file has only a record of its own, and a folder only that of its name ".".
+            return Some(Event::Ended(handle));
+        }
         let name = || Some((handle.clone(), record.split(|&byte| byte == 0).next()?.to_vec()));
         match kind {
             libc::FAN_EVENT_INFO_TYPE_FID => file = Some(handle),
@@ -123,7 +143,7 @@ fn take_change(events: &mut &[u8]) -> Option<Change> {
     }
     let [is_folder, is_rename] = [libc::FAN_ONDIR, libc::FAN_RENAME].map(|bit| mask & bit != 0);
     let has_its_names = from.iter().chain(&to).count() > usize::from(is_rename);
-    has_its_names.then_some(Change { file: file?, is_folder, is_rename, from, to })
+    has_its_names.then_some(Event::Changed(Change { file: file?, is_folder, is_rename, from, to }))
 }
 
 impl VolumeId {

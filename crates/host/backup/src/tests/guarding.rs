@@ -1,12 +1,12 @@
 //! Sweeps pass by the folders that a watch shows to be still.
 
-use std::mem::MaybeUninit;
+use std::{mem::MaybeUninit, os::fd::AsFd};
 
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
 use super::{
     displacing::{at_each_step, saved_marks},
-    rig::{Rig, shell, without_marks},
+    rig::{markable_volume, shell, without_marks},
     *,
 };
 
@@ -64,13 +64,6 @@ fn inotify_guards_folders_too() {
     });
 }
 
-fn markable_volume(kind: &str) -> Option<Rig> {
-    cairn_sys::fanotify::Queue::new().inspect_err(|cause| eprintln!("skipped: no fanotify: {cause}")).ok()?;
-    let rig = Rig::with(&format!("mkfs.{kind}"))?;
-    rig.run(&format!("truncate -s 400M image; mkfs.{kind} -q image; mount image $M"));
-    Some(rig)
-}
-
 #[test]
 fn the_backup_of_a_busy_volume_holds_none_of_its_inodes() {
     for kind in ["ext4", "xfs", "btrfs"] {
@@ -95,6 +88,46 @@ fn the_backup_of_a_busy_volume_holds_none_of_its_inodes() {
             !seen.is_empty() && seen.iter().all(|line| line.starts_with("fanotify sdev:")),
             "{kind}: {seen:?}"
         );
+    }
+}
+
+/// Neither write gives an event in the copy's folder. See `journal/recheck.md`.
+#[test]
+fn a_copy_that_is_written_through_a_mapping_or_a_link_elsewhere_is_saved_whole() {
+    let Some(mut rig) = markable_volume("ext4") else { return };
+    rig.run("cd $M; mkdir a m outside z; echo 1 >file; echo 2 >z/one; echo 3 >a/copy; echo 4 >z/other; touch m/bait");
+    let (page, top) = (Arc::new(Mutex::new(mapping::Page::of(&rig.host))), rig.host.path(""));
+    let mapped = page.clone();
+    at_each_step(&mut rig.host, move |step| {
+        if step == 2 {
+            shell(&top, "ln a/copy outside/link; cat z/other >outside/link; rm outside/link z/other")
+                .unwrap();
+            mapped.lock().change();
+            fs::remove_file(top.join("z/one")).unwrap();
+        }
+    });
+    assert_eq!(rig.host.back_up_only(&["file", "a", "m", "z"], Filter::default()).flaws, [""; 0]);
+    assert_eq!(saved_marks(&rig.host).concat(), "42");
+}
+
+#[test]
+fn a_read_of_a_marks_queue_says_whether_older_events_are_left() {
+    let Some(rig) = markable_volume("ext4") else { return };
+    let queue = cairn_sys::fanotify::Queue::new().unwrap();
+    queue.mark(fs::File::open(rig.host.path("")).unwrap().as_fd(), false).unwrap();
+    // A rename between the longest names is the largest event.
+    let (path, mut numbers) = (|number: usize| rig.host.path(&format!("{number:0255}")), 0..);
+    fs::write(path(0), "").unwrap();
+    let (changes, has_more) = queue.read();
+    assert_eq!((changes.len(), has_more), (1, false));
+    for renames in 0..70 {
+        numbers.by_ref().take(renames).for_each(|number| fs::rename(path(number), path(number + 1)).unwrap());
+        let (mut count, mut has_more) = (0, true);
+        while has_more {
+            let (changes, more) = queue.read();
+            (count, has_more) = (count + changes.len(), more);
+        }
+        assert_eq!(count, renames);
     }
 }
 

@@ -21,6 +21,9 @@ use cairn_source::{inspect::Status, trust::Clock};
 /// The first page of a file. Its descriptor is closed.
 pub struct Page(*mut u8);
 
+// SAFETY: a mapping belongs to the process, and not to a thread.
+unsafe impl Send for Page {}
+
 impl Page {
     pub fn of(host: &Host) -> Self {
         let file = fs::File::options().read(true).write(true).open(host.path("file")).unwrap();

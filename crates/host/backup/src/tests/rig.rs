@@ -47,6 +47,13 @@ pub fn with_and_without_marks(test: impl Fn(&Path) + Sync) {
     without_marks(run);
 }
 
+pub fn markable_volume(kind: &str) -> Option<Rig> {
+    cairn_sys::fanotify::Queue::new().inspect_err(|cause| eprintln!("skipped: no fanotify: {cause}")).ok()?;
+    let rig = Rig::with(&format!("mkfs.{kind}"))?;
+    rig.run(&format!("truncate -s 400M image; mkfs.{kind} -q image; mount image $M"));
+    Some(rig)
+}
+
 /// Runs a shell script in `folder`, and returns its output.
 pub fn shell(folder: &Path, script: &str) -> Option<String> {
     let output = Command::new("sh").args(["-ec", script]).current_dir(folder).output().unwrap();

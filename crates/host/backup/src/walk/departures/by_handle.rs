@@ -11,7 +11,7 @@ use std::{
 
 use cairn_env::limits::Limits;
 use cairn_source::{inspect::Status, trust::FileSystem};
-use cairn_sys::fanotify::{Change, Handle, Queue, VolumeId};
+use cairn_sys::fanotify::{Change, Event, Handle, Queue, VolumeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::io::Errno;
 
@@ -42,7 +42,9 @@ pub struct ByHandle {
     removed: Vec<[u8; 8]>,
     /// The files that may be older than the pass, and aren't known to be saved. Each has the sweeps in which it moved.
     pub movers: FxHashMap<Handle, Sweeps>,
-    /// How many of them were left when they were last looked up.
+    /// Those of them that the kernel has reported to be no more.
+    ended: FxHashSet<Handle>,
+    /// How many movers were left when they were last looked up.
     lasting_movers: usize,
     /// The movers that this look is saving, unless they slip away.
     pub sought: FxHashMap<Name, Handle>,
@@ -66,9 +68,9 @@ impl ByHandle {
     }
 
     fn mark(&mut self, &Visit { folder, top_of_volume, .. }: &Visit) -> Option<Volume> {
+        let kind = FileSystem::of(folder);
         // These are tested to give a file the same handle in every event and call.
-        matches!(FileSystem::of(folder), FileSystem::Local("ext4" | "xfs" | "btrfs") | FileSystem::Memory)
-            .then_some(())?;
+        matches!(kind, FileSystem::Local("ext4" | "xfs" | "btrfs") | FileSystem::Memory).then_some(())?;
         let id =
             VolumeId::of(folder).ok().filter(|&id| self.volumes.values().flatten().all(|it| it.id != id))?;
         Handle::at(id, folder, b"").and_then(|handle| handle.open(folder)).ok()?;
@@ -78,7 +80,10 @@ impl ByHandle {
             self.queue = Some(Queue::new().ok()?);
             self.most_numbers = (Limits::read(0).memory_bytes / MEMORY_BYTES_PER_FOLDER).min(MOST_FOLDERS);
         }
-        self.queue.as_ref()?.mark(folder).ok().map(|()| Volume { id, top })
+        // XFS sleeps for a tick when it is asked for an inode that is being freed or used again. Elsewhere asking is
+        // cheap, and the room in the queue is worth more.
+        let reports_ends = kind == FileSystem::Local("xfs");
+        self.queue.as_ref()?.mark(folder, reports_ends).ok().map(|()| Volume { id, top })
     }
 
     fn key(&self, folder: &Handle) -> [u8; 8] {
@@ -110,25 +115,31 @@ impl ByHandle {
         }
     }
 
+    fn note_ended(&mut self, file: Handle) {
+        self.ended.extend(self.movers.contains_key(&file).then_some(file));
+    }
+
     /// Most movers are new files, and needn't be kept.
     pub fn has_many_new_movers(&self) -> bool {
         self.movers.len() > self.lasting_movers + MOST_MOVERS / 4
     }
 
     pub fn forget_movers(&mut self) {
-        (self.movers, self.sought, self.lasting_movers) = Default::default();
+        (self.movers, self.ended, self.sought, self.lasting_movers) = Default::default();
     }
 }
 
 impl Departures {
+    /// Follows all that came before this call. On a busy volume, a read that finds nothing may be long in coming.
     pub(super) fn read_changes(&mut self) {
         let mut count = 0;
-        while let Some(changes) = self.by_handle.queue.as_ref().map(Queue::read).filter(|it| !it.is_empty()) {
-            count += changes.len();
-            for change in changes {
-                match change {
-                    Some(change) => self.follow_change(change),
-                    None => self.lose_events(),
+        while let Some((events, has_more)) = self.by_handle.queue.as_ref().map(Queue::read) {
+            count += events.len();
+            for event in events {
+                match event {
+                    Event::Changed(change) => self.follow_change(change),
+                    Event::Ended(file) => self.by_handle.note_ended(file),
+                    Event::Gap => self.lose_events(),
                 }
             }
             if self.by_handle.has_many_new_movers() {
@@ -136,6 +147,9 @@ impl Departures {
             }
             if self.by_handle.movers.len().max(self.left_by_folders.len()) >= MOST_MOVERS {
                 self.lose_track();
+            }
+            if !has_more {
+                return;
             }
             if count >= MOST_EVENTS {
                 return self.lose_events();
@@ -209,8 +223,9 @@ impl Departures {
 
     /// Forgets the movers that are new, or have no name any more.
     fn look_up_handles(&mut self) {
+        let ByHandle { volumes, movers, ended, lasting_movers, .. } = &mut self.by_handle;
+        ended.drain().for_each(|file| _ = movers.remove(&file));
         let Some(new_since) = self.new_since else { return };
-        let ByHandle { volumes, movers, lasting_movers, .. } = &mut self.by_handle;
         for Volume { id, top } in volumes.values().flatten() {
             let has_movers = movers.keys().any(|file| file.volume == *id);
             let Some(top) = has_movers.then(|| top.open()).flatten() else { continue };

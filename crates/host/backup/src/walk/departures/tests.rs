@@ -10,7 +10,7 @@ use cairn_source::inspect::Status;
 use rustix::fs::{CWD, RenameFlags, inotify, renameat_with};
 
 use super::*;
-use crate::tests::rig::{Rig, shell, with_and_without_marks};
+use crate::tests::rig::{Rig, markable_volume, shell, with_and_without_marks};
 
 fn watch(departures: &mut Departures, folder: &Path) -> Number {
     let open = Arc::new(OwnedFd::from(fs::File::open(folder).unwrap()));
@@ -155,6 +155,31 @@ fn a_marked_volume_can_be_unmounted_and_then_vouches_for_nothing() {
         departures.begin_look(look, true);
         rig.run(change);
         assert_eq!(departures.has_kept_all_names(number), has_kept_all);
+    }
+}
+
+#[test]
+fn xfs_is_not_asked_about_the_movers_that_are_no_more() {
+    let Some(rig) = markable_volume("xfs") else { return };
+    // Without a `new_since`, no mover is looked up.
+    let mut departures = Departures::default();
+    watch(&mut departures, &rig.host.path(""));
+    let cases = [
+        ("touch a; rm a", 0),
+        ("mkdir d; touch d/a; rm -r d", 0),
+        ("touch a b; mv a b; rm b", 0),
+        ("touch a; ln a b; rm a", 1),
+        ("rm b", 0),
+    ];
+    for (look, (change, movers)) in (1..).zip(cases) {
+        departures.begin_look(look, true);
+        shell(&rig.host.path(""), change).unwrap();
+        departures.end_look();
+        assert_eq!(
+            (departures.by_handle.movers.len(), departures.has_lost_track),
+            (movers, false),
+            "{change}"
+        );
     }
 }
 
