@@ -45,6 +45,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Losing one failure domain may lose data, which wasn't so before. See `cairn status`.
+      - alert: CairnSiteAtRisk
+        expr: max by (site) (max_over_time(cairn_site_loss_borne[5m])) == 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "Losing {{ $labels.site }} now may stop backups or lose data. `cairn status` says why."
       - alert: CairnSpaceLow
         expr: cairn_space_low == 1
         for: 30m

@@ -340,6 +340,21 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: Losing one failure domain may lose data, which wasn't so before. See `cairn status`.
+  - name: one site can't be lost for a while, and meanwhile the leader changes
+    interval: 1m
+    input_series:
+      - { series: 'cairn_site_loss_borne{instance="a",site="east"}', values: 1x9 0x30 stale }
+      - { series: 'cairn_site_loss_borne{instance="b",site="east"}', values: _x43 0x46 1x10 }
+      - { series: 'cairn_site_loss_borne{instance="b",site="west"}', values: _x43 1x57 }
+    alert_rule_test:
+      - { eval_time: 1h, alertname: CairnSiteAtRisk, exp_alerts: [] }
+      - eval_time: 1h20m
+        alertname: CairnSiteAtRisk
+        exp_alerts:
+          - exp_labels: { severity: warning, site: east }
+            exp_annotations:
+              summary: "Losing east now may stop backups or lose data. `cairn status` says why."
+      - { eval_time: 1h35m, alertname: CairnSiteAtRisk, exp_alerts: [] }
   - name: hourly pushes to the mirror fail
     interval: 5m
     input_series:

@@ -21,19 +21,23 @@ pub struct Consent {
 impl Consent {
     /// Fails unless the change may go ahead. A dry run is never asked.
     pub fn obtain(&self, sacrifice: Option<Sacrifice>) -> Result<()> {
-        let Some(sacrifice @ Sacrifice { now, after }) = sacrifice.filter(|_| !self.dry_run && !self.yes)
-        else {
-            return Ok(());
-        };
+        let Some(sacrifice @ Sacrifice { now, after }) = sacrifice else { return Ok(()) };
         let loss =
             format!("the data would survive the loss of only {}, and now of {}", losses(after), losses(now));
+        self.obtain_for(&loss, sacrifice.leaves_usual_margin())
+    }
+
+    /// Where nobody can be asked, a loss that `is_usual` gets only a warning.
+    pub fn obtain_for(&self, loss: &str, is_usual: bool) -> Result<()> {
+        if self.dry_run || self.yes {
+            return Ok(());
+        }
         let is_agreed = if io::stdin().is_terminal() && io::stderr().is_terminal() {
             write!(io::stderr(), "{loss}. Go ahead? [y/N] ")?;
             let mut answer = String::new();
             io::stdin().read_line(&mut answer)?;
             matches!(answer.trim().to_lowercase().as_str(), "y" | "yes")
         } else {
-            let is_usual = sacrifice.leaves_usual_margin();
             if is_usual {
                 output::note(&format!("warning: {loss}"));
             }

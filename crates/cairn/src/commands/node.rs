@@ -129,10 +129,21 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
 async fn drain(context: &Context, name: &str, consent: &Consent) -> Result<()> {
     let plan = nodes::plan_drain(context, name).await?;
     consent.obtain(plan.sacrifice())?;
+    if plan.ends_sites() {
+        let loss = format!(
+            "{name} is the only witness, and unless you invite another first, the loss of a site may stop backups and restores"
+        );
+        consent.obtain_for(&loss, false)?;
+        if consent.dry_run {
+            output::note(&format!("warning: {loss}"));
+        }
+    }
+    let is_witness = plan.is_of_witness();
     let reply = if consent.dry_run { plan.preview() } else { plan.carry_out(context).await? };
     let fate = match (consent.dry_run, reply.gone) {
         (true, true) => format!("{name} is down, and would be taken to be gone; nothing has changed"),
         (true, false) => format!("{name} can be drained; nothing has changed"),
+        (false, true) if is_witness => format!("{name} is down, so it is taken to be gone"),
         (false, true) => format!(
             "{name} is down, so it is taken to be gone, and its shards are rebuilt from the other nodes; keep its disks until \
              `cairn status` says healthy"

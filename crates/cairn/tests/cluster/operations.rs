@@ -218,7 +218,8 @@ fn metrics_have_all_that_the_example_alerts_use_and_logs_are_json() -> Result<()
     }
     let words =
         include_str!("../../../../packaging/alerts.yml").split(|c: char| !c.is_ascii_lowercase() && c != '_');
-    for metric in words.filter(|word| word.starts_with("cairn_")) {
+    // Only a cluster with a witness has sites, and the test of their guide looks for that metric.
+    for metric in words.filter(|word| word.starts_with("cairn_") && *word != "cairn_site_loss_borne") {
         assert!(
             page.lines().any(|line| line.split([' ', '{']).next() == Some(metric)),
             "{metric} is not in {page}"

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs};
 use anyhow::Result;
 use cairn_lab::{
     fleet::{noise, write},
-    harness::{Client, Process, wait_for},
+    harness::{Client, Process, scrape, wait_for},
 };
 use serde_json::Value;
 
@@ -43,18 +43,27 @@ fn the_guide_for_two_sites_works() -> Result<()> {
         admin.wait_for_status("each site's loss is borne", |it| has_joined(it) && losses(it) == ["borne"; 3])
     };
 
-    let mut nodes = BTreeMap::new();
+    let (mut nodes, mut metrics) = (BTreeMap::new(), Vec::new());
     for line in set_up.lines() {
         let (token, words) = (run(line)?, Vec::from_iter(line.split_whitespace()));
         let name = if words[1] == "init" { words[2] } else { words[3] };
         if words[1] != "init" {
             run(&format!("cairn node join {token} --dir {name}"))?;
         }
+        let (file, address) = (desk.join(name).join("node.toml"), free_address()?);
+        fs::write(&file, format!("metrics = {address:?}\n{}", fs::read_to_string(&file)?))?;
+        metrics.push(address);
         nodes.insert(name, start(name)?);
         admin.wait_for_status("a leader", |_| true)?;
     }
     until_borne()?;
     run(ask)?;
+    let until_metric_of_east_is = |value: u8| {
+        let line = format!("\ncairn_site_loss_borne{{site=\"east\"}} {value}\n");
+        wait_for(&line, || Ok(metrics.iter().flat_map(|node| scrape(node)).find(|page| page.contains(&line))))
+    };
+    until_metric_of_east_is(1)?;
+    expect_failure(admin.run(&["node", "drain", "judge"])?, &["the only witness", "--yes"]);
     let beside =
         ["node", "invite", "judge2", "--address", "127.0.0.2:1", "--domain", "east/rack9", "--witness"];
     expect_failure(admin.run(&beside)?, &["choose another --domain"]);
@@ -72,6 +81,7 @@ fn the_guide_for_two_sites_works() -> Result<()> {
         losses(&status)[..2] == ["loses_data", "stops_ledger"] && status["bears"]["nodes"] == 0,
         "{status}"
     );
+    until_metric_of_east_is(0)?;
     expect_failure(admin.run(&["node", "rebuild", "--site", "east"])?, &["nothing to rebuild"]);
     expect_failure(admin.run(&["node", "rebuild", "--site", "north"])?, &["no site"]);
     run(rebuild)?;

@@ -165,8 +165,9 @@ fn metrics_name_hosts_jobs_and_disks_and_satisfy_promtool_the_alerts_and_the_das
         files.split(|c: char| !c.is_ascii_lowercase() && c != '_').filter(|word| word.starts_with("cairn_"));
     let present: BTreeSet<_> = page.lines().filter_map(|line| line.split([' ', '{']).next()).collect();
     let absent: BTreeSet<_> = used.filter(|name| !present.contains(name)).collect();
-    // These appear with a failed request, and with days of growth.
-    let rare = BTreeSet::from(["cairn_request_failures_total", "cairn_until_full_seconds"]);
+    // These appear with a failed request, with days of growth, and with a witness.
+    let rare =
+        BTreeSet::from(["cairn_request_failures_total", "cairn_until_full_seconds", "cairn_site_loss_borne"]);
     assert!(absent.is_subset(&rare), "{absent:?} are not in {page}");
 
     fs::write(cluster.path("page"), &page)?;

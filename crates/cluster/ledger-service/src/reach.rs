@@ -7,12 +7,15 @@ use std::{sync::Arc, time::Duration};
 
 use cairn_core::{NodeId, Principal, Result};
 use cairn_env::{Endpoint, rpc};
-use cairn_ledger::messages::WhoLeads;
+use cairn_ledger::{
+    Node,
+    messages::{Status, WhoLeads},
+};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::{LedgerService, supervision::LONGEST_SILENCE};
+use crate::{LedgerService, requests::REPORT_LIFE, supervision::LONGEST_SILENCE};
 
 const CHECK_PAUSE: Duration = Duration::from_secs(1);
 const CALL_PATIENCE: Duration = Duration::from_secs(2);
@@ -105,6 +108,22 @@ impl LedgerService {
                 .concat()
                 .contains(&true)
         }
+    }
+
+    /// Has the voters among `nodes` call those of the other sites, and returns who failed to reach whom. Nothing else uses these
+    /// paths until the leader's site is lost. It takes no longer than a silent node's report is waited for.
+    pub(crate) async fn broken_paths(&self, status: &Status, nodes: &[&Node]) -> Vec<[NodeId; 2]> {
+        let is_tried =
+            |node: &NodeId| status.voters.contains(node) && *node != status.leader && status.map.has_sites();
+        let voters = Vec::from_iter(nodes.iter().map(|node| node.id).filter(is_tried));
+        let mut paths =
+            Vec::from_iter(voters.iter().flat_map(|&from| voters.iter().map(move |&to| [from, to])));
+        paths.retain(|&[from, to]| status.map.domain_of(from) != status.map.domain_of(to));
+        let try_path = async |[from, to]: [NodeId; 2]| {
+            let reached = timeout(REPORT_LIFE, self.ask_to_call(from, vec![to])).await;
+            (reached.unwrap_or_default() != [true]).then_some([from, to])
+        };
+        join_all(paths.into_iter().map(try_path)).await.into_iter().flatten().collect()
     }
 
     /// Empty if `caller` doesn't say.

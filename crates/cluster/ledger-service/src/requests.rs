@@ -341,8 +341,11 @@ impl LedgerService {
         // The margins tell an operator what may go next, so they mustn't rest on a dead process's last report.
         let asked =
             status.map.members().filter(|node| status.reports.contains_key(&node.id) || is_unheard(node));
-        let answers = join_all(asked.map(ask)).await.into_iter().flatten().collect();
-        let earlier = std::mem::replace(&mut status.reports, answers);
+        let asked = Vec::from_iter(asked);
+        let (answers, broken_paths) = tokio::join!(biased; join_all(asked.iter().copied().map(ask)), self.broken_paths(&status, &asked));
+        let earlier = std::mem::replace(&mut status.reports, answers.into_iter().flatten().collect());
+        status.broken_paths = broken_paths;
+        status.broken_paths.retain(|ends| ends.iter().all(|end| status.reports.contains_key(end)));
         // Backups mustn't go on relying on a node that this answer calls silent.
         let mut liveness = self.liveness.lock();
         earlier
@@ -368,7 +371,17 @@ impl LedgerService {
         let (map, growth) = (ledger.map().clone(), ledger.growth().bytes_per_day());
         let declared_gone =
             map.members().map(|node| node.id).filter(|&node| ledger.is_declared_gone(node)).collect();
-        Status { summary, map, leader: self.settings.node, voters, is_seated, reports, growth, declared_gone }
+        Status {
+            summary,
+            map,
+            leader: self.settings.node,
+            voters,
+            is_seated,
+            reports,
+            growth,
+            declared_gone,
+            broken_paths: Vec::new(),
+        }
     }
 }
 

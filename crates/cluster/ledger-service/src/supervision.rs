@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cairn_core::{NodeId, Principal, WriterId};
+use cairn_core::{Level, NodeId, Principal, WriterId};
 use cairn_env::Endpoint;
 use cairn_ledger::{
     Age, ClusterMap, Command, Ledger, NodeState,
@@ -137,13 +137,18 @@ impl LedgerService {
         chores.extend(raise.flatten().map(|command| (Subject::Level, Chore::Record(command))));
         // Every entry carries the age, and this one nothing else.
         chores.extend(is_age_due.then(|| (Subject::Age, Chore::Record(Command::MarkFound(Vec::new())))));
+        // A removed node is switched off. A restarted voter may need every other one (rule 20), and a backup most members (rule 43).
+        let is_needed = |node| {
+            voters.contains(node)
+                || (ledger.level() >= Level::FIFTH
+                    && !electorate.can_spare(node, |it| ledger.map().is_up(it)))
+        };
         for node in ledger.map().members().chain(ledger.map().gone()) {
             let health = |up, full| Command::SetNodeHealth { node: node.id, up, full };
             // Jobs hold back while any node is full, and nothing is written to a witness.
             let is_full = |report: &NodeReport| report.full && !node.spec.is_witness;
             let chore = match liveness.report(node.id, SUSPICIOUS_SILENCE / 2) {
-                // A removed node is switched off, and a restarted voter may need every other one (rule 20).
-                _ if is_just_seated && ledger.is_drained(node.id) && !voters.contains(node.id) => {
+                _ if is_just_seated && ledger.is_drained(node.id) && !is_needed(node.id) => {
                     chores.push((Subject::Membership(node.id), Chore::Record(Command::Remove(node.id))));
                     continue;
                 }

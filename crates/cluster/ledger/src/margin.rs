@@ -108,7 +108,15 @@ impl Status {
 
     /// What the ledger can lose now, and still have a leader.
     pub fn voters_margin(&self) -> Option<Margin> {
-        let can_vote = |node: &&NodeId| self.reports.get(node).is_some_and(|report| report.caught_up);
+        // Without one end of each broken path, the voters all reach each other. A witness is at the end of the most.
+        let paths =
+            self.broken_paths.iter().filter(|ends| ends.iter().all(|end| self.reports.contains_key(end)));
+        let left_out = BTreeSet::from_iter(paths.filter_map(|ends| {
+            ends.iter().max_by_key(|&&end| (self.map.is_witness(end), self.map.domain_of(end)))
+        }));
+        let can_vote = |node: &&NodeId| {
+            !left_out.contains(node) && self.reports.get(node).is_some_and(|report| report.caught_up)
+        };
         Margin::of(
             &self.map,
             self.voters.iter().filter(can_vote).map(|&node| [node]),

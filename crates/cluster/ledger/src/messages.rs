@@ -343,6 +343,9 @@ pub struct Status {
     /// The members that don't count towards most of them, by the admin's word.
     #[serde(default)]
     pub declared_gone: Vec<NodeId>,
+    /// Voters in different sites that both answer the leader, though the first can't call the second.
+    #[serde(default)]
+    pub broken_paths: Vec<[NodeId; 2]>,
 }
 
 impl Status {
@@ -363,6 +366,7 @@ impl Status {
         let parity = self.map.settings.code.parity;
         self.map.members().all(|node| node.up && self.reports.get(&node.id).is_some_and(is_sound))
             && self.is_seated
+            && self.broken_paths.is_empty()
             && self.electorate().best_counting() == self.map.counting
             && self.map.storage_nodes().count() > parity.into()
             && self.map.standing_groups().all(|group| group.code().parity >= parity)

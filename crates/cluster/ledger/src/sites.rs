@@ -80,6 +80,12 @@ impl Electorate {
         if has_witness && sites.len() >= 3 && needs_sites { Counting::Sites } else { Counting::Nodes }
     }
 
+    /// Whether the node can leave now. One that is up can't, if the others that are up wouldn't be most.
+    pub fn can_spare(&self, node: NodeId, is_up: impl Fn(NodeId) -> bool) -> bool {
+        let mut rest = self.clone();
+        rest.nodes.remove(&node).is_none() || !is_up(node) || rest.is_most(is_up)
+    }
+
     /// The next step towards [`Self::best_counting`], unless the nodes that are up would be too few after it.
     pub fn next_counting(&self, is_up: impl Fn(NodeId) -> bool) -> Option<Counting> {
         let best = Some(self.best_counting()).filter(|&best| best != self.counting)?;

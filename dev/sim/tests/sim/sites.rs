@@ -352,3 +352,40 @@ fn wrong_parity_spoils_neither_a_restore_in_its_site_nor_a_shard_that_is_rebuilt
         });
     }
 }
+
+/// The leader needs no path between the others, so nothing else shows that one is missing.
+#[test]
+fn a_site_cannot_be_lost_while_the_other_has_no_path_to_the_witness() {
+    World::run(1, async |world| {
+        let cluster = start(&world, &[3, 3], "3+3").await;
+        let leads_in_first = nodes_of(&cluster, "dc1").contains(&cluster.leader().unwrap().id);
+        let (near, far) = if leads_in_first { ("dc1", "dc2") } else { ("dc2", "dc1") };
+        world.net().partition(&names(&nodes_of(&cluster, far)), &names(&[witness(&cluster)]));
+        let cut = status(&cluster).await;
+        assert_eq!([near, far].map(|site| cut.loss_of_site(site)), [SiteLoss::StopsLedger, SiteLoss::Borne]);
+        assert!(!cut.is_healthy() && cut.ledger_margin().unwrap().domains == 0);
+
+        world.net().heal();
+        cluster.until_healthy().await;
+        assert_eq!(status(&cluster).await.loss_of_site(near), SiteLoss::Borne);
+    });
+}
+
+#[test]
+fn a_drained_node_stays_for_as_long_as_the_others_that_are_up_are_too_few() {
+    World::run(1, async |world| {
+        let cluster = start(&world, &[4, 3], "3+3").await;
+        let (host, away, judge) = (cluster.enrol("web").await, nodes_of(&cluster, "dc2"), witness(&cluster));
+        stop(&cluster, &away);
+        until_down(&cluster, &away).await;
+        cluster.admin.ledger.submit(Command::Drain(judge)).await.unwrap();
+        cluster.until("it has no seat", async || !status(&cluster).await.voters.contains(&judge)).await;
+        sleep(SECOND * 30).await;
+        host.back_up(&Tree::of(0..4)).await.unwrap();
+
+        away.iter().for_each(|&node| cluster.restart(node));
+        let has_left = async || cluster.ledger().map().members().all(|node| node.id != judge);
+        cluster.until("it has left", has_left).await;
+        cluster.until_healthy().await;
+    });
+}

@@ -22,6 +22,8 @@ pub struct DrainPlan {
     name: String,
     node: NodeId,
     is_down: bool,
+    is_witness: bool,
+    ends_sites: bool,
     forecast: Forecast,
 }
 
@@ -46,13 +48,31 @@ pub async fn plan_drain(call: &Call, name: &str) -> Result<DrainPlan> {
     let is_down = is_down(&ledger, node).await?;
     let status = status::fetch(&ledger).await?;
     let planned = forecast::Forecast::of_drain(&status.map, &status.usage(), node)?;
-    Ok(DrainPlan { name: name.into(), node, is_down, forecast: Forecast::of(&planned) })
+    let is_witness = status.map.is_witness(node);
+    let ends_sites = status.map.witnesses().map(|witness| witness.id).eq([node]);
+    Ok(DrainPlan {
+        name: name.into(),
+        node,
+        is_down,
+        is_witness,
+        ends_sites,
+        forecast: Forecast::of(&planned),
+    })
 }
 
 impl DrainPlan {
     /// What a dead node added to the redundancy has gone with it, and its drain can only bring some back.
     pub fn sacrifice(&self) -> Option<Sacrifice> {
         self.forecast.sacrifice().filter(|_| !self.is_down)
+    }
+
+    pub fn is_of_witness(&self) -> bool {
+        self.is_witness
+    }
+
+    /// The node is the only witness, without which the sites count as racks. Ask a person first, even if it is down.
+    pub fn ends_sites(&self) -> bool {
+        self.ends_sites
     }
 
     /// The reply of a dry run.
@@ -62,7 +82,7 @@ impl DrainPlan {
 
     /// Returns once the drain has begun.
     pub async fn carry_out(self, call: &Call) -> Result<Draining> {
-        let (Self { name, node, is_down, forecast }, ledger) = (self, call.ledger()?);
+        let (Self { name, node, is_down, forecast, .. }, ledger) = (self, call.ledger()?);
         let gives_up = is_down && ledger.map().await?.level >= Level::SECOND;
         ledger
             .change(

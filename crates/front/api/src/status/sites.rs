@@ -71,3 +71,12 @@ pub(super) fn findings(sites: &[SiteRow]) -> Vec<(Concern, String)> {
     }
     lines
 }
+
+pub(super) fn broken_paths(status: &Status) -> Option<(Concern, String)> {
+    let name = |node| Some(escape(&status.map.node(node)?.spec.name));
+    let describe = |&[from, to]: &[_; 2]| Some(format!("{} to {}", name(from)?, name(to)?));
+    let paths = Vec::from_iter(status.broken_paths.iter().filter_map(describe)).join(", ");
+    (!paths.is_empty()).then(|| {
+        (Concern::SiteAtRisk, format!("no call gets through from {paths}; check their firewalls and routes"))
+    })
+}
