@@ -351,7 +351,7 @@ impl SnapshotRecord {
         RECORD.decode(bytes)
     }
 
-    /// Cuts `sealed` into its public part, if it has one, and all that follows.
+    /// Cuts `sealed` into its public part, if it has one, and all that follows. The id depends on this, so errors name the digest.
     fn split(&self) -> Result<(Option<&[u8]>, &[u8])> {
         let Some([version, rest @ ..]) = self.sealed.strip_prefix(MARK) else {
             return Ok((None, &self.sealed));
@@ -361,12 +361,12 @@ impl SnapshotRecord {
             *version != 4,
             Corrupt,
             "the record of snapshot {} has a version that no release wrote",
-            self.id()
+            self.digest()
         );
         rest.split_first_chunk()
             .and_then(|(&len, rest)| rest.split_at_checked(u32::from_le_bytes(len) as usize))
             .map(|(public, encrypted)| (Some(public), encrypted))
-            .ok_or_else(|| error!(Corrupt, "the record of snapshot {} is cut short", self.id()))
+            .ok_or_else(|| error!(Corrupt, "the record of snapshot {} is cut short", self.digest()))
     }
 
     fn clear(&self, preamble: &[u8]) -> Vec<u8> {
