@@ -8,8 +8,11 @@ Scripts: `task-limit-drops-shares`. Found by an independent test of backups from
 
 **Fix.** With fewer than 128 tasks to spare, each pass probes the shares that it is to enter before its threads start. If no task is left at a share's turn, its last answer counts.
 
+**It came back,** in a quarter or more of the backups with five tasks on one core. The runtime starts a thread for blocking work whenever none is idle, and those never end. So a short overlap at a backup's start
+took the last task before the shares were probed. Under a tight limit, a backup now has two fewer of those threads than it has tasks to spare, but at least two.
+
 **Not chosen.** A task in reserve: any thread that starts between its release and the `fork` takes it. Entering unasked: a silent share would hang the backup.
 
 **Limits.** Under such a limit, a silent share below a marker costs 15 s. One that falls silent after its probe may be entered, like one that falls silent later. An automounted share isn't asked ahead.
 
-**Test.** `client_limits::a_backup_whose_threads_take_every_task_still_saves_each_share`.
+**Test.** `client_limits::a_backup_whose_threads_take_every_task_still_saves_each_share`, and `runtime::a_burst_of_blocking_work_leaves_a_backup_tasks_to_spare`.

@@ -20,6 +20,8 @@ const NODE_DISK_THREADS: usize = 8192;
 const THREADS_PER_CORE: u64 = 5;
 /// One reads or writes files, one computes meanwhile, and one drives the network.
 const LEAST_THREADS: usize = 3;
+/// The threads for blocking work never end, so a backup's must leave room for the launcher and for the probe of a share.
+const RESERVED_TASKS: u64 = 2;
 /// A client takes up to 128 MiB on two cores and 256 MiB on more. Its limit also covers the page cache.
 const BYTES_FOR_TWO_CORES: u64 = 192 << 20;
 const BYTES_FOR_ALL_CORES: u64 = 384 << 20;
@@ -50,7 +52,12 @@ pub fn for_client(is_backup: bool) -> Result<Runtime> {
     } else if cores <= 2 {
         allocator::return_medium_buffers();
     }
-    let has_few_threads = limits.spare_threads < enough_threads;
+    start_client(is_backup, cores, Some(limits.spare_threads).filter(|&spare| spare < enough_threads))
+}
+
+/// `spare_tasks` is `None` if there are plenty.
+fn start_client(is_backup: bool, cores: usize, spare_tasks: Option<u64>) -> Result<Runtime> {
+    let has_few_threads = spare_tasks.is_some();
     if has_few_threads {
         try_threads().context(|| {
             format!("can't start {LEAST_THREADS} threads; raise the limit on tasks (ulimit -u, or systemd's TasksMax)")
@@ -60,6 +67,9 @@ pub fn for_client(is_backup: bool) -> Result<Runtime> {
     let mut builder = if is_backup { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     // A thread that ended might not be had again.
     builder.worker_threads(cores.min(CLIENT_WORKERS)).thread_keep_alive(Duration::from_secs(u32::MAX.into()));
+    if let Some(spare) = spare_tasks.filter(|_| is_backup) {
+        builder.max_blocking_threads((spare.saturating_sub(RESERVED_TASKS) as usize).max(LEAST_THREADS - 1));
+    }
     let runtime = builder.enable_all().build().context(|| "can't start threads")?;
     if has_few_threads {
         // Blocking work queues for the threads that there are, so with only one it could wait for itself. These are
@@ -102,4 +112,15 @@ fn tighter_limits_give_fewer_cores_but_never_none() {
     };
     assert_eq!([0, 7, 31].map(|threads| cores(threads, u64::MAX)), [1, 1, 6]);
     assert_eq!([0, 128 << 20, 256 << 20, 1 << 30].map(|bytes| cores(500, bytes)), [1, 1, 2, 100]);
+}
+
+#[test]
+fn a_burst_of_blocking_work_leaves_a_backup_tasks_to_spare() {
+    for (spare_tasks, most_threads) in [(3, 2), (6, 4)] {
+        let runtime = start_client(true, 1, Some(spare_tasks)).unwrap();
+        let work = || (thread::sleep(Duration::from_millis(20)), thread::current().id()).1;
+        let burst = [work; 20].map(|work| runtime.spawn_blocking(work));
+        let threads = std::collections::HashSet::from(burst.map(|work| runtime.block_on(work).unwrap()));
+        assert!(threads.len() <= most_threads, "{} of {spare_tasks}", threads.len());
+    }
 }
