@@ -127,9 +127,15 @@ impl Timetable {
             seconds_between(start, now.time()) / TICK
                 >= self.shift % (seconds_between(start, end) / TICK / 2).max(1)
         };
+        // The machine may be off at its turn each day, so a run that was owed yesterday doesn't wait for it.
+        let is_overdue = |last: &LastRun| {
+            let period = |second| self.period_at(job, second, now.time_zone());
+            period(last.began_second) < period(now.timestamp().as_second() - DAY)
+        };
+        let last = self.last_runs.get(job.label());
         job.hours.is_none_or(|hours| hours.contain(now.time()))
-            && hours_for_one_run(job).is_none_or(has_had_turn)
-            && self.last_runs.get(job.label()).is_none_or(is_owed)
+            && (hours_for_one_run(job).is_none_or(has_had_turn) || last.is_none_or(is_overdue))
+            && last.is_none_or(is_owed)
     }
 
     /// The number of the job's period. One day's [`hours_for_one_run`] lie in one period, also when the clocks change.
@@ -220,6 +226,18 @@ mod tests {
                 *hosts.entry((starts[1] - 22 * 60) % 1440).or_default() += 1;
             }
             assert_eq!(hosts, BTreeMap::from_iter((0..240).step_by(5).map(|minute| (minute, 6))));
+        }
+    }
+
+    #[test]
+    fn a_machine_that_is_always_off_at_its_turn_makes_up_its_runs() {
+        for (days, shift) in [1, 7].into_iter().flat_map(|days| (0..288).map(move |shift| (days, shift))) {
+            let evenings =
+                (0..30).flat_map(|day| (18 * 60..19 * 60).step_by(5).map(move |at| day * 1440 + at));
+            let mut starts = starts_on(shift, &format!("{days}d"), "18:00-08:00", true, evenings);
+            assert_eq!(starts.first(), Some(&(18 * 60)), "{shift}");
+            starts.push(30 * 1440);
+            assert!(starts.windows(2).all(|two| two[1] - two[0] < (days + 1) * 1440 + 60), "{starts:?}");
         }
     }
 
