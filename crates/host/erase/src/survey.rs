@@ -38,7 +38,8 @@ pub struct Survey {
 /// The chunks of the files beside a path whose names differ from its name only in their digits, such as other customers' dumps.
 #[derive(Default)]
 struct Namesakes {
-    whole: Chunks,
+    /// Those that hold nothing but the files' own content: whole chunks, and patches, on which later ones may rest.
+    own: Chunks,
     bases: Chunks,
 }
 
@@ -50,13 +51,11 @@ impl Namesakes {
     fn add(&mut self, node: &Chunk) -> Result<()> {
         let regions = Region::beside_patches(node)?;
         if regions.is_empty() {
-            self.whole.extend(data_in(node.children.iter().copied()));
+            self.own.extend(data_in(node.children.iter().copied()));
         }
         for region in regions {
-            match region.patch {
-                Some(patch) => self.bases.extend(data_in(patch.bases.iter().copied())),
-                None => self.whole.extend(data_in(region.chunk)),
-            }
+            self.own.extend(data_in(region.chunk));
+            self.bases.extend(data_in(region.patch.iter().flat_map(|patch| patch.bases.iter().copied())));
         }
         Ok(())
     }
@@ -80,7 +79,7 @@ impl Survey {
         }
         // A backup patches a new file against its namesake. If no snapshot that is left shows whose a base was, it may have
         // come from a version of the erased file that has expired.
-        survey.erased.extend(namesakes.bases.difference(&namesakes.whole));
+        survey.erased.extend(namesakes.bases.difference(&namesakes.own));
         Ok(survey)
     }
 

@@ -91,6 +91,21 @@ fn a_base_from_a_dump_that_has_expired_goes_too() -> Result<()> {
 }
 
 #[test]
+fn a_neighbours_patches_may_go_on_resting_on_its_own_earlier_ones() -> Result<()> {
+    let mut site = Site::start(ClusterSpec::nodes(1))?;
+    let (dump, mut neighbour) = (site.homes.join("db1.sql"), noise(6, 1_000_000));
+    write(&dump, &noise(5, 1_000_000))?;
+    for hour in 0..5 {
+        neighbour[hour * 8192..][..8192].copy_from_slice(&noise(10 + hour as u64, 8192));
+        write(&site.homes.join("db2.sql"), &neighbour)?;
+        site.back_up()?;
+    }
+    let done = site.erase(&["--yes", "--path", text(&dump)])?.ok()?.json()?;
+    assert_eq!(done["bytes_stored_whole"], 0);
+    Ok(())
+}
+
+#[test]
 fn it_can_be_undone_for_as_long_as_the_grace_period_a_hold_or_the_lock_lasts() -> Result<()> {
     let mut site = Site::start(ClusterSpec::nodes(1))?;
     let (admin, held) = (site.admin.clone(), site.back_up()?);
