@@ -18,7 +18,7 @@ It gained nothing there, and so was taken out again. The load may have hidden a 
 ## The reserve deals out the sections
 
 The reserve now keeps each block as it was read, by its offset, and each thread takes those of its own section as they come. No turns or deadlines are needed: a slow dump is consumed at once, and takes no memory, and a fast one
-runs up to a section ahead for each further thread. The pipe has a mebibyte, and reads take 256 KiB. These changes weren't timed apart.
+runs up to a section ahead for each further thread, [as long as little of it is new](bugs/wholly-changed-dump-read-far-ahead.md). The pipe has a mebibyte, and reads take 256 KiB. These changes weren't timed apart.
 
 `cairn-lab data-paths --parts dump --rounds 3 --mebibytes 256`, alternately, under a load of four times the machine's cores. `cat` into `cksum` took 0.40 s a GB.
 

@@ -110,7 +110,9 @@ impl<'a> Setup<'a> {
         let inventory = &Inventory::of(parent);
         let chunker = Chunker::new(&keys, self.chunk_bytes);
         let (max_chunk_bytes, spares) = (chunker.max_bytes(), Spares::default());
-        let outboxes = &Outboxes { destination, cache, inventory, report, max_chunk_bytes, spares };
+        let offered_bytes = &Default::default();
+        let outboxes =
+            &Outboxes { destination, cache, inventory, report, max_chunk_bytes, spares, offered_bytes };
         let cutter = &Cutter { keys, chunker, level, signatures, days, parent, report };
         let resumption = self.progress.map(|progress| Resumption::new(progress, parent, inventory));
         let reader = &Reader::new(trust, cutter, self.limits, resumption, self.lists.as_ref());

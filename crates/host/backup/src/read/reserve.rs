@@ -8,6 +8,7 @@ use std::{
     io::{self, Read},
     mem,
     ops::Range,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -22,11 +23,18 @@ const PAUSE: Duration = Duration::from_millis(250);
 const SHARE: usize = 256;
 /// The most that one read takes. It and a section are powers of two.
 const BLOCK_BYTES: u64 = 256 << 10;
+/// Reading further ahead helps only while less than one byte in so many is new. Beyond that the upload sets the pace, and
+/// its queues need the memory.
+const BYTES_FOR_A_NEW_ONE: usize = 4;
+/// The lead grows by so many bytes for each that is cut, so that all threads have work early in the first section.
+const LEAD_GROWTH: usize = 4;
 
-pub struct Reserve {
+pub struct Reserve<'a> {
     section_bytes: u64,
     block_bytes: usize,
-    eager_bytes: usize,
+    most_lead_bytes: usize,
+    /// How much the backup has found to be new.
+    new_bytes: &'a AtomicUsize,
     state: Mutex<State>,
     filled: Condvar,
     taken: Condvar,
@@ -44,6 +52,11 @@ struct State {
     /// By their offsets in the stream. None crosses a multiple of `block_bytes`, and so none lies in two sections.
     blocks: BTreeMap<u64, Block>,
     stocked_bytes: usize,
+    /// How much is read at full speed beyond [`EAGER_BYTES`].
+    lead_bytes: usize,
+    /// The lead that would be of use, and the count of new bytes when that was last worked out.
+    useful_bytes: usize,
+    new_bytes: usize,
     spare_buffers: Vec<Vec<u8>>,
     /// How far the stream has been read, and how far its sections have been dealt out.
     read_bytes: u64,
@@ -53,15 +66,23 @@ struct State {
     is_unwanted: bool,
 }
 
-impl Reserve {
-    /// It reads `sections_ahead` at full speed too, so that as many more threads have work.
-    pub fn new(section_bytes: u64, sections_ahead: u64) -> Self {
-        let (state, filled, taken) = Default::default();
-        let eager_bytes = EAGER_BYTES + (sections_ahead * section_bytes) as usize;
+impl State {
+    /// What is stocked beyond that which is read at full speed.
+    fn surplus_bytes(&self) -> Option<usize> {
+        self.stocked_bytes.checked_sub(EAGER_BYTES + self.lead_bytes)
+    }
+}
+
+impl<'a> Reserve<'a> {
+    /// It reads up to `sections_ahead` at full speed too, so that as many more threads have work.
+    pub fn new(section_bytes: u64, sections_ahead: u64, new_bytes: &'a AtomicUsize) -> Self {
+        let (filled, taken) = Default::default();
+        let state = Mutex::new(State { new_bytes: new_bytes.load(Relaxed), ..State::default() });
         Self {
             section_bytes,
             block_bytes: BLOCK_BYTES.min(section_bytes) as usize,
-            eager_bytes,
+            most_lead_bytes: (sections_ahead * section_bytes) as usize,
+            new_bytes,
             state,
             filled,
             taken,
@@ -94,11 +115,10 @@ impl Reserve {
     fn await_room(&self) -> Option<usize> {
         let mut state = self.state.lock();
         loop {
-            let is_well_stocked =
-                |state: &mut State| state.stocked_bytes >= self.eager_bytes && !state.is_unwanted;
+            let is_well_stocked = |state: &mut State| state.surplus_bytes().is_some() && !state.is_unwanted;
             self.taken.wait_while_for(&mut state, is_well_stocked, PAUSE);
             let rest_of_block = self.block_bytes - (state.read_bytes % self.block_bytes as u64) as usize;
-            match state.stocked_bytes.checked_sub(self.eager_bytes) {
+            match state.surplus_bytes() {
                 _ if state.is_unwanted => return None,
                 None => return Some(rest_of_block),
                 Some(SLOW_BYTES..) => {}
@@ -145,6 +165,17 @@ impl Reserve {
         )
     }
 
+    fn note_taken(&self, state: &mut State, len: usize) {
+        state.stocked_bytes -= len;
+        let new_before = mem::replace(&mut state.new_bytes, self.new_bytes.load(Relaxed));
+        let loss = state.new_bytes.wrapping_sub(new_before).saturating_mul(BYTES_FOR_A_NEW_ONE * LEAD_GROWTH);
+        state.useful_bytes =
+            (state.useful_bytes + len * LEAD_GROWTH).saturating_sub(loss).min(self.most_lead_bytes);
+        // The lead shrinks only as the stock does. Otherwise the slow reading would find no room, and the writer would wait.
+        let least = state.lead_bytes.min(state.stocked_bytes.saturating_sub(EAGER_BYTES));
+        state.lead_bytes = state.useful_bytes.max(least);
+    }
+
     fn await_byte(&self, state: &mut MutexGuard<State>, offset: u64) {
         self.filled.wait_while(state, |state| state.read_bytes <= offset && state.end.is_none());
     }
@@ -152,7 +183,7 @@ impl Reserve {
 
 /// Gives one section.
 struct Tap<'r> {
-    reserve: &'r Reserve,
+    reserve: &'r Reserve<'r>,
     /// What follows `block`.
     untaken: Range<u64>,
     block: Block,
@@ -166,7 +197,7 @@ impl Read for Tap<'_> {
             self.reserve.await_byte(&mut state, self.untaken.start);
             if let Some(next) = state.blocks.remove(&self.untaken.start) {
                 (self.untaken.start, self.given_bytes) = (self.untaken.start + next.len as u64, 0);
-                state.stocked_bytes -= next.len;
+                self.reserve.note_taken(&mut state, next.len);
                 let used = mem::replace(&mut self.block, next).buffer;
                 state.spare_buffers.extend(Some(used).filter(|used| !used.is_empty()));
                 self.reserve.taken.notify_one();
@@ -180,7 +211,7 @@ impl Read for Tap<'_> {
     }
 }
 
-pub struct Wanted<'r>(&'r Reserve);
+pub struct Wanted<'r>(&'r Reserve<'r>);
 
 impl Drop for Wanted<'_> {
     fn drop(&mut self) {
@@ -196,7 +227,8 @@ mod tests {
     use super::*;
 
     fn steadily<T>(stream: impl Read + Send, consume: impl FnOnce(&mut dyn Read) -> T) -> T {
-        let reserve = Reserve::new(32 << 20, 0);
+        let new_bytes = AtomicUsize::new(0);
+        let reserve = Reserve::new(32 << 20, 0, &new_bytes);
         thread::scope(|scope| {
             scope.spawn(|| reserve.fill_from(stream));
             let _wanted = reserve.want();
@@ -217,6 +249,36 @@ mod tests {
             bytes.read_to_end(&mut all).map(|_| all)
         });
         assert!(received.unwrap() == sent);
+    }
+
+    #[test]
+    fn a_stream_is_read_far_ahead_only_while_little_of_it_is_new() {
+        const BLOCK: usize = BLOCK_BYTES as usize;
+        let new_bytes = AtomicUsize::new(usize::MAX);
+        let reserve = Reserve::new(32 << 20, 2, &new_bytes);
+        let surplus_bytes = || reserve.state.lock().surplus_bytes();
+        // The writer is faster than the cutting.
+        let mib_in_fourth_section = |new_of_a_block: usize| {
+            let (mut batch_bytes, mut most_bytes) = (0, 0);
+            for _ in 0..4 {
+                most_bytes = 0;
+                reserve.stock(&mut vec![0; BLOCK], BLOCK);
+                let (_, mut section) = reserve.next_section();
+                while section.read(&mut vec![0; BLOCK]).unwrap() > 0 {
+                    batch_bytes += new_of_a_block;
+                    if batch_bytes >= 1 << 20 {
+                        new_bytes.fetch_add(mem::take(&mut batch_bytes), Relaxed);
+                    }
+                    while surplus_bytes().is_none() {
+                        reserve.stock(&mut vec![0; BLOCK], BLOCK);
+                    }
+                    assert_eq!(surplus_bytes(), Some(0), "the slow reading must keep its room");
+                    most_bytes = most_bytes.max(reserve.state.lock().stocked_bytes);
+                }
+            }
+            most_bytes >> 20
+        };
+        assert_eq!([BLOCK, BLOCK / 8, BLOCK / 2, 0].map(mib_in_fourth_section), [4, 65, 8, 65]);
     }
 
     #[test]

@@ -31,7 +31,8 @@ impl<'a> Reader<'a> {
         // The time of a new stream goes to compression, which has threads of its own, and needs the memory.
         let later_sections = old.map_or(0, |old| old.len.min(MOST_AHEAD_BYTES) / section_bytes);
         let helpers = later_sections.min(self.cores.clamp(1, MOST_THREADS) as u64 - 1);
-        let reserve = Reserve::new(section_bytes, helpers);
+        let outboxes = outbox.shared();
+        let reserve = Reserve::new(section_bytes, helpers, outboxes.offered_bytes);
         let (cut, stream) =
             (StreamCut::new(self.cutter, old, zeros_are_holes), Mutex::new(self.pace.of(stream)));
         let cut_sections = |outbox: &mut Outbox<'a>| {
@@ -43,7 +44,6 @@ impl<'a> Reader<'a> {
                 }
             }
         };
-        let outboxes = outbox.shared();
         let outcome = thread::scope(|scope| {
             thread::Builder::new().spawn_scoped(scope, || reserve.fill_from(&mut *stream.lock())).ok()?;
             let start =

@@ -2,6 +2,7 @@
 
 use std::{
     mem,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -32,6 +33,8 @@ pub struct Outboxes<'a> {
     pub report: &'a Report<'a>,
     pub max_chunk_bytes: usize,
     pub spares: Spares,
+    /// Of all their batches so far. It may wrap.
+    pub offered_bytes: &'a AtomicUsize,
 }
 
 impl Outboxes<'_> {
@@ -120,7 +123,7 @@ impl<'a> Outbox<'a> {
         for (number, len) in self.lengths.drain(..) {
             offers[number].chunk.content = content.split_to(len);
         }
-        self.offered_bytes = 0;
+        self.shared.offered_bytes.fetch_add(mem::take(&mut self.offered_bytes), Relaxed);
         let inherited = self.shared.inventory.inherited(offers.iter().map(|offer| offer.chunk.reference));
         offers.retain(|offer| !inherited.contains(&offer.chunk.id()));
         if let Some(destination) =
