@@ -23,7 +23,7 @@ Only the last was built. The others' figures are calculated.
 ## The design
 
 A batch goes to the volume's page cache and to the journal, and only the journal is synced. Reads, tables and removals see the volume as before. It is synced after 32 MiB or 2 s,
-and before any table vouches for it. If that sync fails, the disk is loaded again, which replays the journal.
+and before any table vouches for it. If that sync fails, the disk is loaded again, which replays the journal. If that fails too, the node [stores its shards anew](bugs/journal-that-cannot-be-replayed.md).
 
 Only backups' shards are acknowledged this way. A rebuilt, moved or collected shard lets an older one be deleted, so it waits for its own disk. That also spares the SSD their bytes.
 A node that loses its power and its SSD together thus lacks only its last seconds of new data. That is a node with old disks, which the promises allow for.

@@ -6,6 +6,7 @@ mod arrivals;
 mod copies;
 mod digests;
 mod evacuate;
+mod journals;
 mod known_digests;
 mod parity;
 mod put;
@@ -124,7 +125,8 @@ impl Store {
         loop {
             // These start over in each life, since what they have learnt of the disks no longer holds.
             let life = self.disks.life();
-            let _jobs = [self.env.spawn(self.clone().sweep()), self.env.spawn(self.clone().repair(life))];
+            let repair = self.clone().rescue_journals_before(self.clone().repair(life));
+            let _jobs = [self.env.spawn(self.clone().sweep()), self.env.spawn(repair)];
             self.disks.until_after_life(life).await;
         }
     }

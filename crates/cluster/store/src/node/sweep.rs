@@ -25,7 +25,6 @@ use super::{REPLICA_PATIENCE, Store};
 use crate::{
     ShardHeader,
     messages::{AwaitSweep, MAX_BATCH},
-    shelf::Journals,
 };
 
 /// Gathers the changes of a busy ledger into few sweeps.
@@ -81,7 +80,7 @@ impl Seen {
 }
 
 /// Whether `node` may remove this shard.
-fn is_unwanted(ledger: &Ledger, node: NodeId, header: &ShardHeader) -> bool {
+pub(super) fn is_unwanted(ledger: &Ledger, node: NodeId, header: &ShardHeader) -> bool {
     let id = header.object.id;
     // The shard of a lost pack may be the last of its slot, on a disk that was thought to be gone for good.
     let has_moved = || {
@@ -283,34 +282,11 @@ impl Store {
             self.copies
                 .retain(|header| self.disks.find(header.object.id).is_some_and(|held| held.header == *header))
                 .await;
-            if let Err(error) = self.remove_spare_journals().await {
-                tracing::debug!(%error, "can't remove the journal of a disk that has gone");
-            }
+            self.remove_spare_journals().await;
         }
         self.copies.make_room().await;
         self.staging.discard(|id| self.replica.read().is_settled(id.writer())).await;
         Ok(now)
-    }
-
-    /// A disk that dies leaves its journal behind. That goes once each of its shards has been rebuilt, or is unwanted.
-    async fn remove_spare_journals(&self) -> Result<()> {
-        let home = self.disks.home.clone();
-        let list = move || Journals::open(&*home).and_then(|all| Ok((all.volumes()?, all)));
-        let (mut volumes, all) = self.env.blocking(list).await?;
-        volumes.retain(|&volume| !self.disks.loaded().iter().any(|disk| disk.shelf.may_append_to(volume)));
-        for volume in volumes {
-            let (reading, removing) = (all.clone(), all.clone());
-            let records = self.env.blocking(move || reading.read(volume)).await?;
-            let is_spare = |header: &ShardHeader| {
-                self.disks.sound(header.object.id).is_some()
-                    || is_unwanted(&self.replica.read(), self.replica.node(), header)
-            };
-            if records.iter().all(|(record, _)| is_spare(&record.header)) {
-                self.replica.confirm().await?;
-                self.env.blocking(move || removing.remove(volume)).await?;
-            }
-        }
-        Ok(())
     }
 
     async fn remove(&self, mut shards: Vec<ShardHeader>) -> Result<()> {

@@ -258,7 +258,8 @@ impl Shelf {
 
     /// Whether the volume may yet take shards, and so use its journal.
     pub(crate) fn may_append_to(&self, name: VolumeName) -> bool {
-        self.log.may_append_to(name)
+        let has_ended = self.log.outdated().is_some() && self.is_idle();
+        !has_ended && self.log.may_append_to(name)
     }
 
     pub fn needs_compacting(&self) -> bool {

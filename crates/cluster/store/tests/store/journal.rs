@@ -2,14 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{Level, Principal, Result};
-use cairn_store::Shelf;
+use cairn_core::{Level, NodeId, Principal, Result};
+use cairn_store::{DiskFolder, Options, Shelf};
 use cairn_world::{Drive, Process, World};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::{sync::watch, time::sleep};
 
 use crate::{
-    cluster::content,
+    cluster::{MEDIUM, content, on_cluster, until},
     shelf::{self, header, sound_shards},
 };
 
@@ -103,6 +103,94 @@ fn the_loss_of_the_ssd_in_a_power_cut_costs_only_the_last_seconds_of_backups_and
             shelf.rest();
             sleep(LATER).await;
             assert_eq!(drives[1].files(), []);
+        });
+    }
+}
+
+#[test]
+fn a_disk_loads_and_takes_shards_beside_an_ssd_that_is_full_or_dead() {
+    for spoil in [Drive::fill, Drive::die] {
+        World::run(0, async |world| {
+            let drives = [world.drive(), world.drive()];
+            spoil(&drives[1]);
+            for start in 0..2 {
+                let (process, shelf) = open(&world, &drives, Level::FIFTH).await;
+                assert_eq!(sound_shards(&shelf).await.len() as u32, start * 20);
+                for len in 1..=20 {
+                    back_up(&shelf, start * 20 + len).await.unwrap();
+                }
+                process.lose_power();
+            }
+        });
+    }
+}
+
+fn has_journal(ssd: &Drive) -> bool {
+    ssd.files().iter().any(|(path, _)| path.contains(".journal."))
+}
+
+#[test]
+fn the_journal_of_a_disk_that_dies_and_stays_mounted_is_removed() {
+    let listed = watch::Sender::new(Vec::new());
+    on_cluster(1, "1+0", Options { disks: listed.subscribe(), ..Options::default() }, async |cluster| {
+        let (drives, ssd) = ([cluster.world.drive(), cluster.world.drive()], &cluster.node(NodeId(1)).drive);
+        let place = |at: usize| DiskFolder { path: at.to_string(), folder: drives[at].mount() };
+        drives[0].spin();
+        listed.send_replace(vec![place(0)]);
+        cluster.until_healthy().await;
+        let host = cluster.host("web").await;
+        host.put(MEDIUM + 1).await.unwrap();
+        let pack = host.put(MEDIUM).await.unwrap();
+        drives[0].die();
+        assert!(has_journal(ssd));
+        sleep(LATER).await;
+        listed.send_modify(|listed| listed.push(place(1)));
+        until("the journal has gone", async || !has_journal(ssd)).await;
+        cluster.assert_readable(&[pack]).await;
+        listed.send_replace(Vec::new());
+    });
+}
+
+#[test]
+fn the_shards_of_a_journal_that_cannot_be_replayed_are_stored_anew_and_it_is_removed() {
+    // Each is given the journal's disk, another disk, and the SSD.
+    let obstacles: [fn([&Drive; 3]); 4] = [
+        |[disk, ..]| disk.fill(),
+        |[disk, other, _]| [disk, other].into_iter().for_each(Drive::fill),
+        |[disk, ..]| disk.die(),
+        |[.., ssd]| ssd.set_unreadable(&[".journal.0", ".journal.1"]),
+    ];
+    for obstruct in obstacles {
+        let (listed, node) = (watch::Sender::new(Vec::new()), NodeId(1));
+        on_cluster(1, "1+0", Options { disks: listed.subscribe(), ..Options::default() }, async |cluster| {
+            let (drives, ssd) =
+                ([cluster.world.drive(), cluster.world.drive()], cluster.node(node).drive.clone());
+            let mount = |count| {
+                let place = |at: usize| DiskFolder { path: at.to_string(), folder: drives[at].mount() };
+                listed.send_replace((0..count).map(place).collect());
+            };
+            drives.iter().for_each(Drive::spin);
+            mount(1);
+            cluster.until_healthy().await;
+
+            let host = cluster.host("web").await;
+            // A disk's first shard never goes through the journal.
+            host.put(MEDIUM + 2).await.unwrap();
+            let packs = [host.put(MEDIUM).await.unwrap(), host.put(MEDIUM + 1).await.unwrap()];
+            host.commit(&packs).await;
+            let durable = drives.each_ref().map(Drive::image);
+            cluster.node(node).process.lose_power();
+            drives.iter().zip(&durable).for_each(|(drive, image)| drive.roll_back(image));
+            assert!(has_journal(&ssd));
+            obstruct([&drives[0], &drives[1], &ssd]);
+            mount(2);
+            cluster.restart(node);
+            sleep(LATER).await;
+            ssd.mend();
+            until("the journal has gone", async || !has_journal(&ssd)).await;
+            cluster.assert_readable(&packs).await;
+            cluster.until_healthy().await;
+            listed.send_replace(Vec::new());
         });
     }
 }

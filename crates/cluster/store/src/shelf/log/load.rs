@@ -34,10 +34,11 @@ impl Log {
         catalog: Arc<Mutex<Catalog>>,
     ) -> Result<Self> {
         let folder = disk.folder("volumes").map_err(from_io)?;
-        let log = Self {
+        let mut log = Self {
             env,
             roll: Roll::new(folder.clone())?,
             journal: journals.clone().and_then(|all| Journal::of(all, folder.clone())),
+            last_loaded_number: 0,
             holes_free_space: folder.holes_free_space()?,
             failed_reads: Mutex::default(),
             folder,
@@ -54,6 +55,7 @@ impl Log {
         for &name in &volumes {
             log.load(name).context(|| format!("volumes/{}", name.file()))?;
             log.head.lock().last_number = name.number;
+            log.last_loaded_number = name.number;
         }
         let is_orphan = |file: &str| {
             file.strip_suffix(".table")
@@ -66,7 +68,7 @@ impl Log {
         Ok(log)
     }
 
-    /// A journal that can't be replayed stays for the next start. Repair rebuilds its shards meanwhile.
+    /// A journal that can't be replayed stays, and the node then stores its shards anew.
     fn replay(&self, journals: &Journals, volumes: &[VolumeName]) -> io::Result<()> {
         for name in journals.volumes()?.into_iter().filter(|name| volumes.contains(name)) {
             match journals.replay(name, &*self.folder) {

@@ -62,6 +62,8 @@ pub struct Log {
     roll: Roll,
     /// `None` if the node's SSD is this very disk.
     journal: Option<Journal>,
+    /// No volume up to this one is appended to again.
+    last_loaded_number: u32,
     /// Without that, space comes back only by compaction.
     holes_free_space: bool,
     /// Where the reads of the start failed, in the order in which they are to be tried again.
@@ -119,7 +121,9 @@ impl Log {
 
     pub fn may_append_to(&self, name: VolumeName) -> bool {
         let catalog = self.catalog.lock();
-        catalog.has_volume(name) && name.number == catalog.last_volume_number()
+        name.number > self.last_loaded_number
+            && catalog.has_volume(name)
+            && name.number == catalog.last_volume_number()
     }
 
     pub fn is_open(&self, name: VolumeName) -> bool {
