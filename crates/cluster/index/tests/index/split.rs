@@ -68,6 +68,8 @@ fn a_segment_that_every_server_needs_is_read_from_the_store_once() {
 #[test]
 fn a_delta_is_fetched_only_once_a_lookup_meets_its_claims() {
     on_split(12, async |cluster| {
+        // A server that hears of its range and of a writer together must assume that it has missed that one's claims.
+        sleep(SECOND).await;
         let first = Writer::backup(cluster, "first").await;
         first.lookup(0..2, true).await;
         let entries = first.store(0..2).await;
