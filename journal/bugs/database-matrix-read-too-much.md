@@ -18,3 +18,6 @@ The first guess for the reserved space was that the test's checksums had cached 
 
 **Fix.** The rows are random, and have an index. The tables leave the cache after the checksums. The limit is derived from the pages that differ between two restores: those, 64 KiB on each side, and one stripe of the rotating check. That comes to about 0.25, and is never above 0.6.
 A unit runs `mdadm --run` at each boot, as the admin would.
+
+**Still open.** In one run each by an independent test, by a model, the encrypted and the thin stack passed. `from_thick_snapshots_on_a_mirror` had every restore exact, but its last backup read 0.251 of the tables, where 0.249 was allowed.
+Its backups before the restarts had read 0.186 to 0.195. So XFS still reads more after the restarts, and the checksums aren't the whole cause. The limit was left as it is.
