@@ -10,15 +10,16 @@ use super::rules::{self, Dated, Reason};
 
 /// Out of one series' `history`, oldest first. Today is one of the `days`. If a day's first is incomplete or in doubt, its first
 /// sound one stays too. A host chooses its imports' dates, so those don't count.
+///
+/// Where the dates go back, nothing tells which of them are wrong. So each stretch of one day's dates keeps its first.
 pub fn keep(days: u32, rules: &Rules, history: &[Dated], now: Timestamp) -> Vec<SnapshotId> {
     let Some(zone) = rules::time_zone(rules.time_zone.as_deref()).filter(|_| days > 0) else {
         return Vec::new();
     };
     let day = |snapshot: &Dated| Reason::Daily.period(snapshot, &zone);
     let today = day(&Dated { time: now, ..Dated::default() });
-    let backups = Vec::from_iter(history.iter().filter(|snapshot| !snapshot.is_import()).cloned());
-    let mut recent = rules::trustworthy(&backups, now);
-    recent.retain(|snapshot| today - day(snapshot) < days.into());
+    let mut recent = Vec::from_iter(history.iter().filter(|it| !it.is_import() && !it.is_damaged));
+    recent.retain(|snapshot| !snapshot.is_in_future(now) && today - day(snapshot) < days.into());
     let firsts = recent.chunk_by(|a, b| day(a) == day(b)).flat_map(|of_a_day| {
         let sound = of_a_day.iter().find(|snapshot| !snapshot.is_incomplete() && snapshot.doubt.is_none());
         of_a_day.first().into_iter().chain(sound)
@@ -58,5 +59,17 @@ mod tests {
         history[0].comparison = Some(Comparison { is_import: true, ..Comparison::default() });
         (history[1].is_damaged, history[2].is_flawed, history[3].is_flawed) = (true, true, true);
         assert_eq!(kept(7, "UTC", &history), [218, 220]);
+    }
+
+    #[test]
+    fn no_date_of_one_more_snapshot_costs_a_day_its_first() {
+        let hourly = Vec::from_iter((0..240).map(at));
+        for hour in 0..400 {
+            let mut history = hourly.clone();
+            history.insert(100, Dated { id: SnapshotId(1000), ..at(hour) });
+            let kept = kept(7, "UTC", &history);
+            assert!((72..240).step_by(24).all(|first| kept.contains(&first)), "hour {hour}: {kept:?}");
+            assert!(kept.len() <= 10 && (hour < 240 || !kept.contains(&1000)), "hour {hour}: {kept:?}");
+        }
     }
 }

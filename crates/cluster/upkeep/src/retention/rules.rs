@@ -47,6 +47,10 @@ impl Dated {
         self.is_flawed || self.emptied_paths > 0
     }
 
+    pub fn is_in_future(&self, now: Timestamp) -> bool {
+        self.time.since(now) >= CLOCK_SLACK
+    }
+
     /// Whether this later snapshot may take the place of `earlier`.
     fn replaces(&self, earlier: &Self) -> bool {
         !self.is_incomplete()
@@ -255,8 +259,7 @@ fn fullest(history: &[Dated]) -> Vec<&Dated> {
 pub fn trustworthy(history: &[Dated], now: Timestamp) -> Vec<Dated> {
     let mut latest = Timestamp(0);
     let is_good = |snapshot: &&Dated| {
-        let is_plausible =
-            snapshot.time.since(now) < CLOCK_SLACK && latest.since(snapshot.time) < CLOCK_SLACK;
+        let is_plausible = !snapshot.is_in_future(now) && latest.since(snapshot.time) < CLOCK_SLACK;
         if is_plausible {
             latest = latest.max(snapshot.time);
         }
