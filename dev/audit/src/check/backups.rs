@@ -6,6 +6,9 @@ use super::{
 };
 use crate::record::{Ending, Event, Lack, Record, Saved};
 
+/// Only a backup with `--time` can be told this.
+const DATE_REFUSED: &str = "in the future by the cluster's clock";
+
 pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
     let (mut epoch_before, mut scattered_bytes, mut is_regrown) = (None, 0, false);
     for (position, event) in record.iter().enumerate() {
@@ -26,6 +29,8 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
                     && saved.as_ref().is_some_and(names_missed_change)
                 {
                     verdict.count("backup named a write whose mark a cut had dropped", 1);
+                } else if matches!(ending, Ending::Failed(why) if why.contains(DATE_REFUSED)) {
+                    verdict.count("import refused by a leader whose clock was behind", 1);
                 } else {
                     judge_ending("backup", ending, verdict);
                     judge_failure(&format!("backup {tag}"), ending, verdict);

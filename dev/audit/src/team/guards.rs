@@ -86,15 +86,20 @@ pub fn expiry(team: &Team) -> Result<()> {
     const KEPT: usize = 2;
     /// The nodes' clocks may be three days behind, and they refuse a date in their future.
     const LEAST_AGE: Duration = Duration::from_secs(4 * 24 * 3600);
+    let ago = |age| humantime::format_rfc3339_millis(SystemTime::now() - age).to_string();
     let actor = team.enrol("solo-expiry")?;
     team.order(&["host", "set", &actor.host, "--imports", "allow"])?;
     for _ in team.rounds() {
         let backups = (0..KEPT + 2).map(|_| actor.night(&["--job=files"])).collect::<Result<Vec<_>>>()?;
-        for age in [LEAST_AGE, LEAST_AGE + random_time(0..10_000_000_000)] {
-            let time = humantime::format_rfc3339_seconds(SystemTime::now() - age).to_string();
-            actor.night(&["--job=files", "--time", &time])?;
-        }
+        actor.night(&["--job=files", "--time", &ago(LEAST_AGE + random_time(0..10_000_000_000))])?;
+        // Only an import that is dated after the backups competes with them. A leader whose clock is behind refuses it.
+        let options = ["--job=files", "--allow-empty", "--time", &ago(Duration::ZERO)];
+        let newest = actor.start_backup(&actor.source(), Some(&actor.cache()), &options)?;
+        let newest = actor.finish_backup(newest)?;
         let all = actor.list()?;
+        if let Some(import) = all.iter().find(|row| Some(&row.id) == newest.as_ref()) {
+            actor.restore(import)?;
+        }
         actor.recorder.note(Event::Forgetting(all.iter().map(|row| row.id.clone()).collect()))?;
         team.order(&["policy", "set", "--host", &actor.host, "--keep-last", &KEPT.to_string()])?;
         team.order(&["forget", "--policy", "--host", &actor.host])?;
@@ -103,7 +108,11 @@ pub fn expiry(team: &Team) -> Result<()> {
         let kept =
             backups.iter().rev().take(KEPT).filter(|backup| left.iter().any(|row| row.id == backup.id));
         let what = "how many of the last backups stay, and whether anything expired";
-        actor.probe(Claim::PolicyKeepsBackups, what, (KEPT, true), (kept.count(), left.len() < all.len()))?;
+        let (expected, found) = ((KEPT, true), (kept.count(), left.len() < all.len()));
+        // A round without that import can break the claim, but doesn't count as a test of it.
+        if newest.is_some() || found != expected {
+            actor.probe(Claim::PolicyKeepsBackups, what, expected, found)?;
+        }
         left.iter().try_for_each(|snapshot| team.forget(&actor, snapshot))?;
     }
     Ok(())
