@@ -33,6 +33,13 @@ impl Hosts {
         );
         Ok(first)
     }
+
+    /// The host that this very request of the operator has enrolled, unless the admin has since shut that credential out.
+    fn enrolled_by(&self, operator: u32, NewHost { name, key, rotate, .. }: &NewHost) -> Option<Host> {
+        let host =
+            self.named(name).filter(|host| host.enrolment.id == Some(*key) && key.issuer == operator)?;
+        (!rotate && host.credential == 0 && !host.revoked && !host.is_removed).then(|| host.clone())
+    }
 }
 
 impl Ledger {
@@ -42,6 +49,11 @@ impl Ledger {
             .operators
             .get(id)
             .ok_or_else(|| error!(Denied, "the cluster doesn't know this credential"))?;
+        // A leader may have died before it answered.
+        let repeated = wanted.iter().map(|host| self.hosts.enrolled_by(id, host));
+        if let Some(hosts) = repeated.collect() {
+            return Ok(hosts);
+        }
         let mut names = BTreeSet::new();
         for NewHost { name, key, .. } in &wanted {
             let is_own = key.issuer == id && operator.spec.role == OperatorRole::Enrol(key.group);

@@ -229,6 +229,38 @@ fn an_enrollers_certificates_count_only_once_used_and_its_stock_ends_with_a_reco
 }
 
 #[test]
+fn an_enrollers_repeat_gets_the_same_host_until_the_admin_has_touched_it() {
+    let (mut bench, role) = (Bench::small(), cairn_core::OperatorRole::Enrol(0));
+    let spec = OperatorSpec { nonce: 1, name: "robot".into(), role, folder: None, valid_for: None };
+    let Outcome::Operator(robot @ Principal::Operator { id, .. }) = bench.admin(Command::AddOperator(spec))
+    else {
+        panic!()
+    };
+    let enrol = |bench: &mut Bench, name: &str, random| {
+        let key = KeyId { issuer: id, ..KeyId::new([random; 16]) };
+        let wanted = NewHost { name: name.into(), key, rotate: false, note_key: None };
+        match bench.run(robot, Command::EnrolHosts(vec![wanted])) {
+            Ok(Outcome::Enrolled(hosts)) => Some(hosts),
+            _ => None,
+        }
+    };
+    for (name, random) in ["revoked", "readmitted", "rotated", "removed"].into_iter().zip(1..) {
+        let first = enrol(&mut bench, name, random).unwrap();
+        assert_eq!(enrol(&mut bench, name, random), Some(first));
+        assert_eq!(enrol(&mut bench, name, 9), None);
+        match name {
+            "rotated" => _ = bench.credential_for(name, 7, true),
+            "removed" => _ = bench.admin(Command::RemoveHost(name.into())),
+            _ => _ = bench.admin(Command::RevokeHost(name.into())),
+        }
+        if name == "readmitted" {
+            bench.credential_for(name, 8, false);
+        }
+        assert_eq!(enrol(&mut bench, name, random), None, "{name}");
+    }
+}
+
+#[test]
 fn a_member_is_shut_out_alone_or_with_its_host_and_no_merge_lets_it_in_again() {
     let mut bench = Bench::small();
     let pool = bench.credential_for("pool", 1, false);
