@@ -65,4 +65,3 @@ After 360 rounds of the benchmark it takes 1.3%, and at most 1.4%, **which misse
 
 - Tables that are saved as files still use [patches](stacked-patches.md). Layers would suit those that change in place. But the walk's sections, resumption, signatures and privacy all assume regions, and a stream with inserts needs patches anyway.
 - The simulation has no sockets, so it can't run this source. Random histories of writes, failures, losses and collections run in `backup/src/tests/images` and, against QEMU and a real node, in `cairn/tests/cluster/images.rs`. The audit's `guest` does the same under its faults.
-- The second look at the map of zeros rests on reasoning about QEMU's copy-before-write. The race wasn't seen in QEMU itself.

@@ -20,7 +20,8 @@ The job must report at least as many bytes as were asked for.
 
 No job may read the view, which is the hold's target, so a node goes above it. Adding `raw`, `copy-on-read`, `compress` or `preallocate` there aborts QEMU 7.2 at once, on a lock that it doesn't hold. `blkdebug` without rules doesn't.
 
-**Cost.** QEMU copies 64 KiB at least, so a lone block is read 16 times over. The copy believes QEMU's map of zeros at the first look, where a plain export gets two ([image-layers.md](image-layers.md)).
+**Cost.** QEMU copies 64 KiB at least, so a lone block is read 16 times over. What the guest overwrites during a copy is [copied again](bugs/zeroed-block-overtakes-backup.md).
+The stage has no map of the disk's zeros, so the check for a cut takes a job for each GiB after the last data: 3 to 5 s for an empty disk of 100 GiB, and 2.5 to 12 s of QEMU's processor.
 
 ## The threshold
 

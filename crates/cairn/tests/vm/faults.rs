@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::{
     bitmaps::saved_guest,
-    rig::{HELD, KIB, Rig, keeper_of, kill_keeper},
+    rig::{HELD, KIB, Qemu, Rig, has, keeper_of, kill_keeper},
 };
 
 const DISK: &[&str] = &["a.qcow2"];
@@ -142,6 +142,69 @@ fn a_backup_never_crashes_a_guest_with_an_io_thread() -> Result<()> {
         ["4M", "3G"].iter().try_for_each(|size| qemu.human(&format!("block_resize b {size}")).map(drop))?;
         rig.save("g", disks)?;
     }
+    Ok(())
+}
+
+/// Boots the guest `g` with the disk `a`, which has an I/O thread.
+fn boot_with_io_thread(rig: &Rig, drive: &str) -> Result<Qemu> {
+    let options = format!(
+        "-object iothread,id=io -drive {drive},id=a,if=none -device virtio-blk-pci,iothread=io,drive=a"
+    );
+    rig.boot("g", &[], &Vec::from_iter(options.split(' ')))
+}
+
+#[test]
+fn a_block_that_is_zeroed_while_qemu_maps_it_is_saved_as_it_was() -> Result<()> {
+    let (true, Some(rig)) = (has("nbdkit")?, Rig::start()?) else { return Ok(()) };
+    rig.sh("head -c 2M /dev/urandom >disk; cp disk before")?;
+    let methods = [
+        "thread_model=echo parallel",
+        "get_size=echo 2M",
+        "pread=dd if=disk skip=$4 count=$3 iflag=skip_bytes,count_bytes status=none",
+        "pwrite=exit 1",
+        "zero=dd if=/dev/zero of=disk bs=64k seek=16 count=1 conv=notrunc status=none; touch zeroed",
+        // The backup's look at it waits for the guest's write, whose own look is shorter. QEMU sometimes holds that write
+        // until the answer, so the wait has an end. The snapshot must be right in either order.
+        "extents=for _ in $(seq 100); do [ $4 = 1048576 -a $3 -gt 65536 -a ! -e zeroed ] || break; touch asked; sleep 0.01; done
+        echo 0 1M; if [ -e zeroed ]; then echo 1M 64K hole,zero; else echo 1M 64K; fi; echo 1088K 960K",
+    ];
+    let mut server = std::process::Command::new("nbdkit");
+    let _server = Process::start(
+        server.args(["-fU", "s", "-P", "pid", "eval"]).args(methods).current_dir(&rig.folder),
+    )?;
+    let wait_for_file = |name| wait_for(name, || Ok(rig.folder.join(name).exists().then_some(())));
+    wait_for_file("pid")?;
+    let qemu = boot_with_io_thread(&rig, "file=nbd+unix:///?socket=s,format=raw")?;
+    let backup = Process::start(&mut rig.command("backup", "g", &[]))?;
+    wait_for_file("asked")?;
+    qemu.human("qemu-io a \"aio_write -q -z 1M 64k\"")?;
+    // Other requests mostly get a held write going again.
+    wait_for("the write", || {
+        qemu.human("qemu-io a \"aio_read -q 0 512\"")?;
+        Ok(rig.folder.join("zeroed").exists().then_some(()))
+    })?;
+    rig.restore(&backup.wait()?.ok()?.json()?)?;
+    rig.sh("cmp before restored/g/a.raw").map(drop)
+}
+
+#[test]
+fn no_copy_is_begun_that_the_scratch_disk_has_no_room_for() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    if rig.sh("mount --mkdir -t tmpfs -o size=100M scratch scratch").is_err() {
+        eprintln!("skipped: it takes the right to mount");
+        return Ok(());
+    }
+    let _mounted = Mounted(&rig);
+    rig.sh("head -c 64M /dev/urandom >a.raw")?;
+    let qemu = boot_with_io_thread(&rig, "file=a.raw,format=raw")?;
+    // QEMU logs each piece of a copy that it fails to write.
+    ["logfile log", "trace-event block_copy_write*_fail on"]
+        .iter()
+        .try_for_each(|it| qemu.human(it).map(drop))?;
+    let ended = Process::run(&mut rig.command("backup", "g", &[]))?;
+    let is_staged = qemu.call("query-version", json!({}))?["qemu"]["major"].as_u64() < Some(10);
+    assert!(if is_staged { ended.stderr.contains("lacks room") } else { ended.code == Some(0) }, "{ended:?}");
+    assert_eq!((&*rig.sh("cat log")?, qemu.is_released()?), ("", true));
     Ok(())
 }
 

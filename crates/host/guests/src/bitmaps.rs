@@ -137,8 +137,8 @@ impl Node {
         self.dirty_bitmaps.iter().map(|bitmap| &*bitmap.name).filter(|name| name.starts_with(PREFIX))
     }
 
-    pub fn has_marks_in(&self, name: &str) -> bool {
-        self.dirty_bitmaps.iter().any(|bitmap| bitmap.name == name && bitmap.count > 0)
+    pub fn bytes_marked_in(&self, name: &str) -> Option<u64> {
+        self.dirty_bitmaps.iter().find(|bitmap| bitmap.name == name).map(|bitmap| bitmap.count)
     }
 
     pub fn remove_bitmap(&self, monitor: &dyn Monitor, name: &str) -> Result<()> {

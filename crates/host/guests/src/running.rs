@@ -140,7 +140,7 @@ fn show(
         relay::during(&socket, scratch, |socket| {
             let moment = Moment { socket, exports, files, frozen };
             let thaw_again = || agent::thaw(machine, scratch).is_ok();
-            let fill = |name: &str, bytes| stages[name].fill(machine, bytes);
+            let fill = |name: &str, bytes| stages[name].fill(machine, scratch, bytes);
             if !repeating(THAW_AGAIN_EVERY, thaw_again, || backup.read(&moment, fill))?? {
                 return Ok(false);
             }

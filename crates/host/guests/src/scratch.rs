@@ -125,7 +125,8 @@ impl Scratch {
         }
     }
 
-    fn check_spare(&self, bytes: u64, disk_bytes: u64) -> Result<()> {
+    /// Fails unless so many `bytes` can be taken, besides what is left to the guests.
+    pub fn check_spare(&self, bytes: u64, disk_bytes: u64) -> Result<()> {
         let found = fstatvfs(&self.folder).map_err(io::Error::from)?;
         let left_free = LEFT_FREE_BYTES.min(found.f_blocks * found.f_frsize / 20).min(disk_bytes);
         if found.f_bavail * found.f_frsize < bytes + left_free { Err(self.full()) } else { Ok(()) }

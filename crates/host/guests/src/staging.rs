@@ -10,6 +10,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::{
+    bitmaps::Node,
     monitor::{Monitor, add_node_on, node_names, query, wait_until},
     scratch::Scratch,
     tools::random,
@@ -22,6 +23,7 @@ const JOB: &str = "copy-for-cairn";
 /// Of the node that the job writes to.
 const COPY: &str = "cairn-copy-";
 const SHOWN: &str = "cairn-stage-";
+/// The bitmap of what is still to be copied. The export, the view and the source each have one.
 const WANTED: &str = "wanted";
 /// QEMU copies no less at a time.
 const COPIED_BYTES: u64 = 64 << 10;
@@ -29,6 +31,7 @@ const COPIED_BYTES: u64 = 64 << 10;
 pub struct Stage {
     /// The node to export.
     pub shown: String,
+    view: String,
     source: String,
     copy: String,
     file: File,
@@ -57,21 +60,41 @@ impl Stage {
             let node = json!({"driver": "raw", "node-name": name, "discard": "unmap"});
             add_node_on(monitor, file.as_fd(), node)?;
         }
-        let add = |node| {
+        let add = |node: &str| {
             action(
                 "block-dirty-bitmap-add",
                 json!({"node": node, "name": WANTED, "granularity": COPIED_BYTES}),
             )
         };
-        monitor.call("transaction", json!({"actions": [add(&source), add(&shown)]}))?;
-        Ok(Self { shown, source, copy, file, disk_bytes })
+        monitor.call("transaction", json!({"actions": [add(&source), add(&shown), add(view)]}))?;
+        Ok(Self { shown, view: view.into(), source, copy, file, disk_bytes })
     }
 
     /// Empties the stage, and copies to it the `bytes` that the backup has zeroed since the last call.
-    pub fn fill(&self, monitor: &dyn Monitor, bytes: u64) -> Result<()> {
-        let Self { shown, source, copy, file, disk_bytes } = self;
-        file.set_len(0).and_then(|()| file.set_len(*disk_bytes))?;
-        let wanted = json!({"node": shown, "name": WANTED});
+    pub fn fill(&self, monitor: &dyn Monitor, scratch: &Scratch, bytes: u64) -> Result<()> {
+        self.file.set_len(0).and_then(|()| self.file.set_len(self.disk_bytes))?;
+        monitor.call("block-dirty-bitmap-clear", json!({"node": self.view, "name": WANTED}))?;
+        let copied_bytes = self.copy_marked(monitor, scratch, &self.shown)?;
+        ensure!(
+            copied_bytes >= bytes,
+            Io,
+            "QEMU left out some of the guest's disk from its copy in the scratch folder"
+        );
+        // The job looks at the view's map, and then at the live disk's. So it takes for zeros what the guest zeroes between
+        // the two. Whatever the guest has overwritten meanwhile is now in the view itself, where nothing changes it.
+        self.copy_marked(monitor, scratch, &self.view).map(drop)
+    }
+
+    /// Copies what the bitmap of that node marks, and clears it. Returns how many bytes that was.
+    fn copy_marked(&self, monitor: &dyn Monitor, scratch: &Scratch, node: &str) -> Result<u64> {
+        let Self { source, copy, disk_bytes, .. } = self;
+        let bytes = marked_bytes(monitor, node)?;
+        if bytes == 0 {
+            return Ok(0);
+        }
+        // The job can't be stopped, and guests' own images may need the room that it would take.
+        scratch.check_spare(bytes, *disk_bytes)?;
+        let wanted = json!({"node": node, "name": WANTED});
         // A job that finalizes itself may do so in the middle of a pause of the guest, which crashes QEMU 7.2.
         let job = json!({
             "job-id": JOB, "device": source, "target": copy, "sync": "incremental", "bitmap": WANTED,
@@ -88,15 +111,20 @@ impl Stage {
         monitor.call("transaction", json!({"actions": actions}))?;
         let job =
             wait_for_job(monitor)?.ok_or_else(|| error!(Io, "QEMU stopped copying the guest's disk"))?;
-        let reason = job.error.or((job.current_progress < bytes).then(|| "it left some out".into()));
-        ensure!(
-            reason.is_none(),
-            Io,
-            "QEMU can't copy the guest's disk to the scratch folder: {}",
-            reason.unwrap_or_default()
-        );
-        Ok(())
+        match job.error {
+            Some(reason) => {
+                Err(error!(Io, "QEMU can't copy the guest's disk to the scratch folder: {reason}"))
+            }
+            None => Ok(job.current_progress),
+        }
     }
+}
+
+fn marked_bytes(monitor: &dyn Monitor, node_name: &str) -> Result<u64> {
+    let nodes = monitor.call("query-named-block-nodes", json!({"flat": true}))?;
+    let node = nodes.as_array().into_iter().flatten().find(|node| node["node-name"] == node_name);
+    let bytes = node.and_then(|node| Node::deserialize(node).ok()?.bytes_marked_in(WANTED));
+    bytes.ok_or_else(|| error!(Io, "QEMU stopped holding the guest's disk"))
 }
 
 fn find_job(monitor: &dyn Monitor) -> Result<Option<Job>> {

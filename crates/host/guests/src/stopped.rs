@@ -101,7 +101,7 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
             exports.push(disk.export(&line, &disk.node.node_name, Some(&[]))?);
         } else {
             // Nor is one whose bitmap is empty. Two jobs would otherwise touch a template in turns for ever.
-            let empty = disk.trusted().filter(|name| !disk.node.has_marks_in(name));
+            let empty = disk.trusted().filter(|name| disk.node.bytes_marked_in(name) == Some(0));
             let (bitmap, needs_bitmap) = (empty.unwrap_or(&disk.new.bitmap).to_owned(), empty.is_none());
             // The daemon would go on looking for the list of bitmaps where it was.
             line.call("blockdev-del", json!({"node-name": disk.node.node_name}))?;

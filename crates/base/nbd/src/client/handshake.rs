@@ -8,13 +8,15 @@ use super::{
     wire::{Wire, broken, demand},
 };
 use crate::protocol::{
-    Greeting, MAX_PAYLOAD_BYTES, MAX_STRING_BYTES, OptionReply, OptionRequest, U16, U32, U64, handshake,
-    info, magic, option, option_reply,
+    Greeting, MAX_PAYLOAD_BYTES, MAX_STRING_BYTES, OptionReply, OptionRequest, U16, U32, U64, export,
+    handshake, info, magic, option, option_reply,
 };
 
 pub struct Agreement {
     pub size_bytes: u64,
     pub most_read_bytes: u32,
+    /// Whether a read may demand its reply in one part.
+    pub has_whole_replies: bool,
     /// The server's id for each context that was asked for, if it has that one.
     pub contexts: Vec<Option<u32>>,
 }
@@ -49,13 +51,15 @@ pub fn agree(wire: &mut Wire, export: &str, contexts: &[Option<&str>]) -> Result
         }
     }
 
-    let (mut size_bytes, mut most_read_bytes) = (None, MAX_PAYLOAD_BYTES);
+    let (mut size_bytes, mut most_read_bytes, mut has_whole_replies) = (None, MAX_PAYLOAD_BYTES, false);
     let query = [&string(export), [1, info::BLOCK_SIZE].map(U16::new).as_bytes()].concat();
     ask(wire, option::GO, &query, |kind, data| {
         let (subject, data) =
             U16::read_from_prefix(data).ok().filter(|_| kind == option_reply::INFO).ok_or_else(unexpected)?;
         if subject == info::EXPORT {
-            size_bytes = Some(U64::read_from_prefix(data).map_err(|_| unexpected())?.0.get());
+            let (size, rest) = U64::read_from_prefix(data).map_err(|_| unexpected())?;
+            let (flags, _) = U16::read_from_prefix(rest).map_err(|_| unexpected())?;
+            (size_bytes, has_whole_replies) = (Some(size.get()), flags.get() & export::SEND_DF != 0);
         } else if subject == info::BLOCK_SIZE {
             let [least, _, most] = <[U32; 3]>::read_from_bytes(data).map_err(|_| unexpected())?.map(U32::get);
             ensure!(
@@ -71,6 +75,7 @@ pub fn agree(wire: &mut Wire, export: &str, contexts: &[Option<&str>]) -> Result
     Ok(Agreement {
         size_bytes: size_bytes.ok_or_else(|| broken("an export of no valid size"))?,
         most_read_bytes,
+        has_whole_replies,
         contexts: ids,
     })
 }

@@ -209,9 +209,11 @@ impl Client {
 
     fn request(&mut self, command: u16, range: Range<u64>) -> Request {
         self.last_cookie += 1;
+        // QEMU otherwise takes a reply's holes from its map of zeros, which a running guest's write can overtake.
+        let wants_one_part = command == command::READ && self.agreed.has_whole_replies;
         Request {
             magic: magic::REQUEST.into(),
-            flags: 0.into(),
+            flags: U16::new(if wants_one_part { command::FLAG_DF } else { 0 }),
             command: command.into(),
             cookie: self.last_cookie.into(),
             offset: range.start.into(),

@@ -61,6 +61,23 @@ fn qemu_gives_its_bytes_its_zeros_and_its_bitmap() {
 }
 
 #[test]
+fn a_read_doesnt_rest_on_qemus_map_of_zeros() {
+    let folder = tempfile::tempdir().unwrap();
+    let _servers = [
+        // With an empty list, its map calls all of the pattern zeros.
+        ("disk", "nbdkit -f --filter=extentlist pattern 8192 extentlist=/dev/null"),
+        ("s", "qemu-nbd -r -t -f raw 'nbd+unix:///?socket=disk'"),
+    ]
+    .map(|(name, command)| {
+        serve(folder.path(), UnixListener::bind(folder.path().join(name)).unwrap(), command)
+    });
+    let mut client = Client::connect(&Address::unix(folder.path().join("s"), ""), &[], PATIENCE).unwrap();
+    let (mut bytes, range) = ([0; 4096], 4096..8192);
+    client.read(&[range], &mut bytes).unwrap();
+    assert_eq!(bytes[..8], 4096u64.to_be_bytes());
+}
+
+#[test]
 fn nbdkit_is_read_over_tcp_within_its_limits_with_either_kind_of_reply() {
     for replies in ["", "--no-sr"] {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
