@@ -10,3 +10,53 @@ It can't hold 4,250 client processes beside 40 nodes, or an index of billions of
 3. Do runs with fewer bytes predict one with four times as many?
 
 The smallest cluster that answers them has 40 nodes of 4 cores, and enough memory elsewhere for 4,500 clients at once, which is 40 machines of 8 cores.
+
+## Method
+
+The nodes lay in five racks, at 8+3, each with one virtual SSD. All traffic went through tunnels on the machines' own cores, 2 ms apart, and the machines' processors differ by up to a factor of two.
+The ledger began with 1.62 million snapshots of one empty folder, each with a tiny pack, and the index with 3 billion entries that have no data behind them. The builds were optimised, without link-time optimisation.
+
+`wide part` had `--servers 4000 --files 300 --table-mib 2 --change-hours 1 --hypervisors 250 --guests 50 --guest-mib 4 --written 0.05 --guests-every 1`. So a window has the target's 16,495 backups, but sends only 4.7 GB, where the target's sends 6.9 TB.
+The first backups send 95 GB. 106 hosts share each machine. In each later window 40 accounts and 40 guests are restored. Afterwards every backup is restored from an empty cache and compared, with the lost nodes still away.
+
+## Three runs
+
+Each cell is one window: seconds until the last backup had ended, and until 99% had. No command failed in any of them, and every restore was equal.
+
+| Window | First run | Second | Third |
+|---|---|---|---|
+| First backups | 117; 110 | Given up after 105 s and seven elections | 89; 78 |
+| A plain hour | 70; 63 | | 71; 62 |
+| A fleet-wide update | 67; 63 | | 79; 71 |
+| The same, and the leader is killed after 5 s | | | 130; 118 |
+| The same, and a rack is cut off | 121; 105, after 27 s | | 239; 218, after 4 s |
+| The same, just after that rack has returned | Given up after 145 s | | |
+| Half of the fleet backs up while the other half restores 53 GB, with a node down | | | 150; 135. The restores took 200 s |
+| Elections in the first three windows | 13 | | 0 |
+
+The first and third runs don't compare directly. In the first, `cairn forget` took 240 s to list the snapshots, so no collection ran until the fourth window, and the rack went when the servers were done.
+In the third, the cluster expired 54,000 snapshots by its own schedule in about 25 s, and collected from then on.
+
+## What deposed the leader
+
+The changes weren't run one by one. The second run had the first four, and the third run the next two as well.
+
+| Cause | How it showed | Change |
+|---|---|---|
+| A view of the ledger was encoded, decoded and dropped on threads that serve requests | 40 readers caused 120 elections in five minutes. One view of collection's caused one. A busy thread can stop all sockets, since idle threads don't watch them | Such work hands its thread's tasks to another, and views take turns. With 16 readers at once there was no election |
+| While some group was in doubt, each backup's question made a pass over all packs | 41% of the voters' samples, and a minute of elections after the rack's return | The leader keeps the writers of each group, and follows only what changes |
+| Each such question also judged every group, and each check of parity cloned the map | 14% of the leader's samples, and up to 10% of a node's | The verdict is kept until a node's condition changes, and the map is shared |
+| 4,250 handshakes at once, presumably | Three or four elections, 6 to 16 s into each window | Raft's clock runs up to four times slower in a large fleet. The killed leader was still replaced in 2 s |
+| Slow index servers sent backups to search the segments, and each search fetched a whole view | The second run's leader did little else, and grew to 7 GB. That searches were the callers is inferred from the code | A search takes its lists from the node's own replica |
+| A lookup went through the waiting deltas of every range, not only of its own | 53% of one server's samples | The range is tested first |
+| With a node down, each request of a restore judged every group | 16-20% of a node's samples in the mass restore | The verdict is kept for each map. This came after the third run |
+
+## What binds now
+
+- **The largest hypervisor.** It saves 196 guests, two at a time, and each takes 0.9 s in a crowd. The servers are done after 12 to 19 s. Up to half a second of each backup is the wait for most nodes to acknowledge its commit (rule 43), which is next to be cut.
+- **The leader's four cores,** of which it used 2.6 to 2.9 at the peak. Its profile is flat. With a rack away it was deposed three times. Twice it resigned because one overloaded node seemed to reach only other voters: with eight nodes silent anyway, that check is always armed.
+- **Collection.** Its first round had not ended after 19 minutes and seven elections, though it went on from its bookmarks. Its marks took 9.3 GB on one node. All 3 billion entries name one pack, which may explain that.
+- **Listings from outside.** Beside the mass restore, `status` took 0.8-1.3 s, `host list` 2.0-2.3 and `job list` 3.1-3.8. Enrolling one more host takes 30 ms.
+- A voter that was killed didn't serve within 39 s of its restart.
+
+The third question is open. These windows are bound by counts, and the machines' disks couldn't hold one that is bound by bytes.

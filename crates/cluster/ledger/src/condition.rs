@@ -105,6 +105,21 @@ impl ClusterMap {
         self.standing_groups().filter(is_doubtful).map(|group| group.id).collect()
     }
 
+    /// The groups that can't be read until nodes return. A replica has no reports, so it hopes for the best of the nodes that are up.
+    pub fn groups_out_of_reach(&self) -> BTreeSet<GroupId> {
+        let silent: BTreeSet<NodeId> = self.members().filter(|node| !node.up).map(|node| node.id).collect();
+        if silent.is_empty() {
+            return BTreeSet::new();
+        }
+        let mut waiting =
+            self.doubtful_groups(
+                |node| if self.is_up(node) { NodeCondition::Whole } else { NodeCondition::Down },
+            );
+        let holders = |id| self.group(id).into_iter().flat_map(|group| &group.slots).flat_map(Slot::holders);
+        waiting.retain(|&id| holders(id).any(|node| silent.contains(&node)));
+        waiting
+    }
+
     /// Whether the map alone shows that none of the group's objects can be read.
     pub fn is_out_of_reach(&self, group: &Group) -> bool {
         self.condition_of_group(group, &|node| self.condition_of_node(node, None)) < PackCondition::InDoubt
@@ -138,32 +153,14 @@ impl Ledger {
 
     /// Whether some stored data can't be read until nodes return. What lay on nodes that are gone is lost instead.
     pub fn has_data_out_of_reach(&self) -> bool {
-        self.any_waits_for_nodes(self.groups_in_use())
-    }
-
-    /// The same, for the index alone.
-    pub fn has_segments_out_of_reach(&self) -> bool {
-        self.any_waits_for_nodes(self.segments().iter().map(|segment| segment.object.group))
+        let waiting = self.map().groups_out_of_reach();
+        !waiting.is_empty() && self.groups_in_use().any(|id| waiting.contains(&id))
     }
 
     /// Whether the object isn't known to be unreadable.
     pub fn is_in_reach(&self, object: ObjectRef) -> bool {
         !self.packs().lost().contains(&object.id)
             && self.map().group(object.group).is_some_and(|group| !self.map().is_out_of_reach(group))
-    }
-
-    fn any_waits_for_nodes(&self, mut groups: impl Iterator<Item = GroupId>) -> bool {
-        let map = self.map();
-        let silent: BTreeSet<NodeId> = map.members().filter(|node| !node.up).map(|node| node.id).collect();
-        if silent.is_empty() {
-            return false;
-        }
-        // A replica has no reports, so it hopes for the best of the nodes that are up.
-        let mut waiting = map
-            .doubtful_groups(|node| if map.is_up(node) { NodeCondition::Whole } else { NodeCondition::Down });
-        let holders = |id| map.group(id).into_iter().flat_map(|group| &group.slots).flat_map(Slot::holders);
-        waiting.retain(|&id| holders(id).any(|node| silent.contains(&node)));
-        !waiting.is_empty() && groups.any(|id| waiting.contains(&id))
     }
 }
 

@@ -94,6 +94,8 @@ pub struct IndexServer {
     /// Signals that a lookup has met a claim.
     contention: Notify,
     searches: Semaphore,
+    /// In the map of this version.
+    groups_out_of_reach: Mutex<(u64, BTreeSet<cairn_core::GroupId>)>,
 }
 
 /// What the loaded segments say about a batch of keys, each named by its index.
@@ -126,6 +128,7 @@ impl IndexServer {
             claims: Mutex::new(Claims::new(ledger.env().random())),
             contention: Notify::new(),
             searches: Semaphore::new(SEARCHES_AT_ONCE),
+            groups_out_of_reach: Mutex::default(),
         });
         router.on(&server, Self::lookup);
         router.on(&server, Self::locate);
@@ -239,7 +242,7 @@ impl IndexServer {
             let is_complete = |coverage: &Coverage| coverage.is_warm && coverage.complete >= needed;
             // While segments are on nodes that are down, nobody knows every copy. Backups then store what they need
             // anew (rule 21), so those copies must be found without the segments.
-            let is_partial = self.replica.read().has_segments_out_of_reach();
+            let is_partial = self.has_segments_out_of_reach();
             let is_ready = |coverage: &Coverage| {
                 is_complete(coverage) || (is_partial && coverage.is_warm && coverage.visible >= needed)
             };
@@ -267,6 +270,15 @@ impl IndexServer {
                 return Ok(Answers { answers, map_version: ledger.map().version, contended: false });
             }
         }
+    }
+
+    fn has_segments_out_of_reach(&self) -> bool {
+        let ledger = self.replica.read();
+        let mut known = self.groups_out_of_reach.lock();
+        if known.0 != ledger.map().version {
+            *known = (ledger.map().version, ledger.map().groups_out_of_reach());
+        }
+        !known.1.is_empty() && ledger.has_segments_in(&known.1)
     }
 
     async fn search(self: Arc<Self>, peer: Principal, Search(ids): Search) -> Result<Vec<Vec<Place>>> {

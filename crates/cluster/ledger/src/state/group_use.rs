@@ -43,7 +43,7 @@ impl Ledger {
         used.writers_in(groups).next().is_some() || self.has_segments_in(groups)
     }
 
-    pub(super) fn has_segments_in(&self, groups: &BTreeSet<GroupId>) -> bool {
+    pub fn has_segments_in(&self, groups: &BTreeSet<GroupId>) -> bool {
         self.segments.iter().any(|segment| groups.contains(&segment.object.group))
     }
 }
