@@ -131,6 +131,10 @@ fn play(options: &Options) -> Result<bool> {
         &|time| load::rewinds::run(&places, &rewinds, time.min(longest)),
     ];
     let team = options.full.then(|| Team { places: places.clone(), admin: cluster.admin(), duration });
+    if options.full {
+        // Otherwise the first policy starts a round of the cluster's own, beside which the keeper can't test P3 or P4.
+        places.succeed::<serde::de::IgnoredAny>(&cluster.admin(), &["gc"])?;
+    }
     let is_any = options.full && options.faults.is_empty();
     let kinds = if is_any { Fault::all(options.machines) } else { options.faults.clone() };
     let mut faults = Injector::new(&mut cluster, &recorder, kinds);
