@@ -6,6 +6,6 @@
 **Cause.** The doubt was only in the plan, which ends with the process that drew it. Once the empty nodes have the new ledger, nothing shows that they were empty.
 
 **Fix.** The successor's lineage records it, from level 5. A further successor, as with `--anew` or after a stop between the two ledgers of step 2,
-judges afresh, since it may have taken in the nodes that were away.
+keeps the doubt unless that recovery had ended. It may then be a false alarm, if the nodes that were away have returned.
 
 **Test.** `a_recovery_exits_3_only_if_a_snapshot_may_have_left_no_trace`, in `crates/cairn/tests/cluster/recovery.rs`.

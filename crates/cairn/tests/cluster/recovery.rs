@@ -371,7 +371,7 @@ fn a_recovery_exits_3_only_if_a_snapshot_may_have_left_no_trace() -> Result<()> 
     let mut cluster = crate::start(ClusterSpec::nodes(3))?;
     let admin = cluster.admin().clone();
     cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
-    for (emptied, code, snapshots) in [(1, 0, 1), (3, 3, 0)] {
+    for (emptied, code, snapshots, anew) in [(1, 0, 1, None), (3, 3, 0, None), (3, 3, 0, Some("--anew"))] {
         (0..3).try_for_each(|node| cluster.kill(node))?;
         (0..3).try_for_each(|node| fs::remove_dir_all(cluster.node_dir(node).join("data/ledger")))?;
         (0..emptied).try_for_each(|node| cluster.wipe(node))?;
@@ -384,7 +384,7 @@ fn a_recovery_exits_3_only_if_a_snapshot_may_have_left_no_trace() -> Result<()> 
         drop(interrupted);
         cluster.hooks().release("recovery.adopted")?;
 
-        let recovery = admin.run(&["recover", "--yes", "--json"])?;
+        let recovery = Process::run(admin.command(&["recover", "--yes", "--json"]).args(anew))?;
         assert_eq!(recovery.code, Some(code), "{recovery:?}");
         let report: serde_json::Value = serde_json::from_str(&recovery.stdout)?;
         assert_eq!(report["may_lack_snapshots"], code == 3);

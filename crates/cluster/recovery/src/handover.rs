@@ -54,9 +54,8 @@ impl Plan {
             highest_level: halted.level(),
             time: env.wall_clock(),
         };
-        let Self { mut ledger, .. } =
+        let Self { ledger, .. } =
             Self::draw_with_gap(&inquest, LedgerId(env.random().max(1)), Clone::clone, 0)?;
-        ledger.set_may_lack_snapshots(self.may_lack_snapshots);
         hand_over(env, &ledger).await?;
         env.step("recovery.founded").await;
         Ok(ledger.map().clone())

@@ -91,6 +91,9 @@ pub(super) struct Testimony {
     /// With those in the trash.
     #[serde(default)]
     pub kept_snapshots: u64,
+    /// Its ledger's recovery hasn't ended, and has yet to say that snapshots may be missing.
+    #[serde(default)]
+    pub may_lack_snapshots: bool,
 }
 
 impl Testimony {
@@ -228,6 +231,7 @@ impl Witness {
         let ledger = self.service.last_known();
         let remnant = ledger.is_initialised().then(|| ledger.remnant());
         Ok(Some(Testimony {
+            may_lack_snapshots: ledger.recovery().is_some() && ledger.lineage().may_lack_snapshots,
             node: self.replica.node(),
             spec: self.spec.clone(),
             remnant,

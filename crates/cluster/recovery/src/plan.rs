@@ -181,7 +181,9 @@ impl Plan {
             ledger.await_snapshots(inquest.inventory_of_placement.iter().flat_map(|(_, ids)| ids).copied());
         }
         let lost_nodes = ledger.map().members().filter(|node| !inquest.has_kept_disk(node.id)).count();
-        let may_lack_snapshots = may_lack_protections && lost_nodes > ledger.settings().code.parity.into();
+        let may_lack_snapshots = may_lack_protections && lost_nodes > ledger.settings().code.parity.into()
+            || inquest.testimonies.values().any(|said| said.may_lack_snapshots);
+        ledger.set_may_lack_snapshots(may_lack_snapshots);
         let has_merged =
             inquest.others.iter().any(|(other, _)| Some(other.map.ledger) != newest.map(|it| it.map.ledger));
         Ok(Self {
