@@ -206,7 +206,9 @@ pub fn keep(rules: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Snapsh
             kept.entry(snapshot.id).or_insert_with(|| vec![Reason::Fullest]);
         }
     }
-    for snapshot in overtaken(&good, rules.keep_last, now) {
+    // A date that was once in the future makes the right ones after it look wrong.
+    let past = those(&whole, |snapshot| !snapshot.is_in_future(now));
+    for snapshot in [&good, &past].into_iter().flat_map(|sound| overtaken(sound, rules.keep_last, now)) {
         kept.entry(snapshot.id).or_insert_with(|| vec![Reason::Pace]);
     }
     kept
@@ -370,6 +372,15 @@ mod tests {
         let goes_on = || attack().chain((1..95).map(|hour| 9 * DAY + 100 + hour * 60));
         assert!(last(5, goes_on(), 13 * DAY - 1).contains(&(9 * DAY)));
         assert_eq!(last(5, attack(), 13 * DAY).len(), 5);
+    }
+
+    #[test]
+    fn one_date_ahead_lets_no_burst_through() {
+        const DAY: u64 = 1440;
+        let nights = [0, 1, 2, 3, 4, 5, 11, 6, 7, 8, 9].map(|night| night * DAY);
+        let kept =
+            last(5, nights.into_iter().chain((1..100).map(|minute| 11 * DAY + minute)), 11 * DAY + 100);
+        assert!(kept.contains(&(8 * DAY)) && kept.contains(&(9 * DAY)), "{kept:?}");
     }
 
     #[test]
