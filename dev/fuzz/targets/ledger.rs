@@ -20,7 +20,12 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Ok(proposal) = Proposal::decode(&[&[0x7f, Level::NEWEST.0], bytes].concat()) {
         assert_survives_the_log(&proposal);
     }
-    let node = |name: &str| NodeSpec { name: name.into(), address: name.into(), domain: name.into(), is_witness: false };
+    let node = |name: &str| NodeSpec {
+        name: name.into(),
+        address: name.into(),
+        domain: name.into(),
+        is_witness: false,
+    };
     let settings = Settings { code: Code { data: 2, parity: 1 }, ..Settings::default() };
     let mut ledger = genesis(LedgerId(1), settings, ["a", "b", "c", "d"].map(node).into()).unwrap();
     let mut rest = bytes;

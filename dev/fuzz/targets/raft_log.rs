@@ -17,7 +17,9 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<&[u8]>, &[u8])| {
         let node = |name: &&str| NodeSpec {
             name: name.to_string(),
             address: (*name).into(),
-            domain: name.to_string(), is_witness: false };
+            domain: name.to_string(),
+            is_witness: false,
+        };
         let nodes = ["a", "b", "c"][..if is_alone { 1 } else { 3 }].iter().map(node).collect();
         let process = world.start("a", Principal::Node(NodeId(1)));
         let disk = process.mount(&world.drive());
