@@ -9,6 +9,7 @@ pub enum CrcAlgorithm {
     Crc32Iscsi,
 }
 
+#[derive(Clone)]
 pub struct Digest;
 
 impl Digest {
