@@ -84,8 +84,11 @@ impl LedgerService {
 
     pub(crate) async fn acknowledged_after_wait(&self, wanted: Position) -> Position {
         let mut position = self.acknowledging.position.subscribe();
-        let _ =
-            timeout(HOLD, async { position.wait_for(|&position| position >= wanted).await.map(drop) }).await;
+        let reached = async {
+            self.replica.reach(wanted).await;
+            position.wait_for(|&position| position >= wanted).await.map(drop)
+        };
+        let _ = timeout(HOLD, reached).await;
         self.acknowledged()
     }
 

@@ -2,7 +2,7 @@
 //!
 //! The waits here bound only how long a caller waits for "no". Safety rests on the acknowledgements alone.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use cairn_core::{Error, Level, NodeId, Position, Principal, Result, ensure, error};
 use cairn_env::Endpoint;
@@ -17,9 +17,13 @@ use crate::{
     requests::REPORT_LIFE,
 };
 
-/// Up to this many nodes, the leader asks for acknowledgements. In a larger cluster it waits for the reports that every node sends
-/// four times a second anyway, so a commit costs no message at all.
+/// The leader asks up to this many nodes for acknowledgements. Where so few can't be most, it waits for the reports that every node
+/// sends four times a second anyway. So the cost of a commit doesn't grow with the cluster.
 pub(crate) const MOST_NODES_ASKED: usize = 32;
+/// Where not all are asked, these make up for nodes that are slow to answer.
+const SPARE_NODES_ASKED: usize = 2;
+/// Where not all are asked, rounds begin at least this far apart, so that a crowd of backups shares each.
+const ROUND_SPACING: Duration = Duration::from_millis(50);
 const RECOUNT_PAUSE: Duration = Duration::from_millis(10);
 /// How long a request waits while too few nodes are up. Its sender then asks again.
 const PATIENCE_WITH_THE_DOWN: Duration = Duration::from_secs(2);
@@ -33,6 +37,7 @@ pub(crate) struct Majority {
     acknowledged: Mutex<BTreeMap<NodeId, Position>>,
     /// What most of them had at the last count. Whoever holds this lock counts for all who wait.
     confirmed: tokio::sync::Mutex<Position>,
+    next_round: Mutex<Option<Instant>>,
     changing_electorate: tokio::sync::Mutex<()>,
     /// The last version of the map in which most of them were up. It spares each commit a pass over all nodes.
     sound_map: Mutex<Option<u64>>,
@@ -52,6 +57,29 @@ impl Majority {
             *sound = ledger.electorate().is_most(is_up).then_some(map.version);
         }
         sound.is_some()
+    }
+
+    fn take_turn_to_ask(&self) -> bool {
+        let (now, mut next) = (Instant::now(), self.next_round.lock());
+        let is_due = next.is_none_or(|next| next <= now);
+        if is_due {
+            *next = Some(now + ROUND_SPACING);
+        }
+        is_due
+    }
+
+    /// All the `nodes` in a small cluster. In a larger one, just enough of those that are furthest, so one that was slow drops out.
+    fn choose_asked(&self, mut nodes: Vec<NodeId>, electorate: &Electorate) -> Vec<NodeId> {
+        if electorate.nodes.len() > MOST_NODES_ASKED {
+            let all = self.acknowledged.lock();
+            nodes.sort_by_cached_key(|node| Reverse(all.get(node).copied()));
+            drop(all);
+            nodes.truncate(MOST_NODES_ASKED);
+            let are_most = |count: &usize| electorate.is_most(|node| nodes[..*count].contains(&node));
+            let fewest = (1..=nodes.len()).rev().take_while(are_most).last();
+            nodes.truncate(fewest.map_or(0, |fewest| fewest + SPARE_NODES_ASKED));
+        }
+        nodes
     }
 
     fn reached(&self, electorate: &Electorate) -> Position {
@@ -125,7 +153,9 @@ impl LedgerService {
     async fn count_once(&self, wanted: Position) -> Position {
         let (latest, electorate) = self.electorate();
         self.majority.hear(self.settings.node, self.acknowledged());
-        if electorate.nodes.len() <= MOST_NODES_ASKED && self.majority.reached(&electorate) < latest {
+        if self.majority.reached(&electorate) < latest
+            && (electorate.nodes.len() <= MOST_NODES_ASKED || self.majority.take_turn_to_ask())
+        {
             let _ = timeout(HOLD, self.ask_until_most_reach(latest, &electorate)).await;
         }
         let reached = self.majority.reached(&electorate);
@@ -138,17 +168,21 @@ impl LedgerService {
 
     async fn ask_until_most_reach(&self, position: Position, electorate: &Electorate) {
         let request = Acknowledge { ledger: electorate.ledger, position };
-        let ask = async |node: NodeId, address: Arc<str>| {
+        let ask = async |node: NodeId| {
+            let address = electorate.nodes[&node].address.clone();
             let answer = match node == self.settings.node {
                 true => Ok(self.acknowledged_after_wait(position).await),
                 false => self.env.call(&Endpoint { address, node: Some(node) }, &request).await,
             };
             self.majority.hear(node, answer.unwrap_or_default());
         };
-        let asked = electorate.nodes.iter().filter(|(node, _)| self.may_acknowledge(**node));
-        let mut answers =
-            FuturesUnordered::from_iter(asked.map(|(&node, spec)| ask(node, spec.address.clone())));
-        while answers.next().await.is_some() && self.majority.reached(electorate) < position {}
+        let able = electorate.nodes.keys().copied().filter(|&node| self.may_acknowledge(node)).collect();
+        let asked = self.majority.choose_asked(able, electorate);
+        let mut answers = FuturesUnordered::from_iter(asked.into_iter().map(ask));
+        // The reports of the others may make up for answers that are late.
+        while timeout(RECOUNT_PAUSE, answers.next()).await != Ok(None)
+            && self.majority.reached(electorate) < position
+        {}
     }
 
     /// A node whose disks for shards have failed is marked down, and yet follows the ledger.

@@ -264,9 +264,7 @@ impl LocalCluster {
     }
 
     pub fn node_cpu(&self, node: usize) -> Duration {
-        let stats = process_stat(self.node_pid(node)).into_iter();
-        let ticks: u64 = stats.flat_map(|fields| [11, 12].map(|at| fields[at].parse().unwrap_or(0))).sum();
-        Duration::from_millis(ticks * 10)
+        cpu_of(self.node_pid(node))
     }
 
     pub fn resident_bytes(&self, node: usize) -> Result<u64> {
@@ -294,6 +292,13 @@ impl Drop for LocalCluster {
 fn address_of(node_dir: &Path) -> Option<String> {
     let settings: toml::Table = fs::read_to_string(node_dir.join("node.toml")).ok()?.parse().ok()?;
     Some(settings.get("address")?.as_str()?.into())
+}
+
+/// The processor time that a running process has used.
+pub(super) fn cpu_of(pid: u32) -> Duration {
+    let stats = process_stat(pid).into_iter();
+    let ticks: u64 = stats.flat_map(|fields| [11, 12].map(|at| fields[at].parse().unwrap_or(0))).sum();
+    Duration::from_millis(ticks * 10)
 }
 
 /// The fields of `/proc/PID/stat` that follow the command's name.

@@ -96,6 +96,10 @@ impl Qemu {
         Ok(lists.iter().all(|list| *list == Some(json!([]))) && !nodes.contains("/dev/fdset"))
     }
 
+    pub fn cpu(&self) -> std::time::Duration {
+        super::cluster::cpu_of(self.process.pid())
+    }
+
     pub fn quit(self) -> Result<()> {
         let _ = self.call("quit", json!({}));
         self.process.wait()?.ok().map(drop)

@@ -226,7 +226,7 @@ fn a_minority_cannot_become_most_by_taking_in_nodes_that_were_invited_before() {
 
 #[test]
 fn commits_share_their_rounds_and_in_a_large_cluster_ask_nobody() {
-    for (nodes, most_calls) in [(9, 8 * 10), (40, 0)] {
+    for (nodes, most_calls) in [(9, 8 * 10), (40, 8 * 10), (64, 0)] {
         World::run(1, async |world| {
             let cluster = TestCluster::start(&world, copies(nodes)).await;
             let mut hosts = Vec::new();
@@ -239,6 +239,26 @@ fn commits_share_their_rounds_and_in_a_large_cluster_ask_nobody() {
             assert!(calls() - before <= most_calls, "{} calls", calls() - before);
         });
     }
+}
+
+#[test]
+fn among_forty_nodes_a_commit_waits_for_no_report_and_asks_little_more_than_half() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, copies(40)).await;
+        let (host, nodes) = (cluster.enrol("web").await, voters_first(&cluster).await);
+        for away in [0, 8] {
+            stop(&cluster, &nodes[5..5 + away]);
+            sleep(SECOND * 10).await;
+            let calls = || world.net().calls().get("ledger.acknowledge").copied().unwrap_or(0);
+            for _ in 0..8 {
+                sleep(SECOND / 7).await;
+                let (before, began) = (calls(), world.elapsed());
+                host.back_up(&Tree::of(1..2)).await.unwrap();
+                let (asked, simulated_time) = (calls() - before, world.elapsed() - began);
+                assert!(asked <= 23 && simulated_time < SECOND / 8, "{asked} calls in {simulated_time:?}");
+            }
+        }
+    });
 }
 
 /// Two nodes that are emptied, or have disks from a cluster of three, can't know that they are two of seven. The credential does.

@@ -38,6 +38,7 @@ pub struct DiskPass<'a> {
     /// The parent's version, which is `None` if that was empty. The error says why the parent has none.
     pub earlier: Result<Option<Extent>, Reason>,
     pub spot_check: SpotCheck,
+    pub series: u64,
     pub can_read_unmarked: bool,
 }
 
@@ -59,8 +60,9 @@ impl DiskPass<'_> {
             "it has {bytes} bytes, and a disk may have {MAX_TEBIBYTES} TiB at most"
         );
         let mut report = DiskReport { name, bytes, read_whole, ..DiskReport::default() };
-        let stripes =
-            Vec::from_iter(self.spot_check.stripes(0, bytes, SECTION_BYTES).filter(|_| may_read_all));
+        let stripes = Vec::from_iter(
+            self.spot_check.stripes(self.series, bytes, SECTION_BYTES).filter(|_| may_read_all),
+        );
         let counters = self.stages.report.observer.counters();
         let bytes_before = counters.bytes.load(Relaxed);
         let image = loop {

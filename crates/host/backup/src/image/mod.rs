@@ -3,6 +3,12 @@
 //! [`disk`] decides whether the bitmap can be used. [`scan`] reads what it marks, and the sections that the spot check wants.
 //! [`section`] stores the changed blocks as a layer over the [`old`] ones. A section without either costs no more than its row
 //! in the list of sections. [`tail`] finds the blocks that show whether the disk was cut short meanwhile.
+//!
+//! # Rule 50: A block goes unread only under the parent's own bitmap
+//!
+//! The parent must be whole, be of the same series, have a disk of that name and size, and name the bitmap that leaves
+//! the block unmarked. The whole disk is read if it has zeros that the parent lacks, if the spot check finds a
+//! difference, or if a tree can't be read.
 
 mod blocks;
 mod disk;
@@ -89,6 +95,9 @@ pub(crate) struct Outset {
     pub is_same_series: bool,
     pub is_forced: bool,
     pub spot_check: SpotCheck,
+    /// The id of the series. It gives each guest its own turns in the spot check, so a hypervisor's guests don't all have
+    /// their largest share in the same window.
+    pub series: u64,
 }
 
 pub(crate) struct Images {
@@ -138,6 +147,7 @@ impl Images {
                 holder: &*self.disks,
                 earlier: outset.earlier(stages, name),
                 spot_check,
+                series: outset.series,
                 can_read_unmarked,
             };
             let (image, report) = pass.save().context(|| format!("can't save the disk {name:?}"))?;

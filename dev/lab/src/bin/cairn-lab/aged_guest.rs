@@ -1,11 +1,17 @@
 //! A guest's disk after weeks of backups, thinning and collection: the room that it takes, and what its restores and a day's
 //! collection cost the heads of modelled disks.
 
-use std::{collections::HashSet, fs, path::PathBuf, process::Command};
+use std::{
+    collections::HashSet,
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use anyhow::{Context, Result, ensure};
 use cairn_lab::{
-    harness::{Client, ClusterSpec, Finished, LocalCluster, Process, wait_for},
+    harness::{Client, ClusterSpec, LocalCluster, Process, wait_for},
     parallel::{self, cores},
     qcow::{Qcow, SAVED_AS},
     spindle::{FileSystem, Spindle, Work},
@@ -26,7 +32,7 @@ pub struct Args {
     /// The share of the disk that the guest writes between two backups
     #[arg(long, default_value_t = 0.005)]
     written: f64,
-    /// The simulated days. The backups get their dates from libfaketime, so that the spot checks come round
+    /// The simulated days. The nodes and the backups get their dates from libfaketime, so that the spot checks come round
     #[arg(long, default_value_t = 60)]
     days: u64,
     /// Where to put the disks and the image [default: the temporary folder]
@@ -39,6 +45,7 @@ pub struct Args {
 /// Each of so many last days is measured, since rewriting comes in waves.
 const MEASURED_DAYS: u64 = 3;
 const OLD_DAYS: u64 = 14;
+pub const FAKETIME: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
 
 struct Saved {
     hour: u64,
@@ -60,7 +67,11 @@ pub fn run(args: &Args) -> Result<()> {
     let sizes = vec![(2 << 30) + 16 * image_bytes / spec.nodes as u64; spec.nodes];
     let disks = parallel::map(&sizes, cores(), |&bytes| Spindle::new(&dir, bytes, FileSystem::Ext4))?;
     spec.options.extend(disks.iter().map(|disk| format!("--disks={}", disk.folder.display())));
-    let mut store = Store { cluster: LocalCluster::start_in(&dir, &programs[0], spec)?, disks };
+    let clocks_folder = tempfile::tempdir_in(&dir)?;
+    let (clock, mut checked_bytes) = (clocks_folder.path().join("clock"), 0.0);
+    set_hours_ago(&clock, args.days * DAY)?;
+    let mut store =
+        Store { cluster: LocalCluster::start_in(&dir, &with_clock(&programs[0], &clock)?, spec)?, disks };
     let (host, admin) = (store.cluster.host("hypervisor")?, store.cluster.admin().clone());
     let make =
         format!("head -c {image_bytes} /dev/urandom >raw; qemu-img convert -f raw -O qcow2 raw disk; rm raw");
@@ -76,7 +87,11 @@ pub fn run(args: &Args) -> Result<()> {
         writes.iter().for_each(|&(at, len)| versions[at as usize / BLOCK..][..len / BLOCK].fill(hour));
         ideal.extend(versions.iter().copied().enumerate().take_while(|_| is_kept(hour, last)));
         image.write(&writes)?;
-        let id = image.back_up(&host, |backup| run_hours_ago(last - hour, backup))?.snapshot()?;
+        set_hours_ago(&clock, last - hour)?;
+        let backup = image.back_up(&host, Process::run)?.ok()?;
+        checked_bytes +=
+            backup.json()?["disks"][0]["bytes_checked"].as_f64().context("no figure of checking")?;
+        let id = backup.snapshot()?;
         let is_measured =
             |days_later| (hour + days_later * DAY..hour + (days_later + MEASURED_DAYS) * DAY).contains(&last);
         let is_restored = hour % DAY == 0 && [0, OLD_DAYS].into_iter().any(is_measured);
@@ -130,6 +145,7 @@ pub fn run(args: &Args) -> Result<()> {
     let changed_bytes = (writes(&extents, args.written).iter().map(|(_, len)| *len as u64).sum::<u64>()
         * last
         / GUESTS_EVERY) as f64;
+    println!("the backups checked {:.2} times the image", checked_bytes / image_bytes as f64);
     println!("collection copied {:.2} times the changes", copied_bytes / changed_bytes);
     println!(
         "the host's cache: {:.2}% of the image",
@@ -156,14 +172,23 @@ fn print_room(admin: &Client, ideal_bytes: f64) -> Result<()> {
     Ok(())
 }
 
-fn run_hours_ago(hours: u64, command: &mut Command) -> Result<Finished> {
-    command.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1").env("DONT_FAKE_MONOTONIC", "1");
-    let finished = Process::run(command.env("FAKETIME", format!("-{hours}h")))?;
-    ensure!(!finished.stderr.contains("LD_PRELOAD"), "install libfaketime");
-    Ok(finished)
+/// Writes a script that runs `program` with its clock shifted by what the file `clock` says. The nodes need that too, since a
+/// snapshot has the ledger's time.
+fn with_clock(program: &Path, clock: &Path) -> Result<PathBuf> {
+    let (script, program) = (clock.with_extension("sh"), program.canonicalize()?);
+    let settings = format!("DONT_FAKE_MONOTONIC=1 FAKETIME_NO_CACHE=1 FAKETIME_TIMESTAMP_FILE={clock:?}");
+    fs::write(&script, format!("#!/bin/sh\nLD_PRELOAD='{FAKETIME}' {settings} exec {program:?} \"$@\""))?;
+    fs::set_permissions(&script, fs::Permissions::from_mode(0o755))?;
+    ensure!(Process::run(Command::new(&script).arg("--version"))?.stderr.is_empty(), "install libfaketime");
+    Ok(script)
 }
 
-fn under(wrapper: &[&str], command: &Command) -> Command {
+fn set_hours_ago(clock: &Path, hours: u64) -> Result<()> {
+    let draft = clock.with_extension("new");
+    Ok(fs::write(&draft, format!("-{hours}h\n")).and_then(|()| fs::rename(draft, clock))?)
+}
+
+pub fn under(wrapper: &[&str], command: &Command) -> Command {
     let mut wrapped = Command::new(wrapper[0]);
     wrapped.args(&wrapper[1..]).arg(command.get_program()).args(command.get_args());
     wrapped.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));

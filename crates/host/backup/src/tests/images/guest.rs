@@ -165,14 +165,23 @@ pub struct Guest {
     pub parent: Option<Parent>,
     record: Option<(Details, Private)>,
     pub spot_check: SpotCheck,
+    pub series: u64,
     pub flaws: Vec<String>,
 }
 
 impl Guest {
     pub fn new(len: usize) -> Self {
-        let (drive, store, parent, record, spot_check, flaws) = Default::default();
-        let guest =
-            Self { drive, store, cache: tempfile::tempdir().unwrap(), parent, record, spot_check, flaws };
+        let (drive, store, parent, record, spot_check, series, flaws) = Default::default();
+        let guest = Self {
+            drive,
+            store,
+            cache: tempfile::tempdir().unwrap(),
+            parent,
+            record,
+            spot_check,
+            series,
+            flaws,
+        };
         guest.drive.lock().resize(len);
         guest
     }
@@ -186,6 +195,7 @@ impl Guest {
             is_same_series: true,
             is_forced: false,
             spot_check: self.spot_check,
+            series: self.series,
         };
         self.drive.lock().served_bytes = 0;
         let mut setup = Setup::new(KEYS, CHUNK_BYTES, &observer);

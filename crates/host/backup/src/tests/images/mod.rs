@@ -213,6 +213,19 @@ fn the_spot_check_finds_a_change_that_was_not_marked_and_then_all_others() {
 }
 
 #[test]
+fn equal_disks_of_two_series_are_each_checked_once_but_in_different_rounds() {
+    let [one, other] = [1, 2].map(|series| {
+        let mut guest = saved_guest(MIB);
+        guest.series = series;
+        Vec::from_iter((0..168).filter(|&round| {
+            guest.spot_check = spot_check(round);
+            guest.back_up().unwrap().bytes_checked > BLOCK_BYTES as u64
+        }))
+    });
+    assert!(one.len() == 1 && other.len() == 1 && one != other, "{one:?} and {other:?}");
+}
+
+#[test]
 fn only_a_whole_parent_names_a_bitmap() {
     let mut guest = saved_guest(MIB);
     guest.back_up().unwrap();
