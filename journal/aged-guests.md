@@ -4,7 +4,7 @@
 
 Images in layers are what `cairn vm` makes, and their restores had never been measured. The goals are 3 times the heads' floor for a snapshot of the last day, 4 at two weeks, and a store of 1.4 times the ideal.
 
-`cairn-lab aged-guest --nodes 11 --code 8+3 --mebibytes 640` ages one disk for 60 days on modelled disks, with spot checks, thinning and a daily collection. On each of the last three days, just before collection,
+`cairn-lab aged-guest --nodes 11 --code 8+3 --mebibytes 640` ages one disk for 60 days on modelled disks, with thinning and a daily collection. The runs of this section [lacked their spot checks](#with-spot-checks). On each of the last three days, just before collection,
 a client on two cores restores with a node down. Every restore was compared. Cells are the range of those three days, and the first three rows are of one store.
 
 | | Newest: heads over the floor | Read over the image | Seeks | Two weeks old |
@@ -18,6 +18,18 @@ a client on two cores restores with a node down. Every restore was compared. Cel
 - Rewriting keeps each backup's chunks together, so each stretch of the image that the schedule knows costs a seek for every backup. On two cores it knew some 13,000 chunks. It now takes 20 MiB for that once it needs the spool.
 - Both took a restore with a node down to 139-149 MiB. Rebuilding range by range, without joining the ranges first, brought it to 116-128.
 - The last row copies 1.98 times the changes, for 1.61, and does nothing for the newest snapshot. It wasn't kept.
+
+## With spot checks
+
+The benchmark set back only the backups' clock. A snapshot has the ledger's time, so each parent seemed to lie in the future, and nothing was due. Now the nodes' clock moves too, and the benchmark prints what was checked. Each row is one run.
+
+| | Newest | Two weeks old | Collection copies, over the changes | Store over the ideal | Cache |
+|---|---|---|---|---|---|
+| Without spot checks | 4.3-4.5 | 3.8-3.9 | 1.55 | 1.28 | 0.95% |
+| **With them, as built** | **3.9-4.1** | **3.7-3.8** | 1.94 | 1.27 | 0.90% |
+| A chunk is stored again once half is overwritten | 3.7-4.0 | 3.3-3.6 | 2.28 | 1.31 | 0.93% |
+
+The last row gains a twentieth for 18% more copying, and wasn't kept.
 
 ## What is left
 

@@ -15,7 +15,7 @@ certificate that expires makes a host with a wrong clock, or one that was off fo
 Expiry exists because verifiers can't know of a revocation. Here every node has the ledger and asks it on each request,
 open connections included. So certificates don't expire, they are checked at a fixed instant, and only the admin signs.
 None of the other options was built. The cost is that a stolen credential works until it is revoked, and that the admin's
-can't be revoked. `docs/security.md` says both. Operators' credentials do expire, through the ledger: see `roles.md`.
+can't be revoked. `docs/design/security.md` says both. Operators' credentials do expire, through the ledger: see `roles.md`.
 
 ## Joining
 

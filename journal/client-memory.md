@@ -66,7 +66,13 @@ The excess has no script in `dev/open-bugs`, since nothing light enough for CI s
 The thresholds were set through glibc's environment variables for these runs. They make up to twice the page faults, but two runs each showed no more processor time: 1.20-1.28 s against 1.23-1.52
 for 400 MB of new data, 0.43-0.49 against 0.46-0.49 for its reread, and the same for an unchanged tree.
 
-**The limit is still missed at 4+2,** where four pack buffers and three sets of shards were in memory. A release build on the table's last case, with six nodes and a load of about 100, peaked at 122-124 MiB in seven runs and at 142 in one.
+**The limit was still missed at 4+2,** where four pack buffers and three sets of shards were in memory. A release build on the table's last case, with six nodes and a load of about 100, peaked at 122-124 MiB in seven runs and at 142 in one.
 
 Packs of 5 MiB on two cores were built ("Make smaller packs on two cores"), and peaked at 104-114 in twelve runs. But the simulation's slow link was then no longer found, in
 `uploads_that_are_under_way_leave_a_node_as_soon_as_it_is_found_slow`. Why wasn't traced, and the change was undone. Trying sizes until that test passed would have shown nothing.
+
+## Small packs of trees
+
+A trace of the mappings at the peak showed three pack buffers. One is the trees', which fills slowly beside the others. On two cores it now closes at 1 MiB, and the packs of data stay as they are.
+A cold first backup of 130,000 files of up to 14 KB at 4+2 took 139-148 MiB in six runs before, and 121, 122, 124 and 130 after. Those builds had no link-time optimisation, and 39 MiB
+of the peak were the program's own pages, where the release of 0.4.0 has 25. A release build wasn't measured. The cost is up to eight times as many packs of trees in a large first backup.

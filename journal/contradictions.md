@@ -1,6 +1,6 @@
-# Where the documents promised less than the brief
+# Where the documents promised less than the requirements
 
-A review, by a model, listed 23 places where the documents contradicted the brief or each other.
+A review, by a model, listed 23 places where the documents contradicted the requirements or each other.
 
 | | The two statements | What holds now |
 |---|---|---|
@@ -14,7 +14,7 @@ A review, by a model, listed 23 places where the documents contradicted the brie
 | X8 | Erasure within 30 days "of its last snapshot", or of the end of undeleting | Both pages now say the second. The first can't hold beside a lock or a hold, which promise the opposite, and the default trash adds one day. A pack that is lost, or that there is no room to rewrite, makes `gc --purge` exit 3 |
 | X9 | "Nobody" can cut a lock short, but the admin's key or a node's machine can | Now "no command": the admin's certificate can no longer send a collection's steps, or have a pack destroyed by rejecting it. Root on the nodes can always wipe their disks |
 | X10 | Two old disks, or one at a time | Two, unless both are voters and the only other one with the last commits is away. [That can't be told from a power cut](bugs/two-old-voters-halt-ledger.md), and is a known issue |
-| X11 | Collection "neither delays nor fails" a backup, but evicts silent ones | Now it "makes no backup wait". The brief lets a backup that spans a collection fail explicitly, and without eviction one frozen host would stop all collection. An evicted backup makes another pass, and only a stream fails |
+| X11 | Collection "neither delays nor fails" a backup, but evicts silent ones | Now it "makes no backup wait". The requirements let a backup that spans a collection fail explicitly, and without eviction one frozen host would stop all collection. An evicted backup makes another pass, and only a stream fails |
 | X12 | No promise "depends on a clock", but skipping files rested on an hour's margin | Now "on the clocks being right", since leases and grace periods do measure time. They use monotonic clocks. A share's file gets a stamp only once its server's tick is over, and an old ctime no longer spares a file its write-back |
 | X13 | Expiry "never" trades good for bad, but a host can push good ones out | The hold has no end, and `--keep-last` [spares what a burst displaces](bugs/host-pushes-out-own-snapshots.md). Against a host that lies at its usual pace there is only a rule by time, or the lock |
 | X14 | After `recover` none is revived, but one "may reappear" | One that left the trash [stays gone](bugs/stale-copy-revives-purged-snapshot.md) if any node that answers saw that. One that was forgotten after the newest copy can't be known to be |

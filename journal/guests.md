@@ -45,7 +45,7 @@ Equal timestamps also show that nothing has changed since the parent, which cove
 
 ## Figures
 
-These are from `cairn-lab guests`, through QMP, with disks of 40 GiB, an optimised build on two cores and one node. The machine was busy. Each row is one run, with three windows after the first, and the last window was restored and compared.
+These are from an earlier `cairn-lab guests`, through QMP, with disks of 40 GiB, an optimised build on two cores and one node. The machine was busy. Each row is one run, with three windows after the first, and the last window was restored and compared.
 
 | Guests | Window | Written | Read | Sent | Processor | Time | Peak of the largest process |
 |---|---|---|---|---|---|---|---|
@@ -59,6 +59,40 @@ Four guests with 300 MiB each peaked at 153 MiB in their first window. Three gue
 
 Through libvirt each step was a run of `virsh`. Now one interactive `virsh` takes them all, between two marks that it echoes. An idle guest without an agent went from 0.45-0.46 s of processor time to 0.07-0.08,
 and from 1.1-1.3 s to 0.33-0.74 on a busy machine (three runs each). libvirt's C library would have tied every host to it, and its wire protocol isn't public.
+
+## The largest hypervisor
+
+It has 200 guests, each with 30 GB of data and 200 MB of lone changed blocks. Reading the changes at 500 MB/s takes 80 s, and with the spot check 152 s. The goal is 300 s.
+
+The first projection, 330 s before spot checks, came from a run whose writes were 44 times as dense. That benchmark also kept its scratch images in the temporary folder. On a tmpfs, reserving and freeing their room
+took over half of the processor time in a profile. The guests are now clones of a template that repeats its data, so they have their real size.
+
+These are from `cairn-lab guests --guests 2 --data-mib N`, on two cores, without link-time optimisation and before the change below. Cells are the median and the range of three windows, of which the last was compared with the images.
+
+| MiB of data each | The machine's load | Written; checked, MB | Seconds | Cairn's processor | QEMU's | Peak, MiB |
+|---|---|---|---|---|---|---|
+| 1,800 | 23 | 25; 0 | 0.18 (0.16-0.21) | 0.24 | 0.15 | 98 |
+| 7,200 | 24 | 101; 125 | 0.53 (0.48-0.56) | 0.88 | 0.58 | 147 |
+| **28,800** | 22 | 403; 442 | **1.69** (1.58-1.73) | 3.10 | 2.27 | 152 |
+| The line through the first two rows predicts | | | 1.93 | 3.44 | 2.30 | |
+| 7,200, with eight guests | 60 | 403; 501 | 4.4 (2.3-4.5) | 4.18 | 3.37 | 150 |
+| 28,800, with `--coded --compressible` | 90 | 403; 425 | 4.9 (3.8-6.4) | 5.90 | 3.05 | 161 |
+
+So the line is 14% too high, and 200 such guests project to 169 s with random data and one node. **At 8+3 with data that compresses, the processor time alone projects to 295 s on two cores,** and the overloaded machine's clock to 490 s.
+The images lay in memory, QEMU ran on other cores, and there was neither libvirt nor an agent. Each of those would add to it.
+
+In that last case zstd takes about a third, page faults and `munmap` 13%, receiving from sockets 10% and hashing 10%. QEMU's profile is flat, and most of its top is waking threads.
+Two guests at once already keep both cores 90% busy, so three weren't tried.
+
+| Change | Gain | Verdict |
+|---|---|---|
+| Reuse the buffers that NBD reads into | 0.81-0.88 s of the processor for 0.84-0.97, while it checked 30% less, and up to 20 MiB more | Dropped |
+| **Each series has its own turns in the spot check** | Disks of one size all had the same turns. Of 168 windows, the worst checked 29 stripes of each guest's data, where the mean is 18.3. Among 200 guests that now evens out: the worst window reads about 78 GB in place of 101 (calculated) | [Set aside](speed-work-set-aside.md) |
+
+## Reading and booting from a backup
+
+`cairn-lab image-reads --guest --nodes 6` gave 9,000 (8,600-9,200) random reads a second with everything on four cores, and 18,500 (16,800-19,000) with the mount alone on them. A lone read took 0.63 and 0.92 ms.
+An emulated Linux booted from `serve-nbd` in 0.87, 1.06 and 1.03 times its local 16 to 20 s (`boot-from-export`). Emulation slows the guest and not its disk, so the ratio would be higher under KVM.
 
 ## Guests that move
 

@@ -41,7 +41,7 @@ any two nodes, but not a rack. The commit "Keep healthy true to its word through
 2+2 instead, as six nodes do. The next commit took that out:
 
 - Placement runs inside the ledger's state machine, so the new build replayed an old log into other groups, and called three sound packs lost.
-  [The format's page](../docs/formats/ledger.md) now says that what a command does is part of the format.
+  [The format's page](../docs/reference/formats/ledger.md) now says that what a command does is part of the format.
 - While a rack was full, backups narrowed and the collector didn't, so every round copied 12 MB of a 19 MB store.
 - It was half a cure. After 30 minutes the absent rack's slots go to the other racks anyway.
 

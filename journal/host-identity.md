@@ -29,8 +29,8 @@ A host was its name. Its key followed from the name, and a snapshot's record had
 | How does a new credential open the history? | A hash chain, in which key n gives key n-1, keeps the file small. But a ledger that lost a rotation, or a drill, would issue the same key n again, and that may be the leaked one | A ring of independent keys in the credential |
 | Does a backup after a rotation reuse the old trees? | It would save one full reading. But a tree's list of children is in the clear, so the old key would open every folder that hasn't changed, in every later snapshot | No |
 | What names a series after a rotation? | With the new key, every job would begin a new series. The old ones would never expire, rules for jobs would stop applying, and a loss on that night would go unseen | The first key. A leaked credential can then test guesses at later jobs' names and paths, which it mostly knows |
-| What brings hosts back after a recovery without a ledger? | The study proposed the records. Those know neither a revocation that no backup followed, nor a host that has yet to back up | A note on every node, as for forgotten snapshots, and the records only if all notes are lost |
-| `host add` on a known name | The study would refuse it, and add `host reissue`. That breaks the manual's way to rebuild a machine | It stays. After a revocation it also draws a key, since that is how the manual deals with a leak |
+| What brings hosts back after a recovery without a ledger? | The first design proposed the records. Those know neither a revocation that no backup followed, nor a host that has yet to back up | A note on every node, as for forgotten snapshots, and the records only if all notes are lost |
+| `host add` on a known name | The first design would refuse it, and add `host reissue`. That breaks the manual's way to rebuild a machine | It stays. After a revocation it also draws a key, since that is how the manual deals with a leak |
 
 A wrong first draft derived a key from its id alone. Any host can store a record that it never commits, and a recovery adopts those. By naming another's key id as its own, it would have had that key put in its
 next credential. So a key also depends on the host's name and id, and a recovery adopts no record of level 5 that fails to open with the key that it names.

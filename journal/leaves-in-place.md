@@ -39,6 +39,6 @@ A tree of 1.1 million folders with one file each took 106 MiB when still and 156
 
 ## What is left
 
-- **A busy tree takes three times the floor,** since the [recheck](recheck.md) asks about every file again. Projected to 25 million files, a still tree takes 490 s of processor time or more, and a busy one 930. A volume's snapshot is still.
+- **A busy tree takes three times the floor,** since the [recheck](recheck.md) asks about every file again. Projected to 25 million files, a still tree takes 490 s of processor time or more, and a busy one 930. [A real run](largest-server.md) took more. A volume's snapshot is still.
 - The inventory reads every cached node a second time. Leaving it out for small changes would send each renamed mail to the index, so that wasn't tried.
 - XFS's bulkstat wasn't tried.

@@ -25,6 +25,28 @@ two sets share a node. So whatever the old ledger confirms, that node had applie
 
 Neither delay was timed on real machines. `majority::commits_share_their_rounds_and_in_a_large_cluster_ask_nobody` counts the calls.
 
+### Between 33 and 63 members
+
+This change was [set aside](speed-work-set-aside.md).
+
+In a large cluster a node fetches the news four times a second, and reports four times a second, so a commit waited for two timers. On 40 machines that was up to half of a small guest's backup.
+Now the leader asks whenever 32 nodes can be most. It takes just enough of those that are furthest, and two more, and each fetches the news at once. Rounds begin at least 50 ms apart.
+What counts as confirmed is unchanged.
+
+These are the simulation's times for a backup of one small file, and its counts of all calls.
+
+| Nodes and load | Before | After | More calls for each backup |
+|---|---|---|---|
+| 32, one host | 52 ms | 52 ms | None. It makes 31 to ask, and about 40 for news |
+| 40, one host | 289 ms | 56 ms | 42: 22 to ask, and 20 for news |
+| 40, with 40 backups a second | 336 ms | 92 ms | 23. The spacing allows about 1,000 a second in all |
+
+So the gain isn't free, but a commit costs 40 nodes fewer calls than it costs 32. In processor time the cost doesn't show: `cairn-lab small-backups --code 8+3 --nodes 40 --runs 1 --backups 30`
+gave 101, 73 and 86 ms a backup before, and 77, 65 and 79 after, in turns on a busy machine.
+
+One way costs no call: a node could report as soon as it has news. It wasn't built, since it removes only one of
+the two timers, and in a crowd, where nodes fetch the news at once anyway, none.
+
 ## Members change
 
 "Most" of two different lists need not share a node. Two things make sure that they do.
@@ -55,7 +77,8 @@ A revocation still applies on a minority, and exits 3. It can only shut someone 
 ## What is left
 
 - An old image of a sealed node has no seal. It and the unsealed nodes may be most of the old ledger, if the recovery had a bare majority and
-  no node of the successor reaches them. That takes a lost ledger, an old disk and a cut at once.
+  no node of the successor reaches them. That takes a lost ledger, an old disk and a cut at once. A cluster with a witness
+  [refuses such a recovery](bugs/old-witness-revives-replaced-ledger.md).
 - If every node that answers has lost `data/ledger/`, the members are inferred from the nodes' numbers and the widths of the groups, which
   can be too few.
 

@@ -62,7 +62,7 @@ The ledger can't check a mark, so whoever may send `Retire` can destroy anything
 | A secret that each process sends with its commands | It reaches whichever node the process takes for the leader |
 | **The leader asks the process at the node's address whether it sent this command** | Chosen. It needs no secret, and costs a round trip for each command of a node, only under a lock |
 
-That stops a copy of a certificate at the ledger's door. It doesn't stop one that speaks Raft, nor a node that lies, and `docs/security.md` says so.
+That stops a copy of a certificate at the ledger's door. It doesn't stop one that speaks Raft, nor a node that lies, and `docs/design/security.md` says so.
 
 ## The record
 

@@ -9,7 +9,7 @@ completed. It missed page faults, writers beneath an overlay, io_uring's registe
 | Option | Verdict |
 |---|---|
 | Mend the search | No: the kernel lists nowhere the writes that are under way |
-| Take a read lease and give it back | Exact, except through an overlay. But it fails other programs' non-blocking `open`: 14 times in 6,200 probes in that study |
+| Take a read lease and give it back | Exact, except through an overlay. But it fails other programs' non-blocking `open`: 14 times in 6,200 probes |
 | Trust a file that is all in the page cache | No: a page fault leaves its page cached, and any reader brings back those of a waiting direct write |
 | Keep the stamp, and record in the snapshot from when stamps don't count | It would keep the inode, by which renamed files are found, and spare a listing its second upload. It needs a new field, and so a second way below level 5. Not built |
 | Stamp no file that changed recently | Built |

@@ -60,3 +60,20 @@ The changes weren't run one by one. The second run had the first four, and the t
 - A voter that was killed didn't serve within 39 s of its restart.
 
 The third question is open. These windows are bound by counts, and the machines' disks couldn't hold one that is bound by bytes.
+
+## Followed up on one machine
+
+The [wait for acknowledgements](most-of-the-members.md#between-33-and-63-members) and the [resignations](bugs/large-store-deposes-its-leader.md) have since been mended. The rest was measured with `cairn-lab catalog --nodes 1`, and nothing was changed.
+
+- **Listings.** Among 2 million snapshots, `status` took 0.32-0.34 s, `host list` 0.26-0.27 and `job list` 0.42-0.47, in three runs, and no commit beside them took 5 ms. Nearly all of that is the leader's processor time, so they slow down when its cores are busy.
+- **A voter's restart** took 20 s with 2 million snapshots and an empty log. With a million, 72% of it was one thread decoding the saved state, and 11% rebuilding the summaries. A voter that has served must also replay its log,
+  which may grow as large as the state. That part wasn't timed. Saving the state sooner would bound it, while decoding on several threads needs another format.
+- **A fleet-wide `forget --dry-run`** took 19 s among a million snapshots, 16 of them in the client, which fetches and decodes every record. That doesn't explain the 240 s above. The cluster's own schedule reads its replica, and needs no list.
+
+## A fourth run
+
+Two changes followed: the leader no longer resigns for one overloaded node, and it asks a bare majority to acknowledge each commit in place of waiting for their reports.
+The overload that they answer needs thousands of clients. So the question is whether, on the same machines, the leader now stays while a rack is away, and whether the extra calls shorten the window or swamp the leader.
+
+At commit `edcc0e4d`, the first backups took 118 s, the update 102 s, and the update with a rack cut off 237 s. Every backup restored equal. The same node led before and after the rack's window, and the 39 logs that were fetched show no election in it.
+Yet that window was no shorter, and the others were longer than in the third run: the median guest took 1.06 s. The machines were new ones, so this doesn't show that asking costs time, but it shows no gain.

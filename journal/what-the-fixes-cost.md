@@ -95,3 +95,44 @@ But the clients' processor time doubled too, and the two causes weren't told apa
 ## Not measured
 
 A million files on a modelled disk, a cold first backup's memory on two cores, a busy tree, a mirror in S3, repair, the scrub, collection alone, and any peer.
+
+## Every cost of 0.4.0
+
+This is the list as it stood at that release. Only the first four were timed, and 0.5.0 has removed several.
+
+- A backup of a recent file searches all processes' open files. It takes the processor 11 ms more on an idle machine, and 0.2 s more beside 9,000 open files.
+  With 300 backups at once on one machine, a window of tiny hosts takes four times as long, and seven times the clients' processor time. 300 backups of one new file on two cores take [about twice as long](bugs/starved-stampede-sends-again.md).
+- A night of five small hosts takes 1.7 times as long, and twice the clients' processor time. Volumes are no longer filled with zeros ahead, which costs spinning disks more.
+- A backup of a million files on two cores takes 3 to 7 MiB more memory.
+- A restore from a mirror reads half as far ahead. With 70,000 files on ten cores, from a mock of S3, it is a tenth slower.
+- The first backup after each restart reads all files, except on ZFS. With `cairn-writes.service`, a large file that comes to rest is read whole once.
+- A busy tree is swept up to six more times, with up to 114,000 inotify watches. On a share, each sweep asks the server about every folder.
+- Busy folders with deletions take more space for their listings.
+- While the ledger has no leader, only the admin's restores go on, since a node can't tell who has been revoked.
+- A node may hold up to 512 MiB more for uploads that have stalled.
+- A mirror's objects in S3 are removed one request at a time, and its check makes one more request for each pack.
+- Each host stores its own copy of what is in closed homes. A new folder gets no patches against a sibling.
+- The scrub reads each host's pack once over the network, to check its parity. `check --read-data` in several steps reads most packs twice.
+- While a node is frozen or cut off, each commit takes up to half a second more. If too many are silent to vouch for a new pack, the backup makes another pass, and a stream fails.
+- A drain waits while a lost pack's shard can't be copied. A recovery can end up to a grace period later.
+- A call that hangs for 20 s takes its disk out of service until it returns, or its node if the file is in `data/`. A retired disk stays `leaving` until running backups' packs have moved.
+- A pack that is rejected under a lock is kept for the lock's period, and the cluster isn't healthy until then. At level 3 it is kept until the level rises.
+- After collection has repacked data that was never pushed, the next push reads the mirror's copies of it back. A mirror keeps a reserve of twice its catalogue.
+- `check` names a snapshot whose own trees were in a lost pack until it is forgotten, even if they can still be read.
+- `--keep-last N` spares what a burst of backups pushes out, and two more snapshots after a pause, for up to N - 1 days.
+- Each patch is tried before it is stored, for about 1 ms of the processor a MiB. Small files on a FUSE mount take half as much of it again, and one more task for each thread.
+- A backup that looks at its tree again asks once more about each file that was written in the last day.
+- `after` waits five seconds for the remains of a command that failed or was stopped.
+- The first rotten object or bad sector of a mirror holds a command for five minutes, or a push for one. On one core, a restore from S3 took 17 s where it took 10.
+- A leader that can't reach the mirror, or whose large packets are lost, resigns, which costs an election.
+- Widening the code of full nodes borrows about half of their reserve, and is refused if that is spent. Snapshots that a check has rescued from a rejected pack are `UNVERIFIED` until the next.
+- A host with a quota pays a round trip for each shard.
+- A round of collection beside a lost tree marks three times. A change to a narrower code needs level 4 if it meets unfinished backups.
+- Under `--max-backups`, a job takes its place before `before` runs, and keeps it for up to 45 s.
+- `restore --delete` prunes a replaced disk only if that is TARGET.
+- A recovery waits five seconds more for a ledger that has no leader.
+- A host that lies can overshoot its quota twice as far.
+- An import stores the small files below a folder that its archive lacks once more, privately. The guide's script for restic needs room for one snapshot.
+- Each file that is read from a share takes two more requests, and a growing log is read twice if its server's clock is ahead. A backup from a share with times in whole seconds takes at least two seconds.
+- Where S3 takes over two minutes for a pack, a node's first packs of a push are sent in vain for up to ten. A first push needs an eighth more scratch space.
+- A push fails while a pack that it must index anew can't be read. After a fill, `cairn recover` can't stand in for finishing it.

@@ -3,7 +3,7 @@
 ## The problem
 
 Each backup puts its changes in packs of its own, and collection chose its victims by wasted space alone. Weekly snapshots keep the thin packs live, so after 56 days of hourly backups
-a tree lay in thousands of them. A study by a model measured its restore at 27 times the disks' sequential floor, and 29 with a node down. An image took 12 and 16. The goal is 3 with a node
+a tree lay in thousands of them. An earlier experiment, by a model, measured its restore at 27 times the disks' sequential floor, and 29 with a node down. An image took 12 and 16. The goal is 3 with a node
 down, and 4 for a snapshot of two weeks ago.
 
 ## The options
@@ -11,7 +11,7 @@ down, and 4 for a snapshot of two weeks ago.
 | Design | Why, or why not |
 |---|---|
 | Walk each newest snapshot in order, look every chunk up, and copy the worn sections as duplicates | It needs a lookup for each chunk of the store every day. The old copies are then read again, with the new ones, before they may go. Not built |
-| Carry each chunk's rank in the walk through the mark, and copy victims in that order | A worker would read hundreds of victims side by side, a piece at a time, which is the very cost that it is to remove. The study's model has it copy 8 times the changed bytes for images, and 3 for trees. Not built |
+| Carry each chunk's rank in the walk through the mark, and copy victims in that order | A worker would read hundreds of victims side by side, a piece at a time, which is the very cost that it is to remove. That experiment's model has it copy 8 times the changed bytes for images, and 3 for trees. Not built |
 | **Choose whole packs by what they cost a restore, and copy them in their own order** | Built |
 
 The first two put chunks in the order of the tree. That mattered while a restore came back to a pack for each window. It now [visits each pack once](aged-restores.md), so its cost is the sum over the packs
@@ -29,7 +29,7 @@ and `collection/wear.rs` chooses by it. The fence, the rescue and the retirement
 ## Results
 
 Eleven nodes at 8+3, with a day of snapshots, 14 days and 8 weeks kept, and a collection each simulated day. The heads' time is counted from the nodes' reads under `strace`: a megabyte for each, and its bytes.
-Each figure is one run, made just after a collection, and every restore was compared. Pairs are two sources. "0.4.0" is the study's run of the same script.
+Each figure is one run, made just after a collection, and every restore was compared. Pairs are two sources. "0.4.0" is the earlier experiment's run of the same script.
 
 | Heads' time over the floor | 0.4.0 | Each pack visited once | And rewriting |
 |---|---|---|---|
@@ -39,7 +39,7 @@ Each figure is one run, made just after a collection, and every restore was comp
 | Day 56 | 26.8 | | **2.1, 2.2** |
 | Day 56, a node down | 29.4 | | **3.0, 3.3** |
 | Day 56, two weeks old, a node down | 23.5 | | **3.6** |
-| An image saved as a file, day 60 (1 GiB in the study, 384 MiB here) | 10.6, 11.7 | | 3.6, 4.3 |
+| An image saved as a file, day 60 (1 GiB in the earlier experiment, 384 MiB here) | 10.6, 11.7 | | 3.6, 4.3 |
 | The same, a node down | 14.6, 16.0 | | **4.6, 5.7** |
 | The same, two weeks old | 14.0 | | **6.2** |
 

@@ -2,7 +2,7 @@
 
 A6 of the list of known bugs. Found by a review of the design, by a model.
 
-**How it showed.** By reading alone. `docs/security.md` states both limits.
+**How it showed.** By reading alone. `docs/design/security.md` states both limits.
 
 **Cause.** The ledger has no key, so it can't check a mark, and must take a leader's word. Every key and certificate derives from the admin's key.
 

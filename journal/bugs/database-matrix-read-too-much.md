@@ -20,4 +20,13 @@ The first guess for the reserved space was that the test's checksums had cached 
 A unit runs `mdadm --run` at each boot, as the admin would.
 
 **Still open.** In one run each by an independent test, by a model, the encrypted and the thin stack passed. `from_thick_snapshots_on_a_mirror` had every restore exact, but its last backup read 0.251 of the tables, where 0.249 was allowed.
-Its backups before the restarts had read 0.186 to 0.195. So XFS still reads more after the restarts, and the checksums aren't the whole cause. The limit was left as it is.
+Its backups before the restarts had read 0.186 to 0.195.
+
+Two more runs of that stack, without its upheavals, had each read traced. The four backups that used the record showed two causes.
+
+- **The limit has next to no slack.** It assumes that chunks reach 40 KiB beyond a changed page, and allows 64. MariaDB's reach 43 to 55. PostgreSQL's reach 50 to 60 even with overlaps left out: its chunks
+  are longer, up to the greatest length, probably since its pages are over half zeros.
+- **The rotating check uses up the rest.** A table fills 18 of the 28 turns, so a backup checks no stripe, one or two, each 0.025 of the tables. Backups that follow each other mostly check as many, and a restart draws the turns anew.
+  With one stripe they read 0.206 and 0.216, and with two 0.233 (where 0.237 was allowed) and 0.239.
+
+No unchanged small file was read. So the test can fail by chance whenever both tables have a turn. Fuller pages for PostgreSQL should restore the slack; that wasn't tried, and the limit is as it was.

@@ -19,4 +19,5 @@ That is exact for a parent that this ledger saw committed, since all its chunks 
 
 **What is left.** Commits still wait for that one pass, which wasn't timed at the target's size. There is no list if the index has lost a lost pack's entries too, or for more than 262,144 chunks.
 
-**Test.** `losses::a_bystander_does_not_wait_after_the_loss_of_a_pack_that_collection_wrote` holds the mark up for good. It was an expected failure.
+**Test.** `losses::a_bystander_does_not_wait_after_the_loss_of_a_pack_that_collection_wrote` holds the mark up for good. What is left has an expected failure,
+`losses::a_bystander_does_not_even_wait_for_the_list_of_the_lost_chunks`.

@@ -10,5 +10,12 @@ Found by an independent test, by a model, before the feature was released.
 
 **Test.** `folders_that_come_back_on_the_way_to_a_file_get_their_group_too`.
 
-**Still open.** Groups are given back after the restore, so a worker that is killed gives none. A second run in the mode `missing` can't tell those files from ones that the customer closed,
-and ends as `done`. That needs a record of what the first run was to make. Script: `killed-restore-loses-group`.
+## After a kill
+
+**How it showed.** Groups are given back after the restore, so a worker that was killed gave none. A second run in the mode `missing` couldn't tell those files from ones that the customer had closed,
+and ended as `done`.
+
+**Fix.** The failed task's undo point lists the paths that it was to make, and its record has the time of its end. A restore of missing files first gives those paths their groups.
+One that has changed since that time is left alone and named, and the task ends as `incomplete`. Without an undo point there is no such list, and the second run must use the mode `merge`.
+
+**Test.** `a_restore_of_missing_files_finishes_what_a_killed_one_made_unless_the_customer_has_changed_it`.

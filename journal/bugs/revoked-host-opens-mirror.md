@@ -15,4 +15,4 @@ old one opens nothing that is saved later (`hosts::a_rotation_shuts_the_old_key_
 
 **Why no fix can exist for the earlier snapshots.** A host must be able to restore from the mirror with no node running. So before the revocation, its credential and the bucket's bytes are together enough to
 read them. The thief can keep a copy of both, and a revocation changes neither copy. To encrypt the bucket's objects anew would only stop a thief who comes late, and can't be done where it matters: nodes have no keys,
-and object lock keeps the old objects. Only the bucket's own rules keep a reader out, and Cairn gives no host access to it. `docs/security.md` states the limit.
+and object lock keeps the old objects. Only the bucket's own rules keep a reader out, and Cairn gives no host access to it. `docs/design/security.md` states the limit.

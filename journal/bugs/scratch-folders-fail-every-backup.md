@@ -12,7 +12,7 @@ still change in between, and the backup exits 3.
 
 **Test.** `what_leaves_a_folder_that_was_listed_only_once_is_saved_if_the_folder_held_still_until_its_watch` in `walk/departures/tests.rs`.
 
-The tester's guess, that only a closed write clears a new name, wasn't the cause that we mended.
+The independent test's guess, that only a closed write clears a new name, wasn't the cause that we mended.
 
 **The rest.** On [a marked volume](../marked-volumes.md) a folder is watched from its birth, which ends this (`guarding::scratch_folders_that_come_and_go_in_every_look_are_no_flaw`). inotify can't watch a folder before it
 has been found, so there a file may pass through one unseen, and the doubt must be named. The script `scratch-folders-fail-every-backup` shows that, in a user namespace.

@@ -14,3 +14,4 @@ discarded while they are silent.
 The price of the fix is that a purge just after a reader was killed may have to be repeated a quarter of an hour later, and says so.
 
 **Test.** `the_reader_of_a_forgotten_snapshot_keeps_it_through_a_long_silence_but_a_dead_one_lets_go`, in the simulation.
+The limit has an expected failure, `the_reader_of_a_forgotten_snapshot_keeps_it_however_long_it_is_cut_off`.

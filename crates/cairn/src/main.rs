@@ -81,3 +81,20 @@ fn run(cli: Cli) -> Result<Exit> {
     runtime.shutdown_background();
     exit.and_then(|exit| output::finish().map(|()| exit))
 }
+
+#[test]
+fn the_reference_names_every_command_and_option() {
+    let page = include_str!("../../../docs/reference/cli.md");
+    let code = page.split('`').skip(1).step_by(2);
+    let words = Vec::from_iter(code.flat_map(str::split_whitespace));
+    let (cli, mut missing) = (Cli::command(), Vec::new());
+    let mut commands = vec![&cli];
+    while let Some(command) = commands.pop() {
+        commands.extend(command.get_subcommands().filter(|it| !it.is_hide_set()));
+        let has_own_page = ["backup", "restore"].contains(&command.get_name());
+        let options = command.get_arguments().filter(|it| !it.is_hide_set() && !has_own_page);
+        let names = options.filter_map(|it| Some(format!("--{}", it.get_long()?)));
+        missing.extend(names.chain([command.get_name().to_owned()]).filter(|name| !words.contains(&&**name)));
+    }
+    assert_eq!(missing, [""; 0]);
+}

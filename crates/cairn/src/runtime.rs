@@ -2,7 +2,11 @@
 //!
 //! A client's threads and buffers grow with its cores. Under a limit on either, it uses fewer cores than there are.
 
-use std::{sync::RwLock, thread, time::Duration};
+use std::{
+    sync::{RwLock, mpsc},
+    thread,
+    time::Duration,
+};
 
 use cairn_core::{Context, Result};
 use cairn_env::{OsRuntime, limits::Limits};
@@ -74,8 +78,13 @@ fn start_client(is_backup: bool, cores: usize, spare_tasks: Option<u64>) -> Resu
     if has_few_threads {
         // Blocking work queues for the threads that there are, so with only one it could wait for itself. These are
         // started before any optional thread can take their place.
-        (1..LEAST_THREADS)
-            .for_each(|_| _ = runtime.spawn_blocking(|| thread::sleep(Duration::from_millis(5))));
+        let mut gates = Vec::new();
+        for _ in 1..LEAST_THREADS {
+            let (gate, opened) = mpsc::channel::<()>();
+            runtime.spawn_blocking(move || opened.recv());
+            gates.push(gate);
+        }
+        drop(gates);
     }
     Ok(runtime)
 }

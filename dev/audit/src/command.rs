@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 
 use crate::record::Ending;
@@ -128,18 +128,6 @@ impl Running {
 
     /// Waits for the end. A failed command may have printed its JSON too.
     pub fn finish<T: DeserializeOwned>(mut self) -> Result<(Ending, Option<T>)> {
-        self.await_end()
-    }
-
-    /// Also gives the code of its error, from the last line of its standard error.
-    pub fn finish_with_code(mut self) -> Result<(Ending, Option<String>)> {
-        let (ending, _) = self.await_end::<IgnoredAny>()?;
-        let last =
-            self.log()?.lines().last().and_then(|line| serde_json::from_str::<serde_json::Value>(line).ok());
-        Ok((ending, last.and_then(|last| Some(last["error"]["code"].as_str()?.into()))))
-    }
-
-    fn await_end<T: DeserializeOwned>(&mut self) -> Result<(Ending, Option<T>)> {
         if !self.process.wait_for(HANG_AFTER)? {
             return Ok((Ending::Broke(format!("it hung: {}", self.log()?)), None));
         }
@@ -151,11 +139,20 @@ impl Running {
             (Some(3), Ok(_)) if !message.is_empty() => Ending::Flawed,
             (Some(0), Err(error)) => Ending::Broke(format!("its output isn't as documented: {error}")),
             (Some(1), _) if self.stopped_with.is_some() && message.contains("interrupted") => Ending::Killed,
-            (Some(1), _) if !message.is_empty() => Ending::Failed(message),
+            (Some(1), _) if !message.is_empty() => Ending::Failed(with_code(message, &log)),
             (None, _) if status.signal() == self.stopped_with => Ending::Killed,
             _ => Ending::Broke(format!("{status}: {log}")),
         };
         Ok((ending, output.ok()))
+    }
+}
+
+/// The last line of the log has the error's code.
+fn with_code(message: String, log: &str) -> String {
+    let last: serde_json::Value = log.lines().last().and_then(|line| line.parse().ok()).unwrap_or_default();
+    match last["error"]["code"].as_str() {
+        Some(code) => format!("{message} [{code}]"),
+        None => message,
     }
 }
 

@@ -28,7 +28,7 @@ enum Job {
     /// Stages disasters and upgrades on this machine, each on a cluster of its own, and follows the guide
     #[command(alias = "rollback")]
     Drills(drills::Options),
-    /// Runs every form of `local`, the drills and a planted loss, one after another. Needs root
+    /// Runs every form of `local`, the drills and a planted loss. Needs root
     Release(release::Options),
     /// Acts as some hosts of the fleet. Run it on any number of machines, and again after a crash
     Hosts {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 /// The first eight bytes of a chunk's id.
 pub type ChunkPrefix = u64;
 
-/// With the default chunk size, a file of such a length is exactly one chunk (`docs/formats/trees.md`).
+/// With the default chunk size, a file of such a length is exactly one chunk (`docs/reference/formats/trees.md`).
 pub const ONE_CHUNK_BYTES: RangeInclusive<usize> = 1024..=24 << 10;
 
 /// A file of this name is for its owner alone, and no other file ever has its content.
@@ -55,7 +55,7 @@ pub fn parse_prefix(id: &str) -> Result<ChunkPrefix> {
     prefix.with_context(|| format!("{id:?} is no chunk id"))
 }
 
-/// Names chunks as `docs/formats/chunks.md` says.
+/// Names chunks as `docs/reference/formats/chunks.md` says.
 #[derive(Default)]
 pub struct Keys {
     pub fleet: [u8; 32],
@@ -75,21 +75,33 @@ impl Keys {
     }
 
     pub fn manifest(&self, root: &Path) -> Result<Manifest> {
+        self.manifest_without(root, None)
+    }
+
+    pub fn manifest_without(&self, root: &Path, left_out: Option<&Path>) -> Result<Manifest> {
         let (mut hasher, mut manifest) = (blake3::Hasher::new(), Manifest::default());
-        self.visit(root, &mut hasher, &mut manifest).with_context(|| format!("can't read {root:?}"))?;
+        self.visit(root, left_out, &mut hasher, &mut manifest)
+            .with_context(|| format!("can't read {root:?}"))?;
         Ok(Manifest { digest: hasher.finalize().to_hex()[..32].to_owned(), ..manifest })
     }
 
-    fn visit(&self, path: &Path, hasher: &mut blake3::Hasher, manifest: &mut Manifest) -> Result<()> {
+    fn visit(
+        &self,
+        path: &Path,
+        left_out: Option<&Path>,
+        hasher: &mut blake3::Hasher,
+        manifest: &mut Manifest,
+    ) -> Result<()> {
         let about = fs::symlink_metadata(path)?;
         let heading = (path.file_name(), about.mode(), about.mtime(), about.mtime_nsec());
         hasher.update(format!("{heading:?}").as_bytes());
         if about.is_dir() {
             let mut children =
                 fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+            children.retain(|child| Some(child.as_path()) != left_out);
             children.sort();
             hasher.update(&children.len().to_le_bytes());
-            return children.iter().try_for_each(|child| self.visit(child, hasher, manifest));
+            return children.iter().try_for_each(|child| self.visit(child, left_out, hasher, manifest));
         }
         let content = if about.is_symlink() {
             fs::read_link(path)?.as_os_str().as_bytes().to_vec()

@@ -28,7 +28,7 @@ pub enum Ending {
     Succeeded,
     /// With exit code 3: a snapshot was saved, and what it lacks was named.
     Flawed,
-    /// With exit code 1 and this message.
+    /// With exit code 1 and this message, which ends with the error's code in brackets.
     Failed(String),
     /// By a signal that the audit sent.
     Killed,
@@ -37,6 +37,10 @@ pub enum Ending {
 }
 
 impl Ending {
+    pub fn has_code(&self, code: &str) -> bool {
+        matches!(self, Self::Failed(message) if message.ends_with(&format!("[{code}]")))
+    }
+
     /// Has no numbers, so that like failures are counted together.
     pub fn summary(&self) -> String {
         match self {
@@ -145,11 +149,16 @@ pub enum Event {
     },
     /// The disk was shrunk and grown back, which can drop marks. The next snapshot may rightly name that as a flaw.
     Regrown,
-    /// The next backup is of a guest that runs.
-    Running,
+    /// The next backup is of a guest that runs. It tests this claim, if it goes by the disk's bitmap.
+    Running(Claim),
     /// The guest wrote during this backup, after which its disk had this digest. Only a backup that began again may have it.
     Overwritten {
         tag: String,
+        digest: String,
+    },
+    /// An erasure is about to start, after which this snapshot must restore to this digest.
+    Erasing {
+        snapshot: String,
         digest: String,
     },
     /// The running backup has gone back to an earlier state of its memory.

@@ -1,12 +1,17 @@
 //! The check before a release: each form of the load, the drills, and a planted loss that must be noticed.
 
 use std::{
-    env, fs,
+    collections::BTreeMap,
+    env,
+    fs::{self, File},
     path::PathBuf,
-    process::{Command, Stdio},
+    process::Command,
+    time::Instant,
 };
 
 use anyhow::{Context, Result};
+
+use crate::{load::each_at_once, local::Fault};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -16,50 +21,101 @@ pub struct Options {
     /// The binary of the release before
     #[arg(long)]
     earlier: String,
-    /// A new folder for each run's report, and for the cluster and the records of each that fails
+    /// A new folder for each part's report, and for the cluster and the records of each that fails
     #[arg(long)]
     dir: PathBuf,
-    /// How long each of the four loads runs
+    /// How long each of the five loads runs. The check fails if that is too short to meet each claim and each fault
     #[arg(long, default_value = "10m")]
     duration: String,
+    /// Runs all parts at once, and not one after another
+    #[arg(long)]
+    side_by_side: bool,
 }
 
-pub fn run(Options { cairn, earlier, dir, duration }: &Options) -> Result<bool> {
+/// What a part printed, and whether that is as it should be.
+struct Report {
+    text: String,
+    is_good: bool,
+}
+
+pub fn run(options: &Options) -> Result<bool> {
+    let Options { earlier, dir, duration, .. } = options;
     fs::create_dir(dir).with_context(|| format!("can't make {dir:?}; name a new folder"))?;
     let load = ["local", "--full", "--duration", duration];
-    let runs = [
+    let parts = [
         ("upgrade", [&load[..], &["--earlier", earlier]].concat()),
         // A stream's backup fails if its host is cut off for a whole lease.
         ("machines", [&load[..], &["--machines", "--lease=15s"]].concat()),
         ("slicers", [&load[..], &["--act-large", "--nodes=12"]].concat()),
         // Relays take more than 48 nodes.
         ("relays", [&load[..], &["--act-large", "--nodes=51", "--disks=1", "--hosts=6"]].concat()),
+        ("sites", [&load[..], &["--sites"]].concat()),
         ("drills", vec!["drills", "--earlier", earlier]),
         ("planted-loss", vec!["local", "--plant-loss", "--short", "--hosts=1", "--duration=1s"]),
     ];
-    let mut passed = true;
-    for (name, arguments) in runs {
-        // Each is a process of its own, since a run has one S3 server and may leave the machine's network.
-        let (mut command, folder) = (Command::new(env::current_exe()?), dir.join(name));
-        command.args(&arguments).arg("--cairn").arg(cairn).stderr(Stdio::inherit());
-        if arguments[0] == "local" {
-            command.arg("--dir").arg(&folder);
-        }
-        let (output, report) = (command.output()?, folder.with_extension("txt"));
-        fs::write(&report, &output.stdout)?;
-        let said = String::from_utf8_lossy(&output.stdout);
-        let is_good = match arguments.contains(&"--plant-loss") {
-            true => said
-                .lines()
-                .any(|line| line.starts_with("BROKEN") && line.contains("P1 a backup reported complete")),
-            false => output.status.success(),
-        };
-        println!("{name}: {}; see {report:?}", if is_good { "as it should be" } else { "FAILED" });
-        if is_good && folder.exists() {
-            fs::remove_dir_all(folder)?;
-        }
-        passed &= is_good;
-    }
+    let play = |(name, arguments): (&str, Vec<&str>)| run_part(options, name, &arguments);
+    let reports = match options.side_by_side {
+        true => each_at_once(parts, play)?,
+        false => parts.into_iter().map(play).collect::<Result<_>>()?,
+    };
+    let (_planted_loss, others) = reports.split_last().expect("there are parts");
+    let totals = add_up(others);
+    totals.iter().for_each(|(what, amount)| println!("{amount:>12}  {what}"));
+    let unmet = unmet_faults(&totals);
+    unmet.iter().for_each(|fault| println!("NEVER TESTED: the fault {fault:?}"));
+    let passed = unmet.is_empty() && reports.iter().all(|report| report.is_good);
     println!("{}", if passed { "PASSED" } else { "FAILED" });
     Ok(passed)
+}
+
+/// Each is a process of its own, since a run has one S3 server and may leave the machine's network.
+fn run_part(options: &Options, name: &str, arguments: &[&str]) -> Result<Report> {
+    let (folder, started) = (options.dir.join(name), Instant::now());
+    let (mut command, path) = (Command::new(env::current_exe()?), folder.with_extension("txt"));
+    let file = File::create(&path)?;
+    command.args(arguments).arg("--cairn").arg(&options.cairn).stdout(file.try_clone()?).stderr(file);
+    if arguments[0] == "local" {
+        command.arg("--dir").arg(&folder);
+    }
+    let (status, text) = (command.status()?, fs::read_to_string(&path)?);
+    let is_loss = |line: &str| line.starts_with("BROKEN") && line.contains("P1 a backup reported complete");
+    let is_good =
+        if arguments.contains(&"--plant-loss") { text.lines().any(is_loss) } else { status.success() };
+    let verdict = if is_good { "as it should be" } else { "FAILED" };
+    println!("{name}: {verdict}, after {:.0?}; see {path:?}", started.elapsed());
+    if is_good && folder.exists() {
+        fs::remove_dir_all(folder)?;
+    }
+    Ok(Report { text, is_good })
+}
+
+/// Sums the figures that come before the first empty line of each report.
+fn add_up(reports: &[Report]) -> BTreeMap<&str, u64> {
+    let mut totals = BTreeMap::new();
+    let lines = reports.iter().flat_map(|report| report.text.lines().take_while(|line| !line.is_empty()));
+    for (amount, what) in lines.filter_map(|line| line.trim_start().split_once("  ")) {
+        if let Ok(amount) = amount.parse::<u64>() {
+            *totals.entry(what).or_default() += amount;
+        }
+    }
+    totals
+}
+
+fn unmet_faults(totals: &BTreeMap<&str, u64>) -> Vec<Fault> {
+    let met =
+        Vec::from_iter(totals.keys().filter_map(|what| what.strip_prefix("fault: ")?.split(',').next()));
+    Fault::all(true).into_iter().filter(|fault| !met.contains(&format!("{fault:?}").as_str())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fault_that_no_part_met_is_named() {
+        let report =
+            |fault| Report { text: format!("    2  fault: {fault:?}, 1 of the nodes\n"), is_good: true };
+        let others = Fault::all(true).into_iter().filter(|&fault| fault != Fault::Rot);
+        assert_eq!(unmet_faults(&add_up(&Vec::from_iter(others.map(report)))), [Fault::Rot]);
+    }
 }

@@ -1,4 +1,4 @@
-"""Drives the built product on a cluster formed as docs/operations.md says. Importing it enters a scratch folder, W."""
+"""Drives the built product on a cluster formed as docs/deploy.md says. Importing it enters a scratch folder, W."""
 
 import atexit
 import json
@@ -135,7 +135,7 @@ def healthy(limit: float = 90) -> bool:
 
 
 def cluster(count: int = 1, domain: Callable[[int], str] = lambda i: f"n{i}", extra: str = "", planned: int = 0) -> None:
-    "Nodes n0.. on loopback, formed as docs/operations.md says, with default settings, and a host h."
+    "Nodes n0.. on loopback, formed as docs/deploy.md says, with default settings, and a host h."
     subprocess.run(
         [BIN, "init", "n0", "--address", (a := _addr()), "--domain", domain(0), "--nodes", str(planned or count), "--dir", "n0", "--out", "admin.toml"],
         check=True,

@@ -43,6 +43,8 @@ pub struct Backup {
     pub date: Option<Timestamp>,
     /// Makes its snapshot one that expires nothing.
     pub doubt: Option<Doubt>,
+    /// A stream can be read only once.
+    pub is_stream: bool,
 }
 
 impl From<Tree> for Backup {
@@ -58,6 +60,7 @@ impl From<Tree> for Backup {
             verify_reuse: false,
             date: None,
             doubt: None,
+            is_stream: false,
         }
     }
 }
@@ -229,7 +232,7 @@ struct Reading<'a> {
 
 impl passes::Source for Reading<'_> {
     fn can_be_read_again(&self) -> bool {
-        true
+        !self.backup.is_stream
     }
 
     async fn additions(&self, _: &Attempt, _: &Details) -> Result<(Public, Private)> {

@@ -1,4 +1,4 @@
-//! The stable names of errors, for programs. `docs/errors.md` lists them, and a test keeps that list whole.
+//! The stable names of errors, for programs. `docs/reference/errors.md` lists them, and a test keeps that list whole.
 
 use std::fmt;
 
@@ -181,7 +181,9 @@ impl Serialize for ErrorCode {
 
 #[test]
 fn the_manual_lists_every_code_and_no_other() {
-    let rows = include_str!("../../../../docs/errors.md").lines().filter_map(|row| row.strip_prefix("| `"));
+    let rows = include_str!("../../../../docs/reference/errors.md")
+        .lines()
+        .filter_map(|row| row.strip_prefix("| `"));
     let listed = Vec::from_iter(rows.filter_map(|row| row.split('`').next()));
     assert_eq!(listed, Vec::from_iter(ErrorCode::ALL.iter().map(|code| code.name())));
     assert_eq!(std::collections::BTreeSet::from_iter(&listed).len(), listed.len(), "two codes share a name");

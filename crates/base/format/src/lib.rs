@@ -1,4 +1,4 @@
-//! Keys and stored formats, as `docs/formats.md` describes them. Nothing here does I/O.
+//! Keys and stored formats, as `docs/reference/formats.md` describes them. Nothing here does I/O.
 
 pub mod acl;
 pub mod chunk;

@@ -1,5 +1,5 @@
 //! Requests over TCP and mutual TLS 1.3. [`TcpNetwork`] calls, [`Server`] answers, and an [`Identity`] from
-//! the cluster's [`Authority`] tells each side who the other is. `docs/formats/wire.md` has the bytes.
+//! the cluster's [`Authority`] tells each side who the other is. `docs/reference/formats/wire.md` has the bytes.
 
 mod addresses;
 mod budget;

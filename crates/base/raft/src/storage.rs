@@ -1,5 +1,5 @@
 //! A node's files: which ledger it belongs to and, for a voter, a snapshot and a log of records.
-//! `docs/formats/ledger.md` has the layout.
+//! `docs/reference/formats/ledger.md` has the layout.
 
 use std::sync::{
     Arc,

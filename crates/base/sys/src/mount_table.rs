@@ -13,6 +13,8 @@ pub struct MountInfo {
     /// The folder of the file system that it shows.
     pub root: PathBuf,
     pub point: PathBuf,
+    /// Other mounts of the same file system may still be writable.
+    pub is_read_only: bool,
     pub kind: String,
     pub source: Vec<u8>,
     /// Those of the file system. They are still escaped, so that they can be split at commas.
@@ -37,9 +39,10 @@ fn parse_line(line: &[u8]) -> Option<MountInfo> {
         (text()?.parse().ok()?, text()?.parse().ok()?, text()?.split_once(':')?);
     let device = rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?);
     let (root, point) = (path(fields.next()?), path(fields.next()?));
+    let is_read_only = fields.next()?.starts_with(b"ro");
     let kind = String::from_utf8_lossy(fields.by_ref().skip_while(|field| field != b"-").nth(1)?).into();
     let (source, options) = (unescape(fields.next()?), fields.next()?.into());
-    Some(MountInfo { id, parent, device, root, point, kind, source, options })
+    Some(MountInfo { id, parent, device, root, point, is_read_only, kind, source, options })
 }
 
 /// The kernel writes a space, a tab, a newline and a backslash in octal, as in `\040`.
@@ -63,6 +66,7 @@ fn a_line_is_read_with_its_escapes_and_whatever_optional_fields_it_has() {
         device: rustix::fs::makedev(8, 17),
         root: "/sub".into(),
         point: OsString::from_vec(b"/mnt/a b\t\\\xff".into()).into(),
+        is_read_only: false,
         kind: "xfs".into(),
         source: b"/dev/my disk".into(),
         options: b"ro,a=\\054".into(),

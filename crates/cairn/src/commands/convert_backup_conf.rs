@@ -58,7 +58,7 @@ pub fn run(Args { folder }: Args) -> Result<Exit> {
     let head = "# Converted from backup.conf, which is now backup.conf.converted. After a change, run `cairn run --check`.";
     let body = job
         .as_deref()
-        .unwrap_or("# That file had a mistake. Write its job here, as /usr/share/doc/cairn/run.md shows.\n");
+        .unwrap_or("# That file had a mistake. Write its job here, as /usr/share/doc/cairn/jobs.md shows.\n");
     settings_file::write_private(&jobs, &format!("{head}\n\n{body}"))?;
     fs::rename(&old, &converted).context(|| format!("can't rename {old:?}"))?;
     job.map_err(|problem| error!(Invalid, "{old:?} has a mistake, so write its job in {jobs:?}: {problem}"))?;

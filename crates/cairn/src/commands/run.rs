@@ -54,7 +54,10 @@ impl Args {
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let console = Console::new(context);
     // Without it, a FUSE server that freezes during one job could keep all later commands from starting.
-    if let Err(error) = cairn_sys::launcher::start() {
+    // It must leave a task for the probe of a share, or for a command.
+    if cairn_env::limits::Limits::read(2).spare_threads >= 2
+        && let Err(error) = cairn_sys::launcher::start()
+    {
         tracing::debug!(%error, "going on without a launcher");
     }
     let clean = || {

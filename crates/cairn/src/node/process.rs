@@ -48,7 +48,9 @@ pub async fn run(dir: &Path) -> Result<()> {
     if let Some(rate) = settings.repair_rate {
         config.store.repair_bytes_per_second = rate.0;
     }
-    // The audit can't wait for a hundred million chunks. See docs/testing.md.
+    // This switch takes a small store down a large one's paths: a split index, and a catalog on the voters alone. It is off
+    // because a small store would only pay for that, with more requests and fewer copies of its catalog. Turn it on in a
+    // test that can't wait for a hundred million chunks. See `journal/one-checker.md`.
     if std::env::var_os("CAIRN_ACT_LARGE").is_some_and(|value| value == "1") {
         tracing::warn!("CAIRN_ACT_LARGE is set, which is only for tests");
         (config.splits_index_fully, config.ledger.snapshots_on_every_node) = (true, 0);

@@ -47,6 +47,16 @@ fn a_backup_and_a_restore_make_do_with_few_threads_or_little_address_space() -> 
 
 #[test]
 fn a_backup_whose_threads_take_every_task_still_saves_each_share() -> Result<()> {
+    save_shares_with_five_tasks("backup top", "/files")
+}
+
+#[test]
+fn a_run_keeps_its_last_task_for_the_probe_of_a_share() -> Result<()> {
+    save_shares_with_five_tasks("run --jobs jobs.toml --state-dir state", "/0/backup/files")
+}
+
+/// `count` points to the number of files in the command's JSON.
+fn save_shares_with_five_tasks(arguments: &str, count: &str) -> Result<()> {
     let can_mount =
         Command::new("unshare").args(["--mount", "sh", "-c", "which bindfs && : <>/dev/fuse"]).output();
     if !rustix::process::geteuid().is_root() || !can_mount.is_ok_and(|it| it.status.success()) {
@@ -54,19 +64,22 @@ fn a_backup_whose_threads_take_every_task_still_saves_each_share() -> Result<()>
         return Ok(());
     }
     let cluster = crate::start(ClusterSpec::nodes(1))?;
-    let (host, home, uid) = (cluster.host("a")?, tempfile::tempdir()?, 10_000_000 + std::process::id());
+    let (host, home, uid) =
+        (cluster.host("a")?, tempfile::tempdir()?, 10_000_000 + rustix::thread::gettid().as_raw_pid());
     (0..200).try_for_each(|file| write(&home.path().join(format!("served/{file}")), &noise(file, 20_000)))?;
+    let job = format!("[[job]]\nname = 'top'\npaths = ['{}/top']\n", text(home.path()));
+    write(&home.path().join("jobs.toml"), job.as_bytes())?;
     let script = r#"cp "$1" cairn; cp "$2" a.toml; chown -R $3 .
         trap 'umount -l top/*/share' EXIT
         for folder in a b c d e f g h; do mkdir -p top/$folder/share; bindfs served top/$folder/share; done
         setpriv --reuid $3 --regid $3 --clear-groups prlimit --nproc=5 \
-            ./cairn --config a.toml --cache-dir cache --json backup top"#;
+            ./cairn --config a.toml --cache-dir cache --json $4"#;
     let mut command = Command::new("unshare");
     command
         .args(["--mount", "sh", "-ec", script, "sh"])
         .args([&host.binary, &host.config])
-        .arg(uid.to_string());
+        .args([&uid.to_string(), arguments]);
     let backup = Process::run(command.current_dir(home.path()))?.ok()?;
-    assert_eq!(serde_json::from_str::<serde_json::Value>(&backup.stdout)?["files"], 1600);
+    assert_eq!(backup.json()?.pointer(count), Some(&1600.into()), "{}", backup.stdout);
     Ok(())
 }

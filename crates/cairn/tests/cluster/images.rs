@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use cairn_lab::{
-    harness::{ClusterSpec, LocalCluster, Process, Signal},
+    harness::{Client, ClusterSpec, LocalCluster, Process, Signal},
     qcow::{Qcow, SAVED_AS},
 };
 
@@ -202,5 +202,38 @@ fn a_backing_file_counts_as_saved_if_it_lies_behind_a_named_symlink() -> Result<
         let finished = host.start_backup(&image.folder.join("link"), options)?.wait()?;
         assert_eq!(finished.code, Some(code), "{}", finished.stderr);
     }
+    Ok(())
+}
+
+#[test]
+fn a_host_whose_clock_lags_makes_its_spot_check() -> Result<()> {
+    const CAIRN: &str = env!("CARGO_BIN_EXE_cairn");
+    let folder = tempfile::tempdir()?;
+    // Each of the 4,096 stripes has one block of data, and some 24 are due in four hours.
+    let mut image = Qcow::create(
+        folder.path().into(),
+        &format!(
+            r#"qemu-img create -q -f qcow2 -o cluster_size=4096 disk 16G
+            qemu-img bench -w -t unsafe -c 4096 -s 4096 -S 4M --pattern 7 disk
+            echo +0h >clock
+            echo '#!/bin/sh' >node
+            echo "export DONT_FAKE_MONOTONIC=1 FAKETIME_NO_CACHE=1 FAKETIME_TIMESTAMP_FILE='$PWD/clock'" >>node
+            echo 'LD_PRELOAD=/usr/\$LIB/faketime/libfaketimeMT.so.1 exec {CAIRN:?} "$@"' >>node
+            chmod +x node"#
+        ),
+    )?;
+    let cluster = LocalCluster::start(image.folder.join("node"), ClusterSpec::nodes(1))?;
+    let host = Client { binary: CAIRN.into(), ..cluster.host("hypervisor")? };
+    image.back_up(&host, Process::run)?.ok()?;
+    let mut hours = 0;
+    // A new cluster may doubt its first parents.
+    let disk = cairn_lab::harness::wait_for("a backup by the bitmap", || {
+        hours += 4;
+        image.sh(&format!("echo +{hours}h >draft; mv draft clock"))?;
+        let disk = image.back_up(&host, Process::run)?.ok()?.json()?["disks"][0].clone();
+        Ok(disk["read_whole"].is_null().then_some(disk))
+    })?;
+    // One block is read to see that the disk hasn't shrunk.
+    assert!((2..100).contains(&(disk["bytes_checked"].as_u64().unwrap() / 4096)), "{disk}");
     Ok(())
 }

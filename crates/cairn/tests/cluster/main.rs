@@ -1,5 +1,6 @@
 //! Tests that run the `cairn` binary against clusters of real processes.
 
+mod admin_guides;
 mod admission;
 mod backup;
 mod changes;
@@ -17,11 +18,13 @@ mod disks;
 mod erasing;
 mod fleet;
 mod holes;
+mod host_guides;
 mod hosts;
 mod images;
 mod jobs;
 mod keeping;
 mod library;
+mod manual;
 mod membership;
 mod migrating;
 mod mirror;

@@ -16,11 +16,11 @@ use cairn_lab::{
 use serde_json::{Value, json};
 
 use crate::{
+    manual::Page,
     recovery::{await_plan, lose_ledger},
     text,
 };
 
-const GUIDE: &str = include_str!("../../../../docs/migrating.md");
 const DATES: [&str; 5] = [
     "2024-01-10T02:00:00Z",
     "2024-01-31T02:00:00Z",
@@ -66,7 +66,7 @@ impl Scene {
 
     /// Runs the guide's block of commands that has these words.
     fn follow(&self, client: &Client, words: &str) -> Result<Vec<Value>> {
-        self.shell(client, block_with(words))
+        self.shell(client, &block_with(words))
     }
 
     fn back_up(&self, options: &[&str]) -> Result<Value> {
@@ -74,9 +74,13 @@ impl Scene {
     }
 }
 
-fn block_with(words: &str) -> &'static str {
-    let mut blocks = GUIDE.split("```").filter_map(|part| part.strip_prefix("sh\n"));
-    blocks.find(|block| block.contains(words)).expect("the guide has it")
+fn block_with(words: &str) -> String {
+    let page = match words {
+        "restic mount" => "docs/reference/imports.md",
+        "--collect-at" => "docs/seeding.md",
+        _ => "docs/migrating.md",
+    };
+    Page::read(page).block_with(words).to_owned()
 }
 
 fn can_mount_with(program: &str) -> bool {

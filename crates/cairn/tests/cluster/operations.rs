@@ -1,4 +1,4 @@
-//! The path of `docs/operations.md`: form a cluster, enrol hosts, watch it, and replace its nodes.
+//! Forming a cluster, enrolling hosts, watching it, and replacing its nodes.
 
 use std::{
     fs,

@@ -1,4 +1,4 @@
-//! The commands of `docs/sites.md`, run as written.
+//! The commands of `docs/sites.md` and `docs/troubleshooting/lost-site.md`, run as they are printed.
 
 use std::{collections::BTreeMap, fs};
 
@@ -9,7 +9,7 @@ use cairn_lab::{
 };
 use serde_json::Value;
 
-use crate::{mistakes::expect_failure, operations::free_address, text};
+use crate::{manual::Page, mistakes::expect_failure, operations::free_address, text};
 
 fn losses(status: &Value) -> Vec<&str> {
     status["sites"].as_array().into_iter().flatten().filter_map(|site| site["loss"].as_str()).collect()
@@ -18,11 +18,11 @@ fn losses(status: &Value) -> Vec<&str> {
 #[test]
 fn the_guide_for_two_sites_works() -> Result<()> {
     let desk = tempfile::tempdir()?;
-    let (desk, guide) = (desk.path(), include_str!("../../../../docs/sites.md"));
+    let (desk, guide) = (desk.path(), Page::read("docs/sites.md"));
     let admin = Client::new(env!("CARGO_BIN_EXE_cairn").as_ref(), &desk.join("admin.toml"), desk);
     let shop = desk.join("shop");
-    let guide = guide.replace("/srv/shop", text(&shop));
-    let blocks = Vec::from_iter(guide.split("```").filter_map(|part| part.strip_prefix("sh\n")));
+    let outage = Page::read("docs/troubleshooting/lost-site.md").replace("/srv/shop", text(&shop));
+    let blocks = [guide.blocks("sh"), outage.blocks("sh")].concat();
     let [set_up, ask, go_on, rebuild] = blocks[..] else { panic!("the guide has other steps: {blocks:?}") };
     let run_as = |client: &Client, line: &str| {
         let (command, said) = line.split_once("# says: ").unwrap_or((line, ""));

@@ -1,14 +1,18 @@
-//! The commands of `docs/teams.md`, run as written.
+//! The manual's pages on operators, break-ins and leaked credentials, run as they are printed.
 
-use std::{fs, path::Path, process::Command};
+use std::fs;
 
 use anyhow::Result;
 use cairn_lab::{
     fleet::write,
-    harness::{ClusterSpec, Process},
+    harness::{Client, ClusterSpec, Process},
 };
 
-use crate::text;
+use crate::{
+    manual::{Page, shell},
+    mistakes::expect_failure,
+    text,
+};
 
 #[test]
 fn the_guide_for_teams_works() -> Result<()> {
@@ -19,38 +23,38 @@ fn the_guide_for_teams_works() -> Result<()> {
     write(&invoice, b"pay me")?;
     write(&customers.join("acme/index.html"), b"welcome")?;
     write(&customers.join("zenith/index.html"), b"secret")?;
-    let (last_week, of_db) = (web.snapshot(&customers)?, db.snapshot(&customers)?);
-    fs::remove_file(&invoice)?;
-    web.snapshot(&customers)?;
+    let (of_web, of_db) = (web.snapshot(&customers)?, db.snapshot(&customers)?);
     fs::create_dir(&desk)?;
     fs::copy(&cluster.admin().config, desk.join("admin.toml"))?;
-    fs::copy(&web.config, desk.join("web1.toml"))?;
+    let expect_line = |page: Page, words: &[&str]| -> Result<()> {
+        let said = Process::run(&mut shell(&page.script(), &desk))?.ok()?.stdout;
+        assert!(said.lines().any(|line| words.iter().all(|word| line.contains(word))), "{said}");
+        Ok(())
+    };
 
-    let guide = include_str!("../../../../docs/teams.md")
-        .replace("/srv/customers", text(&customers))
-        .replace("3f9c0a1b22d4e5f6", &last_week)
-        .replace("7b01d9e4c6a8f352", &of_db);
-    let mut script = String::from("set -eux\n");
-    for line in guide.split("```").filter_map(|part| part.strip_prefix("sh\n")).flat_map(str::lines) {
-        script += &match line.strip_suffix("# refused") {
-            Some(refused) => format!("code=0; {refused} || code=$?; test $code = 1\n"),
-            None => format!("{line}\n"),
-        };
-    }
-    let binaries = Path::new(env!("CARGO_BIN_EXE_cairn")).with_file_name("");
-    let mut shell = Command::new("bash");
-    shell.args(["-c", &script]).current_dir(&desk).env("CAIRN_CACHE_DIR", desk.join("cache"));
-    shell.env("PATH", format!("{}:{}", binaries.display(), std::env::var("PATH")?));
-    let said = Process::run(&mut shell)?.ok()?.stdout;
+    let teams = Page::read("docs/teams.md").replace("/srv/customers", text(&customers));
+    expect_line(teams, &["invoice-17.pdf", &of_web])?;
 
-    let has_line = |words: &[&str]| said.lines().any(|line| words.iter().all(|word| line.contains(word)));
-    assert!(
-        has_line(&["invoice-17.pdf", &last_week]) && has_line(&["operator bob", "forget", &of_db]),
-        "{said}"
-    );
-    for target in ["restored", "theirs", "rebuilt"] {
+    // The intruder deletes a file, and makes a backup without it.
+    fs::remove_file(&invoice)?;
+    web.snapshot(&customers)?;
+    let break_in = Page::read("docs/troubleshooting/break-in.md").replace("3f9c0a1b22d4e5f6", &of_web);
+    expect_line(break_in, &["operator ann", "host revoke"])?;
+    expect_failure(web.run(&["snapshots"])?, &["revoked"]);
+    for target in ["theirs", "rebuilt"] {
         assert_eq!(fs::read(desk.join(target).join(invoice.strip_prefix("/")?))?, b"pay me");
     }
+
+    // The thief of a manager's credential tries to destroy a snapshot.
+    cluster.admin().run(&["policy", "set", "--lock", "14d"])?.ok()?;
+    let thief = Client { config: desk.join("bob.toml"), ..cluster.admin().clone() };
+    let as_thief = |words: &str| thief.run(&Vec::from_iter(words.split(' ')));
+    as_thief("policy set --lock 0s")?.ok()?;
+    as_thief(&format!("forget {of_db}"))?.ok()?;
+    expect_failure(as_thief("gc --grace 0s")?, &["admin"]);
+    let leak = Page::read("docs/troubleshooting/leaked-credential.md");
+    expect_line(leak, &["operator bob", "forget", &of_db])?;
+    expect_failure(as_thief("status")?, &["revoked"]);
     cluster.admin().run(&["check", "--read-data"])?.ok()?;
     assert_eq!(cluster.admin().json(&["snapshots", "--host", "db1"])?[0]["id"], of_db);
     Ok(())

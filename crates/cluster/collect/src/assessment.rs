@@ -1,4 +1,13 @@
 //! Which snapshots a loss has hit (rule 18). Until that is published, the backups that rely on what was lost can't commit.
+//!
+//! # Rule 18: No commit overlooks a loss
+//!
+//! A pack that is known to be unreadable is marked lost, which raises the epoch. A snapshot's commit names the last
+//! loss that it was checked against, and the ledger refuses an older one.
+//!
+//! The cluster works out which snapshots the loss hit. Only their hosts look everything up again, and their next
+//! backups store the lost chunks anew. Copies that stood in for lost packs are distrusted until all of those packs are
+//! back.
 
 mod blame;
 mod lost;

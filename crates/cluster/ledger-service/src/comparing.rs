@@ -1,5 +1,13 @@
 //! Comparing replicas (rule 22). The leader commits a mark, and finds the digest that most voters have there. Each
 //! node compares its own with that: before it deletes anything, and now and then besides.
+//!
+//! # Rule 22: Only a confirmed replica may delete
+//!
+//! A node deletes nothing until most voters have confirmed a digest of its replica, taken after it chose what to
+//! delete. The leader's replica is confirmed in the same way before a collection uses its second mark. A worker uses
+//! its own list of the live packs only if that list has the leader's digest.
+//!
+//! From level 5, a digest has one sum for the placement and one for the catalog, and a node compares those that it has.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

@@ -1,4 +1,14 @@
 //! Serves the ledger over Raft. Every node runs a [`LedgerService`], whether it votes or not.
+//!
+//! # Rule 20: A restarted voter may have an old disk
+//!
+//! It neither votes nor counts toward a quorum until enough of the other voters have shown it their terms and logs, and
+//! it has caught up under a new term. `cairn-raft` does that. If a node proves that the ledger has gone back in time
+//! all the same, the ledger halts until it is recovered. A change that protects data is reported as made only once so
+//! many voters have synced it that it survives the promised number of old disks.
+//!
+//! A node that has only the placement uses its saved copy only once a voter has found that copy in its own history, or
+//! to testify in a recovery. It neither leads nor gives a voter's digest until it has the catalog.
 
 mod acknowledging;
 mod admitting;

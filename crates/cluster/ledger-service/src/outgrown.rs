@@ -42,7 +42,7 @@ impl LedgerService {
             return Ok(());
         }
         if !self.give_way_if(|own| own.is_blank().then(Range::default)) {
-            let has_deeds = self.replica.read().lone_deeds().next().is_some();
+            let has_deeds = self.replica.read().single_voter_commits().next().is_some();
             let end = *self.awaits_deeds.lock().get_or_insert(Instant::now() + PATIENCE);
             if !has_deeds || method == ShowDeeds::METHOD || Instant::now() >= end {
                 return Ok(());
@@ -92,10 +92,11 @@ impl LedgerService {
                 let first = ledger.map().members().take(2).filter(|node| {
                     node.id != self.settings.node
                         && ledger.has_several_voters()
-                        && ledger.lone_deeds().next().is_some()
+                        && ledger.single_voter_commits().next().is_some()
                         && (status.leader.is_none() || status.leading.is_some() && !node.up)
                 });
-                let request = ShowDeeds { ledger: ledger.id(), deeds: ledger.lone_deeds().collect() };
+                let request =
+                    ShowDeeds { ledger: ledger.id(), deeds: ledger.single_voter_commits().collect() };
                 (Vec::from_iter(first.map(|node| node.endpoint())), request)
             };
             for node in nodes {

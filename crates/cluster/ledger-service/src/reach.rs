@@ -3,7 +3,7 @@
 //! Raft sees no such fault, since the leader makes all of its calls, and only to voters. But a node that can't report counts
 //! as down, and serves no host.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cairn_core::{NodeId, Principal, Result};
 use cairn_env::{Endpoint, rpc};
@@ -13,7 +13,7 @@ use cairn_ledger::{
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{LedgerService, requests::REPORT_LIFE, supervision::LONGEST_SILENCE};
 
@@ -21,6 +21,8 @@ const CHECK_PAUSE: Duration = Duration::from_secs(1);
 const CALL_PATIENCE: Duration = Duration::from_secs(2);
 /// If every voter has such a fault, the lead mustn't go round and round.
 const RESIGNATION_PAUSE: Duration = Duration::from_secs(60);
+/// An overloaded node misses some calls too, but not each one to the leader for so long.
+const LASTING_CUT: Duration = Duration::from_secs(30);
 /// How often a witness that leads looks for a voter to take over.
 const HANDOVER_PAUSE: Duration = Duration::from_millis(50);
 /// How many of the silent nodes one check looks at.
@@ -35,15 +37,35 @@ impl LedgerService {
     pub(crate) async fn keep_checking_reach(self: Arc<Self>) {
         loop {
             let term = self.raft.status().until(|status| status.leading.is_some()).await.leading;
-            sleep(CHECK_PAUSE).await;
-            let silent = self.too_many_silent();
-            let are_cut_off = join_all(silent.into_iter().map(|node| self.reaches_only_others(node))).await;
-            if are_cut_off.contains(&true) && self.status().leading == term {
+            self.until_another_would_reach_more(|| self.status().leading == term).await;
+            if self.status().leading == term {
                 tracing::warn!(
                     "nodes that reach other voters can't reach this one, so it gives up the lead; check its firewall and routes"
                 );
                 self.raft.resign();
                 sleep(RESIGNATION_PAUSE).await;
+            }
+        }
+    }
+
+    /// Waits until another voter reaches at least half of the silent nodes, or one of them in every check for [`LASTING_CUT`].
+    /// An election under load costs far more than a short absence of one node. It also returns once the term is over.
+    async fn until_another_would_reach_more(&self, is_leading: impl Fn() -> bool) {
+        let mut cut_since = BTreeMap::new();
+        while is_leading() {
+            sleep(CHECK_PAUSE).await;
+            let mut sample = self.too_many_silent();
+            sample.sort_by_key(|node| !cut_since.contains_key(node));
+            sample.truncate(SAMPLE_NODES);
+            let check = async |node: NodeId| self.reaches_only_others(node).await.then_some(node);
+            let cut_off = join_all(sample.iter().copied().map(check)).await.into_iter().flatten();
+            cut_since = cut_off
+                .filter(|&node| self.liveness.lock().silence(node) > LONGEST_SILENCE)
+                .map(|node| (node, cut_since.get(&node).copied().unwrap_or_else(Instant::now)))
+                .collect();
+            let are_many = cut_since.len() * 2 >= sample.len();
+            if cut_since.values().any(|since| are_many || since.elapsed() >= LASTING_CUT) {
+                return;
             }
         }
     }
@@ -70,7 +92,7 @@ impl LedgerService {
         }
     }
 
-    /// Some of the nodes that don't report, if they are all the others, or more than the code bears.
+    /// The nodes that don't report, if they are all the others, or more than the code bears.
     fn too_many_silent(&self) -> Vec<NodeId> {
         let (mut nodes, parity) = {
             let ledger = self.replica.read();
@@ -85,7 +107,6 @@ impl LedgerService {
         }
         let first = if nodes.len() > SAMPLE_NODES { self.env.random() as usize % nodes.len() } else { 0 };
         nodes.rotate_left(first);
-        nodes.truncate(SAMPLE_NODES);
         nodes
     }
 

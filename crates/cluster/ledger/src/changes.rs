@@ -2,6 +2,16 @@
 //!
 //! A request can arrive twice, or long after its sender has asked again and gone on. So each change carries a
 //! [`Ticket`], which counts once, and only with the leader that issued it.
+//!
+//! # Rule 41: A change is applied once
+//!
+//! The leader takes changes one at a time. If a change has several commands, it tries them on a copy of the state
+//! first. If a change rests on what its sender has read, its ticket lapses when anyone changes what is kept, and the
+//! sender reads again.
+//!
+//! Only the caller of a collection and the schedule empty the trash, once each, and only the admin may shorten the
+//! grace period. A build below the cluster's level neither forgets snapshots nor sets rules. No build continues a
+//! series that it can't read.
 
 use std::time::Duration;
 

@@ -10,7 +10,7 @@ use std::{
 };
 
 use cairn_core::{Build, ErrorCode, ErrorKind, NodeId, Position, Result, SnapshotId, ensure, error};
-use cairn_env::{Endpoint, Env};
+use cairn_env::{Backoff, Endpoint, Env};
 use cairn_format::excerpt::Excerpts;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -347,7 +347,8 @@ impl LedgerClient {
             confirmed: Some(self.confirmed()),
             ..ToLeader::new(ledger, request)
         };
-        let (mut waited, mut failures, mut was_redirected) = (Duration::ZERO, 0, false);
+        let (mut waited, mut was_redirected) = (Duration::ZERO, false);
+        let mut backoff = Backoff::new(Duration::from_millis(5), LONGEST_PAUSE);
         let mut lack_of_nodes = None;
         loop {
             let began = Instant::now();
@@ -405,13 +406,12 @@ impl LedgerClient {
                     known.turn = known.turn.max(turn + 1);
                 }
             }
+            let pause = backoff.next_pause();
             // One redirect is the usual way to the leader. Two in a row may be going round in circles.
             if std::mem::replace(&mut was_redirected, leader.is_some()) || leader.is_none() {
                 // A node holds a request during an election, and that counts towards the pause.
-                sleep_until(began + (Duration::from_millis(5) * (1 << failures.min(6))).min(LONGEST_PAUSE))
-                    .await;
+                sleep_until(began + pause).await;
             }
-            failures += 1;
             // Capped, so that time in which this process was frozen doesn't count as the cluster's outage.
             waited += began.elapsed().min(Duration::from_secs(5));
             let patience = match *self.known.lock() {

@@ -1,4 +1,12 @@
 //! When the format level rises, and the admin's requests to hold it or to hurry it.
+//!
+//! # Rule 25: A newer format is never taken for damage
+//!
+//! A node notes a level on its disk before it stores or applies anything of that level. If it meets something newer
+//! than its build, it stops voting and exits.
+//!
+//! A release reads all that was ever stored, and talks only to the release before it. A level waits for older hosts,
+//! and then refuses them. `docs/reference/formats/ledger.md#levels` says how to add to a level.
 
 use std::time::Duration;
 

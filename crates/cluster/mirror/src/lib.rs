@@ -1,4 +1,4 @@
-//! A second copy of the store, in a bucket or a folder. `docs/formats/mirror.md` has the layout.
+//! A second copy of the store, in a bucket or a folder. `docs/reference/formats/mirror.md` has the layout.
 //!
 //! A mirror has packs and an index of its own, so it doesn't care where the cluster keeps a chunk. Read [`Manifest`] first.
 //! The nodes [`push`] to it, a [`Mirror`] reads it, and [`fill`] copies it into a new cluster. None of them needs a key.

@@ -2,6 +2,15 @@
 //!
 //! Manifests are numbered from 1 without a gap and never removed, so the newest is found without trusting a listing, and
 //! a push that was overtaken can never commit. The long lists lie in the *catalogue*. Both are stored twice.
+//!
+//! # Rule 37: A mirror's objects never change
+//!
+//! A manifest is written only if its number is free. An object is removed only if it was written for a manifest that
+//! has been committed, and neither the newest manifest nor the one before names it. A listing only says where to look.
+//! No manifest names the notes of revocations and of the object lock, or the reserve that lets a full mirror commit.
+//!
+//! An object that can't be read counts as damaged only if it keeps failing while another can be read. A reader that
+//! misses a chunk searches the packs that the index is noted to lack.
 
 use std::{pin::pin, time::Duration};
 

@@ -1,6 +1,10 @@
 //! Reading from a closed pack. A tree lists its children in the clear, so a pack of trees shows the shapes of a host's
 //! folders. Nodes therefore serve its shards only to the host that wrote it. Any other caller asks one node for the very
 //! chunks that it can name, and a tree's id is known only to those who may read it. See `journal/closed-packs.md`.
+//!
+//! # Rule 45: Trees lie in closed packs
+//!
+//! This holds for every tree that is written from level 5 on.
 
 use std::{sync::Arc, time::Duration};
 

@@ -41,7 +41,8 @@ impl Inquest {
 
     /// Refuses unless most of the nodes answer, leaving out those that are `gone`, which the admin called by these `names`. That must
     /// hold of the old ledger, which could otherwise go on, and of its successor, which could otherwise confirm nothing. It must also
-    /// hold of the seeds, since the nodes that answer may have empty disks, or old ones from before the cluster grew.
+    /// hold of the seeds, since the nodes that answer may have empty disks, or old ones from before the cluster grew. With a witness,
+    /// the old ledger must stay stopped even if one node loses its seal.
     pub(super) fn check_most_answer(
         &self,
         successor: &Ledger,
@@ -56,18 +57,31 @@ impl Inquest {
         let (old, new) = (self.electorate().cloned().map(without_gone), without_gone(successor.electorate()));
         let seeded = self.with_unknown_seeds(&new, successor.map(), names);
         let all = || [&seeded].into_iter().chain(&old).chain([&new]);
-        let Some(short) = all().find(|it| !it.nodes.is_empty() && !it.is_most(answers)) else {
+        let danger = if let Some(short) = all().find(|it| !it.nodes.is_empty() && !it.is_most(answers)) {
+            format!(
+                "only {} of {} nodes answer, and the others could go on confirming backups that the new ledger would lack",
+                short.nodes.keys().filter(|&&node| answers(node)).count(),
+                short.nodes.len(),
+            )
+        } else if let Some(node) = self
+            .electorate()
+            .unwrap_or(&new)
+            .deciding_node(|node| !answers(node) && !gone.contains(&node), answers)
+        {
+            format!(
+                "if {} went back to an old disk, it and the nodes that don't answer could confirm backups that the new \
+                 ledger would lack",
+                node.name
+            )
+        } else {
             return Ok(());
         };
         let silent = all().flat_map(|electorate| electorate.names_of_others(answers));
         let to_name = BTreeSet::from_iter(names.iter().map(String::as_str).chain(silent));
         Err(error!(
             TooFewNodes,
-            "only {} of {} nodes answer, and the others could go on confirming backups that the new ledger would lack. \
-             Start them, or run this where it reaches them. If they are switched off, and stay so until they can reach \
-             the nodes that answer, add --gone {}",
-            short.nodes.keys().filter(|&&node| answers(node)).count(),
-            short.nodes.len(),
+            "{danger}. Start them, or run this where it reaches them. If they are switched off, and stay so until they can \
+             reach the nodes that answer, add --gone {}",
             Vec::from_iter(to_name).join(",")
         ))
     }

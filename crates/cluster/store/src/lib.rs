@@ -2,6 +2,13 @@
 //! then [`Store`], which is a node's side.
 //!
 //! It knows nothing of chunks or keys. The ledger says which objects to keep and where.
+//!
+//! # The order of locks
+//!
+//! - A store's `changing`, then its list of disks, then a shelf's catalog. The replica is taken under `changing` alone.
+//! - A store's `placing`, then its list of disks, then a disk's backlog or catalog.
+//! - A shelf's `tidying`, then its `head`, then its catalog, its roll of volumes or its journal's `has_failed` and `state`.
+//!   Its `queue` is held alone, and never across a write.
 
 mod client;
 mod disks;

@@ -1,4 +1,13 @@
 //! Who has sent a request, and what they may reach.
+//!
+//! # Rule 52: A customer reaches only their own files
+//!
+//! A customer opens only snapshots that began since the account became theirs, only below its folder, and only what
+//! they could read. Tokens, tasks and undo points belong to that tenure.
+//!
+//! A restore runs in a process with the customer's ids. It replaces or deletes a file only if its synced undo point
+//! holds the file as it is. One thread of that process is in the groups that the customer's own files had, and only
+//! sets groups and modes.
 
 use std::{collections::HashMap, sync::Arc};
 

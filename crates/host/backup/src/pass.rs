@@ -79,20 +79,21 @@ impl<'a> Reading<'a> {
     }
 
     /// Which of the `parent`'s stamps show that a file is unchanged.
-    fn trust(&self, parent: Option<&Snapshot>, level: Level) -> Result<Trust> {
+    fn trust(&self, attempt: &Attempt, parent: Option<&Snapshot>, level: Level) -> Result<Trust> {
         let request = self.request;
         let earlier = parent.and_then(|parent| parent.record.open_all(&request.keys).ok()?.1?.surroundings);
         let trust =
             Trust::new(request.trusted_devices.clone(), &earlier.map(|it| it.encode()).unwrap_or_default())
                 .at_level(level)
-                .checking(self.spot_check(parent))
+                .checking(self.spot_check(attempt, parent))
                 .settling_for(SettleTime::from_environment()?)
                 .sharing_closed_folders(request.shares_closed_folders);
         Ok(request.source.inform(trust))
     }
 
-    fn spot_check(&self, parent: Option<&Snapshot>) -> SpotCheck {
-        let now = self.cluster.env.wall_clock();
+    /// It ends at the time that this snapshot will bear, where the next one begins. The host's clock has no say.
+    fn spot_check(&self, attempt: &Attempt, parent: Option<&Snapshot>) -> SpotCheck {
+        let now = attempt.session.lease().opened().time;
         let parent = parent.filter(|_| !self.request.job.is_import);
         parent.map(|parent| SpotCheck::between(parent.record.time, now)).unwrap_or_default()
     }
@@ -115,7 +116,7 @@ impl<'a> Reading<'a> {
                 parent: record,
                 is_same_series,
                 is_forced: reread,
-                spot_check: self.spot_check(pinned),
+                spot_check: self.spot_check(attempt, pinned),
             };
         }
         attempt.parent().filter(|_| !reread && has_images == source.as_images().is_some())
@@ -217,7 +218,7 @@ impl passes::Source for Reading<'_> {
         let (pipes, progress) = (self.pipes.clone(), self.progress.clone());
         let pinned = attempt.session.parent().map(|parent| &parent.snapshot);
         let mut survey = self.request.series.survey(&keys, &self.request.job, source.layout(), pinned);
-        let (trust, days) = (self.trust(pinned, level)?, self.days(pinned));
+        let (trust, days) = (self.trust(attempt, pinned, level)?, self.days(pinned));
         let is_import = self.request.job.is_import;
         let has_patches = base_cache_bytes != Some(0) && source.as_images().is_none();
         let parent_source = pinned.map(|parent| cached_as(parent.record.source, parent.record.is_import()));

@@ -26,6 +26,8 @@ pub struct Setup<'a> {
     pub limits: Limits,
     /// For tests: the source counts as a cold spinning disk.
     pub always_scouts: bool,
+    /// For tests: the walk keeps to one thread however long it takes, so that its order is fixed.
+    pub walks_in_order: bool,
     /// Without it, nothing is taken over from a backup that was stopped, or left for the next.
     pub progress: Option<&'a Progress>,
     pub lists: Option<Lists>,
@@ -51,6 +53,7 @@ pub struct Stages<'a> {
     pub reader: &'a Reader<'a>,
     pub pipes: &'a Pipes,
     pub always_scouts: bool,
+    pub walks_in_order: bool,
 }
 
 impl Stages<'_> {
@@ -72,6 +75,7 @@ impl<'a> Setup<'a> {
             pipes,
             limits,
             always_scouts: false,
+            walks_in_order: false,
             progress: None,
             lists: None,
             destination,
@@ -94,6 +98,7 @@ impl<'a> Setup<'a> {
             signatures,
             days,
             always_scouts,
+            walks_in_order,
             ..
         } = *self;
         let report = &Report::new(self.observer);
@@ -127,6 +132,7 @@ impl<'a> Setup<'a> {
             reader,
             pipes,
             always_scouts,
+            walks_in_order,
         });
         if let Some(shortage) = signatures.and_then(|signatures| signatures.finish(!report.is_stopped())) {
             self.observer.short_of_cache(&shortage);

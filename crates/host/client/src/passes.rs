@@ -1,6 +1,11 @@
 //! A backup from start to end: it makes passes over its source until one is committed (rule 4).
 //!
 //! The command line and the simulator both run this loop. They differ only in their [`Source`].
+//!
+//! # Rule 4: A closed writer can't commit
+//!
+//! The ledger refuses commits from a writer that it has closed. The client then opens a new writer and makes its pass
+//! again, which checks every reference. If it can't read its source again, it fails.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 

@@ -1,4 +1,4 @@
-//! The credential file of a host, an operator or the admin. `docs/formats/credentials.md` describes it.
+//! The credential file of a host, an operator or the admin. `docs/reference/formats/credentials.md` describes it.
 
 use std::{path::Path, sync::OnceLock};
 

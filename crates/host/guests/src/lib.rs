@@ -3,6 +3,12 @@
 //!
 //! The keeper is a process of its own, so that the guest is thawed and released whatever becomes of the backup. Everything
 //! here blocks, and nothing here knows the cluster.
+//!
+//! # Rule 51: A guest's bitmaps miss no write
+//!
+//! The new bitmap begins before the backup's moment, and the old one is copied after it. No bitmap is cleared, and no
+//! name recurs. A bitmap is trusted only under the same backing chain. What was read counts only if QEMU's jobs still
+//! ran afterwards. Only the keeper changes a guest, and it undoes its changes when the backup is gone.
 
 mod agent;
 mod bitmaps;

@@ -91,9 +91,18 @@ pub struct Options {
     pub labels: Vec<String>,
     pub dry_run: bool,
     pub force: bool,
+    /// Spares reading unchanged files on shares and on volumes that are mounted anew for each backup. It is off because a change
+    /// that leaves such timestamps as they were is then missed. Turn it on where every write is known to move them. See
+    /// `journal/trusting-timestamps.md`.
     pub trust_timestamps: Vec<PathBuf>,
+    /// Lets snapshots of a pipe expire each other. It is off because a dump that was cut short looks whole, and would expire good
+    /// ones. Turn it on if the caller checks the writer's status and acts on a failure. See `journal/a-job-is-its-name.md`.
     pub trust_pipe: bool,
+    /// Spares a first backup the work of compressing what other hosts have stored. It is off because a faulty or hostile host
+    /// could then spoil this one's snapshots. Turn it on only to seed hosts that trust each other. See `journal/reuse-by-digest.md`.
     pub no_verify_reuse: bool,
+    /// Stores small files below closed folders once for the fleet. It is off because any host can then test guesses at them.
+    /// Turn it on if all hosts trust each other. See `journal/private-files.md`.
     pub share_closed_folders: bool,
     pub verbosity: Verbosity,
     pub checkpoint_interval: Option<Duration>,

@@ -1,5 +1,11 @@
 //! Makes the snapshots that a job reads. A [`plan`] finds the volumes, [`notes`] records each snapshot, and [`lvm`],
 //! [`btrfs`] and [`zfs`] make and remove them. Meanwhile [`mapper`] watches the room for those of LVM, and [`room`] for the others.
+//!
+//! # Rule 49: A volume's snapshot never endangers its origin
+//!
+//! A volume is found by its device number. Its snapshot is read-only, and is never offered in its origin's place. A
+//! writable snapshot is never removed. A snapshot that endangers the host's writes is given up. A named path that
+//! wasn't read from a sound snapshot is a flaw.
 
 #![forbid(unsafe_code)]
 

@@ -195,7 +195,7 @@ impl Volume {
         Err(error!(
             Invalid,
             "{name} {danger} in place of {}/{}, so it may hold data that nothing else does. Cairn will never remove \
-             it. Compare the two as volumes.md describes, and then remove or rename it",
+             it. Compare the two as troubleshooting/volume-snapshots.md describes, and then remove or rename it",
             self.group,
             self.name
         ))

@@ -25,6 +25,8 @@ pub struct Facts<'a> {
     pub undeleted: HashSet<&'a str>,
     /// By tag, the digest of a guest's disk after a write during that backup.
     overwritten: HashMap<&'a str, &'a str>,
+    /// By snapshot, its digest once a path has been erased from it.
+    pub erased: HashMap<&'a str, &'a str>,
     /// The tags of the backups that are known never to have begun again.
     straight: HashSet<&'a str>,
     tag_by_snapshot: HashMap<&'a str, &'a str>,
@@ -55,6 +57,7 @@ impl<'a> Facts<'a> {
                     facts.restores.entry(snapshot).or_default().push(digest.as_deref());
                 }
                 Event::Forgetting(ids) => facts.expired.extend(ids.iter().map(String::as_str)),
+                Event::Erasing { snapshot, digest } => _ = facts.erased.insert(snapshot, digest),
                 Event::Undeleting(id) => _ = facts.undeleted.insert(id),
                 Event::Overwritten { tag, digest } => _ = facts.overwritten.insert(tag, digest),
                 _ => {}
@@ -94,7 +97,7 @@ impl<'a> Facts<'a> {
         let tag = self.tag_by_snapshot.get(snapshot).filter(|&tag| !self.straight.contains(tag));
         let later = tag.and_then(|tag| self.overwritten.get(tag).copied());
         let sent = self.sent_as(snapshot).map(|sent| sent.manifest.digest.as_str());
-        digest.is_some() && [sent, later].contains(&digest)
+        digest.is_some() && [sent, later, self.erased.get(snapshot).copied()].contains(&digest)
     }
 
     /// Whether it was restored at least once, and never wrongly.

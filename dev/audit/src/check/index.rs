@@ -85,6 +85,10 @@ fn judge_snapshot(snapshot: &str, dump: &HashSet<ChunkPrefix>, facts: &Facts, ve
     if is_solo(sent.host) && facts.expired.contains(snapshot) {
         return;
     }
+    // Its manifest has the erased chunks too.
+    if facts.erased.contains_key(snapshot) {
+        return;
+    }
     let missing: Vec<_> =
         sent.manifest.chunks.iter().filter(|ids| !ids.is_in(dump)).map(|ids| ids.shared).collect();
     verdict

@@ -1,6 +1,9 @@
 //! The claims that an event names itself.
 
-use super::{facts::Facts, verdict::Verdict};
+use super::{
+    facts::Facts,
+    verdict::{Claim, Verdict},
+};
 use crate::record::{Ending, Event, Record};
 
 pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
@@ -13,6 +16,10 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
             }
             Event::RestoredFor { claim, snapshot, ending, digest } => {
                 let holds = *ending == Ending::Succeeded && facts.is_exact(snapshot, digest.as_deref());
+                // These restores begin after the erasure has ended. Others may overlap it, and get either version.
+                let is_later = matches!(claim, Claim::ErasedIsGone | Claim::FillRestores);
+                let erased = facts.erased.get(snapshot.as_str()).filter(|_| is_later);
+                let holds = holds && erased.is_none_or(|&erased| digest.as_deref() == Some(erased));
                 verdict.expect(*claim, holds, || format!("{}: {ending:?}", facts.describe(snapshot)));
             }
             _ => {}

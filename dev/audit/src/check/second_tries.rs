@@ -18,7 +18,7 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
             Event::Started => (preface, follows_rewind, patched_nights) = (None, false, None),
             Event::NewDatabase => patched_nights = Some(0),
             Event::Rewound
-            | Event::Running
+            | Event::Running(_)
             | Event::Resuming { .. }
             | Event::Scattered { .. }
             | Event::Exported { .. } => preface = Some(event),
@@ -36,10 +36,10 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
                     {
                         expect(Claim::BitmapRestores, restores);
                     }
-                    (Some(Event::Running), Some(saved))
+                    (Some(&Event::Running(claim)), Some(saved))
                         if saved.disks.iter().any(|disk| disk.read_whole.is_none()) =>
                     {
-                        expect(Claim::RunningGuestRestores, restores);
+                        expect(claim, restores);
                     }
                     // Old patches are larger than young ones. Whole chunks, compressed, would still come to half.
                     (Some(&Event::Scattered { bytes }), Some(saved)) if saved.bytes_new < bytes / 3 => {

@@ -135,6 +135,23 @@ fn with(label: &str, replacement: &Event) -> Record {
 }
 
 #[test]
+fn only_a_restore_that_may_overlap_an_erasure_may_still_have_the_erased_files() {
+    for (claim, digest, holds) in [
+        (Claim::ErasureIsAtomic, "right", true),
+        (Claim::ErasureIsAtomic, "half", false),
+        (Claim::ErasedIsGone, "erased", true),
+        (Claim::ErasedIsGone, "right", false),
+        (Claim::FillRestores, "right", false),
+    ] {
+        let (snapshot, digest) = ("s".to_owned(), Some(digest.into()));
+        let erasing = Event::Erasing { snapshot: snapshot.clone(), digest: "erased".into() };
+        let restored = Event::RestoredFor { claim, snapshot, ending: Ending::Succeeded, digest };
+        let verdict = judge(&[with("overstep", &restored), vec![erasing]]);
+        assert_eq!(!verdict.violations.contains_key(&claim), holds, "{restored:?}");
+    }
+}
+
+#[test]
 fn a_sound_record_passes_and_an_empty_one_does_not() {
     assert!(judge(&[sound_record().into_iter().map(|(_, event)| event).collect()]).passed());
     assert!(!judge(&[]).passed());

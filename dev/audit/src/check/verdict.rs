@@ -55,8 +55,16 @@ claims! {
     }
     Team {
         RunningGuestRestores: "P1 a running guest's backup by its bitmap restores to its moment",
+        ThreadedGuestRestores: "P1 so does one of a disk that has an I/O thread",
+        MovedGuestRestores: "P1 so does one that goes on from another hypervisor's backup",
+        ExportIsExact: "P1 `serve-nbd` and `vm restore` give the disk that was saved",
         MirrorRestores: "P1 what the mirror lists restores from it, and it passes its check",
         FillRestores: "P1 a cluster that was filled from the mirror lists and restores every snapshot",
+        FillTakesBackups: "P1 a backup that was confirmed during a fill restores after it",
+        FillGivesAllOrNothing: "P6 during a fill, a snapshot restores exactly or is refused",
+        ErasureIsAtomic: "P6 after a killed erasure, a snapshot has all of that customer or nothing",
+        ErasedIsGone: "P1 after an erasure and collections, a snapshot has exactly the other files",
+        RotatedKeyRestores: "P1 a host's new key opens its snapshots from before and after",
         SupportRestores: "P1 support restores the hosts of its group",
         CustomerRestores: "P1 a customer's restore gives their files back, and its undo the later ones",
         MountStaysReadable: "P1 a mounted snapshot reads right after it was forgotten",
@@ -70,6 +78,7 @@ claims! {
         QuotasBind: "-- a backup beyond its quota is refused",
         RolesAreConfined: "-- support and enrol keep to their limits",
         RemovedHostIsRefused: "-- a removed host is refused",
+        RevokedIsRefused: "-- a revoked member and a replaced key are refused, also during a fill",
         CustomersAreConfined: "-- a customer's token opens nothing of another's",
     }
     Upgrade {
@@ -83,6 +92,11 @@ const TESTED_BY_CHANCE: &[Claim] = &[
     Claim::LongPatchedRestores,
     Claim::BitmapRestores,
     Claim::RunningGuestRestores,
+    Claim::ThreadedGuestRestores,
+    Claim::MovedGuestRestores,
+    Claim::FillTakesBackups,
+    Claim::FillGivesAllOrNothing,
+    Claim::ErasureIsAtomic,
     Claim::ResumedRestores,
     Claim::RewoundIsSafe,
     Claim::PresentIsReadable,

@@ -1,4 +1,4 @@
-//! More disks go back in time than the promises allow for. `docs/recovery.md` says what must follow: the cluster
+//! More disks go back in time than the promises allow for. `docs/reference/ledger.md` says what must follow: the cluster
 //! catches up or halts, and no backup is called complete unless it restores.
 
 use std::{path::Path, thread::sleep, time::Duration};

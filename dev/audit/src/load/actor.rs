@@ -9,7 +9,10 @@ use std::{
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::{
+    Deserialize,
+    de::{DeserializeOwned, IgnoredAny},
+};
 use tempfile::TempDir;
 
 use super::{Places, image};
@@ -23,7 +26,7 @@ use crate::{
 /// What a snapshot of a stream calls its one file.
 pub const STREAM_NAME: &str = "stream";
 /// Where a snapshot of a guest has its disk.
-const DISK_PATH: &str = "guest/disk.raw";
+pub const DISK_PATH: &str = "guest/disk.raw";
 /// The codes of the errors by which the cluster says no.
 const REFUSALS: [&str; 5] = ["denied", "held", "over_quota", "revoked", "no_such_snapshot"];
 
@@ -99,13 +102,9 @@ impl Actor {
 
     /// A command that merely found no cluster hasn't been refused.
     pub fn expect_refusal(&self, claim: Claim, credential: &Path, arguments: &[&str]) -> Result<()> {
-        let cache = self.scratch()?;
-        let running = Running::start(self.places.command(credential, cache.path()).args(arguments))?;
-        let (ending, code) = running.finish_with_code()?;
-        let code = code.as_deref();
-        let is_refused =
-            matches!(ending, Ending::Failed(_)) && code.is_some_and(|code| REFUSALS.contains(&code));
-        self.probe(claim, &format!("{arguments:?} ended with {code:?}, {ending:?}"), true, is_refused)
+        let (ending, _) = self.places.ask::<IgnoredAny>(credential, arguments)?;
+        let is_refused = REFUSALS.iter().any(|code| ending.has_code(code));
+        self.probe(claim, &format!("{arguments:?} ended with {ending:?}"), true, is_refused)
     }
 
     /// Without a `cache`, `source` must be new to the store, so that only the index can spare an upload.
@@ -195,7 +194,7 @@ impl Actor {
     }
 
     /// Also returns the digest of what came back, and how many files the command named as not restored.
-    fn restore_as(
+    pub fn restore_as(
         &self,
         credential: &Path,
         snapshot: &Snapshot,

@@ -68,7 +68,7 @@ impl Keeper {
     pub fn run(&self, duration: Duration) -> Result<()> {
         let started = Instant::now();
         while started.elapsed() < duration {
-            self.discard()?;
+            wait_until(|| Ok(self.discard()? || started.elapsed() >= duration))?;
             series::back_up_and_expire(&self.actor)?;
             // A collection without grace may rightly remove what a crashed backup stored.
             let mut sources = if self.is_quiet()? { self.crash_backups()? } else { Vec::new() };
@@ -129,22 +129,22 @@ impl Keeper {
         self.actor.recorder.note(Event::AwaitedMending { degraded_at_first, degraded })
     }
 
-    /// Leaves garbage that the next collections have no excuse to keep.
-    fn discard(&self) -> Result<()> {
+    /// Leaves garbage that the next collections have no excuse to keep. Says whether it could, which a fault may prevent.
+    fn discard(&self) -> Result<bool> {
         let source = self.actor.scratch()?;
         files::make_unshared(source.path(), 20)?;
         let id = self.actor.finish_backup(self.actor.start_backup(source.path(), None, &[])?)?;
         let Some(snapshot) = self.actor.list()?.into_iter().find(|row| Some(&row.id) == id.as_ref()) else {
-            return Ok(());
+            return Ok(false);
         };
         let started = Instant::now();
-        if self.actor.restore(&snapshot)?
+        let is_discarded = self.actor.restore(&snapshot)?
             && started.elapsed() < RELEASE_PATIENCE
-            && self.forget(vec![snapshot.id.clone()])?
-        {
+            && self.forget(vec![snapshot.id.clone()])?;
+        if is_discarded {
             self.actor.recorder.note(Event::Discarded(snapshot.id))?;
         }
-        Ok(())
+        Ok(is_discarded)
     }
 
     /// A round outlives a `gc` command that failed, so only one that succeeds shows that the last round is over.

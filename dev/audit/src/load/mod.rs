@@ -22,7 +22,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-pub use actor::{Actor, STREAM_NAME};
+pub use actor::{Actor, DISK_PATH, STREAM_NAME};
 use anyhow::{Result, bail};
 pub use keeper::{Keeper, KeeperOptions};
 use serde::de::DeserializeOwned;

@@ -1,4 +1,4 @@
-//! Nodes at 4+2 on this machine, formed as the operations guide says. Each is a child process behind a relay.
+//! Nodes at 4+2 on this machine, formed as `docs/deploy.md` says. Each is a child process behind a relay.
 
 use std::{
     fs::{self, File},
@@ -24,7 +24,7 @@ use crate::{
     record::{Ending, Margin},
 };
 
-/// The longest that `docs/disks.md` allows for noticing a dead disk.
+/// The longest that `docs/reference/disks.md` allows for noticing a dead disk.
 pub const DISK_NOTICE: Duration = Duration::from_secs(3);
 /// For whatever the cluster has to do by itself, on a store of a few hundred megabytes.
 const PATIENCE: Duration = Duration::from_secs(180);
@@ -148,8 +148,7 @@ impl Cluster {
         cluster.launch(first)?;
         cluster.until("the first node leads", |health| health.leader.is_some())?;
         (1..shape.nodes).try_for_each(|number| cluster.add_node(number % shape.racks))?;
-        let addresses: Vec<_> = cluster.nodes.iter().map(|node| node.address.to_string()).collect();
-        set(&cluster.admin(), "nodes", addresses)?;
+        set(&cluster.admin(), "nodes", cluster.addresses())?;
         let has_joined = |member: &Member| !matches!(member.state.as_str(), "invited" | "down");
         cluster.until("all have joined", |health| {
             health.nodes.len() == shape.nodes && health.nodes.iter().all(has_joined)
@@ -254,6 +253,17 @@ impl Cluster {
         let credential = self.dir.join(format!("{host}.toml"));
         self.succeed::<IgnoredAny>(&["host", "add", host, "--out", &credential.to_string_lossy()])?;
         Ok(credential)
+    }
+
+    /// Copies a credential of the cluster that this one replaces, and puts the new addresses in it.
+    pub fn readdress(&self, credential: &Path) -> Result<PathBuf> {
+        let copy = self.dir.join(credential.file_name().context("a credential is a file")?);
+        fs::copy(credential, &copy)?;
+        set(&copy, "nodes", self.addresses()).map(|()| copy)
+    }
+
+    fn addresses(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.address.to_string()).collect()
     }
 
     /// Returns the last status, healthy or not.

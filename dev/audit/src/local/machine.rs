@@ -25,7 +25,7 @@ const NO_LOG_FLUSH: u32 = 2;
 pub fn isolate() -> Result<()> {
     // SAFETY: it takes no pointer, and these flags leave the table of descriptors alone.
     let code = unsafe { libc::unshare(libc::CLONE_NEWNET | libc::CLONE_NEWNS) };
-    ensure!(code == 0, "--machines needs root: {}", io::Error::last_os_error());
+    ensure!(code == 0, "this run needs root: {}", io::Error::last_os_error());
     run(Command::new("mount").args(["--make-rslave", "/"]))?;
     run(Command::new("ip").args(["link", "set", "lo", "up"]))
 }

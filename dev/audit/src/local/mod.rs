@@ -17,9 +17,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+pub use self::faults::Fault;
 use self::{
     cluster::{Cluster, Setup, Shape},
-    faults::{Fault, Injector},
+    faults::Injector,
 };
 use crate::{
     check::{self, Demands},
@@ -130,7 +131,12 @@ fn play(options: &Options) -> Result<bool> {
         &|time| load::stairs::run(&places, &stairs, time),
         &|time| load::rewinds::run(&places, &rewinds, time.min(longest)),
     ];
-    let team = options.full.then(|| Team { places: places.clone(), admin: cluster.admin(), duration });
+    let team = options.full.then(|| Team {
+        places: places.clone(),
+        admin: cluster.admin(),
+        duration,
+        undeleted: Default::default(),
+    });
     if options.full {
         // Otherwise the first policy starts a round of the cluster's own, beside which the keeper can't test P3 or P4.
         places.succeed::<serde::de::IgnoredAny>(&cluster.admin(), &["gc"])?;
@@ -139,7 +145,7 @@ fn play(options: &Options) -> Result<bool> {
     let kinds = if is_any { Fault::all(options.machines) } else { options.faults.clone() };
     let mut faults = Injector::new(&mut cluster, &recorder, kinds);
     if let Some(earlier) = &options.earlier {
-        under_load(&players, || upgrade::roll(&mut faults, earlier, &options.cairn, &late.cairn))?;
+        under_load(&players, SPELL, || upgrade::roll(&mut faults, earlier, &options.cairn, &late.cairn))?;
     }
     // The release before has none of what these use.
     let guest = faults.cluster.enrol("guest")?;
@@ -148,7 +154,7 @@ fn play(options: &Options) -> Result<bool> {
     match &sites {
         // The load lasts until each site has had each fault.
         Some(sites) => both(
-            || under_load(&players, || sites.inject(faults.cluster, &places, &recorder, duration)),
+            || under_load(&players, duration, || sites.inject(faults.cluster, &places, &recorder, duration)),
             || each_at_once(newer, |play| play(duration)).map(drop),
         )?,
         None => both(
@@ -160,7 +166,7 @@ fn play(options: &Options) -> Result<bool> {
         expect_large(&cluster, &recorder)?;
     }
     if let Some(team) = &team {
-        team.noting_failure("fill", team::mirror::fill(team, &dir.join("filled")))?;
+        team.noting_failure("fill", team::fill::run(team, &dir.join("filled")))?;
     }
     faults::rot_two(&mut cluster, &recorder)?;
     if options.plant_loss {
@@ -177,7 +183,8 @@ fn set_up(options: &Options, dir: &Path) -> Result<Cluster> {
     fs::create_dir(dir).with_context(|| format!("can't make {dir:?}; name a new folder"))?;
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
-    if options.machines {
+    // The sites' relays look each caller up among all sockets of the network, so other runs beside them would slow them.
+    if options.machines || (options.sites && options.full) {
         machine::isolate()?;
     }
     if options.full {
@@ -191,9 +198,11 @@ fn set_up(options: &Options, dir: &Path) -> Result<Cluster> {
     cluster.until_healthy().map(|_| cluster)
 }
 
-fn under_load(players: &[Player], work: impl FnOnce() -> Result<()>) -> Result<()> {
+/// Each player runs for the `first` spell, and then for short ones until the work is over.
+fn under_load(players: &[Player], first: Duration, work: impl FnOnce() -> Result<()>) -> Result<()> {
     let is_over = AtomicBool::new(false);
     let keep_playing = |play: &Player| {
+        play(first)?;
         while !is_over.load(Ordering::Relaxed) {
             play(SPELL)?;
         }

@@ -35,6 +35,7 @@ pub fn holds(team: &Team) -> Result<()> {
         if is_held {
             sleep(random_time(0..8000));
             actor.recorder.note(Event::Undeleting(id.into()))?;
+            team.undeleted.lock().push(id.into());
             let came_back = team.order(&["undelete", id]).is_ok() && actor.restore(&snapshot)?;
             actor.probe(Claim::HeldTrashComesBack, id, true, came_back)?;
         }

@@ -6,13 +6,16 @@ use std::{
     os::unix::net::UnixStream,
     path::Path,
     process::Command,
+    time::Duration,
 };
 
 use anyhow::{Result, bail, ensure};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::Team;
 use crate::{
+    check::Claim,
     command::{self, POLL, Process},
     load::{Actor, files, host},
     manifest::Manifest,
@@ -22,39 +25,54 @@ use crate::{
 const SECTOR_BYTES: usize = 512;
 const SECTORS: usize = 20_000;
 
-pub fn run(team: &Team) -> Result<()> {
+pub fn plain(team: &Team) -> Result<()> {
+    run(team, "hypervisor", Claim::RunningGuestRestores, "-device virtio-blk-pci,drive=disk")
+}
+
+/// Under an older QEMU, such a disk is copied to the scratch folder, and read there.
+pub fn with_io_thread(team: &Team) -> Result<()> {
+    let hardware = "-object iothread,id=io -device virtio-blk-pci,drive=disk,iothread=io";
+    run(team, "iothread", Claim::ThreadedGuestRestores, hardware)
+}
+
+fn run(team: &Team, host: &str, claim: Claim, hardware: &str) -> Result<()> {
     // The path of a socket must be short.
-    let (actor, folder) = (team.enrol("hypervisor")?, tempfile::tempdir()?);
-    let (folder, mut content) = (folder.path(), files::noise(SECTORS * SECTOR_BYTES));
-    fs::write(folder.join("raw"), &content)?;
-    command::run(
-        Command::new("qemu-img").args(["convert", "-fraw", "-Oqcow2", "raw", "disk"]).current_dir(folder),
-    )?;
-    let mut guest = Guest::boot(folder)?;
+    let (actor, folder) = (team.enrol(host)?, tempfile::tempdir()?);
+    let (mut guest, mut content) = Guest::create(folder.path(), hardware)?;
     for _ in team.rounds() {
-        (0..1 << fastrand::u8(..6)).try_for_each(|_| guest.write(&mut content, 12))?;
+        guest.work(&mut content)?;
         if fastrand::u8(..8) == 0 {
             guest.io("flush")?;
             drop(guest);
             actor.recorder.note(Event::Fault("QEMU killed".into()))?;
-            guest = Guest::boot(folder)?;
+            guest = Guest::boot(folder.path(), hardware)?;
         }
-        guest.back_up(&actor, &mut content)?;
+        guest.back_up(&actor, claim, &[], &mut content)?;
         host::harm_cache(&actor, &actor.cache())?;
     }
     Ok(())
 }
 
-struct Guest<'a> {
+pub struct Guest<'a> {
     folder: &'a Path,
     monitor: BufReader<UnixStream>,
-    _process: Process,
+    process: Process,
 }
 
 impl<'a> Guest<'a> {
-    fn boot(folder: &'a Path) -> Result<Self> {
+    /// Also returns what its disk holds. `hardware` has QEMU's options, with a device for the drive `disk`.
+    pub fn create(folder: &'a Path, hardware: &str) -> Result<(Self, Vec<u8>)> {
+        let content = files::noise(SECTORS * SECTOR_BYTES);
+        fs::write(folder.join("raw"), &content)?;
+        command::run(
+            Command::new("qemu-img").args(["convert", "-fraw", "-Oqcow2", "raw", "disk"]).current_dir(folder),
+        )?;
+        Ok((Self::boot(folder, hardware)?, content))
+    }
+
+    pub fn boot(folder: &'a Path, hardware: &str) -> Result<Self> {
         let mut command = Command::new("qemu-system-x86_64");
-        command.args("-nodefaults -display none -m 32 -device virtio-blk-pci,drive=disk".split(' '));
+        command.args("-nodefaults -display none -m 32".split(' ')).args(hardware.split(' '));
         command.args(["-drive", "file=disk,format=qcow2,id=disk,if=none"]);
         command.args([
             "-qmp",
@@ -69,8 +87,19 @@ impl<'a> Guest<'a> {
                 Err(_) => ensure!(!process.wait_for(POLL)?, "QEMU didn't start"),
             }
         };
-        let mut guest = Self { folder, monitor, _process: process };
+        let mut guest = Self { folder, monitor, process };
         guest.call("qmp_capabilities", json!({})).map(|_| guest)
+    }
+
+    /// QEMU then stores the disk's bitmaps in the image.
+    pub fn shut_down(mut self) -> Result<()> {
+        self.process.signal(Signal::TERM)?;
+        ensure!(self.process.wait_for(Duration::from_secs(120))?, "QEMU didn't end");
+        Ok(())
+    }
+
+    pub fn work(&mut self, content: &mut [u8]) -> Result<()> {
+        (0..1 << fastrand::u8(..6)).try_for_each(|_| self.write(content, 12))
     }
 
     fn call(&mut self, command: &str, arguments: Value) -> Result<Value> {
@@ -103,19 +132,26 @@ impl<'a> Guest<'a> {
         self.io(&format!("write -q -s noise {offset} {len}"))
     }
 
-    fn is_exported(&mut self) -> Result<bool> {
-        Ok(self.call("query-block-exports", json!({}))? != json!([]))
+    /// From a backup's moment on, a job of QEMU's keeps what the guest overwrites.
+    fn is_held(&mut self) -> Result<bool> {
+        Ok(self.call("query-block-jobs", json!({}))? != json!([]))
     }
 
     /// Overwrites up to a third of the disk once the backup has taken its moment.
-    fn back_up(&mut self, actor: &Actor, content: &mut [u8]) -> Result<()> {
-        actor.recorder.note(Event::Running)?;
+    pub fn back_up(
+        &mut self,
+        actor: &Actor,
+        claim: Claim,
+        more: &[&str],
+        content: &mut [u8],
+    ) -> Result<Option<String>> {
+        actor.recorder.note(Event::Running(claim))?;
         let start = |options: &[&str]| {
-            // A killed backup's export may not have been removed yet, and would pass for this one's.
-            let was_exported = self.is_exported()?;
-            let mut backup = actor.start_vm(content, options, self.folder)?;
-            while !was_exported && !backup.running.process.wait_for(POLL / 4)? {
-                if self.is_exported()? {
+            // A killed backup's job may not have been removed yet, and would pass for this one's.
+            let was_held = self.is_held()?;
+            let mut backup = actor.start_vm(content, &[options, more].concat(), self.folder)?;
+            while !was_held && !backup.running.process.wait_for(POLL / 4)? {
+                if self.is_held()? {
                     self.write(content, SECTORS / 3)?;
                     let (tag, digest) = (backup.tag.clone(), Manifest::of_stream(content).digest);
                     actor.recorder.note(Event::Overwritten { tag, digest })?;
@@ -124,6 +160,6 @@ impl<'a> Guest<'a> {
             }
             Ok(backup)
         };
-        host::back_up_by(actor, start).map(drop)
+        host::back_up_by(actor, start)
     }
 }

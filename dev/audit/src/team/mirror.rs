@@ -1,6 +1,6 @@
-//! Pushes to S3 under load and faults, and in the end fills a new cluster from there.
+//! Pushes to S3 under load and faults.
 
-use std::{collections::BTreeSet, path::Path};
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use serde::de::IgnoredAny;
@@ -9,15 +9,14 @@ use super::Team;
 use crate::{
     check::Claim,
     load::{Actor, wait_until},
-    local::cluster::{Cluster, Setup, Shape},
     record::{Ending, Snapshot},
     s3::URL,
 };
 
-const HOST: &str = "mirror";
+pub const HOST: &str = "mirror";
 const RESTORES_A_PUSH: usize = 3;
 
-pub(super) fn run(team: &Team) -> Result<()> {
+pub fn run(team: &Team) -> Result<()> {
     let actor = team.enrol(HOST)?;
     for _ in team.rounds() {
         let mirrored = push(team, &actor)?;
@@ -33,7 +32,8 @@ pub(super) fn run(team: &Team) -> Result<()> {
 }
 
 /// Returns what the mirror then lists.
-fn push(team: &Team, actor: &Actor) -> Result<Vec<Snapshot>> {
+pub fn push(team: &Team, actor: &Actor) -> Result<Vec<Snapshot>> {
+    let undeleted_before = team.undeleted.lock().len();
     let before = ids(&team.read::<Vec<Snapshot>>(&["snapshots"])?);
     let (push, mut outcome) =
         (["mirror", "push", URL, ["--delay=0s", "--delay=10s"][fastrand::usize(..2)]], Ok(IgnoredAny));
@@ -43,32 +43,13 @@ fn push(team: &Team, actor: &Actor) -> Result<Vec<Snapshot>> {
         Ok(!outcome.as_ref().is_err_and(|error| error.to_string().contains("RequestTimeTooSkewed")))
     })?;
     outcome?;
-    let throughout = &before & &ids(&team.read::<Vec<Snapshot>>(&["snapshots"])?);
+    let mut throughout = &before & &ids(&team.read::<Vec<Snapshot>>(&["snapshots"])?);
+    throughout.retain(|id| !team.undeleted.lock()[undeleted_before..].contains(id));
     let mirrored: Vec<Snapshot> = team.read(&["snapshots", "--mirror", URL])?;
     actor.probe(Claim::PushIsWhole, "what it left out", BTreeSet::new(), &throughout - &ids(&mirrored))?;
     Ok(mirrored)
 }
 
-/// The load must have ended. The new cluster is made in `dir`.
-pub fn fill(team: &Team, dir: &Path) -> Result<()> {
-    let actor = Actor::new(&team.places, &team.credential(HOST), None)?;
-    push(team, &actor)?;
-    let init_options = vec![format!("--mirror={URL}"), format!("--config={}", team.admin.display())];
-    let (shape, setup) = (Shape { nodes: 6, racks: 3, disks: 0 }, Setup { init_options, ..Setup::default() });
-    let cluster = Cluster::create_with(&team.places.cairn, dir, shape, "60s", setup)?;
-    cluster.succeed::<IgnoredAny>(&["mirror", "fill", URL])?;
-    let (old, new): (Vec<Snapshot>, Vec<Snapshot>) =
-        (team.read(&["snapshots"])?, cluster.succeed(&["snapshots"])?);
-    actor.probe(
-        Claim::FillRestores,
-        "what only one cluster lists",
-        BTreeSet::new(),
-        &ids(&old) ^ &ids(&new),
-    )?;
-    new.iter()
-        .try_for_each(|snapshot| actor.restore_for(Claim::FillRestores, &cluster.admin(), snapshot, &[]))
-}
-
-fn ids(snapshots: &[Snapshot]) -> BTreeSet<String> {
+pub fn ids(snapshots: &[Snapshot]) -> BTreeSet<String> {
     snapshots.iter().map(|snapshot| snapshot.id.clone()).collect()
 }

@@ -2,10 +2,13 @@
 //! knows what the documents say must come back, and notes that beside what did.
 
 mod customers;
+mod erasure;
+pub mod fill;
 mod guards;
 mod hypervisor;
 mod jobs;
-pub mod mirror;
+mod mirror;
+mod pool;
 mod readers;
 mod roles;
 
@@ -16,6 +19,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::{
@@ -25,24 +29,30 @@ use crate::{
 
 type Part = fn(&Team) -> Result<()>;
 
-const PARTS: [(&str, Part); 11] = [
+const PARTS: [(&str, Part); 15] = [
     ("customers", customers::run),
     ("holds", guards::holds),
     ("quota", guards::quota),
     ("expiry", guards::expiry),
-    ("hypervisor", hypervisor::run),
+    ("erasure", erasure::run),
+    ("hypervisor", hypervisor::plain),
+    ("iothread", hypervisor::with_io_thread),
+    ("pool", pool::run),
     ("jobs", jobs::file),
     ("twins", jobs::twins),
     ("mirror", mirror::run),
     ("browser", readers::browse),
     ("mount", readers::mount),
     ("roles", roles::run),
+    ("rotation", roles::rotation),
 ];
 
 pub struct Team {
     pub places: Places,
     pub admin: PathBuf,
     pub duration: Duration,
+    /// Each snapshot that was about to be brought back, in order. Two listings may have it, though it was gone in between.
+    pub undeleted: Mutex<Vec<String>>,
 }
 
 impl Team {
@@ -109,6 +119,10 @@ impl Actor {
         let options = [options, &["--allow-empty"]].concat();
         let backup = self.start_backup(source, Some(&self.cache()), &options)?;
         let id = self.finish_backup(backup)?.context("its backup failed")?;
+        self.list_and_restore(&id)
+    }
+
+    fn list_and_restore(&self, id: &str) -> Result<Snapshot> {
         let snapshot =
             self.list()?.into_iter().find(|row| row.id == id).context("its snapshot isn't listed")?;
         self.restore(&snapshot).map(|_| snapshot)

@@ -1,4 +1,6 @@
-//! Hosts that an `enrol` operator adds, a `support` operator restores, and the admin removes.
+//! Hosts that an `enrol` operator adds, a `support` operator restores, and the admin removes. And a host whose key is replaced.
+
+use std::fs;
 
 use anyhow::Result;
 use serde::de::IgnoredAny;
@@ -43,6 +45,27 @@ pub fn run(team: &Team) -> Result<()> {
         member.recorder.note(Event::Forgetting(vec![snapshot.id]))?;
         team.order(&["host", "remove", &host, "--yes"])?;
         member.expect_refusal(Claim::RemovedHostIsRefused, &credential, &["snapshots"])?;
+    }
+    Ok(())
+}
+
+/// The credential that the last rotation has replaced.
+pub const REPLACED: &str = "replaced";
+
+/// A host gets a new key after each backup. Only its last two snapshots stay.
+pub fn rotation(team: &Team) -> Result<()> {
+    let (mut actor, replaced) = (team.enrol("solo-rotation")?, team.credential(REPLACED));
+    let mut before = actor.night(&[])?;
+    for _ in team.rounds() {
+        fs::rename(&actor.credential, &replaced)?;
+        team.order(&["host", "rotate", &actor.host, "--out", &actor.credential.to_string_lossy()])?;
+        actor = Actor::new(&team.places, &actor.credential, None)?;
+        actor.expect_refusal(Claim::RevokedIsRefused, &replaced, &["snapshots"])?;
+        let after = actor.night(&[])?;
+        for snapshot in [&before, &after] {
+            actor.restore_for(Claim::RotatedKeyRestores, &actor.credential, snapshot, &[])?;
+        }
+        team.forget(&actor, &std::mem::replace(&mut before, after))?;
     }
     Ok(())
 }

@@ -70,7 +70,7 @@ impl Vault {
             (Ok(_), Guard::Lock(period)) if was_listed && run.scenario.keep_last.is_none() => {
                 self.guarded.lock()[index].2 = Some(began + period);
             }
-            (Ok(_), Guard::Hold) => assert!(!was_listed, "G4: held snapshot {snapshot} was forgotten"),
+            (Ok(_), Guard::Hold) => assert!(!was_listed, "held snapshot {snapshot} was forgotten"),
             (Err(error), Guard::Hold) if error.message.contains(HOLD) => {
                 run.count("guards: forgetting refused")
             }
@@ -83,11 +83,7 @@ impl Vault {
         let (snapshot, tree, _) = self.guarded.lock()[index].clone();
         match submit(run, Command::Undelete(vec![snapshot])).await {
             Err(error) if error.is(ErrorKind::NotFound) => {
-                assert!(
-                    !self.is_guarded(index),
-                    "G2: snapshot {snapshot} was destroyed under {:?}",
-                    self.guard
-                );
+                assert!(!self.is_guarded(index), "snapshot {snapshot} was destroyed under {:?}", self.guard);
                 return Ok(());
             }
             outcome => drop(outcome?),
@@ -97,7 +93,7 @@ impl Vault {
         sleep(run.dice.up_to(SECOND * 3)).await;
         match run.expose(self.host.start_restore(snapshot, &tree)).await {
             Some(Err(error)) if error.message.starts_with("there is no snapshot") => {
-                assert!(may_expire, "G1: snapshot {snapshot} was brought back, and has gone again");
+                assert!(may_expire, "snapshot {snapshot} was brought back, and has gone again");
             }
             Some(outcome) => outcome.map(|()| run.count("guards: snapshots brought back and restored"))?,
             None => {}

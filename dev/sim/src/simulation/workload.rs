@@ -165,6 +165,7 @@ pub async fn keep_backing_up(run: &Run, host: usize, goes_on: impl Fn() -> bool)
             date: (run.scenario.has_imports && run.is_stormy() && dice.chance(0.4))
                 .then(|| Timestamp(dice.up_to(SPAN_OF_IMPORTS).as_millis() as u64)),
             doubt: (run.scenario.has_pipes && !version.is_multiple_of(4)).then_some(Doubt::Pipe),
+            is_stream: false,
         };
         let completed = if backup.date.is_some() { "imports completed" } else { "backups completed" };
         match run.back_up(host, backup).await {

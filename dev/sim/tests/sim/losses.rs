@@ -79,6 +79,27 @@ fn a_bystander_does_not_wait_after_the_loss_of_a_pack_that_collection_wrote() {
     });
 }
 
+#[test]
+#[should_panic = "open bug loss-holds-up-every-commit"]
+fn a_bystander_does_not_even_wait_for_the_list_of_the_lost_chunks() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        plant(cluster, &host, &Vec::from_iter((8..17).map(|file| sealed(&host, file)))).await?;
+        host.back_up(&Tree::of([8])).await?;
+        cluster.collect().await?;
+        let (bystander, tree) = (cluster.enrol("bystander").await, Tree::of(20..28));
+        bystander.back_up(&tree).await?;
+        let listing = cluster.world.stop_at("collect.listing_lost");
+        cluster.admin.ledger.submit(Command::Reject(vec![pack_of(cluster, &host, 8).await?])).await?;
+        let mut backup = Box::pin(bystander.back_up(&tree));
+        let Ok(snapshot) = timeout(SECOND * 15, &mut backup).await else {
+            drop(listing);
+            bystander.restore(backup.await?, &tree).await?;
+            panic!("open bug loss-holds-up-every-commit");
+        };
+        bystander.restore(snapshot?, &tree).await
+    });
+}
+
 /// Both rely on the same writer, but only one on the pack that it loses.
 #[test]
 fn only_a_host_that_is_hit_waits_for_the_verdict_and_starts_over() {

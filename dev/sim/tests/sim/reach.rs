@@ -97,6 +97,32 @@ fn nodes_that_are_dead_cost_no_election() {
     });
 }
 
+/// To the leader, an overloaded node looks like one whose path to it is cut for a while.
+#[test]
+fn beside_dead_nodes_one_that_misses_the_leader_costs_an_election_only_if_that_lasts() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(10)).await;
+        sleep(MINUTE).await;
+        let (leader, voters) =
+            (cluster.leader().unwrap(), cluster.admin.ledger.ask(GetStatus).await.unwrap().voters);
+        let mut followers = cluster.machines().into_iter().filter(|machine| !voters.contains(&machine.id));
+        let overloaded = followers.next().unwrap();
+        followers.for_each(|machine| machine.process.crash());
+        let cut = || world.net().partition(&[leader.process.name()], &[overloaded.process.name()]);
+        let mut elected = world.stop_at("ledger.elected");
+        for _ in 0..5 {
+            cut();
+            assert!(timeout(MINUTE / 3, elected.reached()).await.is_err(), "the leader has resigned");
+            world.net().heal();
+            sleep(MINUTE / 6).await;
+        }
+        drop(elected);
+        cut();
+        sleep(MINUTE).await;
+        assert!(cluster.ledger().map().is_up(overloaded.id));
+    });
+}
+
 #[test]
 fn a_leader_whose_large_packets_are_lost_makes_way() {
     World::run(1, async |world| {

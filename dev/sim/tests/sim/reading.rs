@@ -96,6 +96,27 @@ fn the_reader_of_a_forgotten_snapshot_keeps_it_through_a_long_silence_but_a_dead
     });
 }
 
+#[test]
+#[should_panic = "open bug silent-reader-loses-pin"]
+fn the_reader_of_a_forgotten_snapshot_keeps_it_however_long_it_is_cut_off() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
+        let host = cluster.enrol("web1").await;
+        let snapshot = host.back_up(&Tree::of(0..4)).await.unwrap();
+        let (process, connection) = host.connect();
+        let _lease =
+            Lease::open(&connection.ledger, Role::Reader { snapshot: Some(snapshot) }).await.unwrap();
+        cluster.forget(vec![snapshot]).await.unwrap();
+        world.net().isolate(process.name());
+        sleep(cluster.ledger().settings().lease * 20).await;
+        cluster.collect().await.unwrap();
+        assert!(
+            cluster.ledger().snapshots().get_kept(snapshot).is_some(),
+            "open bug silent-reader-loses-pin"
+        );
+    });
+}
+
 struct OneChunk(ChunkRef);
 
 impl Wants for OneChunk {

@@ -124,14 +124,60 @@ fn the_larger_site_alone_neither_confirms_nor_recovers_though_it_has_most_voters
         let wish = || Wish { anew: true, gone: Vec::new() };
         assert_eq!(cluster.recover_with(wish()).await.unwrap_err().code, ErrorCode::TooFewNodes);
 
-        // The smaller site and the witness are most, and need nobody's word for that.
+        // The smaller site and the witness are most. But an old disk would take the witness's seal away, and with it all that
+        // keeps the larger site from confirming, so the admin must switch that site off.
         world.net().heal();
         world
             .net()
             .partition(&names(&large), &[names(&rest), vec!["web.*".into(), "rescuer.*".into()]].concat());
-        assert_eq!(cluster.recover_with(wish()).await, Ok(vec![]));
+        let refusal = cluster.recover_with(wish()).await.unwrap_err();
+        assert!(refusal.message.ends_with(&format!("--gone {}", names(&large).join(","))), "{refusal}");
+        stop(&cluster, &large);
+        assert_eq!(cluster.recover_with(Wish { anew: true, gone: names(&large) }).await, Ok(vec![]));
         web.restore(first, &Tree::of(0..8)).await.unwrap();
         web.back_up(&Tree::of(12..16)).await.unwrap();
+
+        world.net().heal();
+        large.iter().for_each(|&node| cluster.restart(node));
+        sleep(SECOND * 5).await;
+        assert_eq!(cluster.recover_with(wish()).await, Ok(vec![]));
+        cluster.until("all count again", async || cluster.ledger().electorate().nodes.len() == 11).await;
+    });
+}
+
+#[test]
+fn a_witness_that_goes_back_to_an_old_disk_never_lets_two_ledgers_confirm() {
+    World::run(1, async |world| {
+        let cluster = start(&world, &[4, 3], "3+3").await;
+        let (eastern, western) = (cluster.enrol("eastern").await, cluster.enrol("western").await);
+        let (east, west, witness) = (nodes_of(&cluster, "dc1"), nodes_of(&cluster, "dc2"), witness(&cluster));
+        stop(&cluster, &west);
+        let has_the_seats = async || status(&cluster).await.voters.iter().all(|voter| !west.contains(voter));
+        cluster.until("the east has four voters", has_the_seats).await;
+        let image = cluster.machine(witness).drive.image();
+
+        let east_side = [names(&east), vec!["eastern.*".into()]].concat();
+        let west_side = [names(&west), vec!["western.*".into(), "rescuer.*".into()]].concat();
+        let cut_witness_from = |side: &[String]| {
+            world.net().heal();
+            world.net().partition(&east_side, &west_side);
+            world.net().partition(side, &names(&[witness]));
+        };
+        let confirms = async |host: &cairn_sim::Host| {
+            matches!(timeout(MINUTE, host.back_up(&Tree::of(0..4))).await, Ok(Ok(_)))
+        };
+        cut_witness_from(&east_side);
+        west.iter().for_each(|&node| cluster.restart(node));
+        sleep(SECOND * 5).await;
+        let recovery = cluster.recover_with(Wish::default()).await;
+        let west_confirms = confirms(&western).await;
+
+        stop(&cluster, &[witness]);
+        cluster.machine(witness).drive.roll_back(&image);
+        cut_witness_from(&west_side);
+        cluster.restart(witness);
+        assert_eq!((confirms(&eastern).await, west_confirms), (true, false));
+        assert_eq!(recovery.unwrap_err().code, ErrorCode::TooFewNodes);
     });
 }
 
@@ -150,6 +196,28 @@ fn one_site_keeps_the_lead_if_only_the_link_between_the_sites_is_cut() {
         host.restore(snapshot, &tree).await.unwrap();
         world.net().heal();
         cluster.until_healthy().await;
+    });
+}
+
+#[test]
+#[should_panic = "open bug restart-gives-lead-to-the-site-without-the-data"]
+fn work_goes_on_if_the_leader_restarts_just_after_the_link_between_the_sites_was_cut() {
+    World::run(1, async |world| {
+        let cluster = start(&world, &[4, 4], "3+3").await;
+        let (host, tree) = (cluster.enrol("web").await, Tree::of(0..16));
+        let leader = cluster.leader().unwrap().id;
+        world.net().partition(&names(&nodes_of(&cluster, "dc1")), &names(&nodes_of(&cluster, "dc2")));
+        sleep(SECOND * 5).await;
+        let snapshot = host.back_up(&tree).await.unwrap();
+        stop(&cluster, &[leader]);
+        cluster.restart(leader);
+        sleep(SECOND * 10).await;
+        let restored = timeout(MINUTE, host.restore(snapshot, &tree)).await;
+
+        world.net().heal();
+        cluster.until_healthy().await;
+        host.restore(snapshot, &tree).await.unwrap();
+        assert!(matches!(restored, Ok(Ok(()))), "open bug restart-gives-lead-to-the-site-without-the-data");
     });
 }
 

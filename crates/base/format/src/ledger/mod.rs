@@ -1,4 +1,4 @@
-//! The ledger's stored types, frozen at each released level. `docs/formats/ledger.md` says where they are written.
+//! The ledger's stored types, frozen at each released level. `docs/reference/formats/ledger.md` says where they are written.
 //!
 //! The ledger's types in memory are free to change. They are matched with these by the names of fields and
 //! variants: see [`convert`].

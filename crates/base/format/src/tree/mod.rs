@@ -1,4 +1,4 @@
-//! The tree format, as `docs/formats/trees.md` describes it. Nothing here does I/O.
+//! The tree format, as `docs/reference/formats/trees.md` describes it. Nothing here does I/O.
 //!
 //! A snapshot's root is the [`DirectoryNode`] of `/`. A directory is a search tree of such nodes, with its
 //! [`Entry`]s in the leaves. A big file is a tree of [`Extent`]s. Both split where their content says so,

@@ -1,4 +1,4 @@
-//! Rule 20: what a voter does after every restart, since it can't tell whether its disk is old.
+//! What a voter does after every restart, since it can't tell whether its disk is old (rule 20).
 //!
 //! It may have forgotten votes and acknowledgements, and others may still be counting them. Every quorum
 //! that they could complete holds one of its witnesses (see `Voters::is_witnessed`), so it goes through these:

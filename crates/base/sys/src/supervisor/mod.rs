@@ -1,5 +1,7 @@
 //! Splits a process into a supervisor and a worker, so that the worker can be abandoned.
 //!
+//! # Rule 48: A stuck backup blocks no other process
+//!
 //! Once a FUSE server has taken a request, not even SIGKILL ends the wait for its answer. A process with such a thread never
 //! exits, and keeps all its descriptors. So whatever others may wait for belongs to the supervisor, which touches no file
 //! of a backup: the process id, the exit status, the pipes of the output, and the locks.

@@ -93,9 +93,9 @@ fn a_failed_job_prints_its_whole_reason() -> Result<()> {
 #[test]
 fn the_manuals_recipes_pass_the_check() -> Result<()> {
     let host = Host::new()?;
-    let manual = include_str!("../../../../../docs/run.md");
-    let recipes =
-        Vec::from_iter(manual.split("```toml\n").skip(1).filter_map(|rest| rest.split("```").next()));
+    let pages =
+        ["docs/jobs.md", "docs/run.md", "docs/volumes.md", "docs/guests.md"].map(crate::manual::Page::read);
+    let recipes = Vec::from_iter(pages.iter().flat_map(|page| page.blocks("toml")));
     assert!(recipes.len() >= 3);
     recipes
         .iter()

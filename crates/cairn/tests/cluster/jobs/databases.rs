@@ -10,10 +10,8 @@ use anyhow::Result;
 use cairn_lab::harness::wait_for;
 
 use super::Host;
-use crate::text;
+use crate::{manual::Page, text};
 
-const GUIDE: &str =
-    concat!(include_str!("../../../../../docs/run.md"), include_str!("../../../../../docs/volumes.md"));
 /// Each transaction adds the next row to both tables.
 const COUNTS: &str = "select count(*), max(id), (select count(*) from b), (select max(id) from b) from a;";
 
@@ -48,10 +46,9 @@ const MARIADB: Database = Database {
     dump: "/mariadb/shop.sql",
 };
 
-/// The first file of jobs after a heading.
-fn recipe(heading: &str) -> &'static str {
-    let after = |text: &'static str, mark| text.split_once(mark).unwrap().1;
-    after(after(GUIDE, heading), "```toml").split_once("```").unwrap().0
+/// The file of jobs under a heading of the guide to databases.
+fn recipe(heading: &str) -> String {
+    Page::read("docs/run.md").section(heading).blocks("toml")[0].to_owned()
 }
 
 struct Server(Child);
@@ -101,9 +98,9 @@ impl Database {
             writeln!(sql, "begin; insert into a values ({id}, '{pad}'); insert into b values ({id}); commit;")
         };
 
-        let of_volume = recipe("# Snapshots of LVM")
+        let guide = Page::read("docs/volumes.md")
             .replace(r#""/var/lib/postgresql", "/var/lib/mysql""#, "'$W/disk/data'");
-        assert!(of_volume.contains("$W"));
+        let of_volume = guide.block_with("$W");
         let (stop, stopped) = std::sync::mpsc::channel::<()>();
         let writer = thread::spawn(move || {
             let goes_on = |_: &u64| stopped.try_recv() == Err(std::sync::mpsc::TryRecvError::Empty);
@@ -120,8 +117,7 @@ impl Database {
             Ok((snapshot.as_str().unwrap().into(), committed))
         };
         // The second of the volume takes what is unchanged from the first.
-        let (_, dumped, volume) =
-            (back_up(&of_volume)?, back_up(recipe(self.heading))?, back_up(&of_volume)?);
+        let (_, dumped, volume) = (back_up(of_volume)?, back_up(&recipe(self.heading))?, back_up(of_volume)?);
         drop(stop);
         writer.join().unwrap()?;
         assert!(load.wait()?.success() && self.transactions(&host)? > volume.1);
@@ -163,7 +159,7 @@ fn the_postgresql_recipe_saves_or_names_every_database() -> Result<()> {
     );
     std::fs::write(host.path("setup.sql"), sql)?;
     host.sh(&format!("{} <setup.sql", POSTGRES.client))?;
-    host.write_jobs(recipe(POSTGRES.heading))?;
+    host.write_jobs(&recipe(POSTGRES.heading))?;
     let ended = host
         .command(&[])
         .env("PGSERVICE", "local")
@@ -187,7 +183,7 @@ fn the_mariadb_recipe_saves_every_database_with_its_history() -> Result<()> {
         create table prices (x int) with system versioning; insert into prices values (4711); update prices set x = 2;";
     std::fs::write(host.path("setup.sql"), sql)?;
     host.sh("mariadb <setup.sql; echo default-character-set=latin1 >>.my.cnf")?;
-    host.write_jobs(recipe(MARIADB.heading))?;
+    host.write_jobs(&recipe(MARIADB.heading))?;
     host.run(&[], 0)?;
     assert!(host.cairn(&["dump", "latest", "/mariadb/café.sql"])?.contains("(4711,"));
     host.cairn(&["dump", "latest", "/mariadb/two\nlines.sql"]).map(drop)

@@ -20,6 +20,20 @@ fn a_view_that_is_mounted_read_only_is_restored_through_its_origin() -> Result<(
     )
 }
 
+#[test]
+fn two_views_of_an_unsaved_folder_are_restored_through_the_writable_one() -> Result<()> {
+    script(
+        r#"put data/page; mkdir -p srv/rw srv/ro
+        for order in 'rw ro' 'ro rw'; do
+            for mode in $order; do mount --bind -o $mode data srv/$mode; done
+            cairn backup srv
+            rm data/page; put data/new; in_place --delete; [ -e data/page ]; [ ! -e data/new ]
+            rm data/page; cairn restore latest srv --strip-prefix $W/srv; [ -e data/page ]
+            umount srv/rw srv/ro
+        done"#,
+    )
+}
+
 /// As on Btrfs, where `/` is the subvolume `@`.
 #[test]
 fn what_is_excluded_is_safe_where_the_root_shows_inside_a_mount_of_its_pool() -> Result<()> {

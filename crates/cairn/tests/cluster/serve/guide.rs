@@ -8,12 +8,12 @@ fn the_guide_for_panels_works() -> Result<()> {
     site.server.send(ROOT, "DELETE", "/v1/accounts/ann", Value::Null)?;
     site.back_up()?;
     site.shell(ANN, "echo defaced >home/ann/www/index.html")?;
-    let guide = include_str!("../../../../../docs/panels.md")
+    let guide = crate::manual::Page::read("docs/panels.md")
         .replace("1001", &ANN.to_string())
         .replace("/run/cairn-serve", text(site.folder.path()))
         .replace("/home/acme", &site.home("ann"))
         .replace("wait_for \"$task\"", "wait_for \"$task\"; grep welcome home/ann/www/index.html");
-    let script = String::from_iter(guide.split("```").filter_map(|part| part.strip_prefix("sh\n")));
+    let script = guide.script();
     site.shell(0, &format!("set -uxo pipefail\n{script}\ntar -tf www.tar | grep cat.jpg"))?;
     assert_eq!(fs::read_to_string(site.home("ann/www/index.html"))?, "defaced\n");
     Ok(())

@@ -105,6 +105,31 @@ fn nothing_is_overwritten_that_the_undo_point_could_not_hold() -> Result<()> {
 }
 
 #[test]
+fn a_restore_of_missing_files_finishes_what_a_killed_one_made_unless_the_customer_has_changed_it()
+-> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(0, "cd home/ann; chgrp -R 33 www; chmod 2750 www; chmod 640 www/index.html")?;
+    site.back_up()?;
+    // The file's change time must be after the task's end, and its clock moves in ticks.
+    let close = "now=$(date +%s%3N); until chmod 600 index.html; [ $(stat -c %.3Z index.html | tr -d .) -gt $now ]; do :; done";
+    for (change, state, expected) in
+        [(":", "done", "2750 33\n640 33\n"), (close, "incomplete", &format!("2750 33\n600 {ANN}\n"))]
+    {
+        site.shell(ANN, "rm -r home/ann/www")?;
+        site.hold_next_restore()?;
+        let killed = site.ask_restore(&format!("before {state}"), "missing", "ann/www")?.json()?;
+        signal(site.cluster.hooks().reached(MIDWAY)?, Signal::KILL);
+        assert_eq!(site.server.ended(&killed)?["state"], "failed");
+        site.cluster.hooks().release(MIDWAY)?;
+        site.shell(ANN, &format!("cd home/ann/www; {change}"))?;
+        let task = site.restore(state, "missing", "ann/www")?;
+        let rights = site.shell(0, "stat -c '%a %g' home/ann/www{,/index.html}")?;
+        assert_eq!([word(&task["state"]), rights], [state, expected], "{task}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_restore_that_is_broken_off_says_so_can_be_undone_and_is_not_run_twice() -> Result<()> {
     let Some(mut site) = Site::start(&[])? else { return Ok(()) };
     site.shell(ANN, "head -c 1M /dev/urandom >home/ann/www/large")?;

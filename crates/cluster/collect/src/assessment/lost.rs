@@ -51,6 +51,7 @@ impl Step<Assessment> for ListLost {
     type Report = Vec<u64>;
 
     async fn run(self, share: Arc<Share<Assessment>>) -> Result<Vec<u64>> {
+        share.cluster.env.step("collect.listing_lost").await;
         let (table, all) = (share.table(), Arc::new(Mutex::new(Vec::new())));
         let found = all.clone();
         let find = move |_: &Share<Assessment>, slice: Slice, _: &mut [_]| {

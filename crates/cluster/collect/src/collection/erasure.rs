@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::victims::{Candidate, Condition};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
-/// No chunk stays for longer than this after its last snapshot has gone. `docs/security.md` promises it.
+/// No chunk stays for longer than this after its last snapshot has gone. `docs/reference/collection.md` promises it.
 const ERASE_WITHIN: Duration = DAY.saturating_mul(30);
 /// For the sake of erasure, a day's rounds should copy at most this share of the live data. In a steady state they copy less.
 const DAILY_DIVISOR: u64 = 20;

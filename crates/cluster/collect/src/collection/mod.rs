@@ -1,7 +1,38 @@
-//! Collection (rules 11-16), as `docs/collection.md` describes it. Read [`round`] first, and then [`attempt`].
+//! Collection (rules 11-16), as `docs/design/collection.md` describes it. Read [`round`] first, and then [`attempt`].
 //!
 //! The coordinator's stages are in [`choose`] and [`batch`], and the workers' steps in [`lifetimes`], [`tally`],
 //! [`nominate`], [`plan`] and [`carry`].
+//!
+//! # Rule 11: Choose
+//!
+//! A first mark chooses the victims among the packs of settled writers, and their live chunks are copied forward. A
+//! pack whose garbage is about to turn 30 days old is a victim whatever that costs. A pack that makes restores slow is
+//! a victim within a budget.
+//!
+//! A grace period spares what crashed backups uploaded. That is only policy, and no backup relies on it. When the code
+//! is narrowed, the copies inherit the grace period.
+//!
+//! # Rule 12: Condemn
+//!
+//! Condemning the victims raises the epoch. They stay readable. A collector that takes over condemns them anew.
+//!
+//! # Rule 13: Drain
+//!
+//! The collector waits until each open backup has acknowledged that epoch, or has been evicted.
+//!
+//! # Rule 14: Mark again
+//!
+//! The second mark starts from the snapshots that are listed, pinned or in the trash (rule 35), at one position after
+//! the drain. Every marked chunk that has no verified, sound copy outside the victims is rescued.
+//!
+//! If a tree or a segment can't be read, the attempt stops. The next attempt may leave out the snapshots of such a
+//! tree, if it spares every pack in their hosts' bounds (rule 33), and every chunk of a lost pack.
+//!
+//! # Rule 15: Retire
+//!
+//! One step retires the victims that weren't pinned at that same position. The ledger refuses it if another collector
+//! has taken over, or if a pack has been lost since. The pinned victims are withdrawn, and become the next round's
+//! victims.
 
 mod attempt;
 mod batch;

@@ -1,4 +1,8 @@
 //! Asking the index.
+//!
+//! # Rule 9: An index server must have reached the client's epoch
+//!
+//! A client accepts "present" only from an index server that has applied the client's epoch or a later one.
 
 mod claims;
 mod patience;

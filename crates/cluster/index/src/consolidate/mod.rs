@@ -2,6 +2,11 @@
 //!
 //! Nothing depends on the plan being the only one: a job changes the index in one ledger step that names its
 //! exact inputs, so of two jobs over one segment the second is refused, and leaves only garbage.
+//!
+//! # Rule 17: Consolidation leaves no hole
+//!
+//! A job writes its outputs, checks them against its inputs, and only then swaps them in. Long readers pin a version of
+//! the list of segments.
 
 mod merge;
 mod plan;

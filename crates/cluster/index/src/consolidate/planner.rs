@@ -6,6 +6,7 @@ use std::{
 };
 
 use cairn_core::{ErrorKind, NodeId, ObjectId, Position, Result, SegmentRef};
+use cairn_env::Backoff;
 use cairn_ledger::{ClusterMap, Command, Ledger};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -27,8 +28,7 @@ const PAUSE_PER_SEGMENT: Duration = Duration::from_micros(4);
 const FEWEST_JOBS: usize = 2;
 const MOST_JOBS_FOR_CORES: usize = 6;
 /// After a failure a job's inputs rest. The time doubles for as long as no job succeeds.
-const FIRST_REST: Duration = Duration::from_millis(250);
-const LONGEST_REST: Duration = Duration::from_secs(8);
+const REST: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
 /// A segment that was found sound isn't checked again for this long, so false reports can't tie it up.
 const CLEARED_FOR: Duration = Duration::from_secs(10);
 
@@ -67,7 +67,7 @@ pub(super) struct Planner<'a> {
     load: BTreeMap<NodeId, usize>,
     /// The segments and packs that jobs are working on.
     busy: BTreeSet<ObjectId>,
-    rest: Duration,
+    rest: Backoff,
     gather_at: Option<Instant>,
     last_retirement: Position,
     /// Segments that may have entries of packs that were retired after they were last looked at.
@@ -89,7 +89,7 @@ impl<'a> Planner<'a> {
             running: BTreeMap::new(),
             load: BTreeMap::new(),
             busy: BTreeSet::new(),
-            rest: FIRST_REST,
+            rest: REST,
             gather_at: None,
             last_retirement: Position(0),
             unsampled: BTreeSet::new(),
@@ -194,7 +194,7 @@ impl<'a> Planner<'a> {
             *self.load.entry(node.id).or_default() += 1;
             self.busy.extend(job.inputs());
             let (caller, replica) = (env.clone(), self.consolidator.replica.clone());
-            let (endpoint, node, rest) = (node.endpoint(), node.id, self.rest);
+            let (endpoint, node, mut rest) = (node.endpoint(), node.id, self.rest);
             let call = async move {
                 let request = Consolidate(job);
                 let outcome = tokio::select! {
@@ -205,7 +205,7 @@ impl<'a> Planner<'a> {
                 match &outcome {
                     // The next plan must see the swap.
                     Ok(position) => replica.reach(*position).await,
-                    Err(_) => sleep(rest).await,
+                    Err(_) => rest.wait().await,
                 }
                 Ended { job: request.0, lane, node, planned, outcome: outcome.map(drop) }
             };
@@ -225,7 +225,11 @@ impl<'a> Planner<'a> {
         } else if lane == Lane::Purge && outcome.is_ok() {
             job.inputs().for_each(|input| _ = self.unsampled.remove(&input));
         }
-        self.rest = if outcome.is_ok() { FIRST_REST } else { LONGEST_REST.min(2 * self.rest) };
+        if outcome.is_ok() {
+            self.rest = REST;
+        } else {
+            self.rest.next_pause();
+        }
         if matches!(job, Job::Rebuild(_)) && outcome.is_ok() {
             self.cleared.extend(job.inputs().map(|id| (id, Instant::now())));
         }

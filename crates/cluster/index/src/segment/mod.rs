@@ -1,4 +1,4 @@
-//! The segment format, without I/O. `docs/formats/segment.md` has the byte layout.
+//! The segment format, without I/O. `docs/reference/formats/segment.md` has the byte layout.
 //!
 //! ```text
 //! header  head_block*  tail_block*

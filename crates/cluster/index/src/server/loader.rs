@@ -7,6 +7,7 @@ use std::{
 };
 
 use cairn_core::{Epoch, IdRange, Result};
+use cairn_env::Backoff;
 use cairn_ledger::{Listing, Node};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until};
@@ -40,6 +41,7 @@ pub(super) const ALERT_FOR: Duration = Duration::from_secs(5);
 /// The pause before loading again what has failed. It doubles for as long as anything keeps failing.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+const LATER_PAUSES: Backoff = Backoff::new(FIRST_PAUSE.saturating_mul(2), LONGEST_PAUSE);
 /// Looking for stray files goes through every table, of which a large index gives each server tens of thousands.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
@@ -65,7 +67,7 @@ pub(super) struct Loader {
     tables_loading: BTreeSet<String>,
     lanes_loading: BTreeSet<Lane>,
     retry_at: Instant,
-    pause: Duration,
+    backoff: Backoff,
     warned: Option<Instant>,
     /// Every file that may be on the disk.
     files: BTreeSet<String>,
@@ -85,7 +87,7 @@ impl Loader {
             tables_loading: BTreeSet::new(),
             lanes_loading: BTreeSet::new(),
             retry_at: Instant::now(),
-            pause: FIRST_PAUSE,
+            backoff: LATER_PAUSES,
             warned: None,
             files: files.into_iter().collect(),
             may_have_stray_files: true,
@@ -325,9 +327,13 @@ impl Loader {
             }
             ranges.iter_mut().for_each(|served| served.coverage.note_failed(&listing, failure));
             if let Some(since) = Instant::now().checked_duration_since(self.retry_at) {
-                self.pause =
-                    if since > LONGEST_PAUSE { FIRST_PAUSE } else { LONGEST_PAUSE.min(2 * self.pause) };
-                self.retry_at = Instant::now() + self.pause;
+                let pause = if since > LONGEST_PAUSE {
+                    self.backoff = LATER_PAUSES;
+                    FIRST_PAUSE
+                } else {
+                    self.backoff.next_pause()
+                };
+                self.retry_at = Instant::now() + pause;
             }
         }
     }

@@ -7,6 +7,7 @@ use std::{
 };
 
 use cairn_core::NodeId;
+use cairn_env::Backoff;
 use cairn_ledger::{ClusterMap, SlotMove, messages::NodeReport, policy::domains::Domains};
 use tokio::time::Instant;
 
@@ -21,8 +22,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 pub struct Standstills {
     /// How many shards each node lacks, and since when.
     lacking: BTreeMap<NodeId, (u64, Instant)>,
-    /// By giver and taker: when a move was last taken back, and for how long no other is tried.
-    pauses: BTreeMap<(NodeId, NodeId), (Instant, Duration)>,
+    /// By giver and taker: when a move was last taken back, for how long no other is tried, and the later pauses.
+    pauses: BTreeMap<(NodeId, NodeId), (Instant, Duration, Backoff)>,
 }
 
 impl Standstills {
@@ -31,17 +32,18 @@ impl Standstills {
     }
 
     fn is_stuck(&self, pair: (NodeId, NodeId)) -> bool {
-        self.pauses.get(&pair).is_some_and(|(since, pause)| since.elapsed() < *pause)
+        self.pauses.get(&pair).is_some_and(|(since, pause, _)| since.elapsed() < *pause)
     }
 
     /// Several slots may be taken back at once, which is one try.
     fn pause(&mut self, pair: (NodeId, NodeId)) {
-        let pause = match self.pauses.get(&pair) {
-            Some(&(_, pause)) if self.is_stuck(pair) => pause,
-            Some(&(_, pause)) => LONGEST_PAUSE.min(pause * 2),
-            None => SHORTEST_PAUSE,
-        };
-        self.pauses.insert(pair, (Instant::now(), pause));
+        let is_new_try = !self.is_stuck(pair);
+        let first = (Instant::now(), Duration::ZERO, Backoff::new(SHORTEST_PAUSE, LONGEST_PAUSE));
+        let (since, pause, backoff) = self.pauses.entry(pair).or_insert(first);
+        *since = Instant::now();
+        if is_new_try {
+            *pause = backoff.next_pause();
+        }
     }
 
     /// The moves that undo those of a node that stands still. A slot goes back only to a node that may keep it.
@@ -51,7 +53,7 @@ impl Standstills {
         report_of: impl Fn(NodeId) -> Option<&'a NodeReport>,
     ) -> Vec<SlotMove> {
         let now = Instant::now();
-        self.pauses.retain(|_, (since, _)| now - *since < LONGEST_PAUSE * 2);
+        self.pauses.retain(|_, (since, ..)| now - *since < LONGEST_PAUSE * 2);
         let lack = |node: NodeId| {
             let count = report_of(node)?.missing_shards.filter(|&count| count > 0)?;
             let known = self.lacking.get(&node).copied().filter(|&(known, _)| known == count);

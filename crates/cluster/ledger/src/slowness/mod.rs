@@ -3,6 +3,12 @@
 //! Each node [`Meters`] its parts, and reports the totals. The leader's [`Judge`] compares the nodes, and its verdict
 //! goes into the map as [`crate::Node::slow`]. Whatever has a choice of nodes then prefers the others, and
 //! requests that are under way leave it ([`crate::LedgerClient::until_slow`]).
+//!
+//! # Rule 31: Slowness changes preferences only
+//!
+//! The verdict changes which nodes are preferred, and never what counts as stored. A client's own deadlines cover only
+//! what the leader can't see, such as one network path or one disk of many, and mark no node as slow. Any node passes a
+//! host's request on to a leader that the host can't reach.
 
 mod judge;
 mod meters;

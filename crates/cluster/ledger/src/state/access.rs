@@ -1,4 +1,9 @@
 //! Who may issue each command.
+//!
+//! # Rule 36: Every command and request names who may issue it
+//!
+//! One that a node passes on counts only with its sender's signature. The leader's commands come only from its own
+//! process. Under a lock, every node's process confirms its commands. The ledger records what people change and read.
 
 use cairn_core::{Principal, Result, ensure};
 use cairn_env::Access;

@@ -1,4 +1,10 @@
 //! How many backups may run, and which have been stopped (rule 32). The leader keeps the queue of those that wait.
+//!
+//! # Rule 32: Backups wait for their turn
+//!
+//! The ledger opens no backup beyond the policy's limit, unless its host is too old to wait. The leader's queue is
+//! outside the log. The stalest series goes first, and first backups get only half of the places while others wait. A
+//! backup that was stopped never begins another pass.
 
 use cairn_core::{Error, WriterId, error};
 

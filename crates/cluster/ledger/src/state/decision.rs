@@ -2,6 +2,12 @@
 //!
 //! The leader chooses with [`crate::policy`], on a state that may be a few commits old. What is checked here is only
 //! what safety needs, so that policy can change without changing the meaning of a log.
+//!
+//! # Rule 24: What a released command does never changes
+//!
+//! The command carries the leader's decision, and `apply` only checks it. Everything is written at the cluster's
+//! *level*, which rises once every member supports the next one. From level 5, a stored struct grows by a numbered
+//! field. That field isn't written while it has its default value, so the digests of two releases agree.
 
 use std::collections::BTreeSet;
 

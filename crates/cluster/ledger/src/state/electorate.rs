@@ -2,6 +2,14 @@
 //!
 //! A backup or a person's change is confirmed only once most of the members have applied it, and a recovery begins only once most of
 //! them have promised to apply no more. The two sets share a node, so a ledger and its successor never both confirm.
+//!
+//! # Rule 43: Most of the members confirm each change
+//!
+//! The *electorate* is the members, less those that the admin has declared gone. It changes by one node at a time, and
+//! each node notes it on disk before it acknowledges.
+//!
+//! With a witness, "most" means most of the nodes in most of the sites. The way to count is stored, and it changes
+//! through a step that demands both counts. A recovery there seals so many nodes that any one may lose its seal.
 
 use std::collections::BTreeMap;
 

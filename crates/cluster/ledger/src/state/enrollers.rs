@@ -2,6 +2,11 @@
 //!
 //! Only the admin can sign a certificate, so an operator who enrols is given a stock of them, for ids that the ledger sets
 //! aside. Such a certificate is refused until a host has been enrolled under its id.
+//!
+//! # Rule 53: A limited operator stays within the role
+//!
+//! An operator who enrols adds only new names, under the numbers that were set aside for it. A support operator holds
+//! one group's key, and pins only the snapshots of that group's hosts.
 
 use std::collections::BTreeSet;
 

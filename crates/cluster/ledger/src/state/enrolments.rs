@@ -1,4 +1,9 @@
 //! What makes a host the one that it is, from level 5: a random id, and keys of its own. Its name is only a label.
+//!
+//! # Rule 44: Hosts are matched by id, never by name
+//!
+//! A snapshot's record names its host's id and its key, and the ledger refuses any other. Every key derives from the
+//! admin's. A rotation adds a key, and the first key goes on naming the host's series.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

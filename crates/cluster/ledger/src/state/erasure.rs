@@ -3,6 +3,11 @@
 //! A snapshot keeps its id, its place and its holds. The record that it had goes to the trash as a *former version*, under
 //! an id of its own. There it waits out the grace period, the lock and the snapshot's holds like anything that was forgotten
 //! (rule 35), but it is never listed again. To undo an erasure is to replace the record once more.
+//!
+//! # Rule 54: Only the admin's revision replaces a snapshot's record
+//!
+//! The version that the revision was made from must still be a root. Wherever two records of one snapshot meet, the
+//! later revision counts. So no code may assume that a snapshot's id fixes its tree.
 
 use std::collections::BTreeSet;
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{Actor, Command, Ledger, Recovery, Remnant, Role};
 
 /// An image that lacks more of the lone voter's deeds than this can't be shown to be harmless.
-const LONE_DEEDS_KEPT: usize = 1024;
+const SINGLE_VOTER_COMMITS_KEPT: usize = 1024;
 
 /// A commit that someone may rely on. Two histories that have the same one agree up to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,18 +84,18 @@ impl Ledger {
     }
 
     /// Oldest first. What nodes note of themselves is no deed, since they do that at every start.
-    pub fn lone_deeds(&self) -> impl DoubleEndedIterator<Item = Deed> {
-        self.lone_deeds.iter().copied()
+    pub fn single_voter_commits(&self) -> impl DoubleEndedIterator<Item = Deed> {
+        self.single_voter_commits.iter().copied()
     }
 
-    pub(super) fn note_lone_deed(&mut self, by: Principal, time: Timestamp, command: &Command) {
+    pub(super) fn note_single_voter_commit(&mut self, by: Principal, time: Timestamp, command: &Command) {
         let is_deed = !matches!(by, Principal::Node(_))
             || command.is_change()
             || matches!(command, Command::Open { .. });
         if is_deed && self.level() >= Level::FOURTH && !self.has_several_voters() {
-            self.lone_deeds.push_back(Deed(self.position, time));
-            if self.lone_deeds.len() > LONE_DEEDS_KEPT {
-                self.lone_deeds.pop_front();
+            self.single_voter_commits.push_back(Deed(self.position, time));
+            if self.single_voter_commits.len() > SINGLE_VOTER_COMMITS_KEPT {
+                self.single_voter_commits.pop_front();
             }
         }
     }
@@ -105,7 +105,7 @@ impl Ledger {
     /// it may have opened since, whose numbers the other history has used for other objects.
     pub fn writers_to_give_up(&self, theirs: &[Deed]) -> Option<Range<WriterId>> {
         let (deeds_since, Deed(parting, _)) =
-            self.lone_deeds().rev().enumerate().find(|(_, deed)| theirs.contains(deed))?;
+            self.single_voter_commits().rev().enumerate().find(|(_, deed)| theirs.contains(deed))?;
         // Each opening is a deed.
         let end = self.last_writer.0 + 1;
         let writers = WriterId(end.saturating_sub(deeds_since as u64))..WriterId(end);

@@ -40,7 +40,7 @@ rows::rows!(Ledger {
         29 declared_gone: OneRow,
         30 known_mirrors: OneRow,
         31 kept_locks: Rows,
-        32 lone_deeds: Rows,
+        32 single_voter_commits: Rows,
     }
     catalog { 25 audit: Rows }
     unstored { lacks_catalog }

@@ -2,6 +2,14 @@
 //!
 //! A virtual machine can go back to an image of its memory while its backup is open. It then uses names again, and
 //! relies on packs that it has since told the collector it doesn't need. It can't know that, so the ledger must.
+//!
+//! # Rule 26: The ledger's record of a writer is the truth
+//!
+//! Each commit of a backup names a hash of the commits before it, and counts only if it is the next one or repeats the
+//! last. No part of a commit is ever dropped. A node compares a repeated shard with the one that it holds. A writer
+//! that fails either test is fenced.
+//!
+//! A host also tells the leader how far it has seen the ledger come, and a leader that is behind that refuses it.
 
 use cairn_core::{Error, Numbered, ObjectRef, Principal, Result, WriterId, ensure, error, numbered};
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,16 @@
 //! What a successor owes to the ledgers before it. Whatever any of them protected stays protected (rule 42).
+//!
+//! # Rule 42: Protections survive a recovery or a fill
+//!
+//! If the protections can't be known, every snapshot is held. No number gets a second meaning, and a merge loses no
+//! snapshot that either side lists. Every node notes the protections on its disk.
+//!
+//! A node that hears of a successor leaves Raft for good. Nodes accept only nodes of their own founding, and refuse a
+//! credential that the ledger didn't issue. A node serves stored bytes to a host or an operator only within two seconds
+//! of hearing from a leader.
+//!
+//! A placement that is ahead of every catalog proves that commits are missing, and the catalog's trash is then listed
+//! again. A recovery doesn't end while a snapshot that a placement knew is missing.
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -35,7 +35,7 @@ pub(super) struct Additions {
     #[serde(with = "super::cautious")]
     bounds_of_hosts: OrdMap<HostId, Arc<Bound>>,
     #[serde(with = "super::cautious")]
-    lone_deeds: Vector<Deed>,
+    single_voter_commits: Vector<Deed>,
 }
 
 impl Additions {
@@ -45,7 +45,7 @@ impl Additions {
             inherited: ledger.inherited.clone(),
             doubts: ledger.snapshots.doubts.clone(),
             bounds_of_hosts: ledger.snapshots.bounds_of_hosts.clone(),
-            lone_deeds: ledger.lone_deeds.clone(),
+            single_voter_commits: ledger.single_voter_commits.clone(),
             ..Self::from_subjects(ledger.kept_locks.clone(), ledger.known_mirrors.clone())
         }
     }
@@ -56,7 +56,7 @@ impl Additions {
         ledger.inherited = self.inherited;
         ledger.snapshots.doubts = self.doubts;
         ledger.snapshots.bounds_of_hosts = self.bounds_of_hosts;
-        ledger.lone_deeds = self.lone_deeds;
+        ledger.single_voter_commits = self.single_voter_commits;
         ledger
     }
 

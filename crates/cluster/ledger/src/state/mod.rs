@@ -186,7 +186,7 @@ pub struct Ledger {
     /// The last commits from the time when the ledger had only one voter.
     #[n(32)]
     #[serde(with = "cautious")]
-    lone_deeds: imbl::Vector<Deed>,
+    single_voter_commits: imbl::Vector<Deed>,
 }
 
 impl Ledger {
@@ -221,7 +221,7 @@ impl Ledger {
         if link.map_or(Ok(false), |link| self.is_repeat(by, link))? {
             return Ok(Outcome::Done);
         }
-        self.note_lone_deed(by, time, &command);
+        self.note_single_voter_commit(by, time, &command);
         let events = self.events_of(by, time, &command);
         let outcome = self.carry_out(by, time, command, decision.as_ref())?;
         for event in events {

@@ -1,4 +1,15 @@
 //! How a slot that has moved comes to count, and a drained node to leave.
+//!
+//! # Rule 23: A moved slot counts only once no writer can write to its old node
+//!
+//! A backup commits what it has stored, and then releases its old groups. Until then, the slot counts only while its
+//! old and new nodes have all its shards between them.
+//!
+//! A read error may mark a pack lost, which can be undone. So an old node is let go only once it has handed a lost
+//! object's shard over, or lacks it with all its disks listed. A node that was drained while it was down counts as
+//! empty, but keeps its shards while a lost pack may need them.
+//!
+//! A drain or a change of the code begins only if its plan can end. A move that can't finish gets another target.
 
 use cairn_core::{GroupId, Level, NodeId, Position, Principal, Result, WriterId, ensure};
 

@@ -2,6 +2,12 @@
 //!
 //! A host is charged for the chunks that it uploaded, after compression and before parity, until collection frees them.
 //! The charge follows them when collection copies them. Reusing another host's chunk costs nothing.
+//!
+//! # Rule 40: A quota counts uncommitted data too
+//!
+//! Under a quota, each node counts what it has been sent that isn't committed yet, and one node counts that for all.
+//! The leader asks the nodes for each new pack's length. A host isn't charged for what a fill copied for it, until that
+//! has been collected.
 
 use std::collections::BTreeMap;
 

@@ -269,7 +269,7 @@ impl Ledger {
             recovery: _,
             growth: _,
             stopped: _,
-            lone_deeds: _,
+            single_voter_commits: _,
             declared_gone: _,
             lacks_catalog: _,
         } = self;
@@ -482,7 +482,8 @@ impl Ledger {
 
     /// Drops what holds only for the commits, packs and snapshots that one ledger has seen come.
     pub(super) fn drop_first_hand_knowledge(&mut self) {
-        (self.snapshots.doubts, self.snapshots.bounds_of_hosts, self.lone_deeds) = Default::default();
+        (self.snapshots.doubts, self.snapshots.bounds_of_hosts, self.single_voter_commits) =
+            Default::default();
     }
 
     /// `None` unless a recovery is needed or under way.

@@ -4,6 +4,15 @@
 //! lost and that the bound covers. Collection moves chunks without knowing whose they are, so every bound covers the
 //! packs that nodes wrote, and those that held the surviving copy of a duplicate. A bound that a loss touches is
 //! dropped, and its snapshot then waits for the assessment like any other.
+//!
+//! # Rule 33: A loss concerns only the series whose bounds it touches
+//!
+//! A series' bound is its parent's bound, and the writers of the packs that the backup wrote or reused. A loss outside
+//! the bound leaves the parent whole. After a loss inside it, a backup may still trust its parent. But the ledger
+//! refuses the commit until the assessment has cleared that parent, or the backup has itself found none of the lost
+//! chunks in it.
+//!
+//! Each host also has a bound for all its snapshots, which lasts until a lost pack in it is retired.
 
 use std::{collections::BTreeSet, sync::Arc};
 

@@ -1,5 +1,10 @@
 //! Which rules of expiry each series has, and the holds that keep snapshots whatever those say. `cairn-upkeep` applies
 //! the rules. The ledger itself refuses to let go of what is on hold.
+//!
+//! # Rule 39: A snapshot on hold is neither forgotten nor discarded
+//!
+//! When a backup finds that its source has lost data, the last snapshot from before that is held without a time limit.
+//! A series ends only once both the ledger's age and the nodes' clocks say that it has stopped.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

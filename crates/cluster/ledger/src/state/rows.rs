@@ -2,7 +2,7 @@
 //!
 //! A row has a *path*, which is the numbers of the fields that lead to it and then its key, and a value. Every field belongs
 //! to one of two halves. The *placement* is what any node needs to serve, sweep, repair and judge access. The *catalog* is
-//! the rest: snapshots, jobs and the audit record. `docs/formats/ledger.md` has the bytes.
+//! the rest: snapshots, jobs and the audit record. `docs/reference/formats/ledger.md` has the bytes.
 
 use std::collections::BTreeMap;
 

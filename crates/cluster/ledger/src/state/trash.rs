@@ -2,6 +2,15 @@
 //!
 //! They stay roots of collection until `Discard` lets them go, so nothing else needs to know of the lock. Every time
 //! here is an [`Age`], which no setting of a clock can hasten.
+//!
+//! # Rule 35: A forgotten snapshot waits in the trash
+//!
+//! A collection discards it only after its grace period and its lock have passed. Only the leaders' monotonic clocks
+//! advance the age. A leader commits the age hourly while either period runs, and when one ends. A shorter lock waits
+//! out the old one.
+//!
+//! A pack that the admin rejects under a lock is not retired until that lock has passed, since the verdict may be
+//! false.
 
 use std::time::Duration;
 

@@ -1,4 +1,13 @@
 //! A writer's life: open, then closed, then settled.
+//!
+//! # Rule 7: A writer pins the snapshot that it relies on
+//!
+//! A backup opens at the current epoch and pins its parent, which must be listed. The host's file cache and signatures
+//! vouch only for what is in that parent. A restore pins its snapshot, and the reader of a forgotten snapshot is
+//! evicted only after 15 leases.
+//!
+//! An import (`backup --time`) is a backup's parent only if its series has no backup, and no backup expires because of
+//! an import.
 
 use cairn_core::{
     Epoch, HostId, Level, NodeId, Numbered, ObjectRef, Position, Principal, Result, SegmentRef, SnapshotId,

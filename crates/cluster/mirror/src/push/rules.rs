@@ -2,6 +2,18 @@
 //!
 //! After a push, no listed snapshot needs a pack that is dated as unneeded. So a pack's date is never earlier than that
 //! of a forgotten snapshot which needs it, and dropping both by one delay leaves every remaining snapshot whole (rule 38).
+//!
+//! # Rule 38: No snapshot in a mirror outlasts its chunks
+//!
+//! A pack is dated as unneeded only by a push that could read every tree of every listed snapshot. A snapshot is dated
+//! by the first push that finds it forgotten. A push that can't read a tree clears every pack's date. A snapshot that
+//! is locked or held past its delay is marked. Only the ledger that wrote a manifest, or a successor that has had all
+//! its snapshots, may write the next.
+//!
+//! A fill lists each snapshot under its row's host, and puts a forgotten one in the trash. It takes over the
+//! protections and that list before any backup runs. A snapshot is read, or trusted as a parent, only once all its
+//! packs have come. Nothing is pushed or forgotten until the fill's check has a verdict, and nothing expires or is
+//! collected until the check has passed.
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -1,4 +1,9 @@
 //! Writing objects.
+//!
+//! # Rule 2: No object's name recurs
+//!
+//! Every object contains its writer's number, and each attempt to write takes a new sequence number. So a retry can't
+//! recreate a name that is queued for deletion.
 
 use std::{
     sync::{
@@ -12,7 +17,7 @@ use bytes::Bytes;
 use cairn_core::{
     Context, Error, ErrorKind, Level, NodeId, ObjectId, ObjectKind, ObjectRef, Result, Spares, ensure, error,
 };
-use cairn_env::Env;
+use cairn_env::{Backoff, Env};
 use cairn_format::pack::{Pack, PackBuilder, TEST_MEMORY};
 use cairn_ledger::{ClusterMap, Group, Lease};
 use tokio::{
@@ -184,6 +189,7 @@ impl ObjectWriter {
             _ => None,
         };
         let (mut attempt, mut first_failure) = (0, None);
+        let mut backoff = Backoff::new(Duration::from_millis(64), Duration::from_millis(1024));
         loop {
             let on_its_way = if kind == ObjectKind::Pack { Some(this.packs_gate.read().await) } else { None };
             this.lease.epoch()?;
@@ -212,7 +218,7 @@ impl ObjectWriter {
             }
             tracing::debug!(%error, "writing an object again");
             if attempt > 1 {
-                sleep(Duration::from_millis(16 << attempt.min(6))).await;
+                backoff.wait().await;
             }
         }
     }

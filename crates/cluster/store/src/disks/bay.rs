@@ -10,10 +10,11 @@ use std::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use cairn_core::{Result, ensure};
-use cairn_env::Disk;
+use cairn_env::{Backoff, Disk};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -32,10 +33,12 @@ use crate::DiskFolder;
 const LOOKS_PER_WRITE: u32 = 20;
 /// Writes that end excuse a call for this many looks, since it may be waiting behind them.
 const LOOKS_BEHIND_WRITES: u32 = 3 * LOOKS_TO_STALL;
-/// The fewest and the most looks between two attempts to load a disk that can't be.
-const LOOKS_TO_RETRY: (u32, u32) = (4, 120);
+/// The pause between two attempts to read a disk's label.
+const SHORT_PAUSE: Duration = LOOK_EVERY.saturating_mul(4);
+/// The pauses between attempts to load a disk whose label can be read.
+const RELOAD: Backoff = Backoff::new(LOOK_EVERY.saturating_mul(8), LOOK_EVERY.saturating_mul(120));
 /// The same, for what a load couldn't read. A bad sector may hold up the whole disk for half a minute each time.
-const LOOKS_TO_REREAD: (u32, u32) = (2, 2048);
+const REREAD: Backoff = Backoff::new(LOOK_EVERY.saturating_mul(2), LOOK_EVERY.saturating_mul(2048));
 
 /// The disks that a shelf is open on. A disk has one at most, or each would delete what the other has listed.
 #[derive(Default)]
@@ -99,12 +102,12 @@ impl Bay {
 
     /// Ends once the path has left the node's settings, and its shards are no longer needed.
     pub async fn tend(mut self) {
-        let (mut looks_to_retry, mut is_spare) = (LOOKS_TO_RETRY.0, false);
+        let (mut reload, mut is_spare) = (RELOAD, false);
         while !self.try_to_leave(is_spare).await {
             let abandoned = until_abandoned(self.disks.clone(), self.place.clone(), self.is_silent.clone());
             is_spare = tokio::select! {
                 biased;
-                is_spare = self.use_once(&mut looks_to_retry) => is_spare,
+                is_spare = self.use_once(&mut reload) => is_spare,
                 () = abandoned => {
                     tracing::warn!(path = self.place.path, "a disk that hangs is left behind");
                     self.disk = None;
@@ -116,23 +119,27 @@ impl Bay {
     }
 
     /// Loads what is at the path, and serves it for as long as that lasts. Says whether it is no longer needed.
-    async fn use_once(&mut self, looks_to_retry: &mut u32) -> bool {
-        let (least, most) = LOOKS_TO_RETRY;
+    async fn use_once(&mut self, reload: &mut Backoff) -> bool {
         let identified = self.identify().await;
         // Reading a label costs nothing, but a load may.
-        *looks_to_retry = if identified.is_ok() { (*looks_to_retry * 2).min(most) } else { least };
+        let pause = if identified.is_ok() {
+            reload.next_pause()
+        } else {
+            *reload = RELOAD;
+            SHORT_PAUSE
+        };
         let loaded = match identified {
             Ok(id) => self.load(id).await,
             Err(error) => Err(error),
         };
         match loaded {
             Ok(disk) => {
-                *looks_to_retry = least;
+                *reload = RELOAD;
                 self.serve(disk).await
             }
             Err(error) => {
                 self.note(if self.is_listed() { Event::Broke(error) } else { Event::Unlisted });
-                sleep(LOOK_EVERY * *looks_to_retry).await;
+                sleep(pause).await;
                 false
             }
         }
@@ -255,7 +262,7 @@ impl Bay {
             }
         };
         // The disk can't be claimed again before that, but a swapped one mustn't wait for the old one's calls.
-        let _ = timeout(LOOK_EVERY * LOOKS_TO_RETRY.0, closed).await;
+        let _ = timeout(SHORT_PAUSE, closed).await;
         is_spare
     }
 
@@ -357,7 +364,7 @@ async fn until_abandoned(disks: Arc<Disks>, place: DiskFolder, is_silent: Arc<At
     };
     let until_silent = async || {
         loop {
-            sleep(LOOK_EVERY * LOOKS_TO_RETRY.0).await;
+            sleep(SHORT_PAUSE).await;
             if is_silent.load(Relaxed) {
                 return;
             }
@@ -393,24 +400,29 @@ async fn until_abandoned(disks: Arc<Disks>, place: DiskFolder, is_silent: Arc<At
 
 /// Keeps trying what the load couldn't read. Once that works, the next look has the disk loaded again.
 async fn reread(disk: &LoadedDisk) -> Infallible {
-    let (mut pause, longest) = (LOOK_EVERY * LOOKS_TO_REREAD.0, LOOK_EVERY * LOOKS_TO_REREAD.1);
+    let mut backoff = REREAD;
     while disk.shelf.unread_count() > 0 {
-        sleep(pause).await;
+        backoff.wait().await;
         disk.shelf.retry_unread().await;
-        pause = (pause * 2).min(longest);
     }
     std::future::pending().await
 }
 
-#[test]
-fn a_disk_is_out_of_service_while_one_read_hangs_but_not_while_many_are_slow() {
+#[cfg(test)]
+fn with_one_disk(test: impl AsyncFnOnce(Arc<Disks>)) {
     cairn_world::World::run(0, async |world| {
         let process = world.start("node", cairn_core::Principal::Admin);
         let (home, replica) =
             (process.mount(&world.drive()), cairn_ledger::Replica::new(cairn_core::NodeId(1)));
         let (unproved, _scrubbed) = tokio::sync::mpsc::channel(1);
-        let disks =
-            Disks::open(process.env(), replica, crate::Options::default(), home, unproved).await.unwrap();
+        test(Disks::open(process.env(), replica, crate::Options::default(), home, unproved).await.unwrap())
+            .await;
+    });
+}
+
+#[test]
+fn a_disk_is_out_of_service_while_one_read_hangs_but_not_while_many_are_slow() {
+    with_one_disk(async |disks| {
         let disk = disks.in_service().remove(0);
         let mut read = disks.home_calls.begin();
         for _ in 0..10 {
@@ -428,13 +440,7 @@ fn a_disk_is_out_of_service_while_one_read_hangs_but_not_while_many_are_slow() {
 
 #[test]
 fn writes_that_end_do_not_hide_a_call_that_hangs() {
-    cairn_world::World::run(0, async |world| {
-        let process = world.start("node", cairn_core::Principal::Admin);
-        let (home, replica) =
-            (process.mount(&world.drive()), cairn_ledger::Replica::new(cairn_core::NodeId(1)));
-        let (unproved, _scrubbed) = tokio::sync::mpsc::channel(1);
-        let disks =
-            Disks::open(process.env(), replica, crate::Options::default(), home, unproved).await.unwrap();
+    with_one_disk(async |disks| {
         let (disk, _call) = (disks.in_service().remove(0), disks.home_calls.begin());
         for (looks, is_in_service) in [(LOOKS_BEHIND_WRITES, true), (2 * LOOKS_TO_STALL, false)] {
             for _ in 0..2 * looks {

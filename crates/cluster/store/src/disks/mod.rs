@@ -34,13 +34,10 @@ use std::{
 };
 
 use cairn_core::{Context, ErrorKind, ObjectId, Result, WriterId};
-use cairn_env::{Disk, Env};
+use cairn_env::{Backoff, Disk, Env};
 use cairn_ledger::{Group, Replica, Slot};
 use parking_lot::{Mutex, RwLock};
-use tokio::{
-    sync::{mpsc, watch},
-    time::sleep,
-};
+use tokio::sync::{mpsc, watch};
 
 use self::{
     bay::{Bay, Claims},
@@ -61,7 +58,7 @@ pub(crate) use self::{
 use crate::{DiskFolder, Options};
 
 /// Between two attempts to read the notes of the disks.
-const LONGEST_PAUSE: Duration = Duration::from_secs(1000);
+const REREAD_NOTES: Backoff = Backoff::new(LOOK_EVERY, Duration::from_secs(1000));
 
 /// What is known of one bay.
 #[derive(Clone)]
@@ -201,13 +198,12 @@ impl Disks {
     }
 
     async fn keep_finding_leaving(self: Arc<Self>) {
-        let (mut pause, mut has_read_notes) = (LOOK_EVERY, false);
+        let (mut backoff, mut has_read_notes) = (REREAD_NOTES, false);
         while !has_read_notes {
-            sleep(pause).await;
+            backoff.wait().await;
             let bays;
             (bays, has_read_notes) = self.find_leaving().await;
             self.tend(bays);
-            pause = (pause * 2).min(LONGEST_PAUSE);
         }
     }
 

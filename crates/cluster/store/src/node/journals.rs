@@ -6,8 +6,8 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cairn_core::{Result, ensure};
+use cairn_env::Backoff;
 use futures::{StreamExt, future::ready, stream};
-use tokio::time::sleep;
 
 use super::{Store, sweep::is_unwanted};
 use crate::{
@@ -16,21 +16,19 @@ use crate::{
     shelf::{Journals, VolumeName},
 };
 
-/// After a failure, the pause doubles from the first of these to the second.
-const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
-const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+const RETRY: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(30));
 /// So many share a sync.
 const SHARDS_AT_ONCE: usize = 1024;
 
 impl Store {
     /// Runs `repair` after the first attempt, since it would call lost what only journals have.
     pub(super) async fn rescue_journals_before(self: Arc<Self>, repair: impl Future<Output = ()>) {
-        let (mut rescued, mut pause) = (self.rescue_journals().await, SHORTEST_PAUSE);
+        let (mut rescued, mut retry) = (self.rescue_journals().await, RETRY);
         let finish = async {
             while let Err(error) = rescued {
                 tracing::debug!(%error, "can't store the shards of a journal yet");
-                sleep(pause).await;
-                (rescued, pause) = (self.rescue_journals().await, (pause * 2).min(LONGEST_PAUSE));
+                retry.wait().await;
+                rescued = self.rescue_journals().await;
             }
             self.remove_spare_journals().await;
         };

@@ -3,6 +3,15 @@
 //! A node has no key, so it never changes a data shard: hosts may have verified those very bytes. It replaces a parity
 //! shard only if another one confirms the data. If none does, either side may be the wrong one. The pack is then
 //! rejected, and all its shards stay as they are for a reader who can tell.
+//!
+//! # Rule 27: Parity is checked before it is relied on
+//!
+//! A node compares a pack's shards before a second host relies on the pack. Whoever rebuilds bytes without a key reads
+//! one shard more than it needs. Only the admin's check, which has the keys, copies from a rejected pack.
+//!
+//! Collection compares what it copies from a host's pack with parity, and salvage compares all shards. Only a pack that
+//! may have been acknowledged is salvaged from `k` shards alone. Across sites, each site adds up its own shards, and
+//! the extra shard is compared by its hash.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

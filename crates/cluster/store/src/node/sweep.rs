@@ -2,6 +2,11 @@
 //!
 //! A shard becomes garbage when its writer settles, when a segment or snapshot is let go, when packs are
 //! retired, or when its slot has moved and its pack isn't lost. Only the last, which is rare, makes the node look at all shards.
+//!
+//! # Rule 16: There is no delete request
+//!
+//! A node removes an object once its replica shows that the writer is settled, and that the object isn't live, listed
+//! or pinned.
 
 use std::{
     collections::BTreeSet,

@@ -1,4 +1,9 @@
 //! Expiry of snapshots by policy. Each job's series is judged apart.
+//!
+//! # Rule 46: A series is only what its user named
+//!
+//! A snapshot whose series is in doubt changes no other snapshot's fate. Expiry keeps the first snapshot of each of the
+//! last days, whatever the rules say.
 
 mod floor;
 mod holds;

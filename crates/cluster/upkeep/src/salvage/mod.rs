@@ -1,6 +1,13 @@
 //! Salvage (rule 5): what a backup stored before it died goes into the index, and its writer is settled.
 //!
 //! Nothing counts until the one `Settle` step, so a salvager may die, or meet a rival, at any point.
+//!
+//! # Rule 5: An unfinished backup is sealed, and then salvaged
+//!
+//! A backup that closes without finishing is *sealed*: a node acknowledges a shard only if, after the sync, its replica
+//! still shows the writer open. Salvage then lists the writer's packs on the nodes, indexes each that has `k` shards,
+//! at full width, and settles the writer. It waits while silent nodes could change the result. A node that has
+//! restarted, or has gained or lost a disk, since the writer opened can't vouch that it never had a shard.
 
 mod verdict;
 

@@ -54,7 +54,8 @@ pub struct Request {
     pub guard: Option<Guard>,
     /// Changes nothing, and lists what would change.
     pub dry_run: bool,
-    /// Doesn't wait for the disk.
+    /// Doesn't wait for the disk, so a restore of many small files ends sooner. It is off because a power cut may then leave
+    /// empty files under their final names. Turn it on for a scratch copy that can be made again. See `journal/safe-restores.md`.
     pub no_sync: bool,
 }
 
@@ -141,7 +142,9 @@ async fn restore_pinned(
 ) -> Result<Restored> {
     let (prefix, progress) = (request.prefix(), Arc::new(Progress::default()));
     let chosen = behind_links(call, pinned, &request.target, &prefix, chosen).await?;
-    let views = &pinned.spare_views(&chosen, excluded.as_ref()).await;
+    let mut views = pinned.spare_views(&chosen, excluded.as_ref()).await;
+    engine::keep_views_of_writable(&request.target, &prefix, &mut views);
+    let views = &views;
     for View { path, origin } in views {
         let message =
             format!("{path} is left empty: {origin} was mounted there, and is restored under that name");

@@ -43,7 +43,7 @@ pub struct Request {
     pub old_after: Option<Duration>,
 }
 
-/// `docs/cli.md` says what each field means.
+/// `docs/reference/cli.md` says what each field means.
 #[derive(Serialize, ToSchema)]
 pub struct Health {
     pub healthy: bool,
@@ -181,7 +181,7 @@ fn no_leader(silent: Option<Vec<Node>>) -> Error {
     };
     error!(
         NoCluster,
-        "the cluster has no leader; {advice}; or see \"Disaster recovery\" in the operations guide"
+        "the cluster has no leader; {advice}; or see troubleshooting/lost-ledger.md in the manual"
     )
 }
 

@@ -47,6 +47,9 @@ struct Stored {
     request: String,
     /// When it began, ended well, or was last asked to be undone. An undo that fails can thus be tried again.
     used: Time,
+    /// When it failed or was cancelled, unless it is an undo.
+    #[serde(default)]
+    failed: Option<Time>,
     /// Dropping it cancels the task.
     #[serde(skip)]
     wanted: Option<oneshot::Sender<()>>,
@@ -93,6 +96,15 @@ impl Tasks {
 
     fn undo_point(&self, id: &str) -> UndoPoint {
         UndoPoint(self.undo_dir.join(id))
+    }
+
+    /// See [`Order::failed`](crate::worker::Order::failed).
+    fn failed_restores(&self, all: &HashMap<String, Stored>, tenure: &str) -> Vec<(Time, UndoPoint)> {
+        let own = all.values().filter(|stored| stored.tenure == tenure && stored.task.can_undo);
+        let mut failed =
+            Vec::from_iter(own.filter_map(|stored| Some((stored.failed?, self.undo_point(&stored.task.id)))));
+        failed.sort_by_key(|(ended, _)| *ended);
+        failed
     }
 
     /// Newest first.
@@ -146,6 +158,8 @@ impl Tasks {
             if stored.task.progress.state == State::Done {
                 stored.used = Time::now();
             }
+            let has_failed = matches!(stored.task.progress.state, State::Failed | State::Cancelled);
+            stored.failed = (has_failed && stored.task.undoes.is_none()).then(Time::now);
             let point = self.undo_point(id);
             stored.task.can_undo = point.is_whole();
             let tidied = if stored.task.can_undo { Ok(()) } else { point.remove() };

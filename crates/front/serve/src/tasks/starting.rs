@@ -134,6 +134,7 @@ impl Scope {
             tenure,
             request: ticket.request,
             used: task.created,
+            failed: None,
             wanted: Some(wanted),
         };
         tasks.records.put(&task.id, &stored)?;
@@ -143,6 +144,10 @@ impl Scope {
             save_to: saves_undo.then(|| tasks.undo_point(&task.id)),
             max_undo_bytes: tasks.room_for(&all, &customer.account.tenure),
             put_back: task.undoes.as_deref().map(|id| tasks.undo_point(id)),
+            failed: match task.mode {
+                Mode::Missing => tasks.failed_restores(&all, &customer.account.tenure),
+                Mode::Beside | Mode::Merge | Mode::Replace => Vec::new(),
+            },
             task: task.clone(),
         };
         tokio::spawn(running::run(server.clone(), order, cancelled));

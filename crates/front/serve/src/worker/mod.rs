@@ -8,6 +8,7 @@
 mod groups;
 mod owners;
 mod undo;
+mod unfinished;
 
 use std::{
     fs::DirBuilder,
@@ -36,7 +37,7 @@ use crate::{
     accounts::{Account, Owner},
     reading::rights::{self, Survey},
     tasks::{Mode, Progress, State, Task},
-    text::{literal_pattern, local},
+    text::{Time, literal_pattern, local},
 };
 
 const REPORT_EVERY: Duration = Duration::from_millis(200);
@@ -51,6 +52,8 @@ pub(crate) struct Order {
     pub max_undo_bytes: u64,
     /// Set for an undo.
     pub put_back: Option<UndoPoint>,
+    /// For a restore of missing files, the undo points of the account's restores that have failed, by the time of their end.
+    pub failed: Vec<(Time, UndoPoint)>,
 }
 
 /// What the work shares with the task that reports it.
@@ -103,7 +106,10 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
     }
     let (mut request, mut foreign) =
         follower.unless_cancelled(Duration::ZERO, plan(call, order, follower)).await?;
+    let unfinished = unfinished::paths_of(&order.failed);
     let giver = become_customer(owner, foreign.iter().map(|file| file.owner))?;
+    let leftovers =
+        Vec::from_iter(foreign.iter().filter_map(|file| Some((*unfinished.get(&file.path)?, file.clone()))));
     foreign.retain(|file| file.is_restored_in_place(order.task.mode));
     if let Some(draft) = draft {
         let rehearsal = Request { dry_run: true, ..request.clone() };
@@ -122,6 +128,10 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
         let mut folder = DirBuilder::new();
         folder.recursive(true).create(local(&target.0.parent())).context(|| target.0.parent())?;
         folder.recursive(false).mode(0o700).create(local(&target.0)).context(|| &target.0)?;
+    }
+    // This comes first, since restoring into a folder changes it.
+    for problem in leftovers.iter().filter_map(|(ended, file)| file.give_back_late(*ended, &giver)) {
+        follower.progress.lock().add_problem(problem);
     }
     let restored = follower.restore(call, &request).await;
     // A restore that was cancelled or has failed may have replaced files too.

@@ -7,12 +7,17 @@ use cairn_format::tree::{Entry, Kind};
 use cairn_restore::read::SnapshotPath;
 
 use super::groups::GroupGiver;
-use crate::{accounts::Owner, tasks::Mode, text::local};
+use crate::{
+    accounts::Owner,
+    tasks::Mode,
+    text::{Time, local},
+};
 
 pub const SET_GID: u32 = 0o2000;
 
+#[derive(Clone)]
 pub struct Foreign {
-    path: SnapshotPath,
+    pub path: SnapshotPath,
     /// Otherwise it is a folder on the way, which a restore makes only if it is missing.
     is_asked_for: bool,
     /// These are as in the snapshot.
@@ -43,6 +48,22 @@ impl Foreign {
             Mode::Merge | Mode::Replace if self.is_asked_for => true,
             Mode::Merge | Mode::Replace | Mode::Missing => local(&self.path).symlink_metadata().is_err(),
         }
+    }
+
+    /// For a file that a restore was to make, which failed at the time `ended`. If it has changed since, its owner may have
+    /// closed it on purpose, so it is only named.
+    pub fn give_back_late(&self, ended: Time, giver: &GroupGiver) -> Option<String> {
+        let [_, gid] = self.owner;
+        let found = local(&self.path).symlink_metadata().ok().filter(|found| found.gid() != gid)?;
+        if found.ctime() * 1000 + found.ctime_nsec() / 1_000_000 <= ended.0.0 as i64 {
+            return self.give_back(giver);
+        }
+        giver.can_give(self.owner).then(|| {
+            format!(
+                "{}: it lacks the group {gid} after a restore that failed, and has changed since; restore it in the mode `merge`",
+                self.path
+            )
+        })
     }
 
     /// Call it after the restore. It returns what is still wrong.

@@ -330,6 +330,10 @@ impl Saved {
         self.owners.iter().map(|&(_, owner)| owner)
     }
 
+    pub(super) fn into_absent(self) -> impl Iterator<Item = SnapshotPath> {
+        self.forms.into_iter().filter(|(_, form)| *form == Form::Absent).map(|(path, _)| path)
+    }
+
     pub(super) fn touched(&self) -> Touched {
         let going = self.forms.iter().filter(|(_, form)| **form != Form::Folder);
         Touched {

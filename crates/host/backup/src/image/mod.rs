@@ -3,6 +3,12 @@
 //! [`disk`] decides whether the bitmap can be used. [`scan`] reads what it marks, and the sections that the spot check wants.
 //! [`section`] stores the changed blocks as a layer over the [`old`] ones. A section without either costs no more than its row
 //! in the list of sections. [`tail`] finds the blocks that show whether the disk was cut short meanwhile.
+//!
+//! # Rule 50: A block goes unread only under the parent's own bitmap
+//!
+//! The parent must be whole, be of the same series, have a disk of that name and size, and name the bitmap that leaves
+//! the block unmarked. The whole disk is read if it has zeros that the parent lacks, if the spot check finds a
+//! difference, or if a tree can't be read.
 
 mod blocks;
 mod disk;

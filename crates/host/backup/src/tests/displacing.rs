@@ -13,6 +13,10 @@ use super::{
 /// Longer than a tick of the clock that stamps files.
 const TICK: Duration = Duration::from_millis(15);
 
+/// The one change whose outcome depends on the walk's order. If `z` has had its turn and `a/file` hasn't, the copy is
+/// merely a new file, and is left to the next backup.
+const COPY_AHEAD_AND_OVERWRITE: &str = "cp a/file z/copy; cp z/file a/file; rm z/file";
+
 /// Shell commands, or `exchange` and two names. In `a` and `z`, `file` and `sub/file` have one name and `link` has two.
 const CHANGES: &[&str] = &[
     "mv z/file a/moved",
@@ -35,7 +39,7 @@ const CHANGES: &[&str] = &[
     "rm -r a/sub; mv z/file a/sub",
     "cp z/file a/file; rm z/file",
     "cp z/file a/sub/file; rm z/file",
-    "cp a/file z/copy; cp z/file a/file; rm z/file",
+    COPY_AHEAD_AND_OVERWRITE,
     "exchange a z",
     "exchange a/file z/file",
     "exchange a/sub z/file",
@@ -45,6 +49,7 @@ const CHANGES: &[&str] = &[
 pub fn at_each_step(host: &mut Host, mut act: impl FnMut(usize) + Send + 'static) {
     let mut steps = 0..;
     host.on_open = Some(Box::new(move || act(steps.next().unwrap())));
+    host.walks_in_order = true;
     thread::sleep(TICK);
 }
 
@@ -85,7 +90,7 @@ fn try_each_change_at_each_step(host: &mut Host, top: &Path) {
             }
             (now == step).then(|| change(&folder, how));
         });
-        host.parent = None;
+        (host.parent, host.walks_in_order) = (None, how == COPY_AHEAD_AND_OVERWRITE);
         let flaws = host.back_up().flaws;
         let lasting = shell(top, "find -type f -exec cat {} + -o -type l -printf '%l\\n'").unwrap();
         let mut saved = saved_marks(host);

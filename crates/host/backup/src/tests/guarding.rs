@@ -75,6 +75,7 @@ fn the_backup_of_a_busy_volume_holds_none_of_its_inodes() {
             + " ";
         let (mut stir, seen) = (rig.host.on_open.take().unwrap(), Arc::new(Mutex::new(Vec::new())));
         let lines = seen.clone();
+        rig.host.walks_in_order = true;
         rig.host.on_open = Some(Box::new(move || {
             stir();
             for state in fs::read_dir("/proc/self/fdinfo").unwrap().flatten() {

@@ -195,6 +195,8 @@ pub struct Host {
     store: Store,
     parent: Option<Parent>,
     on_open: Option<Hook>,
+    /// For the next pass, if its hook must act at a certain place in the walk.
+    walks_in_order: bool,
     /// Runs when the next pass is set up, before it reads anything.
     on_start: Option<Prelude>,
     /// For the next pass, in place of what the last one recorded.
@@ -226,6 +228,7 @@ impl Host {
             store: Store::default(),
             parent: None,
             on_open: None,
+            walks_in_order: false,
             on_start: None,
             trust: None,
             settle_time: SettleTime(Duration::ZERO),
@@ -283,6 +286,7 @@ impl Host {
         let signatures = Signatures::open(&KEYS, options).ok();
         let mut setup = Setup::new(KEYS, self.chunk_bytes, &record);
         setup.always_scouts = self.always_scouts;
+        setup.walks_in_order = std::mem::take(&mut self.walks_in_order);
         setup.limits.bytes_per_second = self.read_bytes_per_second;
         (setup.signatures, setup.days) = (signatures.as_ref(), self.days);
         (setup.destination, setup.parent, setup.cache) =

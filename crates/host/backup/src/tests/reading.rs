@@ -64,11 +64,12 @@ fn a_direct_write_that_lands_during_the_read_is_named_and_one_to_another_file_is
     for (len, is_hit) in [(LEN, true), (2 << 20, true), (LEN, false), (2 << 20, false)] {
         let mut flaws = Vec::new();
         // On a busy machine the write can come after the last read, and the file is then rightly saved as it was.
-        for _ in 0..if is_hit { 5 } else { 1 } {
+        for attempt in 0..if is_hit { 5 } else { 1 } {
             let Some((mut rig, _open, start)) = database(len) else { return };
             let disk = fs::File::options().write(true).open(rig.work.path().join("image")).unwrap();
             let (offset, written) = if is_hit { (start, len) } else { ((32 << 20) - 4096, 4096) };
             rig.host.on_store(move || disk.write_all_at(&vec![7; written], offset).unwrap());
+            rig.host.walks_in_order = attempt == 4;
             flaws = rig.host.back_up().flaws;
             if !flaws.is_empty() {
                 break;

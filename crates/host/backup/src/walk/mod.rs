@@ -165,7 +165,10 @@ impl Walk<'_> {
         // A single core may stand for a tight limit on memory or on tasks.
         let (busy_threads, waiting_threads) =
             ((*cores).clamp(2, MOST_THREADS), if *cores == 1 { 4 } else { DISK_QUEUE });
-        let limits = Limits { busy: busy_threads as u32, waiting: waiting_threads.min(MOST_THREADS) as u32 };
+        let limits = match stages.walks_in_order {
+            true => Limits { busy: 1, waiting: 1 },
+            false => Limits { busy: busy_threads as u32, waiting: waiting_threads.min(MOST_THREADS) as u32 },
+        };
         let scout = Scout { stages, scope, old_trees, read_ahead, readings, busy_threads, waiting_threads };
         let (line, shelf) = (&Line::new(), &old_trees.shelf);
         let started = AtomicUsize::new(0);

@@ -1,4 +1,8 @@
 //! Telling the ledger: checkpoints, new epochs, and the snapshot.
+//!
+//! # Rule 3: Checkpoints have their own timer
+//!
+//! They run even while the source is stalled.
 
 use std::{sync::Arc, time::Duration};
 

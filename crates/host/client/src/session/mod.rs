@@ -4,6 +4,16 @@
 //! and [`packer`] (seal, pack, upload). [`checkpoint`] publishes what is durable, and [`reuse`] keeps the
 //! books that make collection safe meanwhile. [`reach`] keeps it from relying on packs whose nodes are away,
 //! and [`moves`] from holding up a drain.
+//!
+//! # Rule 1: The order of writes
+//!
+//! A pack is verified from the buffers that are sent. Then the pack becomes durable, its segment becomes durable, the
+//! segment is committed, and the snapshot is committed. Only then is success reported.
+//!
+//! # Rule 6: A tree chunk doesn't vouch for its children
+//!
+//! The index may have a tree chunk and lack the chunks below it. So a backup skips a subtree only if its parent
+//! snapshot has that subtree.
 
 mod activity;
 mod cache;

@@ -20,6 +20,9 @@ use super::{Life, Nature, Shared, loans::Loans};
 
 /// Below this, a pack's requests and syncs cost more than its bytes.
 const MIN_TARGET_BYTES: usize = 256 << 10;
+/// On two cores, trees get smaller packs. Theirs fills slowly beside the others, and would add the memory of two packs when it
+/// is sent together with one of those.
+const SMALL_TREE_PACK_BYTES: usize = 1 << 20;
 /// Which of the open packs holds trees.
 const TREES: usize = Life::Short as usize + 1;
 /// The shards in flight. A node's disk needs several syncs at once to reach its speed.
@@ -41,6 +44,7 @@ pub(super) struct Packer {
     spares: Spares,
     batch_spares: Spares,
     target_bytes: usize,
+    tree_target_bytes: usize,
     /// A permit for each full pack that may be in memory.
     uploads: Arc<Semaphore>,
     max_uploads: usize,
@@ -75,6 +79,11 @@ impl Packer {
             spares: Spares::default(),
             batch_spares: Spares::default(),
             target_bytes,
+            tree_target_bytes: if cores <= 2 {
+                target_bytes.min(SMALL_TREE_PACK_BYTES)
+            } else {
+                target_bytes
+            },
             uploads: permits,
             max_uploads: uploads,
             last_filled: Mutex::new(Instant::now()),
@@ -131,11 +140,14 @@ impl Packer {
         for ((chunk, nature), guarded) in chunks.iter().zip(guards) {
             let is_tree = chunk.reference.kind == ChunkKind::Tree;
             let pack = &mut open.0[if is_tree { TREES } else { nature.life as usize }];
+            let target_bytes = if is_tree { self.tree_target_bytes } else { self.target_bytes };
             if pack.is_empty() {
-                *pack = PackBuilder::within(&self.spares, self.target_bytes);
+                // A small pack mustn't keep a full pack's buffer.
+                let spares = if target_bytes < self.target_bytes { &Spares::default() } else { &self.spares };
+                *pack = PackBuilder::within(spares, target_bytes);
             }
             pack.push_guarded(guarded, &sealed.split_to(guarded.stored_bytes()));
-            if pack.len() >= self.target_bytes {
+            if pack.len() >= target_bytes {
                 full.push(std::mem::take(pack));
             }
         }

@@ -1,7 +1,13 @@
-//! Rule 21: a backup relies on no pack that can't be read now, also if that pack isn't lost.
+//! What a backup does about packs that aren't lost, but whose nodes are away.
 //!
 //! The leader names the *doubtful* groups: those with fewer than `k` nodes that are up and have all their shards.
 //! Most of the time there are none, and then nothing here costs more than that question.
+//!
+//! # Rule 21: A backup relies on no pack that can't be read now
+//!
+//! While a group with stored data is doubtful, no parent that may need it is trusted, and each pack in it is surveyed.
+//! The backup checks again before it commits. With such a parent, another writer's copy of a chunk counts only once
+//! this host has verified it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,6 +28,8 @@ use super::Shared;
 
 /// How often a backup asks again while there are doubts.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A stream can have no second pass, so its commit waits for missing nodes as long as any command waits out an outage.
+const PATIENCE_OF_A_STREAM: Duration = Duration::from_secs(300);
 
 pub(super) struct Reach(Mutex<Known>);
 
@@ -105,7 +113,9 @@ impl Shared {
     /// Waits until all that the snapshot refers to can be read. `unpublished` are the packs that the ledger has
     /// yet to hear of. A restart shouldn't cost a second pass, so it fails as `Stale` only after one lease.
     pub(super) async fn await_readable(&self, unpublished: &[ObjectRef]) -> Result<()> {
-        let deadline = Instant::now() + self.cluster.ledger.map().await?.settings.lease;
+        let lease = self.cluster.ledger.map().await?.settings.lease;
+        let patience = if self.options.can_be_read_again { lease } else { lease.max(PATIENCE_OF_A_STREAM) };
+        let deadline = Instant::now() + patience;
         while !self.is_readable(unpublished).await? {
             ensure!(
                 Instant::now() < deadline,

@@ -1,4 +1,16 @@
 //! The books of reuse (rules 8-10 and 18): the writer's epoch, and the packs that it relies on. No I/O.
+//!
+//! # Rule 8: A remembered chunk counts only while its pack is offered
+//!
+//! Whatever a client remembers beyond its parent's contents names a pack. It counts only if that pack is offered as of
+//! the writer's epoch, and if the parent or an ancestor remembered it. A file that a stopped backup had read counts
+//! only under the same stamp (rule 28), and only if the index names, for each chunk, a pack in which that backup wrote
+//! or verified it.
+//!
+//! # Rule 10: A writer pins what it has reused before it changes epoch
+//!
+//! To move to a newer epoch, a writer discards the answers that are in flight, pins each pack that it has reused so
+//! far, and acknowledges the epoch.
 
 use cairn_core::{ChunkId, Epoch, ObjectId};
 use cairn_ledger::{Acknowledgement, PackSet};

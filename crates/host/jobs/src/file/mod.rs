@@ -48,6 +48,8 @@ struct Written {
     options: Texts,
     before: Commands,
     after: Commands,
+    /// Lets commands use any of bash's idioms without flawing the snapshot. It is off because a failure can then pass unseen.
+    /// Turn it on for commands that check their own steps. See `journal/commands-run-as-written.md`.
     plain_bash: bool,
     unnamed_series: bool,
     hours: Text,

@@ -3,6 +3,10 @@
 //! Three things keep a failure from passing unseen. Bash's own options end the script at a command that fails. An `ERR` trap
 //! leaves a [mark](Marks) for a failure in a subshell whose status bash drops, such as `$( )`. And [`hidden`] finds the
 //! text in which neither applies, so that the job can say that it doesn't know.
+//!
+//! # Rule 47: No failure of a job's command passes unseen
+//!
+//! A failure either fails the job, or lies on a line that is reported and that marks the snapshot as flawed.
 
 mod hidden;
 #[cfg(test)]

@@ -54,6 +54,7 @@ pub use self::{
     old::{Guard, Overwrite},
     owners::{Accounts, Owners},
     progress::{Notice, Problem, Progress},
+    twins::keep_views_of_writable,
     unsaved::Unsaved,
 };
 use self::{
@@ -113,7 +114,7 @@ pub async fn restore(
         let left_out = twins::share_patterns(&mut selection, twins, backed_up);
         left_out.into_iter().filter(is_chosen).map(Notice::TwinOfExcluded).for_each(&mut report);
     }
-    twins::pass_over_read_only(target, tree, &mut selection).await;
+    twins::pass_over_read_only(target, tree, backed_up, &mut selection).await;
     let hollow = || views.iter().map(|view| view.path.clone());
     let walk = async |depth| {
         let walk = Walk::selected(tree, chosen, depth).await?.without_contents_of(hollow());

@@ -2,7 +2,7 @@
 //! excludes under one must be safe under the other.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     ffi::OsStr,
     os::{
         fd::{AsFd, OwnedFd},
@@ -44,19 +44,34 @@ pub fn find(target: &Path, prefix: &SnapshotPath, named: &[SnapshotPath], views:
     twins.into_iter().map(|(path, origin)| View { path, origin }).collect()
 }
 
-/// Leaves alone each view that the target has mounted read-only, if all its files come back through its origin.
-pub async fn pass_over_read_only(target: &Path, tree: &Tree, selection: &mut Arc<Selection>) {
+/// Leaves alone each folder that the target has mounted read-only, if all its files come back through another path.
+pub async fn pass_over_read_only(
+    target: &Path,
+    tree: &Tree,
+    backed_up: &[SnapshotPath],
+    selection: &mut Arc<Selection>,
+) {
     let (prefix, chosen) = (selection.prefix.clone(), Vec::from_iter(selection.chosen.iter().cloned()));
     let Some(target) = Target::open(target, &prefix) else { return };
     let is_restored = |path: &SnapshotPath| {
         prefix.contains(path) && !Position::at(selection.clone(), path).is_in_excluded()
     };
-    let views = target.mounted_views().filter(|(path, origin)| is_restored(path) && is_restored(origin));
-    let views = Vec::from_iter(views.map(|(path, origin)| View { path, origin }));
-    for View { path, .. } in spare_among(tree, &views, &chosen, None).await {
-        if target.is_read_only(&path) {
-            own(selection).twins_of_excluded.insert(path);
-        }
+    // A folder whose origin wasn't saved may show at two paths that were.
+    let saved = Vec::from_iter(backed_up.iter().filter_map(|path| target.path_on_machine(path)));
+    let mut read_only = Vec::new();
+    for views in [Vec::from_iter(target.mounted_views()), target.read_only_views(&saved)] {
+        let views = views.into_iter().filter(|(path, origin)| is_restored(path) && is_restored(origin));
+        let views = Vec::from_iter(views.map(|(path, origin)| View { path, origin }));
+        let spare = spare_among(tree, &views, &chosen, None).await;
+        read_only.extend(spare.into_iter().map(|view| view.path).filter(|path| target.is_read_only(path)));
+    }
+    own(selection).twins_of_excluded.extend(read_only);
+}
+
+/// Drops the `views` whose origin the target has mounted read-only, since their files can only come back through the view.
+pub fn keep_views_of_writable(target: &Path, prefix: &SnapshotPath, views: &mut Vec<View>) {
+    if let Some(target) = Target::open(target, prefix) {
+        views.retain(|view| !(prefix.contains(&view.origin) && target.is_read_only(&view.origin)));
     }
 }
 
@@ -96,6 +111,33 @@ impl<'a> Target<'a> {
             table.paths_to(&root).into_iter().filter(|path| *path != root).map(|path| (path, root.clone())),
         );
         views.into_iter().filter_map(|(point, origin)| self.place_of(&point).zip(self.place_of(&origin)))
+    }
+
+    /// The read-only mounts within the `saved` paths, each with a writable path there that shows the same folder.
+    fn read_only_views(&self, saved: &[PathBuf]) -> Vec<(SnapshotPath, SnapshotPath)> {
+        let (table, mut twins) = (Table::read(), BTreeMap::new());
+        for (point, role) in table.roles(saved) {
+            if let Role::View(origin) = role {
+                twins.entry(origin.clone()).or_insert_with(|| vec![origin]).push(point);
+            }
+        }
+        let mut views = Vec::new();
+        for paths in twins.values() {
+            let (read_only, writable): (Vec<_>, Vec<_>) =
+                paths.iter().partition(|path| table.holding(path).is_some_and(|mount| mount.is_read_only));
+            let Some(origin) = writable.first().and_then(|path| self.place_of(path)) else { continue };
+            views.extend(
+                read_only.into_iter().filter_map(|path| Some((self.place_of(path)?, origin.clone()))),
+            );
+        }
+        views
+    }
+
+    /// Where the target has as much of `path` as it stands for.
+    fn path_on_machine(&self, path: &SnapshotPath) -> Option<PathBuf> {
+        let rest = path.components().skip(self.prefix.components().count()).map(OsStr::from_bytes);
+        let real = self.real.as_ref().filter(|_| self.prefix.contains(path) || path.contains(self.prefix))?;
+        Some(real.iter().chain(rest).collect())
     }
 
     fn is_read_only(&self, path: &SnapshotPath) -> bool {

@@ -2,6 +2,15 @@
 //!
 //! A system call on a file system whose server is silent blocks for ever, and can't be cancelled. So the first
 //! calls are made by a [`probe`].
+//!
+//! # Rule 29: One place decides what a mount below a saved path is
+//!
+//! The kernel's file systems and Cairn's own are left out unless they are named. A second view of a saved folder is
+//! recorded as a view. A mount that goes is a loss only if it held data, and a view holds data unless the saved tree
+//! has its origin. Losses and missing paths are judged by that tree, and by the table of mounts after the walk.
+//!
+//! A lasting mount that appears after the walk has passed it is reported. A search for files that moved rechecks every
+//! saved file, and goes on if a name may have escaped that check.
 
 pub mod calls;
 mod identity;

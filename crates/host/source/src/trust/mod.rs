@@ -2,6 +2,15 @@
 //! holes are. Only what is known to be sound is believed. The rest is found out by reading.
 //!
 //! A stamp counts only on the same [`volume`], in the same mount or across a seal, and for a backup with the same privileges.
+//!
+//! # Rule 28: A stamp counts only while every write would move it
+//!
+//! A file gets a stamp only if it had rested for five minutes when it was read, and every later write will move the
+//! stamp. A *seal* is proof, taken after the unmount, that a mount ended cleanly and that this is the very next one.
+//! Any other new mount counts as a crash. A volume's snapshot that Cairn made counts as its origin, as of just before
+//! it was made.
+//!
+//! Each backup also compares a share of the stamped files with its parent. The calendar chooses the share.
 
 mod clock;
 mod file_system;

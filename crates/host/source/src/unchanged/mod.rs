@@ -3,6 +3,15 @@
 //! Each version that is saved leaves a [`list`] of where its bytes lay. A range is unchanged if, in the same mount, it
 //! lies there still, and that place can't have been overwritten. [`btrfs`] never overwrites. On ext4 and XFS, the service
 //! in [`crate::watch`] must have seen no write to those [`sectors`]. See `journal/changed-extents.md`.
+//!
+//! # Rule 30: A range goes unread only if it can't have been written
+//!
+//! It must lie where it lay before the parent's version was read, and that version names the list that says so. Any
+//! doubt means reading. One 28th of the file is read anyway, as a spot check. If a file rests on the record of writes,
+//! that goes on for 27 backups after its last change. A difference there ends the trust.
+//!
+//! On a stacked device, a write counts as later than every mark until it has landed. A volume's snapshot takes its
+//! origin's mark from before it was made.
 
 mod btrfs;
 pub mod list;

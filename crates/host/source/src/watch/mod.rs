@@ -3,7 +3,11 @@
 //! It watches a [`disk`] from the first question about it. The kernel's [`trace`] gives each write, and the [`record`]
 //! keeps when. On LVM, RAID and dm-crypt a write is traced before it lands, and is among the [`open_writes`] until then.
 //! Before every answer, the sectors seen must equal the disk's own count. The record is in memory only, so
-//! whatever goes wrong, the answer is that nothing is known to be unwritten. See `journal/changed-extents.md`.
+//! whatever goes wrong, the answer is that nothing is known to be unwritten.
+//!
+//! With it, a backup reads only the written parts of a large file on ext4 and XFS. It is off by default, because it is a
+//! resident process of root's that adds a little to every write, and can't see writes from other machines. Turn it on where
+//! large files such as databases change in place. See `journal/changed-extents.md`.
 
 mod disk;
 mod open_writes;

@@ -83,8 +83,12 @@ impl Fault {
         Self::value_variants()
             .iter()
             .copied()
-            .filter(|&fault| has_machines || fault < Self::DiskHung)
+            .filter(|&fault| has_machines || !fault.needs_machines())
             .collect()
+    }
+
+    fn needs_machines(self) -> bool {
+        self >= Self::DiskHung
     }
 
     /// Whether it may cost shards or a copy of the ledger, or needs every other node.
@@ -126,6 +130,10 @@ impl<'a> Injector<'a> {
         if self.undealt.is_empty() {
             self.undealt = self.kinds.clone();
             fastrand::shuffle(&mut self.undealt);
+            // No other run of a release's check can meet those that need machines, so they come early, among as many others.
+            self.undealt.sort_by_key(|fault| fault.needs_machines());
+            let early = 2 * self.undealt.iter().filter(|fault| fault.needs_machines()).count();
+            fastrand::shuffle(&mut self.undealt[self.kinds.len().saturating_sub(early)..]);
         }
         let common = [
             Killed,

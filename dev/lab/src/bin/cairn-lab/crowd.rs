@@ -1,4 +1,4 @@
-//! Many hosts of three sizes back up or restore at once, in a cluster that is running (goals 38 and 39).
+//! Many hosts of three sizes back up or restore at once, in a cluster that is running.
 
 use std::{
     path::{Path, PathBuf},

@@ -1,4 +1,4 @@
-//! One client's part in filling a cluster as fast as it will go (goal 15).
+//! One client's part in filling a cluster as fast as it will go.
 
 use std::{
     fs::File,

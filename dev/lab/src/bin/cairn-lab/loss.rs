@@ -1,4 +1,4 @@
-//! What a loss, an outage or an election costs the hosts that it didn't hit (goal 35).
+//! What a loss, an outage or an election costs the hosts that it didn't hit.
 
 use std::{path::PathBuf, thread::sleep, time::Duration};
 

@@ -1,4 +1,4 @@
-//! Restores of hosting servers from cold modelled disks, onto one, and over an earlier restore (goal 19).
+//! Restores of hosting servers from cold modelled disks, onto one, and over an earlier restore.
 
 use std::{
     fs,

@@ -1,4 +1,4 @@
-//! A window in which one node turns slow or dies (goal 38), on one machine with capped links and disks.
+//! A window in which one node turns slow or dies, on one machine with capped links and disks.
 
 use std::{
     fs,

@@ -1,4 +1,4 @@
-//! Many hosts meet the same new content at once (goal 5).
+//! Many hosts meet the same new content at once.
 
 use std::time::Instant;
 

@@ -60,7 +60,7 @@ fn a_forged_copy_never_displaces_the_real_one_and_both_keep_their_origin() {
     });
 }
 
-/// The bound in `docs/collection.md`.
+/// The bound in `docs/design/collection.md`.
 #[test]
 fn a_chunk_keeps_one_copy_for_each_way_that_it_was_compressed_while_it_is_needed() {
     scenario(Blueprint::new(3), async |cluster, host| {

@@ -48,6 +48,28 @@ fn a_backup_uploads_again_what_its_parent_its_cache_or_the_index_has_on_nodes_th
 }
 
 #[test]
+fn a_stream_waits_out_an_outage_of_several_leases_but_not_a_lasting_one() {
+    for (outage, is_saved) in [(MINUTE * 2, true), (MINUTE * 6, false)] {
+        each_seed(1, async |world| {
+            let tree = Tree::of(0..20);
+            let (cluster, host) = backed_up(&world, &tree).await;
+            let (away, mut stop) = (one_too_many(&cluster).await, world.stop_at("backup.record_stored"));
+            let (_process, outcome) = host.start_backup(Backup { is_stream: true, ..tree.clone().into() });
+            stop.reached().await;
+            switch_off(&cluster, &away).await;
+            drop(stop);
+            sleep(outage).await;
+            away.iter().for_each(|&node| cluster.restart(node));
+            let saved = outcome.await.unwrap();
+            assert_eq!(saved.is_ok(), is_saved, "{saved:?}");
+            if let Ok(snapshot) = saved {
+                host.restore(snapshot, &tree).await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
 fn a_shard_on_a_node_that_only_the_host_can_reach_does_not_count() {
     each_seed(6, async |world| {
         let tree = Tree::of(0..20);

@@ -1,5 +1,11 @@
 //! Rebuilding the shards that this node should hold and doesn't (rule 19), and telling the ledger which packs
 //! are beyond that (rule 18).
+//!
+//! # Rule 19: A node counts only once it has its shards
+//!
+//! Repair rebuilds and verifies a node's shards before the node counts. If too few of a new pack's nodes have kept
+//! their disks since its writer opened, the leader asks them before it commits the pack, and closes the writer if the
+//! pack is gone.
 
 mod duties;
 mod evening;
@@ -13,6 +19,7 @@ mod unsettled;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{GroupId, ObjectId, Position, Result, WriterId};
+use cairn_env::Backoff;
 use cairn_ledger::{Group, Ledger, PackSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -24,9 +31,10 @@ use self::{
 use super::Store;
 use crate::{Redundancy, ShardHeader, disks::Cursors, messages::MAX_BATCH, pace::Pace};
 
-/// While work is left undone, the pause between passes doubles from the first of these to the second.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+/// The pauses between passes while work is left undone.
+const RETRY: Backoff = Backoff::new(SHORTEST_PAUSE, LONGEST_PAUSE);
 /// A big node takes seconds to scan its duties. It rests this many times as long between passes.
 const REST_PER_SCAN: u32 = 10;
 /// How often an idle node compares the fills of its disks.
@@ -45,7 +53,7 @@ impl Store {
     /// Runs for one `life` of the disks.
     pub(super) async fn repair(self: Arc<Self>, life: u64) {
         let pace = Pace::new(self.options.repair_bytes_per_second);
-        let mut pause = SHORTEST_PAUSE;
+        let mut retry = RETRY;
         let mut unsettled = Unsettled::at_start(&self.replica.read(), self.replica.node());
         // Until a recovery has adopted everything, this node would count too few duties, and call its slots filled.
         self.replica.until(|ledger| ledger.check_not_adopting().is_ok()).await;
@@ -92,18 +100,18 @@ impl Store {
             };
             sleep(SHORTEST_PAUSE).await;
             let _ = timeout(rest - SHORTEST_PAUSE, self.replica.until(has_new_slot)).await;
-            let retry_at = Instant::now() + pause;
+            let retry_at = Instant::now() + retry.next_pause();
             let may_even = is_done && self.replica.report(|report| report.disks.len() > 1);
-            pause = loop {
+            retry = loop {
                 tokio::select! {
                     biased;
-                    () = self.disks.gaps.until_noted_after(basis) => break SHORTEST_PAUSE,
-                    () = self.replica.until(|ledger| self.prompt(ledger) != prompt) => break SHORTEST_PAUSE,
-                    () = sleep_until(retry_at), if !is_done || !prompt.earlier_writers.is_empty() => break (pause * 2).min(LONGEST_PAUSE),
+                    () = self.disks.gaps.until_noted_after(basis) => break RETRY,
+                    () = self.replica.until(|ledger| self.prompt(ledger) != prompt) => break RETRY,
+                    () = sleep_until(retry_at), if !is_done || !prompt.earlier_writers.is_empty() => break retry,
                     () = std::future::ready(()), if may_search && !spares.is_over() => {
                         if self.disks.remove_spare_copies(&mut spares).await.is_err() {
                             // The next pass tries again, and reports the failure.
-                            break SHORTEST_PAUSE;
+                            break RETRY;
                         }
                         continue;
                     }

@@ -1,4 +1,14 @@
 //! A disk's one stream of writes: shards are appended to the open volume, many to a sync. Every call blocks.
+//!
+//! # Rule 34: A shard is acknowledged only once it is synced
+//!
+//! The volume's name must also still lead to that file, on the disk that was loaded. After any other change, a disk is
+//! loaded and counted again. What can't be read is never freed. A mount that hides shards, or that has gone, is not
+//! taken for an empty disk.
+//!
+//! For a backup's shard, the sync may be that of a *journal* on the node's SSD. A load replays the journal first, and
+//! no table vouches for what the volume hasn't synced. If a journal can't be replayed, its shards are stored anew, on
+//! any disk, before repair begins.
 
 mod journal;
 mod load;

@@ -1,4 +1,4 @@
-//! The memory and the cold start of a node with full disks (goal 28).
+//! The memory and the cold start of a node with full disks.
 //!
 //! The tables are real, and written here from the documented format. The volumes are empty files of the right length.
 

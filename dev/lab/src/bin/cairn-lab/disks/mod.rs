@@ -1,5 +1,4 @@
-//! The nodes' modelled spinning disks under backups, repair and the scrub, against their sequential rate (goals 18, 26
-//! and 40).
+//! The nodes' modelled spinning disks under backups, repair and the scrub, against their sequential rate.
 
 pub mod share;
 mod streams;

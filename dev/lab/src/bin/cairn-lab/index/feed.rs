@@ -1,4 +1,4 @@
-//! Many small deltas from many writers, while lookups go on (goal 12).
+//! Many small deltas from many writers, while lookups go on.
 
 use std::{
     collections::BTreeSet,

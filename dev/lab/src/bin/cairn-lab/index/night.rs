@@ -1,4 +1,4 @@
-//! A night's deltas on top of a filled index, in a running cluster (goal 16).
+//! A night's deltas on top of a filled index, in a running cluster.
 
 use std::{
     path::PathBuf,

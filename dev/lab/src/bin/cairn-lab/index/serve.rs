@@ -1,4 +1,4 @@
-//! One index server, through its RPC (goal 13).
+//! One index server, through its RPC.
 
 use std::time::{Duration, Instant};
 

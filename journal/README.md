@@ -1,0 +1,204 @@
+# The journal
+
+Each entry records one design decision: the problem, the options that were tried with their figures, what failed, and why one was chosen.
+An entry describes the code at the time that it was written. [The manual](../docs/README.md) describes the present.
+
+[bugs/](bugs) has a file for each bug, named after its symptom, with its cause, its fix and its test.
+
+## Foundations
+
+- [Foundations: grow-only sets and fenced compaction](foundations.md)
+- [What the code assumes of Raft, disks, TLS and the erasure code](assumptions.md)
+- [Where other tools went wrong](other-tools-failures.md)
+- [Where the documents promised less than the requirements](contradictions.md)
+- [Backups that span a collection](spanning-backups.md)
+- [A library under the commands](library.md)
+- [Error codes](error-codes.md)
+- [One runner for long tasks](long-tasks.md)
+- [Waits on nodes, and who takes part in a round](waits-on-nodes.md)
+
+## Measurements of the whole
+
+- [The baseline](baseline.md)
+- [A host's night, and the window that follows from it](a-hosts-night.md)
+- [A night of a million files](a-million-files.md)
+- [A day at the target's counts](a-day.md)
+- [The hourly window on many machines](the-window-on-many-machines.md)
+- [Scale, on real machines](scale.md)
+- [Scaling out](scaling-out.md)
+- [What 1,000 nodes would need](a-thousand-nodes.md)
+- [What the fixes of 0.4.0 cost](what-the-fixes-cost.md)
+- [Figures of earlier releases](figures-of-earlier-releases.md)
+- [Speed work that was set aside](speed-work-set-aside.md)
+
+## Knowing what changed on a host
+
+- [The file cache, and noticing changes](file-cache.md)
+- [When a file system's word is taken](trusting-timestamps.md)
+- [Where a stamp counts, and what a mount is](stamps-and-mounts.md)
+- [How long a file must rest before it gets a stamp](settle-time.md)
+- [Carrying stamps across a clean restart](seals.md)
+- [Bounding how long a raw write stays unsaved](spot-checks.md)
+- [Reading only the changed ranges of a large file](changed-extents.md)
+- [The record of writes on LVM, RAID and dm-crypt](stacked-devices.md)
+- [Knowing what the parent holds under another name](renames.md)
+
+## Walking a tree
+
+- [Arranging the backup by stage](backup-stages.md)
+- [Walking a source that is in no cache](cold-walk.md)
+- [Reading folders, inodes and small files in disk order](disk-order.md)
+- [Leaving things out without touching them](mounts-and-patterns.md)
+- [Keeping hard links one file](hard-links.md)
+- [Names that move during the walk](moving-names.md)
+- [One last look at every saved file](recheck.md)
+- [Sweeps pass by the folders that are still](guarded-folders.md)
+- [One mark for a volume, in place of a watch for each folder](marked-volumes.md)
+- [Comparing a stored leaf where it lies](leaves-in-place.md)
+- [A server with 25 million files](largest-server.md)
+
+## Reading, cutting and sending
+
+- [Large files](large-files.md)
+- [Reading large files once, at the disk's rate](large-reads.md)
+- [Cutting a stream on several threads](parallel-streams.md)
+- [The processor's time for a changed file](reread-cpu.md)
+- [Patches for changed regions](patches.md)
+- [Signatures in place of cached bases](signatures.md)
+- [Patches that build on earlier patches](stacked-patches.md)
+- [How hard to compress](compression.md)
+- [Compressing small files together, or with a dictionary](small-files.md)
+- [Verifying a pack from the buffers that are sent](verified-packs.md)
+- [Reusing another host's chunk without downloading it](reuse-by-digest.md)
+- [A stopped backup carries on](resuming.md)
+
+## A client's resources
+
+- [What a small backup costs](client-startup.md)
+- [A backup's memory](client-memory.md)
+- [Fitting a client to its limits](client-limits.md)
+- [Page faults and cache misses in first backups and restores](bulk-buffers.md)
+
+## Jobs and the fleet
+
+- [The file of jobs, and snapshots of volumes](file-of-jobs.md)
+- [A job's commands run as they were written](commands-run-as-written.md)
+- [A supervisor in place of the deputies](supervisor.md)
+- [A schedule for each job](schedules.md)
+- [Snapshots that can't harm their origins](volume-snapshots.md)
+- [What a series is](series.md)
+- [A job is its name](a-job-is-its-name.md)
+- [Losses by totals, and series by rule](losses.md)
+- [Importing another program's snapshots](imports.md)
+- [Backups take turns](admission.md)
+- [Watching a fleet](watching-a-fleet.md)
+
+## Virtual machines
+
+- [Holding a virtual machine for its backup](guests.md)
+- [Images are saved as layers of block maps](image-layers.md)
+- [Saving a disk that has an I/O thread](io-threads.md)
+- [What an aged guest costs](aged-guests.md)
+
+## Restores and checks
+
+- [How a restore reads and writes](restore.md)
+- [Restores that do no harm](safe-restores.md)
+- [Restores from cold spinning disks](cold-restores.md)
+- [A restore from one node used one connection](restore-connections.md)
+- [Visiting each pack once](aged-restores.md)
+- [A restore over files that are there](second-restores.md)
+- [Reading a saved file at random](random-reads.md)
+- [A customer's restore beside a mass restore](restores-in-a-crowd.md)
+- [Restores by customers and support](self-service-restores.md)
+- [How a check works](check.md)
+
+## The index
+
+- [The segment format, and what a server keeps of it](segment-format.md)
+- [Consolidation, and who serves which range](consolidation.md)
+- [Claims, and verifying what others stored](claims.md)
+- [The full index, consolidated](full-index.md)
+- [An index whose costs don't grow with the cluster](index-on-many-nodes.md)
+
+## A node's disks
+
+- [A node's disk: files for large shards, shared volumes for small ones](disk-layout.md)
+- [One append stream a disk](append-stream.md)
+- [A node's writes, scrub and sweep](node-writes.md)
+- [A journal on the SSD for backups' shards](write-ahead-journal.md)
+- [Many disks, and disks that fail](many-disks.md)
+- [Disks that change under a node](disks-that-change.md)
+
+## Repair, damage and growth
+
+- [Going round faults, repair and salvage](repair-and-salvage.md)
+- [Rebuilding a disk on many nodes](rebuilding.md)
+- [Verifying parity](parity.md)
+- [Backups over data that can't be read, and machines that are gone](unreadable-data.md)
+- [A loss touches only those who may rely on it](bounding-a-loss.md)
+- [What `healthy` vouches for](healthy.md)
+- [Growing a full cluster](growth.md)
+- [Drains and changes of the code go through the planner](planning-changes.md)
+
+## The network
+
+- [Bulk transport: gRPC streams or plain frames](transport.md)
+- [Certificates, joining, and the cost of starting TLS](certificates.md)
+- [Slow links, busy disks and overload](slow-links.md)
+- [Slow nodes, and overload](slow-nodes.md)
+
+## The ledger
+
+- [Our own Raft, because of rule 20](raft.md)
+- [A ledger replica on every node, and a ledger that enforces the fence itself](ledger-replicas.md)
+- [Spacing the ledger's batches](ledger-batches.md)
+- [Readers, digests and the queue in a large ledger](readers-and-digests.md)
+- [The catalog stays on the voters](placement-and-catalog.md)
+- [Two ledgers never both confirm](most-of-the-members.md)
+- [Hosts that go back in time](hosts-that-go-back.md)
+
+## Retention and garbage collection
+
+- [Rules for each series, holds, quotas and `find`](rules-holds-and-quotas.md)
+- [Marking, and what to collect](collection.md)
+- [Garbage on spinning disks](garbage.md)
+- [A night's round at the target's counts](nightly-round.md)
+- [Rewriting worn packs](worn-packs.md)
+- [How long garbage stays, and how long uploads are spared](erasure-and-grace.md)
+- [Erasing one customer from a host's snapshots](erasing-a-customer.md)
+
+## Disasters
+
+- [Recovering a lost ledger](recovery.md)
+- [The mirror](mirror.md)
+- [A fill that runs beside backups](fill-beside-backups.md)
+- [Two sites and a witness](sites.md)
+
+## Keys, roles and privacy
+
+- [A host is a random id](host-identity.md)
+- [Roles, undelete and the lock](roles.md)
+- [Keeping small private files out of sharing](private-files.md)
+- [Closing packs of trees to other hosts](closed-packs.md)
+
+## Formats and upgrades
+
+- [A tree's id covers its children](tree-ids.md)
+- [Tiny files: a chunk each, or inside the tree](tiny-files.md)
+- [A changed name in a big folder](amendments.md)
+- [Changing a released ledger](levels.md)
+- [Stored structs with numbered fields](numbered-fields.md)
+- [Upgrading from the first release](upgrade.md)
+- [Talking only to the release before](old-programs.md)
+
+## Testing
+
+- [Simulation and model check](simulation.md)
+- [Judging good news in the simulation](judging-good-news.md)
+- [Checks that can fail](checks-that-can-fail.md)
+- [One checker of real processes](one-checker.md)
+- [The independent check](independent-check.md)
+- [The checks before each release](release-checks.md)
+- [The fault runner on real machines](faults-on-real-machines.md)
+- [A guest for tests on real volumes](guest.md)
