@@ -13,7 +13,7 @@ Both implement the same `Network` trait over the same TLS settings, with a secon
 - **gRPC streams:** tonic 0.14 with a codec that passes raw bytes, so protobuf costs nothing. Frames of 1 MiB, windows
   of 8 and 32 MiB. It is in the commit "Try gRPC streams beside plain frames, and time both". It has no liveness check or
   memory limit, so its figures flatter it.
-- **Plain frames:** an 18-byte header, and calls multiplexed by number. See `docs/formats/wire.md`.
+- **Plain frames:** an 18-byte header, and calls multiplexed by number. See `docs/reference/formats/wire.md`.
 
 `cairn-lab transport`: both ends in one process with two threads each, over loopback, on a 32-core EPYC machine with a
 load average near 90. Three alternating runs, median and range. CPU is of both ends; trust it more than the rates.
