@@ -80,22 +80,6 @@ impl Command {
                 | Self::Verified { .. }
         )
     }
-
-    /// Whether it alters what an expiry or a change of the policy goes by.
-    pub fn changes_what_is_kept(&self) -> bool {
-        matches!(
-            self,
-            Self::SetPolicy(_)
-                | Self::SetRules { .. }
-                | Self::SetLock(_)
-                | Self::SetDailyFloor(_)
-                | Self::AddHold { .. }
-                | Self::ReleaseHold(_)
-                | Self::Forget(_)
-                | Self::Undelete(_)
-                | Self::RemoveHost(_)
-        )
-    }
 }
 
 impl LedgerClient {
@@ -147,16 +131,15 @@ impl LedgerClient {
         rests_on_reading: bool,
         mut earlier: Vec<Command>,
     ) -> Result<Option<Outcome>> {
-        let _asked = Vec::from_iter(earlier.iter().map(|command| self.note_asking(command)));
         let protects = earlier.iter().any(Command::protects);
         let Some(last) = earlier.pop() else { return Ok(Some(Outcome::Done)) };
-        let (last, held) = self.request_for(last, None);
+        let (last, pending) = self.request_for(&earlier, last, None);
         let reply = self.ask(Change { ticket, rests_on_reading, earlier, last }).await?;
         let Some(submitted) = reply else { return Ok(None) };
         if protects && submitted.outcome.is_ok() {
             self.note_protection(submitted.is_lasting);
         }
-        self.learn_outcome(&held, submitted).map(Some)
+        self.learn_outcome(pending, submitted).map(Some)
     }
 }
 

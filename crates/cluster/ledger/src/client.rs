@@ -27,7 +27,7 @@ use crate::{
 /// How long to try when no node has ever answered. The addresses are then most likely wrong.
 const FIRST_CONTACT_PATIENCE: Duration = Duration::from_secs(10);
 /// How long to try once the cluster is known to exist: long enough for all its machines to reboot.
-const OUTAGE_PATIENCE: Duration = Duration::from_secs(300);
+pub const OUTAGE_PATIENCE: Duration = Duration::from_secs(300);
 /// How long a reader's requests try once one of them has waited out an outage in vain: enough to find a leader that is back.
 const SPENT_PATIENCE: Duration = Duration::from_secs(3);
 /// How long a request may go unanswered before we ask around whether the leader has changed.
@@ -54,6 +54,14 @@ pub struct LedgerClient {
     waits_once: bool,
     /// Held while the leader is being asked for its next verdict on a slow node.
     pub(crate) listening: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// What a request needs for as long as it awaits its answer.
+pub(crate) struct Pending<'a> {
+    /// The pieces of the map that the answer builds on.
+    held: Arc<MapPieces>,
+    /// Under a lock, the leader refuses a node's command that isn't noted here.
+    _asked: Vec<Asked<'a>>,
 }
 
 struct Known {
@@ -165,14 +173,13 @@ impl LedgerClient {
     }
 
     pub(crate) async fn submit_linked(&self, command: Command, link: Option<Link>) -> Result<Outcome> {
-        let _asked = self.note_asking(&command);
         let snapshot =
             if let Command::Finish { snapshot, .. } = &command { Some(snapshot.id()) } else { None };
         if snapshot.is_some() {
             self.check_not_replaced().await?;
         }
-        let (request, held) = self.request_for(command, link);
-        let outcome = self.learn_outcome(&held, self.ask(request).await?)?;
+        let (request, pending) = self.request_for(&[], command, link);
+        let outcome = self.learn_outcome(pending, self.ask(request).await?)?;
         if let (Some(snapshot), Some(map)) = (snapshot, self.known_map()) {
             self.known.lock().confirmed.note(map.ledger, snapshot);
         }
@@ -180,33 +187,30 @@ impl LedgerClient {
     }
 
     pub(crate) async fn submit_for_no_lists(&self, command: Command) -> Result<Outcome> {
-        let (request, held) = self.request_for(command, None);
-        self.learn_outcome(&held, self.ask(Submit { omits_lists: true, ..request }).await?)
+        let (request, pending) = self.request_for(&[], command, None);
+        self.learn_outcome(pending, self.ask(Submit { omits_lists: true, ..request }).await?)
     }
 
-    pub(crate) fn note_asking(&self, command: &Command) -> Option<Asked<'_>> {
-        self.asking.as_ref().map(|asking| asking.begin(command))
-    }
-
-    /// With the pieces of the map that the answer builds on.
-    pub(crate) fn request_for(&self, command: Command, link: Option<Link>) -> (Submit, Arc<MapPieces>) {
+    /// The one way to make a request for `command`, and for the `earlier` ones that go with it.
+    pub(crate) fn request_for(
+        &self,
+        earlier: &[Command],
+        command: Command,
+        link: Option<Link>,
+    ) -> (Submit, Pending<'_>) {
         let (map_version, held) = (self.known_map().map_or(0, |map| map.version), self.map_pieces());
+        let note = |command| Some(self.asking.as_ref()?.begin(command));
+        let _asked = earlier.iter().chain([&command]).filter_map(note).collect();
+        let (build, held_pieces) = (Build::this(), Some(held.names()));
         (
-            Submit {
-                command,
-                map_version,
-                build: Build::this(),
-                link,
-                held_pieces: Some(held.names()),
-                omits_lists: false,
-            },
-            held,
+            Submit { command, map_version, build, link, held_pieces, omits_lists: false },
+            Pending { held, _asked },
         )
     }
 
-    pub(crate) fn learn_outcome(&self, held: &MapPieces, submitted: Submitted) -> Result<Outcome> {
+    pub(crate) fn learn_outcome(&self, pending: Pending, submitted: Submitted) -> Result<Outcome> {
         if let Some(changes) = submitted.map_changes {
-            self.learn_changes(held, changes)?;
+            self.learn_changes(&pending.held, changes)?;
         }
         if let Some(map) = submitted.map {
             self.learn_map(map);

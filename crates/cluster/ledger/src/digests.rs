@@ -22,26 +22,6 @@ pub type Digest = [u8; 32];
 impl Command {
     /// Every level has this command, and at every level it does nothing.
     pub const MARK: Self = Self::MarkFound(Vec::new());
-
-    /// Whether a wrong one could make sound replicas delete something.
-    pub fn leads_to_deletion(&self) -> bool {
-        matches!(
-            self,
-            Self::Condemn { .. }
-                | Self::CondemnListed { .. }
-                | Self::Mark { .. }
-                | Self::Retire { .. }
-                | Self::Swap { .. }
-                | Self::Settle { .. }
-                | Self::MoveRecord { .. }
-                | Self::Filled { .. }
-                | Self::Forget(_)
-                | Self::Revise(_)
-                | Self::Discard { .. }
-                | Self::EndRecovery
-                | Self::RemoveHost(_)
-        )
-    }
 }
 
 /// The state that was hashed last, and its sums.

@@ -17,23 +17,6 @@ pub struct IsLasting;
 leader_rpc!(IsLasting, "ledger.is_lasting", Managers, bool);
 
 impl Command {
-    /// Whether data or its secrecy may be lost if this command is. Every change of rules counts, since few only shorten them.
-    pub fn protects(&self) -> bool {
-        self.revokes()
-            || matches!(
-                self,
-                Self::AddHold { .. }
-                    | Self::SetLock(_)
-                    | Self::SetDailyFloor(_)
-                    | Self::Undelete(_)
-                    | Self::Revise(_)
-                    | Self::SetPolicy(_)
-                    | Self::SetRules { .. }
-                    | Self::RemoveHost(_)
-            )
-            || self.rotates()
-    }
-
     /// Whether it replaces a host's key, and so shuts the host's earlier credentials out.
     pub fn rotates(&self) -> bool {
         matches!(self, Self::EnrolHosts(hosts) if hosts.iter().any(|host| host.rotate))

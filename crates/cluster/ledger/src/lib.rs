@@ -9,6 +9,7 @@ pub mod changes;
 mod client;
 mod condition;
 pub mod digests;
+mod effects;
 pub mod fleet;
 mod genesis;
 pub mod keeping;
@@ -35,7 +36,7 @@ pub mod versions;
 pub mod views;
 pub mod waits;
 
-pub use client::LedgerClient;
+pub use client::{LedgerClient, OUTAGE_PATIENCE};
 pub use condition::{NodeCondition, PackCondition};
 pub use genesis::genesis;
 pub use lease::{Lease, unexpected};

@@ -340,3 +340,22 @@ fn a_restart_in_a_quiet_cluster_brings_back_no_lock_or_grace_and_costs_an_hour_o
         });
     }
 }
+
+#[test]
+fn under_a_lock_a_restore_goes_on_whichever_two_nodes_are_down() {
+    World::run(1, async |world| {
+        let mut blueprint = Blueprint::new(6);
+        blueprint.settings.code = "4+2".parse().unwrap();
+        let cluster = TestCluster::start(&world, blueprint).await;
+        let (host, tree) = (cluster.enrol("web").await, Tree::of(0..20));
+        let snapshot = host.back_up(&tree).await.unwrap();
+        submit(&cluster, Command::SetLock(LOCK)).await;
+        for pair in (1..=6).flat_map(|one| (1..one).map(move |other| [NodeId(one), NodeId(other)])) {
+            cluster.until_healthy().await;
+            pair.iter().for_each(|&node| cluster.machine(node).process.crash());
+            host.restore(snapshot, &tree).await.unwrap();
+            pair.iter().for_each(|&node| cluster.restart(node));
+        }
+        assert!(world.net().calls().contains_key("index.search"), "an index server always answered");
+    });
+}
