@@ -15,17 +15,25 @@ use crate::LedgerService;
 impl LedgerService {
     /// From level 5, which [waits for their hosts](cairn_ledger::level::old_hosts), older programs get no answer that they
     /// could misread. Every command begins with a request to the ledger.
-    pub(crate) fn check_release<R: LeaderRpc>(&self, peer: Principal, call: &ToLeader<R>) -> Result<()> {
-        if call.level >= Level::NEWEST {
-            return Ok(());
-        }
-        let ledger = self.replica.copy();
-        if call.is_from_before_0_4_0() && ledger.level() >= Level::FIFTH {
+    pub(crate) fn check_release<R: LeaderRpc>(&self, call: &ToLeader<R>) -> Result<()> {
+        if call.is_from_before_0_4_0() && self.replica.read().level() >= Level::FIFTH {
             return Err(too_old());
         }
+        Ok(())
+    }
+
+    /// Only for the leader, since it reads the catalog.
+    pub(crate) fn check_can_read_reply<R: LeaderRpc>(
+        &self,
+        peer: Principal,
+        call: &ToLeader<R>,
+    ) -> Result<()> {
         let lists_records =
             [ListSnapshots::METHOD, ListForgotten::METHOD, GetSeries::METHOD].contains(&R::METHOD);
-        if lists_records { check_reads_all_records(&ledger, peer, call.level) } else { Ok(()) }
+        if lists_records && call.level < Level::NEWEST {
+            check_reads_all_records(&self.replica.copy(), peer, call.level)?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn check_request(

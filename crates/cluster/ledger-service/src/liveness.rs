@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{NodeId, WriterId};
+use cairn_core::{NodeId, Position, WriterId};
 use cairn_ledger::{Ledger, Role, Settings, messages::NodeReport, slowness::Judge};
 
 use cairn_ledger::admission::Activity;
@@ -25,6 +25,9 @@ const LEASES_OF_A_LAST_READER: u32 = 15;
 
 /// The writers that have missed heartbeats, each with what is left of its lease.
 pub type Overdue = Vec<(WriterId, Duration)>;
+
+/// A node that lacks commits, and has applied none for this long, counts as failed. It is enough to fetch a large state.
+const LONGEST_STANDSTILL: Duration = Duration::from_secs(30);
 
 const SILENCE_MEMORY: Duration = Duration::from_secs(20);
 
@@ -53,6 +56,8 @@ struct Heard {
     /// By the clock that runs on while the leader stalls.
     received: Instant,
     report: NodeReport,
+    /// When it last had all the leader's commits, or had applied more of them.
+    followed: Duration,
     /// The node has failed to answer since.
     is_outdated: bool,
     /// Its longest silence within [`SILENCE_MEMORY`], and when that ended.
@@ -135,14 +140,22 @@ impl Liveness {
     }
 
     /// A report that others have overtaken is passed over. It might call a node full that no longer is.
-    pub fn hear(&mut self, node: NodeId, report: NodeReport) {
+    pub fn hear(&mut self, node: NodeId, mut report: NodeReport, leaders_position: Position) {
         if self.nodes.get(&node).is_none_or(|heard| heard.report.position <= report.position) {
             self.judge.hear(node, &report.readings);
             let (at, received) = (self.now, Instant::now());
             let earlier = self.nodes.get(&node).map(|heard| heard.longest_silence);
             let earlier = earlier.filter(|&(_, ended)| at - ended < SILENCE_MEMORY).unwrap_or_default();
             let longest_silence = earlier.max((self.silence(node), at));
-            self.nodes.insert(node, Heard { at, received, report, is_outdated: false, longest_silence });
+            let stands_still = |heard: &&Heard| {
+                heard.report.position == report.position && report.position < leaders_position
+            };
+            let followed = self.nodes.get(&node).filter(stands_still).map_or(at, |heard| heard.followed);
+            if at - followed > LONGEST_STANDSTILL {
+                report.log_failure.get_or_insert_with(|| "it has stopped following the ledger".into());
+            }
+            self.nodes
+                .insert(node, Heard { at, received, report, followed, is_outdated: false, longest_silence });
         }
     }
 
@@ -182,7 +195,7 @@ impl Liveness {
 #[tokio::test(start_paused = true)]
 async fn a_report_from_before_a_stall_is_no_news_and_no_silence_either() {
     let (mut liveness, node, life) = (Liveness::default(), NodeId(1), Duration::from_secs(2));
-    liveness.hear(node, NodeReport::default());
+    liveness.hear(node, NodeReport::default(), Position(0));
     assert!(liveness.recent_report(node, life).is_some());
     tokio::time::advance(3 * life).await;
     assert!(liveness.recent_report(node, life).is_none() && liveness.silence(node).is_zero());
@@ -195,7 +208,7 @@ async fn the_usual_silence_is_that_of_most_other_nodes_of_late() {
         for number in 1..=steps {
             liveness.advance(step);
             let heard = (1..=6).filter(|&node| node > late_nodes || number % 4 == 0);
-            heard.for_each(|node| liveness.hear(NodeId(node), NodeReport::default()));
+            heard.for_each(|node| liveness.hear(NodeId(node), NodeReport::default(), Position(0)));
         }
         liveness.usual_silence(NodeId(1))
     };

@@ -183,6 +183,8 @@ impl Machine for Applier {
     }
 
     fn keep_only(&self, passed: Vec<Placement>) {
+        // The leader's jobs read the catalog, so they must hear of their end before they can see this state.
+        self.replica.set_leader(false);
         let served = self.replica.read().position();
         let news = Vec::from_iter(passed.into_iter().filter(|state| state.0.position() > served));
         news.iter().for_each(|Placement(state, kept)| self.keep(state, *kept));

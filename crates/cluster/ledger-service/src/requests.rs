@@ -109,30 +109,40 @@ impl LedgerService {
     ) {
         router.on(self, move |service, peer, call: ToLeader<R>| async move {
             service.check_has_not_left()?;
-            service.check_release(peer, &call)?;
+            service.check_release(&call)?;
             if !service.is_leading().await {
                 return service.pass_on(peer, call).await.unwrap_or_else(|| service.redirect());
             }
             let (caller, (peer, call)) = (peer, call.authenticate(&service.env, peer)?);
-            // By then it has halted a ledger that it knows to have gone back.
-            service.caught_up().await;
-            {
-                let ours = service.replica.read();
-                call.check_ledger(ours.id())?;
-                ours.admit_at(peer, service.env.wall_clock())?;
-            }
-            service.check_enrolled(peer).await?;
-            // The admin must be able to look at such a ledger, and to recover it.
-            if matches!(peer, Principal::Host { .. }) {
-                service.refuse_if_behind(&call.seen, &call.confirmed.unwrap_or_default()).await?;
-            }
-            match serve(service.clone(), peer, call.request).await {
+            let serving = async {
+                service.admit_caller(peer, &call).await?;
+                service.check_can_read_reply(peer, &call)?;
+                serve(service.clone(), peer, call.request).await
+            };
+            // A request may wait for so long that this node loses the lead and its seat meanwhile.
+            match service.replica.with_catalog(serving).await {
                 Err(error) if error.is(ErrorKind::Unavailable) && !service.is_leading().await => {
                     service.redirect()
                 }
                 served => Ok(service.whole_or_in_parts(caller, served?).await),
             }
         });
+    }
+
+    async fn admit_caller<R: LeaderRpc>(&self, peer: Principal, call: &ToLeader<R>) -> Result<()> {
+        // By then it has halted a ledger that it knows to have gone back.
+        self.caught_up().await;
+        {
+            let ours = self.replica.read();
+            call.check_ledger(ours.id())?;
+            ours.admit_at(peer, self.env.wall_clock())?;
+        }
+        self.check_enrolled(peer).await?;
+        // The admin must be able to look at such a ledger, and to recover it.
+        if matches!(peer, Principal::Host { .. }) {
+            self.refuse_if_behind(&call.seen, &call.confirmed.clone().unwrap_or_default()).await?;
+        }
+        Ok(())
     }
 
     async fn is_leading(&self) -> bool {
@@ -320,9 +330,9 @@ impl LedgerService {
 
     async fn report(self: Arc<Self>, peer: Principal, Report(report): Report) -> Result<()> {
         if let Principal::Node(node) = peer {
-            let position = report.position;
+            let (position, own) = (report.position, self.replica.read().position());
             self.majority.hear(node, report.acknowledged);
-            self.liveness.lock().hear(node, report);
+            self.liveness.lock().hear(node, report, own);
             self.halt_if_behind(position).await?;
         }
         Ok(())

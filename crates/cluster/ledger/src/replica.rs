@@ -204,6 +204,18 @@ impl Replica {
         }
     }
 
+    /// Runs work that reads the catalog. It fails as `Unavailable` in place of going on once this node has only the placement.
+    pub async fn with_catalog<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut work = std::pin::pin!(work);
+        std::future::poll_fn(|context| {
+            if !self.read().has_catalog() {
+                return Err(error!(Unavailable, "node {} no longer votes", self.node())).into();
+            }
+            work.as_mut().poll(context)
+        })
+        .await
+    }
+
     /// Has the status say that a collection runs, until the result is dropped. The ledger itself shows a round only
     /// while packs are condemned.
     pub fn note_collecting(&self) -> impl Send + use<> {

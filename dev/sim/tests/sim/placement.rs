@@ -3,7 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use cairn_core::{Code, Level, NodeId, SnapshotId};
-use cairn_ledger::{Command, LOST_LEDGER_HOLD, Ledger, Policy, messages::GetStatus};
+use cairn_ledger::{
+    Command, LOST_LEDGER_HOLD, Ledger, Policy,
+    messages::{GetStatus, Routed, ToLeader},
+    queries::ListSnapshots,
+};
 use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
 use tokio::time::sleep;
 
@@ -351,5 +355,16 @@ fn voters_that_went_back_in_time_do_not_overwrite_the_saved_placement() {
         // Only the saved placement knows what the second backup was charged.
         assert_eq!(cluster.recover(false).await, Ok(vec![]));
         assert_eq!(usage(cluster.ledger()), before);
+    });
+}
+
+#[test]
+fn an_observer_sends_an_earlier_releases_listing_to_the_leader() {
+    World::run(1, async |world| {
+        let Split { cluster, observer, .. } = &Split::start(&world).await;
+        let listing = ListSnapshots { host: None, ids: SnapshotId(0)..=SnapshotId(u64::MAX) };
+        let request = ToLeader { level: Level::FOURTH, ..ToLeader::new(None, listing) };
+        let answer = cluster.admin.env.call(&cluster.machine(*observer).process.endpoint(), &request).await;
+        assert!(matches!(answer, Ok(Routed::Redirect(Some(_)))));
     });
 }

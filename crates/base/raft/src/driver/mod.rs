@@ -274,7 +274,11 @@ impl<M: Machine> Raft<M> {
     pub fn want_voters(self: &Arc<Self>, wanted: Members) {
         self.drive(|state| {
             for (&node, address) in &wanted {
-                state.addresses.entry(node).or_insert_with(|| address.clone());
+                // A voter that has moved says so itself, since the change may need its vote. Otherwise the wish is newest.
+                if state.protocol.log().voters().address(node) != Some(address) && node != self.settings.node
+                {
+                    state.addresses.insert(node, address.clone());
+                }
             }
             state.protocol.want_voters(wanted);
         });
@@ -406,6 +410,7 @@ impl<M: Machine> Raft<M> {
             voters: voters.clone(),
             are_voters_settled: protocol.are_voters_settled(),
             is_sidelined: voters.contains(me) && !(protocol.is_voting() && state.has_working_disk()),
+            is_observing: state.is_observing(),
             is_contradicted: protocol.is_contradicted() || state.has_met_fork,
         };
         let is_leading = status.leading.is_some();

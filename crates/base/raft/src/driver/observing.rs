@@ -104,11 +104,10 @@ impl<M: Machine> Raft<M> {
         applied: Index,
     ) -> Committed<M> {
         loop {
-            let before = self.status.now();
             if !self.state.lock().is_observing() {
                 self.drive(|state| state.hearsay.0 = None);
                 *observer = Observer::default();
-                self.status.until(|status| *status != before).await;
+                self.status.until(|status| status.is_observing).await;
             } else if let Some(news) = self.ask_for_news(observer, follower, applied).await {
                 match news {
                     (_, Some(offered)) => {

@@ -17,6 +17,8 @@ pub struct Status {
     pub are_voters_settled: bool,
     /// It is one of the voters, but has restarted or has a failed or hung disk, and doesn't count yet.
     pub is_sidelined: bool,
+    /// No leader sends it the log, so it must ask for the commits.
+    pub is_observing: bool,
     /// It has commits that the others' log contradicts, and takes nothing from that log.
     pub is_contradicted: bool,
 }

@@ -1,6 +1,10 @@
 //! Nodes that run nothing but the ledger service.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use cairn_core::{ErrorKind, LedgerId, Level, NodeId, Principal};
 use cairn_env::{Endpoint, Router};
@@ -30,6 +34,8 @@ pub struct Cluster {
     pub admin: LedgerClient,
     /// These start as builds that support only level 1.
     pub old_builds: BTreeSet<NodeId>,
+    /// These start at other addresses than the seeds have.
+    pub new_addresses: BTreeMap<NodeId, Arc<str>>,
     log_bytes: usize,
 }
 
@@ -72,7 +78,8 @@ impl Cluster {
             .founded_at(level);
         let old_builds = ids().filter(|_| level < Level::NEWEST).collect();
         let admin = LedgerClient::new(world.start("admin", Principal::Admin).env(), seeds());
-        let mut cluster = Self { world, nodes: Vec::new(), admin, old_builds, log_bytes };
+        let mut cluster =
+            Self { world, nodes: Vec::new(), admin, old_builds, new_addresses: BTreeMap::new(), log_bytes };
         for node in ids() {
             let drive = cluster.world.drive();
             service::found(drive.mount(), &ledger, node).unwrap();
@@ -87,9 +94,10 @@ impl Cluster {
     }
 
     pub fn boot_after(&self, seen: Option<cairn_ledger::Milestone>, node: NodeId, drive: Drive) -> Node {
-        let process = self.world.start(&address(node), Principal::Node(node));
+        let address = self.new_addresses.get(&node).cloned().unwrap_or_else(|| address(node));
+        let process = self.world.start(&address, Principal::Node(node));
         let replica = Replica::new(node);
-        let usual = service::Settings::new(node, address(node), seeds());
+        let usual = service::Settings::new(node, address, seeds());
         let newest_level = if self.old_builds.contains(&node) { Level::SECOND } else { Level::NEWEST };
         let settings = service::Settings {
             newest_level,

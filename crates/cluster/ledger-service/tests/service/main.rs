@@ -2,6 +2,7 @@
 
 mod cluster;
 mod failures;
+mod following;
 mod leases;
 mod levels;
 mod membership;

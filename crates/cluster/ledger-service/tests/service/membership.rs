@@ -226,3 +226,25 @@ fn a_majority_that_was_only_cut_off_stops_serving_once_it_meets_its_successor() 
         assert_eq!(served().await, [LedgerId(8)]);
     });
 }
+
+#[test]
+fn a_node_that_has_moved_gets_a_seat_and_keeps_one_with_an_empty_disk() {
+    for_each_seed(4, async |world| {
+        let mut cluster = Cluster::found(world, 6).await;
+        for is_voter in [true, false] {
+            let Status { leader, voters, .. } = cluster.status().await;
+            let moved =
+                cluster.ids().find(|node| *node != leader && voters.contains(node) == is_voter).unwrap();
+            let spec = NodeSpec { address: format!("elsewhere{moved}").into(), ..spec(moved) };
+            cluster.new_addresses.insert(moved, spec.address.clone());
+            cluster.nodes[moved.0 as usize - 1].drive = cluster.world.drive();
+            cluster.restart(moved);
+            cluster.admin.submit(Command::AddNode(spec)).await.unwrap();
+            if !is_voter {
+                cluster.admin.submit(Command::Drain(leader)).await.unwrap();
+            }
+            cluster.until("it had a seat", |status| status.voters.contains(&moved)).await;
+            cluster.until_healthy().await;
+        }
+    });
+}

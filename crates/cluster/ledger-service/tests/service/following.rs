@@ -1,0 +1,70 @@
+//! Every node that counts as up follows the ledger.
+
+use std::time::Duration;
+
+use cairn_core::{NodeId, Principal};
+use cairn_ledger::messages::{Report, Status, ToLeader};
+use tokio::time::sleep;
+
+use crate::{
+    cluster::{Cluster, SECOND, VOTER_PATIENCE},
+    for_each_seed,
+};
+
+async fn follower(cluster: &Cluster) -> NodeId {
+    let Status { leader, voters, .. } = cluster.status().await;
+    voters.into_iter().find(|&node| node != leader).unwrap()
+}
+
+/// A call of a later term takes its leader away, and a greeting puts the same one back before its tasks have seen that.
+#[test]
+fn a_voter_that_lost_its_seat_while_frozen_follows_again_though_it_wakes_in_fits() {
+    for_each_seed(12, async |world| {
+        let mut cluster = Cluster::found(world, 6).await;
+        let sleeper = follower(&cluster).await;
+        let process = cluster.node(sleeper).process.clone();
+        process.pause();
+        sleep(VOTER_PATIENCE).await;
+        cluster.until("it had lost its seat", |status| !status.voters.contains(&sleeper)).await;
+        for _ in 0..4 {
+            process.resume();
+            sleep(cluster.world.dice().up_to(Duration::from_millis(4))).await;
+            process.pause();
+            cluster.restart(follower(&cluster).await);
+            sleep(cluster.world.dice().up_to(SECOND * 2)).await;
+        }
+        process.resume();
+        sleep(SECOND * 5).await;
+        cluster.commit("later").await;
+        cluster.assert_replicas_agree().await;
+    });
+}
+
+#[test]
+fn a_node_whose_ledger_stands_still_is_down_though_it_reports() {
+    for_each_seed(1, async |world| {
+        let cluster = Cluster::found(world, 6).await;
+        sleep(SECOND * 60).await;
+        let Status { leader, voters, reports, .. } = cluster.until_healthy().await;
+        let stuck = cluster.ids().find(|node| !voters.contains(node)).unwrap();
+        let is_up = || cluster.node(leader).replica.read().map().is_up(stuck);
+        let (env, to) = (
+            cluster.world.start("reporter", Principal::Node(stuck)).env(),
+            cluster.node(leader).process.endpoint(),
+        );
+        let report_for_a_minute = async || {
+            for _ in 0..600 {
+                env.call(&to, &ToLeader::new(None, Report(reports[&stuck].clone()))).await.unwrap();
+                sleep(SECOND / 10).await;
+            }
+        };
+        cluster.node(stuck).process.pause();
+        report_for_a_minute().await;
+        assert!(is_up(), "it has missed nothing");
+        cluster.commit("missed").await;
+        report_for_a_minute().await;
+        assert!(!is_up());
+        cluster.node(stuck).process.resume();
+        cluster.assert_replicas_agree().await;
+    });
+}
