@@ -33,13 +33,16 @@ pub fn choose(map: &ClusterMap, seats: &Seats) -> Members {
     if count < seats.voters.len().min(active.saturating_sub(1) | 1).min(most) {
         return Members::new();
     }
+    // With two seats of five empty, no voter could rejoin after a restart (rule 20).
+    let is_absent = |node: &Node| seats.absent.contains(&node.id) && !node.up;
+    let count = if eligible.iter().filter(|node| !is_absent(node)).count() == 3 { 3 } else { count };
     let mut chosen: Vec<&Node> = Vec::new();
     while chosen.len() < count {
         let peers: Vec<NodeId> = chosen.iter().map(|peer| peer.id).collect();
         let rank = |node: &Node| {
             let crowding = crowding(map, &peers, node);
             (
-                seats.absent.contains(&node.id) && !node.up,
+                is_absent(node),
                 crowding,
                 // A witness is there to vote, but runs no jobs, so it mustn't be the only one that can lead.
                 node.spec.is_witness == chosen.is_empty(),

@@ -457,3 +457,22 @@ fn a_drained_node_stays_for_as_long_as_the_others_that_are_up_are_too_few() {
         cluster.until_healthy().await;
     });
 }
+
+#[test]
+fn after_the_loss_of_a_site_whose_seats_have_nowhere_to_go_each_voter_may_restart() {
+    World::run(1, async |world| {
+        let cluster = start(&world, &[2, 2], "2+2").await;
+        let (host, west) = (cluster.enrol("web").await, nodes_of(&cluster, "dc2"));
+        stop(&cluster, &west);
+        sleep(MINUTE).await;
+        for (round, node) in (0..).zip([nodes_of(&cluster, "dc1"), vec![witness(&cluster)]].concat()) {
+            stop(&cluster, &[node]);
+            cluster.restart(node);
+            timeout(MINUTE, host.back_up(&Tree::of(round..round + 4))).await.expect("work goes on").unwrap();
+            sleep(SECOND * 5).await;
+        }
+        west.iter().for_each(|&node| cluster.restart(node));
+        cluster.until("all vote again", async || status(&cluster).await.voters.len() == 5).await;
+        cluster.until_healthy().await;
+    });
+}
