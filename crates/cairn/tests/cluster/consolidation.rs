@@ -3,7 +3,7 @@
 use anyhow::Result;
 use cairn_lab::{
     fleet::{noise, write},
-    harness::{Client, ClusterSpec, LocalCluster},
+    harness::{Client, ClusterSpec, LocalCluster, Process},
 };
 
 const STEPS: [&str; 4] =
@@ -63,5 +63,33 @@ fn two_consolidations_of_the_same_deltas_lose_no_entry() -> Result<()> {
         cluster.admin().json(&["index", "dump"])?,
         serde_json::json!(expected.lines().collect::<Vec<_>>())
     );
+    Ok(())
+}
+
+#[test]
+fn a_dump_waits_out_an_outage_of_more_nodes_than_the_parity() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(8))?;
+    let (_, expected) = stop_at(&cluster, STEPS[0])?;
+    cluster.hooks().release(STEPS[0])?;
+    expect_whole(&cluster, &expected)?;
+    let nodes = cluster.admin().wait_healthy()?["nodes"].as_array().unwrap().clone();
+    let has_no_seat = |&node: &usize| {
+        nodes.iter().any(|it| it["name"] == cluster.node_name(node) && it["role"] == "follower")
+    };
+    let away = Vec::from_iter((0..8).filter(has_no_seat));
+    away.iter().try_for_each(|&node| cluster.kill(node))?;
+    let (hooks, step) = (cluster.hooks().clone(), "index.dump_failed");
+    hooks.arm(step)?;
+    let dump = Process::start(&mut cluster.admin().command(&["index", "dump"]))?;
+    // More failures than any other cause is allowed.
+    for _ in 0..11 {
+        hooks.reached(step)?;
+        hooks.arm(step)?;
+        hooks.release(step)?;
+    }
+    hooks.reached(step)?;
+    away.iter().try_for_each(|&node| cluster.restart(node))?;
+    hooks.release(step)?;
+    assert_eq!(dump.wait()?.ok()?.stdout, expected);
     Ok(())
 }

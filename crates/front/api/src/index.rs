@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use cairn_core::{ChunkId, ErrorKind, IdRange, Result};
 use cairn_index::Union;
-use cairn_ledger::{Lease, Role};
+use cairn_ledger::{Lease, OUTAGE_PATIENCE, Role};
 use cairn_reader::Cluster;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::Call;
 
-/// Together these outlast a node's restart, and the rebuilding of a damaged delta.
+/// Together these outlast the rebuilding of a damaged delta. An outage uses up no attempts.
 const ATTEMPTS: u32 = 10;
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -18,24 +18,29 @@ const PAUSE: Duration = Duration::from_secs(1);
 pub async fn dump(call: &Call, mut each: impl FnMut(ChunkId) -> Result<()>) -> Result<()> {
     call.credential()?.admin()?;
     let (cluster, mut last) = (call.cluster()?, None);
-    // A chunk may be in several packs, and a later attempt begins again.
-    let mut once = |id| if last < Some(id) { each(id).map(|()| last = Some(id)) } else { Ok(()) };
-    for attempt in 1.. {
+    let (mut failures, mut outage) = (0, None);
+    loop {
+        // A chunk may be in several packs, and a later attempt begins again.
+        let mut once =
+            |id| if last < Some(id) { each(id).map(|()| (last, outage) = (Some(id), None)) } else { Ok(()) };
         let lease = Lease::open(&cluster.ledger, Role::Reader { snapshot: None }).await?;
         let dumped = read_union(&cluster, &lease, &mut once).await;
         lease.close().await?;
-        match dumped {
-            Ok(()) => break,
-            Err(error)
-                if attempt == ATTEMPTS
-                    || matches!(error.kind, ErrorKind::Denied | ErrorKind::Io | ErrorKind::Full) =>
-            {
-                return Err(error);
+        let Err(error) = dumped else { return Ok(()) };
+        cluster.env.step("index.dump_failed").await;
+        let gives_up = match error.kind {
+            ErrorKind::Denied | ErrorKind::Io | ErrorKind::Full => true,
+            ErrorKind::Unavailable => outage.get_or_insert_with(Instant::now).elapsed() >= OUTAGE_PATIENCE,
+            _ => {
+                failures += 1;
+                failures == ATTEMPTS
             }
-            Err(_) => sleep(PAUSE).await,
+        };
+        if gives_up {
+            return Err(error);
         }
+        sleep(PAUSE).await;
     }
-    Ok(())
 }
 
 async fn read_union(
