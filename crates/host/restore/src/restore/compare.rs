@@ -16,7 +16,7 @@ use cairn_source::inspect::Status;
 use super::{
     draft::{Course, Draft},
     names::Claim,
-    old::{Old, Overwrite},
+    old::{Mark, Old, Overwrite},
     plan::{Batch, Destination, Link, Piece, Write},
     write::Worker,
 };
@@ -79,14 +79,10 @@ impl Worker<'_> {
 
     /// Whether the name leads to the restored file already.
     pub fn keeps_link(&mut self, Link { destination, original }: &Link) -> bool {
-        let mut identity = |folder, name| {
-            let folder = self.folder(folder).ok()?;
-            Some(Status::at(folder.as_fd(), name, false).ok()?.identity())
-        };
-        let is_linked = original.is_restored.load(Relaxed)
-            && destination.folder.is_old()
-            && identity(&destination.folder, &destination.entry.name)
-                .is_some_and(|ours| Some(ours) == identity(&original.folder, &original.name));
+        let folder = destination.folder.is_old().then(|| self.folder(&destination.folder).ok()).flatten();
+        let found = folder.and_then(|folder| Status::at(folder.as_fd(), &destination.entry.name, false).ok());
+        let is_linked =
+            found.is_some_and(|found| original.restored_names().any(|(_, mark)| mark == Mark::of(&found)));
         is_linked && self.claim(destination)
     }
 
@@ -230,6 +226,7 @@ impl Worker<'_> {
         }
         let is_kept = self.claim(destination);
         if is_kept {
+            destination.note_file(&old.status);
             self.tools.progress.bytes.fetch_add(old.file.as_ref().map_or(0, |_| old.status.size), Relaxed);
         }
         Ok(is_kept)

@@ -79,13 +79,16 @@ impl Ready {
         restorer: &Restorer,
     ) -> Result<Self> {
         let Destination { entry, original, .. } = to;
+        let adorn = |made: Made| {
+            let (Made::Open(file) | Made::Handle(file)) = made;
+            let adorned = restorer.adorn_new(made, entry, folder);
+            // Without a mark, any further names become copies.
+            original.as_ref().and_then(|_| Status::of(file).ok()).inspect(|file| to.note_file(file));
+            adorned
+        };
         let (adorned, is_durable) = match file {
-            Some(file) => {
-                (restorer.adorn_new(Made::Open(file.as_fd()), entry, folder), close(file, &draft, folder)?)
-            }
-            None => {
-                (restorer.adorn_new(Made::Handle(folder.handle(&draft.name())?.as_fd()), entry, folder), true)
-            }
+            Some(file) => (adorn(Made::Open(file.as_fd())), close(file, &draft, folder)?),
+            None => (adorn(Made::Handle(folder.handle(&draft.name())?.as_fd())), true),
         };
         let to_lock = (restorer.locks(entry) != 0).then(|| entry.clone().into());
         Ok(Self {

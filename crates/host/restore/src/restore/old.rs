@@ -2,6 +2,7 @@
 
 use std::{
     fs::File,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     ops::Range,
     os::{fd::AsFd, unix::fs::FileExt},
     sync::Arc,
@@ -51,6 +52,26 @@ impl Overwrite {
 
     pub fn spares(self, old: &Status, saved_mtime: Time) -> bool {
         self == Self::Never || self == Self::IfNewer && old.mtime() >= saved_mtime
+    }
+}
+
+/// Tells a restored file from one that has taken its name, and perhaps its inode's number too.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Mark {
+    identity: (u64, u64),
+    /// A hash of its kind, size, time, owner and mode.
+    pub outline: u64,
+}
+
+impl Mark {
+    pub fn of(file: &Status) -> Self {
+        let Time { seconds, nanoseconds } = file.mtime();
+        let outline =
+            (file.file_type.as_raw_mode(), file.size, seconds, nanoseconds, file.uid(), file.permissions());
+        Self {
+            identity: file.identity(),
+            outline: BuildHasherDefault::<DefaultHasher>::new().hash_one(outline),
+        }
     }
 }
 

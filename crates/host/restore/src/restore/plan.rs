@@ -3,7 +3,7 @@
 use std::{
     mem,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
 };
@@ -14,10 +14,12 @@ use cairn_format::{
     chunk::ChunkRef,
     tree::{Entry, Kind, Region, SMALL_HOLE_BYTES},
 };
+use cairn_source::inspect::Status;
 use parking_lot::Mutex;
 
 use super::{
     draft::{Draft, Ready},
+    old::Mark,
     place::Place,
     progress::Notice,
 };
@@ -49,6 +51,11 @@ impl Destination {
         self.original.iter().for_each(|original| original.note_restored());
     }
 
+    /// Notes which file has this name's content, for any further names.
+    pub fn note_file(&self, file: &Status) {
+        self.original.iter().for_each(|original| _ = original.mark.set(Mark::of(file)));
+    }
+
     pub fn note_damaged(&self) {
         if let Some(original) = &self.original {
             original.is_damaged.store(true, Ordering::Relaxed);
@@ -58,8 +65,8 @@ impl Destination {
     /// Makes this a name that others may be linked to.
     fn make_original(&mut self) -> Arc<Original> {
         let (folder, name) = (self.folder.clone(), self.entry.name[..].into());
-        let (is_restored, is_damaged, copy) = Default::default();
-        self.original.insert(Arc::new(Original { folder, name, is_restored, is_damaged, copy })).clone()
+        let (mark, is_restored, is_damaged, copy) = Default::default();
+        self.original.insert(Arc::new(Original { folder, name, mark, is_restored, is_damaged, copy })).clone()
     }
 }
 
@@ -67,8 +74,10 @@ impl Destination {
 pub struct Original {
     pub folder: Arc<Place>,
     pub name: Box<[u8]>,
+    /// Of the file that was restored. A user may give its name to another at any time.
+    mark: OnceLock<Mark>,
     /// Until this is set, whatever has that name isn't the snapshot's.
-    pub is_restored: AtomicBool,
+    is_restored: AtomicBool,
     /// The store lacks some of its bytes, so a copy would too.
     pub is_damaged: AtomicBool,
     /// The last name that couldn't be linked to this one.
@@ -78,6 +87,14 @@ pub struct Original {
 impl Original {
     pub fn note_restored(&self) {
         self.is_restored.store(true, Ordering::Relaxed);
+    }
+
+    /// This name and its last copy, as far as they have been restored.
+    pub fn restored_names(self: &Arc<Self>) -> impl Iterator<Item = (Arc<Self>, Mark)> + use<> {
+        let names = [self.clone()].into_iter().chain(self.copy.lock().clone());
+        names
+            .filter(|name| name.is_restored.load(Ordering::Relaxed))
+            .filter_map(|name| name.mark.get().copied().map(|mark| (name, mark)))
     }
 }
 

@@ -25,7 +25,7 @@ use super::{
     flags,
     folder::{DraftName, Folder},
     names::Names,
-    old::{Guard, Old, Overwrite},
+    old::{Guard, Mark, Old, Overwrite},
     place::Place,
     plan::{Closing, Destination, Folders, Link, Original, Piece, Write},
     progress::{Notice, Problem, Progress},
@@ -372,13 +372,20 @@ impl<'a> Worker<'a> {
             let first = original.folder.path().join(&original.name);
             return Err(error!(Corrupt, "not restored: it is another name of {first}"));
         }
-        let (to, copy) = (self.folder_of(destination)?, original.copy.lock().clone());
-        let is_restored = |name: &&Arc<Original>| name.is_restored.load(Relaxed);
-        for earlier in [original].into_iter().chain(&copy).filter(is_restored) {
-            let from = self.tools.target.folder(&earlier.folder, Some(&to))?;
+        let to = self.folder_of(destination)?;
+        let mark_at = |folder: &Folder, name: &[u8]| {
+            Status::at(folder.as_fd(), name, false).map(|found| Mark::of(&found))
+        };
+        for (earlier, mark) in original.restored_names() {
+            let Ok(from) = self.tools.target.folder(&earlier.folder, Some(&to)) else { continue };
+            let has_its_name = || mark_at(&from, &earlier.name) == Ok(mark);
             // It may be on another file system or have too many names. Targets without hard links say so in many ways.
-            if let Ok(((), draft)) =
-                to.draft(|name| fs::linkat(&from, &*earlier.name, &*to, name, AtFlags::empty()))
+            if has_its_name()
+                && let Ok(((), draft)) =
+                    to.draft(|name| fs::linkat(&from, &*earlier.name, &*to, name, AtFlags::empty()))
+                // FUSE may give each name its own inode.
+                && mark_at(&to, &draft.name())
+                    .is_ok_and(|linked| linked == mark || linked.outline == mark.outline && has_its_name())
             {
                 return Ok(Some(draft));
             }

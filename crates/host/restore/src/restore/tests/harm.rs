@@ -228,3 +228,18 @@ fn a_file_that_is_saved_after_the_last_look_is_not_overwritten() {
         assert!(published == expected[saves].0 && left == expected[saves].1, "{published:?}, {left:?}");
     }
 }
+
+#[tokio::test]
+async fn a_further_name_is_not_linked_to_a_file_that_took_the_first_name_meanwhile() {
+    let script = Script::default().name_of("ann", b"saved", Some(1)).file("max", b"between");
+    let (target, script) = (tempfile::tempdir().unwrap(), script.name_of("zoe", b"saved", Some(1)));
+    let at = |name| target.path().join(name);
+    assert_eq!(restore(&script, target.path(), "/").await, [""; 0]);
+    ["max", "zoe"].into_iter().for_each(|name| fs::remove_file(at(name)).unwrap());
+    let (mut source, ann) = (Scripted::new(OsRuntime::current(), script.into()), at("ann"));
+    // The chunk of `max` is opened after `ann` was found right, and before `zoe` is linked.
+    source.before_open =
+        Box::new(move || fs::remove_file(&ann).and_then(|()| fs::write(&ann, "ann's")).unwrap());
+    let problems = source.restore(target.path(), Scope::new(&[], &[]), Arc::new(Kernel)).await.unwrap();
+    assert_eq!((problems.len(), &*text(&at("ann")), &*text(&at("zoe"))), (0, "ann's", "saved"));
+}
