@@ -13,14 +13,14 @@ use cairn_format::{
     tree::Kind,
 };
 use cairn_ledger::PackSet;
-use cairn_restore::read::{SnapshotPath, Step, Tree, Walk};
+use cairn_restore::read::{Node, SnapshotPath, Step, Tree, Walk, read_nodes};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
     chunk_set::{BUFFER_BYTES, ChunkSet, Settled},
     context::{Reading, Subject},
     records::{Need, Sets, fingerprint, pages},
-    report::DamagedSnapshot,
+    report::{DamagedSnapshot, Report},
 };
 
 /// Keeps a report on thousands of snapshots in bounds. A restore names every file.
@@ -33,11 +33,17 @@ pub struct Gaps {
     pub missing: ChunkSet,
     /// These may have one on nodes that don't answer.
     pub silent: ChunkSet,
+    /// Nothing beneath these was looked at.
+    pub missing_listings: Sorter<Need>,
 }
 
 impl Gaps {
     pub fn new(disk: &Arc<dyn Disk>) -> Self {
-        Self { missing: ChunkSet::new(disk, "missing"), silent: ChunkSet::new(disk, "silent") }
+        Self {
+            missing: ChunkSet::new(disk, "missing"),
+            silent: ChunkSet::new(disk, "silent"),
+            missing_listings: Sorter::new(disk.clone(), "missing-listings".into(), BUFFER_BYTES),
+        }
     }
 
     pub fn note(&mut self, chunk: u64, error: &Error) -> Result<()> {
@@ -115,9 +121,53 @@ impl AtRisk {
     }
 }
 
+/// Names the snapshots that are damaged, and those that weren't seen in full.
+pub async fn trace(
+    check: &Reading,
+    sets: &mut Sets,
+    gaps: Gaps,
+    at_risk: Option<AtRisk>,
+    report: &mut Report,
+) -> Result<()> {
+    let Gaps { missing, mut silent, mut missing_listings } = gaps;
+    report.damaged_snapshots = damaged(check, sets, missing, at_risk).await?;
+    report.damaged_snapshots.extend(without_roots(check));
+    // A listing that has come back, as with its disk, is no damage. But nobody has looked beneath it.
+    for page in pages(&mut missing_listings) {
+        let node_of = |need: &Need| Some((check.keys[&need.key_number()], Node::Listing(need.reference()?)));
+        let nodes = Vec::from_iter(page?.iter().filter_map(node_of));
+        let outcomes = read_nodes(&check.reader, nodes.clone(), |_| true, |_, _| ()).await?;
+        let found = nodes.iter().zip(outcomes).filter(|(_, outcome)| outcome.is_ok());
+        silent.add(&Vec::from_iter(found.map(|((_, node), _)| fingerprint(&node.reference()))))?;
+    }
+    report.unchecked_snapshots = unchecked(check, sets, silent).await?;
+    Ok(())
+}
+
+/// The snapshots above a chunk that was `unseen`, whether or not it can be read by now.
+async fn unchecked(check: &Reading, sets: &mut Sets, unseen: ChunkSet) -> Result<Vec<DamagedSnapshot>> {
+    let unseen = Arc::new(unseen.with_ancestors(&mut sets.edges, &sets.disk)?);
+    let judge = async |subject: &Subject| {
+        if !subject.root.map_or(Ok(false), |root| unseen.contains(fingerprint(&root)))? {
+            return Ok(None);
+        }
+        let named = name_paths(check, subject, &unseen).await?;
+        Ok(Some(if named.paths.is_empty() { subject.lacking(vec![SnapshotPath::root()]) } else { named }))
+    };
+    judge_all(check, judge).await
+}
+
+async fn judge_all(
+    check: &Reading,
+    judge: impl AsyncFn(&Subject) -> Result<Option<DamagedSnapshot>>,
+) -> Result<Vec<DamagedSnapshot>> {
+    let judged = stream::iter(&check.subjects).map(|subject| judge(subject)).buffered(SNAPSHOTS_AT_ONCE);
+    judged.try_filter_map(|damaged| ready(Ok(damaged))).try_collect().await
+}
+
 /// The snapshots whose files need a chunk that is `lacking` or `at_risk`. The files that can be read are named only
 /// in a snapshot that lacks nothing.
-pub async fn trace(
+async fn damaged(
     check: &Reading,
     sets: &mut Sets,
     lacking: ChunkSet,
@@ -140,12 +190,11 @@ pub async fn trace(
         // An amended folder still names the chunks of the files that it has dropped, and no restore reads those.
         Ok(trees.contains(root)?.then(|| subject.lacking(vec![SnapshotPath::root()])))
     };
-    let judged = stream::iter(&check.subjects).map(judge).buffered(SNAPSHOTS_AT_ONCE);
-    judged.try_filter_map(|damaged| ready(Ok(damaged))).try_collect().await
+    judge_all(check, judge).await
 }
 
 /// The snapshots whose records don't open.
-pub fn without_roots(check: &Reading) -> impl Iterator<Item = DamagedSnapshot> {
+fn without_roots(check: &Reading) -> impl Iterator<Item = DamagedSnapshot> {
     let rootless = check.subjects.iter().filter(|subject| subject.root.is_none());
     rootless.map(|subject| subject.lacking(vec![SnapshotPath::root()]))
 }

@@ -24,6 +24,8 @@ mod report;
 mod rescue;
 mod scope;
 mod steps;
+#[cfg(test)]
+mod tests;
 mod trees;
 mod verdicts;
 
@@ -85,9 +87,7 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, scope: &Scope, lease:
     }
     report.lost_packs = check.view.packs.lost().len() as u64;
     let (at_risk, unkept_packs) = unkept.finish(&options.scratch)?;
-    report.damaged_snapshots = damage::trace(&check, &mut sets, gaps.missing, Some(at_risk)).await?;
-    report.damaged_snapshots.extend(damage::without_roots(&check));
-    report.unchecked_snapshots = damage::trace(&check, &mut sets, gaps.silent, None).await?;
+    damage::trace(&check, &mut sets, gaps, Some(at_risk), &mut report).await?;
     if faults.is_empty() && report.is_clean() {
         check.note_verified(&report).await?;
         return Ok(report);

@@ -86,9 +86,7 @@ pub async fn check_mirror(
 
     damage::confirm(&reading, &mut sets, &mut gaps).await?;
     bad.extend(examine_packs_of(site, &reading, &mut sets, &mut gaps.missing, &bad).await?);
-    report.damaged_snapshots = damage::trace(&reading, &mut sets, gaps.missing, None).await?;
-    report.damaged_snapshots.extend(damage::without_roots(&reading));
-    report.unchecked_snapshots = damage::trace(&reading, &mut sets, gaps.silent, None).await?;
+    damage::trace(&reading, &mut sets, gaps, None, &mut report).await?;
     // Two pushes may have ended meanwhile, and the second removes what only our manifest names.
     let newest = site.newest().await?.map_or(0, |newest| newest.number);
     if newest > manifest.number + 1 && !(bad.is_empty() && report.is_clean()) {

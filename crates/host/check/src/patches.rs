@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use cairn_core::Result;
+use cairn_core::{ErrorKind, Result};
 use cairn_format::{chunk::ChunkRef, tree::Region};
 use futures::{StreamExt, stream};
 
@@ -48,7 +48,7 @@ impl Patches {
         self.waiting.len() >= WAITING_REGIONS
     }
 
-    /// Notes the waiting patches that give wrong bytes. Chunks that can't be read are left to the other stages.
+    /// Notes the waiting patches that give wrong bytes, or are out of reach. Chunks that are lost are left to the other stages.
     pub async fn verify(&mut self, check: &Reading, gaps: &mut Gaps) -> Result<()> {
         // The patches of all nights against one base are put together, where the base was first met. So it is read
         // once, and in its file's order.
@@ -77,24 +77,22 @@ impl Patches {
                     wanted.dedup();
                     let read = reader.read(&keys, &wanted).await?;
                     let find = |chunk| {
-                        read[wanted.binary_search_by_key(&fingerprint(&chunk), fingerprint).ok()?]
-                            .clone()
-                            .ok()
+                        let at = wanted.binary_search_by_key(&fingerprint(&chunk), fingerprint);
+                        read[at.expect("every chunk was asked for")].clone()
                     };
-                    let is_wrong = |region: &&Region| {
-                        let chunks: Option<Vec<_>> = region.chunks().map(find).collect();
-                        chunks.is_some_and(|chunks| {
-                            region.bytes(&keys, &mut chunks.into_iter().map(Ok)).is_err()
-                        })
+                    let failure = |region: &Region| {
+                        let error = match region.chunks().map(find).collect::<Result<Vec<_>>>() {
+                            Ok(chunks) => region.bytes(&keys, &mut chunks.into_iter().map(Ok)).err(),
+                            Err(error) => error.is(ErrorKind::Unavailable).then_some(error),
+                        };
+                        region.chunk.zip(error)
                     };
-                    Result::<Vec<_>>::Ok(
-                        regions.iter().filter(is_wrong).filter_map(|region| region.chunk).collect(),
-                    )
+                    Result::<Vec<_>>::Ok(regions.iter().filter_map(failure).collect())
                 })
             })
             .buffered(BATCHES_AT_ONCE);
-        while let Some(wrong) = verified.next().await {
-            gaps.missing.add(&Vec::from_iter(wrong?.iter().map(fingerprint)))?;
+        while let Some(failures) = verified.next().await {
+            failures?.iter().try_for_each(|(patch, error)| gaps.note(fingerprint(patch), error))?;
         }
         Ok(())
     }

@@ -102,6 +102,10 @@ impl Need {
         ChunkId(self.id)
     }
 
+    pub fn key_number(&self) -> KeyNumber {
+        KeyNumber(self.key_number)
+    }
+
     pub fn reference(&self) -> Option<ChunkRef> {
         let kind = [None, Some(ChunkKind::Data), Some(ChunkKind::Tree)][self.kind as usize]?;
         Some(ChunkRef { kind, id: self.id(), key: Key(self.key) })
@@ -109,7 +113,7 @@ impl Need {
 
     /// Passes anything if there is no key.
     pub fn verify(&self, keys: &BTreeMap<KeyNumber, HostKeys>, stored: &[u8]) -> Result<()> {
-        let keys = keys.get(&KeyNumber(self.key_number)).or(keys.values().next());
+        let keys = keys.get(&self.key_number()).or(keys.values().next());
         self.reference()
             .zip(keys)
             .map_or(Ok(()), |(reference, keys)| Chunk::open(keys, &reference, stored).map(drop))

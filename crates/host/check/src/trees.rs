@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use cairn_core::Result;
+use cairn_core::{ErrorKind, Result};
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     tree::{Amendment, Region},
@@ -64,6 +64,11 @@ pub async fn visit(check: &Reading, sets: &mut Sets, gaps: &mut Gaps) -> Result<
                 Ok(expanded) => expanded.expect("every node is wanted"),
                 Err(error) => {
                     gaps.note(parent, &error)?;
+                    if let Node::Listing(listing) = node
+                        && !error.is(ErrorKind::Unavailable)
+                    {
+                        gaps.missing_listings.add(&[Need::new(listing, key_number)])?;
+                    }
                     continue;
                 }
             };
