@@ -471,3 +471,35 @@ fn status_doubts_a_snapshot_on_a_surviving_copy_until_a_check_has_read_it() -> R
     assert_eq!(admin.json(&["status"])?["unverified_snapshots"], 0);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn chunks_that_are_read_together_come_back_if_they_lie_in_the_shards_that_are_left() -> Result<()> {
+    let mut scene = Scene::on(ClusterSpec::nodes(6))?;
+    (0..40).try_for_each(|seed| scene.write(&seed.to_string(), &noise(seed, 100_000)))?;
+    scene.back_up()?;
+    let cluster = rogue::connect(&fs::read_to_string(&scene.cluster.admin().config)?.parse()?)?;
+    let position = cluster.ledger.ask(cairn_ledger::queries::GetPosition).await?;
+    let reader =
+        cairn_client::ChunkReader::with_patience(&cluster, position, std::time::Duration::from_secs(60));
+    let all = cairn_core::SnapshotId(0)..=cairn_core::SnapshotId(u64::MAX);
+    let (mut trees, mut data) =
+        (vec![cluster.ledger.snapshots(None, all).await?[0].0.record.root], Vec::new());
+    while let Some(tree) = trees.pop() {
+        for (kind, id) in reader.read_children(&[tree]).await?.remove(0)? {
+            if kind == ChunkKind::Tree { &mut trees } else { &mut data }.push(id);
+        }
+    }
+    (0..3).try_for_each(|node| scene.cluster.kill(node))?;
+    for node in 0..3 {
+        fs::remove_dir_all(scene.cluster.node_dir(node).join("data/store"))?;
+        scene.cluster.restart(node)?;
+    }
+    let count = async |ids: &[cairn_core::ChunkId]| -> Result<usize> {
+        Ok(reader.read_with(ids, |_, _| Ok(())).await?.iter().flatten().count())
+    };
+    let singly: usize =
+        futures::future::try_join_all(data.chunks(1).map(|ids| count(ids))).await?.iter().sum();
+    assert!(singly > 0 && singly < data.len(), "{singly} of {}", data.len());
+    assert_eq!(count(&data).await?, singly);
+    Ok(())
+}

@@ -48,6 +48,8 @@ const LEAST_READ_BYTES: u32 = 32 << 10;
 /// How many chunks that didn't open are read from all shards at once, and how many times its length each counts for.
 const RETRIES_AT_ONCE: usize = 32;
 const RETRY_FACTOR: u32 = 16;
+/// The length of a read that no two chunks share.
+const SINGLY: u64 = 0;
 
 /// Finds, fetches and verifies chunks in batches. Cheap to clone; clones share one bound on memory.
 ///
@@ -84,6 +86,8 @@ struct Search<T> {
     /// The copies that are worth a try, best first.
     untried: Vec<Place>,
     bad: Vec<Place>,
+    /// The copies whose reads lacked shards, perhaps only beneath the chunks that they were read with.
+    short: Vec<Place>,
     /// Why a copy couldn't be judged, since the chunk was last located.
     silence: Option<Error>,
     outcome: Option<Result<T>>,
@@ -91,7 +95,7 @@ struct Search<T> {
 
 impl<T> Search<T> {
     fn new(id: ChunkId, untried: Vec<Place>) -> Self {
-        Self { id, untried, bad: Vec::new(), silence: None, outcome: None }
+        Self { id, untried, bad: Vec::new(), short: Vec::new(), silence: None, outcome: None }
     }
 
     fn is_open(&self) -> bool {
@@ -99,6 +103,10 @@ impl<T> Search<T> {
     }
 
     fn note(&mut self, place: Place, outcome: Result<T>) {
+        let lacks_shards = |error: &Error| matches!(error.kind, ErrorKind::NotFound | ErrorKind::Unavailable);
+        if outcome.as_ref().is_err_and(lacks_shards) && !self.short.contains(&place) {
+            self.short.push(place);
+        }
         match outcome {
             Err(error) if error.is(ErrorKind::Unavailable) => self.silence = Some(error),
             Err(error) => {
@@ -238,7 +246,7 @@ impl ChunkReader {
         while !searches.is_empty() {
             self.shared.env.step("reader.located").await;
             let had_copies = searches.iter().any(|search| search.is_open() && !search.untried.is_empty());
-            self.try_copies(&mut searches, &open, opening).await;
+            self.try_copies(&mut searches, &open, opening, self.read_bytes()).await;
             if !searches.iter().any(Search::is_open) {
                 if has_waited {
                     self.shared.outage.lock().end();
@@ -257,6 +265,14 @@ impl ChunkReader {
             self.catch_up().await?;
             has_refreshed = true;
             self.locate(&mut searches, true).await?;
+        }
+        // A pack with too few shards still has the chunks that lie in those that are left.
+        if searches.len() > 1
+            && matches!(self.shared.source, Source::Cluster(_))
+            && searches.iter().any(Search::is_open)
+        {
+            searches.iter_mut().for_each(|search| search.untried = std::mem::take(&mut search.short));
+            self.try_copies(&mut searches, &open, opening, SINGLY).await;
         }
         let mut outcomes: Vec<_> = searches.into_iter().map(Search::finish).collect();
         let errors = outcomes.iter_mut().filter_map(|outcome| outcome.as_mut().err());
@@ -301,7 +317,13 @@ impl ChunkReader {
         opening: Opening,
     ) -> Vec<Result<T>> {
         let mut outcomes = self
-            .fetch_all(places.iter().copied().zip(0..).collect(), &ids.into(), &Arc::new(open), opening)
+            .fetch_all(
+                places.iter().copied().zip(0..).collect(),
+                &ids.into(),
+                &Arc::new(open),
+                opening,
+                self.read_bytes(),
+            )
             .await;
         outcomes.sort_unstable_by_key(|(_, number, _)| *number);
         outcomes.into_iter().map(|(_, _, outcome)| outcome).collect()
@@ -386,6 +408,7 @@ impl ChunkReader {
         searches: &mut [Search<T>],
         open: &Arc<impl Open<T>>,
         opening: Opening,
+        read_bytes: u64,
     ) {
         let ids = &searches.iter().map(|search| search.id).collect::<Arc<[_]>>();
         loop {
@@ -397,7 +420,7 @@ impl ChunkReader {
                 return;
             }
             let mut refused = Vec::new();
-            for (place, number, outcome) in self.fetch_all(copies, ids, open, opening).await {
+            for (place, number, outcome) in self.fetch_all(copies, ids, open, opening, read_bytes).await {
                 match outcome {
                     Err(error) if error.is_undecodable() => refused.push((place, number, error)),
                     outcome => searches[number].note(place, outcome),
@@ -441,6 +464,13 @@ impl ChunkReader {
         }
     }
 
+    /// How much of a pack one read may cover.
+    fn read_bytes(&self) -> u64 {
+        // With a node down, a part of one of collection's large packs can cost the disks as much as all of it.
+        let reads_whole_packs = self.spool.is_some() && matches!(self.shared.source, Source::Cluster(_));
+        if reads_whole_packs { IN_FLIGHT_BYTES.into() } else { plan::READ_BYTES }
+    }
+
     /// The outcome for each numbered place, in no particular order. `ids` has the chunk of each number, or is empty.
     async fn fetch_all<T: Send + 'static>(
         &self,
@@ -448,12 +478,10 @@ impl ChunkReader {
         ids: &Arc<[ChunkId]>,
         open: &Arc<impl Open<T>>,
         opening: Opening,
+        read_bytes: u64,
     ) -> Vec<(Place, usize, Result<T>)> {
         let mut outcomes = Vec::with_capacity(places.len());
-        // With a node down, a part of one of collection's large packs can cost the disks as much as all of it.
-        let reads_whole_packs = self.spool.is_some() && matches!(self.shared.source, Source::Cluster(_));
-        let mut reads =
-            plan::merge(places, if reads_whole_packs { IN_FLIGHT_BYTES.into() } else { plan::READ_BYTES });
+        let mut reads = plan::merge(places, read_bytes);
         while !reads.is_empty() {
             let fetch =
                 |read| self.shared.env.spawn(self.clone().fetch(read, ids.clone(), open.clone(), opening));
