@@ -153,3 +153,19 @@ fn a_guests_restore_that_is_stopped_leaves_no_disk_under_its_name() -> Result<()
     start()?.wait()?.ok()?;
     shell(&scene, r#"[ "$(ls -A target | xargs)" = 'definition.xml vda.raw vdb.raw' ]"#)
 }
+
+#[test]
+fn the_holes_of_a_saved_device_are_told_in_whole_blocks() -> Result<()> {
+    super::script(
+        r#"hash qemu-img nbdinfo || exit 0
+        truncate -s 32M volume
+        for at in $(seq 446 1048577 32000000); do
+            head -c 100000 /dev/urandom | dd of=volume seek=$at oflag=seek_bytes conv=notrunc status=none
+        done
+        device=$(losetup --find --show volume); cairn backup $device || code=$?; losetup -d $device; [ -z "$code" ]
+        "$0" serve-nbd latest $device --socket socket & trap "kill $!" EXIT; export='nbd+unix:///?socket=socket'
+        until nbdinfo --size $export; do kill -0 $!; sleep 0.1; done
+        nbdinfo --map --json $export | holds 'length > 20 and all(.offset % 4096 == 0)'
+        qemu-img convert -f raw $export copy; cmp copy volume"#,
+    )
+}

@@ -8,6 +8,8 @@ use cairn_format::tree::{Content, Entry, Region};
 use super::{RandomReader, lists::Piece};
 
 const BLOCK_BYTES: u64 = 512;
+/// Holes are told in whole blocks of this size, as by a file system. QEMU and tar round others, and so lose data.
+const HOLE_BLOCK_BYTES: u64 = 4096;
 /// Counting the holes of a shorter file isn't worth a read for each `stat`.
 const COUNTED_BYTES: u64 = 1 << 20;
 /// The most tree chunks that one level of a count reads. That covers some 500 MB of data.
@@ -47,8 +49,31 @@ impl RandomReader {
         blocks_of(&Vec::from_iter(level.into_iter().map(|piece| piece.region)))
     }
 
-    /// The first offset in `range` that is in a hole, or else that is in data. The range lies within the file.
+    /// The first offset in `range` that is in a hole, or else that is in data. The range lies within the file. A block
+    /// with any data in it is all data.
     pub async fn seek(&self, content: &Content, range: Range<u64>, wants_hole: bool) -> Result<Option<u64>> {
+        if range.is_empty() {
+            return Ok(None);
+        }
+        let down = |offset: u64| offset - offset % HOLE_BLOCK_BYTES;
+        let up = |offset: u64| {
+            offset.checked_next_multiple_of(HOLE_BLOCK_BYTES).unwrap_or(u64::MAX).min(content.size())
+        };
+        let mut rest = down(range.start)..up(range.end);
+        while let Some(found) = self.seek_byte(content, rest.clone(), wants_hole).await? {
+            if !wants_hole {
+                return Ok(Some(range.start.max(down(found))));
+            }
+            let block = up(found);
+            match self.seek_byte(content, block..up(block.saturating_add(1)), false).await? {
+                Some(data) => rest.start = data,
+                None => return Ok((block < range.end).then_some(range.start.max(block))),
+            }
+        }
+        Ok(None)
+    }
+
+    async fn seek_byte(&self, content: &Content, range: Range<u64>, wants_hole: bool) -> Result<Option<u64>> {
         if range.is_empty() {
             return Ok(None);
         }
