@@ -8,7 +8,10 @@ use std::{
 
 use cairn_core::Result;
 use cairn_format::surroundings::Omissions;
-use rustix::fs::{CWD, Dir, DirEntry, FileType, OFlags};
+use rustix::{
+    fs::{CWD, Dir, DirEntry, FileType, OFlags},
+    io::{self, Errno},
+};
 
 use super::{
     inspect::{self, Status},
@@ -57,18 +60,31 @@ impl Filter {
     }
 
     /// Whether `name` is left out for what it is, whatever the patterns say.
-    pub fn omits(&self, directory: BorrowedFd, name: &[u8], file_type: FileType) -> bool {
-        let status = || Status::at(directory, name, false);
-        is_cairns_own(directory, name, file_type)
-            || self.most_file_bytes.is_some() && status().is_ok_and(|status| self.is_too_large(&status))
+    pub fn omits(&self, directory: BorrowedFd, name: &[u8], file_type: FileType) -> io::Result<bool> {
+        Ok(look_for_cairns_own(directory, name, file_type)?
+            || self.most_file_bytes.is_some()
+                && find(directory, name)?.is_some_and(|found| self.is_too_large(&found)))
     }
 
-    /// The name in `directory`, if any, for which the rest of it is left out.
+    /// The name in `directory`, if any, for which the rest of it is left out. In doubt there is none, and all is saved.
     pub fn marker_in(&self, directory: BorrowedFd) -> Option<&[u8]> {
-        let is_cache = self.skip_caches && begins_with(directory, CACHE_TAG_NAME, CACHE_TAG_SIGNATURE);
-        let marker =
-            || self.markers.iter().map(Vec::as_slice).find(|name| Status::at(directory, name, false).is_ok());
-        is_cache.then_some(CACHE_TAG_NAME).or_else(marker)
+        self.look_for_markers(directory).find(|(_, is_there)| *is_there == Ok(true)).map(|(name, _)| name)
+    }
+
+    /// The same for whoever would delete what isn't marked. In doubt it fails.
+    pub fn has_marker(&self, directory: BorrowedFd) -> io::Result<bool> {
+        self.look_for_markers(directory).try_fold(false, |has_any, (_, is_there)| Ok(has_any || is_there?))
+    }
+
+    fn look_for_markers<'a>(
+        &'a self,
+        directory: BorrowedFd,
+    ) -> impl Iterator<Item = (&'a [u8], io::Result<bool>)> {
+        let tag = self
+            .skip_caches
+            .then(|| (CACHE_TAG_NAME, begins_with(directory, CACHE_TAG_NAME, CACHE_TAG_SIGNATURE)));
+        let look = move |name: &'a Vec<u8>| (&name[..], find(directory, name).map(|found| found.is_some()));
+        tag.into_iter().chain(self.markers.iter().map(look))
     }
 
     /// Whether the patterns keep a backup of `named` out of a `folder` below it. Both are absolute.
@@ -129,19 +145,23 @@ impl Filter {
 /// Whether `name` is a cache of Cairn's, or holds a node's shards. A cache holds keys, and saving shards would store
 /// the cluster in itself each night. Whatever else lies on a node's disk is saved.
 pub fn is_cairns_own(directory: BorrowedFd, name: &[u8], file_type: FileType) -> bool {
+    look_for_cairns_own(directory, name, file_type) == Ok(true)
+}
+
+fn look_for_cairns_own(directory: BorrowedFd, name: &[u8], file_type: FileType) -> io::Result<bool> {
     match (file_type, name) {
         (FileType::Directory, b"volumes" | b"shards" | b"staging" | b"copies") => {
             // In a folder that several may write to, one user's label mustn't hide another's files.
-            let owner = |name| Status::at(directory, name, false).ok().map(|found| found.uid());
-            begins_with(directory, b"label", b"CDSK") && owner(b"label") == owner(name)
+            let owner = |name| find(directory, name).map(|found| found.map(|found| found.uid()));
+            Ok(begins_with(directory, b"label", b"CDSK")? && owner(b"label")? == owner(name)?)
         }
-        (FileType::Directory, _) => name == CACHE_FOLDER_NAME.as_bytes() || is_snapshot_name(name),
+        (FileType::Directory, _) => Ok(name == CACHE_FOLDER_NAME.as_bytes() || is_snapshot_name(name)),
         // These notes of the cluster lie beside a cache's folder.
         (FileType::RegularFile, _) if name.starts_with(b"nodes-") => begins_with(directory, name, b"CRNK"),
         (FileType::RegularFile, _) if name.starts_with(b"ledger-") => begins_with(directory, name, b"CRNE"),
         (FileType::RegularFile, _) if name.starts_with(b"map-") => begins_with(directory, name, b"CRMP"),
         (FileType::RegularFile, _) if name.starts_with(b"checked-") => begins_with(directory, name, b"CRCK"),
-        _ => false,
+        _ => Ok(false),
     }
 }
 
@@ -156,7 +176,7 @@ pub fn is_part_of_mirror(directory: BorrowedFd, name: &[u8]) -> bool {
     let first = [&b"manifests/0000001"[..], b"manifests/0000001.copy"];
     matches!(name, b"manifests" | b"packs" | b"index" | b"catalogue" | b"probes" | b"suspects")
         && owner(b"manifests").is_some_and(|uid| owner(name) == Some(uid))
-        && first.iter().any(|manifest| begins_with(directory, manifest, b"CRMM"))
+        && first.iter().any(|manifest| begins_with(directory, manifest, b"CRMM") == Ok(true))
 }
 
 /// A user's own `cairn-snapshot-old` is saved.
@@ -165,11 +185,19 @@ pub fn is_snapshot_name(name: &[u8]) -> bool {
     id.len() == SNAPSHOT_ID_BYTES && id.iter().all(u8::is_ascii_alphanumeric)
 }
 
-fn begins_with<const N: usize>(directory: BorrowedFd, name: &[u8], expected: &[u8; N]) -> bool {
+fn find(directory: BorrowedFd, name: &[u8]) -> io::Result<Option<Status>> {
+    match Status::at(directory, name, false) {
+        // A file system may also refuse the name for its length or its letters.
+        Err(Errno::NOENT | Errno::NOTDIR | Errno::NAMETOOLONG | Errno::INVAL | Errno::ILSEQ) => Ok(None),
+        found => found.map(Some),
+    }
+}
+
+fn begins_with<const N: usize>(directory: BorrowedFd, name: &[u8], expected: &[u8; N]) -> io::Result<bool> {
     let mut start = [0; N];
     // Opening a device could have effects.
-    let is_file =
-        Status::at(directory, name, false).is_ok_and(|found| found.file_type == FileType::RegularFile);
-    let mut read = || rustix::io::pread(inspect::open_file(directory, name, false)?, &mut start, 0);
-    is_file && read().is_ok() && start == *expected
+    if find(directory, name)?.is_some_and(|found| found.file_type == FileType::RegularFile) {
+        io::pread(inspect::open_file(directory, name, false)?, &mut start, 0)?;
+    }
+    Ok(start == *expected)
 }

@@ -344,3 +344,31 @@ fn excluding_all_that_is_in_a_view_leaves_its_origin_to_be_restored() -> Result<
         done"#,
     )
 }
+
+#[test]
+fn what_was_left_out_of_a_folder_is_spared_after_the_folder_has_moved() -> Result<()> {
+    script(
+        r#"put host/home/notes host/var/www/index host/var/www/uploads/video; cp -a host ../before
+        for named in 'host/home host/var/www' host; do
+            cairn backup $named --exclude $W/host/var/www/uploads
+            for moved in var var/www var/www/uploads; do
+                mv host/$moved host/home/moved; ln -sr host/home/moved host/$moved; put host/home/new host/var/www/new
+                in_place --delete
+                find host -name video | grep .; [ -e host/var/www/index ]; [ -z "$(find host -name new)" ]
+                rm -r host; cp -a ../before host
+            done
+        done"#,
+    )
+}
+
+#[test]
+fn a_look_that_fails_deletes_nothing() -> Result<()> {
+    script(
+        r#"put site/videos/index site/private/index
+        cairn backup site --exclude-larger-than 1kB --exclude-if-present .skip
+        put site/private/.skip site/private/keys site/new; truncate -s 2000 site/videos/wedding
+        fails strace -f -o /dev/null -P .skip -P wedding -e inject=%%stat:error=EIO \
+            "$0" restore latest $W --strip-prefix $W --delete
+        [ -e site/private/keys ]; [ -e site/videos/wedding ]; [ ! -e site/new ]"#,
+    )
+}

@@ -48,3 +48,18 @@ fn what_is_excluded_is_safe_where_the_root_shows_inside_a_mount_of_its_pool() ->
         [ $(cat root/srv/uploads/edited) = new ]; [ -e root/srv/uploads/added ]; [ ! -e root/srv/new ]"#,
     )
 }
+
+#[test]
+fn a_switched_symlink_or_a_new_bind_mount_lets_no_folder_overwrite_another() -> Result<()> {
+    script(
+        r#"put data/blue/config data/green/config data/green/more; ln -s data/blue www
+        cairn backup data www; in_place --delete
+        is_green() { [ $(cat data/green/config) = data/green/config ] && [ -e data/green/more ]; }
+        ln -sfn data/green www
+        for options in '' --delete "--path $W/data --path $W/www"; do
+            fails in_place $options 2>../said; grep 'www: not restored' ../said; is_green
+        done
+        rm www; mkdir www; mount --bind data/green www; fails in_place --delete; is_green
+        in_place --path $W/www; [ $(cat www/config) = data/blue/config ]"#,
+    )
+}

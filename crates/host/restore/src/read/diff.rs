@@ -17,6 +17,8 @@ use super::{Listed, Node, SnapshotPath, Tree, compare::has_same_bytes, read_node
 
 /// How many folders share each round trip.
 const FOLDERS_AT_ONCE: usize = 256;
+/// How many tree chunks of each tree they read in it.
+const NODES_AT_ONCE: usize = FOLDERS_AT_ONCE;
 /// How many pairs of files are compared at a time. Each holds two chunks.
 const FILES_AT_ONCE: usize = 64;
 
@@ -40,97 +42,170 @@ pub struct Difference {
 /// A folder's listing in the old tree and in the new.
 type Listings = [Option<ChunkRef>; 2];
 
+/// A name's entry in the old tree and in the new.
+type Pair = [Option<Entry>; 2];
+
 /// In the order of paths.
 pub async fn diff(old: &Tree, new: &Tree) -> Result<Vec<Difference>> {
-    let mut differences = Vec::new();
-    let mut folders = vec![(SnapshotPath::root(), [Some(old.root), Some(new.root)])];
-    while !folders.is_empty() {
-        let now = folders.split_off(folders.len().saturating_sub(FOLDERS_AT_ONCE));
-        let read = async |(path, listings): &(SnapshotPath, Listings)| {
-            unshared_entries([old, new], *listings).await.context(|| format!("can't list {path}"))
-        };
-        let mut pairs = Vec::new();
-        for ((folder, _), entries) in now.iter().zip(try_join_all(now.iter().map(read)).await?) {
-            for (name, pair) in entries {
-                let listings = pair.each_ref().map(|entry| match entry {
-                    Some(Entry { kind: Kind::Directory(node), .. }) => Some(*node),
-                    _ => None,
-                });
-                if listings[0] != listings[1] {
-                    folders.push((folder.join(&name), listings));
-                }
-                pairs.push((folder.join(&name), pair));
-            }
-        }
-        let judge = async |(path, pair)| {
-            let change = compare([old, new], &pair).await.context(|| format!("can't compare {path}"))?;
-            Result::<_>::Ok(change.map(|change| Difference { path, change }))
-        };
-        let mut judged = stream::iter(pairs).map(judge).buffer_unordered(FILES_AT_ONCE);
-        while let Some(difference) = judged.try_next().await? {
-            differences.extend(difference);
-        }
+    let (mut pairs, mut differences) = (Pairs::new([old, new], [Some(old.root), Some(new.root)]), Vec::new());
+    while let Some(lot) = pairs.next_differences().await? {
+        differences.extend(lot);
     }
     differences.sort_unstable_by(|a, b| a.path.cmp(&b.path));
     Ok(differences)
 }
 
-/// Whether `own` lacks a file that `other` has below the folder at `path`.
-pub(super) async fn lacks_any(own: &Tree, other: &Tree, path: &SnapshotPath) -> Result<bool> {
-    let listing =
-        |kind: Option<&Kind>| if let Some(Kind::Directory(node)) = kind { Some(*node) } else { None };
-    let mut folders =
-        vec![[own.kind_at(path).await?, other.kind_at(path).await?].map(|it| listing(it.as_ref()))];
-    while !folders.is_empty() {
-        let now = folders.split_off(folders.len().saturating_sub(FOLDERS_AT_ONCE));
-        let read = now.into_iter().filter(|listings| listings[1].is_some());
-        let read = try_join_all(read.map(|listings| unshared_entries([own, other], listings))).await?;
-        for pair in read.into_iter().flat_map(BTreeMap::into_values) {
-            let listings = pair.each_ref().map(|entry| listing(entry.as_ref().map(|entry| &entry.kind)));
-            if listings[1].is_some() {
-                folders.extend((listings[0] != listings[1]).then_some(listings));
-            } else if pair[0].is_none() {
-                return Ok(true);
-            }
+/// Whether two folders of one tree differ by a change that `counts`.
+pub async fn has_change(
+    tree: &Tree,
+    listings: [ChunkRef; 2],
+    counts: impl Fn(Change) -> bool,
+) -> Result<bool> {
+    let mut pairs = Pairs::new([tree; 2], listings.map(Some));
+    while let Some(lot) = pairs.next_differences().await? {
+        if lot.iter().any(|difference| counts(difference.change)) {
+            return Ok(true);
         }
     }
     Ok(false)
 }
 
-/// The old and new entry of each name, but for those in tree chunks that both listings share.
-async fn unshared_entries(
-    trees: [&Tree; 2],
-    listings: Listings,
-) -> Result<BTreeMap<Vec<u8>, [Option<Entry>; 2]>> {
-    let mut entries = BTreeMap::<_, [Option<Entry>; 2]>::new();
-    let mut nodes = listings.map(Vec::from_iter);
-    while nodes.iter().any(|side| !side.is_empty()) {
-        let [old_nodes, new_nodes] = nodes.map(HashSet::<ChunkRef>::from_iter);
-        let read = |tree: &Tree, own: &HashSet<ChunkRef>, other| {
-            let nodes = own.difference(other).map(|&node| (tree.keys, Node::Listing(node))).collect();
-            let reader = tree.reader.clone();
-            async move { read_nodes(&reader, nodes, |_| true, |_, listed| listed).await }
+/// Whether `own` lacks a file that `other` has below the folder at `path`.
+pub(super) async fn lacks_any(own: &Tree, other: &Tree, path: &SnapshotPath) -> Result<bool> {
+    let kinds = [own.kind_at(path).await?, other.kind_at(path).await?];
+    let mut pairs = Pairs::new([own, other], kinds.map(|kind| listing_of(&kind?)));
+    loop {
+        pairs.folders.retain(|folder| folder.is_in_new);
+        let Some(lot) = pairs.next().await? else { return Ok(false) };
+        if lot.iter().any(|(_, pair)| matches!(pair, [None, Some(its)] if listing_of(&its.kind).is_none())) {
+            return Ok(true);
+        }
+    }
+}
+
+fn listing_of(kind: &Kind) -> Option<ChunkRef> {
+    if let Kind::Directory(node) = kind { Some(*node) } else { None }
+}
+
+/// The old and new entry of each path beneath two folders, but for those in tree chunks that both share.
+struct Pairs<'a> {
+    trees: [&'a Tree; 2],
+    folders: Vec<Merge>,
+}
+
+impl<'a> Pairs<'a> {
+    fn new(trees: [&'a Tree; 2], listings: Listings) -> Self {
+        Self { trees, folders: vec![Merge::new(SnapshotPath::root(), listings)] }
+    }
+
+    /// Those of one round trip.
+    async fn next(&mut self) -> Result<Option<Vec<(SnapshotPath, Pair)>>> {
+        let mut now = self.folders.split_off(self.folders.len().saturating_sub(FOLDERS_AT_ONCE));
+        let Some(nodes_each) = NODES_AT_ONCE.checked_div(now.len()) else { return Ok(None) };
+        let read = try_join_all(now.iter_mut().map(|folder| folder.advance(self.trees, nodes_each))).await?;
+        let (mut pairs, mut below) = (Vec::new(), Vec::new());
+        for (folder, entries) in now.iter().zip(read) {
+            for (name, pair) in entries {
+                let listings = pair.each_ref().map(|entry| listing_of(&entry.as_ref()?.kind));
+                below.extend(
+                    (listings[0] != listings[1]).then(|| Merge::new(folder.path.join(&name), listings)),
+                );
+                pairs.push((folder.path.join(&name), pair));
+            }
+        }
+        now.retain(|folder| folder.unread.iter().any(|side| !side.is_empty()));
+        self.folders.extend(now.into_iter().chain(below));
+        Ok(Some(pairs))
+    }
+
+    async fn next_differences(&mut self) -> Result<Option<Vec<Difference>>> {
+        let (trees, Some(pairs)) = (self.trees, self.next().await?) else { return Ok(None) };
+        let judge = async |(path, pair)| {
+            let change = change_between(trees, &pair).await.context(|| format!("can't compare {path}"))?;
+            Result::<_>::Ok(change.map(|change| Difference { path, change }))
         };
-        let (old, new) =
-            try_join(read(trees[0], &old_nodes, &new_nodes), read(trees[1], &new_nodes, &old_nodes)).await?;
-        nodes = Default::default();
+        let judged: Vec<_> =
+            stream::iter(pairs).map(judge).buffer_unordered(FILES_AT_ONCE).try_collect().await?;
+        Ok(Some(judged.into_iter().flatten().collect()))
+    }
+}
+
+/// Reads a folder's two listings side by side, so that neither is ever held whole.
+struct Merge {
+    path: SnapshotPath,
+    is_in_new: bool,
+    /// In the order of their names.
+    unread: [Vec<ChunkRef>; 2],
+    /// The name up to which each listing has been read.
+    reached: [Vec<u8>; 2],
+    /// The names that the other listing may still turn out to have.
+    waiting: BTreeMap<Vec<u8>, Pair>,
+}
+
+impl Merge {
+    fn new(path: SnapshotPath, listings: Listings) -> Self {
+        let (reached, waiting) = Default::default();
+        Self {
+            path,
+            is_in_new: listings[1].is_some(),
+            unread: listings.map(Vec::from_iter),
+            reached,
+            waiting,
+        }
+    }
+
+    /// The name up to which both have been read. `None` at their end.
+    fn settled(&self) -> Option<&Vec<u8>> {
+        self.reached
+            .iter()
+            .zip(&self.unread)
+            .filter(|(_, unread)| !unread.is_empty())
+            .map(|(name, _)| name)
+            .min()
+    }
+
+    /// Reads up to `most` nodes of each listing that isn't ahead, and returns the pairs that this settles.
+    async fn advance(&mut self, trees: [&Tree; 2], most: usize) -> Result<BTreeMap<Vec<u8>, Pair>> {
+        let [old, new] = self.unread.clone().map(HashSet::<ChunkRef>::from_iter);
+        self.unread
+            .iter_mut()
+            .for_each(|side| side.retain(|node| !(old.contains(node) && new.contains(node))));
+        let settled = self.settled().cloned();
+        let [old, new] = [0, 1].map(|side| {
+            let (tree, unread) = (trees[side], &mut self.unread[side]);
+            let count =
+                if settled.as_ref() == Some(&self.reached[side]) { most.min(unread.len()) } else { 0 };
+            let nodes = unread.drain(..count).map(|node| (tree.keys, Node::Listing(node))).collect();
+            read_nodes(&tree.reader, nodes, |_| true, |_, listed| listed)
+        });
+        let cannot = || format!("can't list {}", self.path);
+        let (old, new) = try_join(old, new).await.context(cannot)?;
         for (side, answers) in [old, new].into_iter().enumerate() {
+            let mut before = Vec::new();
             for listed in answers {
-                match listed? {
-                    Some(Listed::Branches(branches)) => nodes[side].extend(branches),
-                    Some(Listed::Entries(leaf)) => leaf.into_iter().for_each(|entry| {
-                        let name = entry.name.clone();
-                        entries.entry(name).or_default()[side] = Some(entry);
-                    }),
+                match listed.context(cannot)? {
+                    Some(Listed::Branches(branches)) => before.extend(branches),
+                    Some(Listed::Entries(leaf)) => {
+                        if let Some(last) = leaf.last().filter(|_| before.is_empty()) {
+                            self.reached[side].clone_from(&last.name);
+                        }
+                        for entry in leaf {
+                            let name = entry.name.clone();
+                            self.waiting.entry(name).or_default()[side] = Some(entry);
+                        }
+                    }
                     _ => unreachable!("every node is wanted, and is read as a listing"),
                 }
             }
+            self.unread[side].splice(..0, before);
         }
+        let first_open = self.settled().map(|name| [name, &[0][..]].concat());
+        let open = first_open.map(|name| self.waiting.split_off(&name)).unwrap_or_default();
+        Ok(std::mem::replace(&mut self.waiting, open))
     }
-    Ok(entries)
 }
 
-async fn compare(trees: [&Tree; 2], pair: &[Option<Entry>; 2]) -> Result<Option<Change>> {
+pub async fn change_between(trees: [&Tree; 2], pair: &Pair) -> Result<Option<Change>> {
     let (old, new) = match pair {
         [Some(old), Some(new)] => (old, new),
         [Some(_), None] => return Ok(Some(Change::Removed)),

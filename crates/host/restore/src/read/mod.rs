@@ -31,6 +31,7 @@ use cairn_format::{
 pub(crate) use self::{
     archive::read_file,
     content::{BATCH_BYTES, places_for_batch},
+    diff::{change_between, has_change},
     views::spare_among,
 };
 pub use self::{

@@ -43,11 +43,13 @@ impl Caseless {
                     .transpose()?,
                 links: links.collect(),
                 twins_of_excluded: selection.twins_of_excluded.iter().map(folded).collect(),
+                refused: Default::default(),
                 owners: Default::default(),
             };
             Ok(Position::at(Arc::new(selection), &folded(&restored.prefix)))
         };
-        let unsaved = unsaved.gaps.iter().chain(&unsaved.paths).map(folded).collect();
+        let unsaved =
+            unsaved.gaps.iter().chain(&unsaved.paths).chain(&unsaved.new_places).map(folded).collect();
         let strict = [position(restored, false)?, position(backed_up, false)?];
         Ok(Self {
             in_restore: position(restored, true)?,

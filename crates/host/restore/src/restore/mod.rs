@@ -9,6 +9,7 @@ mod abandoned;
 pub(crate) mod approach;
 mod attributes;
 mod caseless;
+mod clashes;
 mod compare;
 pub(crate) mod detour;
 mod disks;
@@ -18,6 +19,7 @@ mod filling;
 mod flags;
 mod folder;
 mod held;
+mod moved;
 mod names;
 mod old;
 mod owners;
@@ -39,7 +41,11 @@ mod twins;
 mod unsaved;
 mod write;
 
-use std::{path::Path, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    sync::Arc,
+};
 
 use cairn_core::{Context, ErrorKind, Result, ensure, error};
 use cairn_env::Disk;
@@ -58,8 +64,16 @@ pub use self::{
     unsaved::Unsaved,
 };
 use self::{
-    durable::Kernel, place::Place, plan::Planner, pool::Pool, prune::Pruner, selection::Selection,
-    source::Store, target::Target, write::Tools,
+    durable::Kernel,
+    moved::LinkFinder,
+    place::Place,
+    plan::Planner,
+    pool::Pool,
+    prune::Pruner,
+    selection::{Position, Selection},
+    source::Store,
+    target::Target,
+    write::Tools,
 };
 use crate::read::{Depth, Scope, SnapshotPath, Tree, View, Walk};
 
@@ -108,11 +122,23 @@ pub async fn restore(
     let selection =
         Selection { chosen: chosen.iter().cloned().collect(), excluded, owners, ..Selection::whole(prefix) };
     let mut selection = Arc::new(selection.through(request.links));
+    let mut twins = twins::find(target, &selection.prefix, backed_up, &request.all_views);
     if selection.excluded.is_some() {
-        let twins = twins::find(target, &selection.prefix, backed_up, request.all_views);
         let is_chosen = |twin: &View| chosen.is_empty() || chosen.iter().any(|it| it.contains(&twin.path));
-        let left_out = twins::share_patterns(&mut selection, twins, backed_up);
+        let left_out = twins::share_patterns(&mut selection, &twins, backed_up);
         left_out.into_iter().filter(is_chosen).map(Notice::TwinOfExcluded).for_each(&mut report);
+    }
+    let recorded = request.all_views.into_iter().map(|view| (view.path, view.origin));
+    let recorded = BTreeMap::from_iter(recorded.chain(selection.links.iter().cloned()));
+    twins.retain(|twin| !clashes::is_recorded(twin, &recorded));
+    for (path, other) in clashes::find(tree, &selection, &twins, backed_up).await? {
+        twins::own(&mut selection).refused.insert(path.clone());
+        let error = error!(
+            Io,
+            "not restored: in the target it is the same as {other}, which the snapshot has with other content. \
+             Put the symlink or mount back as it was, or choose one of the two with --path"
+        );
+        report(Notice::Problem(Problem { path, error }));
     }
     twins::pass_over_read_only(target, tree, backed_up, &mut selection).await;
     let hollow = || views.iter().map(|view| view.path.clone());
@@ -135,9 +161,30 @@ pub async fn restore(
     let tools = Arc::new(Tools { guard: request.guard, ..tools });
     // Deleting goes first: it makes room, and can't take a restored file for a stranger where the target respells names.
     if let Some(mut unsaved) = request.delete_except {
+        let (prefix, excluded) = (&selection.prefix, unsaved.filter.patterns.take());
+        let saved = Selection {
+            chosen: backed_up.iter().cloned().collect(),
+            excluded,
+            ..Selection::whole(SnapshotPath::root())
+        };
+        let (mut saved, all) =
+            (Arc::new(saved.through(selection.links.clone())), Arc::new(Selection::whole(prefix.clone())));
+        // The restore follows these, so each is pruned under the snapshot's name for it, or not at all.
+        twins.extend(twins::ends_of(
+            target,
+            prefix,
+            BTreeSet::from_iter(backed_up.iter().flat_map(twins::upwards)),
+        ));
+        twins.retain(|twin| twin.path.behind(&selection.links).is_none());
+        unsaved.new_places.extend(twins.iter().map(|twin| twin.origin.clone()));
+        if saved.excluded.is_some() || !unsaved.gaps.is_empty() || !unsaved.paths.is_empty() {
+            let finder = LinkFinder::new(scope(), Position::at(saved.clone(), prefix), &unsaved);
+            let links = finder.run(&tree.env, tools.clone(), all.apply(walk(Depth::Entries).await?)).await?;
+            twins.extend(twins::ends_of(target, prefix, links));
+            moved::spare_in_new_places(&twins, &mut saved, &mut unsaved);
+        }
         unsaved.paths.extend(hollow());
-        let pruner = Pruner::new(tools.clone(), selection.clone(), scope(), backed_up, unsaved)?;
-        let all = Arc::new(Selection::whole(selection.prefix.clone()));
+        let pruner = Pruner::new(tools.clone(), selection.clone(), scope(), saved, unsaved)?;
         pruner.run(&tree.env, all.apply(walk(Depth::Entries).await?), &mut report).await?;
     }
     let root = Place::root_at(&selection.prefix);

@@ -9,7 +9,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use cairn_core::{Context, Result, error};
+use cairn_core::{Context, ErrorKind, Result, error};
 use cairn_env::Env;
 use cairn_format::tree::{Content, Entry, Kind};
 use cairn_source::mounts::Table;
@@ -101,16 +101,10 @@ impl Pruner {
         tools: Arc<Tools>,
         selection: Arc<Selection>,
         scope: Scope,
-        backed_up: &[SnapshotPath],
-        mut unsaved: Unsaved,
+        backed_up: Arc<Selection>,
+        unsaved: Unsaved,
     ) -> Result<Self> {
         let position = Position::at(selection.clone(), &selection.prefix);
-        let backed_up = Selection {
-            chosen: backed_up.iter().cloned().collect(),
-            excluded: unsaved.filter.patterns.take(),
-            ..Selection::whole(SnapshotPath::root())
-        };
-        let backed_up = Arc::new(backed_up.through(selection.links.clone()));
         let caseless = Caseless::new(&selection, &backed_up, &unsaved)?;
         let in_backup = Position::at(backed_up.clone(), &selection.prefix);
         let mounts = Table::read();
@@ -142,23 +136,8 @@ impl Pruner {
     }
 
     /// `steps` include what the restore excludes, since a marker among that tells what the backup left out.
-    pub async fn run(mut self, env: &Env, steps: Steps, mut report: impl FnMut(Notice)) -> Result<()> {
-        // The last step leaves the target itself.
-        let mut lots =
-            steps.map_ok(lighten).chain(futures::stream::iter([Ok(Step::Leave)])).try_chunks(LOT_STEPS);
-        while let Some(lot) = lots.try_next().await.map_err(|TryChunksError(_, error)| error)? {
-            let take = move || {
-                let tools = self.tools.clone();
-                let done = Worker::run(&tools, |worker| {
-                    lot.into_iter().try_for_each(|step| self.take(worker, step))
-                });
-                (self, done)
-            };
-            let done;
-            (self, done) = env.blocking(take).await;
-            done?.notices.into_iter().for_each(&mut report);
-        }
-        Ok(())
+    pub async fn run(self, env: &Env, steps: Steps, report: impl FnMut(Notice)) -> Result<()> {
+        follow(env, self.tools.clone(), steps, self, Self::take, report).await.map(drop)
     }
 
     fn take(&mut self, worker: &mut Worker, step: Step) -> Result<()> {
@@ -212,7 +191,16 @@ impl Pruner {
                     self.begin(worker, place, found)?;
                 }
             }
-            Step::LostEntries(_) => open.strangers.clear(),
+            Step::LostEntries(cause) => {
+                open.strangers.clear();
+                // The restore names what is lost. Nodes that are only silent may be back by then.
+                if cause.is(ErrorKind::Unavailable) {
+                    worker.note(
+                        || open.place.path(),
+                        Err(cause).context(|| "nothing in this folder is deleted"),
+                    )?;
+                }
+            }
             Step::Leave => {
                 if open.may_be_left_out {
                     open.strangers.clear();
@@ -256,11 +244,11 @@ impl Pruner {
     }
 
     /// Whether a marker now keeps backups out of the present folder. Only for the target does it look further up.
-    fn is_marked(&self, folder: &Folder) -> bool {
+    fn is_marked(&self, folder: &Folder) -> io::Result<bool> {
         let (mut path, named) = (self.position.folder.clone(), &self.backed_up.chosen);
-        let has_marker = |folder: BorrowedFd| self.unsaved.filter.marker_in(folder).is_some();
-        if named.contains(&path) || has_marker(folder.as_fd()) {
-            return !named.contains(&path);
+        let has_marker = |folder: BorrowedFd| self.unsaved.filter.has_marker(folder);
+        if named.contains(&path) || has_marker(folder.as_fd())? {
+            return Ok(!named.contains(&path));
         }
         let real = folder.place.parent.is_none().then(|| real_path(folder.as_fd()));
         // As far up as the target's folders are called like the snapshot's.
@@ -271,11 +259,14 @@ impl Pruner {
             if !named.iter().any(|named| named.contains(&path)) || named.contains(&path) {
                 break;
             }
-            if open_way(above).is_ok_and(|above| has_marker(above.as_fd())) {
-                return true;
+            match open_way(above).and_then(|above| Ok(has_marker(above.as_fd())?)) {
+                // A user may be given a folder below one that is closed to them.
+                Err(cause) if cause.kind() == io::ErrorKind::PermissionDenied => {}
+                Ok(false) => {}
+                found => return found,
             }
         }
-        false
+        Ok(false)
     }
 
     /// Lists a folder's names, those of folders with a slash at their end. What spares a folder is looked for in each
@@ -284,7 +275,9 @@ impl Pruner {
         let (path, Unsaved { paths: lacked, filter, .. }) = (&self.position.folder, &self.unsaved);
         let (live, above) = (found.as_ref().ok().and_then(Option::as_ref), self.open.last());
         let is_mount = live.is_some_and(|folder| self.is_mount_point(folder));
-        let is_in_gap = self.is_in_gap() || live.is_some_and(|folder| self.is_marked(folder));
+        let is_in_gap = self.is_in_gap();
+        let is_marked = live.filter(|_| !is_in_gap).map_or(Ok(false), |folder| self.is_marked(folder));
+        let is_in_gap = is_in_gap || matches!(is_marked, Ok(true));
         let mut is_spared =
             above.is_some_and(|above| above.is_spared) || lacked.iter().any(|lacked| lacked.contains(path));
         let is_ours = self.scope.is_within() && !is_in_gap && !is_spared;
@@ -299,22 +292,27 @@ impl Pruner {
         let mut is_caseless = above.is_some_and(|above| above.ignores_case);
         let list = |found: Option<Folder>| -> Result<_> {
             let Some(folder) = found.filter(|_| is_ours) else { return Ok(false) };
-            let mut is_store = Ok(false);
+            let (mut is_store, mut judged) = (Ok(false), Ok(()));
             let listed = names::list(folder.as_fd(), |name, kind| {
                 if matches!(is_store, Ok(false)) {
                     is_store = is_sign_of_store(folder.as_fd(), name);
                 }
-                let kind = if kind == FileType::Unknown { kind_in(&folder, name) } else { kind };
-                if filter.omits(folder.as_fd(), name, kind) {
-                    keeps_some = true;
-                } else if !matches!(name, b"." | b"..") && !is_draft(name) {
-                    strangers.insert([name, if kind.is_dir() { b"/" } else { b"" }].concat());
+                match kind_in(&folder, name, kind)
+                    .and_then(|kind| Ok((kind, filter.omits(folder.as_fd(), name, kind)?)))
+                {
+                    Ok((_, true)) => keeps_some = true,
+                    Ok(_) if matches!(name, b"." | b"..") || is_draft(name) => {}
+                    Ok((kind, _)) => {
+                        _ = strangers.insert([name, if kind.is_dir() { b"/" } else { b"" }].concat())
+                    }
+                    Err(Errno::NOENT) => {}
+                    Err(errno) => judged = Err(errno),
                 }
             });
             is_caseless = is_caseless || ignores_case(folder.as_fd(), &strangers);
-            Ok(listed.map_err(std::io::Error::from).and(is_store)?)
+            Ok(listed.and(judged).map_err(std::io::Error::from).and(is_store)?)
         };
-        let is_store = lies_in_store.and(found).and_then(list);
+        let is_store = lies_in_store.and(is_marked.map_err(Into::into)).and(found).and_then(list);
         if is_store != Ok(false) {
             (is_spared, keeps_some) = (true, true);
             strangers.clear();
@@ -412,6 +410,7 @@ impl Pruner {
                 || self.in_backup.excludes(name, is_folder)
                 || self.unsaved.gaps.contains(&path)
                 || self.unsaved.paths.contains(&path)
+                || self.unsaved.new_places.contains(&path)
                 || open.ignores_case && self.caseless.spares(name, is_folder);
             if let Some(barrier) = open.barrier.filter(|_| !stays) {
                 open.strangers.clear();
@@ -459,6 +458,32 @@ impl Pruner {
     }
 }
 
+/// Has `follower` take each step, on a thread that may block. A last step leaves the target itself.
+pub async fn follow<F: Send + 'static>(
+    env: &Env,
+    tools: Arc<Tools>,
+    steps: Steps,
+    mut follower: F,
+    take: fn(&mut F, &mut Worker, Step) -> Result<()>,
+    mut report: impl FnMut(Notice),
+) -> Result<F> {
+    let mut lots =
+        steps.map_ok(lighten).chain(futures::stream::iter([Ok(Step::Leave)])).try_chunks(LOT_STEPS);
+    while let Some(lot) = lots.try_next().await.map_err(|TryChunksError(_, error)| error)? {
+        let tools = tools.clone();
+        let take_lot = move || {
+            let done = Worker::run(&tools, |worker| {
+                lot.into_iter().try_for_each(|step| take(&mut follower, worker, step))
+            });
+            (follower, done)
+        };
+        let done;
+        (follower, done) = env.blocking(take_lot).await;
+        done?.notices.into_iter().for_each(&mut report);
+    }
+    Ok(follower)
+}
+
 /// Keeps only an entry's name, and whether it is a folder's, so that a lot's weight is bounded.
 fn lighten(step: Step) -> Step {
     let Step::Entry(entry) = step else { return step };
@@ -480,7 +505,10 @@ fn open_way(path: &Path) -> io::Result<OwnedFd> {
     Ok(fs::open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)
 }
 
-fn kind_in(folder: &Folder, name: &[u8]) -> FileType {
-    fs::statat(folder, name, AtFlags::SYMLINK_NOFOLLOW)
-        .map_or(FileType::Unknown, |stat| FileType::from_raw_mode(stat.st_mode))
+/// Not every file system lists kinds.
+pub fn kind_in(folder: &Folder, name: &[u8], listed: FileType) -> rustix::io::Result<FileType> {
+    if listed != FileType::Unknown {
+        return Ok(listed);
+    }
+    fs::statat(folder, name, AtFlags::SYMLINK_NOFOLLOW).map(|stat| FileType::from_raw_mode(stat.st_mode))
 }

@@ -18,6 +18,8 @@ pub struct Selection {
     pub links: Vec<(SnapshotPath, SnapshotPath)>,
     /// See [`super::twins`]. They count as if a pattern matched them.
     pub twins_of_excluded: BTreeSet<SnapshotPath>,
+    /// See [`super::clashes`]. They stay out even if they were chosen.
+    pub refused: BTreeSet<SnapshotPath>,
     pub owners: Owners,
 }
 
@@ -67,7 +69,9 @@ impl Position {
         let leads_on = |path: SnapshotPath| {
             self.selection.chosen.range(&path..).next().is_some_and(|next| path.contains(next))
         };
+        let refused = &self.selection.refused;
         self.matches(name, is_folder) && !leads_on(self.folder.join(name))
+            || !refused.is_empty() && refused.contains(&self.folder.join(name))
     }
 
     fn matches(&self, name: &[u8], is_folder: bool) -> bool {
@@ -103,8 +107,8 @@ impl Position {
 impl Selection {
     /// All that lies in the prefix.
     pub fn whole(prefix: SnapshotPath) -> Self {
-        let (chosen, excluded, links, twins_of_excluded, owners) = Default::default();
-        Self { prefix, chosen, excluded, links, twins_of_excluded, owners }
+        let (chosen, excluded, links, twins_of_excluded, refused, owners) = Default::default();
+        Self { prefix, chosen, excluded, links, twins_of_excluded, refused, owners }
     }
 
     pub fn through(mut self, links: Vec<(SnapshotPath, SnapshotPath)>) -> Self {

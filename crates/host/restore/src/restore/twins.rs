@@ -26,7 +26,7 @@ const ANY_NAME: &[u8] = b"\0\0\0\0\0\0\0";
 
 /// The named paths that lead through a symlink, the bind mounts that this machine has on them, and those of the snapshot's
 /// `views` that are still mounted. In place, an origin may lie outside the prefix.
-pub fn find(target: &Path, prefix: &SnapshotPath, named: &[SnapshotPath], views: Vec<View>) -> Vec<View> {
+pub fn find(target: &Path, prefix: &SnapshotPath, named: &[SnapshotPath], views: &[View]) -> Vec<View> {
     let Some(target) = Target::open(target, prefix) else { return Vec::new() };
     let mut twins = BTreeSet::new();
     for path in named {
@@ -38,10 +38,33 @@ pub fn find(target: &Path, prefix: &SnapshotPath, named: &[SnapshotPath], views:
     };
     twins.extend(target.mounted_views().filter(|(point, _)| matters(point)));
     for View { path, origin } in views {
-        let is_same = target.identity(&path).is_some_and(|found| target.identity(&origin) == Some(found));
-        twins.extend(is_same.then_some((path, origin)));
+        let is_same = target.identity(path).is_some_and(|found| target.identity(origin) == Some(found));
+        twins.extend(is_same.then(|| (path.clone(), origin.clone())));
     }
     twins.into_iter().map(|(path, origin)| View { path, origin }).collect()
+}
+
+/// Where those of the `paths` lead that pass through a symlink, for a restore and for the kernel. It follows anybody's
+/// symlinks, so it is only for sparing.
+pub fn ends_of(
+    target: &Path,
+    prefix: &SnapshotPath,
+    paths: impl IntoIterator<Item = SnapshotPath>,
+) -> Vec<View> {
+    let Some(target) = Target::open(target, prefix) else { return Vec::new() };
+    let mut ends = Vec::new();
+    for path in paths {
+        let on_machine = target.path_on_machine(&path).filter(|_| prefix.contains(&path));
+        let for_kernel = on_machine.and_then(|path| target.place_of(&path.canonicalize().ok()?));
+        let origins = BTreeSet::from_iter(target.real_place(&path).into_iter().chain(for_kernel));
+        ends.extend(
+            origins
+                .into_iter()
+                .filter(|origin| *origin != path)
+                .map(|origin| View { path: path.clone(), origin }),
+        );
+    }
+    ends
 }
 
 /// Leaves alone each folder that the target has mounted read-only, if all its files come back through another path.
@@ -75,13 +98,18 @@ pub fn keep_views_of_writable(target: &Path, prefix: &SnapshotPath, views: &mut 
     }
 }
 
-fn own(selection: &mut Arc<Selection>) -> &mut Selection {
+pub fn own(selection: &mut Arc<Selection>) -> &mut Selection {
     Arc::get_mut(selection).expect("no walk has begun")
 }
 
-fn is_within(path: &SnapshotPath, folders: &BTreeSet<SnapshotPath>) -> bool {
+pub fn is_within(path: &SnapshotPath, folders: &BTreeSet<SnapshotPath>) -> bool {
+    upwards(path).any(|folder| folders.contains(&folder))
+}
+
+/// The path, its parent, and so on up to `/`.
+pub fn upwards(path: &SnapshotPath) -> impl Iterator<Item = SnapshotPath> + use<> {
     let above = |path: &SnapshotPath| (*path != SnapshotPath::root()).then(|| path.parent());
-    std::iter::successors(Some(path.clone()), above).any(|folder| folders.contains(&folder))
+    std::iter::successors(Some(path.clone()), above)
 }
 
 struct Target<'a> {
@@ -178,19 +206,28 @@ impl<'a> Target<'a> {
     }
 }
 
+/// Has what the patterns match in one folder match in another too. Returns whether that changed anything.
+pub fn share(selection: &mut Arc<Selection>, from: &SnapshotPath, to: &SnapshotPath) -> bool {
+    let patterns = own(selection).excluded.as_mut();
+    patterns.is_some_and(|patterns| patterns.add_link(from.components(), to.components()))
+}
+
+/// Whether all that the folder may hold is excluded.
+pub fn is_emptied(selection: &Arc<Selection>, folder: &SnapshotPath) -> bool {
+    [true, false]
+        .iter()
+        .all(|&is_folder| Position::at(selection.clone(), folder).excludes(ANY_NAME, is_folder))
+}
+
 /// Has the patterns match under both paths of each twin. Returns those that are excluded only because their origin is.
 /// The reverse doesn't hold: whoever excludes a whole view, or all that is in it, wants its files once.
 pub fn share_patterns(
     selection: &mut Arc<Selection>,
-    twins: Vec<View>,
+    twins: &[View],
     backed_up: &[SnapshotPath],
 ) -> Vec<View> {
     let is_excluded =
         |selection: &Arc<Selection>, path| Position::at(selection.clone(), path).is_in_excluded();
-    let share = |selection: &mut Arc<Selection>, from: &SnapshotPath, to: &SnapshotPath| {
-        let patterns = own(selection).excluded.as_mut();
-        patterns.is_some_and(|patterns| patterns.add_link(from.components(), to.components()))
-    };
     // A pattern that matches a place which the snapshot has under no other name says nothing about that place's views.
     let (named, origins) =
         (backed_up.iter().cloned().collect(), twins.iter().map(|twin| twin.origin.clone()).collect());
@@ -198,11 +235,8 @@ pub fn share_patterns(
     let (mut left_out, mut has_changed) = (Vec::new(), true);
     // One twin may lead to another.
     while std::mem::take(&mut has_changed) {
-        for View { path, origin } in &twins {
-            let is_emptied = [true, false]
-                .iter()
-                .all(|&is_folder| Position::at(selection.clone(), path).excludes(ANY_NAME, is_folder));
-            has_changed |= !is_emptied && share(selection, path, origin);
+        for View { path, origin } in twins {
+            has_changed |= !is_emptied(selection, path) && share(selection, path, origin);
             if !is_excluded(selection, origin) {
                 has_changed |= share(selection, origin, path);
             } else if is_saved(origin)

@@ -16,6 +16,8 @@ pub struct Unsaved {
     pub(super) gaps: HashSet<SnapshotPath>,
     /// The mounts that it entered, each with its identity. It knows nothing of any other.
     pub(super) mounts: HashMap<SnapshotPath, Option<u64>>,
+    /// See [`super::moved`]. They aren't removed, though the snapshot lacks them.
+    pub(super) new_places: HashSet<SnapshotPath>,
     pub(super) filter: Filter,
 }
 
@@ -48,7 +50,7 @@ impl Unsaved {
         gaps.extend(Vec::from_iter(marked.filter(|folder| !named.contains(folder))));
         let mounts =
             coverage.mounts.iter().map(|(path, identity)| Ok((SnapshotPath::parse(path)?, *identity)));
-        Ok(Self { paths, gaps, mounts: mounts.collect::<Result<_>>()?, filter })
+        Ok(Self { paths, gaps, mounts: mounts.collect::<Result<_>>()?, new_places: HashSet::new(), filter })
     }
 }
 
