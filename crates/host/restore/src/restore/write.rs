@@ -27,7 +27,7 @@ use super::{
     names::Names,
     old::{Guard, Mark, Old, Overwrite},
     place::Place,
-    plan::{Closing, Destination, Folders, Link, Original, Piece, Write},
+    plan::{Closing, Destination, Folders, Link, Piece, Write},
     progress::{Notice, Problem, Progress},
     quota::blame_quota,
     target::Target,
