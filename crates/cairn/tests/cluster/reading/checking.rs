@@ -497,8 +497,7 @@ async fn chunks_that_are_read_together_come_back_if_they_lie_in_the_shards_that_
     let count = async |ids: &[cairn_core::ChunkId]| -> Result<usize> {
         Ok(reader.read_with(ids, |_, _| Ok(())).await?.iter().flatten().count())
     };
-    let singly: usize =
-        futures::future::try_join_all(data.chunks(1).map(|ids| count(ids))).await?.iter().sum();
+    let singly: usize = futures::future::try_join_all(data.chunks(1).map(&count)).await?.iter().sum();
     assert!(singly > 0 && singly < data.len(), "{singly} of {}", data.len());
     assert_eq!(count(&data).await?, singly);
     Ok(())

@@ -29,6 +29,7 @@ use super::{
     selection::{Position, Selection},
     source::Steps,
     stores::{is_sign_of_store, is_store},
+    twins::is_within,
     unsaved::Unsaved,
     write::{Tools, Worker},
 };
@@ -277,6 +278,9 @@ impl Pruner {
         let is_mount = live.is_some_and(|folder| self.is_mount_point(folder));
         let is_in_gap = self.is_in_gap();
         let is_marked = live.filter(|_| !is_in_gap).map_or(Ok(false), |folder| self.is_marked(folder));
+        // No marker above the named paths has kept anything out.
+        let is_marked = is_marked
+            .or_else(|cause| if is_within(path, &self.backed_up.chosen) { Err(cause) } else { Ok(false) });
         let is_in_gap = is_in_gap || matches!(is_marked, Ok(true));
         let mut is_spared =
             above.is_some_and(|above| above.is_spared) || lacked.iter().any(|lacked| lacked.contains(path));
