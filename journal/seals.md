@@ -43,4 +43,5 @@ need code in the initramfs and a place for the seal on another volume. It is lef
 - An XFS that is remounted read-only and then writable, takes an overwrite, and fails during the shutdown before its next write to the log, which is due within 30 s.
   Its log then still ends with the remount's record of an unmount. This follows from how the log works, and wasn't shown.
 
-Each but the first needs a crash within seconds of something else that is rare. An independent test, by a model, met none of them, so seals are on by default.
+Each but the first needs a crash within seconds of something else that is rare. An independent test, by a model, met none of them, so 0.5.0 turned seals on.
+A later one showed the first and the last two, and [they are now off by default](bugs/seal-hides-write-to-unmounted-disk.md).

@@ -21,7 +21,7 @@ fn host_with_units() -> Result<Option<Host>> {
         install -m 644 -t /usr/lib/systemd/system systemd/cairn-{seal*,writes}.service
         install -D -t /usr/lib/systemd/system-shutdown seal/cairn-seal-root
         install -m 644 -t /usr/lib/udev/rules.d seal/*.rules
-        systemctl add-wants multi-user.target cairn-seal.service cairn-writes.service
+        systemctl enable cairn-seal.service cairn-writes.service
         systemctl start cairn-writes; systemctl start --no-block cairn-seal; sync")?;
     Ok(Some(host))
 }

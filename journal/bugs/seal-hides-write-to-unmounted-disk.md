@@ -1,0 +1,11 @@
+# A seal hid a write to the unmounted disk
+
+**Found by** an independent test of the known issues, by a model.
+
+**How it showed.** A block of an ext4 was rewritten during a restart. The seal held, and the next backup exited 0 with the old bytes.
+
+**Cause.** A seal covers what a mount changes. Only a read of the whole device could show any other write.
+
+**Fix.** The package no longer turns seals on, and an upgrade turns them off from the next boot. By default, every file is again read once after a restart.
+
+**Test.** `packaging/tests/run` and `packaging/tests/packages`.
