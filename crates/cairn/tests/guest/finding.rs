@@ -65,6 +65,22 @@ fn a_volume_that_cannot_have_a_snapshot_is_read_live_beside_the_others() -> Resu
     write_job(&host, &["/srv/logs"], "")?;
     let ended = host.run("cairn run")?;
     assert!(ended.code == 1 && ended.stderr.contains("Insufficient"), "{ended:?}");
+
+    // LVM wouldn't freeze this one, and its snapshot would lack all that is only in the log.
+    host.sh("lvcreate --size 400m --thin vg/pool --virtualsize 320m --name thin")?;
+    format(&host, "xfs", "/dev/vg/thin", "/thin")?;
+    host.sh("lvcreate --snapshot --size 100m --name own vg/thin; echo row >/thin/file; sync /thin/file")?;
+    write_job(&host, &["/thin"], "")?;
+    assert!(flaws(&host.run_jobs(3)?).contains("wouldn't freeze"));
+    assert_eq!(host.saved("/thin/file")?, "row\n");
+
+    // Until a merge has finished, LVM would make snapshots of what it discards.
+    host.sh("umount /thin; lvremove --yes vg/own; lvcreate --snapshot --name early vg/thin
+        mount /dev/vg/thin /thin; lvconvert --merge vg/early; umount /thin
+        lvchange --activate n vg/thin; lvchange --activate y --poll n vg/thin
+        mount /dev/vg/thin /thin; echo later >/thin/file")?;
+    assert!(flaws(&host.run_jobs(3)?).contains("merged"));
+    assert_eq!(host.saved("/thin/file")?, "later\n");
     assert_eq!(left_over(&host)?, "");
     Ok(())
 }

@@ -4,8 +4,8 @@
 //! # Rule 49: A volume's snapshot never endangers its origin
 //!
 //! A volume is found by its device number. Its snapshot is read-only, and is never offered in its origin's place. A
-//! writable snapshot is never removed. A snapshot that endangers the host's writes is given up. A named path that
-//! wasn't read from a sound snapshot is a flaw.
+//! writable snapshot is never removed. A snapshot that endangers the host's writes is given up. A snapshot counts only
+//! if it shows what is mounted. A named path that wasn't read from a sound snapshot is a flaw.
 
 #![forbid(unsafe_code)]
 
@@ -79,11 +79,16 @@ impl Snapshots {
 
     /// Makes the plan's snapshots. Call [`Self::remove`] even if it fails, and drop the stand-ins before that.
     ///
-    /// What can't have a snapshot is read live. If it was named, that is a flaw of the backup. This fails only if
-    /// there is no snapshot at all.
+    /// What can't have a snapshot is read live. That is a flaw of the backup if it was named, or if its snapshot is only
+    /// in doubt. This fails if there is neither a snapshot nor such a doubt.
     pub fn make(&mut self, Plan { named, inner }: Plan, size_bytes: Option<u64>) -> Result<StandIns> {
         let (mut stand_ins, before) = (StandIns::default(), Clock::default());
+        let mut is_any_in_doubt = false;
         let mut in_snapshot = |stand_ins: &mut StandIns, path: &Path, real: &Path, within: Within| {
+            if let Some(doubt) = within.doubt {
+                is_any_in_doubt = true;
+                return Err(doubt);
+            }
             let made = self.snapshot_of(&within, size_bytes)?;
             let folder = Held::beneath(made.top.clone(), &within.rest);
             let folder = folder.context(|| format!("the snapshot of {real:?} lacks it"))?;
@@ -96,7 +101,7 @@ impl Snapshots {
         let lies_in_snapshot = |is_frozen: &BTreeMap<PathBuf, bool>, path: &Path| {
             path.ancestors().skip(1).find_map(|above| is_frozen.get(above)) == Some(&true)
         };
-        let (mut named_but_live, named_paths) = (Vec::new(), BTreeSet::from_iter(named.keys().cloned()));
+        let (mut wrongly_live, named_paths) = (Vec::new(), BTreeSet::from_iter(named.keys().cloned()));
         for (path, (real, within)) in named {
             let frozen = within.and_then(|within| in_snapshot(&mut stand_ins, &path, &real, within));
             is_frozen.insert(path.clone(), frozen.is_ok());
@@ -106,12 +111,14 @@ impl Snapshots {
                     if path.ancestors().any(|above| is_frozen.get(above) == Some(&true)) {
                         stand_ins.add_own(&path, live(&real)?, path != real)?;
                     }
-                    named_but_live.push((path, cause));
+                    wrongly_live.push((path, cause));
                 }
             }
         }
         for (path, Part { real, within, mount }) in inner {
             let frozen = within.and_then(|within| {
+                let doubt = within.doubt.clone().filter(|_| !named_paths.contains(&path));
+                wrongly_live.extend(doubt.map(|doubt| (path.clone(), doubt)));
                 let frozen = in_snapshot(&mut stand_ins, &path, &real, within);
                 frozen.inspect_err(|cause| plan::warn_of_live(&real, cause)).ok()
             });
@@ -124,14 +131,15 @@ impl Snapshots {
                 Some(Err(_)) | None => {}
             }
         }
-        if let Some((path, cause)) = named_but_live.first().filter(|_| !is_frozen.values().any(|&is| is)) {
+        let is_in_vain = !is_any_in_doubt && !is_frozen.values().any(|&is| is);
+        if let Some((path, cause)) = wrongly_live.first().filter(|_| is_in_vain) {
             return Err(cause.clone()).context(|| format!("can't make a snapshot of {path:?}"));
         }
         let watched = self.made.values().flatten();
         let watched =
             watched.filter_map(|made| Some((made.watch.as_ref()?.health.clone(), made.paths.clone())));
         let watched = Vec::from_iter(watched);
-        stand_ins.doubts = Some(Arc::new(move || doubts(&named_but_live, &watched)));
+        stand_ins.doubts = Some(Arc::new(move || doubts(&wrongly_live, &watched)));
         self.watch_room(&named_paths)?;
         Ok(stand_ins)
     }
@@ -225,11 +233,11 @@ fn live(real: &Path) -> Result<Held> {
 
 /// The paths that weren't read from a sound snapshot. The errors of reads would not do: they name no cause, and a file
 /// system may take a folder whose blocks it can't read for an empty one.
-fn doubts(named_but_live: &[(PathBuf, Error)], watched: &[(Health, Vec<PathBuf>)]) -> Vec<(PathBuf, Error)> {
+fn doubts(wrongly_live: &[(PathBuf, Error)], watched: &[(Health, Vec<PathBuf>)]) -> Vec<(PathBuf, Error)> {
     let live = |(path, cause): &(PathBuf, Error)| {
         (path.clone(), error!(Io, "it was read live, as it can't have a snapshot: {cause}"))
     };
-    let mut doubts = Vec::from_iter(named_but_live.iter().map(live));
+    let mut doubts = Vec::from_iter(wrongly_live.iter().map(live));
     for (health, paths) in watched {
         if let Err(cause) = health.check() {
             doubts.extend(paths.iter().map(|path| (path.clone(), cause.clone())));

@@ -36,6 +36,9 @@ pub struct Volume {
     mount_options: String,
     #[serde(skip)]
     pub device: u64,
+    /// Whether it is being rolled back to a snapshot.
+    #[serde(skip)]
+    is_merging: bool,
 }
 
 /// A group that was cloned has a new id, but its volumes keep theirs.
@@ -60,11 +63,12 @@ struct Listed {
     lv_dm_path: String,
     origin: String,
     origin_uuid: String,
+    lv_attr: String,
 }
 
 impl Listed {
     const FIELDS: &str = "--options=vg_name,vg_uuid,lv_name,lv_uuid,lv_layout,lv_permissions,lv_device_open,\
-                          lv_suspended,lv_inactive_table,lv_dm_path,origin,origin_uuid";
+                          lv_suspended,lv_inactive_table,lv_dm_path,origin,origin_uuid,lv_attr";
 
     /// `selection` is in the language of lvmreport(7).
     fn select(selection: &str) -> Result<Vec<Self>> {
@@ -112,6 +116,7 @@ impl Volume {
         let found = found.ok_or_else(|| error!(Invalid, "`lvs` lists no volume with the device {device}"))?;
         Ok(Self {
             is_thin: found.is_thin(),
+            is_merging: found.lv_attr.starts_with('O'),
             group: found.vg_name,
             name: found.lv_name,
             file_system: mount.kind.clone(),
@@ -119,6 +124,25 @@ impl Volume {
             mount_options: mount_options(mount),
             device: rustix::fs::makedev(major, minor),
         })
+    }
+
+    /// Fails unless a snapshot would show what is mounted, and be frozen. For a thin one, LVM freezes only the device that
+    /// is mapped straight to the pool, and during a merge it copies the content that is being discarded.
+    pub fn check_faithful(&self) -> Result<()> {
+        if !self.is_thin {
+            return Ok(());
+        }
+        ensure!(
+            Device::of(self.device).is_thin()?,
+            Invalid,
+            "LVM wouldn't freeze it, since it is a thin volume with a cache or with a snapshot that isn't thin; remove that"
+        );
+        ensure!(
+            !self.is_merging,
+            Invalid,
+            "a snapshot is being merged into it; let that finish with `lvchange --refresh` while it is unmounted"
+        );
+        Ok(())
     }
 
     /// LVM freezes the file system by itself. `size_bytes` is the room for changes, where it needs some set aside.
@@ -137,6 +161,7 @@ impl Volume {
         };
         let made = find(name)?.filter(is_ours);
         let made = made.ok_or_else(|| error!(Io, "{origin} was renamed while its snapshot was made"))?;
+        self.check_faithful()?;
         if has_ext_journal(&self.file_system) {
             ensure_journal_is_empty(&made.lv_dm_path)?;
         }

@@ -44,6 +44,11 @@ impl Device {
         run(&[&["dmsetup", command, &major, &minor], arguments].concat())
     }
 
+    /// Whether it is mapped straight to a volume of a thin pool.
+    pub fn is_thin(self) -> Result<bool> {
+        Ok(Thin::parse(self, &self.dmsetup("table", &[])?).is_some())
+    }
+
     /// Without the option, a pool would commit its metadata for each look.
     fn status(self) -> Result<String> {
         self.dmsetup("status", &["--noflush"])

@@ -50,6 +50,8 @@ pub(crate) struct Within {
     pub home: PathBuf,
     /// The way from the top of the volume.
     pub rest: PathBuf,
+    /// Why its snapshot, though one could be made, wouldn't show what is mounted.
+    pub doubt: Option<Error>,
 }
 
 impl Plan {
@@ -189,8 +191,8 @@ impl<'t> Candidates<'t> {
     }
 }
 
-/// A list of paths may be long, and LVM is slow to answer.
-type LogicalVolumes = BTreeMap<Device, Result<lvm::Volume>>;
+/// A list of paths may be long, and LVM is slow to answer. Each has its [`Within::doubt`].
+type LogicalVolumes = BTreeMap<Device, (Result<lvm::Volume>, Option<Error>)>;
 
 fn volume_of(real: &Path, table: &Table, logical: &mut LogicalVolumes) -> Result<Within> {
     let row = table.holding(real).ok_or_else(|| error!(Invalid, "the table of mounts doesn't list it"))?;
@@ -206,7 +208,7 @@ fn volume_of(real: &Path, table: &Table, logical: &mut LogicalVolumes) -> Result
             let home =
                 if rustix::fs::access(&row.point, Access::WRITE_OK).is_ok() { &row.point } else { top };
             let volume = Volume::Btrfs(top.to_string_lossy().into());
-            return Ok(Within { volume, top: top.into(), home: home.into(), rest: below(top) });
+            return Ok(Within { volume, top: top.into(), home: home.into(), rest: below(top), doubt: None });
         }
         "zfs" => {
             ensure!(!source.contains('@'), Invalid, "it is a snapshot already");
@@ -214,12 +216,19 @@ fn volume_of(real: &Path, table: &Table, logical: &mut LogicalVolumes) -> Result
         }
         "ext2" | "ext3" | "ext4" | "f2fs" | "xfs" => {
             let device = Device::of(real.metadata()?.dev());
-            Volume::Lvm(logical.entry(device).or_insert_with(|| lvm::Volume::of_device(device, row)).clone()?)
+            let ask = || {
+                let volume = lvm::Volume::of_device(device, row);
+                let doubt = volume.as_ref().ok().and_then(|volume| volume.check_faithful().err());
+                (volume, doubt)
+            };
+            Volume::Lvm(logical.entry(device).or_insert_with(ask).0.clone()?)
         }
         kind => return Err(error!(Invalid, "it is on {kind}, which is none of LVM, Btrfs and ZFS")),
     };
     let rest = row.root.iter().skip(1).chain(&below(&row.point)).collect();
-    Ok(Within { volume, top: PathBuf::new(), home: PathBuf::new(), rest })
+    let doubt =
+        if let Volume::Lvm(volume) = &volume { logical[&Device::of(volume.device)].1.clone() } else { None };
+    Ok(Within { volume, top: PathBuf::new(), home: PathBuf::new(), rest, doubt })
 }
 
 fn is_subvolume(path: &Path) -> bool {
