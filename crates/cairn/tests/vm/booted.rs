@@ -1,8 +1,13 @@
 //! A real Linux guest, with the real agent, that writes during its backups.
 
-use anyhow::Result;
+use std::{
+    io::{BufRead, BufReader, Write},
+    os::unix::net::UnixStream,
+};
+
+use anyhow::{Context, Result};
 use cairn_guest::{Image, Machine};
-use cairn_lab::harness::{Process, Signal};
+use cairn_lab::harness::{Process, Signal, wait_for};
 
 use crate::rig::{MIB, Rig, bytes_read, has, kill_keeper};
 
@@ -23,7 +28,7 @@ fn boot(rig: &Rig, image: Image) -> Result<Machine> {
     let folder = rig.folder.display();
     let mut options = format!(
         "-qmp unix:{folder}/g.qmp,server=on,wait=off -chardev socket,id=ga,path={folder}/ga,server=on,wait=off \
-         -device virtserialport,chardev=ga,name=org.qemu.guest_agent.0"
+         -device virtserialport,chardev=ga,name=org.qemu.guest_agent.0 -qmp unix:{folder}/g.test,server=on,wait=off"
     );
     // The root disk must stay the first on the bus.
     for (disk, slot) in [("one", 20), ("two", 21)] {
@@ -44,6 +49,13 @@ fn boot(rig: &Rig, image: Image) -> Result<Machine> {
     ))?;
     machine.wait_until("[ -e /run/synced ] && ls -l /proc/$(pidof qemu-ga)/fd | grep vport")?;
     Ok(machine)
+}
+
+fn is_migration_barred(rig: &Rig) -> Result<bool> {
+    let mut line = UnixStream::connect(rig.folder.join("g.test"))?;
+    line.write_all(br#"{"execute": "qmp_capabilities"} {"execute": "query-migrate", "id": "last"}"#)?;
+    let mut answers = BufReader::new(line).lines().map_while(Result::ok);
+    Ok(answers.find(|answer| answer.contains("last")).context("QEMU has ended")?.contains("cairn-backup"))
 }
 
 fn synced(machine: &Machine) -> Result<u64> {
@@ -90,6 +102,7 @@ fn a_writing_guest_is_saved_with_every_synced_file_and_is_always_thawed() -> Res
         machine.sh("rm /run/hooked; touch /run/stall")?;
         let backup = Process::start(&mut rig.command("backup", "g", &[]))?;
         machine.wait_until("[ -s /run/hooked ]")?;
+        assert!(is_migration_barred(&rig)?);
         if kills_keeper {
             backup.signal(Signal::STOP);
             kill_keeper(&backup)?;
@@ -103,6 +116,7 @@ fn a_writing_guest_is_saved_with_every_synced_file_and_is_always_thawed() -> Res
         }
         machine.sh("timeout 120 bash -c 'until grep thaw /run/hooked; do sleep 0.2; done'")?;
         keeps_writing()?;
+        wait_for("the guest to be free to move", || Ok((!is_migration_barred(&rig)?).then_some(())))?;
     }
     Ok(())
 }

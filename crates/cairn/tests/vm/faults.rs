@@ -110,6 +110,32 @@ fn a_full_scratch_disk_fails_the_backup_and_not_the_guests_writes() -> Result<()
 }
 
 #[test]
+fn a_scratch_disk_that_loses_a_write_fails_the_backup() -> Result<()> {
+    let (true, Some(rig)) = (has("mkfs.xfs")?, Rig::start()?) else { return Ok(()) };
+    if rig.sh("mount --mkdir -t tmpfs -o size=100M pool scratch").is_err() {
+        eprintln!("skipped: it takes the right to mount");
+        return Ok(());
+    }
+    // A sparse file stands for a thin volume, and is mounted over its own pool.
+    let (_mounted, pool) = ([Mounted(&rig), Mounted(&rig)], rig.folder.join("scratch/others"));
+    let mut others = std::fs::File::create(pool)?;
+    rig.sh(
+        "truncate -s 300M scratch/thin; /sbin/mkfs.xfs -q scratch/thin; mount -o loop scratch/thin scratch",
+    )?;
+    let qemu = saved_guest(&rig)?;
+    qemu.io("a", &["write -P 1 0 4M"])?;
+    let backup = rig.back_up_until("g", HELD)?;
+    qemu.io("a", &["write -P 2 0 64k"])?;
+    rig.sh("sync -f scratch")?;
+    std::io::copy(&mut std::io::repeat(0), &mut others).unwrap_err();
+    qemu.io("a", &["write -P 2 1M 3M"])?;
+    // As the kernel would in time, this writes the pages back, and then reclaims them.
+    rig.sh("image=$(find scratch/ -type f); ! sync -d $image; dd if=$image iflag=nocache count=0")?;
+    others.set_len(0)?;
+    rig.expect_failure(backup, "lost what QEMU had copied")
+}
+
+#[test]
 fn a_paused_guests_qemu_keeps_no_scratch_room() -> Result<()> {
     let Some(rig) = Rig::start()? else { return Ok(()) };
     rig.image("a.qcow2")?;

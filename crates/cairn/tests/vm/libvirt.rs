@@ -58,6 +58,13 @@ impl Libvirt {
         self.rig.sh(&format!("chmod a+rw {}; virsh define guest.xml", images.join(" "))).map(drop)
     }
 
+    /// Changes the definition of the guest `g` with a script of `sed`.
+    pub fn edit(&self, script: &str) -> Result<()> {
+        self.rig
+            .sh(&format!("virsh dumpxml g | sed \"{script}\" >guest.xml; virsh define guest.xml"))
+            .map(drop)
+    }
+
     /// Writes 4 KiB to the running guest's `vda`.
     fn write(&self, pattern: u8, offset: &str) -> Result<()> {
         let io =
@@ -153,10 +160,8 @@ fn a_disk_with_an_io_thread_is_saved_and_nothing_stays_if_libvirts_job_ends_firs
     let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
     let rig = &libvirt.rig;
     libvirt.define("g", DISKS)?;
-    rig.sh(
-        "virsh dumpxml g | sed \"s|type='qcow2'|& iothread='1'|; s|<os>|<iothreads>1</iothreads>&|\" >guest.xml
-        virsh define guest.xml; virsh start g",
-    )?;
+    libvirt.edit("s|type='qcow2'|& iothread='1'|; s|<os>|<iothreads>1</iothreads>&|")?;
+    rig.sh("virsh start g")?;
     let nodes = || rig.sh("virsh qemu-monitor-command g query-named-block-nodes | grep -o 'node-name[^,]*'");
     let before = nodes()?;
     rig.save("g", DISKS)?;

@@ -6,4 +6,6 @@ mod exported;
 mod faults;
 mod hypervisors;
 mod libvirt;
+mod moving;
 mod rig;
+mod stores;

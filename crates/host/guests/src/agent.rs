@@ -7,7 +7,7 @@ use std::{fs, time::Duration};
 use cairn_core::{Context, Result, ensure};
 use serde_json::json;
 
-use crate::{running::Machine, scratch::Scratch};
+use crate::{migration, running::Machine, scratch::Scratch};
 
 /// This file in the scratch folder says that Cairn may have frozen the guest.
 pub const FROZEN: &str = "frozen";
@@ -18,11 +18,14 @@ const FREEZE_PATIENCE: Duration = Duration::from_secs(50);
 pub const THAW_PATIENCE: Duration = Duration::from_secs(600);
 
 /// Returns `false` if the guest has no agent, or isn't running its programs. Call [`thaw`] even if this fails.
+///
+/// Nothing could thaw a guest that has moved on, so this bars its migration first.
 pub fn freeze(machine: &dyn Machine, scratch: &Scratch) -> Result<bool> {
     if !machine.has_agent()? || machine.call("query-status", json!({}))?["running"] != true {
         return Ok(false);
     }
     ensure!(is_thawed(machine)?, Io, "another program has frozen it");
+    migration::bar(machine, scratch)?;
     fs::write(scratch.path().join(FROZEN), "").context(|| format!("can't write to {:?}", scratch.path()))?;
     machine.ask_agent("guest-fsfreeze-freeze", FREEZE_PATIENCE).map(|_| true)
 }

@@ -4,6 +4,7 @@
 
 use std::{
     collections::BTreeMap,
+    fs::File,
     os::fd::{AsFd, BorrowedFd},
     path::PathBuf,
     time::Duration,
@@ -14,12 +15,14 @@ use serde_json::{Value, json};
 
 use crate::{
     bitmaps::Disk,
-    drives::{Drive, drives},
+    drives::{Drive, devices, drives, stores_without_drive},
     keeper::Files,
     monitor::{Line, Monitor, PATIENCE, add_node_on, node_names, query, wait_until},
     running::{Held, Hold, Listed, Machine, View},
     scratch::Scratch,
-    staging, tools,
+    staging,
+    stores::Unreadable,
+    tools,
 };
 
 /// Of the ids of the exports, jobs and nodes that Cairn adds.
@@ -38,16 +41,11 @@ impl Monitor for Direct {
 impl Direct {
     /// What `query-chardev` says of the device behind the agent's port.
     fn agents_device(&self) -> Result<Option<Value>> {
-        for folder in ["/machine/peripheral", "/machine/peripheral-anon"] {
-            // QEMU makes each folder only for its first device.
-            let Ok(Value::Array(devices)) = self.call("qom-list", json!({"path": folder})) else { continue };
-            for port in devices.iter().filter(|device| device["type"] == "child<virtserialport>") {
-                let path = format!("{folder}/{}", port["name"].as_str().unwrap_or_default());
-                let get = |property| self.call("qom-get", json!({"path": path, "property": property}));
-                if get("name")? == AGENT_PORT {
-                    let (label, all) = (get("chardev")?, query::<Vec<Value>>(self, "query-chardev")?);
-                    return Ok(all.into_iter().find(|device| device["label"] == label));
-                }
+        for port in devices(self)?.iter().filter(|device| device.kind == "virtserialport") {
+            let get = |property| self.call("qom-get", json!({"path": port.path, "property": property}));
+            if get("name")? == AGENT_PORT {
+                let (label, all) = (get("chardev")?, query::<Vec<Value>>(self, "query-chardev")?);
+                return Ok(all.into_iter().find(|device| device["label"] == label));
             }
         }
         Ok(None)
@@ -69,11 +67,16 @@ impl Direct {
 
 impl Machine for Direct {
     fn disks(&self, skipped: &[String]) -> Result<BTreeMap<String, Drive>> {
-        let disks = drives(self)?.into_iter().filter(|drive| !(drive.node.ro && drive.is_removable));
-        Ok(disks
-            .filter(|drive| !skipped.contains(&drive.id))
-            .map(|drive| (drive.id.clone(), drive))
-            .collect())
+        let wanted = drives(self)?.into_iter().filter(|drive| !skipped.contains(&drive.id));
+        Ok(wanted.map(|drive| (drive.id.clone(), drive)).collect())
+    }
+
+    fn unreadable(&self) -> Result<Vec<Unreadable>> {
+        stores_without_drive(self)
+    }
+
+    fn add_small_node(&self, file: File, node: Value) -> Result<()> {
+        add_node_on(self, file.as_fd(), node)
     }
 
     fn folder(&self) -> Result<PathBuf> {

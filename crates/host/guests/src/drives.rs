@@ -1,4 +1,6 @@
-//! The drives of a running QEMU.
+//! The drives and devices of a running QEMU.
+
+use std::collections::BTreeSet;
 
 use cairn_core::{Result, ensure};
 use serde::Deserialize;
@@ -7,6 +9,7 @@ use serde_json::{Value, json};
 use crate::{
     bitmaps::{Node, Writers},
     monitor::{Monitor, query},
+    stores::Unreadable,
 };
 
 /// The first release of QEMU whose NBD server has been seen to be safe beside other threads.
@@ -18,10 +21,12 @@ pub struct Drive {
     pub id: String,
     /// The id or the path of its device.
     device: String,
+    has_own_id: bool,
     pub is_removable: bool,
     pub node: Node,
 }
 
+/// Without CD-ROMs. No two have the same id.
 pub fn drives(monitor: &dyn Monitor) -> Result<Vec<Drive>> {
     #[derive(Deserialize)]
     struct Listed {
@@ -36,9 +41,54 @@ pub fn drives(monitor: &dyn Monitor) -> Result<Vec<Drive>> {
         let ids =
             [&*device, qdev.trim_start_matches("/machine/peripheral/").split('/').next()?, &node.node_name];
         let id = ids.into_iter().find(|id| !id.is_empty())?.into();
-        Some(Drive { id, device: qdev, is_removable: removable, node })
+        Some(Drive { id, device: qdev, has_own_id: !device.is_empty(), is_removable: removable, node })
     };
-    Ok(query::<Vec<Listed>>(monitor, "query-block")?.into_iter().filter_map(drive).collect())
+    let mut all = Vec::from_iter(query::<Vec<Listed>>(monitor, "query-block")?.into_iter().filter_map(drive));
+    all.retain(|drive| !(drive.node.ro && drive.is_removable));
+    // QEMU keeps the ids of drives apart from those of devices, but not from the names of nodes.
+    all.sort_by_key(|drive| !drive.has_own_id);
+    let mut taken = BTreeSet::new();
+    for Drive { id, node, .. } in &mut all {
+        if !taken.insert(id.clone()) {
+            ensure!(
+                taken.insert(node.node_name.clone()),
+                Invalid,
+                "two disks have the id {id}; give one another"
+            );
+            id.clone_from(&node.node_name);
+        }
+    }
+    Ok(all)
+}
+
+/// One that was added to the machine, at its start or later.
+pub struct Device {
+    pub path: String,
+    pub kind: String,
+    id: Option<String>,
+}
+
+pub fn devices(monitor: &dyn Monitor) -> Result<Vec<Device>> {
+    let children = |folder: &str| -> Result<Vec<Device>> {
+        let child = |property: &Value| {
+            let name = property["name"].as_str()?;
+            let kind = property["type"].as_str()?.strip_prefix("child<")?.strip_suffix('>')?.into();
+            let id = (!folder.ends_with("-anon")).then(|| name.into());
+            Some(Device { path: format!("{folder}/{name}"), kind, id })
+        };
+        let listed = monitor.call("qom-list", json!({"path": folder}))?;
+        Ok(listed.as_array().into_iter().flatten().filter_map(child).collect())
+    };
+    let mut all = Vec::new();
+    // QEMU makes each of the two folders only for its first device.
+    for folder in children("/machine")?.iter().filter(|child| child.path.starts_with("/machine/peripheral")) {
+        all.extend(children(&folder.path)?);
+    }
+    Ok(all)
+}
+
+pub fn stores_without_drive(monitor: &dyn Monitor) -> Result<Vec<Unreadable>> {
+    Ok(devices(monitor)?.iter().filter_map(|it| Unreadable::device(&it.kind, it.id.as_deref())).collect())
 }
 
 impl Drive {

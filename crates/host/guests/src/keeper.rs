@@ -25,10 +25,13 @@ use crate::{
     Address, Guest, agent,
     direct::Direct,
     libvirt::Domain,
+    migration,
     monitor::Line,
     running::{self, Machine},
     scratch::Scratch,
-    stopped, tools,
+    stopped,
+    stores::Unreadable,
+    tools,
     virsh::Virsh,
 };
 
@@ -52,6 +55,13 @@ pub struct Order {
     pub is_dry_run: bool,
 }
 
+impl Order {
+    pub(crate) fn without_skipped(&self, mut stores: Vec<Unreadable>) -> Vec<Unreadable> {
+        stores.retain(|store| !self.skipped_disks.contains(&store.name));
+        stores
+    }
+}
+
 /// A guest as it was at one moment.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Moment {
@@ -59,6 +69,8 @@ pub struct Moment {
     pub socket: PathBuf,
     pub exports: Vec<Export>,
     pub files: Files,
+    /// Without those that the order skips.
+    pub unreadable: Vec<Unreadable>,
     /// Whether its file systems were frozen, or why its agent failed to do that.
     pub frozen: Result<bool>,
 }
@@ -224,7 +236,7 @@ pub fn serve() -> Result<()> {
 
 enum Found {
     Running(Box<dyn Machine>),
-    Stopped(Domain),
+    Stopped(Box<Domain>),
     Gone(Error),
 }
 
@@ -237,7 +249,7 @@ fn find_and_clear(guest: &Guest, scratch: &Scratch) -> Result<Found> {
         },
         Address::Libvirt { uri } => match Domain::open(Virsh::new(uri), guest.identity()) {
             Ok(domain) if domain.definition.is_running => Found::Running(Box::new(domain)),
-            Ok(domain) => Found::Stopped(domain),
+            Ok(domain) => Found::Stopped(domain.into()),
             Err(cause) if Virsh::new(uri).guests()?.iter().any(|it| it.uuid == guest.uuid) => {
                 return Err(cause);
             }
@@ -311,6 +323,7 @@ pub fn drop_bitmaps(guest: &Guest, scratch: &Path) -> Result<usize> {
     let scratch = Scratch::lock(scratch, guest)?;
     let count = match find_and_clear(guest, &scratch)? {
         Found::Running(machine) => {
+            migration::ensure_settled(&*machine)?;
             machine.disks(&[])?.values().map(|drive| &drive.node).try_fold(0, |count, node| {
                 node.bitmaps_of_cairn().try_for_each(|name| node.remove_bitmap(&*machine, name))?;
                 Ok(count + node.bitmaps_of_cairn().count())

@@ -8,7 +8,8 @@
 //!
 //! The new bitmap begins before the backup's moment, and the old one is copied after it. No bitmap is cleared, and no
 //! name recurs. A bitmap is trusted only under the same backing chain. What was read counts only if QEMU's jobs still
-//! ran afterwards. Only the keeper changes a guest, and it undoes its changes when the backup is gone.
+//! ran afterwards. Only the keeper changes a guest, and it undoes its changes when the backup is gone. It writes to an
+//! image only through the QEMU that runs the guest, or where this machine alone has that image.
 
 mod agent;
 mod bitmaps;
@@ -18,13 +19,16 @@ mod drives;
 mod guest;
 mod keeper;
 mod libvirt;
+mod migration;
 mod monitor;
+mod open_files;
 mod relay;
 mod running;
 mod scratch;
 mod staging;
 mod stamps;
 mod stopped;
+mod stores;
 mod tools;
 mod virsh;
 
@@ -32,4 +36,5 @@ pub use self::{
     guest::{Address, Guest, Hypervisor},
     keeper::{Export, Keeper, Moment, Order, drop_bitmaps, remove_leftovers, serve},
     scratch::default_scratch,
+    stores::Unreadable,
 };

@@ -5,10 +5,11 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
+    fs::{self, File, Permissions},
+    io,
     os::{
         fd::BorrowedFd,
-        unix::fs::{MetadataExt, fchown},
+        unix::fs::{MetadataExt, PermissionsExt, fchown},
     },
     path::{Path, PathBuf},
     time::Duration,
@@ -19,13 +20,15 @@ use serde_json::{Value, json};
 
 use crate::{
     bitmaps::{Disk, Node},
-    definition::{DefinedDisk, Definition, attribute, parse_xml},
-    drives::{Drive, drives},
+    definition::{DefinedDisk, Definition, Place, attribute, parse_xml},
+    drives::{Drive, drives, stores_without_drive},
     keeper::Files,
     monitor::{Monitor, outcome, query, wait_until},
     running::{Held, Hold, Listed, Machine, View},
     scratch::Scratch,
     staging,
+    stores::Unreadable,
+    tools::random,
     virsh::Virsh,
 };
 
@@ -115,6 +118,26 @@ impl Machine for Domain {
         self.definition.disks.iter().filter(|disk| !skipped.contains(&disk.target)).map(with_drive).collect()
     }
 
+    fn unreadable(&self) -> Result<Vec<Unreadable>> {
+        let mut all = stores_without_drive(self)?;
+        let drives = drives(self)?.into_iter().filter(|it| !it.node.node_name.starts_with("libvirt-pflash"));
+        all.extend(drives.map(|drive| Unreadable::beside_libvirts_disks(&drive.id)));
+        all.retain(|store| !self.definition.disk_aliases.contains(&store.name));
+        all.extend(self.definition.unreadable_nvram());
+        Ok(all)
+    }
+
+    /// AppArmor and SELinux would keep a descriptor from QEMU, so it gets a copy in its own folder.
+    fn add_small_node(&self, mut file: File, mut node: Value) -> Result<()> {
+        let path = self.private_folder()?.join(format!("cairn-{}", random()));
+        let mut copy = File::create_new(&path).context(|| format!("can't write {path:?}"))?;
+        node["file"] = json!({"driver": "file", "filename": path, "locking": "off"});
+        let copied = io::copy(&mut file, &mut copy).and(copy.set_permissions(Permissions::from_mode(0o444)));
+        let added = copied.map_err(Into::into).and_then(|()| self.call("blockdev-add", node));
+        let _ = fs::remove_file(path);
+        added.map(drop)
+    }
+
     fn folder(&self) -> Result<PathBuf> {
         Ok("/".into())
     }
@@ -124,7 +147,9 @@ impl Machine for Domain {
         let xml = self.run("dumpxml", &["--migratable", "--security-info"])?;
         let mut files = Files::from([("definition.xml".into(), xml.into_bytes())]);
         // libvirt makes the file at the guest's first start.
-        if let Some(path) = self.definition.nvram.as_ref().filter(|path| fs::exists(path).unwrap_or(true)) {
+        if let Some(Place::Path(path)) = &self.definition.nvram
+            && fs::exists(path).unwrap_or(true)
+        {
             files.insert("nvram".into(), fs::read(path).context(|| format!("can't read {path:?}"))?);
         }
         Ok(files)

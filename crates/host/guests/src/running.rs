@@ -17,10 +17,12 @@ use crate::{
     bitmaps::Disk,
     drives::Drive,
     keeper::{Backup, Files},
+    migration,
     monitor::{Monitor, query},
     relay,
     scratch::Scratch,
     staging::Stage,
+    stores::Unreadable,
 };
 
 const LOOK_AT_ROOM_EVERY: Duration = Duration::from_millis(50);
@@ -30,6 +32,9 @@ const THAW_AGAIN_EVERY: Duration = Duration::from_secs(1);
 pub trait Machine: Monitor {
     /// By their names.
     fn disks(&self, skipped: &[String]) -> Result<BTreeMap<String, Drive>>;
+    fn unreadable(&self) -> Result<Vec<Unreadable>>;
+    /// Adds a read-only node on a file of a few bytes.
+    fn add_small_node(&self, file: File, node: Value) -> Result<()>;
     /// Where QEMU's relative paths begin.
     fn folder(&self) -> Result<PathBuf>;
     /// What is saved beside the disks.
@@ -72,11 +77,13 @@ pub struct Listed {
 /// Tries to thaw the guest, and releases its disks, if a backup has left it otherwise.
 pub fn clear(machine: &dyn Machine, scratch: &Scratch) -> Result<()> {
     let _ = agent::thaw(machine, scratch);
+    migration::lift_bar(machine);
     machine.release(scratch)
 }
 
 /// The caller must [`clear`] the guest before this, and after it.
 pub fn keep(machine: &dyn Machine, order: &Order, scratch: &Scratch, backup: &mut Backup) -> Result<()> {
+    migration::ensure_settled(machine)?;
     let folder = machine.folder()?;
     let drives = machine.disks(&order.skipped_disks)?;
     let disk = |(name, drive): (String, Drive)| {
@@ -86,27 +93,28 @@ pub fn keep(machine: &dyn Machine, order: &Order, scratch: &Scratch, backup: &mu
     };
     let disks = drives.into_iter().map(disk).collect::<Result<Vec<_>>>()?;
     ensure!(!disks.is_empty(), Invalid, "the guest has no disk");
-    // A bitmap that can't be removed only costs memory, and the next backup tries again.
-    let remove = |choose: &dyn for<'d> Fn(&'d Disk) -> Vec<&'d str>| {
-        for disk in disks.iter().filter(|_| !order.is_dry_run) {
-            choose(disk).into_iter().for_each(|name| _ = disk.node.remove_bitmap(machine, name));
-        }
-    };
-    remove(&|disk| disk.useless(order).collect());
     let was_read = show(machine, &disks, order, scratch, backup);
     if was_read != Ok(true) {
-        remove(&|disk| vec![&disk.new.bitmap]);
+        remove_bitmaps(machine, &disks, order, |disk| vec![&disk.new.bitmap]);
         return was_read.map(drop);
     }
     // The guest needn't wait for the commit. If this fails, the caller's attempt tells why.
     let _ = machine.release(scratch);
     // A backup that says nothing more may still have committed, so then both bitmaps stay.
     if backup.confirm() {
-        remove(&|disk| {
+        remove_bitmaps(machine, &disks, order, |disk| {
             disk.earlier(order).filter(|name| disk.useless(order).all(|gone| gone != *name)).collect()
         });
     }
     Ok(())
+}
+
+/// A bitmap that can't be removed only costs memory, and the next backup tries again. A QEMU that has handed its images
+/// over has let go of the sound bitmaps in them, and refuses.
+fn remove_bitmaps(machine: &dyn Machine, disks: &[Disk], order: &Order, choose: impl Fn(&Disk) -> Vec<&str>) {
+    for disk in disks.iter().filter(|_| !order.is_dry_run) {
+        choose(disk).into_iter().for_each(|name| _ = disk.node.remove_bitmap(machine, name));
+    }
 }
 
 /// Shows the backup the disks at one moment. Returns `true` if it has read them, and they were held until then.
@@ -117,6 +125,7 @@ fn show(
     scratch: &Scratch,
     backup: &mut Backup,
 ) -> Result<bool> {
+    let unreadable = order.without_skipped(machine.unreadable()?);
     let (files, hold) = (machine.files()?, machine.prepare(disks, scratch)?);
     let frozen = if order.is_dry_run || !order.freezes { Ok(false) } else { agent::freeze(machine, scratch) };
     // The new bitmaps begin before the moment, and the old ones are copied after it. So each errs only by marking too much.
@@ -125,6 +134,10 @@ fn show(
     let Held { socket, views } = held.inspect_err(|_| _ = agent::thaw(machine, scratch))?;
     watching_room(machine, disks, &views, scratch, || {
         let thawed = agent::thaw(machine, scratch);
+        migration::lift_bar(machine);
+        // No migration can end while the hold stands, but one may have ended just before.
+        migration::ensure_settled(machine)?;
+        remove_bitmaps(machine, disks, order, |disk| disk.useless(order).collect());
         let frozen = frozen.and_then(|frozen| thawed.map(|()| frozen));
         let mut stages = BTreeMap::new();
         let export = |(disk, view): (&Disk, &View)| {
@@ -138,12 +151,14 @@ fn show(
         };
         let exports = disks.iter().zip(&views).map(export).collect::<Result<_>>()?;
         relay::during(&socket, scratch, |socket| {
-            let moment = Moment { socket, exports, files, frozen };
+            let moment = Moment { socket, exports, files, unreadable, frozen };
             let thaw_again = || agent::thaw(machine, scratch).is_ok();
             let fill = |name: &str, bytes| stages[name].fill(machine, scratch, bytes);
             if !repeating(THAW_AGAIN_EVERY, thaw_again, || backup.read(&moment, fill))?? {
                 return Ok(false);
             }
+            stages.values().try_for_each(|stage| stage.empty(scratch))?;
+            views.iter().try_for_each(|view| scratch.check_written(&view.scratch_image))?;
             check_held(machine, &views, &moment).map(|()| true)
         })
     })

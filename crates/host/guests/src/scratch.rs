@@ -132,6 +132,14 @@ impl Scratch {
         if found.f_bavail * found.f_frsize < bytes + left_free { Err(self.full()) } else { Ok(()) }
     }
 
+    /// Fails if a write to the file was lost on its way to the disk, after which a read may have given zeros. QEMU never
+    /// flushes a scratch file, so only this hears of that. `file` must have been open since before the first write.
+    pub fn check_written(&self, file: &File) -> Result<()> {
+        file.sync_data().context(|| {
+            format!("{:?} lost what QEMU had copied there; check its disk, or set --scratch", self.path)
+        })
+    }
+
     fn full(&self) -> cairn_core::Error {
         let path = &self.path;
         error!(

@@ -2,9 +2,15 @@
 //!
 //! The daemon locks no image, so the guest can start meanwhile. That fails the backup.
 
-use std::{os::fd::AsFd, process::Command};
+use std::{
+    fs::{self, File},
+    os::fd::AsFd,
+    path::Path,
+    process::Command,
+};
 
 use cairn_core::{Context, Result, ensure, error};
+use cairn_source::trust::FileSystem;
 use serde_json::{Value, json};
 
 use crate::{
@@ -14,6 +20,7 @@ use crate::{
     keeper::Backup,
     libvirt::Domain,
     monitor::{Line, Monitor, query},
+    open_files,
     running::Machine,
     scratch::Scratch,
     stamps,
@@ -22,6 +29,7 @@ use crate::{
 
 const MONITOR: &str = "monitor";
 const SERVER: &str = "stopped";
+const FORMATS_WITH_BACKING: [&str; 4] = ["qcow", "qcow2", "qed", "vmdk"];
 
 fn start_daemon(scratch: &Scratch) -> Result<(Daemon, Line)> {
     let (mut command, errors) = (Command::new("qemu-storage-daemon"), tools::capture()?);
@@ -44,7 +52,7 @@ pub fn clear(scratch: &Scratch) {
     let _ = Line::to_monitor(&scratch.socket(MONITOR)).and_then(|line| line.call("quit", json!({})));
 }
 
-fn describe(domain: &Domain, layers: &[Layer]) -> Result<Value> {
+fn describe(domain: &Domain, layers: &[Layer], is_chain_ended: bool) -> Result<Value> {
     let path = match &layers[0].place {
         Place::Path(path) => path.clone(),
         Place::Volume { pool, name } => {
@@ -54,18 +62,21 @@ fn describe(domain: &Domain, layers: &[Layer]) -> Result<Value> {
             return Err(error!(Invalid, "an encrypted or remote disk is saved only while its guest runs"));
         }
     };
-    let is_file = std::fs::metadata(&path).context(|| format!("can't find {path:?}"))?.is_file();
+    let is_file = fs::metadata(&path).context(|| format!("can't find {path:?}"))?.is_file();
     let file = json!({"driver": if is_file { "file" } else { "host_device" }, "filename": path});
     let mut node = json!({"driver": layers[0].format, "file": file, "read-only": true, "force-share": true});
     if layers.len() > 1 {
-        node["backing"] = describe(domain, &layers[1..])?;
+        node["backing"] = describe(domain, &layers[1..], is_chain_ended)?;
+    } else if is_chain_ended && FORMATS_WITH_BACKING.contains(&&*layers[0].format) {
+        node["backing"] = Value::Null;
     }
     Ok(node)
 }
 
 fn open(domain: &Domain, line: &Line, disk: &DefinedDisk) -> Result<Node> {
     let open = || {
-        let (mut node, name) = (describe(domain, &disk.layers)?, format!("disk-{}", tools::random()));
+        let (mut node, name) =
+            (describe(domain, &disk.layers, disk.is_chain_ended)?, format!("disk-{}", tools::random()));
         node["node-name"] = json!(name);
         line.call("blockdev-add", node)?;
         let nodes: Vec<Node> = query(line, "query-named-block-nodes")?;
@@ -77,11 +88,35 @@ fn open(domain: &Domain, line: &Line, disk: &DefinedDisk) -> Result<Node> {
     open().context(|| format!("can't open the disk {}", disk.target))
 }
 
+/// Whether no other QEMU can be running a guest from it. A lock doesn't show that, since those of devices and of many
+/// shares don't reach other machines, and QEMU can be told to take none.
+fn is_ours_alone(image: &Path) -> bool {
+    use FileSystem::{Local, Memory, Overlay, Zfs};
+    let is_local = |open: File| matches!(FileSystem::of(open.as_fd()), Local(_) | Zfs | Overlay | Memory);
+    let serves_nfs = fs::read_to_string("/proc/fs/nfsd/threads").is_ok_and(|count| count.trim() != "0");
+    image.is_file() && File::open(image).is_ok_and(is_local) && !serves_nfs && !open_files::is_open(image)
+}
+
 /// This locks the image while it runs, which takes some milliseconds.
 fn change_bitmap(node: &Node, options: &[&str], name: &str) -> Result<()> {
     let mut command = Command::new("qemu-img");
     command.args(["bitmap", "-f", "qcow2"]).args(options).arg(node.image.path()).arg(name);
     tools::run(command).map(drop)
+}
+
+/// Names the bitmap for the next backup. Where none can be added, the parent's goes on, which only marks too much. If
+/// there is none of either, the image is read whole once it has changed.
+fn bitmap_from_now(disk: &Disk, order: &Order) -> String {
+    let Disk { node, new, .. } = disk;
+    // An empty one is as good as new. Two jobs would otherwise touch a template in turns for ever.
+    let is_needed = disk.trusted().is_none_or(|name| node.bytes_marked_in(name) != Some(0));
+    let add = || {
+        disk.useless(order).for_each(|name| _ = change_bitmap(node, &["--remove"], name));
+        change_bitmap(node, &["--add", "-g", &disk.granularity().to_string()], &new.bitmap).is_ok()
+    };
+    let may_add = || !order.is_dry_run && node.image.can_keep_bitmaps() && is_ours_alone(&node.image.path());
+    let is_added = is_needed && may_add() && add();
+    disk.trusted().filter(|_| !is_added).unwrap_or(&new.bitmap).into()
 }
 
 pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Backup) -> Result<()> {
@@ -100,17 +135,9 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
             disk.new = old;
             exports.push(disk.export(&line, &disk.node.node_name, Some(&[]))?);
         } else {
-            // Nor is one whose bitmap is empty. Two jobs would otherwise touch a template in turns for ever.
-            let empty = disk.trusted().filter(|name| disk.node.bytes_marked_in(name) == Some(0));
-            let (bitmap, needs_bitmap) = (empty.unwrap_or(&disk.new.bitmap).to_owned(), empty.is_none());
             // The daemon would go on looking for the list of bitmaps where it was.
             line.call("blockdev-del", json!({"node-name": disk.node.node_name}))?;
-            // Another hypervisor may be running a guest on a shared device, and no lock would show that.
-            if needs_bitmap && disk.node.image.can_keep_bitmaps() && path.is_file() && !order.is_dry_run {
-                // An image may be read-only, or shared with a running guest. Without its bitmap it is just read whole next time.
-                disk.useless(order).for_each(|name| _ = change_bitmap(&disk.node, &["--remove"], name));
-                let _ = change_bitmap(&disk.node, &["--add", "-g", &disk.granularity().to_string()], &bitmap);
-            }
+            let bitmap = bitmap_from_now(&disk, order);
             // The daemon must read the image's tables and bitmaps after the stamp is taken.
             before = stamps::of_image(&path)?;
             disk = look()?;
@@ -125,8 +152,9 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
         stamps.push((path, before));
     }
     ensure!(!exports.is_empty(), Invalid, "the guest has no disk");
-    let moment =
-        Moment { socket: scratch.socket(SERVER), exports, files: domain.files()?, frozen: Ok(false) };
+    let others = domain.definition.other_stores.iter().cloned().chain(domain.definition.unreadable_nvram());
+    let (files, unreadable) = (domain.files()?, order.without_skipped(others.collect()));
+    let moment = Moment { socket: scratch.socket(SERVER), exports, files, unreadable, frozen: Ok(false) };
     if backup.read(&moment, |_, _| unreachable!("none of these disks is staged"))? {
         ensure!(!domain.definition_now()?.is_running, Io, "the guest was started during its backup");
         for (path, before) in stamps {
@@ -144,6 +172,14 @@ pub fn drop_bitmaps(domain: &Domain, scratch: &Scratch) -> Result<usize> {
     for defined in &domain.definition.disks {
         let node = open(domain, &line, defined)?;
         line.call("blockdev-del", json!({"node-name": node.node_name}))?;
+        let path = node.image.path();
+        ensure!(
+            node.bitmaps_of_cairn().next().is_none() || is_ours_alone(&path),
+            Invalid,
+            "another machine or program may be using {path:?}; run this where the guest is running. If it runs nowhere, \
+             you can also run `qemu-img bitmap --remove` on that image for each of: {}",
+            Vec::from_iter(node.bitmaps_of_cairn()).join(", ")
+        );
         node.bitmaps_of_cairn().try_for_each(|name| change_bitmap(&node, &["--remove"], name))?;
         count += node.bitmaps_of_cairn().count();
     }

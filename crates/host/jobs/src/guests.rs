@@ -102,6 +102,7 @@ impl Disks for GuestsDisks {
         Ok(Moment {
             disks: moment.exports.into_iter().map(disk).collect(),
             files: Vec::from_iter(moment.files),
+            unreadable: moment.unreadable.into_iter().map(|store| (store.name, store.kind)).collect(),
         })
     }
 

@@ -46,7 +46,7 @@ impl Disks for Export {
             cluster_bytes,
             is_staged: false,
         };
-        Ok(Moment { disks: vec![disk], files: Vec::new() })
+        Ok(Moment { disks: vec![disk], files: Vec::new(), unreadable: Vec::new() })
     }
 
     /// Only the program that made the export can know whether it held still.

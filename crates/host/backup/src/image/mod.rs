@@ -70,6 +70,8 @@ pub struct Moment {
     pub disks: Vec<Disk>,
     /// The names and contents of small files.
     pub files: Vec<(String, Vec<u8>)>,
+    /// The name of each store that can't be read, and what it is. Each is a flaw.
+    pub unreadable: Vec<(String, String)>,
 }
 
 pub struct Disk {
@@ -154,6 +156,11 @@ impl Images {
             saved.push((SavedDisk { name: name.clone(), note: note.clone() }, report));
         }
         self.disks.confirm()?;
+        for (name, kind) in &moment.unreadable {
+            let reason =
+                format!("it is {kind}; save it from inside the guest, and leave it out with --skip-disk");
+            stages.report.flaw(&folder.join(name), Flaw::Unreadable(std::io::Error::other(reason)));
+        }
         let mut outbox = stages.outboxes.open();
         for (name, bytes) in &moment.files {
             entries.insert(name, stages.reader.read_stream(&mut outbox, None, &mut &bytes[..], false)?);

@@ -149,7 +149,11 @@ impl Disks for Hypervisor {
             cluster_bytes,
             is_staged: false,
         };
-        Ok(Moment { disks: vec![disk], files: vec![("definition".into(), b"text".into())] })
+        Ok(Moment {
+            disks: vec![disk],
+            files: vec![("definition".into(), b"text".into())],
+            unreadable: Vec::new(),
+        })
     }
 
     fn confirm(&self) -> Result<()> {

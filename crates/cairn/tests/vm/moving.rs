@@ -1,0 +1,50 @@
+//! A backup never writes to an image that its guest has taken elsewhere.
+
+use anyhow::Result;
+use cairn_lab::harness::{Process, wait_for};
+use serde_json::json;
+
+use crate::{libvirt::Libvirt, rig::Rig};
+
+/// As on storage whose locks don't reach other machines.
+const UNLOCKED: [&str; 2] = ["-drive", "file=vda.qcow2,id=vda,if=virtio,file.locking=off"];
+
+#[test]
+fn a_qemu_that_awaits_its_guest_or_has_handed_it_over_is_refused() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    rig.image("vda.qcow2")?;
+    let old = rig.boot("old", &[], &UNLOCKED)?;
+    rig.back_up("old", &[])?;
+    let new = rig.boot("new", &[], &[&UNLOCKED[..], &["-incoming", "unix:moving"]].concat())?;
+    let expect_refusal = |verb, name| {
+        let ended = Process::run(&mut rig.command(verb, name, &[]))?;
+        assert!(ended.code == Some(1) && ended.stderr.contains("has migrated"), "{ended:?}");
+        anyhow::Ok(())
+    };
+    expect_refusal("backup", "new")?;
+    old.call("migrate", json!({"uri": "unix:moving"}))?;
+    wait_for(
+        "the migration",
+        || Ok((new.call("query-status", json!({}))?["running"] == true).then_some(())),
+    )?;
+    ["backup", "drop-bitmaps"].into_iter().try_for_each(|verb| expect_refusal(verb, "old"))?;
+    new.io("vda", &["write -P 2 20M 2M"])?;
+    old.quit().and(new.quit())?;
+    rig.sh("qemu-img check vda.qcow2; qemu-io -r -c 'read -P 2 20M 2M' vda.qcow2").map(drop)
+}
+
+#[test]
+fn a_stopped_guests_image_that_another_qemu_has_is_not_written_to() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    let rig = &libvirt.rig;
+    libvirt.define("g", &["vda.qcow2"])?;
+    rig.back_up("g", &[])?;
+    let elsewhere = rig.boot("elsewhere", &[], &UNLOCKED)?;
+    elsewhere.io("vda", &["write -P 1 20M 1M"])?;
+    rig.sh("cp vda.qcow2 before")?;
+    rig.back_up("g", &[])?;
+    let dropped = Process::run(&mut rig.command("drop-bitmaps", "g", &[]))?;
+    rig.sh("cmp before vda.qcow2")?;
+    assert!(dropped.code != Some(0) && dropped.stderr.contains("may be using"), "{dropped:?}");
+    Ok(())
+}
