@@ -37,11 +37,12 @@ fn writes_that_are_split_delayed_or_untraced_are_all_saved() -> Result<()> {
     let spares = || anyhow::Ok(back_up_exactly(&host, "/data", "")? < TABLE_BYTES / 4);
     assert!(!spares()?);
 
-    let holds = |gate: u8, writes: u8| {
-        host.wait_until(&format!("[ $(dmsetup status gate{gate} | cut -d' ' -f5) = {writes} ]"))
-    };
     host.sh(&format!("{} & {} & {} &", write(90, 100), write(110, 80), write(140, 30)))?;
-    holds(0, 2).and(holds(1, 3))?;
+    // A writer waits there once it has sent all of its write.
+    host.wait_until("[ $(ps -C dd -o wchan:30= | grep -c iomap_dio_rw) = 3 ]")?;
+    // A request has 256 pieces of memory at most. If those of the first write are scattered, it is cut in two within `gate1`.
+    let held = host.sh("for gate in 0 1; do dmsetup status gate$gate; done | cut -d' ' -f5 | xargs")?;
+    assert!(["2 3", "2 4"].contains(&&*held), "{held}");
     assert!(spares()?);
     for gate in [1, 0] {
         host.sh(&format!(
