@@ -96,6 +96,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 ## Virtual machines
 
 - [Holding a virtual machine for its backup](guests.md)
+- [Keeping a backup and a migration apart](guests-that-move.md)
 - [Images are saved as layers of block maps](image-layers.md)
 - [Saving a disk that has an I/O thread](io-threads.md)
 - [What an aged guest costs](aged-guests.md)
