@@ -162,6 +162,12 @@ fn describe(run: &Run<'_>, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> R
         .accept_loss
         .iter()
         .map(|path| std::path::absolute(path).context(|| format!("can't find {path:?}")));
+    let skipped_disks = match &run.job.input {
+        Input::Guest(guest, holding) => Vec::from_iter(
+            holding.skipped_disks.iter().map(|disk| Ok(format!("/{}/{disk}.raw", guest.name).into())),
+        ),
+        _ => Vec::new(),
+    };
     let everything = given.allow_empty.then(|| Ok("/".into()));
     Ok(Job {
         name: run.job.name.clone().filter(|_| !run.job.has_unnamed_series),
@@ -178,7 +184,7 @@ fn describe(run: &Run<'_>, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> R
         labels: given.labels.clone(),
         command,
         doubt: None,
-        accepted: accepted.chain(everything).collect::<Result<_>>()?,
+        accepted: accepted.chain(everything).chain(skipped_disks).collect::<Result<_>>()?,
         time: given.time.unwrap_or_else(|| env.wall_clock()),
         is_import: given.time.is_some(),
         schedule: run.job.every.map(|period| period.within(run.job.hours)),

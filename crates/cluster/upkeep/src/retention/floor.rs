@@ -6,7 +6,10 @@
 use cairn_core::{SnapshotId, Timestamp};
 use cairn_ledger::Rules;
 
-use super::rules::{self, Dated, Reason};
+use super::{
+    rules::{self, Dated, Reason},
+    selections::Selections,
+};
 
 /// Out of one series' `history`, oldest first. Today is one of the `days`. If a day's first is incomplete or in doubt, its first
 /// sound one stays too. A host chooses its imports' dates, so those don't count.
@@ -20,11 +23,15 @@ pub fn keep(days: u32, rules: &Rules, history: &[Dated], now: Timestamp) -> Vec<
     let today = day(&Dated { time: now, ..Dated::default() });
     let mut recent = Vec::from_iter(history.iter().filter(|it| !it.is_import() && !it.is_damaged));
     recent.retain(|snapshot| !snapshot.is_in_future(now) && today - day(snapshot) < days.into());
-    let firsts = recent.chunk_by(|a, b| day(a) == day(b)).flat_map(|of_a_day| {
-        let sound = of_a_day.iter().find(|snapshot| !snapshot.is_incomplete() && snapshot.doubt.is_none());
-        of_a_day.first().into_iter().chain(sound)
+    let days = Vec::from_iter(recent.iter().map(|snapshot| day(snapshot)));
+    let firsts = Selections::of(&recent).pick(|places| {
+        let firsts = places.chunk_by(|&a, &b| days[a] == days[b]).flat_map(|of_a_day| {
+            let sound = of_a_day.iter().find(|&&at| !recent[at].is_flawed && recent[at].doubt.is_none());
+            of_a_day.first().into_iter().chain(sound)
+        });
+        firsts.copied().collect()
     });
-    firsts.map(|snapshot| snapshot.id).collect()
+    firsts.into_iter().map(|at| recent[at].id).collect()
 }
 
 #[cfg(test)]

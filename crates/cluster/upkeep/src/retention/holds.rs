@@ -26,24 +26,15 @@ pub fn keep(rules: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Snapsh
 fn keep_among(policy: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<SnapshotId, Vec<Reason>> {
     let places: BTreeMap<_, _> = history.iter().enumerate().map(|(at, snapshot)| (snapshot.id, at)).collect();
     let holds_of = |snapshot: &Dated| -> Vec<usize> {
-        let holds = snapshot.comparison.iter().flat_map(|comparison| &comparison.holds);
-        holds.filter_map(|hold| places.get(&hold.snapshot).copied()).collect()
+        snapshot.holds().iter().filter_map(|hold| places.get(&hold.snapshot).copied()).collect()
     };
-
-    // Once a loss is over, the snapshots that followed it are as good as any.
-    let mut judged = history.to_vec();
-    for snapshot in judged.iter_mut().filter(|snapshot| snapshot.comparison.is_some()) {
-        snapshot.emptied_paths = holds_of(snapshot).len() as u32;
-    }
-    let mut kept = rules::keep(policy, &judged, now);
+    let mut kept = rules::keep(policy, history, now);
 
     // A snapshot that is damaged may say that a loss is mended, and yet not have the files.
     let compared = history.iter().rev().filter(|snapshot| snapshot.comparison.is_some());
     let damaged = compared.clone().take_while(|snapshot| snapshot.is_damaged).count();
     let mut held = Vec::new();
-    for hold in
-        compared.take(damaged + 1).flat_map(|snapshot| snapshot.comparison.iter().flat_map(|it| &it.holds))
-    {
+    for hold in compared.take(damaged + 1).flat_map(Dated::holds) {
         let Some(&at) = places.get(&hold.snapshot) else { continue };
         // A run that was still under way when the loss was found may have a later state of what was lost.
         let was_unseen = |other: &usize| {

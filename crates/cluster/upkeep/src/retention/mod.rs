@@ -8,6 +8,7 @@
 mod floor;
 mod holds;
 mod rules;
+mod selections;
 mod unproven;
 
 use cairn_core::{Result, SnapshotId, Timestamp, ensure};

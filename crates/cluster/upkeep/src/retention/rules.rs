@@ -3,13 +3,19 @@
 //! A rule such as "7 daily" keeps the newest snapshot of each of the last seven days *that have one*, so a
 //! host that stops backing up loses nothing. "Newest" means the ledger's order, never a clock's.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    time::Duration,
+};
 
 use cairn_core::{SnapshotId, Timestamp, WriterId};
-use cairn_format::series::{Comparison, Doubt};
+use cairn_format::series::{Comparison, Doubt, Hold};
 use cairn_ledger::Rules;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
+
+use super::selections::Selections;
 
 /// Clocks that differ by less than this are taken to agree.
 const CLOCK_SLACK: Duration = Duration::from_secs(3600);
@@ -41,6 +47,10 @@ pub struct Dated {
 impl Dated {
     pub fn is_import(&self) -> bool {
         self.comparison.as_ref().is_some_and(|comparison| comparison.is_import)
+    }
+
+    pub fn holds(&self) -> &[Hold] {
+        self.comparison.as_ref().map_or(&[], |comparison| &comparison.holds)
     }
 
     pub fn is_incomplete(&self) -> bool {
@@ -165,38 +175,21 @@ pub fn keep(rules: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Snapsh
     let good = trustworthy(history, now);
     // A wrong date makes a snapshot no less complete, so the other kinds are also left out whatever the dates.
     let whole = those(history, |snapshot| !snapshot.is_damaged);
-    let mut runs = vec![history.to_vec()];
+    let mut runs = vec![Vec::from_iter(history)];
     for sound in [&good, &whole] {
-        runs.extend([
-            sound.clone(),
-            those(sound, |snapshot| snapshot.emptied_paths == 0),
-            // While a loss lasts no snapshot is complete, and only these have sound copies of what was written since.
-            those(sound, |snapshot| !snapshot.is_flawed),
-            those(sound, |snapshot| !snapshot.is_incomplete()),
-        ]);
-        if good.len() == whole.len() {
-            break;
+        // While a loss lasts no snapshot is complete, and only the unflawed have sound copies of what was written since.
+        for run in [Vec::from_iter(sound), sound.iter().filter(|snapshot| !snapshot.is_flawed).collect()] {
+            let is_same = |other: &Vec<&Dated>| other.iter().map(|it| it.id).eq(run.iter().map(|it| it.id));
+            if !runs.iter().any(is_same) {
+                runs.push(run);
+            }
         }
     }
-    let mut keep = |snapshot: &Dated, reason| {
-        let reasons = kept.entry(snapshot.id).or_default();
-        reasons.extend((!reasons.contains(&reason)).then_some(reason));
-    };
-    for (reason, count, _) in counts(rules) {
-        for snapshots in &runs {
-            let periods = snapshots.chunk_by(|a, b| reason.period(a, &zone) == reason.period(b, &zone));
-            periods
-                .filter_map(<[_]>::last)
-                .rev()
-                .take(count as usize)
-                .for_each(|newest| keep(newest, reason));
-        }
+    for (reason, id) in BTreeSet::from_iter(runs.iter().flat_map(|run| picked(rules, &zone, run))) {
+        kept.entry(id).or_default().push(reason);
     }
-    for snapshots in runs.iter().filter(|_| !rules.keep_within.is_zero()) {
-        let Some(newest) = snapshots.last() else { continue };
-        let is_within = |snapshot: &&Dated| newest.time.since(snapshot.time) <= rules.keep_within;
-        snapshots.iter().rev().take_while(is_within).for_each(|snapshot| keep(snapshot, Reason::Within));
-    }
+    let rank = |reason: &Reason| counts(rules).iter().take_while(|(other, ..)| other != reason).count();
+    kept.values_mut().for_each(|reasons| reasons.sort_by_key(rank));
     // From level 3 the snapshot from before a loss is held by name instead, but a host can't follow every flaw.
     for sound in [&good, &whole] {
         let is_flawed = sound.last().is_some_and(|newest| newest.is_flawed);
@@ -212,6 +205,28 @@ pub fn keep(rules: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Snapsh
         kept.entry(snapshot.id).or_insert_with(|| vec![Reason::Pace]);
     }
     kept
+}
+
+/// What each rule picks from `history`.
+fn picked(rules: &Rules, zone: &TimeZone, history: &[&Dated]) -> Vec<(Reason, SnapshotId)> {
+    let (selections, mut picked) = (Selections::of(history), Vec::new());
+    for (reason, count, _) in counts(rules).into_iter().filter(|&(_, count, _)| count > 0) {
+        let periods = Vec::from_iter(history.iter().map(|snapshot| reason.period(snapshot, zone)));
+        let newest = selections.pick(|places| {
+            let by_period = places.chunk_by(|&a, &b| periods[a] == periods[b]);
+            by_period.filter_map(<[_]>::last).rev().take(count as usize).copied().collect()
+        });
+        picked.extend(newest.into_iter().map(|at| (reason, history[at].id)));
+    }
+    if !rules.keep_within.is_zero() {
+        let recent = selections.pick(|places| {
+            let Some(&newest) = places.last() else { return Vec::new() };
+            let is_within = |&at: &usize| history[newest].time.since(history[at].time) <= rules.keep_within;
+            places.iter().copied().rev().take_while(is_within).collect()
+        });
+        picked.extend(recent.into_iter().map(|at| (Reason::Within, history[at].id)));
+    }
+    picked
 }
 
 fn those(snapshots: &[Dated], is_wanted: impl Fn(&Dated) -> bool) -> Vec<Dated> {

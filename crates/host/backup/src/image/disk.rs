@@ -113,7 +113,7 @@ impl DiskPass<'_> {
         report: &mut DiskReport,
     ) -> Result<Attempt> {
         let uses_bitmap = report.read_whole.is_none();
-        (report.bytes_marked, report.bytes_changed) = (uses_bitmap.then_some(0), 0);
+        (report.bytes_marked, report.bytes_changed, report.bytes_of_data) = (uses_bitmap.then_some(0), 0, 0);
         let disk_bytes = client.size_bytes();
         let choice = if uses_bitmap { Choice::MarkedAnd(stripes) } else { Choice::All };
         let (scan, (sender, batches)) = (self.scan(client, choice), mpsc::sync_channel(1));
@@ -185,7 +185,12 @@ impl DiskPass<'_> {
                 let bytes =
                     rest.split_off(..section.read().count() * BLOCK_BYTES).expect("each block was read");
                 self.count(section, report);
-                builder.push(&keys, saver.save(section, bytes)?, &mut lists);
+                let span = saver.save(section, bytes)?;
+                if span.extent.chunk.is_some() {
+                    report.bytes_of_data +=
+                        section.len.saturating_sub((section.zeros.count() * BLOCK_BYTES) as u64);
+                }
+                builder.push(&keys, span, &mut lists);
             }
             store_lists(&mut saver, std::mem::take(&mut lists));
         }

@@ -36,7 +36,7 @@ pub use cairn_nbd::client::Address;
 use cairn_source::trust::SpotCheck;
 use parking_lot::Mutex;
 
-use self::disk::DiskPass;
+use self::{disk::DiskPass, old::OldImage};
 pub use self::{
     export::Export,
     report::{DiskReport, Reason},
@@ -121,6 +121,24 @@ impl Images {
         self.saved.lock().iter().map(|(disk, _)| disk.clone()).collect()
     }
 
+    /// The bytes of data of those of the parent's disks that are `wanted`, by the paths that they have in `folder`. Call it before [`Self::save`].
+    pub fn weigh_parents(
+        &self,
+        stages: &Stages,
+        folder: &Path,
+        wanted: impl Fn(&Path) -> bool,
+    ) -> Vec<(PathBuf, u64)> {
+        let Some((details, private)) = &self.outset.lock().parent else { return Vec::new() };
+        let disks = private.disks.iter().filter(|disk| wanted(&folder.join(&disk.name)));
+        let weigh = |SavedDisk { name, .. }: &SavedDisk| {
+            (
+                folder.join(name),
+                OldImage::new(stages.parent, image_in(stages, details, name).flatten()).estimate_data(),
+            )
+        };
+        disks.map(weigh).collect()
+    }
+
     /// Returns the entries of `folder`, sorted by name.
     pub fn save<'a>(&self, stages: &'a Stages<'a>, folder: &Path) -> Result<Vec<(Vec<u8>, Kind)>> {
         ensure!(
@@ -191,17 +209,20 @@ impl Moment {
 impl Outset {
     fn earlier(&self, stages: &Stages, name: &str) -> Result<Option<Extent>, Reason> {
         let absence = if self.is_forced { Reason::Forced } else { Reason::NoParent };
-        let ((details, private), parent) = self.parent.as_ref().zip(stages.parent.parent).ok_or(absence)?;
-        let folder = details
-            .paths
-            .first()
-            .filter(|_| private.disks.iter().any(|disk| disk.name == name))
-            .ok_or(absence)?;
-        // The folder had another name if the guest has been renamed.
-        let path = PathBuf::from(OsStr::from_bytes(folder)).join(name);
-        match Finder::new(parent.root).find(&|node| stages.parent.old_node(node), &path) {
-            Some(Some(Kind::File(content))) => Ok(content.extent()),
-            _ => Err(Reason::ParentInDoubt),
+        let (details, private) =
+            self.parent.as_ref().filter(|_| stages.parent.parent.is_some()).ok_or(absence)?;
+        if private.disks.iter().all(|disk| disk.name != name) {
+            return Err(absence);
         }
+        image_in(stages, details, name).ok_or(Reason::ParentInDoubt)
+    }
+}
+
+/// `None` if the `parent` can't be read. Its folder had another name if the guest has been renamed.
+fn image_in(stages: &Stages, parent: &Details, name: &str) -> Option<Option<Extent>> {
+    let path = PathBuf::from(OsStr::from_bytes(parent.paths.first()?)).join(name);
+    match Finder::new(parent.root).find(&|node| stages.parent.old_node(node), &path)?? {
+        Kind::File(content) => Some(content.extent()),
+        _ => None,
     }
 }

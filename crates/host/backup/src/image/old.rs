@@ -3,7 +3,7 @@
 use cairn_core::ChunkId;
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
-    tree::{Extent, Layer, SECTION_BYTES, Span},
+    tree::{BLOCK_BYTES, Extent, Layer, SECTION_BYTES, Span},
 };
 use rustc_hash::FxHashSet;
 
@@ -11,6 +11,7 @@ use crate::store::ParentSnapshot;
 
 /// Each node that can't be fetched may take seconds, so after this many the rest of the parent counts as unreadable.
 const MOST_MISSES: u32 = 16;
+const SECTIONS_SAMPLED: usize = 256;
 
 pub struct OldImage<'a> {
     parent: &'a ParentSnapshot<'a>,
@@ -59,6 +60,19 @@ impl<'a> OldImage<'a> {
                 }
             }
         }
+    }
+
+    /// About how many of its bytes aren't zeros, by a sample of its sections. One that can't be read counts as full.
+    pub fn estimate_data(mut self) -> u64 {
+        let sections = std::iter::from_fn(|| self.next_section()).map(|span| span.extent);
+        let used = Vec::from_iter(sections.filter(|section| section.chunk.is_some()));
+        let weigh = |alike: &[Extent]| {
+            let bytes = Chain::of(alike[0]).flattened(&mut self).map_or(alike[0].len, |layer| {
+                (layer.map.slots.iter().filter_map(|slot| slot.chunk()).count() * BLOCK_BYTES) as u64
+            });
+            bytes.min(alike[0].len) * alike.len() as u64
+        };
+        used.chunks(used.len().div_ceil(SECTIONS_SAMPLED).max(1)).map(weigh).sum()
     }
 
     fn node(&mut self, reference: ChunkRef) -> Option<Chunk> {

@@ -9,6 +9,9 @@ pub struct DiskReport {
     pub name: String,
     /// Its size.
     pub bytes: u64,
+    /// Its size without the holes that its server told of, and without the sections that are all zeros.
+    #[serde(skip)]
+    pub bytes_of_data: u64,
     /// What its bitmap marks, if that was used.
     pub bytes_marked: Option<u64>,
     /// Without `bytes_checked`.

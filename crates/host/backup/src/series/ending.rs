@@ -41,11 +41,7 @@ impl Job {
         // A path may be accepted by the symlink that was named.
         let behind = survey.layout.links.iter().filter(|(named, _)| self.accepted.contains(named));
         let accepted = Vec::from_iter(behind.map(|(_, real)| real).chain(&self.accepted));
-        // A guest's folder changes with its name.
-        let is_renamed = |path: &[u8]| self.guest.is_some() && self.paths.iter().all(|own| own != path);
-        let is_accepted = |path: &[u8]| {
-            is_renamed(path) || accepted.iter().any(|accepted| as_path(path).starts_with(accepted))
-        };
+        let is_accepted = |path: &[u8]| accepted.iter().any(|accepted| as_path(path).starts_with(accepted));
         let given_up = losses.extract_if(.., |loss| series.forgotten.contains(&loss.hold.snapshot));
         let given_up = BTreeSet::from_iter(given_up.map(|loss| loss.path));
         losses.retain(|loss| !is_accepted(&loss.path));

@@ -234,13 +234,30 @@ impl Series {
         let open = |own: &Snapshot| {
             Past::open(own, keys).or_else(|| self.parent.clone().filter(|it| it.id == own.id))
         };
-        let mut survey = Survey::new(&job.paths, layout, own.and_then(open));
+        let mut before = own.and_then(open);
+        if let (Some(before), Some(_), [folder]) = (&mut before, &job.guest, &job.paths[..]) {
+            before.move_to(folder);
+        }
+        let mut survey = Survey::new(&job.paths, layout, before);
         survey.is_stream = job.is_stream;
         survey
     }
 }
 
 impl Past {
+    /// A guest's folder changes with its name. This has the record speak of the present one.
+    fn move_to(&mut self, folder: &[u8]) {
+        let Some(old) = self.details.paths.first().cloned() else { return };
+        let contents = &mut self.private.contents;
+        let paths = (self.details.paths.iter_mut())
+            .chain(contents.parts.iter_mut().map(|part| &mut part.path))
+            .chain(contents.losses.iter_mut().map(|loss| &mut loss.path))
+            .chain(self.surroundings.peaks.iter_mut().map(|peak| &mut peak.path));
+        for path in paths.filter(|path| as_path(path).starts_with(as_path(&old))) {
+            *path = [folder, &path[old.len()..]].concat();
+        }
+    }
+
     /// `None` if it doesn't decrypt.
     fn open(snapshot: &Snapshot, keys: &HostKeys) -> Option<Self> {
         let SnapshotRecord { source, writer, time, .. } = snapshot.record;

@@ -150,6 +150,43 @@ impl Survey {
         self.parts.entry(path).or_default().is_passing = Some(false);
     }
 
+    /// Has each of a guest's disks judged by itself, by its bytes that aren't holes. Give those of the parent's disks that
+    /// [aren't known](Self::knows), and of all of tonight's. Call it after [`Self::conclude`].
+    pub fn weigh_disks(&mut self, folder: &Path, disks: [Vec<(PathBuf, u64)>; 2]) {
+        let is_recorded = |path: &PathBuf, _: &mut Surveyed| path != folder && self.knows(path);
+        let mut parts = self.parts.clone();
+        parts.retain(is_recorded);
+        parts.values_mut().for_each(|part| part.totals[1] = None);
+        for (night, disks) in disks.into_iter().enumerate() {
+            for (path, bytes) in disks {
+                let part = parts.entry(path).or_default();
+                (part.totals[night], part.is_passing) =
+                    (Some(Totals { files: 1, bytes }), (night == 1).then_some(false));
+            }
+        }
+        // The folder has nothing of its own to lose.
+        let mut sums = [Totals::default(); 2];
+        for part in parts.values_mut() {
+            for (sum, totals) in sums.iter_mut().zip(&mut part.totals) {
+                let Totals { files, bytes } = *totals.get_or_insert_default();
+                *sum = Totals { files: sum.files + files, bytes: sum.bytes.saturating_add(bytes) };
+            }
+        }
+        parts.insert(
+            folder.into(),
+            Surveyed { totals: sums.map(Some), was_passing: false, is_passing: Some(false) },
+        );
+        // A disk is no command's output, and may well halve when it is trimmed.
+        (self.parts, self.is_stream) = (parts, false);
+    }
+
+    /// Whether it needs no count of what the parent has at `path`.
+    pub fn knows(&self, path: &Path) -> bool {
+        let has_it =
+            |before: &Past| before.private.contents.parts.iter().any(|part| as_path(&part.path) == path);
+        self.before.as_ref().is_none_or(has_it)
+    }
+
     /// Whether `point` lies at, above or below a named path.
     fn concerns(&self, point: &Path) -> bool {
         let next = self.named.range(point.to_owned()..).next();

@@ -144,8 +144,14 @@ impl Source {
                 let outboxes =
                     &Outboxes { inventory, spares: stages.outboxes.spares.clone(), ..*stages.outboxes };
                 let stages = &Stages { inventory, outboxes, ..*stages };
-                let walked = walk::save_folder(stages, &self.paths[0], images.save(stages, &self.paths[0])?);
-                conclude(&walked, stages, survey).map(|()| walked.root)
+                let folder = &self.paths[0];
+                let before = images.weigh_parents(stages, folder, |path| !survey.knows(path));
+                let walked = walk::save_folder(stages, folder, images.save(stages, folder)?);
+                conclude(&walked, stages, survey)?;
+                let now =
+                    images.reports().into_iter().map(|disk| (folder.join(disk.name), disk.bytes_of_data));
+                survey.weigh_disks(folder, [before, now.collect()]);
+                Ok(walked.root)
             }
         }
     }

@@ -285,3 +285,15 @@ fn a_slow_decline_is_followed_among_thousands_of_deeper_ones() {
         );
     }
 }
+
+#[test]
+fn each_disk_of_a_guest_is_missed_by_itself_whatever_the_guest_is_called() {
+    let mut host = Host::at(Level::NEWEST);
+    let guest = |name| Job { guest: Some("uuid".into()), ..named(job(name)) };
+    host.night(&guest("/a"), &found(&[("/a/sda.raw", 100), ("/a/vda.raw", 900)]));
+    assert_eq!(host.night(&guest("/b"), &found(&[("/b/sda.raw", 100), ("/b/vda.raw", 900)])), []);
+    assert_eq!(host.night(&guest("/c"), &found(&[("/c/vda.raw", 900)])), lost("/c/sda.raw", 2));
+    let blank = found(&[("/d/sda.raw", 0), ("/d/vda.raw", 900)]);
+    assert_eq!(host.night(&guest("/d"), &blank), lost("/d/sda.raw", 2));
+    assert_eq!(host.night(&guest("/d"), &found(&[("/d/sda.raw", 90), ("/d/vda.raw", 900)])), []);
+}

@@ -4,6 +4,7 @@ mod choosing;
 mod inheriting;
 mod losing;
 mod months;
+mod trading;
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -88,6 +89,9 @@ impl Host {
         let mut survey = series.survey(&KEYS, job, layout, parent);
         let unreadable = found.unreadable.iter().map(PathBuf::as_path).collect();
         survey.count(&|node| self.nodes.get(&node.id).cloned(), root, &unreadable);
+        if job.guest.is_some() {
+            survey.weigh_disks(as_path(&job.paths[0]), [Vec::new(), Vec::from_iter(found.files.clone())]);
+        }
         let own = self.listed.iter().filter(|(_, past)| past.source == series.source);
         survey.listed = own.map(|(_, past)| (past.time, past.id)).collect();
         let links = found.links.iter().map(|pair| {

@@ -170,13 +170,23 @@ pub struct Guest {
     record: Option<(Details, Private)>,
     pub spot_check: SpotCheck,
     pub flaws: Vec<String>,
+    /// What the last backup took the disk of its parent to hold. `None` spares it that work.
+    pub bytes_before: Option<u64>,
 }
 
 impl Guest {
     pub fn new(len: usize) -> Self {
         let (drive, store, parent, record, spot_check, flaws) = Default::default();
-        let guest =
-            Self { drive, store, cache: tempfile::tempdir().unwrap(), parent, record, spot_check, flaws };
+        let guest = Self {
+            drive,
+            store,
+            cache: tempfile::tempdir().unwrap(),
+            parent,
+            record,
+            spot_check,
+            flaws,
+            bytes_before: None,
+        };
         guest.drive.lock().resize(len);
         guest
     }
@@ -195,6 +205,9 @@ impl Guest {
         let mut setup = Setup::new(KEYS, CHUNK_BYTES, &observer);
         (setup.destination, setup.parent, setup.cache) = (Some(&self.store as _), self.parent, Some(&cache));
         let root = setup.run(|stages| {
+            if let Some(bytes) = &mut self.bytes_before {
+                *bytes = images.weigh_parents(stages, Path::new("/g"), |_| true)[0].1;
+            }
             let root = source.read(stages, None, 2, &mut Survey::default());
             assert!(!stages.inventory.is_made());
             root
