@@ -84,6 +84,18 @@ impl Database {
         Ok(counts[0])
     }
 
+    /// Saves `shop`, drops it, and loads it again, all as the guide says.
+    fn save_and_load(&self, host: &Host) -> Result<()> {
+        host.write_jobs(&recipe(self.heading))?;
+        let outcomes = host.run(&[], 0)?;
+        let snapshot = outcomes.as_array().unwrap().last().unwrap()["backup"]["snapshot"].as_str().unwrap();
+        host.sh(&format!("echo 'drop database shop' | {}", self.client))?;
+        host.cairn(&["restore", snapshot, text(&host.path("restored"))])?;
+        let guide = include_str!("../../../../../docs/run.md");
+        let load = guide.split_once(&format!("{} | ", self.dump)).unwrap().1.split_once('`').unwrap().0;
+        host.sh(&format!("{load} <restored{}", self.dump)).map(drop)
+    }
+
     fn survives(&self) -> Result<()> {
         let Some(host) = Host::as_root_with(self.programs)? else { return Ok(()) };
         host.mount("btrfs")?;
@@ -187,4 +199,48 @@ fn the_mariadb_recipe_saves_every_database_with_its_history() -> Result<()> {
     host.run(&[], 0)?;
     assert!(host.cairn(&["dump", "latest", "/mariadb/café.sql"])?.contains("(4711,"));
     host.cairn(&["dump", "latest", "/mariadb/two\nlines.sql"]).map(drop)
+}
+
+#[test]
+fn the_mariadb_recipe_gives_back_the_bytes_that_were_there() -> Result<()> {
+    let Some(host) = Host::as_root_with(MARIADB.programs)? else { return Ok(()) };
+    host.sh("mkdir -m 777 sockets; printf '[client]\\nsocket=%s\\n' $W/sockets/mariadb >.my.cnf")?;
+    let _server = MARIADB.create(&host, "$W/data")?;
+    let run = |sql: &str| {
+        std::fs::write(host.path("input.sql"), sql)?;
+        host.sh("mariadb --default-character-set=utf8mb4 --binary-mode --comments -NB <input.sql")
+    };
+    run("set global max_allowed_packet = 100000000")?;
+    run("create database shop; use shop;
+        create table old (name text charset cp1251, wide text charset utf16, code text charset ascii, far text charset sjis);
+        insert into old values (_cp1251 x'D098D0B2', '愱é😀', '1.2.3.4', '表');
+        create table é (ü varchar(9) default 'ö', e enum('ä', 'ö'), g text as (concat(ü, 'é'))) charset latin1;
+        insert into é (e) values ('ä');
+        create table modern (id uuid, address inet6, body longblob) with system versioning;
+        insert into modern values (uuid(), '::ffff:1.2.3.4', ',''::1'''), (uuid(), '2001:db8::1', repeat('x', 26000000));
+        delete from modern limit 1;
+        create sequence numbers nocache; do nextval(numbers);
+        create view seen as select 'é' x, name from old;
+        create trigger marks before insert on é for each row set new.ü = 'ß';
+        create procedure header() select /* why */ 'To: é\r\nFrom: b';")?;
+    let state = "use shop; select hex(name), wide, code, far from old; select * from é; show create table é;
+        select id, address, md5(body) from modern for system_time all; select * from numbers; select x from seen;
+        select action_statement from information_schema.triggers where trigger_schema = 'shop'; show create procedure header;";
+    let before = run(state)?;
+    MARIADB.save_and_load(&host)?;
+    assert_eq!(run(state)?, before);
+    Ok(())
+}
+
+#[test]
+fn the_postgresql_recipe_loads_a_database_that_is_read_only() -> Result<()> {
+    let Some(host) = Host::as_root_with(POSTGRES.programs)? else { return Ok(()) };
+    host.sh("mkdir -m 777 sockets")?;
+    let _server = POSTGRES.create(&host, "$W/data")?;
+    let run = |sql: &str, database: &str| host.sh(&format!("echo '{sql}' | {} {database}", POSTGRES.client));
+    run("create database shop", "")?;
+    run("create table t as select 42; alter database shop set default_transaction_read_only = on", "shop")?;
+    POSTGRES.save_and_load(&host)?;
+    assert_eq!(run("table t", "shop")?.trim(), "42");
+    Ok(())
 }
