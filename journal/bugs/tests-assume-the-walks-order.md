@@ -21,3 +21,8 @@ each at its own moment, and the next backup saves the copy. The manual now gives
 ## Test
 
 With the wait set to zero, all of the crate's tests pass.
+
+## Sleeps
+
+The same tests slept for 15 to 30 ms to let the clock that stamps files tick. On a busy virtual machine that clock can stand still for longer, which brings on a recheck that the test
+doesn't expect. They now wait until it has moved. That this caused a failure is an inference: none was reproduced.

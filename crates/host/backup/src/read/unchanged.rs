@@ -45,6 +45,7 @@ pub struct Unchanged<'a> {
     /// Regions that were said to be unchanged, and were read, and differed.
     suspects: Mutex<Vec<Range<u64>>>,
     has_missed: AtomicBool,
+    keeps_no_more: AtomicBool,
     old: Option<Extent>,
     size: u64,
     /// How far the file has been fetched ahead.
@@ -74,12 +75,26 @@ impl<'a> Unchanged<'a> {
         let is_worthwhile = status.size >= reader.cutter.chunker.section_bytes() && !status.has_other_names;
         let lists = reader.lists.filter(|_| is_worthwhile)?;
         let comparison = lists.compare(file, status, old, reader.trust)?;
-        let (suspects, has_missed, fetched) = Default::default();
-        Some(Self { reader, comparison, suspects, has_missed, old, size: status.size, fetched })
+        let (suspects, has_missed, keeps_no_more, fetched) = Default::default();
+        Some(Self {
+            reader,
+            comparison,
+            suspects,
+            has_missed,
+            keeps_no_more,
+            old,
+            size: status.size,
+            fetched,
+        })
     }
 
     pub fn keeps_nothing(&self) -> bool {
         self.comparison.unchanged.is_empty()
+    }
+
+    /// Has every section that is cut from now on read in full.
+    pub fn keep_no_more(&self) {
+        self.keeps_no_more.store(true, Relaxed);
     }
 
     pub fn shows_every_write(&self) -> bool {
@@ -99,7 +114,7 @@ impl<'a> Unchanged<'a> {
 
     /// Has a spinning disk fetch what will be read of `section` and the next few, so that its queue is never empty.
     pub fn fetch_ahead(&self, content: &FileContent, section: &Range<u64>) {
-        let Some(most_bytes) = content.sweep_bytes().filter(|_| !self.has_missed.load(Relaxed)) else {
+        let Some(most_bytes) = content.sweep_bytes().filter(|_| !self.keeps_no_more.load(Relaxed)) else {
             return;
         };
         let (fetched, cursor) = &mut *self.fetched.lock();
@@ -156,7 +171,7 @@ impl<'a> Unchanged<'a> {
     /// What `section` can keep within the sorted `stretches` of data.
     pub fn plan(&self, section: &Section, stretches: &[Range<u64>]) -> Vec<Kept> {
         let (mean_bytes, mut kept) = (self.reader.cutter.chunker.mean_bytes() as u64, Vec::new());
-        for stretch in stretches.iter().filter(|_| !self.has_missed.load(Relaxed)) {
+        for stretch in stretches.iter().filter(|_| !self.keeps_no_more.load(Relaxed)) {
             let mut regions = section.keepable(stretch);
             regions.retain(|(range, _)| list::covers(&self.comparison.unchanged, range));
             for (number, (range, content)) in regions.iter().enumerate() {
@@ -215,6 +230,7 @@ impl<'a> Unchanged<'a> {
         let unchanged = self.comparison.unchanged_now(file);
         let missed = suspects.iter().find(|suspect| list::covers(&unchanged, suspect))?;
         self.has_missed.store(true, Relaxed);
+        self.keep_no_more();
         let note = self
             .reader
             .lists?

@@ -150,17 +150,40 @@ fn a_vanished_file_is_skipped() {
 }
 
 #[test]
-fn a_log_that_grows_while_it_is_read_is_saved_as_it_was() {
-    for len in [100, 5000, 2 << 20] {
-        let mut host = Host::new();
-        host.write("log", noise(1, len));
-        let mut log = fs::File::options().append(true).open(host.path("log")).unwrap();
-        host.on_open = Some(Box::new(move || log.write_all(b"more").unwrap()));
-        assert!(host.back_up().flaws.is_empty());
-        assert_eq!(host.content(&host.entry(&host.path("log"))), noise(1, len));
-        host.back_up();
-        host.assert_saved();
+fn a_file_that_grows_while_it_is_read_is_saved_in_a_state_that_it_had() {
+    for (len, more) in [(0, 4), (100, 4), (100, 900), (5000, 4), (2 << 20, 4), (700_000, 1 << 20)] {
+        // A log, an archive with a directory at its end, and an image with a table in its middle.
+        for overwritten in [None, Some(len - len.min(10)), Some(len / 2)] {
+            let mut host = Host::new();
+            host.write("file", noise(1, len));
+            let path = host.path("file");
+            host.on_open = Some(Box::new(move || {
+                edit(&path, len as u64, &noise(2, more));
+                overwritten.inspect(|&at| edit(&path, at as u64, b"new"));
+            }));
+            assert!(host.back_up().flaws.is_empty());
+            host.assert_saved();
+            assert_eq!(host.back_up().read, ["file"]);
+            host.assert_saved();
+        }
     }
+}
+
+#[test]
+fn a_log_that_never_rests_is_no_flaw_and_is_counted_as_saved() {
+    let mut host = Host::new();
+    host.write("log", noise(1, 600_000));
+    let (path, done) = (host.path("log"), AtomicBool::new(false));
+    let outcome = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut log = fs::File::options().append(true).open(&path).unwrap();
+            (0..1_000_000).take_while(|_| !done.load(Relaxed)).for_each(|_| log.write_all(b"a\n").unwrap());
+        });
+        (host.back_up(), done.store(true, Relaxed)).0
+    });
+    let saved = host.content(&host.entry(&path));
+    assert!(outcome.flaws.is_empty() && fs::read(&path).unwrap().starts_with(&saved));
+    assert_eq!(outcome.totals, (1, saved.len() as u64));
 }
 
 #[test]

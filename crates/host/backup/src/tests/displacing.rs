@@ -10,9 +10,6 @@ use super::{
     *,
 };
 
-/// Longer than a tick of the clock that stamps files.
-const TICK: Duration = Duration::from_millis(15);
-
 /// The one change whose outcome depends on the walk's order. If `z` has had its turn and `a/file` hasn't, the copy is
 /// merely a new file, and is left to the next backup.
 const COPY_AHEAD_AND_OVERWRITE: &str = "cp a/file z/copy; cp z/file a/file; rm z/file";
@@ -50,11 +47,10 @@ pub fn at_each_step(host: &mut Host, mut act: impl FnMut(usize) + Send + 'static
     let mut steps = 0..;
     host.on_open = Some(Box::new(move || act(steps.next().unwrap())));
     host.walks_in_order = true;
-    thread::sleep(TICK);
 }
 
 fn change(top: &Path, how: &str) {
-    thread::sleep(TICK);
+    next_tick();
     match how.strip_prefix("exchange ").and_then(|names| names.split_once(' ')) {
         Some((one, other)) => {
             renameat_with(CWD, top.join(one), CWD, top.join(other), RenameFlags::EXCHANGE).unwrap()
@@ -211,7 +207,10 @@ fn a_file_that_moves_is_saved_in_its_folder_and_in_a_view_of_it() {
         mount --bind home jail",
     );
     let top = rig.host.path("");
-    at_step(&mut rig.host, 0, &top, "mv home/new/mail home/cur; sleep 0.02");
+    at_each_step(&mut rig.host, move |step| {
+        (step == 0).then(|| change_by(&top, "mv home/new/mail home/cur"));
+        next_tick();
+    });
     assert_eq!(rig.host.back_up().flaws, [""; 0]);
     rig.host.assert_saved();
 }
@@ -422,9 +421,8 @@ fn the_wait_for_a_lease_ends_when_a_fifo_takes_the_files_name() {
     let (send, flaws) = mpsc::channel();
     thread::spawn(move || send.send(host.back_up().flaws));
     while control(libc::F_GETLEASE, 0) == libc::F_WRLCK {
-        thread::sleep(TICK);
+        thread::sleep(Duration::from_millis(1));
     }
-    thread::sleep(TICK);
     fs::rename(fifo, file).unwrap();
     // The kernel takes the lease away after 45 s.
     let flaws = flaws.recv_timeout(Duration::from_secs(40)).unwrap();

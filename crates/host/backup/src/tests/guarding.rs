@@ -46,11 +46,11 @@ fn a_file_that_dodges_the_recheck_into_a_guarded_folder_is_saved() {
     // The recheck reads the log again, once it has left `a`. No later look visits every folder.
     at_each_step(&mut host, move |step| {
         let script = match step {
-            2 => "sleep 0.02; cp z/draft m/report; rm z/draft; echo line >>b/log",
-            3 => "sleep 0.02; mv m/report a/deep/still",
+            2 => "cp z/draft m/report; rm z/draft; echo line >>b/log",
+            3 => "mv m/report a/deep/still",
             _ => return,
         };
-        shell(&top, script).unwrap();
+        change_by(&top, script);
     });
     assert_eq!(host.back_up().flaws, [""; 0]);
     assert!(saved_marks(&host).contains(&"z/draft".into()));

@@ -86,7 +86,7 @@ fn a_file_is_read_once_for_all_its_names_unless_it_changes_in_between() {
         opened += 1;
         (opened == 2).then(|| fs::write(&path, noise(2, 5000)).unwrap());
     }));
-    std::thread::sleep(Duration::from_millis(20));
+    next_tick();
     let mut outcome = host.back_up();
     // Two threads may come to a large file's names at once.
     outcome.read.retain(|name| !name.starts_with("large"));

@@ -56,6 +56,7 @@ use cairn_source::{
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
+use self::rig::{change_by, next_tick};
 use super::{
     cut::{
         Days,
@@ -138,6 +139,7 @@ struct Record {
     shortage: Mutex<Option<Shortage>>,
     /// Runs after a file's `stat`, and before its first read.
     on_open: Mutex<Option<Hook>>,
+    last_opened: Arc<Mutex<String>>,
 }
 
 fn file_name(path: &Path) -> String {
@@ -170,6 +172,7 @@ impl Observer for Record {
 
     fn reading(&self, path: &dyn Fn() -> PathBuf) {
         self.read.lock().push(file_name(&path()));
+        *self.last_opened.lock() = file_name(&path());
         self.on_open.lock().iter_mut().for_each(|hook| hook());
     }
 }
@@ -195,6 +198,8 @@ pub struct Host {
     store: Store,
     parent: Option<Parent>,
     on_open: Option<Hook>,
+    /// Tells that hook the name of its file.
+    last_opened: Arc<Mutex<String>>,
     /// For the next pass, if its hook must act at a certain place in the walk.
     walks_in_order: bool,
     /// Runs when the next pass is set up, before it reads anything.
@@ -228,6 +233,7 @@ impl Host {
             store: Store::default(),
             parent: None,
             on_open: None,
+            last_opened: Arc::default(),
             walks_in_order: false,
             on_start: None,
             trust: None,
@@ -271,9 +277,13 @@ impl Host {
     fn try_back_up(&mut self, source: &Source) -> Result<Outcome> {
         if self.on_open.is_some() || self.store.on_store.lock().is_some() {
             // A folder that was made within the clock's tick seems to have changed during the pass, and brings on a recheck.
-            std::thread::sleep(Duration::from_millis(15));
+            next_tick();
         }
-        let record = Record { on_open: Mutex::new(self.on_open.take()), ..Record::default() };
+        let record = Record {
+            on_open: Mutex::new(self.on_open.take()),
+            last_opened: self.last_opened.clone(),
+            ..Record::default()
+        };
         let cache = FileCache::of(self.cache.path(), SourceId(1)).ok();
         let options = signatures::Options {
             cache_folder: self.cache.path(),

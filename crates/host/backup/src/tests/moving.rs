@@ -85,7 +85,7 @@ fn an_old_file_that_is_written_and_renamed_over_a_saved_one_is_saved_on_an_overl
     rig.host.on_open = Some(Box::new(move || {
         let Some([from, to]) = paths.take() else { return };
         // Files are stamped by a clock that lags by a tick.
-        thread::sleep(Duration::from_millis(20));
+        next_tick();
         fs::File::options().append(true).open(&from).unwrap().write_all(b"more").unwrap();
         fs::rename(from, to).unwrap();
     }));

@@ -204,7 +204,7 @@ fn the_scout_reads_each_changed_file_once_and_builds_the_tree_that_the_walk_woul
     for _ in 0..3 {
         (0..40).for_each(|kind| drop(tree.change(kind % KINDS_OF_WRITE)));
         // In the tick of its last change, a file gets no stamp.
-        std::thread::sleep(Duration::from_millis(20));
+        next_tick();
         let before = (host.parent, host.uptime.clone());
         let [alone, scouted] = [false, true].map(|always_scouts| {
             // Patches depend on what the cache holds.
@@ -223,7 +223,7 @@ fn a_file_that_changes_behind_the_scout_is_read_again() {
     ["a", "b"].iter().for_each(|name| host.write(name, noise(1, 5000)));
     // The scout leaves an empty file to the walk.
     host.write("0", "");
-    std::thread::sleep(Duration::from_millis(20));
+    next_tick();
     let (file, mut opened) = (fs::File::options().write(true).open(host.path("a")).unwrap(), 0);
     host.on_open = Some(Box::new(move || {
         opened += 1;
@@ -240,7 +240,7 @@ fn the_scout_reads_nothing_that_is_excluded() {
     let mut host = Host { always_scouts: true, ..Host::new() };
     ["kept", "a.tmp", "b.tmp/file", "cache/file"].iter().for_each(|name| host.write(name, noise(1, 500)));
     host.write("cache/CACHEDIR.TAG", "Signature: 8a477f597d28d172789f06886806bc55");
-    std::thread::sleep(Duration::from_millis(20));
+    next_tick();
     let filter = Filter {
         patterns: Patterns::new(&["*.tmp".into()], &[""; 0]).unwrap(),
         skip_caches: true,

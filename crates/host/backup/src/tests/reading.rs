@@ -86,7 +86,7 @@ fn a_cold_file_that_is_overwritten_is_named_and_not_read_again() {
     let mut host = Host::new();
     host.write("table", noise(1, LEN));
     let table = make_cold(&host.path("table"));
-    std::thread::sleep(Duration::from_millis(20));
+    next_tick();
     host.on_open = Some(Box::new(move || table.write_all_at(b"row", 4 << 20).unwrap()));
     let outcome = host.back_up();
     assert_eq!(outcome.flaws, ["table: changed while it was read"]);
@@ -111,7 +111,10 @@ fn a_cold_log_that_grows_comes_from_the_disk_once_and_does_not_stay_cached() {
     assert!(rig.host.back_up().flaws.is_empty());
     assert!((sectors(&rig) - before) * 512 < LEN * 3 / 2);
     assert!(bytes_seen_by_cache(&cold, LEN as u64) < LEN as u64 / 2);
-    assert!(rig.host.content(&rig.host.entry(&rig.host.path("log"))) == noise(1, LEN + 1));
+    assert!(
+        rig.host.content(&rig.host.entry(&rig.host.path("log")))
+            == [&noise(1, LEN + 1)[..], b"more"].concat()
+    );
 }
 
 #[test]

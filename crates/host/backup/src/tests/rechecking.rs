@@ -89,8 +89,8 @@ fn a_tree_that_takes_a_deleted_ones_place_and_differs_only_in_its_bytes_is_saved
             shell(top, plant).unwrap();
             let site = top.join("site");
             at_each_step(host, move |now| {
-                (now == 1).then(|| shell(&site, "sleep 0.02; mkdir new").unwrap());
-                (now == step).then(|| shell(&site, "sleep 0.02; rm -r a; mv z a").unwrap());
+                (now == 1).then(|| change_by(&site, "mkdir new"));
+                (now == step).then(|| change_by(&site, "rm -r a; mv z a"));
             });
             let outcome = host.back_up();
             assert_eq!(outcome.flaws, [""; 0]);
@@ -142,7 +142,7 @@ fn a_file_that_dodges_many_looks_and_is_then_edited_and_moved_over_a_saved_one_i
             50 => format!("sed -i s/$/,edited/ {next}/draft; mv {next}/draft final/report"),
             _ => return,
         };
-        shell(&top, &script).unwrap();
+        change_by(&top, &script);
     });
     assert_eq!(host.back_up().flaws, [""; 0]);
     assert!(saved_marks(&host).contains(&"z/draft".into()));
@@ -158,11 +158,11 @@ fn a_new_version_that_waited_for_the_recheck_and_moves_during_it_is_saved() {
             let top = host.path("");
             at_each_step(&mut host, move |step| {
                 let script = match step {
-                    3 => format!("sleep 0.02; {copy}; rm z/draft; echo line >>a/log"),
-                    4 => format!("sleep 0.02; mv m/report {filed}"),
+                    3 => format!("{copy}; rm z/draft; echo line >>a/log"),
+                    4 => format!("mv m/report {filed}"),
                     _ => return,
                 };
-                shell(&top, &script).unwrap();
+                change_by(&top, &script);
             });
             assert_eq!(host.back_up().flaws, [""; 0]);
             assert!(
@@ -194,7 +194,7 @@ fn a_file_that_the_recheck_reads_again_is_stored_as_a_change_of_its_saved_versio
         at_each_step(&mut host, move |step| {
             if step == usize::from(is_changed_before) {
                 table.write_all_at(b"row", 5000).unwrap();
-                shell(&top, "rm z/session").unwrap();
+                change_by(&top, "rm z/session");
             }
         });
         host.store.data_bytes.store(0, Relaxed);
@@ -234,7 +234,7 @@ fn a_log_is_read_once_more_only_if_a_folder_changed_before_its_turn() {
             (host.path(""), fs::File::options().append(true).open(host.path("a/log")).unwrap());
         at_each_step(&mut host, move |step| {
             log.write_all(b"line").unwrap();
-            (step == 2).then(|| shell(&top, change).unwrap());
+            (step == 2).then(|| change_by(&top, change));
         });
         let outcome = host.back_up();
         assert_eq!(outcome.flaws, [""; 0]);
@@ -269,11 +269,47 @@ fn a_copy_that_is_renamed_ahead_of_every_look_is_saved_or_named() {
     at_each_step(&mut host, move |step| {
         let [here, next] = [step % 2, (step + 1) % 2].map(|side| ["a", "z"][side]);
         let script = match step {
-            0 => "sleep 0.02; cp z/draft a/copy; rm z/draft; touch z/new".into(),
+            0 => "cp z/draft a/copy; rm z/draft; touch z/new".into(),
             _ => format!("mv {next}/copy {here}/copy; touch {next}/new{step}"),
         };
-        shell(&top, &script).unwrap();
+        change_by(&top, &script);
     });
     let flaws = host.back_up().flaws;
     assert!(!flaws.is_empty() || saved_marks(&host).contains(&"z/draft".into()));
+}
+
+#[test]
+fn a_whole_version_is_not_traded_for_one_that_is_half_written() {
+    for set_aside in
+        ["mv m/dump m/dump.old", "mv m/dump a/dump.old", "mv m/dump ../dump.old", "cp m/dump ../dump.old"]
+    {
+        let mut host = Host::new();
+        let (old, new) = (noise(1, 2000), noise(2, 2000));
+        host.write("top/m/dump", &old);
+        ["top/a/first", "top/n/log", "top/z/session"].iter().for_each(|name| host.write(name, name));
+        let (top, written, observed) = (host.path("top"), new.clone(), host.last_opened.clone());
+        let mut readings = 0..;
+        // The log is read after the dump, in the first look and in the recheck.
+        at_each_step(&mut host, move |_| {
+            match (*observed.lock() == "log").then(|| readings.next().unwrap()) {
+                Some(0) => {
+                    change_by(&top, &format!("{set_aside}; rm z/session; touch z/bait"));
+                    fs::write(top.join("m/dump"), &written[..1000]).unwrap();
+                }
+                Some(1) => {
+                    let mut dump = fs::File::options().append(true).open(top.join("m/dump")).unwrap();
+                    dump.write_all(&written[1000..]).unwrap();
+                    change_by(&top, "rm -f ?/dump.old ../dump.old");
+                }
+                _ if readings.start == 1 => change_by(&top, "echo line >>n/log"),
+                _ => {}
+            }
+        });
+        let outcome = host.back_up_only(&["top"], Filter::default());
+        assert_eq!((outcome.flaws, fs::read(host.path("top/m/dump")).unwrap()), (Vec::new(), new.clone()));
+        assert!(
+            host.saved().values().any(|entry| [&old, &new].contains(&&host.content(entry))),
+            "{set_aside}"
+        );
+    }
 }

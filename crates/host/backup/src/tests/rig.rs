@@ -54,6 +54,17 @@ pub fn markable_volume(kind: &str) -> Option<Rig> {
     Some(rig)
 }
 
+/// Returns once every change from now on gets a later time than any so far. The clock that stamps files may stand still for long.
+pub fn next_tick() {
+    crate::walk::moment::Moment::now().wait_for_next_tick();
+}
+
+/// Runs a script in the middle of a backup, in a later tick than all that came before.
+pub fn change_by(folder: &Path, script: &str) {
+    next_tick();
+    shell(folder, script).unwrap();
+}
+
 /// Runs a shell script in `folder`, and returns its output.
 pub fn shell(folder: &Path, script: &str) -> Option<String> {
     let output = Command::new("sh").args(["-ec", script]).current_dir(folder).output().unwrap();

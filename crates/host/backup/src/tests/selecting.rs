@@ -163,9 +163,10 @@ fn a_mirror_is_left_out_and_named_each_night_unless_it_is_asked_for() {
 fn a_folder_that_was_once_only_on_the_way_is_saved_with_its_flags() {
     let mut host = Host::new();
     host.write("db/main", "rows");
-    if rig::shell(host.source.path(), "chattr +d db; sleep 0.02").is_none() {
+    if rig::shell(host.source.path(), "chattr +d db").is_none() {
         return eprintln!("skipped: it takes chattr, and a file system with flags");
     }
+    next_tick();
     host.back_up_only(&["db/main"], Filter::default());
     host.back_up();
     assert_eq!(host.entry(&host.path("db")).flags() & 0x40, 0x40);

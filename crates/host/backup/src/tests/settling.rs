@@ -1,6 +1,6 @@
 //! A write may land well after it has set the ctime, so a file that changed recently gets no stamp.
 
-use std::{os::unix::fs::FileExt, thread};
+use std::os::unix::fs::FileExt;
 
 use cairn_source::{inspect::Status, trust::Clock};
 use rustix::fs::{Advice, fadvise};
@@ -48,7 +48,7 @@ fn only_a_file_that_has_just_changed_and_is_not_cached_is_checked_for_a_direct_w
     host.write("table", noise(1, LEN));
     let file = fs::File::open(host.path("table")).unwrap();
     file.sync_all().unwrap();
-    thread::sleep(Duration::from_millis(30));
+    next_tick();
     let assurance = |age_seconds| {
         let mut status = Status::of(std::os::fd::AsFd::as_fd(&file)).unwrap();
         status.stamp.ctime.seconds -= age_seconds;
@@ -65,7 +65,7 @@ fn a_snapshot_of_a_volume_gives_no_stamp_to_a_file_that_changed_just_before() {
     let mut host = Host::new();
     host.settle_time = SettleTime::default();
     host.write("file", "rows");
-    thread::sleep(Duration::from_millis(30));
+    next_tick();
     let reads = [Clock::default(), Clock::after_a_jump(), Clock::after_a_jump()].map(|clock| {
         let mut stand_ins = StandIns::default();
         stand_ins.count_as_origin(&host.path(""), &host.path(""), clock, None).unwrap();

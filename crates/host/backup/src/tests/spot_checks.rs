@@ -28,7 +28,8 @@ fn a_raw_write_to_a_file_at_rest_is_saved_and_named_within_28_days() {
     for (seed, (name, len, _)) in (1..).zip(files) {
         rig.host.write(name, noise(seed, len));
     }
-    rig.run("ln $M/small $M/twin; sync -f $M; sleep 0.1");
+    rig.run("ln $M/small $M/twin; sync -f $M");
+    next_tick();
     rig.host.back_up();
     for (name, _, block) in &files[..3] {
         write_beneath(&rig, name, *block);
@@ -55,7 +56,8 @@ fn swap_files_and_quota_files_raise_no_alarm() {
     rig.run(MOUNT);
     rig.host.write("swap", noise(1, 1 << 20));
     rig.host.write("aquota.user", [&[0x11, 0x1f, 0xc0, 0xd9], &noise(2, 1 << 20)[..]].concat());
-    rig.run("mkswap $M/swap; sync -f $M; sleep 0.1");
+    rig.run("mkswap $M/swap; sync -f $M");
+    next_tick();
     rig.host.back_up();
     ["swap", "aquota.user"].iter().for_each(|name| write_beneath(&rig, name, 100));
     for check in cycle() {

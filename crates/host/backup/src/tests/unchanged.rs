@@ -4,7 +4,6 @@ use std::{
     os::unix::fs::FileExt,
     sync::atomic::AtomicBool,
     thread::{self, JoinHandle},
-    time::Duration,
 };
 
 use cairn_source::watch::Service;
@@ -69,7 +68,7 @@ impl Disk {
 
     fn back_up(&mut self) -> Outcome {
         // A write within the same tick as the last would rightly cost the file its stamp, and so a second read.
-        thread::sleep(Duration::from_millis(15));
+        next_tick();
         self.rig.host.back_up_only(&["file"], Filter::default())
     }
 

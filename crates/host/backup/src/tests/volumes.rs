@@ -100,7 +100,7 @@ fn a_file_gets_no_stamp_from_a_snapshot_that_was_begun_in_its_tick() {
     let mut host = Host::new();
     let too_early = cairn_source::trust::Clock::default();
     host.write("file", "rows");
-    thread::sleep(Duration::from_millis(30));
+    next_tick();
     let later = cairn_source::trust::Clock::default();
     let reads = [too_early, later, later].map(|clock| {
         let mut stand_ins = StandIns::default();

@@ -40,6 +40,9 @@ impl<'a> Worker<'_, 'a> {
         hint: Hint,
         old: Option<Entry>,
     ) -> Verdict<'a> {
+        if self.moves.look == Look::Finish {
+            return old.map_or(Verdict::Settled(None), |old| self.judge_successor(site, hint, old));
+        }
         let folder = site.folder;
         let Some(old) = old else {
             let sight = (!self.moves.is_flawed(folder, name)).then(|| self.see_again(site, name, hint));
@@ -104,6 +107,32 @@ impl<'a> Worker<'_, 'a> {
         if is_listed { self.judge_replacement(site, old, seen) } else { self.keep_for_now(site, old) }
     }
 
+    /// Keeps everything as it is, but for a successor that is still the same file and has been written to.
+    fn judge_successor(&self, site: &Site<'_, 'a>, hint: Hint, old: Entry) -> Verdict<'a> {
+        let (folder, old) = (site.folder, self.moves.saved(site.folder, old));
+        let name = &old.entry.name;
+        let is_the_same = |seen: &Seen| {
+            let _subject = self.attend(folder, name);
+            old.is(folder, site.directory, &seen.status, self.moves.pass_start)
+                || !old.is_folder() && old.may_have_become(folder, &seen.status)
+        };
+        if self.moves.leads_to_successor(folder, name)
+            && !self.moves.is_flawed(folder, name)
+            && let Sight::Seen(seen) = self.see(site, name, hint)
+            && is_the_same(&seen)
+        {
+            if old.is_folder() {
+                return Verdict::Read(seen, Some(old.entry));
+            }
+            // One that has shrunk has been begun anew.
+            let has_gone_on = old.differs_from(&seen.status) && seen.status.size >= old.entry.size();
+            if seen.status.file_type == FileType::RegularFile && has_gone_on {
+                return self.displace(folder, old.entry, true, seen);
+            }
+        }
+        Verdict::Settled(Some(old.entry))
+    }
+
     /// A file that has been named, as for changing while it was read, isn't read again.
     fn is_due_for_recheck(&self, folder: &Folder, old: &Saved) -> bool {
         self.moves.look == Look::Recheck
@@ -136,13 +165,16 @@ impl<'a> Worker<'_, 'a> {
         let has_grown = seen.status.size > old.entry.size()
             && old.stamp.is_some_and(|stamp| stamp.inode == seen.status.stamp.inode)
             && !site.folder.ground().has_foreign_clock();
+        if !has_grown && seen.status.size != old.entry.size() {
+            self.moves.note_successor(site.folder, &old.entry.name);
+        }
         self.displace(site.folder, old.entry, has_grown, seen)
     }
 
     /// In a recheck, the saved version offers its regions and signatures, as the parent's does in the first look.
     fn displace(&self, folder: &Folder, old: Entry, is_old_safe: bool, seen: Seen<'a>) -> Verdict<'a> {
         let is_file = seen.status.file_type == FileType::RegularFile && matches!(old.kind, Kind::File(_));
-        let forerunner = (is_file && self.moves.look == Look::Recheck).then(|| old.clone());
+        let forerunner = (is_file && self.moves.look.reads_again()).then(|| old.clone());
         self.give_up(folder, old, is_old_safe);
         Verdict::Read(seen, forerunner)
     }
@@ -234,8 +266,15 @@ impl<'a> Worker<'_, 'a> {
                     Birth::Unknown(time) => self.moves.put_off(folder, name, (status.stamp.inode, time)),
                 }
         };
-        let is_new_safe = status.file_type != FileType::Directory
-            && (self.is_saved_elsewhere(folder, name, status) || may_wait && is_new_version());
+        let is_file = status.file_type != FileType::Directory;
+        let is_new_saved = is_file && self.is_saved_elsewhere(folder, name, status);
+        let is_new_safe = is_new_saved || is_file && may_wait && is_new_version();
+        if !is_old_safe && !is_new_saved {
+            self.moves.release_file_home(folder, &old);
+            if is_file && !may_wait {
+                self.moves.note_successor(folder, name);
+            }
+        }
         if is_new_safe && !is_old_safe {
             self.moves.note_caught(folder, status.stamp.inode);
             return Verdict::Settled(Some(old.entry));

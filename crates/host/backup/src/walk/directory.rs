@@ -349,7 +349,7 @@ impl<'a> Worker<'_, 'a> {
                 };
                 jobs = match self.moves.look {
                     Look::First => self.examine(&site, names, &mut run),
-                    Look::Sweep | Look::Quick | Look::Recheck => {
+                    Look::Sweep | Look::Quick | Look::Recheck | Look::Finish => {
                         self.examine_again(&site, is_listed, names, &mut run)
                     }
                 };

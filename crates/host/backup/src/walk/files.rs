@@ -17,7 +17,6 @@ use rustix::io::Errno;
 use super::{
     found::Found,
     job::{BigFile, Job, Sections, Slot},
-    looks::Look,
     worker::Worker,
 };
 use crate::{
@@ -93,7 +92,7 @@ impl<'a> Worker<'_, 'a> {
         }
         let versions = (found.old.as_ref().map(|old| &old.kind), &entry.kind);
         archives::note(self.stages, name, versions, || folder.path_of(name));
-        self.stages.report.count(1, 0);
+        self.stages.report.count(1, entry.size().saturating_sub(counted_bytes));
         self.note_saved(folder, file.status(), &entry);
         Some(entry)
     }
@@ -112,7 +111,7 @@ impl<'a> Worker<'_, 'a> {
         {
             return self.flaw(folder, name, cause.into());
         }
-        if self.moves.look == Look::Recheck {
+        if self.moves.look.reads_again() {
             // Its saved version may have been given up.
             self.moves.note_setback(folder, name);
         }
@@ -135,7 +134,7 @@ impl<'a> Worker<'_, 'a> {
         let _subject = self.attend(folder, name);
         let file = self.open_as_it_is(found);
         let has_stayed = |now: &Status| now.stamp.inode == status.stamp.inode && now.size >= status.size;
-        if self.moves.look == Look::Recheck && !file.as_ref().is_ok_and(|file| has_stayed(file.status())) {
+        if self.moves.look.reads_again() && !file.as_ref().is_ok_and(|file| has_stayed(file.status())) {
             // Its saved version may have been given up, and no other look would follow.
             self.moves.note_setback(folder, name);
         }

@@ -7,6 +7,9 @@
 //!
 //! A file that was removed before it was read may live on in a copy or a new version, under a name that was saved too
 //! early. So a search has a [`Look::Recheck`], and ends with that unless a name may have dodged it. See `journal/recheck.md`.
+//!
+//! A version that the recheck takes may be half written, while the one that it gives up is kept under another name. Once the next
+//! search has ended, that one is saved or has been removed, so its successor is whole. A [`Look::Finish`] then reads it.
 
 /// A file that moves all the time dodges about one look in three.
 const FIRST_QUICK_LOOKS: u32 = 16;
@@ -30,6 +33,15 @@ pub enum Look {
     Quick,
     /// A sweep that also compares each saved file with what its name leads to now, and reads those that differ.
     Recheck,
+    /// Reads again the files for which a recheck has given up a saved version, if they have been written to since.
+    Finish,
+}
+
+impl Look {
+    /// Whether it gives up saved files for their later versions.
+    pub fn reads_again(self) -> bool {
+        matches!(self, Self::Recheck | Self::Finish)
+    }
 }
 
 /// What happened during one look.
@@ -49,6 +61,8 @@ pub struct Outcome {
     pub has_fugitive: bool,
     /// No sweep so far is known to have missed nothing.
     pub is_in_doubt: bool,
+    /// Some file awaits a [`Look::Finish`].
+    pub has_successors: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -90,13 +104,13 @@ impl Schedule {
         }
         match look {
             Look::First if !outcome.was_disturbed => return Next::Proved,
-            Look::Sweep if !outcome.was_disturbed => return self.end_search(Next::Proved),
+            Look::Sweep if !outcome.was_disturbed => return self.end_search(Next::Proved, outcome),
             // What the search left to the recheck may have moved to a folder that has had its turn.
             Look::Recheck if outcome.was_disturbed_locally || outcome.found_change_on_server => {
                 self.sweeps_before_recheck = self.sweeps;
                 return self.search_again();
             }
-            Look::Recheck => return self.result.expect("a recheck follows a search"),
+            Look::Recheck | Look::Finish => return self.result.expect("these follow a search"),
             Look::First => return Next::Look(Look::Sweep),
             Look::Sweep => {
                 self.sweeps += 1;
@@ -110,7 +124,7 @@ impl Schedule {
             (self.quick_looks_left, self.has_chased) = (CHASING_LOOKS, true);
         }
         match self.quick_looks_left {
-            0 if self.is_ending && !outcome.is_in_doubt => self.end_search(Next::Searched),
+            0 if self.is_ending && !outcome.is_in_doubt => self.end_search(Next::Searched, outcome),
             0 if self.sweeps - self.sweeps_before_recheck >= MOST_SWEEPS_IN_DOUBT => Next::Doubted,
             0 => Next::Look(Look::Sweep),
             _ => Next::Look(Look::Quick),
@@ -122,8 +136,9 @@ impl Schedule {
         if self.setbacks > MOST_SETBACKS { Next::GiveUp } else { Next::Look(Look::Sweep) }
     }
 
-    fn end_search(&mut self, result: Next) -> Next {
+    fn end_search(&mut self, result: Next, outcome: Outcome) -> Next {
         self.result = Some(result);
+        let result = if outcome.has_successors { Next::Look(Look::Finish) } else { result };
         if self.has_rechecked { result } else { Next::Look(Look::Recheck) }
     }
 }

@@ -20,7 +20,7 @@ mod job;
 mod line;
 mod listing;
 mod looks;
-mod moment;
+pub(crate) mod moment;
 mod moves;
 mod names;
 mod neighbours;

@@ -84,6 +84,8 @@ struct State {
     folder_homes: Table<Identity, Place>,
     /// The file that was last seen to have replaced a saved one, where it may or may not be new.
     newcomers: Table<Place, (u64, Time)>,
+    /// The files that await a [`Look::Finish`], and the folders above them.
+    successors: Table<Place, ()>,
     /// The saved folders that are kept though the last listing lacked their names.
     departed: Table<Place, ()>,
     /// Names that were reported, and aren't tried again.
@@ -160,6 +162,7 @@ impl Moves {
         Outcome {
             has_fugitive,
             was_disturbed,
+            has_successors: !state.successors.rows.is_empty(),
             is_in_doubt: !state.departures.has_sound_sweep(),
             ..state.outcome
         }
@@ -189,8 +192,9 @@ impl Moves {
         self.look = if look == Look::Quick && !knows_the_way { Look::Sweep } else { look };
         // The look starts before the events are read, so that any later change disturbs it.
         (self.number, self.look_start) = (self.number + 1, Moment::now());
-        state.departures.begin_look(self.number, self.look != Look::Quick);
-        if self.look != Look::Quick {
+        let is_sweep = matches!(self.look, Look::Sweep | Look::Recheck);
+        state.departures.begin_look(self.number, is_sweep);
+        if is_sweep {
             state.departures.has_watched_all =
                 mem::replace(&mut state.has_swept_watching_all, *self.watches_all.get_mut());
             state.itinerary.begin_sweep(state.departures.take_woken().filter(|_| self.look != Look::Recheck));
@@ -409,6 +413,7 @@ impl Moves {
         let (place, above) = (self.place(folder, name), folder.chain().map(|above| self.place_of(above)));
         match self.look {
             Look::First => Some(true),
+            Look::Finish => self.leads_to_successor(folder, name).then_some(true),
             Look::Quick => self.state.lock().ways.rows.get(&place).copied(),
             Look::Sweep | Look::Recheck => {
                 self.state.lock().itinerary.leads_into(place, above).then_some(true)
@@ -500,6 +505,23 @@ impl Moves {
         let (place, mut state) = (self.place(folder, &old.entry.name), self.state.lock());
         let row = old.identity(folder).and_then(|file| state.file_homes.row(file, MOST_ROWS));
         row.is_none_or(|row| *row.or_insert(place) == place)
+    }
+
+    /// The file's saved name leads elsewhere now, and the tree will give it up. So it is saved wherever it is met next.
+    pub fn release_file_home(&self, folder: &Folder, old: &Saved) {
+        old.identity(folder).map(|file| self.state.lock().file_homes.rows.remove(&file));
+    }
+
+    /// A recheck has given up the saved version of this name for one that may not be complete yet.
+    pub fn note_successor(&self, folder: &Folder, name: &[u8]) {
+        let (above, successors) =
+            (folder.chain().map(|it| self.place_of(it)), &mut self.state.lock().successors);
+        above.chain([self.place(folder, name)]).for_each(|place| successors.set(place, ()));
+    }
+
+    pub fn leads_to_successor(&self, folder: &Folder, name: &[u8]) -> bool {
+        let successors = &self.state.lock().successors;
+        successors.has_overflowed || successors.rows.contains_key(&self.place(folder, name))
     }
 
     /// `is_arrival` says that the last look didn't have the folder here.

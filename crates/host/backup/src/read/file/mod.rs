@@ -1,5 +1,7 @@
 //! Reads a new or changed file, and finds out whether it held still meanwhile.
 
+mod growth;
+
 use std::{
     io::{self, Read},
     mem,
@@ -15,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use cairn_client::Reread;
-use cairn_format::tree::{Content, Entry, Extent, Kind, SMALL_HOLE_BYTES};
+use cairn_format::tree::{Content, Entry, Extent, Kind, SMALL_HOLE_BYTES, Time};
 use crc_fast::{CrcAlgorithm, Digest};
 use rustix::{
     fs::{FileType, SeekFrom, seek},
@@ -64,7 +66,7 @@ pub struct OpenFile<'a> {
     folder: Arc<Folder>,
     /// From before the first read.
     status: Status,
-    /// Only this many bytes are saved, however the file grows.
+    /// When it was opened. What it gains later is left to [`growth`].
     size: u64,
     assurance: Assurance,
     /// The device to watch, if no ctime would show a write, and its count from before the first read.
@@ -77,6 +79,7 @@ pub struct OpenFile<'a> {
 }
 
 /// A range of a file, and what was read there.
+#[derive(Clone)]
 pub struct Part {
     pub range: Range<u64>,
     pub content: Content,
@@ -117,13 +120,13 @@ impl<'a> OpenFile<'a> {
             return Err(io::Error::other("it is a private file of the kernel; exclude it, or use -x"));
         }
         let size = if assurance.is_generated { 0 } else { size };
-        // An inline file has no chunk, so nothing need be asked about it.
+        // An inline file has no chunk unless it grows, so nothing is asked about it.
         let is_readable = || {
             assurance.shows_access
                 && access::is_readable_by_all(&file, &status)
                 && (!follows_symlink || access::is_own_name(&folder, &name, &status))
         };
-        let is_public = size <= INLINE_BYTES || folder.is_public() && is_readable();
+        let is_public = size > INLINE_BYTES && folder.is_public() && is_readable();
         let privacy = match follows_symlink && names_a_descriptor(&folder.path_of(&name)) {
             // It is a stream, though it comes from a file.
             true => Privacy::Everything,
@@ -181,9 +184,20 @@ impl<'a> OpenFile<'a> {
 
     /// The section that begins at `start`, or a run of sections that are one hole.
     pub fn range_from(&self, start: u64) -> Range<u64> {
+        self.first_of(start..self.size)
+    }
+
+    fn first_of(&self, Range { start, end }: Range<u64>) -> Range<u64> {
         let section_bytes = self.reader.cutter.chunker.section_bytes();
-        let data = self.next_data(start..self.size).start;
-        start..(data - data % section_bytes).max(start + section_bytes).min(self.size)
+        let data = self.next_data(start..end).start;
+        start..(data - data % section_bytes).max(start + section_bytes).min(end)
+    }
+
+    /// Divides `rest` as [`Self::range_from`] does.
+    fn ranges_of(&self, mut rest: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        std::iter::from_fn(move || {
+            (!rest.is_empty()).then(|| self.first_of(rest.clone())).inspect(|first| rest.start = first.end)
+        })
     }
 
     /// The first stretch of `range` that isn't a hole. It is empty if there is none.
@@ -223,7 +237,7 @@ impl<'a> OpenFile<'a> {
     pub fn read(&self, outbox: &mut Outbox<'a>, buffer: &mut Vec<u8>, range: Range<u64>) -> io::Result<Part> {
         let awaits_direct_write =
             self.assurance.direct_write_deadline.is_some_and(|end| Instant::now() < end);
-        let holes = if self.size <= INLINE_BYTES { Vec::new() } else { self.holes_in(&range) };
+        let holes = if range.end <= INLINE_BYTES { Vec::new() } else { self.holes_in(&range) };
         if let Some((extent, checksum)) = self.recall(&range) {
             let content = Content::Extent(extent);
             return Ok(Part {
@@ -237,8 +251,8 @@ impl<'a> OpenFile<'a> {
             });
         }
         let mut sum = Digest::new(CrcAlgorithm::Crc64Nvme);
-        let (content, unread) = match self.size {
-            ..=INLINE_BYTES => (self.read_inline(&mut sum)?, Vec::new()),
+        let (content, unread) = match range.end {
+            ..=INLINE_BYTES => (self.read_inline(range.end, &mut sum)?, Vec::new()),
             _ => self.read_section(outbox, buffer, &range, &holes, &mut sum)?,
         };
         let checksum = sum.finalize();
@@ -254,10 +268,10 @@ impl<'a> OpenFile<'a> {
         Ok(Part { range, content, checksum, holes, unread, is_recalled: false, awaits_direct_write })
     }
 
-    fn read_inline(&self, sum: &mut Digest) -> io::Result<Content> {
-        let mut all = vec![0; self.size as usize];
+    fn read_inline(&self, size: u64, sum: &mut Digest) -> io::Result<Content> {
+        let mut all = vec![0; size as usize];
         let fill = |bytes: &mut dyn Read| cut::fill(Summed(bytes, sum), &mut all);
-        let read = self.content.read(&between(&(0..self.size), &[]), || false, fill)?;
+        let read = self.content.read(&between(&(0..size), &[]), || false, fill)?;
         self.reader.report.observer.counters().bytes_read.fetch_add(read as u64, Relaxed);
         all.truncate(read);
         Ok(Content::Inline(all))
@@ -335,15 +349,10 @@ impl<'a> OpenFile<'a> {
         Ok(())
     }
 
-    /// After a miss, nothing that was kept of the file can be believed.
-    fn read_whole(&self, outbox: &mut Outbox<'a>) -> io::Result<Vec<Part>> {
-        let (mut parts, mut buffer) = (Vec::<Part>::new(), Vec::new());
-        while let start = parts.last().map_or(0, |last| last.range.end)
-            && start < self.size
-        {
-            parts.push(self.read(outbox, &mut buffer, self.range_from(start))?);
-        }
-        Ok(parts)
+    /// `range` begins where a section does.
+    fn read_all(&self, outbox: &mut Outbox<'a>, range: Range<u64>) -> io::Result<Vec<Part>> {
+        let mut buffer = Vec::new();
+        self.ranges_of(range).map(|range| self.read(outbox, &mut buffer, range)).collect()
     }
 
     /// `parts` cover the file, in order. The caller counts the file and reports its flaw, if it keeps the entry.
@@ -353,7 +362,8 @@ impl<'a> OpenFile<'a> {
             unchanged.find_miss(&self.content.file, || self.folder.path_of(&self.name))
         };
         let miss = self.unchanged.as_ref().and_then(find_miss);
-        let whole = miss.as_ref().map(|_| self.read_whole(outbox)).transpose()?;
+        // After a miss, nothing that was kept of the file can be believed.
+        let whole = miss.as_ref().map(|_| self.read_all(outbox, 0..self.size)).transpose()?;
         let (content, verdict) = self.judge(outbox, whole.as_deref().unwrap_or(parts))?;
         // What an earlier backup read may be older than a write that came just before the comparison.
         let is_current = verdict == Verdict::Untouched || !parts.iter().any(|part| part.is_recalled);
@@ -375,8 +385,11 @@ impl<'a> OpenFile<'a> {
         // Any other content wasn't made of this file's sections, or of all of them.
         let digest = self.cut.digest().filter(|_| content.extent().is_some_and(|all| all.len == self.size));
         let digest = digest.filter(|_| !parts.iter().any(|part| part.is_recalled));
-        let entry =
+        let mut entry =
             self.status.entry(self.name.clone(), Kind::File(content), xattrs.unwrap_or_default(), stamped);
+        if let Verdict::Grown { mtime } = verdict {
+            entry.mtime = mtime;
+        }
         Ok((entry.with_link_digest(digest), miss.or(flaw)))
     }
 
@@ -404,10 +417,13 @@ impl<'a> OpenFile<'a> {
             let is_same = sums[0].finalize() == sums[1].finalize();
             return Ok((content, if is_same { Verdict::Consistent } else { Verdict::Torn }));
         }
-        let content = match parts {
-            [whole] if self.size <= INLINE_BYTES => whole.content.clone(),
-            _ => self.cut.finish(outbox, parts.iter().filter_map(|part| part.content.extent())),
-        };
+        if after.size > self.status.size {
+            return Ok(match self.follow_growth(outbox, parts, after.size)? {
+                Some((parts, mtime)) => (self.join(outbox, &parts), Verdict::Grown { mtime }),
+                None => (self.join(outbox, parts), Verdict::Torn),
+            });
+        }
+        let content = self.join(outbox, parts);
         if after.is_unchanged_since(&self.status) && self.assurance.writes_show {
             return Ok((content, Verdict::Untouched));
         }
@@ -436,18 +452,22 @@ impl<'a> OpenFile<'a> {
             let is_cold =
                 || !self.content.missing(&stretches(&part.range, &part.holes, &part.unread)).is_empty();
             let is_futile = is_overwritten && self.content.is_large && is_cold();
-            if after.size < self.status.size
-                || is_futile
-                || !self.still_holds(part, after.size > self.status.size)?
-            {
+            if after.size < self.status.size || is_futile || !self.still_holds(part, false)? {
                 return Ok((content, Verdict::Torn));
             }
         }
         Ok((content, Verdict::Consistent))
     }
 
+    fn join(&self, outbox: &mut Outbox<'a>, parts: &[Part]) -> Content {
+        match parts {
+            [whole] if whole.range.end <= INLINE_BYTES => whole.content.clone(),
+            _ => self.cut.finish(outbox, parts.iter().filter_map(|part| part.content.extent())),
+        }
+    }
+
     fn still_holds(&self, part: &Part, has_grown: bool) -> io::Result<bool> {
-        let Part { range, holes, unread, .. } = part;
+        let Part { range, holes, .. } = part;
         let mut block = vec![0; (range.end - range.start).min(REREAD_BYTES) as usize];
         for hole in holes {
             let mut data = self.next_data(hole.clone());
@@ -459,6 +479,13 @@ impl<'a> OpenFile<'a> {
                 data = self.next_data(data.start + read as u64..hole.end);
             }
         }
+        Ok(self.sum_again(part, has_grown)? == part.checksum)
+    }
+
+    /// The checksum that `part` would have if it were read now.
+    fn sum_again(&self, part: &Part, has_grown: bool) -> io::Result<u64> {
+        let Part { range, holes, unread, .. } = part;
+        let mut block = vec![0; (range.end - range.start).min(REREAD_BYTES) as usize];
         let mut sum = Digest::new(CrcAlgorithm::Crc64Nvme);
         let add_up = |bytes: &mut dyn Read| {
             while !self.reader.report.is_stopped()
@@ -480,7 +507,7 @@ impl<'a> OpenFile<'a> {
             true => self.content.read_from_disk(&stretches, add_up),
             false => self.content.read(&stretches, || false, add_up),
         }?;
-        Ok(sum.finalize() == part.checksum)
+        Ok(sum.finalize())
     }
 }
 
@@ -504,8 +531,12 @@ fn between(range: &Range<u64>, gaps: &[Range<u64>]) -> Vec<Range<u64>> {
 #[derive(Clone, Copy, PartialEq)]
 enum Verdict {
     Untouched,
-    /// It may have been written to, like a log, but not where it was read.
+    /// It may have been written to, but has held all that was read at once.
     Consistent,
+    /// The same, at a greater size than it was opened with.
+    Grown {
+        mtime: Time,
+    },
     Torn,
 }
 
