@@ -89,6 +89,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [What a series is](series.md)
 - [A job is its name](a-job-is-its-name.md)
 - [Losses by totals, and series by rule](losses.md)
+- [Which snapshot may take another's place](expiry-and-losses.md)
 - [Importing another program's snapshots](imports.md)
 - [Backups take turns](admission.md)
 - [Watching a fleet](watching-a-fleet.md)
