@@ -24,13 +24,14 @@ pub struct GroupKeys {
     fleet: Secret,
     pub group: u32,
     key: Secret,
-    /// The first keys of its hosts from below level 5, which no group's key derives. No more such hosts can come.
+    /// The first keys of its hosts from below level 5, which no group's key derives. They count as of group 0.
     named: BTreeMap<String, Secret>,
 }
 
 impl GroupKeys {
     pub fn new(admin: &Key, group: u32, hosts: &[Host]) -> Self {
-        let early = hosts.iter().filter(|host| host.group() == group && host.enrolment.id.is_none());
+        let early =
+            hosts.iter().filter(|host| group == 0 && host.group() == 0 && host.enrolment.id.is_none());
         let named = early
             .map(Host::name_in_records)
             .map(|name| (name.into(), Secret(HostKeys::derive(admin, name).host.0)));
@@ -195,4 +196,13 @@ fn a_host_from_below_level_5_is_in_group_0_and_its_notes_can_be_watched() {
         Keyring::new(NoteKeys::new(&admin, &hosts).of(&hosts[0])).open_note(&note).as_deref(),
         Some("why")
     );
+}
+
+#[test]
+fn the_new_group_of_a_host_from_below_level_5_lacks_its_first_key() {
+    let (admin, mut hosts) = (Key([1; 32]), [Host::new(HostId(7), "old".into())]);
+    hosts[0].enrolment.later_keys.push(KeyId { group: 2, issuer: 0, random: [3; 16] });
+    let keys = GroupKeys::new(&admin, 2, &hosts);
+    let opens = hosts[0].owners().map(|owner| keys.keys_for("old", Some(owner)).is_some());
+    assert_eq!(Vec::from_iter(opens), [false, true]);
 }
