@@ -6,6 +6,6 @@
 
 **Cause.** The account with the most makes room, even with its newest point. Long paths were looked at only if they existed.
 
-**Fix.** A point may be only as large as the share that the account would keep, and may name no such path. Otherwise the restore fails before it changes anything. Restores of other accounts that end in the meantime can still shrink that share.
+**Fix.** A point may be only as large as the share that the account would keep, and may name no such path. Otherwise the restore fails before it changes anything. [No point makes room for another](sixth-restore-drops-first-undo.md) any more.
 
 **Test.** `a_restore_is_refused_if_its_undo_point_would_be_dropped_or_of_no_use`.

@@ -32,6 +32,9 @@ pub struct Args {
     /// The certificate's private key, in PEM
     #[arg(long, env = "CAIRN_SERVE_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    /// A name that this machine's backups have or had, as from their --machine. Accounts open no other machine's
+    #[arg(long, value_name = "NAME", env = "CAIRN_MACHINE", value_delimiter = ',', value_parser = units::parse_name)]
+    machine: Vec<String>,
     /// The largest folder that may be downloaded as an archive
     #[arg(long, env = "CAIRN_SERVE_MAX_ARCHIVE", value_name = "SIZE", default_value = "4GiB", value_parser = units::parse_bytes)]
     max_archive: u64,
@@ -90,6 +93,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
                 socket: socket.clone(),
                 listen: args.listen,
                 tls: args.tls_cert.zip(args.tls_key).map(|(certificate, key)| Tls { certificate, key }),
+                machines: args.machine,
                 max_archive_bytes: args.max_archive,
                 undo: UndoLimits { bytes_each: args.max_undo, bytes_in_all: args.undo_space },
                 worker_arguments: worker_arguments(context),

@@ -2,7 +2,7 @@
 //!
 //! # Rule 52: A customer reaches only their own files
 //!
-//! A customer opens only snapshots that began since the account became theirs, only below its folder, and only what
+//! A customer opens only this machine's snapshots that began since the account became theirs, only below its folder, and only what
 //! they could read. Tokens, tasks and undo points belong to that tenure.
 //!
 //! A restore runs in a process with the customer's ids. It replaces or deletes a file only if its synced undo point
@@ -16,8 +16,7 @@ use axum::{
     http::{header, request::Parts},
 };
 use cairn_api::Call;
-use cairn_core::{Result, ensure, error};
-use cairn_env::Access;
+use cairn_core::{Principal, Result, ensure, error};
 use parking_lot::Mutex;
 
 use crate::{
@@ -160,7 +159,7 @@ impl Caller {
         };
         let credential = self.server.call.credential()?;
         ensure!(
-            credential.has_keys() && !credential.may(Access::Monitors),
+            matches!(credential.principal()?, Principal::Host { .. }),
             Denied,
             "accounts need a server that runs on their host, with that host's credential"
         );

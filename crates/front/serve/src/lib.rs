@@ -37,6 +37,8 @@ pub struct Settings {
     pub socket: Option<PathBuf>,
     pub listen: Option<SocketAddr>,
     pub tls: Option<Tls>,
+    /// The names that this machine's backups were given with `--machine`.
+    pub machines: Vec<String>,
     pub max_archive_bytes: u64,
     pub undo: UndoLimits,
     /// The arguments that make this program call [`worker::run`] with the same credential.

@@ -41,6 +41,23 @@ impl From<FilePath> for String {
     }
 }
 
+/// The longest path that all of these are at or below.
+pub fn common_part(paths: &[FilePath]) -> SnapshotPath {
+    let mut common = paths.first().map_or_else(SnapshotPath::root, |first| first.0.clone());
+    while !paths.iter().all(|path| common.contains(&path.0)) {
+        common.pop();
+    }
+    common
+}
+
+/// The paths below `top` that lead to `path`, which is the last of them.
+pub fn way_down(top: &SnapshotPath, path: &SnapshotPath) -> impl Iterator<Item = SnapshotPath> {
+    path.components().skip(top.components().count()).scan(top.clone(), |reached, name| {
+        reached.push(name);
+        Some(reached.clone())
+    })
+}
+
 /// The same path on this machine.
 pub fn local(path: &SnapshotPath) -> PathBuf {
     std::path::Path::new("/").join(OsStr::from_bytes(path.relative()))

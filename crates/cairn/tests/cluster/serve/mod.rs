@@ -238,6 +238,14 @@ impl Site {
         self.server.ended(&self.ask_restore(request_id, mode, path)?.json()?)
     }
 
+    /// `request` needs only a mode.
+    fn run(&self, who: As, path: &str, mut request: Value) -> Result<Value> {
+        request["request_id"] = jiff::Timestamp::now().to_string().into();
+        request["paths"] = json!([self.home(path)]);
+        request["snapshot"] = request["snapshot"].as_str().unwrap_or("latest").into();
+        self.server.ended(&self.server.send(who, "POST", "/v1/restores", request)?.json()?)
+    }
+
     fn undo(&self, task: &Value) -> Result<Value> {
         let route = format!("/v1/tasks/{}/undo", word(&task["id"]));
         self.server

@@ -46,10 +46,9 @@ fn each_mode_does_what_it_says_and_is_undone_exactly() -> Result<()> {
         site.undo(&redo)?;
     }
     let tasks = site.server.get(As::User(ANN), "/v1/tasks")?.json()?;
-    assert_eq!(
-        tasks.as_array().context("no list")?.iter().filter(|task| task["can_undo"] == true).count(),
-        5
-    );
+    for task in tasks.as_array().context("no list")? {
+        assert_eq!(task["can_undo"], task["undone_by"].is_null(), "{task}");
+    }
     assert_eq!(each(&site.web.json(&["snapshots"])?, "id").len(), 1);
 
     let (before, task) = (site.state_of("ann/www")?, site.restore("copy", "beside", "ann/www")?);
@@ -169,5 +168,69 @@ fn a_restore_that_is_broken_off_says_so_can_be_undone_and_is_not_run_twice() -> 
         assert_eq!(site.ask_restore(fault, "replace", "ann/www")?.json()?["state"], state);
         assert_eq!(site.state_of("ann")?, before, "{fault}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_restore_is_done_only_if_all_that_was_asked_for_is_so() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    let back_up = |path: &str, options: &[&str]| {
+        site.web.start_backup(site.home(path).as_ref(), options)?.wait()?.snapshot()
+    };
+    let problems_from = |snapshot: &str| -> Result<String> {
+        let task = site.run(As::User(ANN), "ann", json!({ "snapshot": snapshot, "mode": "replace" }))?;
+        ensure!(task["state"] == "incomplete", "{task}");
+        Ok(task["problems"].to_string())
+    };
+    let without_temporary = back_up("", &["--exclude", "*.tmp"])?;
+    site.shell(ANN, "touch home/ann/www/evil.tmp")?;
+    assert!(problems_from(&without_temporary)?.contains("evil.tmp: it isn't in the backup"));
+
+    let only_mail = back_up("ann/mail", &[])?;
+    assert_eq!(site.server.get(As::User(ANN), "/v1/points")?.json()?[0]["incomplete"], true);
+    assert!(problems_from(&only_mail)?.contains("has only a part of it"));
+
+    site.shell(0, "cd home/ann; mkdir -m 700 staff; head -c 9K /dev/zero | tee large >staff/warrant")?;
+    let problems = problems_from(&back_up("", &["--exclude-larger-than", "8KiB"])?)?;
+    assert!(
+        problems.contains("large: the backup left it out") && !problems.contains("warrant"),
+        "{problems}"
+    );
+    Ok(())
+}
+
+#[test]
+fn a_token_for_a_folder_changes_nothing_outside_it_and_opens_nothing() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(ANN, "chmod 700 home/ann/www")?;
+    site.back_up()?;
+    let token = site
+        .server
+        .token(json!({ "person": "designer", "account": "ann", "folder": site.home("ann/www") }))?;
+    let run = |mode| {
+        site.run(As::Token(&token), "ann/www/photos/cat.jpg", json!({ "mode": mode, "without_undo": true }))
+    };
+    let mail = site.state_of("ann/mail")?;
+    for (mode, mishap) in
+        [("replace", "rm -r www/photos; ln -s ../mail www/photos"), ("beside", "rm -r www; ln -s mail www")]
+    {
+        site.shell(ANN, &format!("cd home/ann; {mishap}"))?;
+        assert_eq!([word(&run(mode)?["state"]), site.state_of("ann/mail")?], ["failed", &mail]);
+    }
+    site.shell(ANN, "rm home/ann/www")?;
+    assert_eq!(
+        [word(&run("beside")?["state"]), site.shell(0, "stat -c %a home/ann/www")?],
+        ["done", "700\n"]
+    );
+    Ok(())
+}
+
+#[test]
+fn a_copy_goes_where_the_customer_can_write() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(0, "chown 0:0 home/ann; chmod 755 home/ann")?;
+    site.back_up()?;
+    let task = site.restore("1", "beside", "ann/www/photos")?;
+    assert_eq!(fs::read_to_string(word(&task["target"]) + "/www/photos/cat.jpg")?, "cat\n", "{task}");
     Ok(())
 }

@@ -139,3 +139,20 @@ fn an_undo_that_runs_out_of_space_fails_and_can_be_run_again() -> Result<()> {
     assert_eq!(outcome?, json!(["full", "done", true]));
     Ok(())
 }
+
+#[test]
+fn no_undo_point_makes_room_for_another() -> Result<()> {
+    let Some(site) = Site::start(&["--undo-space", "1MiB"])? else { return Ok(()) };
+    site.back_up()?;
+    site.shell(ANN, "head -c 560K /dev/urandom >home/ann/www/index.html")?;
+    site.shell(BOB, "head -c 480K /dev/urandom >home/bob/orders.csv")?;
+    let (before, first) = (site.state_of("ann/www")?, site.restore("first", "merge", "ann/www")?);
+    for number in 0..5 {
+        site.shell(ANN, "echo edited >home/ann/mail/1")?;
+        assert_eq!(site.restore(&number.to_string(), "merge", "ann/mail/1")?["can_undo"], true);
+    }
+    assert_eq!(site.run(As::User(BOB), "bob", json!({ "mode": "merge" }))?["error"]["code"], "too_large");
+    assert_eq!([word(&site.undo(&first)?["state"]), site.state_of("ann/www")?], ["done", &before]);
+    assert_eq!(site.run(As::User(BOB), "bob", json!({ "mode": "merge" }))?["can_undo"], true);
+    Ok(())
+}

@@ -180,7 +180,7 @@ pub async fn task(caller: Caller, Path(id): Path<String>, Query(query): Query<Fo
             @else { "From the backup of " strong { (moment(task.snapshot_time.0)) } ":" }
         }
         ul { @for path in &task.paths { li { (path.0) } } }
-        @if let Some(target) = &task.target { p { "The copy's folder is " strong { (target.0) } "." } }
+        @if let Some(target) = &progress.target { p { "The copy's folder is " strong { (target.0) } "." } }
         @if progress.problem_count > 0 {
             h2 { (count(progress.problem_count, "problem")) }
             ul { @for problem in &progress.problems { li { (problem) } } }

@@ -1,17 +1,20 @@
 //! Reading snapshots for a caller. Every read goes through a [`Scope`], which confines it and puts it in the audit record.
 
 mod download;
+mod lacks;
 mod listing;
+mod machines;
 mod points;
 pub mod rights;
 mod search;
 
-use std::{ops::Deref, sync::Arc};
+use std::{collections::HashMap, ops::Deref, sync::Arc};
 
 use cairn_api::{
     Call, Severity,
     snapshot_choice::{Purpose, Which},
 };
+use cairn_backup::series::this_machine;
 use cairn_core::{Level, Result, SnapshotId, ensure, error};
 use cairn_format::{snapshot::seal_note, tree::Entry};
 use cairn_ledger::{Command, Snapshot, Wholeness, queries::GetPosition};
@@ -20,6 +23,7 @@ use cairn_restore::read::{Choice, Pinned, SnapshotPath, Tree, Wanted};
 use parking_lot::Mutex;
 
 pub use self::{
+    lacks::Lacks,
     listing::{Folder, MAX_PAGE},
     points::Point,
     search::Matches,
@@ -89,11 +93,37 @@ impl Scope {
         self.customer.as_ref().map(|customer| &customer.account.owner)
     }
 
-    /// The snapshots that were begun since the account became its owner's, oldest first.
+    /// This machine's snapshots that were begun since the account became its owner's, oldest first.
     async fn snapshots_of(&self, owner: &Owner, choice: Choice) -> Result<Vec<(Snapshot, Wholeness)>> {
-        let mut listed = self.call.ledger()?.snapshots(None, choice.ids()).await?;
-        listed.retain(|(snapshot, _)| snapshot.record.time >= owner.since.0);
-        Ok(listed)
+        let (credential, ledger) = (self.call.credential()?, self.call.ledger()?);
+        let own =
+            [&[this_machine(&*credential.keyring()?)], &self.caller.server.settings.machines[..]].concat();
+        let list = async |choice: Choice| {
+            let listed = ledger.snapshots(None, choice.ids()).await?.into_iter().map(|listed| {
+                let record = &listed.0.record;
+                let private = record.open_all(&credential.keys_for(record)?)?.1.unwrap_or_default();
+                Ok((private.machine, listed))
+            });
+            listed.collect::<Result<Vec<_>>>()
+        };
+        let mut listed = list(choice).await?;
+        if credential.is_of_member() {
+            listed.retain(|(machine, _)| own.contains(machine));
+        } else if listed.iter().any(|(machine, _)| !own.contains(machine)) {
+            let all = list(Choice::Latest).await?;
+            // An import's date says nothing of when its machine ran.
+            let (imports, backups): (Vec<_>, Vec<_>) =
+                all.iter().partition(|(_, (it, _))| it.record.is_import());
+            let times = backups.iter().map(|(machine, (it, _))| (machine.as_str(), it.record.time));
+            let mut names = machines::with_former_names(&own, times.clone());
+            let regular = HashMap::<_, _>::from_iter(times);
+            names.extend(
+                imports.iter().map(|(machine, _)| machine.as_str()).filter(|it| !regular.contains_key(it)),
+            );
+            listed.retain(|(machine, _)| names.contains(machine.as_str()));
+        }
+        let listed = listed.into_iter().map(|(_, listed)| listed);
+        Ok(listed.filter(|(snapshot, _)| snapshot.record.time >= owner.since.0).collect())
     }
 
     async fn reader(&self) -> Result<ChunkReader> {

@@ -1,15 +1,14 @@
 //! An account's restore points: the snapshots of its owner's time that hold its folder.
 
 use cairn_core::{ErrorKind, Result};
-use cairn_format::snapshot::Private;
 use cairn_ledger::{Snapshot, Wholeness};
 use cairn_reader::ChunkReader;
-use cairn_restore::read::{Choice, SnapshotPath};
+use cairn_restore::read::Choice;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::Scope;
+use super::{Lacks, Scope};
 use crate::text::Time;
 
 const SNAPSHOTS_AT_ONCE: usize = 32;
@@ -20,7 +19,8 @@ pub struct Point {
     pub id: String,
     pub time: Time,
     pub job: Option<String>,
-    /// Some of the folder's files were unreadable, changed while they were read, or had gone missing.
+    /// Some of the folder's files were unreadable, changed while they were read, or had gone missing. Or the backup
+    /// saved only a part of the folder.
     pub incomplete: bool,
     /// The store has lost some of the snapshot's data, though perhaps none of this folder's.
     pub damaged: bool,
@@ -52,17 +52,13 @@ impl Scope {
             Err(error) => return Err(error),
         };
         let (details, private) = snapshot.record.open_all(&tree.keys)?;
-        let Private { job, contents, .. } = private.unwrap_or_default();
-        let lacking =
-            contents.flaws.iter().map(|flaw| &flaw.path).chain(contents.losses.iter().map(|loss| &loss.path));
-        let mut lacking = lacking.filter_map(|path| SnapshotPath::parse(path).ok());
-        let incomplete = details.flawed_files > contents.flaws.len() as u64
-            || lacking.any(|path| folder.contains(&path) || path.contains(&folder));
-        Ok(Some(Point {
+        let private = private.unwrap_or_default();
+        let (job, lacks) = (private.job.clone(), Lacks::new(&details, private));
+        Ok(lacks.has_any_of(&folder).then(|| Point {
             id: snapshot.id.to_string(),
             time: Time(snapshot.record.time),
             job,
-            incomplete,
+            incomplete: lacks.is_incomplete(&folder),
             damaged,
         }))
     }

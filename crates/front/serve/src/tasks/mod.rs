@@ -28,14 +28,23 @@ use crate::{
 const RUNNING_AT_ONCE: u32 = 4;
 /// For how long a task and its undo point are kept.
 const KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
+/// Beside those that have an undo point.
 const TASKS_PER_ACCOUNT: usize = 100;
-const UNDO_POINTS_PER_ACCOUNT: usize = 5;
+const UNDO_POINTS_PER_ACCOUNT: usize = 500;
 
 #[derive(Clone, Copy)]
 pub struct UndoLimits {
     pub bytes_each: u64,
-    /// Of the tasks that have ended.
     pub bytes_in_all: u64,
+}
+
+impl UndoLimits {
+    /// How large an account's next point may be, given what its `own` and the `others` take. No point ever makes room for
+    /// another, so each account leaves at least a third of what it finds.
+    fn room(self, own: u64, others: u64) -> u64 {
+        let left = self.bytes_in_all.saturating_sub(others);
+        self.bytes_each.clamp(left / 2, left - left / 3).saturating_sub(own).min(self.bytes_each)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,11 +54,14 @@ struct Stored {
     tenure: String,
     /// A hash that tells a repeat from another request under the same id.
     request: String,
-    /// When it began, ended well, or was last asked to be undone. An undo that fails can thus be tried again.
+    /// When it began, ended, or was last asked to be undone. It is kept for a week from then.
     used: Time,
     /// When it failed or was cancelled, unless it is an undo.
     #[serde(default)]
     failed: Option<Time>,
+    /// How large its undo point may become while it runs.
+    #[serde(skip)]
+    room: u64,
     /// Dropping it cancels the task.
     #[serde(skip)]
     wanted: Option<oneshot::Sender<()>>,
@@ -155,19 +167,29 @@ impl Tasks {
         let Some(stored) = all.get_mut(id) else { return };
         stored.task.progress = progress;
         if stored.task.progress.has_ended() {
-            if stored.task.progress.state == State::Done {
-                stored.used = Time::now();
-            }
+            (stored.used, stored.room) = (Time::now(), 0);
             let has_failed = matches!(stored.task.progress.state, State::Failed | State::Cancelled);
             stored.failed = (has_failed && stored.task.undoes.is_none()).then(Time::now);
             let point = self.undo_point(id);
             stored.task.can_undo = point.is_whole();
             let tidied = if stored.task.can_undo { Ok(()) } else { point.remove() };
-            if let Err(error) = tidied.and(self.records.put(id, stored)).and(self.trim_undo_points(&mut all))
-            {
+            let spent = stored.task.undoes.clone().filter(|_| stored.task.progress.state == State::Done);
+            let noted =
+                self.records.put(id, stored).and_then(|()| match spent.and_then(|id| all.get_mut(&id)) {
+                    Some(undone) => self.note_undone(undone, id),
+                    None => Ok(()),
+                });
+            if let Err(error) = tidied.and(noted) {
                 tracing::warn!(%error, task = id, "can't record how a task ended");
             }
         }
+    }
+
+    /// All that its point held is back in the home, so the point can go.
+    fn note_undone(&self, undone: &mut Stored, by: &str) -> Result<()> {
+        (undone.task.can_undo, undone.task.undone_by) = (false, Some(by.into()));
+        self.records.put(&undone.task.id, undone)?;
+        self.undo_point(&undone.task.id).remove()
     }
 
     /// Removes the tasks that are too old, too many or a former owner's. Those that are under way are cancelled first.
@@ -186,8 +208,9 @@ impl Tasks {
         newest_first.sort_by_key(|stored| std::cmp::Reverse(stored.used));
         for stored in newest_first {
             let is_kept = counts.get_mut(&stored.tenure).map(|count| {
-                *count += 1;
-                *count <= TASKS_PER_ACCOUNT && Time::now() < stored.used.after(KEPT_FOR)
+                *count += usize::from(!stored.task.can_undo);
+                (stored.task.can_undo || *count <= TASKS_PER_ACCOUNT)
+                    && Time::now() < stored.used.after(KEPT_FOR)
             });
             stored.wanted.take_if(|_| is_kept.is_none());
             spent.extend(
@@ -202,78 +225,22 @@ impl Tasks {
         Ok(())
     }
 
-    fn kept_among(&self, all: &HashMap<String, Stored>) -> Vec<Kept> {
-        let kept = all.values().filter(|stored| stored.task.can_undo);
-        let sized = kept.map(|stored| Kept {
-            id: stored.task.id.clone(),
-            tenure: stored.tenure.clone(),
-            used: stored.used,
-            bytes: self.undo_point(&stored.task.id).bytes(),
-        });
-        sized.collect()
-    }
-
-    /// How large an account's next undo point may be, so that it isn't itself the one to make room.
-    fn room_for(&self, all: &HashMap<String, Stored>, tenure: &str) -> u64 {
-        let mut others = HashMap::<_, u64>::new();
-        for point in self.kept_among(all).into_iter().filter(|point| point.tenure != tenure) {
-            *others.entry(point.tenure).or_default() += point.bytes;
+    /// Sets room aside for the undo point of a task whose turn has come, and says how much.
+    fn reserve(&self, id: &str, tenure: &str) -> u64 {
+        let (mut all, mut own, mut others) = (self.all.lock(), 0, 0);
+        for Stored { task, tenure: its, room, .. } in all.values() {
+            let bytes = if task.can_undo { self.undo_point(&task.id).bytes() } else { *room };
+            *(if its == tenure { &mut own } else { &mut others }) += bytes;
         }
-        let (mut others, mut left) = (Vec::from_iter(others.into_values()), self.limits.bytes_in_all);
-        others.sort_by_key(|&bytes| std::cmp::Reverse(bytes));
-        // Those below an equal share keep what they have, and the rest share what that leaves.
-        loop {
-            let share = left / (others.len() as u64 + 1);
-            match others.pop() {
-                Some(bytes) if bytes < share => left -= bytes,
-                _ => return share.min(self.limits.bytes_each),
-            }
-        }
+        let room = self.limits.room(own, others);
+        all.entry(id.into()).and_modify(|stored| stored.room = room);
+        room
     }
-
-    fn trim_undo_points(&self, all: &mut HashMap<String, Stored>) -> Result<()> {
-        for id in surplus(self.kept_among(all), self.limits.bytes_in_all) {
-            let stored = all.get_mut(&id).expect("it was listed above");
-            stored.task.can_undo = false;
-            self.undo_point(&id).remove()?;
-            self.records.put(&id, stored)?;
-        }
-        Ok(())
-    }
-}
-
-struct Kept {
-    id: String,
-    tenure: String,
-    used: Time,
-    bytes: u64,
-}
-
-/// The undo points that must go. The account that has the most makes room, so that nobody can push out a smaller one's.
-fn surplus(mut points: Vec<Kept>, bytes_in_all: u64) -> Vec<String> {
-    points.sort_by_key(|point| std::cmp::Reverse(point.used));
-    let (mut accounts, mut surplus) = (HashMap::<_, Vec<_>>::new(), Vec::new());
-    for point in points {
-        let own = accounts.entry(point.tenure.clone()).or_default();
-        if own.len() < UNDO_POINTS_PER_ACCOUNT { own.push(point) } else { surplus.push(point.id) }
-    }
-    let bytes_of = |points: &Vec<Kept>| points.iter().map(|point| point.bytes).sum::<u64>();
-    while accounts.values().map(bytes_of).sum::<u64>() > bytes_in_all {
-        let largest = accounts.values_mut().max_by_key(|points| bytes_of(points));
-        surplus.extend(largest.and_then(Vec::pop).map(|oldest| oldest.id));
-    }
-    surplus
 }
 
 #[test]
-fn an_account_that_floods_the_undo_points_pushes_out_only_its_own() {
-    let point = |tenure: &str, used, bytes| Kept {
-        id: format!("{tenure}{used}"),
-        tenure: tenure.into(),
-        used: Time(cairn_core::Timestamp(used)),
-        bytes,
-    };
-    let points = || Vec::from_iter((1..=7).map(|used| point("bob", used, 10)).chain([point("ann", 0, 15)]));
-    assert_eq!(surplus(points(), 1000), ["bob2", "bob1"]);
-    assert_eq!(surplus(points(), 45), ["bob2", "bob1", "bob3", "bob4"]);
+fn accounts_that_flood_the_undo_space_leave_some_for_the_next() {
+    let limits = UndoLimits { bytes_each: 1000, bytes_in_all: 5000 };
+    assert_eq!([0, 2000, 2500].map(|own| limits.room(own, 0)), [1000, 500, 0]);
+    assert_eq!([2500, 3800, 4700, 6000].map(|others| limits.room(0, others)), [1000, 800, 200, 0]);
 }

@@ -76,6 +76,9 @@ pub struct Progress {
     /// How many things weren't restored in full, of which `problems` names the first hundred.
     pub problem_count: u64,
     pub problems: Vec<String>,
+    /// The new folder of a restore beside the files. If the customer can't write there, it moves nearer to the files before
+    /// the state is `restoring`.
+    pub target: Option<FilePath>,
     /// Why it failed.
     pub error: Option<Reason>,
 }
@@ -110,10 +113,10 @@ pub struct Task {
     pub snapshot_time: Time,
     pub paths: Vec<FilePath>,
     pub mode: Mode,
-    /// The new folder of a restore beside the files.
-    pub target: Option<FilePath>,
     /// The task that this one takes back. It has that one's snapshot, paths and mode.
     pub undoes: Option<String>,
+    /// The task that has taken all of this one back.
+    pub undone_by: Option<String>,
     /// Whether its undo point is still kept.
     pub can_undo: bool,
     #[serde(flatten)]

@@ -16,13 +16,16 @@ use crate::{Shared, worker::Order};
 /// A worker reports several times a second. Its customer can stop it with a signal, and mustn't keep its turn that way.
 const SILENCE_LIMIT: Duration = Duration::from_secs(120);
 
-pub async fn run(server: Arc<Shared>, order: Order, mut cancelled: oneshot::Receiver<()>) {
-    let (id, mut progress) = (&order.task.id, Progress::default());
+pub async fn run(server: Arc<Shared>, mut order: Order, mut cancelled: oneshot::Receiver<()>) {
+    let (id, mut progress) = (&order.task.id.clone(), order.task.progress.clone());
     let turn = tokio::select! {
         biased;
         _ = &mut cancelled => None,
         turn = server.tasks.turns.acquire() => turn.ok(),
     };
+    if turn.is_some() && order.save_to.is_some() {
+        order.max_undo_bytes = server.tasks.reserve(id, &order.account.tenure);
+    }
     let followed = match turn {
         Some(_) => follow(&server, &order, cancelled, &mut progress).await,
         None => Err(error!(Interrupted, "cancelled")),

@@ -3,13 +3,12 @@
 use cairn_api::snapshot_choice::Which;
 use cairn_core::{Result, ensure};
 use cairn_ledger::Snapshot;
-use cairn_restore::read::SnapshotPath;
 use tokio::sync::oneshot;
 
-use super::{Mode, Progress, Restore, Stored, Task, Tasks, Undo, running};
+use super::{Mode, Progress, Restore, Stored, Task, Tasks, UNDO_POINTS_PER_ACCOUNT, Undo, running};
 use crate::{
     reading::Scope,
-    text::{FilePath, Time, digest},
+    text::{FilePath, Time, common_part, digest},
     worker::Order,
 };
 
@@ -37,6 +36,7 @@ impl Scope {
         let snapshot = self.choose(&which, &Vec::from_iter(paths.iter().map(|path| path.0.clone()))).await?;
         let snapshot_time = Time(snapshot.record.time);
         let copy = format!("restored-{:.10}-{:.8}", String::from(snapshot_time), ticket.id);
+        let target = (mode == Mode::Beside).then(|| FilePath(customer.folder.join(copy.as_bytes())));
         let task = Task {
             id: ticket.id.clone(),
             account: customer.account.name.clone(),
@@ -46,10 +46,10 @@ impl Scope {
             snapshot_time,
             paths,
             mode,
-            target: (mode == Mode::Beside).then(|| FilePath(customer.folder.join(copy.as_bytes()))),
             undoes: None,
+            undone_by: None,
             can_undo: false,
-            progress: Progress::default(),
+            progress: Progress { target, ..Progress::default() },
         };
         self.begin(ticket, task, Some(&snapshot), !without_undo && mode != Mode::Beside).await
     }
@@ -65,10 +65,11 @@ impl Scope {
             Busy,
             "that task is still under way; cancel it, or wait for its end"
         );
+        ensure!(done.undone_by.is_none(), Invalid, "that task has been undone already");
         ensure!(
             done.can_undo,
             Invalid,
-            "that task has no undo point: it overwrote nothing, or the point is no longer kept"
+            "that task has no undo point: it changed nothing, or went without one"
         );
         let task = Task {
             id: ticket.id.clone(),
@@ -123,9 +124,14 @@ impl Scope {
             Busy,
             "another restore of this account is under way; wait for its end, or cancel it"
         );
+        let points = all.values().filter(|other| other.tenure == tenure && other.task.can_undo).count();
+        ensure!(
+            !saves_undo || points < UNDO_POINTS_PER_ACCOUNT + usize::from(task.undoes.is_some()),
+            TooLarge,
+            "this account has {points} undo points from the last week; restore a copy, or go without an undo point"
+        );
         if let Some(undone) = task.undoes.as_ref().and_then(|id| all.get_mut(id)) {
-            // Until the undo is done, its own point makes room first.
-            undone.used = task.created.after(std::time::Duration::from_millis(1));
+            undone.used = task.created;
             tasks.records.put(&undone.task.id, undone)?;
         }
         let (wanted, cancelled) = oneshot::channel();
@@ -135,6 +141,7 @@ impl Scope {
             request: ticket.request,
             used: task.created,
             failed: None,
+            room: 0,
             wanted: Some(wanted),
         };
         tasks.records.put(&task.id, &stored)?;
@@ -142,7 +149,7 @@ impl Scope {
         let order = Order {
             account: customer.account.clone(),
             save_to: saves_undo.then(|| tasks.undo_point(&task.id)),
-            max_undo_bytes: tasks.room_for(&all, &customer.account.tenure),
+            max_undo_bytes: 0,
             put_back: task.undoes.as_deref().map(|id| tasks.undo_point(id)),
             failed: match task.mode {
                 Mode::Missing => tasks.failed_restores(&all, &customer.account.tenure),
@@ -157,10 +164,7 @@ impl Scope {
 
 /// The audit record keeps only the start of a long text, so what covers all the paths comes first.
 fn summary(paths: &[FilePath]) -> String {
-    let mut common = paths.first().map_or_else(SnapshotPath::root, |first| first.0.clone());
-    while !paths.iter().all(|path| common.contains(&path.0)) {
-        common.pop();
-    }
+    let common = common_part(paths);
     let each = Vec::from_iter(paths.iter().map(|path| path.0.to_string())).join(", ");
     if paths.len() == 1 { each } else { format!("{} paths in {common}: {each}", paths.len()) }
 }

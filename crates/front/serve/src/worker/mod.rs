@@ -6,25 +6,23 @@
 //! prints its [`Progress`] as lines of JSON. The end of its input cancels it, so it also stops when the server dies.
 
 mod groups;
+mod home;
 mod owners;
+mod plan;
 mod undo;
 mod unfinished;
 
 use std::{
-    fs::DirBuilder,
     io::{self, Write},
-    os::unix::fs::DirBuilderExt,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use cairn_api::{
-    Call,
-    restore::{self, Overwrite, Ownership, Request, Restored},
-    snapshot_choice::{Purpose, Which},
+    Call, Topic,
+    restore::{self, Request, Restored},
 };
-use cairn_core::{Context, Result, ensure, error, escape};
-use cairn_restore::read::SnapshotPath;
+use cairn_core::{Context, Result, ensure, error};
 use nix::unistd::{Gid, Uid, setgroups, setresgid, setresuid};
 use parking_lot::Mutex;
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
@@ -32,12 +30,11 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::sleep};
 
 pub(crate) use self::undo::UndoPoint;
-use self::{groups::GroupGiver, owners::Foreign};
+use self::{groups::GroupGiver, home::Home, plan::Plan};
 use crate::{
     accounts::{Account, Owner},
-    reading::rights::{self, Survey},
     tasks::{Mode, Progress, State, Task},
-    text::{Time, literal_pattern, local},
+    text::{FilePath, Time},
 };
 
 const REPORT_EVERY: Duration = Duration::from_millis(200);
@@ -68,7 +65,7 @@ struct Follower {
 pub async fn run(call: &Call) -> Result<()> {
     let mut line = String::new();
     io::stdin().read_line(&mut line)?;
-    let order =
+    let order: Order =
         serde_json::from_str(&line).map_err(|_| error!(Invalid, "only `cairn serve` runs this command"))?;
     let (cancel, is_cancelled) = watch::channel(false);
     std::thread::spawn(move || {
@@ -76,7 +73,7 @@ pub async fn run(call: &Call) -> Result<()> {
         cancel.send_replace(true);
     });
     let follower = Follower { progress: Arc::default(), counters: Arc::default(), is_cancelled };
-    follower.progress.lock().state = State::Preparing;
+    *follower.progress.lock() = Progress { state: State::Preparing, ..order.task.progress.clone() };
     let reporter = follower.clone();
     tokio::spawn(async move {
         loop {
@@ -104,46 +101,55 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
         follower.begin_writing()?;
         return saved.put_back(home, &giver, follower);
     }
-    let (mut request, mut foreign) =
-        follower.unless_cancelled(Duration::ZERO, plan(call, order, follower)).await?;
+    let mut plan = follower.unless_cancelled(Duration::ZERO, Plan::make(call, owner, &order.task)).await?;
+    let (mode, mut foreign) = (order.task.mode, std::mem::take(&mut plan.foreign));
+    follower.progress.lock().total_bytes = Some(plan.bytes);
     let unfinished = unfinished::paths_of(&order.failed);
     let giver = become_customer(owner, foreign.iter().map(|file| file.owner))?;
     let leftovers =
         Vec::from_iter(foreign.iter().filter_map(|file| Some((*unfinished.get(&file.path)?, file.clone()))));
-    foreign.retain(|file| file.is_restored_in_place(order.task.mode));
+    foreign.retain(|file| file.is_restored_in_place(mode));
+    let home = Home::open(home)?;
+    let copy =
+        order.task.progress.target.as_ref().map(|wanted| Plan::place_for_copy(&home, &order.task, &wanted.0));
+    follower.progress.lock().target = copy.clone().map(FilePath);
+    if copy.is_none() {
+        plan.check_meets_no_link()?;
+    }
+    let mut request = plan.request(&home, mode, copy.as_ref());
     if let Some(draft) = draft {
         let rehearsal = Request { dry_run: true, ..request.clone() };
-        let Restored { changes, problems, .. } = follower.restore(call, &rehearsal).await?;
-        // Where nothing may be replaced, a symlink in a folder's place is named as a problem, and isn't entered.
-        let unentered = problems.into_iter().filter(|_| order.task.mode == Mode::Missing).map(|it| it.path);
-        let changes = changes.unwrap_or_default();
-        undo::check_follows_no_link(home, &changes, &Vec::from_iter(unentered))?;
-        let guard = draft.save(home, undo::touched_by(changes)?, follower)?;
-        request.guard = (order.task.mode != Mode::Missing).then_some(guard);
+        let changes = follower.restore(call, &rehearsal).await?.changes.unwrap_or_default();
+        let guard = draft.save(&home.path, undo::touched_by(changes)?, follower)?;
+        request.guard = (mode != Mode::Missing).then_some(guard);
         call.ledger()?.env().step("serve.saved").await;
     }
     follower.begin_writing()?;
-    if let Some(target) = &order.task.target {
-        // It may lie in a web site, which mustn't serve the old files.
-        let mut folder = DirBuilder::new();
-        folder.recursive(true).create(local(&target.0.parent())).context(|| target.0.parent())?;
-        folder.recursive(false).mode(0o700).create(local(&target.0)).context(|| &target.0)?;
+    if let Some(copy) = &copy {
+        plan.make_folder_for_copy(&home, copy)?;
     }
     // This comes first, since restoring into a folder changes it.
     for problem in leftovers.iter().filter_map(|(ended, file)| file.give_back_late(*ended, &giver)) {
         follower.progress.lock().add_problem(problem);
     }
-    let restored = follower.restore(call, &request).await;
+    let progress = follower.progress.clone();
+    let call = call.heard_by(move |notice| {
+        // The plan and the reply have these, and the plan knows which of them the customer may hear of.
+        if !matches!(notice.topic, Topic::IncompleteSnapshot | Topic::LostData | Topic::Unreadable) {
+            progress.lock().add_problem(notice.message);
+        }
+    });
+    let restored = follower.restore(&call, &request).await;
     // A restore that was cancelled or has failed may have replaced files too.
     let losses = Vec::from_iter(foreign.iter().filter_map(|file| file.give_back(&giver)));
-    let Restored { failed, problems, flaws, .. } = restored?;
-    let mut progress = follower.progress.lock();
-    progress.problem_count += failed - problems.len() as u64;
-    problems.iter().for_each(|it| progress.add_problem(format!("{}: {}", it.path, it.error)));
-    flaws.iter().for_each(|it| {
-        progress.add_problem(format!("{}, when it was backed up: {}", escape(&it.path), it.problem))
-    });
-    losses.into_iter().for_each(|loss| progress.add_problem(loss));
+    let Restored { failed, problems, .. } = restored?;
+    let add_problem = |problem| follower.progress.lock().add_problem(problem);
+    follower.progress.lock().problem_count += failed - problems.len() as u64;
+    problems.iter().for_each(|it| add_problem(format!("{}: {}", it.path, it.error)));
+    if mode == Mode::Replace {
+        plan.name_strangers(&problems.into_iter().map(|it| it.path).collect(), add_problem);
+    }
+    plan.problems.into_iter().chain(losses).for_each(add_problem);
     Ok(())
 }
 
@@ -171,67 +177,6 @@ fn take_ids(owner: &Owner, owners: impl Iterator<Item = [u32; 2]>) -> io::Result
     }
     set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     Ok(giver)
-}
-
-/// The restore, without what the customer may not read.
-async fn plan(
-    call: &Call,
-    Order { account, task, .. }: &Order,
-    follower: &Follower,
-) -> Result<(Request, Vec<Foreign>)> {
-    let which = Which { snapshot: task.snapshot.clone(), ..Which::default() };
-    let paths = Vec::from_iter(task.paths.iter().map(|path| path.0.clone()));
-    let pinned = which.open(call, Purpose::Restore(&paths)).await?;
-    let mut foreign = Vec::new();
-    let survey = async {
-        let links = pinned.links();
-        for path in &paths {
-            rights::reach(&account.owner, &pinned.tree, path).await?;
-            // A restore would follow such a link, to files that haven't been judged.
-            let is_followed = links.iter().any(|(named, _)| named.contains(path));
-            ensure!(!is_followed, Invalid, "{path} was a symlink; restore the folder that it led to");
-        }
-        let note = |folder: &_, entry: &_| foreign.extend(Foreign::of(&account.owner, &paths, folder, entry));
-        Survey::of(Some(&account.owner), &pinned.tree, &paths, |_| false, note).await
-    };
-    let survey = survey.await;
-    pinned.release().await;
-    let (Survey { bytes, closed, .. }, mut progress) = (survey?, follower.progress.lock());
-    progress.total_bytes = Some(bytes);
-    let mut excludes = Vec::new();
-    for path in &closed {
-        // No pattern keeps out what was asked for by name, and none can name bytes that aren't text.
-        let text =
-            str::from_utf8(path.relative()).ok().filter(|text| text.trim_end() == text.trim_end_matches(' '));
-        let text = text.filter(|text| !text.contains(char::is_control));
-        let text = text.filter(|_| !paths.iter().any(|asked| path.contains(asked)));
-        let text = text
-            .ok_or_else(|| error!(Denied, "{path} belonged to another user; choose the files beside it"))?;
-        excludes.push(format!("/{}", literal_pattern(text)));
-        progress.add_problem(format!(
-            "{path}: left out, as it belonged to another user and this account couldn't read it"
-        ));
-    }
-    let name_of = |folder: &SnapshotPath| folder.components().last().unwrap_or_default().to_vec();
-    let (prefix, target) = match &task.target {
-        Some(copy) => (copy.0.parent(), copy.0.join(&name_of(&copy.0.parent()))),
-        None => (account.owner.folder.0.clone(), account.owner.folder.0.clone()),
-    };
-    let request = Request {
-        which,
-        target: local(&target),
-        paths,
-        strip_prefix: Some(prefix),
-        excludes,
-        exclude_files: Vec::new(),
-        overwrite: if task.mode == Mode::Missing { Overwrite::Never } else { Overwrite::IfChanged },
-        ownership: Ownership::default(),
-        delete: task.mode == Mode::Replace,
-        dry_run: false,
-        no_sync: false,
-        guard: None,
-    };
-    Ok((request, foreign))
 }
 
 impl Follower {

@@ -125,31 +125,6 @@ impl UndoPoint {
     }
 }
 
-/// Refuses a restore that would write through a symlink, to places that an undo knows nothing of.
-pub fn check_follows_no_link(
-    home: &SnapshotPath,
-    changes: &[Difference],
-    unentered: &[SnapshotPath],
-) -> Result<()> {
-    let replaced = changes.iter().filter(|it| it.change == Change::Type).map(|it| &it.path);
-    let dead_ends = BTreeSet::from_iter(replaced.chain(unentered));
-    for folder in BTreeSet::from_iter(changes.iter().map(|it| it.path.parent())) {
-        let mut reached = home.clone();
-        for name in folder.components().skip(home.components().count()) {
-            reached.push(name);
-            if dead_ends.contains(&reached) {
-                break;
-            }
-            ensure!(
-                !local(&reached).is_symlink(),
-                Invalid,
-                "{reached} is a symlink now; remove it, or restore a copy"
-            );
-        }
-    }
-    Ok(())
-}
-
 /// What a dry run names, with all that lies in the folders that would go.
 pub fn touched_by(changes: Vec<Difference>) -> Result<Touched> {
     let goes = |it: &&Difference| matches!(it.change, Change::Removed | Change::Type);
@@ -288,7 +263,7 @@ impl Draft {
                 ensure!(
                     bytes <= self.max_bytes,
                     TooLarge,
-                    "it would pass its limit of {}",
+                    "this account has room for only {} more",
                     cairn_units::bytes(self.max_bytes)
                 );
             }
