@@ -1,10 +1,11 @@
 //! Restoring a guest's disks as new, sparse image files.
 
+mod definition;
 mod image;
 mod qcow2;
 
 use std::{
-    os::fd::AsFd,
+    os::{fd::AsFd, unix::fs::FileExt},
     path::Path,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -56,7 +57,10 @@ pub async fn restore_disks(
     }
     let mut drafts = Vec::new();
     for file in files {
-        let draft = write_draft(tree, from, file, &folder, progress).await;
+        let draft = match file.name == definition::NAME && file.entry.size() <= definition::MOST_BYTES {
+            true => write_definition(tree, from, &file.entry, files, target, &folder).await,
+            false => write_draft(tree, from, file, &folder, progress).await,
+        };
         drafts.push(draft.context(|| format!("can't restore {} into {target:?}", escape(&file.name)))?);
         tree.env.step("restore.disk_written").await;
     }
@@ -75,6 +79,36 @@ fn name_is_taken(target: &Path, file: &NewFile) -> Error {
         "{target:?} has a {} already; move that away, or restore into another folder",
         escape(&file.name)
     )
+}
+
+async fn write_definition(
+    tree: &Tree,
+    from: &SnapshotPath,
+    entry: &Entry,
+    files: &[NewFile],
+    target: &Path,
+    folder: &Folder,
+) -> Result<DraftName> {
+    let (mut saved, target) = (vec![0; entry.size() as usize], std::path::absolute(target)?);
+    let keep = |offset, bytes: &[u8]| {
+        saved[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+        Ok(())
+    };
+    read_file(tree, from.clone(), entry.clone(), keep).await?;
+    let target = target
+        .to_str()
+        .ok_or_else(|| error!(Invalid, "libvirt takes only paths in UTF-8; choose another folder"))?;
+    let file_for = |saved_as: &str| {
+        let NewFile { name, format, .. } =
+            files.iter().find(|file| file.entry.name == saved_as.as_bytes())?;
+        let path = format!("{}/{}", target.trim_end_matches('/'), str::from_utf8(name).ok()?);
+        Some((path, if *format == Format::Qcow2 { "qcow2" } else { "raw" }))
+    };
+    let fitted = str::from_utf8(&saved).ok().and_then(|saved| definition::fit(saved, &file_for));
+    let (file, draft) = folder.create(Mode::RUSR | Mode::WUSR, 0)?;
+    file.write_all_at(fitted.as_ref().map_or(&saved[..], String::as_bytes), 0)?;
+    folder.entered().file_system.close(file, false)?;
+    Ok(draft)
 }
 
 async fn write_draft(
