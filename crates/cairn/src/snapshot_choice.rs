@@ -17,7 +17,7 @@ pub struct Whose {
     #[arg(long, value_name = "NAME")]
     job: Option<String>,
     /// Have `latest` mean the newest snapshot from this time or earlier, such as '2026-03-01 14:00'
-    #[arg(long, value_name = "DATE", value_parser = cairn_units::parse_past_date)]
+    #[arg(long, value_name = "DATE", value_parser = cairn_units::parse_last_moment)]
     at: Option<cairn_core::Timestamp>,
     #[command(flatten)]
     from: FromMirror,

@@ -33,16 +33,23 @@ pub fn parse_bytes(text: &str) -> Result<u64, String> {
     text.parse().map(|ByteSize(bytes)| bytes).map_err(|_| "write a size such as 65536, 64KiB or 10MB".into())
 }
 
-/// For clap: a date, with or without a time of day. Without an offset it is local.
+/// For clap: a date, with or without a time of day. Without an offset or a zone it is local.
 pub fn parse_past_date(text: &str) -> Result<Timestamp, String> {
     let local = || text.parse::<jiff::civil::DateTime>()?.to_zoned(jiff::tz::TimeZone::system());
-    let date = text.parse().or_else(|_| local().map(|date| date.timestamp()));
+    let zoned = || if text.contains('[') { text.parse() } else { local() };
+    let date = text.parse().or_else(|_| zoned().map(|date| date.timestamp()));
     let date =
         date.map_err(|_| "write a date such as 2026-03-01T02:00:00Z, or '2026-03-01 02:00' in local time")?;
     if date > jiff::Timestamp::now() {
         return Err("that is in the future; check its time zone".into());
     }
     date.as_millisecond().try_into().map(Timestamp).map_err(|_| "that is before 1970".into())
+}
+
+/// Like [`parse_past_date`], for an upper bound. Lists show whole seconds, so without a fraction it is the second's end.
+pub fn parse_last_moment(text: &str) -> Result<Timestamp, String> {
+    parse_past_date(text)
+        .map(|Timestamp(start)| Timestamp(start + if text.contains(['.', ',']) { 0 } else { 999 }))
 }
 
 /// For clap: a failure domain.
@@ -104,4 +111,12 @@ fn no_duration_is_ambiguous_or_endless_and_what_is_shown_can_be_typed() {
     for span in [6 * minute, 61 * minute, 40 * day + minute, minute + Duration::from_secs(1)] {
         assert_eq!([period(span), duration(span)].map(|text| parse_duration(&text)), [Ok(span), Ok(span)]);
     }
+}
+
+#[test]
+fn an_upper_bound_covers_its_whole_second_and_heeds_a_named_zone() {
+    assert_eq!(parse_last_moment("1970-01-01T00:00:05Z"), Ok(Timestamp(5999)));
+    assert_eq!(parse_last_moment("1970-01-01T00:00:05.000Z"), Ok(Timestamp(5000)));
+    assert_eq!(parse_past_date("1970-01-01T09:17[+09:17]"), Ok(Timestamp(0)));
+    assert!(parse_past_date("2024-06-01T14:00[Nowhere/Atall]").is_err());
 }
