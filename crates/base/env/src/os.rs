@@ -98,19 +98,32 @@ impl Runtime for OsRuntime {
 }
 
 /// A real folder, private to its owner.
-pub struct OsDisk(PathBuf);
+pub struct OsDisk(PathBuf, Names);
+
+#[derive(PartialEq)]
+enum Names {
+    Kept,
+    /// See [`OsDisk::for_scratch`].
+    None,
+}
 
 impl OsDisk {
     /// Opens the folder, creating it and its parents if need be.
     pub fn at(path: impl Into<PathBuf>) -> io::Result<Arc<Self>> {
         let path = path.into();
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-        Ok(Arc::new(Self(path)))
+        Ok(Self::named(path))
+    }
+
+    /// Like [`Self::at`], but each file that it creates is a new one without a name, and so goes however the process ends.
+    pub fn for_scratch(path: impl Into<PathBuf>) -> io::Result<Arc<Self>> {
+        let disk = Self(Self::at(path)?.0.clone(), Names::None);
+        disk.file("trial", true).map(|_| Arc::new(disk))
     }
 
     /// Names a folder without touching it. It may be missing, hung or not mounted yet.
     pub fn named(path: impl Into<PathBuf>) -> Arc<Self> {
-        Arc::new(Self(path.into()))
+        Arc::new(Self(path.into(), Names::Kept))
     }
 
     /// The kernel's number for the mount, if it gives one.
@@ -121,6 +134,9 @@ impl OsDisk {
 
     fn file(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
         let path = self.0.join(name);
+        if create && self.1 == Names::None {
+            return Ok(Arc::new(OsFile { file: naming(&self.0, tempfile::tempfile_in(&self.0))?, path }));
+        }
         let file = match fs::File::options().read(true).write(true).create(create).mode(0o600).open(&path) {
             Err(error) if is_read_only(&error) && !create => fs::File::open(&path),
             opened => opened,
@@ -160,7 +176,7 @@ impl Disk for OsDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.0.join(name))
+        if self.1 == Names::None { Ok(()) } else { fs::remove_file(self.0.join(name)) }
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -390,4 +406,13 @@ fn other_tasks_go_on_while_the_only_worker_is_busy_in_place() {
         heard
     });
     assert!(tokio.block_on(waiting).unwrap());
+}
+
+#[test]
+fn a_scratch_file_has_no_name() -> io::Result<()> {
+    let (folder, mut read) = (tempfile::tempdir()?, [0; 3]);
+    let file = OsDisk::for_scratch(folder.path())?.open_or_create("needs")?;
+    file.write_at(b"key", 0).and_then(|()| file.read_at(&mut read, 0))?;
+    assert_eq!((&read, folder.path().read_dir()?.count()), (b"key", 0));
+    Ok(())
 }

@@ -10,7 +10,6 @@ use cairn_mirror::{Address, Manifest, Name};
 use cairn_reader::Cluster;
 use cairn_restore::read::SnapshotPath;
 use serde::Serialize;
-use tempfile::TempDir;
 
 use crate::{
     Call, Topic,
@@ -112,7 +111,7 @@ pub async fn examine(call: &Call, cluster: &Cluster, request: Request) -> Result
     );
     let (credential, cache) = (call.credential()?, call.cache_dir());
     let keys_of = |record: &_| credential.keys_for(record);
-    let (options, _scratch) = prepare(call, request.read_share, &keys_of)?;
+    let options = prepare(call, request.read_share, &keys_of)?;
     let plan = Plan {
         share: request.share.unwrap_or(1.0),
         resumes: request.resume,
@@ -130,7 +129,7 @@ pub async fn check_mirror(call: &Call, address: &Address, read_share: f64) -> Re
     let snapshots =
         mirrors::snapshots(call, &mirror, None, ANY_ID).await?.into_iter().map(Into::into).collect();
     let keys_of = |record: &_| credential.keys_for(record);
-    let (options, _scratch) = prepare(call, read_share, &keys_of)?;
+    let options = prepare(call, read_share, &keys_of)?;
     let (report, bad) = cairn_check::check_mirror(&mirror, snapshots, options).await?;
     let [_, copy] = Manifest::names(mirror.manifest().number);
     let lacks_copy = mirror.site.len(copy).await?.is_none();
@@ -154,12 +153,11 @@ pub async fn check_mirror(call: &Call, address: &Address, read_share: f64) -> Re
     })
 }
 
-/// The scratch folder is removed when it is dropped.
 fn prepare<'a>(
     call: &Call,
     read_share: f64,
     keys_of: &'a dyn Fn(&SnapshotRecord) -> Result<HostKeys>,
-) -> Result<(Options<'a>, TempDir)> {
+) -> Result<Options<'a>> {
     ensure!((0.0..=1.0).contains(&read_share), Invalid, "the share to read must be from 0% to 100%");
     let credential = call.credential()?;
     // It would take the snapshots that it has no key to for damaged ones.
@@ -169,17 +167,11 @@ fn prepare<'a>(
         "a support operator can't check; use the host's credential, or the admin's"
     );
     let cache = call.cache_dir();
-    let scratch =
-        OsDisk::at(&cache).and_then(|_| tempfile::Builder::new().prefix("check-").tempdir_in(&cache));
+    // Its files hold the keys of chunks, and must go however the check ends.
+    let scratch = OsDisk::for_scratch(&cache);
     let scratch =
         scratch.context(|| format!("can't make room to work in {}; set --cache-dir", escape_path(&cache)))?;
-    let options = Options {
-        is_admin: credential.admin().is_ok(),
-        read_share,
-        keys_of,
-        scratch: OsDisk::at(scratch.path())?,
-    };
-    Ok((options, scratch))
+    Ok(Options { is_admin: credential.admin().is_ok(), read_share, keys_of, scratch })
 }
 
 impl From<cairn_check::Report> for Report {

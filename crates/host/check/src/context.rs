@@ -17,7 +17,7 @@ pub struct Options<'a> {
     pub read_share: f64,
     /// Gives the keys that a record was sealed with.
     pub keys_of: &'a dyn Fn(&SnapshotRecord) -> Result<HostKeys>,
-    /// An empty folder.
+    /// No other check may see its files.
     pub scratch: Arc<dyn Disk>,
 }
 
