@@ -137,7 +137,10 @@ async fn search(
                         let Private { job, contents, .. } = private.unwrap_or_default();
                         let flawed =
                             contents.flaws.iter().filter_map(|flaw| SnapshotPath::parse(&flaw.path).ok());
-                        flaws.push(Vec::from_iter(flawed));
+                        // A record names only so many, and any path may be among the others.
+                        let unnamed =
+                            (details.flawed_files > contents.flaws.len() as u64).then(SnapshotPath::root);
+                        flaws.push(Vec::from_iter(flawed.chain(unnamed)));
                         name = job.or(name);
                         roots.push((keys, details.root));
                         snapshots.push(listed);

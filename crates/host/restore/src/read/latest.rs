@@ -214,6 +214,13 @@ impl Wanted<'_> {
                 {
                     continue;
                 }
+                Err(error)
+                    if error.is(ErrorKind::Corrupt) && !paths.iter().all(|path| candidate.may_have(path)) =>
+                {
+                    continue;
+                }
+                // Its reader then says whether it is damaged, or has yet to come from a mirror.
+                Err(error) if error.is(ErrorKind::Corrupt) => vec![Held::File],
                 held => held?,
             };
             let fit = Fit {
@@ -304,6 +311,11 @@ impl Candidate {
     /// Whether its backup was given this path, or a folder above it, perhaps through a symlink.
     pub fn covers(&self, path: &SnapshotPath) -> bool {
         self.given().any(|given| given.contains(path))
+    }
+
+    /// Whether it [covers](Self::covers) the path, or was given something below it.
+    fn may_have(&self, path: &SnapshotPath) -> bool {
+        self.given().any(|given| given.contains(path) || path.contains(&given))
     }
 
     fn given(&self) -> impl Iterator<Item = SnapshotPath> {

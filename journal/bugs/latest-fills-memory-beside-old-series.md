@@ -1,0 +1,11 @@
+# Choosing `latest` held whole listings in memory
+
+**How it showed.** An independent test, by a model, restored 420,000 files beside an older series with the same folder.
+That took 480 MiB, and 76 by the snapshot's id.
+
+**Cause.** To see whether the other series had more, both listings of a folder were gathered whole. So did `diff`.
+
+**Fix.** The two listings are merged as they are read, 256 tree chunks at a time.
+
+**Test.** No test in the project measures this. The finder's script passes, and the tests of `diff` and `latest` cover
+the merge.
