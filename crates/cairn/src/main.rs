@@ -70,6 +70,11 @@ fn run(cli: Cli) -> Result<Exit> {
         true => runtime::for_node()?,
         false => runtime::for_client(cli.command.is_backup())?,
     };
+    if !cli.command.is_server() {
+        // With a handler, a write past `ulimit -f` fails like any other. Unlike an ignored signal, it doesn't pass to children.
+        let _runtime = runtime.enter();
+        drop(tokio::signal::unix::signal(tokio::signal::unix::SignalKind::from_raw(libc::SIGXFSZ))?);
+    }
     let context = Context::new(cli.options);
     let mut exit = runtime.block_on(cli.command.run(&context));
     if context.has_fragile_change() {

@@ -372,3 +372,23 @@ fn a_look_that_fails_deletes_nothing() -> Result<()> {
         [ -e site/private/keys ]; [ -e site/videos/wedding ]; [ ! -e site/new ]"#,
     )
 }
+
+#[test]
+fn a_folder_inside_a_mirror_is_spared_where_the_mirrors_top_is_out_of_sight() -> Result<()> {
+    script(
+        r#"put srv/index; cairn backup srv; admin mirror push file://$W/mirror
+        for part in packs index catalogue manifests; do
+            mv mirror/$part volume; objects=$(find volume -type f); [ -n "$objects" ]
+            cairn restore latest volume --strip-prefix $W/srv --delete; ls $objects; rm -r volume
+        done"#,
+    )
+}
+
+#[test]
+fn a_folder_is_synced_after_a_deletion_and_a_dead_draft_keeps_none() -> Result<()> {
+    script(
+        r#"put site/uploads/photo; cairn backup site; put site/uploads/planted site/old/.cairn-draft-4194305-0000000000000007
+        strace -fy -o ../trace -e fsync "$0" restore latest $W --strip-prefix $W --delete --overwrite if-newer
+        grep 'site/uploads>' ../trace; [ ! -e site/old ]"#,
+    )
+}

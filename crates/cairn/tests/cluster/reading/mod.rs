@@ -9,6 +9,7 @@ mod choosing;
 mod covering;
 mod disks;
 mod fixture;
+mod hindered;
 mod keeping;
 mod latest;
 mod linking;

@@ -63,3 +63,16 @@ fn a_switched_symlink_or_a_new_bind_mount_lets_no_folder_overwrite_another() -> 
         in_place --path $W/www; [ $(cat www/config) = data/blue/config ]"#,
     )
 }
+
+#[test]
+fn what_only_a_read_only_view_has_is_restored_through_the_writable_one() -> Result<()> {
+    script(
+        r#"put srv/www/page srv/www/uploads/photo; mkdir srv/jail; mount --bind -o ro srv/www srv/jail
+        cairn backup srv --exclude $W/srv/www/uploads
+        for options in '' --delete; do
+            rm srv/www/page srv/www/uploads/photo; put srv/www/new; in_place $options
+            [ -e srv/www/page ]; [ -e srv/www/uploads/photo ]
+        done
+        [ "$(ls -A srv/www | xargs)" = 'page uploads' ]"#,
+    )
+}

@@ -193,7 +193,10 @@ async fn restore_pinned(
     };
     tokio::select! {
         restored = engine::restore(&pinned.tree, work, progress.clone(), report) => restored?,
-        () = wind_down => progress.ensure_wanted()?,
+        () = wind_down => return Err(error!(
+            Interrupted,
+            "interrupted; the restore is incomplete, and may have left drafts, which the next one removes"
+        )),
     }
     changes.sort_by(|a, b| a.path.cmp(&b.path));
     let flaws = shortcomings(pinned, &chosen).flaws.into_iter();

@@ -1,6 +1,7 @@
 //! A snapshot as a read-only FUSE file system.
 
 mod listing;
+mod point;
 
 use std::{
     collections::HashMap,
@@ -21,17 +22,16 @@ use cairn_format::{
     tree::{Entry, Kind, Special, Time},
 };
 use fuser::{
-    Config, Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
-    KernelConfig, LockOwner, MountOption, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory,
-    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLseek, ReplyOpen, ReplyXattr, Request, Session,
-    SessionUnmounter, Whence,
+    Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
+    KernelConfig, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty,
+    ReplyEntry, ReplyLseek, ReplyOpen, ReplyXattr, Request, Whence,
 };
 use parking_lot::Mutex;
 
 use self::listing::Listing;
+pub use self::point::Unmounter;
 use crate::random::{RandomReader, estimated_blocks, needs_counting};
 use crate::read::{FirstNames, Identity, Tree};
-use crate::restore::approach::{Missing, reach};
 
 /// A snapshot never changes, so the kernel may keep what it has learnt.
 const VALID_FOR: Duration = Duration::from_secs(24 * 3600);
@@ -42,7 +42,7 @@ const DOTS: [&[u8]; 2] = [b".", b".."];
 const MANY_NAMES: u32 = 65_000;
 
 pub struct Mounted {
-    pub unmounter: SessionUnmounter,
+    pub unmounter: Unmounter,
     /// Ends once the file system is unmounted, by anyone.
     pub serving: Task<std::io::Result<()>>,
 }
@@ -68,14 +68,10 @@ pub fn mount(tree: Tree, name: String, mountpoint: &Path) -> Result<Mounted> {
         listings: Mutex::default(),
         next_handle: 1.into(),
     };
-    let mut config = Config::default();
-    config.mount_options =
-        vec![MountOption::FSName(name), MountOption::RO, MountOption::NoSuid, MountOption::NoDev];
     let cannot =
         || format!("can't mount on {mountpoint:?}, which takes a folder, /dev/fuse, and root or fusermount3");
-    reach(mountpoint, Missing::Fail).context(cannot)?;
-    let mut session = Session::new(files, mountpoint, &config).context(cannot)?;
-    Ok(Mounted { unmounter: session.unmount_callable(), serving: env.blocking(move || session.run()) })
+    let (session, unmounter) = point::attach(files, name, mountpoint).context(cannot)?;
+    Ok(Mounted { unmounter, serving: env.blocking(move || session.run()) })
 }
 
 /// The entries that the kernel knows, each with how many lookups it has yet to forget.

@@ -1,4 +1,4 @@
-//! What `--delete` must spare where the target ignores case, and so may list a name in another spelling than a pattern
+//! What `--delete` must spare where the target ignores case or how accents are encoded, and so may list a name in another spelling than a pattern
 //! or the snapshot has.
 
 use std::{
@@ -8,7 +8,7 @@ use std::{
 };
 
 use cairn_core::Result;
-use cairn_source::patterns::without_case;
+use cairn_source::patterns::{normal_forms, without_case};
 use rustix::{
     fs::{AtFlags, statat},
     io::Errno,
@@ -96,6 +96,10 @@ fn folded(path: &SnapshotPath) -> SnapshotPath {
 /// No call says so, so it asks for a name in a spelling that isn't `listed`. A folder's is listed with a slash at its end.
 pub fn ignores_case(folder: BorrowedFd, listed: &BTreeSet<Vec<u8>>) -> bool {
     let look_up = |name: &[u8]| statat(folder, name, AtFlags::SYMLINK_NOFOLLOW).map(drop);
+    let is_listed = |name: &[u8]| listed.contains(name) || listed.contains(&[name, b"/"].concat());
+    let is_absent = |name: &[u8]| {
+        matches!(look_up(name), Err(Errno::NOENT | Errno::NAMETOOLONG | Errno::INVAL | Errno::ILSEQ))
+    };
     let tell = |name: &[u8]| {
         // File systems differ in which other letters have a case.
         let is_plain = name.iter().any(u8::is_ascii_alphabetic);
@@ -104,15 +108,22 @@ pub fn ignores_case(folder: BorrowedFd, listed: &BTreeSet<Vec<u8>>) -> bool {
             _ => [name.to_ascii_uppercase(), name.to_ascii_lowercase()],
         };
         let other = spellings.into_iter().find(|other| other != name)?;
-        if listed.contains(&other) || listed.contains(&[&other[..], b"/"].concat()) {
+        if is_listed(&other) {
             return is_plain.then_some(false);
         }
-        match look_up(&other) {
-            Err(Errno::NOENT | Errno::NAMETOOLONG | Errno::INVAL | Errno::ILSEQ) => {
-                (is_plain && look_up(name).is_ok()).then_some(false)
-            }
-            _ => Some(true),
-        }
+        if is_absent(&other) { (is_plain && look_up(name).is_ok()).then_some(false) } else { Some(true) }
     };
-    listed.iter().find_map(|name| tell(name.strip_suffix(b"/").unwrap_or(name))).unwrap_or(false)
+    let opens_in_other_form = |name: &[u8]| {
+        let forms = str::from_utf8(name).ok().filter(|name| !name.is_ascii()).map(normal_forms);
+        forms.iter().flatten().any(|form| !is_listed(form.as_bytes()) && !is_absent(form.as_bytes()))
+    };
+    let names = || listed.iter().map(|name| name.strip_suffix(b"/").unwrap_or(name));
+    names().find_map(tell).unwrap_or(false) || names().any(opens_in_other_form)
+}
+
+#[test]
+fn both_encodings_of_an_accent_are_one_spelling() {
+    let [composed, decomposed] =
+        ["/Vertr\u{e4}ge", "/Vertra\u{308}ge"].map(|path| SnapshotPath::parse(path.as_bytes()).unwrap());
+    assert!(folded(&composed) == folded(&decomposed));
 }

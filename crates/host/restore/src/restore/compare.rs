@@ -9,33 +9,27 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use cairn_core::{Context, Result};
+use cairn_core::error;
 use cairn_format::keys::HostKeys;
 use cairn_source::inspect::Status;
 
 use super::{
     draft::{Course, Draft},
-    names::Claim,
+    folder::FOLDER_IN_THE_WAY,
+    names::{self, Claim},
     old::{Mark, Old, Overwrite},
     plan::{Batch, Destination, Link, Piece, Write},
+    progress::{Notice, Problem},
+    target::open_path,
     write::Worker,
 };
 use crate::read::Change;
 
-/// Up to this size, the kernel's own reading ahead fetches a file in one go.
-const SHORT_FILE_BYTES: u64 = 64 << 10;
-
 impl Worker<'_> {
     /// With `may_check`, a long file that seems unchanged is only checked, and left for [`Self::conclude`].
-    pub fn compare(&mut self, keys: &HostKeys, batch: &mut Batch, may_check: bool) -> Result<()> {
-        let mut outcome = Ok(());
+    pub fn compare(&mut self, keys: &HostKeys, batch: &mut Batch, may_check: bool) {
         batch.writes.retain_mut(|write| match write {
-            Write::Whole(destination, pieces) => {
-                self.needs_whole(keys, destination, pieces).unwrap_or_else(|error| {
-                    outcome = Err(error);
-                    false
-                })
-            }
+            Write::Whole(destination, pieces) => self.needs_whole(keys, destination, pieces),
             Write::Part(draft, offset, pieces) => {
                 let is_last =
                     *offset + pieces.iter().map(Piece::len).sum::<u64>() == draft.destination.entry.size();
@@ -51,28 +45,31 @@ impl Worker<'_> {
             !self.spares(old.as_ref(), destination)
         });
         batch.chunks = batch.writes.iter().flat_map(Write::chunks).collect();
-        outcome
     }
 
     /// Takes long files whose every part has been checked. Those that differ after all are left to be written.
-    pub fn conclude(&mut self, checked: Vec<Arc<Draft>>) -> Result<()> {
+    pub fn conclude(&mut self, checked: Vec<Arc<Draft>>) {
         for draft in checked {
             let (destination, old) = (&draft.destination, self.old(&draft.destination));
             let is_same = |old: &Old| draft.course.get() == Some(&Course::Check(old.status));
             let has_bytes = !draft.differs.load(Relaxed) && old.as_ref().is_some_and(is_same);
-            if self.needs_writing(destination, old, has_bytes)? {
+            if self.needs_writing(destination, old, has_bytes) {
                 self.done.to_write.push(destination.clone());
             }
         }
-        Ok(())
     }
 
     /// A dry run's account of further names. It comes after that of the first ones.
     pub fn rehearse_links(&mut self, links: Vec<Link>) {
         for link in links {
             if !self.keeps_link(&link) {
-                let change = self.old(&link.destination).map_or(Change::Added, |_| Change::Content);
-                self.plan(link.destination.path(), change);
+                let old = self.old(&link.destination);
+                let change = match &old {
+                    None => Change::Added,
+                    Some(old) if link.original.is(&old.status) => Change::Attributes,
+                    Some(old) => change_of_body(old, &link.destination),
+                };
+                self.rehearse(&link.destination, old.as_ref(), change);
             }
         }
     }
@@ -101,15 +98,18 @@ impl Worker<'_> {
         is_spared
     }
 
-    fn needs_whole(
-        &mut self,
-        keys: &HostKeys,
-        destination: &Destination,
-        pieces: &mut [Piece],
-    ) -> Result<bool> {
+    /// A file that seems to be the snapshot's is compared first, if it has further names. A stopped restore may have left them out.
+    fn spares_unread(&mut self, old: Option<&Old>, destination: &Destination) -> bool {
+        let may_be_linked_to = self.tools.overwrite.may_spare()
+            && destination.original.is_some()
+            && old.is_some_and(|old| self.judge(destination, old).is_none());
+        !may_be_linked_to && self.spares(old, destination)
+    }
+
+    fn needs_whole(&mut self, keys: &HostKeys, destination: &Destination, pieces: &mut [Piece]) -> bool {
         let old = self.old(destination);
-        if self.spares(old.as_ref(), destination) {
-            return Ok(false);
+        if self.spares_unread(old.as_ref(), destination) {
+            return false;
         }
         let has_bytes = old.as_ref().is_some_and(|old| self.finds_all(keys, old, 0, pieces));
         self.needs_writing(destination, old, has_bytes)
@@ -125,7 +125,7 @@ impl Worker<'_> {
     ) -> bool {
         let (destination, old) = (&draft.destination, self.old(&draft.destination));
         let course = draft.course.get_or_init(|| match &old {
-            _ if self.spares(old.as_ref(), destination) => Course::Spare,
+            _ if self.spares_unread(old.as_ref(), destination) => Course::Spare,
             // A dry run tells a file with other attributes from one with other bytes.
             Some(old)
                 if may_check
@@ -137,7 +137,7 @@ impl Worker<'_> {
             }
             _ => {
                 let change = old.as_ref().map_or(Change::Added, |old| change_of_body(old, destination));
-                self.plan(destination.path(), change);
+                self.rehearse(destination, old.as_ref(), change);
                 Course::Write
             }
         });
@@ -162,16 +162,12 @@ impl Worker<'_> {
             return false;
         }
         let mut has_all = true;
-        if let len @ SHORT_FILE_BYTES.. =
-            pieces.iter().filter(|piece| piece.region().is_some()).map(Piece::len).sum()
-        {
-            old.expect(offset..offset + len);
-        }
+        old.expect(offset + pieces.iter().map(Piece::len).sum::<u64>());
         for piece in pieces {
             let range = offset..offset + piece.len();
             if matches!(piece, Piece::Hole(_)) {
                 has_all = has_all && old.has_zeros(range.clone());
-            } else if piece.region().is_some_and(|region| old.bytes_of(keys, offset, region).is_some()) {
+            } else if piece.region().is_some_and(|region| old.has(keys, offset, region)) {
                 *piece = Piece::Present(mem::replace(piece, Piece::Hole(0)).into());
             } else {
                 has_all = false;
@@ -194,42 +190,62 @@ impl Worker<'_> {
     }
 
     /// Keeps the old file if nothing differs. A dry run notes the change in place of making it.
-    fn needs_writing(
-        &mut self,
-        destination: &Destination,
-        old: Option<Old>,
-        has_bytes: bool,
-    ) -> Result<bool> {
+    fn needs_writing(&mut self, destination: &Destination, old: Option<Old>, has_bytes: bool) -> bool {
         let change = match &old {
             None => Change::Added,
             Some(old) if !has_bytes => change_of_body(old, destination),
             Some(old) => match self.judge(destination, old) {
-                None if self.keep(destination, old)? => return Ok(false),
+                None if self.keep(destination, old) => return false,
                 change => change.unwrap_or(Change::Attributes),
             },
         };
-        if self.tools.is_dry {
-            self.plan(destination.path(), change);
+        if destination.original.is_some() && self.spares(old.as_ref(), destination) {
+            return false;
         }
-        Ok(!self.tools.is_dry)
+        self.rehearse(destination, old.as_ref(), change);
+        !self.tools.is_dry
+    }
+
+    /// In a dry run, notes the change, or the failure that a restore would meet.
+    fn rehearse(&mut self, destination: &Destination, old: Option<&Old>, change: Change) {
+        if !self.tools.is_dry {
+            return;
+        }
+        let mut has_names = false;
+        if !self.tools.removes_folders
+            && old.is_some_and(|old| old.status.file_type.is_dir())
+            && let Ok(folder) = self.folder(&destination.folder)
+            && let Ok(in_the_way) = open_path(folder.as_fd(), &destination.entry.name)
+        {
+            let _ = names::list(in_the_way.as_fd(), |name, _| has_names |= !matches!(name, b"." | b".."));
+        }
+        if has_names {
+            let (path, error) = (destination.path(), error!(Io, "{FOLDER_IN_THE_WAY}"));
+            return self.done.notices.push(Notice::Problem(Problem { path, error }));
+        }
+        if let Some(old) = old.filter(|_| change == Change::Attributes) {
+            destination.note_file(&old.status);
+        }
+        self.plan(destination.path(), change);
     }
 
     /// It refuses a file that stands for another of the snapshot's too.
-    fn keep(&mut self, destination: &Destination, old: &Old) -> Result<bool> {
+    fn keep(&mut self, destination: &Destination, old: &Old) -> bool {
         if old.status.has_other_names && !self.tools.kept_inodes.lock().insert(old.status.identity()) {
-            return Ok(false);
+            return false;
         }
-        // Whoever wrote it may not have synced it.
-        if let Some((file, entered)) = old.file.as_ref().zip(destination.folder.entered.get()) {
-            let synced = entered.file_system.sync_singly(file.as_fd()).context(|| "can't sync it");
-            self.note(|| destination.path(), synced.map(drop))?;
+        // Whoever wrote it may not have synced it. If that fails, a new file may fare better.
+        if let Some((file, entered)) = old.file.as_ref().zip(destination.folder.entered.get())
+            && entered.file_system.sync_singly(file.as_fd()).is_err()
+        {
+            return false;
         }
         let is_kept = self.claim(destination);
         if is_kept {
             destination.note_file(&old.status);
             self.tools.progress.bytes.fetch_add(old.file.as_ref().map_or(0, |_| old.status.size), Relaxed);
         }
-        Ok(is_kept)
+        is_kept
     }
 
     /// Counts a name as restored, unless the restore has used it under another spelling.

@@ -9,14 +9,19 @@ use std::{
     io,
     os::fd::{AsFd, BorrowedFd, IntoRawFd, OwnedFd},
     sync::{
-        Arc, Once,
+        Arc, LazyLock, Once,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
 };
 
 use cairn_core::{Context, Result};
 use cairn_env::Env;
-use rustix::{fs, io::Errno};
+use rustix::{
+    fs,
+    io::Errno,
+    process::{Resource, getrlimit},
+};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// About a second's worth on a spinning disk.
 const SINGLE_SYNCS: u64 = 32;
@@ -24,6 +29,10 @@ const SINGLE_SYNCS: u64 = 32;
 /// The disk is told to begin on a long file each time that this much has been written, so that the file's sync has little
 /// to wait for.
 pub const WRITE_BACK_BYTES: u64 = 16 << 20;
+
+/// How many file systems may keep a descriptor. Each Btrfs subvolume counts as one, and folders are entered far ahead.
+static DESCRIPTORS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(getrlimit(Resource::Nofile).current.unwrap_or(1 << 20) as usize / 8));
 
 /// The calls that make data durable. Tests put their own in, to see the order and to fail them.
 pub trait Syncs: Send + Sync {
@@ -60,6 +69,7 @@ pub struct FileSystem {
     syncs: Option<Arc<dyn Syncs>>,
     /// `None` if only single syncs can be relied on.
     whole: Option<OwnedFd>,
+    _descriptor: Option<SemaphorePermit<'static>>,
     /// From then on, a sync of all reports the errors of just the writes that follow.
     old_errors_dropped: Once,
     wanted: AtomicU64,
@@ -70,12 +80,15 @@ pub struct FileSystem {
 
 impl FileSystem {
     pub fn new(folder: BorrowedFd, syncs: Option<Arc<dyn Syncs>>) -> Arc<Self> {
-        let whole = (syncs.is_some() && can_sync_all(folder)).then(|| {
+        let descriptor =
+            (syncs.is_some() && can_sync_all(folder)).then(|| DESCRIPTORS.try_acquire().ok()).flatten();
+        let whole = descriptor.as_ref().and_then(|_| {
             fs::openat(folder, ".", fs::OFlags::RDONLY | fs::OFlags::CLOEXEC, fs::Mode::empty()).ok()
         });
         Arc::new(Self {
             syncs,
-            whole: whole.flatten(),
+            whole,
+            _descriptor: descriptor,
             old_errors_dropped: Once::new(),
             wanted: 0.into(),
             begun: 0.into(),

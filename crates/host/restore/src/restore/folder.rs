@@ -32,6 +32,7 @@ use crate::read::Role;
 const DRAFT_PREFIX: &str = ".cairn-draft-";
 /// Leaves room for a suffix within the 255 bytes that a name may have.
 const KEPT_NAME_BYTES: usize = 200;
+pub const FOLDER_IN_THE_WAY: &str = "a folder that isn't empty is in the way";
 const NAME_IS_TAKEN: &str = "the target takes this name for another one, or it was made meanwhile";
 
 /// An open folder that has been entered.
@@ -120,10 +121,11 @@ impl Folder {
         (!makes_way(kind, child.role)).then(find).transpose()
     }
 
-    /// Also gives the detour, if the name is a symlink's.
+    /// Also gives the detour, if the name is a symlink's or a read-only view's.
     fn open_child(&self, child: &Arc<Place>, kind: FileType) -> io::Result<(Self, Option<Vec<u8>>)> {
         let resolve = || detour::resolve(self.target.as_fd(), &child.route_from(0).0);
         let detour = (!kind.is_dir()).then(resolve).transpose()?;
+        let detour = self.target.writable_way_to(child).cloned().or(detour);
         let fd = match &detour {
             Some(route) => open_path(self.target.as_fd(), route)?,
             None => open_path(self.as_fd(), &child.name)?,
@@ -267,7 +269,7 @@ impl Folder {
             Err(Errno::PERM) => {
                 Err(io::Error::other("it may not be replaced; if it is locked, run `chattr -ia` on it"))
             }
-            Err(Errno::NOTEMPTY) => Err(io::Error::other("a folder that isn't empty is in the way")),
+            Err(Errno::NOTEMPTY) => Err(io::Error::other(FOLDER_IN_THE_WAY)),
             renamed => Ok(renamed?),
         }
     }
@@ -305,14 +307,12 @@ impl DraftName {
         match folder.rename_to_free(&self.name(), checked(name)?) {
             Err(Errno::EXIST) => {
                 let claim = folder.entered().names.lock().claim(name);
+                let was_made_meanwhile = claim == Claim::Unlisted && folder.lists(name)?;
                 // A snapshot may have one folder under two paths, as it has `/bin` and `/usr/bin`.
-                if claim == Claim::Unlisted
-                    && Old::are_alike(folder, [&self.name(), name])
-                    && folder.lists(name)?
-                {
+                if was_made_meanwhile && Old::are_alike(folder, [&self.name(), name]) {
                     return Ok(true);
                 }
-                if claim != Claim::Granted {
+                if claim != Claim::Granted && !(was_made_meanwhile && keeps.is_some()) {
                     let kept = self.publish_beside(folder, name, ".twin")?;
                     return Err(io::Error::other(format!("{NAME_IS_TAKEN}, so it is saved as {kept}")));
                 }

@@ -30,6 +30,7 @@ mod progress;
 mod prune;
 mod quota;
 mod regroup;
+mod room;
 mod rounds;
 mod selection;
 mod source;
@@ -52,7 +53,6 @@ use cairn_env::Disk;
 use cairn_format::tree::Kind;
 use cairn_source::patterns::Patterns;
 
-pub(crate) use self::owners::local_uid;
 pub use self::{
     detour::leads_elsewhere,
     disks::{Format, NewFile, restore_disks},
@@ -75,6 +75,7 @@ use self::{
     target::Target,
     write::Tools,
 };
+pub(crate) use self::{owners::local_uid, target::path_of};
 use crate::read::{Depth, Scope, SnapshotPath, Tree, View, Walk};
 
 pub struct Request<'a> {
@@ -140,7 +141,7 @@ pub async fn restore(
         );
         report(Notice::Problem(Problem { path, error }));
     }
-    twins::pass_over_read_only(target, tree, backed_up, &mut selection).await;
+    let writable_ways = twins::pass_over_read_only(target, tree, backed_up, &mut selection).await;
     let hollow = || views.iter().map(|view| view.path.clone());
     let walk = async |depth| {
         let walk = Walk::selected(tree, chosen, depth).await?.without_contents_of(hollow());
@@ -158,7 +159,9 @@ pub async fn restore(
         false => Target::open(target, tree.env.random(), request.syncs.then(|| Arc::new(Kernel) as _)),
     };
     let tools = Tools::new(opened.context(cannot)?, progress, overwrite, is_dry);
-    let tools = Arc::new(Tools { guard: request.guard, ..tools });
+    tools.target.writable_ways.get_or_init(|| writable_ways);
+    let removes_folders = request.delete_except.is_some() && overwrite.changes_folders();
+    let tools = Arc::new(Tools { guard: request.guard, removes_folders, ..tools });
     // Deleting goes first: it makes room, and can't take a restored file for a stranger where the target respells names.
     if let Some(mut unsaved) = request.delete_except {
         let (prefix, excluded) = (&selection.prefix, unsaved.filter.patterns.take());

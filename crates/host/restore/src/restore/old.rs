@@ -1,6 +1,7 @@
 //! What the target has under a restored name. It is only ever read, as it may be a hard link to something outside.
 
 use std::{
+    cell::{OnceCell, RefCell},
     fs::File,
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     ops::Range,
@@ -13,17 +14,20 @@ use cairn_format::{
     keys::HostKeys,
     tree::{Content, Entry, Kind, Region, Time},
 };
-use cairn_source::inspect::{self, Status};
+use cairn_source::{
+    inspect::{self, Status},
+    page_cache::Medium,
+};
 use rustix::{
-    fs::{self, Advice, FileType, OFlags, SeekFrom},
+    fs::{self, FileType, OFlags, SeekFrom},
     io::Errno,
 };
 
 use super::{attributes::Restorer, folder::Folder};
 use crate::read::SnapshotPath;
 
-/// Zeros that fill a hole are read this much at a time.
-const READ_BYTES: u64 = 256 << 10;
+/// A file is compared this much at a time.
+const READ_BYTES: u64 = 512 << 10;
 
 /// It is asked just before whatever lies at a path is replaced or deleted. If it fails, that stays, and is named as a problem.
 pub type Guard = Arc<dyn Fn(&SnapshotPath) -> cairn_core::Result<()> + Send + Sync>;
@@ -79,6 +83,17 @@ pub struct Old {
     pub status: Status,
     /// Set for a regular file that can be read.
     pub file: Option<File>,
+    /// The same, opened for direct reads when the first is due, if its file system has them.
+    direct: OnceCell<Option<Medium>>,
+    ahead: RefCell<Ahead>,
+}
+
+/// The kernel doesn't read ahead of direct reads.
+#[derive(Default)]
+struct Ahead {
+    start: u64,
+    bytes: Vec<u8>,
+    expected_end: u64,
 }
 
 impl Old {
@@ -90,7 +105,8 @@ impl Old {
             let file = inspect::open(folder.as_fd(), name, flags).ok()?;
             (Status::of(file.as_fd()).ok()? == status).then(|| File::from(file))
         };
-        Some(Self { status, file: (status.file_type == FileType::RegularFile).then(open).flatten() })
+        let file = (status.file_type == FileType::RegularFile).then(open).flatten();
+        Some(Self { status, file, direct: OnceCell::new(), ahead: RefCell::default() })
     }
 
     /// Whether two names have the same kind, content, owner, mode and time.
@@ -144,17 +160,21 @@ impl Old {
             && restorer.would_give(entry, &self.status, xattrs, file)
     }
 
-    /// Has a disk read the range in one go, and not by turns with the other threads' ranges.
-    pub fn expect(&self, Range { start, end }: Range<u64>) {
-        let _ = self
-            .file
-            .as_ref()
-            .map(|file| fs::fadvise(file, start, (end - start).try_into().ok(), Advice::WillNeed));
+    /// All up to `end` is about to be compared, so a disk can read several pieces in one go.
+    pub fn expect(&self, end: u64) {
+        self.ahead.borrow_mut().expected_end = end.min(self.status.size);
     }
 
-    /// The bytes at `offset`, if they are the region's.
+    /// Whether the disk has the region's bytes at `offset`.
+    pub fn has(&self, keys: &HostKeys, offset: u64, region: &Region) -> bool {
+        self.read(offset..offset + region.len).is_some_and(|bytes| region.holds(keys, &bytes))
+    }
+
+    /// The bytes at `offset`, if they are the region's. They are for a new file, so the page cache will do.
     pub fn bytes_of(&self, keys: &HostKeys, offset: u64, region: &Region) -> Option<Bytes> {
-        self.read(offset..offset + region.len).filter(|bytes| region.holds(keys, bytes)).map(Bytes::from)
+        self.read_cached(offset..offset + region.len)
+            .filter(|bytes| region.holds(keys, bytes))
+            .map(Bytes::from)
     }
 
     pub fn has_zeros(&self, Range { mut start, end }: Range<u64>) -> bool {
@@ -177,7 +197,29 @@ impl Old {
         }
     }
 
+    /// Reads past the page cache, which keeps the pages of a failed write and calls them clean.
     fn read(&self, Range { start, end }: Range<u64>) -> Option<Vec<u8>> {
+        let open = || Medium::new(self.file.as_ref()?.try_clone().ok()?, &self.status).ok()?.past_cache();
+        let is_within = start < end && end <= self.status.size;
+        let Some(direct) = is_within.then(|| self.direct.get_or_init(open).as_ref()).flatten() else {
+            return self.read_cached(start..end);
+        };
+        let mut ahead = self.ahead.borrow_mut();
+        if start < ahead.start || end > ahead.start + ahead.bytes.len() as u64 {
+            let mut bytes = vec![0; (ahead.expected_end.min(start + READ_BYTES).max(end) - start) as usize];
+            match direct.read_at(&mut bytes, start) {
+                // Some file systems refuse a direct read only now.
+                Err(cause) if cause.kind() == std::io::ErrorKind::InvalidInput => {
+                    return self.read_cached(start..end);
+                }
+                read => bytes.truncate(read.ok()?),
+            }
+            (ahead.start, ahead.bytes) = (start, bytes);
+        }
+        ahead.bytes.get((start - ahead.start) as usize..(end - ahead.start) as usize).map(<[u8]>::to_vec)
+    }
+
+    fn read_cached(&self, Range { start, end }: Range<u64>) -> Option<Vec<u8>> {
         let file = self.file.as_ref().filter(|_| end <= self.status.size)?;
         let mut bytes = vec![0; (end - start) as usize];
         file.read_exact_at(&mut bytes, start).ok().map(|()| bytes)

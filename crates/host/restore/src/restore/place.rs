@@ -27,11 +27,11 @@ pub struct Entered {
     pub is_locked: bool,
     /// Its device and inode.
     pub identity: (u64, u64),
-    /// Where it is beneath the target, if the target has a symlink under its name.
+    /// Where it is beneath the target, if the target has a symlink or a read-only view under its name.
     pub detour: Option<Vec<u8>>,
     pub file_system: Arc<FileSystem>,
     pub names: Mutex<Names>,
-    /// Whether the restore has added a name to it.
+    /// Whether the restore has added a name to it, or removed one.
     pub is_changed: AtomicBool,
 }
 

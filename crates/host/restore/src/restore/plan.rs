@@ -89,6 +89,11 @@ impl Original {
         self.is_restored.store(true, Ordering::Relaxed);
     }
 
+    /// Whether that is the file which has its content.
+    pub fn is(&self, file: &Status) -> bool {
+        self.mark.get() == Some(&Mark::of(file))
+    }
+
     /// This name and its last copy, as far as they have been restored.
     pub fn restored_names(self: &Arc<Self>) -> impl Iterator<Item = (Arc<Self>, Mark)> + use<> {
         let names = [self.clone()].into_iter().chain(self.copy.lock().clone());

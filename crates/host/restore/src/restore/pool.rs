@@ -21,6 +21,7 @@ use super::{
     place::Place,
     plan::{Batch, Closing, Destination, Link, Planner},
     progress::Notice,
+    room::{Room, Taken},
     rounds::Rounds,
     source::{Batches, Source, Steps},
     write::{Done, Tools, Worker},
@@ -47,6 +48,7 @@ pub struct Pool<S> {
     threads: usize,
     planned_bytes: usize,
     rounds: Rounds,
+    on_disk: Room,
 }
 
 type Writing = Task<Result<Vec<Notice>>>;
@@ -76,6 +78,7 @@ impl<S: Source> Pool<S> {
             planned_bytes,
             // One round is written while the one before is synced.
             rounds: Rounds::new(planned_bytes / 2),
+            on_disk: Room::default(),
             source,
         }))
     }
@@ -107,8 +110,11 @@ impl<S: Source> Pool<S> {
             let close = async || {
                 notices.into_iter().chain(written?).for_each(&mut report);
                 if !checked.is_empty() {
-                    let Done { to_write, .. } =
-                        self.finish(|worker| worker.conclude(checked), &mut report).await?;
+                    let conclude = |worker: &mut Worker| {
+                        worker.conclude(checked);
+                        Ok(())
+                    };
+                    let Done { to_write, .. } = self.finish(conclude, &mut report).await?;
                     self.write_late(to_write, &mut report).await?;
                 }
                 self.link(links, &mut report).await?;
@@ -126,7 +132,11 @@ impl<S: Source> Pool<S> {
                 batches.close();
             }
         }
-        outcome.and(starting.await)?;
+        if let Err(error) = outcome.and(starting.await) {
+            let tools = self.tools.clone();
+            self.source.env().blocking(move || Worker::narrow_open_folders(&tools)).await;
+            return Err(error);
+        }
         let to_lock = mem::take(&mut *self.tools.to_lock.lock());
         self.finish(|worker| worker.lock(to_lock), &mut report).await.map(drop)
     }
@@ -136,7 +146,7 @@ impl<S: Source> Pool<S> {
             notices.into_iter().for_each(&mut report);
             closings.retain(|closing| matches!(closing, Closing::LostEntries(..)));
             let rehearse = |worker: &mut Worker| {
-                worker.conclude(checked)?;
+                worker.conclude(checked);
                 worker.rehearse_links(links);
                 worker.close(closings)
             };
@@ -161,7 +171,8 @@ impl<S: Source> Pool<S> {
             let is_needed = pool.tools.is_dry || names.any(|name| name.folder.is_old());
             drop(names);
             pool.clone().amend(batch, is_needed, move |source, worker, batch| {
-                worker.compare(source.keys(), batch, may_check)
+                worker.compare(source.keys(), batch, may_check);
+                Ok(())
             })
         };
         // With `try_buffered`, a failure would overtake the batches before it.
@@ -220,9 +231,21 @@ impl<S: Source> Pool<S> {
     }
 
     async fn start_writing(self: &Arc<Self>, batch: Batch, stored: Vec<Result<Bytes>>) -> Result<Writing> {
+        let on_disk = self.on_disk.take(&batch, self.free_bytes_for(&batch).await, &self.rounds).await;
         let room = self.in_flight.clone().acquire_many_owned(places_for_batch(batch.content_bytes)).await;
         let room = room.map_err(|_| error!(Io, "the restore has failed"))?;
-        Ok(self.source.env().spawn(self.clone().write_batch(batch, stored, room)))
+        Ok(self.source.env().spawn(self.clone().write_batch(batch, stored, room, on_disk)))
+    }
+
+    /// The free space where the batch may replace files. Elsewhere, no rename would give any back.
+    async fn free_bytes_for(&self, batch: &Batch) -> u64 {
+        let old =
+            batch.writes.iter().map(|write| &write.destination().folder).rfind(|folder| folder.is_old());
+        let (Some(folder), target) = (old.cloned(), self.tools.target.clone()) else { return u64::MAX };
+        let ask = move || rustix::fs::fstatvfs(target.folder(&folder, None).ok()?).ok();
+        // FUSE may not know its size.
+        let space = self.source.env().blocking(ask).await.filter(|space| space.f_blocks > 0);
+        space.map_or(u64::MAX, |space| space.f_bavail.saturating_mul(space.f_frsize))
     }
 
     async fn write_batch(
@@ -230,6 +253,7 @@ impl<S: Source> Pool<S> {
         batch: Batch,
         stored: Vec<Result<Bytes>>,
         room: OwnedSemaphorePermit,
+        _on_disk: Taken,
     ) -> Result<Vec<Notice>> {
         let written = self.write_drafts(batch, stored).await;
         let Done { mut notices, ready, .. } = written.inspect_err(|_| self.rounds.finish())?;
@@ -242,14 +266,18 @@ impl<S: Source> Pool<S> {
         // Asked after the round, all but the first to wake would find its sync begun, and want another.
         let needed = Vec::from_iter(file_systems.iter().map(|file_system| file_system.next_sync()));
         if !file_systems.is_empty() {
+            let sync = async {
+                self.rounds.until_round_ends().await;
+                for (file_system, needed) in file_systems.into_iter().zip(needed) {
+                    file_system.sync_all(self.source.env(), needed).await?;
+                }
+                Result::<()>::Ok(())
+            };
             tokio::select! {
                 biased;
                 () = self.tools.progress.until_interrupted() => self.tools.progress.ensure_wanted()?,
-                () = self.rounds.until_round_ends() => {}
+                synced = sync => synced?,
             }
-        }
-        for (file_system, needed) in file_systems.into_iter().zip(needed) {
-            file_system.sync_all(self.source.env(), needed).await?;
         }
         if !ready.is_empty() {
             let _turn = self.writers.acquire().await;

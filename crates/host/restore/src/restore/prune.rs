@@ -22,9 +22,10 @@ use rustix::{
 use super::{
     caseless::{Caseless, ignores_case},
     detour::{is_in_place, real_path},
-    folder::{Folder, is_draft},
+    folder::{Folder, is_abandoned_draft, is_draft},
     names,
     place::Place,
+    plan::Closing,
     progress::Notice,
     selection::{Position, Selection},
     source::Steps,
@@ -207,7 +208,9 @@ impl Pruner {
                     open.strangers.clear();
                 }
                 self.remove_strangers(worker)?;
-                if self.open.pop().is_some_and(|left| left.place.parent.is_some()) {
+                let left = self.open.pop().expect("the target is open").place;
+                worker.close(vec![Closing::Folder(left.clone(), None)])?;
+                if left.parent.is_some() {
                     self.scope.leave();
                     self.leave();
                 }
@@ -305,7 +308,8 @@ impl Pruner {
                     .and_then(|kind| Ok((kind, filter.omits(folder.as_fd(), name, kind)?)))
                 {
                     Ok((_, true)) => keeps_some = true,
-                    Ok(_) if matches!(name, b"." | b"..") || is_draft(name) => {}
+                    Ok(_) if matches!(name, b"." | b"..") => {}
+                    Ok(_) if is_draft(name) && !is_abandoned_draft(folder.as_fd(), name) => keeps_some = true,
                     Ok((kind, _)) => {
                         _ = strangers.insert([name, if kind.is_dir() { b"/" } else { b"" }].concat())
                     }
@@ -340,6 +344,8 @@ impl Pruner {
     /// Whether the present folder lies on what the backup saw there. A restore to another place needs no mounts.
     fn was_seen(&self, folder: &Folder, is_mount: bool) -> bool {
         match self.unsaved.mounts.get(&self.position.folder) {
+            // It is reached by another way, which the mount table shows to lead to the same folder.
+            seen if self.tools.target.writable_way_to(&folder.place).is_some() => seen.is_some(),
             Some(seen) if is_mount || self.is_in_place => {
                 seen.is_some() && *seen == self.mounts.identity_of(folder.as_fd())
             }
@@ -396,6 +402,7 @@ impl Pruner {
                 }
                 let Open { place, keeps_some, .. } = self.open.pop().expect("a folder is open");
                 self.leave();
+                worker.close(Vec::from_iter(keeps_some.then(|| Closing::Folder(place.clone(), None))))?;
                 self.remove(worker, &place.name, AtFlags::REMOVEDIR, keeps_some)?;
                 continue;
             };
@@ -455,6 +462,7 @@ impl Pruner {
         if stays || removed.is_err() {
             open.keeps_some = true;
         } else {
+            open.place.entered.get().inspect(|entered| entered.is_changed.store(!self.tools.is_dry, Relaxed));
             self.tools.progress.deleted.fetch_add(1, Relaxed);
             worker.plan(path.clone(), Change::Removed);
         }

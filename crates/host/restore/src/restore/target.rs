@@ -5,11 +5,12 @@
 //! rename, never written to, as it may be a hard link to something outside.
 
 use std::{
+    collections::HashMap,
     io,
     os::fd::{AsFd, BorrowedFd, OwnedFd},
     path::Path,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
 };
@@ -26,6 +27,7 @@ use super::{
     folder::Folder,
     place::Place,
 };
+use crate::read::SnapshotPath;
 
 /// The longest path that the kernel takes in one call, without its terminator.
 const MAX_PATH_BYTES: usize = 4095;
@@ -40,6 +42,8 @@ pub struct Target {
     pub is_new: bool,
     next_number: AtomicU64,
     pub syncs: Option<Arc<dyn Syncs>>,
+    /// The folders that it has mounted read-only, each with the route to a writable view of the same.
+    pub writable_ways: OnceLock<HashMap<SnapshotPath, Vec<u8>>>,
 }
 
 impl AsFd for Target {
@@ -53,7 +57,7 @@ impl Target {
     pub fn open(path: &Path, random: u64, syncs: Option<Arc<dyn Syncs>>) -> io::Result<Arc<Self>> {
         let Reached { folder, is_new } = reach(path, Missing::Make)?;
         let root = fs::openat(folder, ".", FOLDER_FLAGS, Mode::empty())?;
-        Ok(Arc::new(Self { root, is_new, next_number: random.into(), syncs }))
+        Ok(Arc::new(Self { root, is_new, next_number: random.into(), syncs, writable_ways: OnceLock::new() }))
     }
 
     /// For a dry run.
@@ -64,7 +68,18 @@ impl Target {
             }
             reached => (fs::openat(reached?.folder, ".", FOLDER_FLAGS, Mode::empty())?, false),
         };
-        Ok(Arc::new(Self { root, is_new, next_number: 0.into(), syncs: None }))
+        Ok(Arc::new(Self {
+            root,
+            is_new,
+            next_number: 0.into(),
+            syncs: None,
+            writable_ways: OnceLock::new(),
+        }))
+    }
+
+    pub fn writable_way_to(&self, folder: &Place) -> Option<&Vec<u8>> {
+        let may_be_mount_point = 2 * folder.depth <= MAX_PATH_BYTES;
+        self.writable_ways.get().filter(|ways| !ways.is_empty() && may_be_mount_point)?.get(&folder.path())
     }
 
     /// One that this restore doesn't use again.

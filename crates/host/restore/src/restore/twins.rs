@@ -2,7 +2,7 @@
 //! excludes under one must be safe under the other.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     ffi::OsStr,
     os::{
         fd::{AsFd, OwnedFd},
@@ -68,27 +68,50 @@ pub fn ends_of(
 }
 
 /// Leaves alone each folder that the target has mounted read-only, if all its files come back through another path.
+/// Returns those that have files of their own, each with the route to that other path.
 pub async fn pass_over_read_only(
     target: &Path,
     tree: &Tree,
     backed_up: &[SnapshotPath],
     selection: &mut Arc<Selection>,
-) {
+) -> HashMap<SnapshotPath, Vec<u8>> {
     let (prefix, chosen) = (selection.prefix.clone(), Vec::from_iter(selection.chosen.iter().cloned()));
-    let Some(target) = Target::open(target, &prefix) else { return };
+    let Some(target) = Target::open(target, &prefix) else { return HashMap::new() };
     let is_restored = |path: &SnapshotPath| {
         prefix.contains(path) && !Position::at(selection.clone(), path).is_in_excluded()
     };
     // A folder whose origin wasn't saved may show at two paths that were.
     let saved = Vec::from_iter(backed_up.iter().filter_map(|path| target.path_on_machine(path)));
-    let mut read_only = Vec::new();
+    let (mut read_only, mut ways) = (Vec::new(), HashMap::new());
+    let points = BTreeSet::from_iter(Table::read().visible().filter_map(|row| target.place_of(&row.point)));
+    // With a mount beneath one of them, the two paths don't show the same files.
+    let has_mounts = |folder: &SnapshotPath| {
+        points.range(folder..).find(|point| *point != folder).is_some_and(|point| folder.contains(point))
+    };
+    let is_chosen = |path: &SnapshotPath| {
+        [&chosen[..], backed_up]
+            .iter()
+            .all(|paths| paths.is_empty() || paths.iter().any(|it| it.contains(path)))
+    };
     for views in [Vec::from_iter(target.mounted_views()), target.read_only_views(&saved)] {
         let views = views.into_iter().filter(|(path, origin)| is_restored(path) && is_restored(origin));
         let views = Vec::from_iter(views.map(|(path, origin)| View { path, origin }));
         let spare = spare_among(tree, &views, &chosen, None).await;
         read_only.extend(spare.into_iter().map(|view| view.path).filter(|path| target.is_read_only(path)));
+        for View { path, origin } in views {
+            if is_chosen(&origin)
+                && !has_mounts(&path)
+                && !has_mounts(&origin)
+                && target.is_read_only(&path)
+                && !target.is_read_only(&origin)
+                && target.identity(&path).is_some_and(|found| target.identity(&origin) == Some(found))
+            {
+                ways.insert(path, route(&prefix, &origin));
+            }
+        }
     }
     own(selection).twins_of_excluded.extend(read_only);
+    ways
 }
 
 /// Drops the `views` whose origin the target has mounted read-only, since their files can only come back through the view.

@@ -1,7 +1,7 @@
 //! Carries out the parts of a batch. Everything here blocks.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     fs::File,
     io,
     os::fd::AsFd,
@@ -34,6 +34,8 @@ use super::{
 };
 use crate::read::{Change, Difference, SnapshotPath};
 
+type WidenedKey = (usize, (u64, u64));
+
 /// What the threads of a restore share.
 pub struct Tools {
     pub target: Arc<Target>,
@@ -42,6 +44,10 @@ pub struct Tools {
     pub overwrite: Overwrite,
     pub guard: Option<Guard>,
     pub is_dry: bool,
+    /// Whether `--delete` takes away the folders that stand where files belong.
+    pub removes_folders: bool,
+    /// The new folders that are more open than they were saved until they are closed, by depth and identity, with their modes.
+    pub widened: Mutex<BTreeMap<WidenedKey, (Arc<Place>, u16)>>,
     /// The devices and inodes of the old files with several names that were kept.
     pub kept_inodes: Mutex<HashSet<(u64, u64)>>,
     /// What gets `chattr`'s `i` or `a` at the end: folders, and files with the folders that they lie in.
@@ -50,7 +56,7 @@ pub struct Tools {
 
 impl Tools {
     pub fn new(target: Arc<Target>, progress: Arc<Progress>, overwrite: Overwrite, is_dry: bool) -> Self {
-        let (kept_inodes, to_lock) = Default::default();
+        let (removes_folders, widened, kept_inodes, to_lock) = Default::default();
         Self {
             target,
             restorer: Restorer::current(),
@@ -58,6 +64,8 @@ impl Tools {
             overwrite,
             guard: None,
             is_dry,
+            removes_folders,
+            widened,
             kept_inodes,
             to_lock,
         }
@@ -101,8 +109,6 @@ impl<'a> Worker<'a> {
             return Ok(Folder::find_root(&self.tools.target, root).map(drop)?);
         }
         let folder = Folder::enter_root(&self.tools.target, root)?;
-        // Deleting doesn't sync, and every other folder that it changes is synced when it is closed.
-        folder.entered().is_changed.store(self.tools.progress.deleted.load(Relaxed) > 0, Relaxed);
         entry.inspect(|&entry| self.open_folder(&folder, entry.clone()));
         Ok(())
     }
@@ -126,9 +132,28 @@ impl<'a> Worker<'a> {
     /// owner. Failures are named when the folder is closed. Flags wait until then, as its files would inherit them.
     fn open_folder(&self, folder: &Folder, mut entry: Entry) {
         if folder.entered().is_new {
+            if entry.permissions & 0o700 != 0o700 {
+                let key = (folder.place.depth, folder.entered().identity);
+                self.tools.widened.lock().insert(key, (folder.place.clone(), entry.permissions));
+            }
             (entry.permissions, entry.xattrs) =
                 (entry.permissions | 0o700, entry.real_xattrs().cloned().collect());
             let _ = self.tools.restorer.adorn_folder(folder, &entry);
+        }
+    }
+
+    /// For a restore that ends early, once its drafts are gone. The next may leave these folders as it finds them.
+    pub fn narrow_open_folders(tools: &'a Tools) {
+        let mut worker = Self { tools, last_folder: None, done: Done::default() };
+        let widened = std::mem::take(&mut *tools.widened.lock());
+        for (place, saved) in widened.into_values().rev() {
+            // The failure to report is the one that ended the restore.
+            if let Ok(folder) = worker.folder(&place)
+                && let Ok(found) = fs::fstat(&*folder)
+            {
+                let _ =
+                    fs::fchmod(&*folder, Mode::from_raw_mode(found.st_mode & (!0o700 | u32::from(saved))));
+            }
         }
     }
 
@@ -264,6 +289,7 @@ impl<'a> Worker<'a> {
     fn close_folder(&mut self, place: &Arc<Place>, entry: Option<&Entry>) -> Result<()> {
         let Some(entered) = place.entered.get() else { return Ok(()) };
         *entered.names.lock() = Names::none();
+        self.tools.widened.lock().remove(&(place.depth, entered.identity));
         let entry = entry.filter(|_| self.takes_attributes(place));
         if entry.is_some() || entered.is_changed.load(Relaxed) {
             let closed = self.folder(place).and_then(|folder| {

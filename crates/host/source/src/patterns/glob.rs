@@ -2,6 +2,8 @@
 
 use std::{iter::Peekable, ops::RangeInclusive, str::Chars};
 
+use icu_normalizer::{ComposingNormalizer, DecomposingNormalizer};
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Token {
     Text(String),
@@ -121,10 +123,17 @@ fn lists(ranges: &[RangeInclusive<char>], found: char) -> bool {
     ranges.iter().any(|range| range.contains(&found))
 }
 
-/// Equal for names that differ only in case.
+/// Equal for names that differ only in case, or in how their accents are encoded.
 pub fn without_case(name: &[u8]) -> String {
     // A sigma's small form depends on its place in the word.
-    String::from_utf8_lossy(name).to_lowercase().replace('ς', "σ")
+    let small = String::from_utf8_lossy(name).to_lowercase().replace('ς', "σ");
+    if small.is_ascii() { small } else { ComposingNormalizer::new_nfc().normalize(&small).into() }
+}
+
+/// The name with its accents composed, and decomposed.
+pub fn normal_forms(name: &str) -> [String; 2] {
+    [ComposingNormalizer::new_nfc().normalize(name), DecomposingNormalizer::new_nfd().normalize(name)]
+        .map(Into::into)
 }
 
 /// With its length. A byte that isn't UTF-8 counts as one character.

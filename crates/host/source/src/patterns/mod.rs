@@ -14,7 +14,7 @@ use aho_corasick::{AhoCorasick, AhoCorasickKind};
 use cairn_core::{Context, Result, ensure, error};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-pub use self::glob::without_case;
+pub use self::glob::{normal_forms, without_case};
 use self::{glob::Glob, syntax::Pattern};
 
 /// Some 300 MB: a million patterns with three names each that no other has.

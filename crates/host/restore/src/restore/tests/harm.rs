@@ -243,3 +243,15 @@ async fn a_further_name_is_not_linked_to_a_file_that_took_the_first_name_meanwhi
     let problems = source.restore(target.path(), Scope::new(&[], &[]), Arc::new(Kernel)).await.unwrap();
     assert_eq!((problems.len(), &*text(&at("ann")), &*text(&at("zoe"))), (0, "ann's", "saved"));
 }
+
+#[test]
+fn a_file_that_is_made_after_its_folder_was_listed_is_judged_like_an_old_one() {
+    use crate::restore::{Place, folder::Folder, target::Target};
+
+    let scene = tempfile::tempdir().unwrap();
+    let root = Folder::enter_root(&Target::open(scene.path(), 0, None).unwrap(), &Place::root()).unwrap();
+    let (page, (_, draft)) = (scene.path().join("page"), root.create(rustix::fs::Mode::RWXU, 0).unwrap());
+    fs::write(&page, "fresh").unwrap();
+    assert!(!draft.publish(&root, b"page", Some(&|_| true)).unwrap());
+    assert_eq!((text(&page), files_in(scene.path())), ("fresh".into(), vec![page]));
+}

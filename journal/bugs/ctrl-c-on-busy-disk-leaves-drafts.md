@@ -1,0 +1,11 @@
+# Ctrl-C on a busy disk left drafts
+
+**How it showed.** An independent test, by a model, interrupted a restore whose syncs took eight seconds. It left
+hundreds of drafts, and didn't say so.
+
+**Cause.** Batches didn't watch for the interrupt while they waited for a sync, and the command gives them three
+seconds.
+
+**Fix.** They do. If the time still runs out, the message says that drafts may be left.
+
+**Test.** No test in the project covers this. The finder's script passes.
