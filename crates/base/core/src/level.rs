@@ -17,10 +17,12 @@ impl Level {
     pub const THIRD: Self = Self(3);
     /// What 0.4.0 wrote.
     pub const FOURTH: Self = Self(4);
-    /// The first with [numbered fields](crate::numbered).
+    /// What 0.5.0 wrote. It is the first with [numbered fields](crate::numbered).
     pub const FIFTH: Self = Self(5);
+    /// It adds numbered fields to level 5's encodings.
+    pub const SIXTH: Self = Self(6);
     /// The highest level that this build supports.
-    pub const NEWEST: Self = Self::FIFTH;
+    pub const NEWEST: Self = Self::SIXTH;
 }
 
 /// Data that names no level is from the first release.

@@ -73,6 +73,18 @@ pub struct Comparison {
     /// may hold different things.
     #[n(4)]
     pub feeder: Option<u64>,
+    /// The times of peaks that parts are now far below, though not yet lost. Expiry spares the first snapshot from each on.
+    #[n(5)]
+    pub declines: Vec<Timestamp>,
+}
+
+/// What nodes may read of a snapshot's job. Unlike the ledger's entry for the job, it lasts as long as the snapshot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Numbered)]
+pub struct JobMark {
+    /// A keyed hash of the job's name, if it has one.
+    pub name: Option<SourceId>,
+    /// A keyed hash of the guest that it saves, or else of the machine that it runs on.
+    pub subject: u64,
 }
 
 /// Level 3 stores the feeder as a last hold with this time. That names no snapshot, so 0.3.0 passes over it.

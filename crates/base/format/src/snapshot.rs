@@ -22,7 +22,7 @@ use crate::{
     chunk::ChunkRef,
     keys::{HostKeys, Key, Owner},
     revision::{Erasure, Revision},
-    series::{Comparison, Contents, Doubt},
+    series::{Comparison, Contents, Doubt, JobMark},
     surroundings::Surroundings,
 };
 
@@ -72,6 +72,9 @@ pub struct Public {
     /// Set if this record has taken the place of the one that the backup wrote.
     #[n(8)]
     pub revision: Option<Revision>,
+    /// `None` in the records of releases before 0.6.0.
+    #[n(9)]
+    pub job: Option<JobMark>,
     /// Makes this a record of level 5. Any other lacks the fields that level 5 added, here and in [`Private`].
     #[serde(skip)]
     pub is_numbered: bool,

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{
-    Numbered, SnapshotId, Timestamp,
+    Numbered, SnapshotId, Timestamp, WriterId,
     envelope::{self, Envelope},
 };
 
@@ -33,6 +33,9 @@ pub struct Surroundings {
     /// The [`Self::links`] of earlier snapshots that lead nowhere now, for as long as a loss lies where they led.
     pub broken_links: Vec<Link>,
     pub covers: Vec<Cover>,
+    /// The last backup with `--force` among this one and those that it was built on, or 0.
+    #[n(12)]
+    pub last_forced: WriterId,
 }
 
 /// A mount at or above a lost path, which the snapshot that is held for the loss didn't have. Its going takes nothing away.

@@ -68,7 +68,9 @@ fn two_consolidations_of_the_same_deltas_lose_no_entry() -> Result<()> {
 
 #[test]
 fn a_dump_waits_out_an_outage_of_more_nodes_than_the_parity() -> Result<()> {
-    let mut cluster = crate::start(ClusterSpec::nodes(8))?;
+    // So many chunks make a segment that has a shard on each node.
+    let mut cluster =
+        crate::start(ClusterSpec { code: Some("6+2".into()), ..ClusterSpec::nodes(8).chunk_size(128) })?;
     let (_, expected) = stop_at(&cluster, STEPS[0])?;
     cluster.hooks().release(STEPS[0])?;
     expect_whole(&cluster, &expected)?;

@@ -100,6 +100,14 @@ impl LedgerService {
     ) -> Result<Option<Result<Outcome>>> {
         let turn = self.changes.turn.clone().lock_owned().await;
         let term = self.status().leading.ok_or_else(deposed)?;
+        // A leader that has been deposed knows nothing of what its successor has done.
+        if ticket.term > term {
+            self.raft.confirm().await?;
+        }
+        // A leader has applied all that earlier terms will ever commit.
+        if let Some(outcome) = self.replica.read().outcome_of_ticket(peer, ticket)? {
+            return Ok(Some(Ok(outcome)));
+        }
         {
             let tickets = self.changes.tickets.lock();
             let answer = tickets.answer(peer, ticket);
@@ -110,7 +118,7 @@ impl LedgerService {
         // A task of its own, so that a caller who goes away neither leaves half a change nor ends the turn early.
         let (service, (tell, told)) = (self.clone(), oneshot::channel());
         let work = async move {
-            let answer = service.commit_all(peer, &build, term, commands).await;
+            let answer = service.commit_all(peer, &build, ticket, commands).await;
             let is_final = !answer.as_ref().is_err_and(|error| error.is(ErrorKind::Unavailable));
             if is_final {
                 service.changes.tickets.lock().remember(peer, ticket, answer.clone());
@@ -126,7 +134,7 @@ impl LedgerService {
         &self,
         peer: Principal,
         build: &Build,
-        term: Term,
+        ticket: Ticket,
         commands: Vec<Command>,
     ) -> Result<Outcome> {
         // The checks mustn't rest on the state of a leader that has been deposed, or has yet to apply its log.
@@ -137,18 +145,18 @@ impl LedgerService {
         if commands.len() > 1 {
             self.rehearse(peer, commands.clone()).await?;
         }
-        let mut outcome = Outcome::Done;
-        for command in commands {
-            if self.status().leading != Some(term) {
+        let (mut outcome, count) = (Outcome::Done, commands.len());
+        for (number, command) in (1..).zip(commands) {
+            if self.status().leading != Some(ticket.term) {
                 return Err(deposed());
             }
             let (summary, changes_what_is_kept) = (command.summary(), command.changes_what_is_kept());
-            let verdict = self.propose(peer, command).await;
+            let verdict = self.propose_linked(peer, command, None, (number == count).then_some(ticket)).await;
             if changes_what_is_kept {
                 let mut tickets = self.changes.tickets.lock();
                 tickets.first_current = tickets.next;
             }
-            let verdict = verdict?;
+            let verdict = self.outcome_of(verdict?).await;
             // The ledger's own record is bounded, and a log need not be.
             tracing::info!(by = ?self.replica.read().actor(peer), done = verdict.is_ok(), "asked to {summary}");
             outcome = verdict?;

@@ -80,12 +80,12 @@ pub(crate) fn too_old() -> cairn_core::Error {
     )
 }
 
-/// Refuses what 0.4.0 would get wrong at level 5, such as a check or a recovery.
-pub(crate) fn check_knows_level_5(sender: Level) -> Result<()> {
+/// Refuses what an earlier release would get wrong at `level`, such as a check or a recovery.
+pub(crate) fn check_knows_level(sender: Level, level: Level) -> Result<()> {
     ensure!(
-        sender >= Level::FIFTH,
+        sender >= level,
         Denied,
-        "this release of Cairn can't read format level 5, which the cluster may hold; upgrade it on this machine"
+        "this release of Cairn can't read format level {level}, which the cluster may hold; upgrade it on this machine"
     );
     Ok(())
 }
@@ -150,13 +150,13 @@ fn check_build(ledger: &Ledger, peer: Principal, build: &Build, command: &Comman
         | Command::Halt
             if peer == Principal::Admin && ledger.level() >= Level::FIFTH =>
         {
-            check_knows_level_5(build.level)?
+            check_knows_level(build.level, ledger.level())?
         }
         // It would write a credential with the key of the host's name, which opens none of its snapshots.
         Command::AddOperator(OperatorSpec { role: OperatorRole::Restore(host), .. })
             if ledger.hosts().get(*host).is_some_and(Host::has_own_key) =>
         {
-            check_knows_level_5(build.level)?
+            check_knows_level(build.level, Level::FIFTH)?
         }
         // It would compare with no parent, and so never notice a loss.
         Command::OpenBackup { source, .. } | Command::Open { role: Role::Backup { source }, .. }

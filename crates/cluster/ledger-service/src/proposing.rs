@@ -6,7 +6,7 @@ use std::{
 };
 
 use cairn_core::{ErrorKind, Level, Principal, Result, error};
-use cairn_ledger::{Age, Applied, Command, Link, Outcome, Proposal, policy};
+use cairn_ledger::{Age, Applied, Command, Link, Outcome, Proposal, changes::Ticket, policy};
 use tokio::time::Instant;
 
 use crate::LedgerService;
@@ -41,7 +41,7 @@ impl Drop for Opening<'_> {
 impl LedgerService {
     /// The inner result is the ledger's verdict.
     pub(crate) async fn propose(&self, by: Principal, command: Command) -> Result<Result<Outcome>> {
-        let applied = self.propose_linked(by, command, None).await?;
+        let applied = self.propose_linked(by, command, None, None).await?;
         Ok(self.outcome_of(applied).await)
     }
 
@@ -59,6 +59,7 @@ impl LedgerService {
         by: Principal,
         command: Command,
         link: Option<Link>,
+        ticket: Option<Ticket>,
     ) -> Result<Result<Applied>> {
         let _turn = match command {
             Command::AddNode(_)
@@ -76,7 +77,8 @@ impl LedgerService {
 
         self.check_level_allows(&command)?;
         let link = link.filter(|_| self.replica.read().level() >= Level::THIRD);
-        let mut proposal = Proposal { link, ..Proposal::new(by, self.env.wall_clock(), command) };
+        let ticket = ticket.filter(|_| self.replica.read().level() >= Level::SIXTH);
+        let mut proposal = Proposal { link, ticket, ..Proposal::new(by, self.env.wall_clock(), command) };
         for _ in 0..MAX_DECISIONS {
             let mut entry = self.prepare(&mut proposal, ahead);
             if entry.is_err() {

@@ -186,7 +186,7 @@ impl LedgerService {
         if is_snapshot {
             self.check_most_are_up().await?;
         }
-        let applied = self.propose_linked(peer, command, link).await?;
+        let applied = self.propose_linked(peer, command, link, None).await?;
         let outcome = if omits_lists {
             applied.map(cairn_ledger::Applied::without_lists)
         } else {

@@ -175,7 +175,10 @@ impl LedgerService {
         let level =
             Some(self.replica.read()).filter(|ledger| ledger.is_initialised()).map(|ledger| ledger.level());
         if level.is_none_or(|level| level >= cairn_core::Level::FIFTH) {
-            crate::guards::check_knows_level_5(request.sender_level)?;
+            crate::guards::check_knows_level(
+                request.sender_level,
+                level.unwrap_or(cairn_core::Level::NEWEST),
+            )?;
         }
         let Some(state) = self.arriving.lock().add(request)? else { return Ok(()) };
         let successor = Ledger::decode(&state)?;

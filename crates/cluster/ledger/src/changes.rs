@@ -1,7 +1,8 @@
 //! What people and the schedule change: rules, holds, the list of snapshots, hosts and nodes (rule 41).
 //!
 //! A request can arrive twice, or long after its sender has asked again and gone on. So each change carries a
-//! [`Ticket`], which counts once, and only with the leader that issued it.
+//! [`Ticket`], which counts once, and only with the leader that issued it. From level 6 the ledger notes the tickets that were
+//! used, so a later leader gives a repeat its first answer too.
 //!
 //! # Rule 41: A change is applied once
 //!
@@ -29,7 +30,7 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(300);
 const PAUSE: Duration = Duration::from_millis(10);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ticket {
     pub term: u64,
     pub number: u64,

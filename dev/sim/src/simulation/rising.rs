@@ -1,4 +1,4 @@
-//! A cluster that begins at level 4, and rises to level 5 in the middle of the storm.
+//! A cluster that begins at level 4, and rises to the newest level in the middle of the storm.
 
 use std::{
     sync::{

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use cairn_core::NodeId;
-use cairn_ledger::{Command, NodeState, Policy};
+use cairn_core::{Level, NodeId};
+use cairn_ledger::{
+    Command, NodeState, Policy,
+    changes::{Change, GetTicket},
+};
 use cairn_sim::{Blueprint, Tree};
 use cairn_world::Weather;
 use tokio::time::sleep;
 
-use crate::collection::scenario;
+use crate::{collection::scenario, old_programs::request};
 
 /// A copy of every request arrives again within this time.
 const STRAY_DELAY: Duration = Duration::from_secs(4);
@@ -57,6 +60,25 @@ fn a_request_to_open_that_arrives_after_its_backup_opens_no_writer() {
             sleep(STRAY_DELAY).await;
             assert_eq!(cluster.ledger().running_backups().count(), 0);
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_later_leader_answers_a_repeated_change_without_making_it_again() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        let (snapshot, admin) = (host.back_up(&Tree::of(0..4)).await?, &cluster.admin.ledger);
+        let (used, unused) = (admin.ask(GetTicket).await?, admin.ask(GetTicket).await?);
+        let forget = async |ticket| {
+            let last = request(Level::NEWEST, Command::Forget(vec![snapshot]));
+            let answer = admin.ask(Change { ticket, rests_on_reading: false, earlier: vec![], last }).await;
+            answer.map(|answer| answer.is_some_and(|answer| answer.outcome.is_ok()))
+        };
+        assert!(forget(used).await?);
+        cluster.restart(cluster.leader().unwrap().id);
+        admin.submit(Command::Undelete(vec![snapshot])).await?;
+        assert_eq!([forget(used).await?, forget(unused).await?], [true, false]);
+        assert!(cluster.ledger().snapshots().get(snapshot).is_some());
         Ok(())
     });
 }

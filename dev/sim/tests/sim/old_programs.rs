@@ -44,7 +44,7 @@ async fn ask_as_0_2_0(cluster: &TestCluster) -> Result<()> {
     cluster.admin.env.call(&leader, &request).await.map(drop)
 }
 
-fn request(level: Level, command: Command) -> Submit {
+pub fn request(level: Level, command: Command) -> Submit {
     Submit {
         command,
         map_version: 0,
@@ -112,7 +112,7 @@ fn level_5_names_an_old_host_and_waits_until_it_is_upgraded_or_the_admin_cuts_it
                 true => read_at(Level::FOURTH, &old.ledger).await.unwrap(),
                 false => cluster.admin.ledger.ask(Raise { clients: true }).await.unwrap(),
             }
-            cluster.until("the level rises", async || cluster.ledger().level() == Level::FIFTH).await;
+            cluster.until("the level rises", async || cluster.ledger().level() == Level::NEWEST).await;
             expect_told_to_upgrade(read_at(Level::THIRD, &old.ledger).await);
             expect_told_to_upgrade(ask_as_0_2_0(&cluster).await);
             read_at(Level::FOURTH, &recent.ledger).await.unwrap();

@@ -181,6 +181,16 @@ fn the_same_holds_for_a_cluster_of_level_4() -> Result<()> {
 }
 
 #[test]
+fn the_same_holds_for_a_cluster_of_level_5_and_its_erasure_stays() -> Result<()> {
+    expect_guards_outlast_the_rise("level5-erased", 6)?;
+    let released = Released::open("level5-erased")?;
+    let db = Client { config: released.cluster.path("db.toml"), ..released.host.clone() };
+    let [kept, erased] = ["kept", "erased"].map(|name| db.run(&["find", name]));
+    assert!(kept?.stdout.contains("homes/kept") && !erased?.stdout.contains("homes/erased"));
+    Ok(())
+}
+
+#[test]
 fn dumps_that_level_4_kept_apart_still_restore_and_expire_nothing() -> Result<()> {
     let mut released = Released::open("level4-dumps")?;
     let admin = released.cluster.admin().clone();

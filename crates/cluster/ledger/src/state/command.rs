@@ -16,7 +16,7 @@ use super::{
     Acknowledgement, Adoption, Age, Batch, Decision, Intent, Link, NodeSpec, OperatorSpec, PackSet, Policy,
     Reliance, Role, Settings, SlotMove,
 };
-use crate::PackList;
+use crate::{PackList, changes::Ticket};
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Numbered)]
@@ -34,11 +34,14 @@ pub struct Proposal {
     /// From level 3, by the leader's monotonic clock.
     #[serde(default)]
     pub age: Age,
+    /// From level 6, on the last command of a change.
+    #[n(7)]
+    pub ticket: Option<Ticket>,
 }
 
 impl Proposal {
     pub fn new(by: Principal, time: Timestamp, command: Command) -> Self {
-        Self { by, time, command, decision: None, link: None, age: Age(0) }
+        Self { by, time, command, decision: None, link: None, age: Age(0), ticket: None }
     }
 }
 

@@ -42,7 +42,7 @@ rows::rows!(Ledger {
         31 kept_locks: Rows,
         32 single_voter_commits: Rows,
     }
-    catalog { 25 audit: Rows }
+    catalog { 25 audit: Rows, 33 used_tickets: Rows }
     unstored { lacks_catalog }
 });
 

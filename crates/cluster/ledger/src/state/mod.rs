@@ -61,6 +61,7 @@ mod snapshots;
 mod stored;
 #[cfg(test)]
 mod tests;
+mod tickets;
 mod tombstones;
 mod trash;
 mod view;
@@ -187,6 +188,10 @@ pub struct Ledger {
     #[n(32)]
     #[serde(with = "cautious")]
     single_voter_commits: imbl::Vector<Deed>,
+    /// Who made each of the latest changes, and its outcome.
+    #[n(33)]
+    #[serde(with = "cautious")]
+    used_tickets: imbl::OrdMap<crate::changes::Ticket, (Principal, Outcome)>,
 }
 
 impl Ledger {
@@ -205,7 +210,7 @@ impl Ledger {
         assert!(position > self.position, "the ledger went back from {} to {position}", self.position);
         assert!(self.has_catalog(), "a command needs the catalog");
         self.position = position;
-        let Proposal { by, time, command, decision, link, age } = proposal;
+        let Proposal { by, time, command, decision, link, age, ticket } = proposal;
         self.age = self.age.max(age);
         self.admit(by)?;
         command.check_logged_access(by)?;
@@ -228,6 +233,7 @@ impl Ledger {
             self.audit.add(&self.actor(by), event, self.level());
         }
         link.into_iter().for_each(|link| self.extend_history(link));
+        ticket.into_iter().for_each(|ticket| self.note_ticket(by, ticket, &outcome));
         Ok(outcome)
     }
 

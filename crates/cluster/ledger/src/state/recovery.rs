@@ -270,6 +270,7 @@ impl Ledger {
             growth: _,
             stopped: _,
             single_voter_commits: _,
+            used_tickets: _,
             declared_gone: _,
             lacks_catalog: _,
         } = self;

@@ -4,7 +4,7 @@
 //!
 //! At level 2 both are written in that level's frozen types, so that the release that wrote them can still read them. Level 3 has the
 //! original fields of the types in memory. Level 4 adds commands at the end, and its state is level 3's followed by its [`Additions`].
-//! Level 5 has every field, under its number.
+//! From level 5, every field is written under its number.
 
 use cairn_core::{
     Level, Result, ensure,
@@ -82,10 +82,10 @@ impl Proposal {
 
     /// The lowest level at which this can be written.
     pub fn level(&self) -> Level {
-        [Level::SECOND, Level::THIRD, Level::FOURTH]
+        [Level::SECOND, Level::THIRD, Level::FOURTH, Level::FIFTH]
             .into_iter()
             .find(|&level| self.try_encode(level).is_some())
-            .unwrap_or(Level::FIFTH)
+            .unwrap_or(Level::SIXTH)
     }
 
     /// The entry for the log of a cluster at `level`.
@@ -105,6 +105,7 @@ impl Proposal {
                 Some(envelope::encode(&(LEVEL_MARK, Level::SECOND, self.frozen::<level2::Proposal>()?)))
             }
             _ if level < self.command.first_level() => None,
+            Level::FIFTH if self.ticket.is_some() => None,
             Level::THIRD | Level::FOURTH => envelope::encode_exactly(&(LEVEL_MARK, level, self)),
             _ => Some([&[LEVEL_MARK, level.0], &numbered::encode(self)[..]].concat()),
         }

@@ -62,8 +62,15 @@ impl Bench {
             _ => crate::policy::decide(&self.0, &Default::default(), by, &command, 0)
                 .map_err(|error| error.kind)?,
         };
-        let proposal =
-            Proposal { by, time: Timestamp(position.0), command, decision, link, age: Default::default() };
+        let proposal = Proposal {
+            by,
+            time: Timestamp(position.0),
+            command,
+            decision,
+            link,
+            age: Default::default(),
+            ticket: None,
+        };
         for level in [proposal.level(), Level::NEWEST] {
             assert_eq!(Proposal::decode(&proposal.encode(level).unwrap()).unwrap(), proposal);
         }

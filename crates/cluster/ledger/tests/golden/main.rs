@@ -1,7 +1,7 @@
 //! Logs that pin the state that each command gives. If one fails, replicas of two builds would disagree.
 //!
 //! A line is `state HEX`, or `COMMAND VERDICT DIGEST HEX` for an entry and the state after it. The releases wrote
-//! `level1.log` to `level4.log`, which must never change. The newest level's may change until it is released:
+//! `level1.log` to `level5.log`, which must never change. The newest level's may change until it is released:
 //! `CAIRN_REWRITE_GOLDEN=1 cargo test -p cairn-ledger --test golden` writes it, from [`script`].
 
 mod erasure;
@@ -11,7 +11,7 @@ mod script;
 use std::collections::BTreeSet;
 
 use cairn_core::{Build, LedgerId, Level, NodeId, Position, Principal, SourceId, Timestamp};
-use cairn_ledger::{Command, Intent, Ledger, Link, NodeState, Proposal, SlotMove, policy};
+use cairn_ledger::{Command, Intent, Ledger, Link, NodeState, Proposal, SlotMove, changes::Ticket, policy};
 use cairn_world::Dice;
 use serde::{Deserialize, Deserializer, de};
 
@@ -68,6 +68,11 @@ fn the_fourth_releases_log_gives_the_states_that_it_gave_then() {
 }
 
 #[test]
+fn the_fifth_releases_log_gives_the_states_that_it_gave_then() {
+    assert_eq!(replay(include_str!("level5.log"), Level::FIFTH).len(), 89, "level 5 has 89 commands");
+}
+
+#[test]
 fn the_log_of_the_newest_level_gives_the_states_that_it_gave_when_it_was_written() {
     let path = newest_log();
     if std::env::var_os("CAIRN_REWRITE_GOLDEN").is_some() {
@@ -81,16 +86,17 @@ fn the_log_of_the_newest_level_gives_the_states_that_it_gave_when_it_was_written
 }
 
 #[test]
-fn level_4_refuses_the_commands_that_it_lacks() {
-    let known = BTreeSet::from_iter(include_str!("level4.log").lines().flat_map(|it| it.split(' ').next()));
+fn levels_4_and_5_refuse_the_commands_that_they_lack() {
     let log = std::fs::read_to_string(newest_log()).unwrap();
-    for line in log.lines().filter(|line| !known.contains(line.split(' ').next().unwrap())) {
-        let proposal = Proposal::decode(&hex::decode(line.rsplit(' ').next().unwrap()).unwrap()).unwrap();
-        assert!(
-            proposal.encode(Level::FOURTH).is_err(),
-            "add {} to `first_level`",
-            name_of(&proposal.command)
-        );
+    for (level, released) in
+        [(Level::FOURTH, include_str!("level4.log")), (Level::FIFTH, include_str!("level5.log"))]
+    {
+        let known = BTreeSet::from_iter(released.lines().flat_map(|it| it.split(' ').next()));
+        for line in log.lines().filter(|line| !known.contains(line.split(' ').next().unwrap())) {
+            let proposal = Proposal::decode(&hex::decode(line.rsplit(' ').next().unwrap()).unwrap()).unwrap();
+            let proposal = Proposal { ticket: None, ..proposal };
+            assert!(proposal.encode(level).is_err(), "add {} to `first_level`", name_of(&proposal.command));
+        }
     }
 }
 
@@ -169,6 +175,7 @@ fn write_newest_level() -> String {
                 _ => None,
             };
             let proposal = Proposal {
+                ticket: command.is_change().then(|| Ticket { term: 1, number: ledger.position().0 }),
                 by,
                 time: Timestamp(ledger.position().0 % 100_000),
                 command,

@@ -19,7 +19,8 @@ impl Log {
         let Ok(decision) = policy::decide(&self.0, &Default::default(), by, &command, 0) else {
             return false;
         };
-        let proposal = Proposal { by, time: Timestamp(1), command, decision, link: None, age: Age(1) };
+        let proposal =
+            Proposal { by, time: Timestamp(1), command, decision, link: None, age: Age(1), ticket: None };
         let line = apply(&mut self.0, &proposal.encode(Level::NEWEST).unwrap());
         self.1.push(line.clone());
         line.contains(" Ok ")

@@ -76,10 +76,12 @@ impl Job {
                 holds,
                 is_import: self.is_import,
                 feeder: None,
+                declines: Vec::new(),
             }),
             expires_nothing: series.doubt(self).filter(|_| series.level >= Level::FIFTH),
             owner: keys.owner,
             revision: None,
+            job: (series.level >= Level::SIXTH).then(|| self.mark(keys)),
             is_numbered: series.level >= Level::FIFTH,
         };
         let emptied = losses.iter().filter(|loss| loss.unmounted.is_some() || survey.is_empty(&loss.path));

@@ -23,7 +23,7 @@ use cairn_core::{Level, Result, SnapshotId, SourceId, Timestamp, WriterId, ensur
 use cairn_format::{
     chunk::Chunk,
     keys::HostKeys,
-    series::{Doubt, short_id},
+    series::{Doubt, JobMark, short_id},
     snapshot::{Details, Private, Public, SnapshotRecord, open_note, seal_note},
     surroundings::Surroundings,
 };
@@ -134,6 +134,14 @@ impl Job {
 
     fn lists(&self, keys: &HostKeys) -> Option<u64> {
         (!self.lists.is_empty()).then(|| hash(keys, "lists", &self.lists))
+    }
+
+    fn mark(&self, keys: &HostKeys) -> JobMark {
+        let subject = match &self.guest {
+            Some(guest) => hash(keys, "subject guest", guest),
+            None => hash(keys, "subject machine", &self.machine),
+        };
+        JobMark { name: self.name.as_ref().map(|name| name_id(keys, name)), subject }
     }
 
     /// The part of its record that is known before the pass.

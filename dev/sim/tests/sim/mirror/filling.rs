@@ -53,7 +53,7 @@ fn a_mirror_of_hosts_with_own_keys_stops_an_older_fill_and_fills_no_cluster_that
         crate::old_programs::read_at(Level::FOURTH, &old.ledger).await.unwrap();
         build.store(5, Relaxed);
         cluster.restart(cluster.machines()[0].id);
-        let has_risen = async || cluster.leader().is_some() && cluster.ledger().level() == Level::FIFTH;
+        let has_risen = async || cluster.leader().is_some() && cluster.ledger().level() == Level::NEWEST;
         cluster.until("the level has risen", has_risen).await;
         let push = async || {
             let (address, access, delay, bytes_per_second) = (URL.parse().unwrap(), None, None, None);
