@@ -19,6 +19,7 @@ use crate::{
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
 const EIO: i32 = 5;
 const EMFILE: i32 = 24;
+const EROFS: i32 = 30;
 
 type Names = BTreeMap<String, Arc<Mutex<Inode>>>;
 
@@ -86,6 +87,7 @@ struct State {
     tripwire: Option<(usize, Box<dyn FnOnce() + Send>)>,
     arm: Arm,
     is_dead: bool,
+    is_read_only: bool,
     is_out_of_inodes: bool,
     is_out_of_descriptors: bool,
     /// Reads of the files whose names end in one of these fail.
@@ -197,7 +199,7 @@ impl Drive {
     /// Mounts another disk in this one's place, while processes run. Files that are open stay those of the old one.
     pub fn swap_for(&self, image: &Image) {
         let mut state = self.state.lock();
-        (state.is_dead, state.hidden) = (false, None);
+        (state.is_dead, state.is_read_only, state.hidden) = (false, false, None);
         state.remounts += 1;
         state.folders.clear();
         for (path, files) in &image.0 {
@@ -307,6 +309,11 @@ impl Drive {
         self.state.lock().is_out_of_descriptors = is_out;
     }
 
+    /// As a file system that was remounted after an error: changes fail with `EROFS`, and a sync drops what it should have written.
+    pub fn set_read_only(&self, is_read_only: bool) {
+        self.state.lock().is_read_only = is_read_only;
+    }
+
     /// Makes every call fail with `EIO`, until [`Drive::revive`].
     pub fn die(&self) {
         self.state.lock().is_dead = true;
@@ -332,6 +339,7 @@ impl Drive {
     /// Calls off every fault and limit, and the actions still to come.
     pub fn mend(&self) {
         self.set_mounted(true);
+        self.set_read_only(false);
         let mut state = self.state.lock();
         (state.is_dead, state.is_out_of_inodes, state.failing_folder_syncs) = (false, false, 0);
         (state.is_out_of_descriptors, state.unreadable, state.hangs_until) = (false, &[], None);
@@ -406,6 +414,9 @@ impl Handle {
 
     fn changing(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = self.reading()?;
+        if state.is_read_only {
+            return Err(io::Error::from_raw_os_error(EROFS));
+        }
         match state.tripwire.take() {
             Some((0, action)) => {
                 drop(state);
@@ -591,6 +602,9 @@ impl File for OpenFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        if self.handle.reading()?.is_read_only {
+            self.inode.lock().fail_sync();
+        }
         let mut state = self.handle.changing()?;
         if state.failing_syncs > 0 {
             state.failing_syncs -= 1;

@@ -254,7 +254,7 @@ impl Net {
                 shaped.bytes[direction] += turn;
                 let free_at = &mut shaped.free_at[direction];
                 *free_at = Instant::now().max(*free_at)
-                    + Duration::from_nanos(turn * 1_000_000_000 / link.bytes_per_second);
+                    + Duration::from_nanos(turn * 1_000_000_000 / shaped.link.bytes_per_second);
                 *free_at
             };
             let time = done - Instant::now();

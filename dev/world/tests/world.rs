@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{ErrorKind, NodeId, Principal};
 use cairn_env::{Router, rpc};
-use cairn_world::{Drive, Process, Weather, World};
+use cairn_world::{Drive, Link, Process, Weather, World};
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::sleep};
@@ -143,6 +143,45 @@ fn what_a_failed_sync_dropped_is_readable_but_never_durable() {
     assert_eq!(drive.mount().read("log").unwrap().unwrap(), b"new");
     drive.lose_power();
     assert_eq!(drive.mount().read("log").unwrap().unwrap(), b"old");
+}
+
+#[test]
+fn a_read_only_drive_takes_no_change_and_drops_what_was_not_synced() {
+    let drive = Drive::new(1);
+    drive.mount().replace("log", b"old").unwrap();
+    let file = drive.mount().open("log").unwrap();
+    file.write_at(b"new", 0).unwrap();
+    drive.set_read_only(true);
+    for outcome in [file.sync(), file.write_at(b"x", 0), drive.mount().remove("log")] {
+        assert_eq!(outcome.unwrap_err().kind(), std::io::ErrorKind::ReadOnlyFilesystem);
+    }
+    drive.lose_power();
+    assert_eq!(drive.mount().read("log").unwrap().unwrap(), b"old");
+}
+
+#[derive(Serialize, Deserialize)]
+struct Upload(String);
+rpc!(Upload, "test.upload", Members, ());
+
+#[test]
+fn a_message_in_flight_speeds_up_once_its_link_is_mended() {
+    World::run(1, async |world| {
+        let (server, mut router) = (world.start("server", Principal::Node(NodeId(1))), Router::default());
+        router.on(&Arc::new(()), |_, _, _: Upload| async { Ok(()) });
+        server.serve(Arc::new(router));
+        let set_rate = |bytes_per_second| {
+            world.net().set_link("server", Link { bytes_per_second, delay: Duration::ZERO })
+        };
+        set_rate(50_000);
+        let (env, to) = (world.start("client", Principal::Admin).env(), server.endpoint());
+        let mending = async {
+            sleep(SECOND).await;
+            set_rate(u64::MAX);
+        };
+        let upload = Upload("x".repeat(1 << 20));
+        tokio::join!(env.call(&to, &upload), mending).0.unwrap();
+        assert!(world.elapsed() < SECOND * 2);
+    });
 }
 
 #[test]
