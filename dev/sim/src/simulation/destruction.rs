@@ -121,6 +121,9 @@ impl Storm {
         run.judge.set_harm_hidden(true);
         if is_for_shards && dice.chance(0.3) {
             drive.set_mounted(false)
+        } else if is_for_shards && dice.chance(0.4) {
+            run.note("fault: read-only disk");
+            drive.set_read_only(true)
         } else {
             drive.die()
         }
@@ -128,6 +131,7 @@ impl Storm {
         sleep(dice.up_to(SECOND * 5)).await;
         if dice.chance(0.4) {
             drive.revive();
+            drive.set_read_only(false);
             return drive.set_mounted(true);
         }
         run.note("fault: dead disk replaced");

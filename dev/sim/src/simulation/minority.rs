@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use cairn_core::{ErrorCode, Level, NodeId, Principal};
 use cairn_env::Env;
-use cairn_ledger::{Command, LedgerClient, keeping::GetRetention};
+use cairn_ledger::{Command, LOST_LEDGER_HOLD, LedgerClient, keeping::GetRetention};
 use cairn_node::LEDGER_FOLDER;
 use cairn_recovery::{Wish, take_over};
 use tokio::time::{sleep, timeout};
@@ -48,6 +48,10 @@ pub async fn cut_off(run: &Run) {
     net.partition(&names(few), &["rescuer.*"]);
 
     let is_replaced = most.len() > few.len() && dice.chance(0.5);
+    // In a large cluster only the voters have the catalog, and they may all be among the few.
+    let has_catalog =
+        |&node: &NodeId| cluster.machine(node).replica().is_some_and(|it| it.read().has_catalog());
+    let must_hold_all = is_replaced && !most.iter().any(has_catalog);
     if is_replaced {
         recovery::note_packs_out_of_reach(run, few.iter().copied().collect()).await;
         let outcome = cluster.recover_with(Wish { anew: true, gone: Vec::new() }).await;
@@ -59,6 +63,13 @@ pub async fn cut_off(run: &Run) {
     net.heal();
     if is_replaced {
         recovery::finish(run).await;
+    }
+    if must_hold_all {
+        let admin = cluster.reconnected().admin.ledger;
+        let holds = admin.ask(GetRetention).await.expect("P6: the ledger is back").holds;
+        assert!(holds.0.contains_key(LOST_LEDGER_HOLD), "P7: a recovery without a catalog holds nothing");
+        admin.submit(Command::ReleaseHold(LOST_LEDGER_HOLD.into())).await.expect("P6: the ledger is back");
+        run.note("recovery: without any catalog");
     }
     run.is_recovering.store(false, Ordering::Relaxed);
 }

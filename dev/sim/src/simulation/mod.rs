@@ -180,6 +180,15 @@ impl Scenario {
         if seed % 13 == 12 && !begins_at_level_4 { scenario.over_sites(dice) } else { scenario }
     }
 
+    fn features(&self) -> impl Iterator<Item = &'static str> {
+        let features = [
+            ("seeds with a lock", matches!(self.guard, Some(Guard::Lock(_)))),
+            ("seeds with sites", self.sites.is_some()),
+            ("seeds with journals", self.disks > 0),
+        ];
+        features.into_iter().filter_map(|(feature, is_drawn)| is_drawn.then_some(feature))
+    }
+
     /// With fewer nodes the ledger has one voter, whose disk only `cairn recover` can replace.
     fn bears_a_lost_disk(&self) -> bool {
         self.nodes >= 3 && self.code.parity > 0
@@ -381,6 +390,7 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
         }
         let mut tally = run.tally.lock().clone();
         tally.extend(world.steps());
+        tally.extend(scenario.features().map(|feature| (feature, 1)));
         tally.insert("simulated seconds", world.elapsed().as_secs() as usize);
         (world.fingerprint(), tally)
     })

@@ -48,9 +48,17 @@ fn some_storms_see_the_level_rise() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..3 {
-        assert_eq!(simulate(seed), simulate(seed));
+    let mut features = vec!["seeds with a lock", "seeds with sites", "seeds with journals"];
+    // Every thirteenth seed may have sites.
+    for seed in (0..3).chain((12..400).step_by(13)) {
+        let run = simulate(seed);
+        assert_eq!(run, simulate(seed));
+        features.retain(|feature| !run.1.contains_key(feature));
+        if features.is_empty() {
+            return;
+        }
     }
+    panic!("there are no {features:?}");
 }
 
 /// The example in `docs/testing.md`.

@@ -368,3 +368,28 @@ fn an_observer_sends_an_earlier_releases_listing_to_the_leader() {
         assert!(matches!(answer, Ok(Routed::Redirect(Some(_)))));
     });
 }
+
+#[test]
+fn a_recovery_with_every_voter_behind_a_cut_holds_everything_also_after_the_merge() {
+    World::run(1, async |world| {
+        let mut blueprint = Blueprint::new(11);
+        blueprint.configure = Arc::new(|config| config.ledger.snapshots_on_every_node = 0);
+        let cluster = TestCluster::start(&world, blueprint).await;
+        let (host, tree) = (cluster.enrol("web").await, Tree::of(0..4));
+        let snapshot = host.back_up(&tree).await.unwrap();
+        cluster.enrol("db").await;
+        sleep(SECOND * 5).await;
+        let voters = cluster.admin.ledger.ask(GetStatus).await.unwrap().voters;
+        let side = |votes| {
+            let nodes = (1..=11).map(NodeId).filter(|node| voters.contains(node) == votes);
+            Vec::from_iter(nodes.map(|node| format!("node{node}")))
+        };
+        world.net().partition(&side(true), &[side(false), vec!["rescuer.*".into()]].concat());
+        cluster.recover(true).await.unwrap();
+
+        world.net().heal();
+        assert_eq!(cluster.recover(true).await, Ok(vec![]));
+        assert!(cluster.ledger().holds().0[LOST_LEDGER_HOLD].snapshots.contains(&snapshot));
+        host.restore(snapshot, &tree).await.unwrap();
+    });
+}
