@@ -29,7 +29,7 @@ pub fn swap_for_empty(disk: &Path) -> Result<()> {
 
 /// Like `swap_for_empty`, but the new folder is a copy of `source`.
 pub fn swap_for_copy(disk: &Path, source: &Path) -> Result<()> {
-    let copy = source.with_extension("next");
+    let copy = disk.with_extension("next");
     replace_with_copy(&copy, source)?;
     swap(disk, || fs::rename(&copy, disk))
 }

@@ -170,6 +170,11 @@ fn a_short_run_is_excused_only_what_it_left_to_chance() {
     assert_eq!(passes(events.filter(|event| !matches!(event, Event::Rewound)).collect()), [false, true]);
     assert_eq!(passes(with("backup", &backed_up("t", "other", Ending::Succeeded))), [false, false]);
     assert_eq!(passes(Vec::new()), [false, false]);
+    let events = sound_record().into_iter().map(|(_, event)| event);
+    assert_eq!(
+        passes(events.filter(|event| !matches!(event, Event::AwaitedSalvage { .. })).collect()),
+        [false, false]
+    );
 }
 
 #[test]

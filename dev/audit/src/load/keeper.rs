@@ -81,6 +81,17 @@ impl Keeper {
         Ok(())
     }
 
+    /// Puts P2, P3 and P4 to the test once the faults have ended, since those may have spoilt each earlier try.
+    pub fn test_the_index(&self) -> Result<()> {
+        wait_until(|| {
+            let is_quiet = self.is_quiet()?;
+            if is_quiet {
+                each_at_once(&self.crash_backups()?, |source| self.reuse(source))?;
+            }
+            Ok(is_quiet)
+        })
+    }
+
     pub fn close(&self) -> Result<()> {
         let is_settled =
             |status: Status| status.healthy && status.unsettled_writers == 0 && !status.collecting;

@@ -45,7 +45,7 @@ pub struct Setup {
     pub init_options: Vec<String>,
     /// The nodes split the index and the ledger as those of a large store do.
     pub acts_large: bool,
-    /// Each node gets a [`Volume`] and a group id. The process must be isolated.
+    /// Each node gets its [`Volume`]s and a group id. The process must be isolated.
     pub has_machines: bool,
 }
 
@@ -76,8 +76,8 @@ pub struct Node {
     pub log: PathBuf,
     acts_large: bool,
     process: Option<Process>,
-    /// It comes after the process, so that it is dropped last.
-    pub volume: Option<Volume>,
+    /// One for its folder and one for its disks, so that it keeps a journal. They come after the process, to be dropped last.
+    pub volumes: Vec<Volume>,
 }
 
 /// The part of `cairn status` that decides what happens next. An earlier release leaves some of it out.
@@ -178,8 +178,10 @@ impl Cluster {
         self.nodes_made += 1;
         let name = format!("node{}", self.nodes_made);
         let (dir, has_machines) = (self.dir.join(&name), self.setup.has_machines);
-        let (log, volume) =
-            (dir.with_extension("log"), has_machines.then(|| Volume::create(&dir)).transpose()?);
+        let (log, folders) =
+            (dir.with_extension("log"), [dir.clone(), self.dir.join(format!("{name}-disks"))]);
+        let volumes =
+            folders.iter().filter(|_| has_machines).map(|it| Volume::create(it)).collect::<Result<_>>()?;
         let dir = if has_machines { dir.join("node") } else { dir };
         let disks = (0..self.disks).map(|disk| dir.join("disks").join(disk.to_string())).collect();
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
@@ -198,13 +200,16 @@ impl Cluster {
             log,
             acts_large: self.setup.acts_large,
             process: None,
-            volume,
+            volumes,
         })
     }
 
     fn launch(&mut self, mut node: Node) -> Result<()> {
         let settings = node.dir.join("node.toml");
         set(&settings, "listen", behind_relay(node.address).to_string())?;
+        if let [_, for_disks] = &node.volumes[..] {
+            std::os::unix::fs::symlink(&for_disks.0, node.dir.join("disks"))?;
+        }
         if !node.disks.is_empty() {
             node.disks.iter().try_for_each(fs::create_dir_all)?;
             set(&settings, "disks", toml::Value::try_from(&node.disks)?)?;
@@ -366,13 +371,18 @@ impl Node {
 
     /// Keeps a power cut from undoing what the audit has done to its files.
     pub fn sync(&self) -> Result<()> {
-        self.volume.iter().try_for_each(Volume::sync)
+        self.volumes.iter().try_for_each(Volume::sync)
     }
 
-    /// On a volume of its own, this is a power cut.
+    /// On volumes of its own, this is a power cut.
     pub fn kill(&mut self) -> Result<()> {
         self.signal(Signal::KILL)?;
         self.process = None;
-        self.volume.iter().try_for_each(Volume::cut_power)
+        self.volumes.iter().try_for_each(Volume::cut_power)
+    }
+
+    pub fn has_journalled_shards(&self) -> bool {
+        let mut files = fs::read_dir(self.dir.join("data/store/journal")).into_iter().flatten().flatten();
+        files.any(|file| file.metadata().is_ok_and(|it| it.len() > 0))
     }
 }

@@ -162,6 +162,7 @@ fn play(options: &Options) -> Result<bool> {
             || each_at_once(players.iter().chain(&newer), |play| play(duration)).map(drop),
         )?,
     }
+    keeper.test_the_index()?;
     if options.act_large {
         expect_large(&cluster, &recorder)?;
     }

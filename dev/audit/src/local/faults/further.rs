@@ -10,10 +10,10 @@ use super::{Fault, ROTTING, begin};
 use crate::{
     command::{Process, run},
     disk::{rot, swap_for_empty},
-    load::random_time,
+    load::{each_at_once, random_time},
     local::{
         cluster::{Cluster, DISK_NOTICE, Node},
-        machine::{self, Cut},
+        machine::{self, Cut, Volume},
     },
 };
 
@@ -110,7 +110,7 @@ fn fail_syncs(nodes: &mut [Node]) -> Result<()> {
 /// A disk is away for a while, and returns with what it had.
 fn unplug(node: &mut Node) -> Result<()> {
     let Some(disk) = fastrand::choice(&node.disks) else { return Ok(()) };
-    let aside = node.dir.join("unplugged");
+    let aside = disk.with_extension("unplugged");
     fs::rename(disk, &aside)?;
     sleep(DISK_NOTICE + random_time(0..8000));
     fs::rename(aside, disk)?;
@@ -157,20 +157,28 @@ fn cancel_drain(cluster: &mut Cluster) -> Result<()> {
 /// The thaw is left to a process outside the audit's group, so that it comes even if the audit is killed.
 fn hang(node: &Node) -> Result<()> {
     let script = format!("fsfreeze -f \"$0\" && sleep {}; fsfreeze -u \"$0\"", fastrand::u8(2..30));
-    let volume = node.volume.as_ref().context("this fault needs --machines")?;
-    run(Command::new("sh").args(["-c", &script]).arg(&volume.0).process_group(0))
+    let freeze =
+        |volume: &Volume| run(Command::new("sh").args(["-c", &script]).arg(&volume.0).process_group(0));
+    each_at_once(some_volumes(node)?, freeze).map(drop)
+}
+
+/// Both of a node's volumes, or just the one for shards.
+fn some_volumes(node: &Node) -> Result<&[Volume]> {
+    node.volumes.get(fastrand::usize(..2)..2).context("this fault needs --machines")
 }
 
 /// Something else takes all of a node's room, and its power fails meanwhile.
 fn fill(node: &mut Node) -> Result<()> {
-    let filler = node.volume.as_ref().context("this fault needs --machines")?.0.join("filler");
-    // This fails once it has taken all that there is.
-    let _ =
-        rustix::fs::fallocate(fs::File::create(&filler)?, rustix::fs::FallocateFlags::empty(), 0, 1 << 40);
+    let fillers = Vec::from_iter(some_volumes(node)?.iter().map(|volume| volume.0.join("filler")));
+    for filler in &fillers {
+        // This fails once it has taken all that there is.
+        let _ =
+            rustix::fs::fallocate(fs::File::create(filler)?, rustix::fs::FallocateFlags::empty(), 0, 1 << 40);
+    }
     node.sync()?;
     sleep(random_time(2000..10_000));
     crash(std::slice::from_mut(node), Duration::ZERO, 6000)?;
-    fs::remove_file(filler)?;
+    fillers.iter().try_for_each(fs::remove_file)?;
     node.sync()
 }
 

@@ -200,6 +200,11 @@ impl<'a> Injector<'a> {
         }
         let victims = &mut cluster.nodes[..count];
         victims.iter_mut().try_for_each(|node| begin(fault, node))?;
+        for _ in
+            victims.iter().filter(|node| matches!(fault, Killed | RackDown) && node.has_journalled_shards())
+        {
+            recorder.note(Event::Fault("a node lost power with shards in its journal".into()))?;
+        }
         sleep(random_time(100..5000));
         victims.iter_mut().try_for_each(|node| end(fault, node))
     }
