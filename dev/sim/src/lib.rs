@@ -15,5 +15,5 @@ pub use cairn_world::World;
 pub use cluster::{Blueprint, Machine, TestCluster};
 pub use host::{Backup, Host};
 pub use image::Twins;
-pub use simulation::{Tally, simulate};
+pub use simulation::{Tally, features_of, simulate};
 pub use tree::Tree;

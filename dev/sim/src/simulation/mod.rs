@@ -307,6 +307,11 @@ impl Drop for Replay {
     }
 }
 
+/// Some of what a seed draws, as its tally names it.
+pub fn features_of(seed: u64) -> Vec<&'static str> {
+    World::run(seed, async |world| Scenario::draw(seed, world.dice()).features().collect())
+}
+
 /// Runs a seed, and panics if it breaks a promise. Returns the run's fingerprint and what happened in it.
 pub fn simulate(seed: u64) -> (u64, Tally) {
     let _on_failure = Replay(seed);

@@ -32,7 +32,7 @@ mod successors;
 mod uncommitted;
 mod upgrade;
 
-use cairn_sim::{Blueprint, TestCluster, Tree, World, simulate};
+use cairn_sim::{Blueprint, TestCluster, Tree, World, features_of, simulate};
 
 const QUICK_SEEDS: u64 = 28;
 
@@ -48,17 +48,11 @@ fn some_storms_see_the_level_rise() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    let mut features = vec!["seeds with a lock", "seeds with sites", "seeds with journals"];
-    // Every thirteenth seed may have sites.
-    for seed in (0..3).chain((12..400).step_by(13)) {
-        let run = simulate(seed);
-        assert_eq!(run, simulate(seed));
-        features.retain(|feature| !run.1.contains_key(feature));
-        if features.is_empty() {
-            return;
-        }
+    let first_with = |feature| (0..400).find(|&seed| features_of(seed).contains(&feature)).unwrap();
+    let seeds = ["seeds with a lock", "seeds with sites", "seeds with journals"].map(first_with);
+    for seed in std::collections::BTreeSet::from_iter((0..3).chain(seeds)) {
+        assert_eq!(simulate(seed), simulate(seed));
     }
-    panic!("there are no {features:?}");
 }
 
 /// The example in `docs/testing.md`.

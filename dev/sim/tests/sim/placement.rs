@@ -385,7 +385,8 @@ fn a_recovery_with_every_voter_behind_a_cut_holds_everything_also_after_the_merg
             Vec::from_iter(nodes.map(|node| format!("node{node}")))
         };
         world.net().partition(&side(true), &[side(false), vec!["rescuer.*".into()]].concat());
-        cluster.recover(true).await.unwrap();
+        // It replaces the ledger, but can end only if the shards happen to lie on its side.
+        let _ = cluster.recover(true).await;
 
         world.net().heal();
         assert_eq!(cluster.recover(true).await, Ok(vec![]));
