@@ -268,8 +268,11 @@ impl Bay {
 
     async fn watch(&mut self, disk: &Arc<LoadedDisk>) -> bool {
         let (mut idle_looks, mut writes, mut was_spare, mut is_first_look) = (0, 0, false, true);
-        let mut oldest = Oldest::default();
+        let (mut oldest, mut has_ended) = (Oldest::default(), false);
         loop {
+            if disk.shelf.has_ended() && !std::mem::replace(&mut has_ended, true) {
+                self.disks.stray_journals.note_change();
+            }
             if !self.is_listed() {
                 self.note(Event::Unlisted);
                 if self.is_displaced(disk.id) {
@@ -317,8 +320,17 @@ impl Bay {
             if !self.is_on_trial && std::mem::take(&mut is_first_look) {
                 self.disks.set_on_trial(&self.place.path, false);
             }
+            let is_before_first_life = self.disks.life() == 0;
+            if self.health.condition() == Condition::Working && !self.health.is_in_doubt() {
+                // If this fails, it is tried again after the next look.
+                let _ = self.patiently(self.disks.clone().note_losses_on(disk)).await;
+            }
             idle_looks = if is_due || has_written { 0 } else { idle_looks + 1 };
-            sleep(LOOK_EVERY).await;
+            tokio::select! {
+                biased;
+                () = sleep(LOOK_EVERY) => {}
+                () = self.disks.until_after_life(0), if is_before_first_life => {}
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use cairn_core::{
 use cairn_env::Disk;
 use serde::{Deserialize, Serialize};
 
-use crate::shelf::{from_io, unless_damaged};
+use crate::shelf::{from_io, is_refused_folder, unless_damaged};
 
 const LABEL: Envelope = Envelope { name: "disk label", magic: *b"CDSK", version: 1 };
 const LABEL_FILE: &str = "label";
@@ -125,14 +125,10 @@ impl Mounts {
 
     /// A place that is too full for the folder, or may not be written to, has no notes.
     fn folders(&self) -> impl Iterator<Item = io::Result<Arc<dyn Disk>>> {
-        use io::ErrorKind::{PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
-        let is_absent = |error: &io::Error| {
-            matches!(error.kind(), PermissionDenied | QuotaExceeded | ReadOnlyFilesystem | StorageFull)
-        };
         self.0
             .iter()
             .map(|place| place.folder(MOUNTS_FOLDER))
-            .filter(move |it| !it.as_ref().is_err_and(is_absent))
+            .filter(|it| !it.as_ref().is_err_and(is_refused_folder))
     }
 }
 

@@ -26,6 +26,7 @@ use super::{
     readers::ReadQueue,
     rot::RotNote,
     schedule::{Purpose, Schedule, Turn, Work},
+    siblings::{self, Siblings},
     space::Room,
 };
 use crate::{Ranges, ShardHeader, Shelf, shelf::Stretch};
@@ -65,6 +66,8 @@ pub struct LoadedDisk {
     pub id: Option<DiskId>,
     /// Disks with the same number share their free space.
     pub file_system: u64,
+    /// As they are noted on it.
+    pub(super) siblings: Mutex<Option<Siblings>>,
     loaded_at: Instant,
     pub shelf: Arc<Shelf>,
     schedule: Schedule,
@@ -106,10 +109,12 @@ impl LoadedDisk {
             let _ = asked
                 .folder(STAGING_FOLDER)
                 .and_then(|staging| staging.list()?.iter().try_for_each(|name| staging.remove(name)));
-            asked.file_system()
+            asked.file_system().map(|file_system| (file_system, siblings::read(&*asked)))
         };
+        let (file_system, siblings) = env.blocking(prepare).await?;
         let disk = Arc::new(Self {
-            file_system: env.blocking(prepare).await?,
+            file_system,
+            siblings: siblings.into(),
             loaded_at: Instant::now(),
             errors: (shelf.unread_count() as u64).into(),
             is_too_full_to_tidy: false.into(),
@@ -205,8 +210,9 @@ impl LoadedDisk {
     pub async fn put(&self, turn: Turn, header: ShardHeader, body: Bytes, patience: Duration) -> Result<()> {
         let put = async {
             let replaces_rot = self.shelf.find(header.object.id).is_some_and(|(_, is_sound)| !is_sound);
-            let mut stored =
-                self.shelf.put_within(header, body, patience, turn.purpose() == Purpose::Backup).await;
+            // Without parity, nothing could rebuild a shard that went with the SSD.
+            let may_journal = turn.purpose() == Purpose::Backup && header.code.parity > 0;
+            let mut stored = self.shelf.put_within(header, body, patience, may_journal).await;
             // A disk may take writes that it can't give back.
             if replaces_rot && stored.is_ok() {
                 stored = self.shelf.verify(header).await.or_else(|error| match error.kind {
@@ -233,6 +239,11 @@ impl LoadedDisk {
             stored
         };
         self.until(|service| service != Service::Full, put).await?
+    }
+
+    /// Makes the shards that count durable on this disk itself, so that none depends on a journal.
+    pub async fn sync(&self) -> Result<()> {
+        self.until(|service| service != Service::Full, self.shelf.sync()).await?
     }
 
     /// Ranges of the payloads of shards, verified.

@@ -21,8 +21,10 @@ mod rot;
 mod routing;
 mod schedule;
 mod scrub;
+mod siblings;
 mod space;
 mod spares;
+mod stray_journals;
 
 pub use self::scrub::Unproved;
 use std::{
@@ -46,6 +48,7 @@ use self::{
     health::{Condition, LOOK_EVERY, Service},
     label::Mounts,
     loaded::Wear,
+    stray_journals::StrayJournals,
 };
 pub(crate) use self::{
     evening::{Cursors, Shift},
@@ -90,6 +93,7 @@ pub struct Disks {
     /// The last writer that had opened when this life began.
     last_earlier_writer: AtomicU64,
     pub(crate) gaps: Arc<Gaps>,
+    pub(crate) stray_journals: StrayJournals,
     /// The store's own folder.
     pub(crate) home: Arc<dyn Disk>,
     /// Those to `home`, whoever makes them.
@@ -124,6 +128,7 @@ impl Disks {
             unproved,
             began_without_shards: watch::Sender::default(),
             claims: Claims::default(),
+            stray_journals: StrayJournals::default(),
             entries: RwLock::default(),
             changing: Mutex::default(),
             placing: Mutex::default(),
@@ -291,6 +296,7 @@ impl Disks {
         let is_new_life = was_working != (condition == Condition::Working);
         let lost = old.disk.as_ref().filter(|_| was_working).map_or(0, |disk| disk.shelf.count());
         let change = || {
+            self.stray_journals.note_change();
             match (disk, &old.disk) {
                 (Some((disk, service)), _) => drop(disk.service.send_replace(service)),
                 (None, Some(old)) => drop(old.service.send_replace(Service::None)),
@@ -300,6 +306,8 @@ impl Disks {
             let entry = entries.iter_mut().find(|entry| entry.path == path).expect("only its bay drops it");
             entry.earlier_wear = entry.earlier_wear.with_that_of(old.disk.as_ref().filter(|_| !is_same_disk));
             (entry.disk, entry.condition) = (disk.map(|(disk, _)| disk.clone()), condition);
+            // Again, since a rescue that began in between has seen the disks as they were.
+            self.stray_journals.note_change();
         };
         // Before the first life, the replica may be behind, and no request is served.
         if is_new_life && self.life() > 0 {

@@ -148,9 +148,42 @@ impl Disks {
         shards
     }
 
-    /// Fails unless the node's lack of a shard proves that it has lost it. A node with no disk to show proves nothing,
-    /// like one that is down.
-    pub(crate) fn check_absence_is_proof(&self) -> Result<()> {
+    /// Fails unless what `look` doesn't find of these objects is proved to be lost from this node.
+    pub(crate) fn proving_absence<T>(
+        &self,
+        ids: impl RangeBounds<ObjectId> + Clone,
+        look: impl FnOnce() -> T,
+    ) -> Result<T> {
+        // Before and after, since a disk may be loaded or dropped in between.
+        let check = || self.check_disks_are_shown().and_then(|()| self.check_no_journal_holds(ids.clone()));
+        check()?;
+        let found = look();
+        check().map(|()| found)
+    }
+
+    /// Like [`Self::locate`], but it fails rather than call a shard absent or rotten that may yet turn up sound.
+    pub(crate) fn locate_surely(&self, id: ObjectId) -> Result<Option<(Arc<LoadedDisk>, Held)>> {
+        match self.locate(id) {
+            Some((_, Held { rotten: true, .. })) => self.check_no_journal_holds(id..=id)?,
+            Some(sound) => return Ok(Some(sound)),
+            None => {}
+        }
+        self.locate(id).map_or_else(|| self.proving_absence(id..=id, || self.locate(id)), |it| Ok(Some(it)))
+    }
+
+    /// Fails if a journal may have a shard of these objects that no disk has.
+    pub fn check_no_journal_holds(&self, ids: impl RangeBounds<ObjectId>) -> Result<()> {
+        let node = self.replica.node();
+        ensure!(
+            !self.stray_journals.may_hold(ids),
+            Unavailable,
+            "node {node} has yet to store the shards of its write journal"
+        );
+        Ok(())
+    }
+
+    /// A node with no disk to show proves nothing, like one that is down.
+    fn check_disks_are_shown(&self) -> Result<()> {
         let entries = self.entries.read();
         let is_unread = |entry: &Entry| match &entry.condition {
             Condition::Failed(error) => error.is(ErrorKind::Newer),
@@ -167,11 +200,16 @@ impl Disks {
 
     /// Fails unless the node's lack of a shard is for good. A disk that is away or unread may yet bring any back.
     pub(crate) fn check_all_listed(&self) -> Result<()> {
-        self.check_absence_is_proof()?;
+        self.check_disks_are_shown()?;
         let is_unlisted = |entry: &&Entry| {
             entry.disk.as_ref().map_or(entry.is_listed, |disk| disk.shelf.unread_count() > 0)
         };
         let (entries, node) = (self.entries.read(), self.replica.node());
+        ensure!(
+            self.stray_journals.are_all_read(),
+            Unavailable,
+            "node {node} hasn't read all of its write journals"
+        );
         let unread = entries.iter().find(is_unlisted);
         unread
             .map_or(Ok(()), |entry| Err(error!(Unavailable, "node {node} can't read all of {}", entry.path)))
@@ -190,6 +228,18 @@ impl Disks {
         let entries = self.entries.read();
         let is_awaited = |entry: &Entry| matches!(entry.condition, Condition::Loading | Condition::Stalled);
         working(stores(&entries)).next().is_some() && !entries.iter().any(is_awaited)
+    }
+
+    /// Sets room aside for a shard of a stray journal. If no disk takes it the SSD does, which gets the journal's room back. It
+    /// waits for disks that are loading or yet to be mounted, which may replay the journal.
+    pub(crate) fn place_rescued(&self, header: &ShardHeader) -> Result<Berth> {
+        {
+            let entries = self.entries.read();
+            let is_loading = entries.iter().any(|entry| entry.condition == Condition::Loading);
+            let has_disk = stores(&entries).any(|entry| entry.disk.is_some());
+            ensure!(has_disk && !is_loading, Unavailable, "a disk is awaited");
+        }
+        self.place(header, true).or_else(|_| self.place_at_home(header, true))
     }
 
     /// Sets room aside for a shard, on the disk that [`choice::choose`] names.

@@ -141,8 +141,7 @@ impl Store {
     fn page_of(&self, writer: WriterId, from: u32) -> Result<Vec<ShardHeader>> {
         ensure!(from <= ObjectId::MAX_SEQUENCE, Invalid, "{from} is not a sequence number");
         let ids = ObjectId::new(writer, from)..=ObjectId::new(writer, ObjectId::MAX_SEQUENCE);
-        self.disks.check_absence_is_proof()?;
-        Ok(self.disks.list(ids, MAX_BATCH))
+        self.disks.proving_absence(ids.clone(), || self.disks.list(ids, MAX_BATCH))
     }
 
     /// Stores a verified shard durably.

@@ -141,20 +141,19 @@ impl Store {
         // Before and after, since a disk may be loaded or dropped in between.
         let check_listed = || if request.is_final { self.disks.check_all_listed() } else { Ok(()) };
         check_listed()?;
-        let held: Vec<_> = request.objects.iter().map(|&id| self.disks.find(id)).collect();
-        check_listed()?;
-        if held.iter().any(Option::is_none) {
-            self.disks.check_absence_is_proof()?;
-        }
-        Ok(held)
+        let find = |&id| Ok(self.disks.locate_surely(id)?.map(|(_, held)| held));
+        let held = request.objects.iter().map(find).collect();
+        check_listed().and(held)
     }
 
     fn find(&self, peer: Principal, Piece { object, slot, ranges }: Piece) -> Found {
-        let found = self.disks.locate(object.id);
-        let Some((disk, Held { header, .. })) =
-            found.filter(|(_, held)| held.header.object == object && held.header.fits(slot))
-        else {
-            self.disks.check_absence_is_proof()?;
+        let is_asked = |(_, held): &(_, Held)| held.header.object == object && held.header.fits(slot);
+        let look_again = || self.disks.locate(object.id).filter(is_asked);
+        let found = match self.disks.locate_surely(object.id)?.filter(is_asked) {
+            None => self.disks.proving_absence(object.id..=object.id, look_again)?,
+            found => found,
+        };
+        let Some((disk, Held { header, .. })) = found else {
             return Err(error!(NotFound, "node {} lacks shard {slot}", self.replica.node()));
         };
         let span = ranges.span();
@@ -189,7 +188,7 @@ impl Store {
 }
 
 /// Splits work by its disk, so that the disks do it at once. Each share keeps its order.
-fn by_disk<T>(work: impl Iterator<Item = (Arc<LoadedDisk>, T)>) -> Vec<(Arc<LoadedDisk>, Vec<T>)> {
+pub(super) fn by_disk<T>(work: impl Iterator<Item = (Arc<LoadedDisk>, T)>) -> Vec<(Arc<LoadedDisk>, Vec<T>)> {
     let mut shares: Vec<(Arc<LoadedDisk>, Vec<T>)> = Vec::new();
     for (disk, item) in work {
         match shares.iter_mut().find(|(known, _)| Arc::ptr_eq(known, &disk)) {

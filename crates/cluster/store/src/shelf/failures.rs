@@ -18,6 +18,12 @@ pub fn is_failed_read(error: &io::Error) -> bool {
     is_damage(error) || (error.raw_os_error().is_some() && !cairn_env::is_shortage(error))
 }
 
+/// Whether a folder isn't there and can't be made, because its disk is too full or may not be written to.
+pub fn is_refused_folder(error: &io::Error) -> bool {
+    use io::ErrorKind::{PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+    matches!(error.kind(), PermissionDenied | QuotaExceeded | ReadOnlyFilesystem | StorageFull)
+}
+
 /// A shortage of descriptors or memory is `Unavailable`, so that it isn't held against the disk.
 pub(crate) fn from_io(error: io::Error) -> Error {
     if cairn_env::is_shortage(&error) { error!(Unavailable, "{error}") } else { error.into() }

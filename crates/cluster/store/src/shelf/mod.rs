@@ -30,7 +30,7 @@ use self::{
     reading::Source,
 };
 pub(crate) use self::{
-    failures::{from_io, remove_if_there, unless_damaged},
+    failures::{from_io, is_refused_folder, remove_if_there, unless_damaged},
     log::Journals,
     owner::LONGEST_LINGER,
     scrubbing::{Lap, Stretch},
@@ -258,8 +258,29 @@ impl Shelf {
 
     /// Whether the volume may yet take shards, and so use its journal.
     pub(crate) fn may_append_to(&self, name: VolumeName) -> bool {
-        let has_ended = self.log.outdated().is_some() && self.is_idle();
-        !has_ended && self.log.may_append_to(name)
+        !self.has_ended() && self.log.may_append_to(name)
+    }
+
+    /// Whether it will never write again.
+    pub(crate) fn has_ended(&self) -> bool {
+        self.log.outdated().is_some() && self.is_idle()
+    }
+
+    /// On success, every shard that was listed as sound before the call is durable on this disk itself.
+    pub(crate) async fn sync(self: &Arc<Self>) -> Result<()> {
+        self.blocking(|shelf| shelf.log.sync_journalled().and_then(|()| shelf.log.check_disk()))
+            .await
+            .map_err(from_io)
+    }
+
+    /// Whether it may lack acknowledged shards, because it was loaded without a journal that it depended on.
+    pub fn misses_journal(&self) -> bool {
+        self.log.misses_journal()
+    }
+
+    /// Call it once the node has all its shards again.
+    pub(crate) async fn stop_missing_journals(self: &Arc<Self>) -> Result<()> {
+        self.blocking(|shelf| shelf.log.stop_missing_journals()).await.map_err(from_io)
     }
 
     pub fn needs_compacting(&self) -> bool {

@@ -86,8 +86,12 @@ pub fn on_cluster(nodes: u32, code: &str, options: Options, test: impl AsyncFn(&
 impl Cluster {
     fn boot(&self, node: NodeId, drive: Drive) -> Node {
         let process = self.world.start(&endpoint(node).address, Principal::Node(node));
-        let (env, disk, serving, options) =
+        let (env, disk, serving, mut options) =
             (process.env(), process.mount(&drive), process.clone(), self.options.clone());
+        // A disk can belong to only one node.
+        if node != NodeId(1) {
+            options.disks = Options::default().disks;
+        }
         let run = async move {
             let (mut router, replica) = (Router::default(), Replica::new(node));
             replica.report(|report| report.index_loaded = true);

@@ -2,14 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{Level, NodeId, Principal, Result};
+use cairn_core::{Level, NodeId, ObjectRef, Principal, Result};
 use cairn_store::{DiskFolder, Options, Shelf};
 use cairn_world::{Drive, Process, World};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::sleep};
 
 use crate::{
-    cluster::{MEDIUM, content, on_cluster, until},
+    cluster::{Cluster, MEDIUM, SECOND, content, on_cluster, until},
     shelf::{self, header, sound_shards},
 };
 
@@ -132,8 +132,9 @@ fn has_journal(ssd: &Drive) -> bool {
 #[test]
 fn the_journal_of_a_disk_that_dies_and_stays_mounted_is_removed() {
     let listed = watch::Sender::new(Vec::new());
-    on_cluster(1, "1+0", Options { disks: listed.subscribe(), ..Options::default() }, async |cluster| {
-        let (drives, ssd) = ([cluster.world.drive(), cluster.world.drive()], &cluster.node(NodeId(1)).drive);
+    on_cluster(2, "1+1", Options { disks: listed.subscribe(), ..Options::default() }, async |cluster| {
+        let (drives, ssd) =
+            ([cluster.world.drive(), cluster.world.drive()], &cluster.node(NodeId(1)).drive.clone());
         let place = |at: usize| DiskFolder { path: at.to_string(), folder: drives[at].mount() };
         drives[0].spin();
         listed.send_replace(vec![place(0)]);
@@ -143,6 +144,7 @@ fn the_journal_of_a_disk_that_dies_and_stays_mounted_is_removed() {
         let pack = host.put(MEDIUM).await.unwrap();
         drives[0].die();
         assert!(has_journal(ssd));
+        cluster.lose_shards(NodeId(2));
         sleep(LATER).await;
         listed.send_modify(|listed| listed.push(place(1)));
         until("the journal has gone", async || !has_journal(ssd)).await;
@@ -162,7 +164,7 @@ fn the_shards_of_a_journal_that_cannot_be_replayed_are_stored_anew_and_it_is_rem
     ];
     for obstruct in obstacles {
         let (listed, node) = (watch::Sender::new(Vec::new()), NodeId(1));
-        on_cluster(1, "1+0", Options { disks: listed.subscribe(), ..Options::default() }, async |cluster| {
+        on_cluster(2, "1+1", Options { disks: listed.subscribe(), ..Options::default() }, async |cluster| {
             let (drives, ssd) =
                 ([cluster.world.drive(), cluster.world.drive()], cluster.node(node).drive.clone());
             let mount = |count| {
@@ -184,6 +186,7 @@ fn the_shards_of_a_journal_that_cannot_be_replayed_are_stored_anew_and_it_is_rem
             assert!(has_journal(&ssd));
             obstruct([&drives[0], &drives[1], &ssd]);
             mount(2);
+            cluster.lose_shards(NodeId(2));
             cluster.restart(node);
             sleep(LATER).await;
             ssd.mend();
@@ -193,4 +196,136 @@ fn the_shards_of_a_journal_that_cannot_be_replayed_are_stored_anew_and_it_is_rem
             listed.send_replace(Vec::new());
         });
     }
+}
+
+/// Runs a test on a node with two disks, just after it has acknowledged a pack from the journal of the first.
+fn with_journalled_pack(test: impl AsyncFn(&mut Cluster, [Drive; 2], ObjectRef)) {
+    let listed = watch::Sender::new(Vec::new());
+    on_cluster(2, "1+1", Options { disks: listed.subscribe(), ..Options::default() }, async |cluster| {
+        let drives = [cluster.world.drive(), cluster.world.drive()];
+        let place = |at: usize| DiskFolder { path: at.to_string(), folder: drives[at].mount() };
+        drives[0].spin();
+        listed.send_replace(vec![place(0), place(1)]);
+        cluster.until_healthy().await;
+        drives[1].fill();
+        sleep(SECOND).await;
+        let host = cluster.host("web").await;
+        host.put(MEDIUM + 1).await.unwrap();
+        let pack = host.put(MEDIUM).await.unwrap();
+        host.commit(&[pack]).await;
+        assert!(has_journal(&cluster.node(NodeId(1)).drive));
+        test(cluster, drives, pack).await;
+        listed.send_replace(Vec::new());
+    });
+}
+
+#[test]
+fn a_disk_whose_sync_has_failed_does_not_stand_in_for_its_own_journal() {
+    with_journalled_pack(async |cluster, [disk, other], pack| {
+        let durable = disk.image();
+        other.die();
+        sleep(SECOND * 3 / 2).await;
+        disk.die();
+        sleep(LATER * 3).await;
+        assert!(cluster.node(NodeId(1)).drive.used_bytes() > MEDIUM as u64, "the shard is nowhere");
+        cluster.lose_shards(NodeId(2));
+        [&disk, &other].into_iter().for_each(Drive::revive);
+        disk.swap_for(&durable);
+        cluster.until_complete(&[pack]).await;
+        cluster.assert_readable(&[pack]).await;
+    });
+}
+
+#[test]
+fn a_shard_that_only_a_journal_has_is_never_called_absent() {
+    // The first leaves the node only its SSD for the shard, and the others not even that.
+    let troubles: [fn(&Drive); 3] = [
+        |_| {},
+        |ssd| ssd.set_capacity(Some(ssd.used_bytes() + 100_000)),
+        |ssd| ssd.set_unreadable(&[".journal.0", ".journal.1"]),
+    ];
+    for (number, trouble) in troubles.into_iter().enumerate() {
+        with_journalled_pack(async |cluster, drives, pack| {
+            let (durable, ssd) = (drives[0].image(), cluster.node(NodeId(1)).drive.clone());
+            cluster.node(NodeId(1)).process.lose_power();
+            drives[0].swap_for(&durable);
+            for drive in &drives {
+                drive.fill();
+                drive.fail_syncs(usize::MAX);
+            }
+            trouble(&ssd);
+            cluster.lose_shards(NodeId(2));
+            cluster.restart(NodeId(1));
+            for _ in 0..100 {
+                assert!(!cluster.objects().count_shards(&[pack], false).await.unwrap()[0].is_gone());
+                sleep(SECOND / 10).await;
+            }
+            if number == 0 {
+                cluster.assert_readable(&[pack]).await;
+            }
+            drives.iter().chain([&ssd]).for_each(Drive::mend);
+            cluster.until_complete(&[pack]).await;
+        });
+    }
+}
+
+#[test]
+fn a_shard_without_parity_never_depends_on_the_ssd() {
+    let listed = watch::Sender::new(Vec::new());
+    on_cluster(1, "1+0", Options { disks: listed.subscribe(), ..Options::default() }, async |cluster| {
+        let disk = cluster.world.drive();
+        disk.spin();
+        listed.send_replace(vec![DiskFolder { path: "disk".into(), folder: disk.mount() }]);
+        cluster.until_healthy().await;
+        let host = cluster.host("web").await;
+        for len in MEDIUM..MEDIUM + 3 {
+            host.put(len).await.unwrap();
+            assert!(!has_journal(&cluster.node(NodeId(1)).drive));
+        }
+        listed.send_replace(Vec::new());
+    });
+}
+
+#[test]
+fn a_disk_knows_when_it_lacks_its_journal_and_a_late_journal_is_not_dropped_unlisted() {
+    World::run(0, async |world| {
+        let [disk, ssd] = [world.drive(), world.drive()];
+        let load = async |ssd: &Drive| open(&world, &[disk.clone(), ssd.clone()], Level::FIFTH).await;
+        for (has_rested, keeps_ssd) in [(true, false), (false, true), (false, false)] {
+            let (process, shelf) = load(&ssd).await;
+            for len in 1..=3 {
+                back_up(&shelf, len).await.unwrap();
+            }
+            if has_rested {
+                shelf.rest();
+                sleep(LATER).await;
+            }
+            process.crash();
+            let (process, shelf) = load(&if keeps_ssd { ssd.clone() } else { world.drive() }).await;
+            assert_eq!(shelf.misses_journal(), !has_rested && !keeps_ssd);
+            // The volume gets a table without this shard.
+            shelf::remove(&shelf, &[3]).await.unwrap();
+            process.crash();
+        }
+        load(&ssd).await;
+        assert!(has_journal(&ssd));
+    });
+}
+
+#[test]
+fn a_disk_stops_missing_its_journal_once_repair_has_rebuilt_the_shards() {
+    with_journalled_pack(async |cluster, [disk, _], pack| {
+        let (durable, ssd) = (disk.image(), cluster.node(NodeId(1)).drive.clone());
+        let has_flag = || disk.files().iter().any(|(path, _)| path.ends_with(".journalled"));
+        cluster.node(NodeId(1)).process.lose_power();
+        disk.swap_for(&durable);
+        ssd.files()
+            .iter()
+            .filter(|(path, _)| path.contains(".journal."))
+            .for_each(|(path, _)| ssd.lose_file(path));
+        assert!(has_flag());
+        cluster.restart(NodeId(1));
+        until("the flag has gone", async || !has_flag()).await;
+        assert!(cluster.objects().count_shards(&[pack], true).await.unwrap()[0].is_complete());
+    });
 }

@@ -10,10 +10,13 @@
 //!
 //! A volume has two such files. One takes records while the volume is synced for the other's, and is then overwritten from its
 //! start. Old records may thus follow the new ones. They do no harm, since a place in a volume is never given other bytes.
+//!
+//! While a volume depends on its journal, an empty file beside it says so: its *flag*. A disk that is loaded without its SSD thus
+//! knows that it may lack acknowledged shards.
 
 use std::{io, sync::Arc, time::Duration};
 
-use cairn_core::envelope::Envelope;
+use cairn_core::{ObjectId, envelope::Envelope};
 use cairn_env::{Disk, File, is_shortage};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -49,6 +52,15 @@ pub struct Journals(Arc<dyn Disk>);
 
 fn file_name(volume: VolumeName, number: usize) -> String {
     format!("{}.{number}", volume.file().replace(".volume", ".journal"))
+}
+
+pub(super) fn flag_name(volume: VolumeName) -> String {
+    volume.file().replace(".volume", ".journalled")
+}
+
+/// `folder` is that of the volumes.
+pub(super) fn remove_flag(folder: &dyn Disk, flag: &str) -> io::Result<()> {
+    remove_if_there(folder, flag).and_then(|()| folder.sync_dir())
 }
 
 impl Journals {
@@ -88,17 +100,18 @@ impl Journals {
         Ok(records)
     }
 
-    /// Makes the records durable in their volume, which lies in `folder`, and removes the journal.
-    pub(super) fn replay(&self, volume: VolumeName, folder: &dyn Disk) -> io::Result<()> {
-        let file = folder.open(&volume.file())?;
+    /// Makes the records durable in their volume, which lies in `folder`. Returns their objects.
+    pub(super) fn replay(&self, volume: VolumeName, folder: &dyn Disk) -> io::Result<Vec<ObjectId>> {
+        let (file, mut objects) = (folder.open(&volume.file())?, Vec::new());
         for (Record { header, offset }, body) in self.read(volume)? {
             // Writing past the end of an old copy of the volume would hide that it is one.
             if offset > file.size()? {
                 return Err(io::Error::other("the volume ends before its journal begins"));
             }
             file.write_at(&[volume.record_prefix(&header), body].concat(), offset)?;
+            objects.push(header.object.id);
         }
-        file.sync().and_then(|()| self.remove(volume))
+        file.sync().map(|()| objects)
     }
 
     pub(crate) fn remove(&self, volume: VolumeName) -> io::Result<()> {
@@ -128,6 +141,7 @@ pub struct Journal {
 #[derive(Default)]
 struct State {
     files: [Option<Arc<dyn File>>; 2],
+    has_flag: bool,
     /// Which of them takes records, and how far it is filled.
     current: usize,
     len: u64,
@@ -186,10 +200,11 @@ impl Journal {
         if self.state.lock().len + bytes > FILE_BYTES {
             self.sync_volume()?;
         }
-        let (mut state, began) = (self.state.lock(), Instant::now());
+        let mut state = self.state.lock();
+        let (journal, began) = (self.prepare(&mut state, volume), Instant::now());
         let before = state.len;
         state.unsynced = Some(file.clone());
-        if let Err(error) = self.write(&mut state, volume, offset, batch) {
+        if let Err(error) = journal.and_then(|journal| write(&*journal, before, volume, offset, batch)) {
             tracing::debug!(%error, "writing without the journal");
             state.batches_to_skip = PAUSE_BATCHES;
             drop(state);
@@ -207,13 +222,8 @@ impl Journal {
         })
     }
 
-    fn write(
-        &self,
-        state: &mut State,
-        volume: VolumeName,
-        mut offset: u64,
-        batch: &[Append],
-    ) -> io::Result<()> {
+    /// Gives the file that takes records. It is made before the flag, so a flag without a journal shows a loss.
+    fn prepare(&self, state: &mut State, volume: VolumeName) -> io::Result<Arc<dyn File>> {
         if state.len == 0
             && self.all.0.space()?.free_bytes.min(self.volumes.space()?.free_bytes) < LEAST_FREE_BYTES
         {
@@ -227,15 +237,12 @@ impl Journal {
                 none.insert(file)
             }
         };
-        let entry = |header: &ShardHeader| {
-            let entry = ENTRY.wrap(&[&offset.to_le_bytes()[..], &volume.record_prefix(header)].concat());
-            offset += record_bytes(header);
-            entry
-        };
-        let mut len = state.len;
-        write_records(batch, entry, |bytes| file.write_at(bytes, len).map(|()| len += bytes.len() as u64))?;
-        file.sync()?;
-        if file.is_named()? { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
+        if !state.has_flag {
+            self.volumes.open_or_create(&flag_name(volume))?;
+            self.volumes.sync_dir()?;
+            state.has_flag = true;
+        }
+        Ok(file.clone())
     }
 
     /// On return, every batch that was recorded before the call is durable in the volume itself.
@@ -261,10 +268,32 @@ impl Journal {
     /// Syncs the volume, and removes its journal. No batch may be recorded meanwhile.
     pub fn close(&self, volume: VolumeName) -> io::Result<()> {
         self.sync_volume()?;
-        if std::mem::take(&mut self.state.lock().files).iter().any(Option::is_some) {
+        let mut state = self.state.lock();
+        state.has_flag = false;
+        let files = std::mem::take(&mut state.files);
+        drop(state);
+        if files.iter().any(Option::is_some) {
             // The next start replays and removes what is left.
-            let _ = self.all.remove(volume);
+            let _ = remove_flag(&*self.volumes, &flag_name(volume)).and_then(|()| self.all.remove(volume));
         }
         Ok(())
     }
+}
+
+/// Adds a batch that lies at `offset` of its volume to the first `len` bytes of a journal's file, durably.
+fn write(
+    file: &dyn File,
+    mut len: u64,
+    volume: VolumeName,
+    mut offset: u64,
+    batch: &[Append],
+) -> io::Result<()> {
+    let entry = |header: &ShardHeader| {
+        let entry = ENTRY.wrap(&[&offset.to_le_bytes()[..], &volume.record_prefix(header)].concat());
+        offset += record_bytes(header);
+        entry
+    };
+    write_records(batch, entry, |bytes| file.write_at(bytes, len).map(|()| len += bytes.len() as u64))?;
+    file.sync()?;
+    if file.is_named()? { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
 }

@@ -2,11 +2,14 @@
 
 use std::{io, ops::Range, sync::Arc};
 
-use cairn_core::{Context, Result};
+use cairn_core::{Context, ObjectId, Result};
 use cairn_env::{Disk, Env, File, is_shortage};
 use parking_lot::Mutex;
 
-use super::{BATCH_BYTES, Journal, Journals, Log, Roll};
+use super::{
+    BATCH_BYTES, Journal, Journals, Log, Roll,
+    journal::{flag_name, remove_flag},
+};
 use crate::{
     ShardHeader,
     shelf::{
@@ -41,6 +44,7 @@ impl Log {
             last_loaded_number: 0,
             holes_free_space: folder.holes_free_space()?,
             failed_reads: Mutex::default(),
+            unmet_flags: Mutex::default(),
             folder,
             catalog,
             head: Mutex::default(),
@@ -51,12 +55,25 @@ impl Log {
         };
         let files = log.folder.list().map_err(from_io)?;
         let volumes: Vec<_> = files.iter().filter_map(|file| VolumeName::parse(file)).collect();
-        journals.map_or(Ok(()), |journals| log.replay(&journals, &volumes)).map_err(from_io)?;
+        let replayed = journals.as_ref().map(|all| log.replay(all, &volumes)).transpose().map_err(from_io)?;
         for &name in &volumes {
             log.load(name).context(|| format!("volumes/{}", name.file()))?;
             log.head.lock().last_number = name.number;
             log.last_loaded_number = name.number;
         }
+        let mut flags = Vec::from_iter(files.iter().filter(|file| file.ends_with(".journalled")).cloned());
+        for (name, objects) in replayed.unwrap_or_default() {
+            // A table that was written while the journal was out of reach hides the shards below its end.
+            let is_listed = |&id: &ObjectId| {
+                let catalog = log.catalog.lock();
+                catalog.get(id).is_some() && catalog.is_sound(id)
+            };
+            if objects.iter().all(is_listed) && remove_flag(&*log.folder, &flag_name(name)).is_ok() {
+                flags.retain(|flag| *flag != flag_name(name));
+                journals.iter().for_each(|all| drop(all.remove(name)));
+            }
+        }
+        log.unmet_flags = flags.into();
         let is_orphan = |file: &str| {
             file.strip_suffix(".table")
                 .is_some_and(|stem| files.binary_search(&format!("{stem}.volume")).is_err())
@@ -68,16 +85,35 @@ impl Log {
         Ok(log)
     }
 
-    /// A journal that can't be replayed stays, and the node then stores its shards anew.
-    fn replay(&self, journals: &Journals, volumes: &[VolumeName]) -> io::Result<()> {
+    /// Returns the objects of each journal that it has replayed. The node stores the shards of any other anew.
+    fn replay(
+        &self,
+        journals: &Journals,
+        volumes: &[VolumeName],
+    ) -> io::Result<Vec<(VolumeName, Vec<ObjectId>)>> {
+        let mut replayed = Vec::new();
         for name in journals.volumes()?.into_iter().filter(|name| volumes.contains(name)) {
             match journals.replay(name, &*self.folder) {
                 Err(error) if !is_shortage(&error) => {
                     tracing::warn!(%error, volume = name.file(), "can't replay a volume's journal");
                 }
-                replayed => replayed?,
+                objects => replayed.push((name, objects?)),
             }
         }
+        Ok(replayed)
+    }
+
+    /// Whether a volume depended on a journal whose shards the load didn't get.
+    pub fn misses_journal(&self) -> bool {
+        !self.unmet_flags.lock().is_empty()
+    }
+
+    /// Call it once the node has all its shards again.
+    pub fn stop_missing_journals(&self) -> io::Result<()> {
+        self.check_disk()?;
+        let flags = self.unmet_flags.lock().clone();
+        flags.iter().try_for_each(|flag| remove_flag(&*self.folder, flag))?;
+        self.unmet_flags.lock().clear();
         Ok(())
     }
 

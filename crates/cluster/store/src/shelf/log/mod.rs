@@ -8,7 +8,8 @@
 //!
 //! For a backup's shard, the sync may be that of a *journal* on the node's SSD. A load replays the journal first, and
 //! no table vouches for what the volume hasn't synced. If a journal can't be replayed, its shards are stored anew, on
-//! any disk, before repair begins.
+//! any disk, before repair begins. A journal goes only once each of its shards is synced on a disk or unwanted, and
+//! until then the node calls none of them absent. A shard without parity never depends on a journal.
 
 mod journal;
 mod load;
@@ -78,6 +79,8 @@ pub struct Log {
     holes_free_space: bool,
     /// Where the reads of the start failed, in the order in which they are to be tried again.
     failed_reads: Mutex<VecDeque<(VolumeName, Range<u64>)>>,
+    /// The files that say that a volume depends on a journal, where the start didn't get that journal's shards.
+    unmet_flags: Mutex<Vec<String>>,
     /// Taken before `catalog`, and held across a sync.
     head: Mutex<Head>,
     /// Held by whoever compacts, punches holes or writes tables.
