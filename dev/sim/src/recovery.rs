@@ -2,14 +2,14 @@
 
 use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{Principal, Result, SnapshotId};
-use cairn_ledger::{Command, Lease, Role, Snapshot};
+use cairn_ledger::{Lease, Role, Snapshot};
 use cairn_recovery::{Plan, Step, Wish, adopt, take_over};
 use cairn_world::Process;
 
 use crate::{TestCluster, host::keys_for};
 
 impl TestCluster {
-    /// Starts a recovery. Its outcome is the damaged snapshots, and it has ended the recovery if there are none.
+    /// Starts a recovery. Its outcome is the damaged snapshots, and it has ended the recovery if there are none and it may.
     /// To kill it, crash the process and then drop the future. As an honest admin would, it names as gone the nodes that are off.
     pub fn start_recovery(
         &self,
@@ -42,7 +42,7 @@ impl TestCluster {
                 }
             }
             if damaged.is_empty() {
-                cluster.ledger.submit(Command::EndRecovery).await?;
+                cairn_recovery::end(&cluster, drop).await?;
             }
             Ok(damaged)
         };

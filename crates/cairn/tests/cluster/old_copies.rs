@@ -127,7 +127,9 @@ fn drained_nodes_that_went_on_are_taken_back_only_by_name() -> Result<()> {
     unaware.cache = cluster.path("unaware");
     (2..5).for_each(|node| cluster.freeze(node));
     let frozen = Vec::from_iter((2..5).map(|node| cluster.node_name(node))).join(",");
-    admin.run(&["recover", "--anew", "--yes", "--gone", &frozen])?.ok()?;
+    assert_eq!(admin.run(&["recover", "--anew", "--yes", "--gone", &frozen])?.code, Some(3));
+    admin.run(&["hold", "release", "lost-ledger"])?.ok()?;
+    assert_eq!(admin.run(&["recover", "--yes", "--json"])?.json()?["ok"], true);
     for node in 2..5 {
         admin.run(&["node", "drain", cluster.node_name(node)])?.ok()?;
     }

@@ -164,8 +164,11 @@ fn a_snapshot_whose_record_is_not_found_is_not_given_up_unasked() -> Result<()> 
         assert!(run.code == Some(1) && run.stdout.contains(&snapshot), "{}{}", run.stdout, run.stderr);
         expect_refusal(&admin, &["gc", "--grace", "0s"], "until a check has passed")?;
     }
+    admin.run(&["hold", "release", "lost-ledger"])?.ok()?;
     admin.run(&["forget", &snapshot])?.ok()?;
-    admin.run(&["recover", "--yes"])?.ok().map(drop)
+    let last = admin.run(&["recover", "--yes", "--json"])?;
+    assert!(last.code == Some(3) && last.json()?["ok"] == true);
+    Ok(())
 }
 
 #[test]
@@ -185,7 +188,8 @@ fn a_node_that_starts_while_recover_waits_for_a_leader_is_taken_in() -> Result<(
         Ok(admin.run(&["recover", "--anew"])?.stdout.contains("are on node1, node2, node3.").then_some(()))
     })?;
     cluster.hooks().release("recovery.decided")?;
-    recovery.wait()?.ok()?;
+    // The two emptied nodes could have confirmed a backup by themselves.
+    assert_eq!(recovery.wait()?.code, Some(3));
     host.expect_restores(&snapshot, &path)
 }
 

@@ -7,7 +7,10 @@ use std::{sync::Arc, time::Duration};
 
 use cairn_core::{LedgerId, Level, Position, Principal, Result, ensure, envelope::Envelope, numbered};
 use cairn_env::{Disk, rpc};
-use cairn_ledger::{Electorate, successors::Membership};
+use cairn_ledger::{
+    Electorate,
+    successors::{Membership, Memory, WholeLog},
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -67,7 +70,13 @@ impl LedgerService {
         let own = Some(self.last_known().electorate()).filter(|own| !own.nodes.is_empty());
         let noted = self.acknowledging.noted.lock().as_deref().cloned();
         let electorate = own.into_iter().chain(noted).max_by_key(|electorate| electorate.position);
-        Membership { ledger, is_sealed, electorate }
+        let log = self.raft.whole_log().map(|(end, voters)| WholeLog {
+            end: (end.term, end.index),
+            voters: [&voters.current, &voters.outgoing].map(|side| side.keys().copied().collect()),
+        });
+        let has_caught_up = *self.caught_up.borrow();
+        let memory = Memory { log, has_caught_up, has_halt: self.replica.read().is_halted() };
+        Membership { ledger, is_sealed, electorate, memory: Some(memory) }
     }
 
     pub(crate) fn acknowledged(&self) -> Position {

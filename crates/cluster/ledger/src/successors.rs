@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cairn_core::{LedgerId, Result, error};
+use cairn_core::{LedgerId, NodeId, Result, error};
 use cairn_env::rpc;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,28 @@ pub struct Membership {
     pub is_sealed: bool,
     /// The latest that it knows.
     pub electorate: Option<Electorate>,
+    /// A node of 0.5.0 doesn't say.
+    #[serde(default)]
+    pub memory: Option<Memory>,
+}
+
+/// Whether a node still has all that it has vouched for in its ledger.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Memory {
+    /// Unless it has never voted, or its disk has been emptied or damaged since.
+    pub log: Option<WholeLog>,
+    /// Its process has caught up with a leader, so its replica has every commit that the node ever acknowledged.
+    pub has_caught_up: bool,
+    /// Its replica has the halt, after which nothing was confirmed.
+    pub has_halt: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct WholeLog {
+    /// The term and index of its last entry.
+    pub end: (u64, u64),
+    /// The voters there, and those that are giving way to them.
+    pub voters: [BTreeSet<NodeId>; 2],
 }
 
 /// Has a node promise, durably, to take no more part in its ledger until it is given a successor (rule 43). It refuses if that

@@ -6,7 +6,9 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Context, Entry, ErrorKind, IdRange, Level, ObjectId, ObjectKind, ObjectRef, Result};
+use cairn_core::{
+    Context, Entry, ErrorCode, ErrorKind, IdRange, Level, ObjectId, ObjectKind, ObjectRef, Result,
+};
 use cairn_env::Backoff;
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{Adoption, Batch, Command, Lease, Lineage, Recovery, Role, queries::GetRecovery};
@@ -102,6 +104,18 @@ pub async fn adopt(
     lease.close().await?;
     crate::holding::hold_recalled_hosts(&cluster.ledger).await?;
     Ok(adopted)
+}
+
+/// Allows deletion again, once a check has passed, and says whether it did. While many nodes are away the cluster works, but keeps
+/// the shards that only they could account for. `explain` is then told so.
+pub async fn end(cluster: &Cluster, explain: impl FnOnce(String)) -> Result<bool> {
+    match cluster.ledger.submit(Command::EndRecovery).await {
+        Err(refusal) if refusal.code == ErrorCode::Held => {
+            explain(refusal.message);
+            Ok(false)
+        }
+        ended => ended.map(|_| true),
+    }
 }
 
 /// The next packs and snapshot records that have shards enough, and where the ones after them start.

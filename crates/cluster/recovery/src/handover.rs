@@ -53,6 +53,7 @@ impl Plan {
             inventory_of_placement: None,
             highest_level: halted.level(),
             time: env.wall_clock(),
+            is_after_handover: true,
         };
         let Self { ledger, .. } =
             Self::draw_with_gap(&inquest, LedgerId(env.random().max(1)), Clone::clone, 0)?;

@@ -8,8 +8,8 @@ use std::{
 };
 
 use cairn_core::{
-    Code, ErrorKind, GroupId, LedgerId, Level, NodeId, ObjectId, ObjectKind, Principal, Result, SnapshotId,
-    Timestamp, WriterId, ensure, error,
+    Code, ErrorCode, ErrorKind, GroupId, LedgerId, Level, NodeId, ObjectId, ObjectKind, Principal, Result,
+    SnapshotId, Timestamp, WriterId, ensure, error,
 };
 use cairn_env::{Endpoint, Env, Router, Rpc, rpc};
 use cairn_ledger::{
@@ -94,6 +94,9 @@ pub(super) struct Testimony {
     /// Its ledger's recovery hasn't ended, and has yet to say that snapshots may be missing.
     #[serde(default)]
     pub may_lack_snapshots: bool,
+    /// See [`Disks::have_kept_all_shards`]. A node of 0.5.0 doesn't say.
+    #[serde(default)]
+    pub has_kept_shards: Option<bool>,
 }
 
 impl Testimony {
@@ -166,6 +169,7 @@ impl Witness {
                     )
                 })
             };
+            loaded()?.check_no_journal_holds(first..)?;
             // Before and after, since a disk may drop off or come back in between.
             let page = loaded()?.list(first.., count.min(PAGE_SHARDS));
             loaded().map(|_| page)
@@ -242,6 +246,7 @@ impl Witness {
             forgotten,
             membership,
             lacks_catalog: !ledger.has_catalog(),
+            has_kept_shards: Some(disks.have_kept_all_shards()),
             kept_snapshots: ledger.records().count() as u64,
         }))
     }
@@ -261,6 +266,8 @@ pub struct Inquest {
     /// The highest format level that all the nodes support, and that their holds allow.
     pub(super) highest_level: Level,
     pub(super) time: Timestamp,
+    /// The nodes have this recovery's halted ledger, whose plan has judged what may be lacking.
+    pub(super) is_after_handover: bool,
 }
 
 impl Inquest {
@@ -291,6 +298,7 @@ impl Inquest {
                             inventory_of_placement,
                             highest_level,
                             time,
+                            is_after_handover: false,
                         });
                     }
                 }
@@ -357,13 +365,6 @@ impl Inquest {
                 || said.milestone.iter().any(is_unseen)
         };
         self.testimonies.values().any(has_proof)
-    }
-
-    /// Whether the node answers with a disk that it has had before. A replacement for a lost one doesn't.
-    pub(super) fn has_kept_disk(&self, node: NodeId) -> bool {
-        let has_anything =
-            |said: &Testimony| !said.holdings.is_empty() || said.roster.is_some() || said.remnant.is_some();
-        self.testimonies.get(&node).is_some_and(has_anything)
     }
 
     /// The names of the nodes that don't belong to `ledger`, but for the drained ones that no recovery would take back.
@@ -476,8 +477,11 @@ async fn ask_around(env: &Env, seeds: &[Endpoint]) -> Result<Answers> {
     let mut silent_seeds = BTreeSet::from_iter(seeds.iter().map(|seed| seed.address.clone()));
     let (mut testimonies, mut asked, mut loading) =
         (BTreeMap::<_, Testimony>::new(), BTreeSet::new(), Vec::new());
+    let mut stranger = None;
     while !unasked.is_empty() {
-        let round = unasked.drain(..).filter(|node| asked.insert(node.address.clone()));
+        // A replacement may have the address of a dead member.
+        unasked.retain(|node| testimonies.values().all(|said| said.spec.address != node.address));
+        let round = unasked.drain(..).filter(|node| asked.insert((node.address.clone(), node.node)));
         for (answer, node) in join_all(round.map(async |node| (env.call(&node, &Examine).await, node))).await
         {
             if answer.is_ok() {
@@ -505,10 +509,12 @@ async fn ask_around(env: &Env, seeds: &[Endpoint]) -> Result<Answers> {
                 Ok(None) => loading.push(node),
                 // A node that awaits its upgrade is not gone, and its shards mustn't be left out.
                 Err(error) if error.is(ErrorKind::Unavailable) && !error.is_from_first_release() => {}
+                Err(error) if error.code == ErrorCode::WrongCluster => stranger = Some(error),
                 Err(error) => return Err(error),
             }
         }
     }
+    stranger.filter(|_| testimonies.is_empty() && loading.is_empty()).map_or(Ok(()), Err)?;
     Ok(Answers { testimonies, loading, silent_seeds })
 }
 

@@ -1,6 +1,6 @@
 //! A new ledger from the nodes' disks, after the old one's majority is gone for good.
 //!
-//! The admin's process drives it: [`take_over`], [`adopt`], a check, and then `Command::EndRecovery`. It can be
+//! The admin's process drives it: [`take_over`], [`adopt`], a check, and then [`end`]. It can be
 //! stopped anywhere and begun again.
 
 mod adoption;
@@ -10,11 +10,12 @@ mod handover;
 mod holding;
 mod inquest;
 mod plan;
+mod proof;
 mod quorum;
 mod roster;
 mod takeover;
 
-pub use adoption::{Adopted, adopt};
+pub use adoption::{Adopted, adopt, end};
 pub use forgotten::ForgottenNote;
 pub use inquest::{Inquest, Witness};
 pub use plan::Plan;

@@ -30,7 +30,7 @@ pub struct Plan {
     pub has_merged: bool,
     /// The hosts that need a new credential, since each side of a split has given them a key.
     pub rotated_apart: Vec<String>,
-    /// No copy has all that the old ledger committed, so every snapshot is put on hold.
+    /// No copy is shown to have all that the old ledger committed, so every snapshot is put on hold.
     pub may_lack_protections: bool,
     /// Besides, so many nodes are lost that a snapshot may have left no trace on the others.
     pub may_lack_snapshots: bool,
@@ -175,14 +175,16 @@ impl Plan {
             let silent = ledger.map().members().filter(|node| !node.up).map(|node| node.id);
             ledger.declare_gone(Vec::from_iter(silent.filter(|node| !electorate.nodes.contains_key(node))));
         }
-        let may_lack_protections = inquest.lacks_commits() || noted_protections.is_some();
+        let may_lack_protections = !inquest.is_after_handover
+            && (inquest.lacks_commits()
+                || noted_protections.is_some()
+                || !inquest.has_heard_of_every_commit());
         if may_lack_protections {
             ledger.hold_everything(inquest.time);
             ledger.await_snapshots(inquest.inventory_of_placement.iter().flat_map(|(_, ids)| ids).copied());
         }
-        let lost_nodes = ledger.map().members().filter(|node| !inquest.has_kept_disk(node.id)).count();
-        let may_lack_snapshots = may_lack_protections && lost_nodes > ledger.settings().code.parity.into()
-            || inquest.testimonies.values().any(|said| said.may_lack_snapshots);
+        let may_lack_snapshots = may_lack_protections && !inquest.has_every_record(&ledger)
+            || inquest.keeps_earlier_doubt(&ledger);
         ledger.set_may_lack_snapshots(may_lack_snapshots);
         let has_merged =
             inquest.others.iter().any(|(other, _)| Some(other.map.ledger) != newest.map(|it| it.map.ledger));

@@ -8,21 +8,21 @@ use cairn_core::{Code, Error, Level, Result, SnapshotId, ensure, error};
 use cairn_credentials::settings_file::Address;
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{
-    Command, FillStage, LOST_LEDGER_HOLD, LedgerClient, Settings,
+    FillStage, LOST_LEDGER_HOLD, LedgerClient, Settings,
     keeping::GetRetention,
     messages::GetStatus,
     queries::{GetMirroring, GetRecovery, ListHosts},
 };
 use cairn_reader::Cluster;
-use cairn_recovery::{Adopted, Plan, Step, Wish, adopt, take_over};
+use cairn_recovery::{Adopted, Plan, Step, Wish, adopt, end, take_over};
 use cairn_units as units;
 use serde::Serialize;
 
 use crate::{Call, Topic, check};
 
 const RESUMING: &str = "A recovery is under way. It will be finished, and if its check passes, whatever it hasn't found is deleted.";
-const MAY_LACK_SNAPSHOTS: &str = "More nodes are lost than the code has parity, and no other has the latest list of snapshots. So some may be \
-    missing that can't be named; compare `cairn snapshots` with the hosts' logs.";
+const MAY_LACK_SNAPSHOTS: &str = "Too many nodes are away or have lost shards, and no other is sure to have the latest list of snapshots. So \
+    some may be missing that can't be named; compare `cairn snapshots` with the hosts' logs.";
 
 #[derive(Clone, Default)]
 pub struct Request {
@@ -124,9 +124,8 @@ pub async fn recover(call: &Call, request: &Request) -> Result<Recovered> {
     let read_share = if map.level < Level::THIRD { 1.0 } else { request.read_share };
     let how = check::Request { read_share, ..Default::default() };
     let report = check::examine(call, &cluster, how).await?;
-    if report.ok {
-        cluster.ledger.submit(Command::EndRecovery).await?;
-    }
+    let has_ended = report.ok && end(&cluster, |cause| call.warn(Topic::LostData, cause)).await?;
+    let may_lack_snapshots = may_lack_snapshots || report.ok && !has_ended;
     let unverified = cluster.ledger.ask(GetStatus).await?.summary.unverified_snapshots;
     if unverified > 0 {
         call.inform(Topic::Unverified, format!("{unverified} snapshots may rest on copies that nobody has verified. Their hosts' next backups read and verify \
@@ -145,7 +144,7 @@ pub async fn recover(call: &Call, request: &Request) -> Result<Recovered> {
     }
     let ledger = map.ledger.to_string();
     Ok(Recovered::Replaced(Box::new(NewLedger {
-        ok: report.ok,
+        ok: has_ended,
         on_hold: is_on_hold,
         may_lack_snapshots,
         ledger,
@@ -272,7 +271,7 @@ fn describe(plan: &Plan) -> String {
         format!("Host {host} was given different keys by those ledgers, and its credential opens only one side's snapshots. Run `cairn host add {host}` afterwards.")
     }));
     lines.extend(plan.may_lack_protections.then(|| {
-        "No node that answers has all of the old ledger's commits, so holds, a lock, longer rules or revocations may be lost."
+        "No node that answers is sure to have all of the old ledger's commits, so holds, a lock, longer rules or revocations may be lost."
             .into()
     }));
     lines.extend(plan.may_lack_snapshots.then(|| MAY_LACK_SNAPSHOTS.into()));

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, sync::atomic::Ordering};
 
 use cairn_core::{ErrorKind, NodeId, SnapshotId};
+use cairn_ledger::{Command, LOST_LEDGER_HOLD};
 use cairn_node::LEDGER_FOLDER;
 use tokio::time::sleep;
 
@@ -145,7 +146,13 @@ async fn interrupted_run(run: &Run, anew: bool, keeper: NodeId, away: &[NodeId])
 pub async fn finish(run: &Run) {
     let mut anew = true;
     for _ in 0..MAX_UNDISTURBED_RUNS {
-        match run.cluster.recover(anew).await {
+        let outcome = run.cluster.recover(anew).await;
+        if outcome.is_ok() && run.cluster.ledger().holds().0.contains_key(LOST_LEDGER_HOLD) {
+            let (admin, release) =
+                (run.cluster.reconnected().admin, Command::ReleaseHold(LOST_LEDGER_HOLD.into()));
+            admin.ledger.submit(release).await.expect("a recovered ledger releases its hold");
+        }
+        match outcome {
             Ok(damaged) if damaged.is_empty() => return,
             Ok(damaged) => {
                 // Those whose backups were never reported complete may have lost chunks to an earlier collection.

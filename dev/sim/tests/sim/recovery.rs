@@ -81,6 +81,7 @@ async fn lose_and_recover(world: World) -> Result<usize> {
     let promised = promised.lock().clone();
     let listed = admin.ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
     let revenants = listed.iter().map(|(s, _)| s.id).filter(|id| promised.iter().all(|(kept, _)| kept != id));
+    admin.ledger.submit(Command::ReleaseHold(cairn_ledger::LOST_LEDGER_HOLD.into())).await?;
     admin.ledger.submit(Command::Forget(revenants.collect())).await?;
     admin.ledger.submit(Command::EndRecovery).await?;
     let options = cairn_collect::Options { grace: Some(Duration::ZERO), ..Default::default() };

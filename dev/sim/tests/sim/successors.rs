@@ -211,8 +211,8 @@ fn a_snapshot_whose_record_is_only_on_absent_nodes_outlasts_a_recovery_with_no_l
         let refusal = cluster.recover_with(Wish::default()).await.unwrap_err().message;
         let gone = refusal.rsplit_once("--gone ").unwrap().1.split(',').map(Into::into).collect();
         let recovered = cluster.recover_with(Wish { anew: false, gone }).await;
-        assert!(recovered.unwrap_err().message.contains("nodes are away"));
         sleep(SECOND * 60).await;
+        assert!(recovered.is_ok() && cluster.ledger().recovery().is_some());
 
         // They join the new ledger, as nodes with an emptied `data/` do, and so only their shards tell them apart.
         start(&cluster, &away).await;
@@ -619,4 +619,57 @@ fn a_recovery_doubts_its_list_once_more_nodes_are_empty_than_the_code_has_parity
             assert_eq!(cluster.plan_recovery(|plan| plan.may_lack_snapshots).await, emptied > 2);
         }
     });
+}
+
+#[test]
+fn a_recovery_doubts_the_copies_of_voters_who_may_have_missed_a_commit() {
+    for are_replaced in [false, true] {
+        World::run(1, async |world| {
+            let (cluster, two, four) =
+                (TestCluster::start(&world, Blueprint::new(6)).await, [1, 2], [3, 4, 5, 6]);
+            let doubts = async || {
+                cluster.plan_recovery(|plan| [plan.may_lack_protections, plan.may_lack_snapshots]).await
+            };
+            let host = cluster.enrol("web").await;
+            sleep(SECOND * 2).await;
+            stop(&cluster, &two);
+            sleep(SECOND * 5).await;
+            host.back_up(&Tree::of(0..8)).await.unwrap();
+            assert_eq!(doubts().await, [false; 2]);
+            stop(&cluster, &four);
+            start(&cluster, &two).await;
+            if are_replaced {
+                four.iter().for_each(|&node| cluster.machine(NodeId(node)).drive.wipe());
+                start(&cluster, &four).await;
+                // What a node has written since it was emptied doesn't make it an old one.
+                stop(&cluster, &four);
+                start(&cluster, &four).await;
+            }
+            assert_eq!(doubts().await, [true; 2]);
+        });
+    }
+}
+
+#[test]
+fn a_recovery_counts_a_node_as_lost_if_one_of_its_disks_or_journals_is() {
+    let losses: [fn(&cairn_sim::Machine); 3] = [
+        |_| {},
+        |machine| machine.disks[0].wipe(),
+        |machine| {
+            let volumes = machine.disks[0].mount().folder("volumes").unwrap();
+            volumes.replace("00000001-0000000000000001.journalled", &[]).unwrap();
+        },
+    ];
+    for (number, lose) in losses.into_iter().enumerate() {
+        World::run(1, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint { disks: 2, ..Blueprint::new(1) }).await;
+            cluster.enrol("web").await.back_up(&Tree::of(0..8)).await.unwrap();
+            sleep(SECOND * 2).await;
+            stop(&cluster, &[1]);
+            cluster.machine(NodeId(1)).drive.wipe();
+            lose(&cluster.machine(NodeId(1)));
+            start(&cluster, &[1]).await;
+            assert_eq!(cluster.plan_recovery(|plan| plan.may_lack_snapshots).await, number > 0);
+        });
+    }
 }

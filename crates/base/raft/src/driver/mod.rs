@@ -304,6 +304,12 @@ impl<M: Machine> Raft<M> {
         self.state.lock().ledger
     }
 
+    /// The end of this node's own log, and the voters there. `None` if it may have lost entries to an empty or damaged disk.
+    pub fn whole_log(&self) -> Option<(EntryId, Arc<Voters>)> {
+        let report = self.state.lock().protocol.report();
+        report.is_witness.then_some((report.last, report.voters))
+    }
+
     /// Takes no more part, for as long as the process runs. Says whether that is news.
     pub fn withdraw(&self) -> bool {
         !std::mem::replace(&mut self.state.lock().has_withdrawn, true)

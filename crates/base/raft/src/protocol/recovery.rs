@@ -96,8 +96,12 @@ impl Protocol {
         if let Some(summoner) = summoner {
             self.note_summons(summoner);
         }
+        Response::Surveyed(self.report())
+    }
+
+    pub fn report(&self) -> Report {
         let (is_witness, voters) = (self.standing.is_witness, self.log.voters().clone());
-        Response::Surveyed(Report { is_witness, last: self.log.last(), voters })
+        Report { is_witness, last: self.log.last(), voters }
     }
 
     pub(super) fn handle_fetch(&self, cursor: Cursor) -> Response {

@@ -14,7 +14,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cairn_core::{HostId, Level, Result, SnapshotId, Timestamp, ensure};
+use cairn_core::{ErrorCode, HostId, Level, Result, SnapshotId, Timestamp, ensure, error};
 
 use super::{
     Forgotten, Inventory, Keeping, KeptLocks, KnownMirrors, Ledger, Lineage, NamedHold, Policy, Remnant,
@@ -220,14 +220,6 @@ impl Ledger {
             return Ok(());
         }
         self.check_awaited_are_found()?;
-        let absent =
-            self.map.members().filter(|node| !node.up && !self.lineage.witnesses.contains(&node.id)).count();
-        ensure!(
-            absent <= self.settings().code.parity.into() || !self.holds().0.contains_key(LOST_LEDGER_HOLD),
-            Denied,
-            "{absent} nodes are away, and may be the only ones to know of some snapshots, so nothing is deleted yet; start \
-             them and run `cairn recover --yes` again, or give those snapshots up with `cairn hold release {LOST_LEDGER_HOLD}`"
-        );
         let is_held = |snapshot| self.holds().on(snapshot).is_some();
         let mut listed = self.snapshots.iter().filter(|snapshot| self.is_locked() || is_held(snapshot));
         listed.try_for_each(|snapshot| {
@@ -252,7 +244,22 @@ impl Ledger {
                 )?;
             }
         }
-        Ok(())
+        self.check_few_are_absent()
+    }
+
+    /// Its code tells this refusal from those that name a loss.
+    fn check_few_are_absent(&self) -> Result<()> {
+        let absent =
+            self.map.members().filter(|node| !node.up && !self.lineage.witnesses.contains(&node.id)).count();
+        if absent <= self.settings().code.parity.into() || !self.holds().0.contains_key(LOST_LEDGER_HOLD) {
+            return Ok(());
+        }
+        let refusal = error!(
+            Denied,
+            "{absent} nodes are away, and may be the only ones to know of some snapshots, so nothing is deleted yet; start \
+             them and run `cairn recover --yes` again, or give those snapshots up with `cairn hold release {LOST_LEDGER_HOLD}` first"
+        );
+        Err(refusal.with_code(ErrorCode::Held))
     }
 
     fn check_is_whole(&self, snapshot: &Snapshot, protection: &str, way_out: &str) -> Result<()> {

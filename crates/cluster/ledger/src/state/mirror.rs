@@ -350,7 +350,7 @@ impl Ledger {
         }
     }
 
-    pub(super) fn check_not_awaiting_fill(&self) -> Result<()> {
+    pub fn check_not_awaiting_fill(&self) -> Result<()> {
         ensure!(
             !self.mirroring.awaits_fill,
             NeedsRecovery,
