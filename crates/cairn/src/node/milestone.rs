@@ -13,6 +13,8 @@ use cairn_env::Env;
 use cairn_ledger::Milestone;
 use cairn_node::Node;
 
+use super::settings::MILESTONE_FILE;
+
 const MILESTONE: Envelope = Envelope { name: "ledger milestone", magic: *b"CRNM", version: 2 };
 /// Gathers the commits of a busy ledger into few writes.
 const PAUSE: Duration = Duration::from_millis(200);
@@ -23,8 +25,20 @@ const PAUSE: Duration = Duration::from_millis(200);
 pub struct MilestoneFile(PathBuf);
 
 impl MilestoneFile {
-    pub fn of(node_dir: &Path) -> Self {
-        Self(node_dir.join("milestone"))
+    /// `founding` is from the node's certificate. A rehearsal's milestone names the real ledger as replaced, and would halt it.
+    /// So a node of a filled cluster notes whose the milestone is, and any other node removes it.
+    pub fn claim(node_dir: &Path, founding: u64) -> Self {
+        let (milestone, note) = (node_dir.join(MILESTONE_FILE), node_dir.join("milestone-owner"));
+        let owner = fs::read_to_string(&note).ok().and_then(|text| text.parse().ok()).unwrap_or(0);
+        if owner != founding {
+            // 0.5.0 wrote no such note.
+            let is_own = |seen: Milestone| owner == 0 && seen.lineage().any(|ledger| ledger.0 == founding);
+            if !Self(milestone.clone()).read().is_some_and(is_own) {
+                let _ = fs::remove_file(&milestone);
+            }
+            let _ = fs::write(note, founding.to_string());
+        }
+        Self(milestone)
     }
 
     pub fn read(&self) -> Option<Milestone> {

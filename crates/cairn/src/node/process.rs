@@ -35,11 +35,11 @@ pub async fn run(dir: &Path) -> Result<()> {
     let network = TcpNetwork::new(&settings.identity)?;
     let (server, env) = (server.beside(&network), Env::new(OsRuntime::current(), network));
     let id = settings.id()?;
-    let known = KnownNodes(dir.join("known-nodes"));
+    let known = KnownNodes(dir.join(settings::KNOWN_NODES_FILE));
     let seeds = known.before(settings.nodes.iter().map(Address::endpoint).collect());
     let mut config = Config::new(id, settings.spec(), seeds);
     config.founding = settings.identity.founding()?.unwrap_or_default();
-    let milestones = MilestoneFile::of(dir);
+    let milestones = MilestoneFile::claim(dir, config.founding);
     config.ledger.seen = milestones.read();
     let _following = disks::configure(&env, dir, &settings, &mut config);
     config.buckets = Some(Arc::new(crate::buckets::RealBuckets));

@@ -22,6 +22,7 @@ use crate::{
     map_pieces::{GetMapChanges, MapChanges, MapPieces},
     messages::{LeaderRpc, Routed, Submit, Submitted, ToLeader, WhoLeads},
     queries::ListSnapshots,
+    rehearsals::Rehearsals,
 };
 
 /// How long to try when no node has ever answered. The addresses are then most likely wrong.
@@ -52,6 +53,7 @@ pub struct LedgerClient {
     fragile: Arc<AtomicBool>,
     /// See [`Self::waiting_once`].
     waits_once: bool,
+    rehearsals: Option<Arc<Rehearsals>>,
     /// Held while the leader is being asked for its next verdict on a slow node.
     pub(crate) listening: Arc<tokio::sync::Mutex<()>>,
 }
@@ -122,6 +124,7 @@ impl LedgerClient {
             asking: None,
             node: None,
             waits_once: false,
+            rehearsals: None,
             excerpts: None,
         }
     }
@@ -144,6 +147,11 @@ impl LedgerClient {
     /// A client whose requests share one patience for each outage. A restore makes many requests one after another.
     pub fn waiting_once(self) -> Self {
         Self { waits_once: true, ..self }
+    }
+
+    /// A client that keeps out of [rehearsals](crate::rehearsals). A node's needn't, since its certificate does that.
+    pub fn avoiding_rehearsals(self) -> Self {
+        Self { rehearsals: Some(Arc::default()), ..self }
     }
 
     pub fn excerpts(&self) -> Option<&Excerpts> {
@@ -353,7 +361,7 @@ impl LedgerClient {
         };
         let (mut waited, mut was_redirected) = (Duration::ZERO, false);
         let mut backoff = Backoff::new(Duration::from_millis(5), LONGEST_PAUSE);
-        let mut lack_of_nodes = None;
+        let (mut lack_of_nodes, mut strangers) = (None, Vec::new());
         loop {
             let began = Instant::now();
             let (target, turn) = {
@@ -402,6 +410,19 @@ impl LedgerClient {
                     }
                     (None, error.message)
                 }
+                // Another cluster may have the address of a node that has left this one.
+                Err(error) if error.code == ErrorCode::WrongCluster => {
+                    let mut known = self.known.lock();
+                    known.leader.take_if(|leader| *leader == target);
+                    strangers.push(target.clone());
+                    if !known.has_answered
+                        && known.seeds.iter().all(|seed| seed.node.is_some() || strangers.contains(seed))
+                        && known.turn + 1 >= known.seeds.len()
+                    {
+                        return Err(error);
+                    }
+                    (None, error.message)
+                }
                 Err(error) => return Err(error),
             };
             {
@@ -438,6 +459,9 @@ impl LedgerClient {
     /// Services beside the ledger's turn a request away without naming the leader, and the target may be the
     /// only node that we know.
     async fn call<R: LeaderRpc>(&self, target: &Endpoint, request: &ToLeader<R>) -> Result<Routed<R::Reply>> {
+        if let Some(rehearsals) = &self.rehearsals {
+            Box::pin(rehearsals.check(&self.env, target, || self.seeds())).await?;
+        }
         match self.env.call(target, request).await? {
             Routed::Redirect(None) => {
                 let leader = self.env.call(target, &WhoLeads).await.unwrap_or_default();

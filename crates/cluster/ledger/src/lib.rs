@@ -23,6 +23,7 @@ mod node_report;
 mod pack_list;
 pub mod policy;
 pub mod queries;
+pub mod rehearsals;
 mod replica;
 pub mod report;
 mod single_lock;

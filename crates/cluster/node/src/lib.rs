@@ -20,6 +20,7 @@ use cairn_index::{Consolidator, IndexServer};
 pub use cairn_ledger::genesis;
 use cairn_ledger::{
     ClusterMap, Command, Ledger, LedgerClient, Milestone, NodeSpec, NodeState, Replica, Role,
+    rehearsals::WhichOrigin,
 };
 use cairn_ledger_service::{self as service, LedgerService};
 use cairn_mirror::{Buckets, Filler, push::Pusher};
@@ -108,6 +109,10 @@ impl Node {
         let ledger = LedgerClient::of_node(env.clone(), seeds, &replica);
         let mut early_routes = Router::default();
         Invitations::serve(config.founding, &mut early_routes);
+        early_routes
+            .on(&Arc::new((config.founding, replica.clone())), async |node, _, question: WhichOrigin| {
+                Ok(question.answer(node.0, &node.1.read()))
+            });
         let roll_call = RollCall::serve(&env, replica.clone(), &mut early_routes);
         let folder = folder(&env, &disk, LEDGER_FOLDER).await?;
         let ledger_service = LedgerService::start(

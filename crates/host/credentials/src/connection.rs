@@ -90,6 +90,7 @@ impl Connection {
         let credential = self.credential()?;
         let known = KnownNodes(self.cache_dir().join(format!("nodes-{}", credential.fingerprint())));
         let ledger = LedgerClient::new(credential.env()?, known.before(credential.seeds()))
+            .avoiding_rehearsals()
             .limited_to(credential.excerpts()?);
         let seen = SeenLedger(self.cache_dir().join(format!("ledger-{}", credential.fingerprint())));
         ledger.recall(seen.read());
@@ -107,9 +108,13 @@ impl Connection {
         if let Some((ledger, known, seen, last, kept)) = self.connected.get()
             && let Some(map) = ledger.known_map()
         {
-            known.save(&map, ledger.known_leader());
             seen.save(ledger.seen());
             last.save(&ledger.confirmed());
+            // A server that has been idle knows less than the backups that share its cache.
+            if seen.read().has_later_map_than(&map) {
+                return;
+            }
+            known.save(&map, ledger.known_leader());
             // A host's file is left to whatever deployed it.
             if self.credential().is_ok_and(|credential| credential.may(Access::Monitors)) {
                 let path = self.config.clone().unwrap_or(SYSTEM_CREDENTIAL.into());

@@ -5,6 +5,7 @@ mod disaster;
 mod faults;
 mod forgeries;
 mod keeping;
+mod rehearsals;
 mod rules;
 mod s3;
 pub mod successors;

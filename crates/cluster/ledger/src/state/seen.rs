@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use cairn_core::{LedgerId, Position, Result, SnapshotId, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{Ledger, Lineage};
+use super::{ClusterMap, Ledger, Lineage};
 
 /// The default has seen nothing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -48,6 +48,11 @@ impl Seen {
         refuse_if(
             ledger.id() == self.ledger && is_short || self.is_successor_of(ledger.id(), ledger.map().version),
         )
+    }
+
+    pub fn has_later_map_than(&self, map: &ClusterMap) -> bool {
+        map.ledger == self.ledger && map.version < self.map_version
+            || self.is_successor_of(map.ledger, map.version)
     }
 
     fn is_successor_of(&self, ledger: LedgerId, map_version: u64) -> bool {

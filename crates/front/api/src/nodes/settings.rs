@@ -18,6 +18,8 @@ use cairn_net::Identity;
 use serde::{Deserialize, Serialize};
 
 pub const SETTINGS_FILE: &str = "node.toml";
+pub const MILESTONE_FILE: &str = "milestone";
+pub const KNOWN_NODES_FILE: &str = "known-nodes";
 /// Far more than a machine holds. Each lookup of a shard asks every disk, and each report names them all.
 const MAX_DISKS: usize = 256;
 const SCRUB_PERIODS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(365 * 24 * 3600);
@@ -152,6 +154,11 @@ pub fn claim_folder(dir: &Path) -> Result<()> {
         .mode(0o700)
         .create(dir)
         .context(|| format!("can't create {name}"))?;
+    // What an earlier node noted here is of another cluster, or of a rehearsal of this one.
+    for note in [MILESTONE_FILE, KNOWN_NODES_FILE].into_iter().filter(|note| dir.join(note).exists()) {
+        fs::remove_file(dir.join(note))
+            .context(|| format!("can't remove an earlier node's {name}/{note}"))?;
+    }
     // Any of these may be new. One that we can't open is not.
     let folders = dir.canonicalize()?;
     let mut opened = folders.ancestors().filter_map(|folder| fs::File::open(folder).ok());

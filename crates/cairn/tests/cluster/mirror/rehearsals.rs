@@ -1,0 +1,73 @@
+//! A cluster that is filled from the mirror of one that still runs, and other clusters at a node's old address.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use cairn_lab::harness::{Client, ClusterSpec, LocalCluster, wait_for};
+
+use super::{in_folder, push, successors::made_for};
+use crate::client_crashes::source;
+
+fn filled_from(cluster: &LocalCluster) -> Result<LocalCluster> {
+    let (_, url) = in_folder(cluster);
+    push(cluster.admin(), &url, &[])?;
+    let filled = made_for(&url, cluster.admin())?;
+    filled.admin().run(&["mirror", "fill", &url])?.ok().map(|_| filled)
+}
+
+/// As if `other` had been given the address of the first node that the credential names.
+fn name_first(host: &Client, other: &LocalCluster) -> Result<()> {
+    let address = other.admin().json(&["status"])?["nodes"][0]["address"].clone();
+    let text = fs::read_to_string(&host.config)?;
+    let (before, after) = text.split_once("nodes = [").context("it names no nodes")?;
+    Ok(fs::write(&host.config, format!("{before}nodes = [{address}, {after}"))?)
+}
+
+fn lists(cluster: &LocalCluster, snapshot: &str) -> Result<bool> {
+    Ok(cluster.admin().run(&["snapshots"])?.ok()?.stdout.contains(snapshot))
+}
+
+#[test]
+fn a_host_uses_a_filled_cluster_only_once_the_original_is_lost() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (host, files) = (cluster.host("web")?, source(&cluster, 1, 1)?);
+    host.snapshot(&files)?;
+    let filled = filled_from(&cluster)?;
+    name_first(&host, &filled)?;
+    assert!(lists(&cluster, &host.snapshot(&source(&cluster, 2, 1)?)?)?);
+    cluster.kill(0)?;
+    for number in [3, 4] {
+        assert!(lists(&filled, &host.snapshot(&source(&cluster, number, 1)?)?)?);
+        fs::remove_dir_all(&host.cache)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_rehearsals_milestone_does_not_halt_the_original() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (host, files) = (cluster.host("web")?, source(&cluster, 1, 1)?);
+    host.snapshot(&files)?;
+    let filled = filled_from(&cluster)?;
+    let note = filled.node_dir(0).join("milestone");
+    wait_for("a milestone", || Ok(note.metadata().is_ok_and(|it| it.len() > 0).then_some(())))?;
+    filled.kill(0)?;
+    cluster.kill(0)?;
+    for name in ["milestone", "milestone-owner"].into_iter().filter(|name| note.with_file_name(name).exists())
+    {
+        fs::copy(note.with_file_name(name), cluster.node_dir(0).join(name))?;
+    }
+    cluster.restart(0)?;
+    host.snapshot(&files).map(drop)
+}
+
+#[test]
+fn a_host_and_a_recovery_pass_over_an_address_that_another_cluster_has() -> Result<()> {
+    let (cluster, other) = (crate::start(ClusterSpec::nodes(1))?, crate::start(ClusterSpec::nodes(1))?);
+    let host = cluster.host("web")?;
+    [&host, cluster.admin()].into_iter().try_for_each(|client| name_first(client, &other))?;
+    host.snapshot(&source(&cluster, 1, 1)?)?;
+    let plan = cluster.admin().run(&["recover", "--anew"])?;
+    assert!(plan.stdout.contains("shards are on"), "{plan:?}");
+    Ok(())
+}
