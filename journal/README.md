@@ -129,6 +129,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [One append stream a disk](append-stream.md)
 - [A node's writes, scrub and sweep](node-writes.md)
 - [A journal on the SSD for backups' shards](write-ahead-journal.md)
+- [Making the write journal exact](exact-journal.md)
 - [Many disks, and disks that fail](many-disks.md)
 - [Disks that change under a node](disks-that-change.md)
 
@@ -158,6 +159,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [Readers, digests and the queue in a large ledger](readers-and-digests.md)
 - [The catalog stays on the voters](placement-and-catalog.md)
 - [Two ledgers never both confirm](most-of-the-members.md)
+- [What a recovery can prove](proof-in-a-recovery.md)
 - [Hosts that go back in time](hosts-that-go-back.md)
 
 ## Retention and garbage collection

@@ -2,7 +2,7 @@
 
 use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{Principal, Result, SnapshotId};
-use cairn_ledger::{Lease, Role, Snapshot};
+use cairn_ledger::{Command, LOST_LEDGER_HOLD, Lease, Role, Snapshot};
 use cairn_recovery::{Plan, Step, Wish, adopt, take_over};
 use cairn_world::Process;
 
@@ -58,6 +58,17 @@ impl TestCluster {
         let outcome = outcome.await;
         process.crash();
         outcome
+    }
+
+    /// Ends a recovery that waits for nodes which are away, as an admin would who gives them up.
+    pub async fn give_up_the_absent(&self) {
+        let admin = self.reconnected().admin;
+        admin
+            .ledger
+            .submit(Command::ReleaseHold(LOST_LEDGER_HOLD.into()))
+            .await
+            .expect("the recovery has set it");
+        assert_eq!(cairn_recovery::end(&admin, drop).await, Ok(true));
     }
 
     /// Looks at the plan of a recovery with `--anew`, and changes nothing.

@@ -317,6 +317,7 @@ fn an_old_majority_that_was_drained_behind_a_cut_is_taken_back_with_its_backups(
         far.iter().for_each(|machine| machine.process.crash());
         near.iter().for_each(|machine| cluster.restart(machine.id));
         assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        cluster.give_up_the_absent().await;
         let cluster = cluster.reconnected();
         for command in away.iter().flat_map(|&node| [Command::Drain(node), Command::GiveUp(node)]) {
             cluster.admin.ledger.submit(command).await.unwrap();

@@ -150,18 +150,24 @@ fn two_halves_that_were_each_recovered_keep_both_their_backups() {
 
 #[test]
 fn a_revocation_at_the_very_end_of_the_log_is_kept() {
-    World::run(1, async |world| {
-        let cluster = TestCluster::start(&world, Blueprint::new(5)).await;
-        let host = cluster.enrol("web").await;
-        submit(&cluster, Command::RevokeHost("web".into())).await;
-        sleep(SECOND).await;
-        let leader = cluster.leader().unwrap().id.0;
-        stop(&cluster, &[1, 2, 3, 4, 5]);
-        start(&cluster, &Vec::from_iter((1..=5).filter(|&node| node != leader).take(2))).await;
-        assert_eq!(cluster.recover(false).await, Ok(vec![]));
-        assert_eq!(host.back_up(&Tree::of(0..1)).await.unwrap_err().kind, ErrorKind::Denied);
-        assert!(cluster.ledger().holds().0.is_empty(), "no commit was lost");
-    });
+    for voters in [2, 3] {
+        World::run(1, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(5)).await;
+            let host = cluster.enrol("web").await;
+            submit(&cluster, Command::RevokeHost("web".into())).await;
+            sleep(SECOND).await;
+            let leader = cluster.leader().unwrap().id.0;
+            stop(&cluster, &[1, 2, 3, 4, 5]);
+            start(&cluster, &Vec::from_iter((1..=5).filter(|&node| node != leader).take(voters))).await;
+            assert_eq!(cluster.recover(false).await, Ok(vec![]));
+            assert_eq!(host.back_up(&Tree::of(0..1)).await.unwrap_err().kind, ErrorKind::Denied);
+            assert_eq!(
+                cluster.ledger().holds().0.is_empty(),
+                voters == 3,
+                "only most voters show that no commit was lost"
+            );
+        });
+    }
 }
 
 #[test]
@@ -229,6 +235,7 @@ async fn recover_beside_old_majority(world: &World) -> (TestCluster, cairn_sim::
     [1, 2, 3].iter().for_each(|&node| cluster.machine(NodeId(node)).process.pause());
     world.net().partition(&names(&[1, 2, 3]), &names(&[4, 5]));
     assert_eq!(cluster.recover_with(Wish { anew: true, gone: names(&[1, 2, 3]) }).await, Ok(vec![]));
+    cluster.give_up_the_absent().await;
     (cluster, host)
 }
 
