@@ -9,6 +9,7 @@ mod status;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    convert::Infallible,
     sync::Arc,
     time::Duration,
 };
@@ -33,7 +34,9 @@ use crate::{
 
 const DISK_RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// A write that has taken this long may never end, and until it does the voter is no help to a quorum.
-const HUNG_WRITE: Duration = Duration::from_secs(10);
+const SLOW_WRITE: Duration = Duration::from_secs(10);
+/// One that has taken this long counts as failed until it ends. That costs a leader an election.
+const HUNG_WRITE: Duration = Duration::from_secs(20);
 
 /// The state that the log's commands change.
 pub trait Machine: Send + Sync + 'static {
@@ -163,8 +166,8 @@ impl<O> State<O> {
         Some(Endpoint { address: self.addresses.get(&node).or_else(listed)?.clone(), node: Some(node) })
     }
 
-    fn has_working_disk(&self) -> bool {
-        self.disk_failure.is_none() && self.writing_since.is_none_or(|since| since.elapsed() < HUNG_WRITE)
+    fn has_working_disk(&self, patience: Duration) -> bool {
+        self.disk_failure.is_none() && self.writing_since.is_none_or(|since| since.elapsed() < patience)
     }
 
     fn is_observing(&self) -> bool {
@@ -415,7 +418,8 @@ impl<M: Machine> Raft<M> {
             }),
             voters: voters.clone(),
             are_voters_settled: protocol.are_voters_settled(),
-            is_sidelined: voters.contains(me) && !(protocol.is_voting() && state.has_working_disk()),
+            is_sidelined: voters.contains(me)
+                && !(protocol.is_voting() && state.has_working_disk(SLOW_WRITE)),
             is_observing: state.is_observing(),
             is_contradicted: protocol.is_contradicted() || state.has_met_fork,
         };
@@ -441,6 +445,16 @@ impl<M: Machine> Raft<M> {
         }
     }
 
+    async fn fail_once_hung(self: &Arc<Self>) -> Infallible {
+        sleep(HUNG_WRITE).await;
+        tracing::error!("this node can't vote while a write to the ledger's log hangs");
+        self.drive(|state| {
+            state.protocol.handle_hung_write();
+            state.disk_failure = Some(error!(Io, "a write to the ledger's log hangs"));
+        });
+        std::future::pending().await
+    }
+
     async fn keep_saving(self: Arc<Self>) {
         loop {
             let next = {
@@ -458,7 +472,11 @@ impl<M: Machine> Raft<M> {
                 storage.raise_level(ledger, level_of::<M>(write.snapshot.as_ref(), &write.record.entries))?;
                 storage.write(ledger, &write)
             };
-            let failure = self.env.blocking(save).await.err();
+            let failure = tokio::select! {
+                biased;
+                saved = self.env.blocking(save) => saved.err(),
+                never = self.fail_once_hung() => match never {},
+            };
             if failure.is_none() {
                 self.env.step("raft.saved").await;
             }

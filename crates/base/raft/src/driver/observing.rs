@@ -31,6 +31,8 @@ const LEADERS_OBSERVERS: usize = 3;
 const DELAY_PER_OBSERVER: Duration = Duration::from_micros(200);
 /// A node whose own log has grown within this time may be about to vote, so it keeps the whole state.
 const SEAT_PATIENCE: Duration = Duration::from_secs(10);
+/// A voter gets no more entries until it has saved the last, so its observers turn to another after this.
+const WRITE_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub struct Observe {
@@ -48,7 +50,7 @@ pub struct Observed {
     ledger: LedgerId,
     leader: Option<Endpoint>,
     voters: Arc<Voters>,
-    /// False if the sender is itself an observer, has no leader, or leads and has observers enough.
+    /// False if the sender is itself an observer, has no leader, can't save its log, or leads and has observers enough.
     may_stay: bool,
     piece: Option<Piece>,
     /// In place of a piece.
@@ -253,7 +255,7 @@ impl<M: Machine> Raft<M> {
         let commit = state.protocol.commit();
         let has_news = part.is_none() && commit >= request.cursor.next;
         let piece = has_news.then(|| Piece::of(state.protocol.log(), request.cursor, commit, commit));
-        let may_stay = crowd.is_some() && !state.is_observing();
+        let may_stay = crowd.is_some() && !state.is_observing() && state.has_working_disk(WRITE_PATIENCE);
         Ok(Observed { ledger, leader, voters, may_stay, piece, part })
     }
 

@@ -178,6 +178,11 @@ impl Protocol {
         self.saving.is_writing = false;
         self.saving.has_new_snapshot = true;
         self.saving.start_afresh();
+        self.handle_hung_write();
+    }
+
+    /// A node that can't save neither leads nor follows. The write may still end either way.
+    pub fn handle_hung_write(&mut self) {
         if !matches!(self.role, Role::Restarted(_)) {
             self.follow(None);
         }

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use cairn_core::{NodeId, Principal};
-use cairn_ledger::messages::{Report, Status, ToLeader};
-use tokio::time::sleep;
+use cairn_core::{ErrorCode, NodeId, Principal};
+use cairn_ledger::{
+    Command,
+    messages::{Report, Status, ToLeader},
+};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     cluster::{Cluster, SECOND, VOTER_PATIENCE},
@@ -66,5 +69,52 @@ fn a_node_whose_ledger_stands_still_is_down_though_it_reports() {
         assert!(!is_up());
         cluster.node(stuck).process.resume();
         cluster.assert_replicas_agree().await;
+    });
+}
+
+fn hang_disk(cluster: &Cluster, node: NodeId) {
+    cluster.node(node).drive.hang_until(Instant::now() + SECOND * 600);
+}
+
+#[test]
+fn observers_leave_voters_whose_disks_hang() {
+    for_each_seed(2, async |world| {
+        let cluster = Cluster::found(world, 14).await;
+        sleep(SECOND * 5).await;
+        let Status { leader, voters, .. } = cluster.status().await;
+        voters.iter().filter(|&&node| node != leader).take(2).for_each(|&node| hang_disk(&cluster, node));
+        for fact in ["first", "second"] {
+            cluster.commit(fact).await;
+            sleep(SECOND * 3).await;
+        }
+        for node in cluster.ids().filter(|node| !voters.contains(node)) {
+            assert_eq!(cluster.node(node).replica.read().hosts().count(), 2, "node {node}");
+        }
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_loses_the_lead_and_its_seat() {
+    for_each_seed(2, async |world| {
+        let cluster = Cluster::found(world, 6).await;
+        let hung = cluster.status().await.leader;
+        hang_disk(&cluster, hung);
+        cluster.commit("first").await;
+        sleep(VOTER_PATIENCE + SECOND * 10).await;
+        let status = cluster.until("it had lost its seat", |status| !status.voters.contains(&hung)).await;
+        assert!(status.reports[&hung].failure().is_some_and(|failure| failure.contains("hangs")));
+    });
+}
+
+#[test]
+fn a_command_gives_up_while_the_only_voters_disk_hangs() {
+    for_each_seed(1, async |world| {
+        let cluster = Cluster::found(world, 1).await;
+        hang_disk(&cluster, NodeId(1));
+        let answer =
+            timeout(SECOND * 400, cluster.admin.submit(Command::AddHosts(vec!["first".into()]))).await;
+        assert_eq!(answer.expect("it gives up").unwrap_err().code, ErrorCode::NoCluster);
+        sleep(SECOND * 300).await;
+        cluster.commit("second").await;
     });
 }
