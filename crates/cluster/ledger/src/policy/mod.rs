@@ -73,6 +73,9 @@ pub fn decide(
             decision.moves = slots::widen(&map, usage, |_| true);
         }
         Command::Drain(node) => decision = drain(map.clone(), usage, *node)?,
+        Command::Evacuate(node) if matches!(by, Principal::Node(_)) => {
+            decision.moves = slots::evacuate_unasked(map, usage, *node)
+        }
         Command::Evacuate(node) => decision.moves = slots::evacuate(map, usage, *node, false),
         Command::CancelDrain(node) => {
             let mut map = map.clone();

@@ -11,6 +11,9 @@ use super::{
 };
 use crate::{ClusterMap, Group, Ledger, Node, SlotMove};
 
+/// How far the shards of absent nodes may fill the others, unless the admin asks for more.
+const MOST_UNASKED_FILL: f64 = 0.9;
+
 /// The best node to take a slot of the group, beside the nodes in `staying`. One without room comes last, and a full
 /// one only with `may_be_full`: the planner must then make room on it.
 fn recruit(
@@ -45,6 +48,20 @@ pub fn evacuate(map: &ClusterMap, usage: &Usage, node: NodeId, may_fill: bool) -
         Some(step)
     };
     map.groups.iter().filter_map(replace).collect()
+}
+
+/// Those moves of [`evacuate`] that leave their targets room for backups. The cluster makes no others by itself.
+pub fn evacuate_unasked(map: &ClusterMap, usage: &Usage, node: NodeId) -> Vec<SlotMove> {
+    let (mut moves, mut loads) = (evacuate(map, usage, node, false), Loads::of(map, usage));
+    moves.retain(|&step| {
+        let share = loads.share(step.to, usage.slot_bytes(step.group));
+        let leaves_room = share == 0.0 || loads.fill(step.to) + share <= MOST_UNASKED_FILL;
+        if leaves_room {
+            loads.note(step);
+        }
+        leaves_room
+    });
+    moves
 }
 
 /// Moves back the slots that a node whose drain is cancelled has yet to hand over. It still has their shards.

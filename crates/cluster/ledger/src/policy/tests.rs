@@ -177,6 +177,21 @@ fn a_dead_nodes_slots_go_to_many_others_and_a_node_that_has_shrunk_sheds_some() 
 }
 
 #[test]
+fn an_absent_racks_slots_move_only_as_far_as_they_leave_room_for_backups() {
+    let mut model = Model::apart("4+2", vec![20 * TB; 9]);
+    model.write(0.68, TB / 50);
+    let (usage, rack) = (model.report(), [1, 2, 3].map(NodeId));
+    rack.iter().for_each(|&node| model.map.set_health(node, false, false).unwrap());
+    for node in rack {
+        let moves = slots::evacuate_unasked(&model.map, &usage, node);
+        model.map.move_slots(&moves, cairn_core::Position(0));
+    }
+    let loads = super::usage::Loads::of(&model.map, &usage);
+    let fills = Vec::from_iter((4..=9).map(|node| loads.fill(NodeId(node))));
+    assert!(fills.iter().all(|fill| (0.75..=0.9).contains(fill)), "{fills:?}");
+}
+
+#[test]
 fn a_full_node_is_drained_if_the_others_have_room_between_them() {
     let mut model = Model::apart("4+2", vec![20 * TB; 7]);
     model.write(1.0, TB / 100);
