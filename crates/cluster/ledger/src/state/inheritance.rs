@@ -291,7 +291,7 @@ impl Keeping {
 
 impl Rules {
     /// Rules that keep whatever either keeps.
-    fn or_longer(self, other: Self) -> Self {
+    pub(super) fn or_longer(self, other: Self) -> Self {
         let are_both_ending = !self.end_after.is_zero() && !other.end_after.is_zero();
         let end_after = if are_both_ending { self.end_after.max(other.end_after) } else { Duration::ZERO };
         let time_zone = self.time_zone.clone().or(other.time_zone.clone());

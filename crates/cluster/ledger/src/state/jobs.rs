@@ -17,7 +17,7 @@ use super::{Decision, Figures, Ledger, Outcome, Role, Snapshot, TestRestore};
 /// A week of nights, and one more. From level 4 the last successes are among them.
 const RUNS_KEPT: usize = 8;
 /// Allows a job for each customer of a shared server. Past this, the job that ran longest ago makes room.
-const MAX_JOBS_PER_HOST: usize = 4096;
+pub(super) const MAX_JOBS_PER_HOST: usize = 4096;
 /// Fewer successes than this show no rhythm.
 const RUNS_FOR_RHYTHM: usize = 3;
 

@@ -35,6 +35,7 @@ mod limits;
 mod map;
 mod members;
 mod mirror;
+mod namesakes;
 mod operators;
 mod outcome;
 mod packs;

@@ -17,7 +17,7 @@ use cairn_core::{
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use super::{Age, Job, Ledger, Policy, Remnant, Snapshot};
+use super::{Job, Ledger, Policy, Remnant, Snapshot};
 
 /// Every check of a snapshot looks at each hold.
 pub(super) const MAX_HOLDS: usize = 256;
@@ -202,36 +202,24 @@ impl Ledger {
             };
             let last_stray =
                 self.hosts.jobs.of_host(host).filter(is_stray).map(|(_, job)| job.last_tried).max();
-            let namesakes = self.last_tried_by_name(host);
+            let all = self.known_series(host, |source| running.contains(&(host, source)));
             let confirmed = self.hosts.jobs.of_host(host).filter(|(_, job)| job.is_confirmed);
             retention.confirmed.extend(confirmed.map(|(source, _)| (host, source)));
             retention.own.extend(stored.get(&Scope::Host(host)).map(|own| (Scope::Host(host), own.clone())));
-            for source in self.sources(host) {
-                let scope = Scope::Job(host, source);
-                let own = stored.get(&scope).or_else(|| stored.get(&self.stored_under(scope)));
-                retention.own.extend(own.map(|own| (scope, own.clone())));
+            for series in &all {
+                let scope = Scope::Job(host, series.source);
+                let own = self.rules_of(host, series, retention.rules_for(Scope::Host(host)));
+                retention.own.extend(own.map(|own| (scope, own)));
                 let end_after = retention.rules_for(scope).end_after;
-                let last_tried = self.hosts.jobs.get(host, source).map(|job| job.last_tried).max(last_stray);
-                let last_tried = last_tried.max(namesakes.get(&self.stored_under(scope)).copied());
-                let is_over = self.age >= last_tried.unwrap_or_default().after(end_after);
-                if !end_after.is_zero() && is_over && !running.contains(&(host, source)) {
-                    retention.silent.insert((host, source));
+                if !end_after.is_zero()
+                    && last_stray.is_none_or(|tried| self.age >= tried.after(end_after))
+                    && series.has_stopped(&all, end_after, self.age)
+                {
+                    retention.silent.insert((host, series.source));
                 }
             }
         }
         retention
-    }
-
-    /// Until hosts may write level 5, each run of a job that expires nothing makes a series of its own. The job's real series
-    /// must not be taken to have stopped meanwhile.
-    fn last_tried_by_name(&self, host: HostId) -> BTreeMap<Scope, Age> {
-        let mut latest = BTreeMap::<_, Age>::new();
-        for (_, job) in self.hosts.jobs.of_host(host).filter(|_| self.map.client_level < Level::FIFTH) {
-            let Some(name) = job.name else { continue };
-            let age = latest.entry(Scope::Job(host, name)).or_default();
-            *age = job.last_tried.max(*age);
-        }
-        latest
     }
 
     /// For a successor that gets no jobs: lists each job's rules under its series too, and adds the names that lead to them.

@@ -200,10 +200,16 @@ async fn list_snapshots(cluster: &Cluster, site: &Site, manifest: &Manifest) -> 
     let has_list = !cluster.ledger.ask(GetMirroring).await?.0.awaits_fill;
     let before = if has_list { listed().await? } else { BTreeSet::new() };
     let (mut parts, mut offered) = (site.rows::<SnapshotRow>(&manifest.snapshots), BTreeSet::new());
+    let mut trash = Vec::new();
     while let Some(mut rows) = parts.try_next().await? {
         // The ledger passes over those that it has forgotten.
         rows.retain(|row| !before.contains(&row.record.digest()));
         offered.extend(rows.iter().map(|row| row.record.digest()));
+        trash.push(Vec::from_iter(rows.extract_if(.., |row| row.forgotten.is_some())));
+        copy_records(cluster, rows, ObjectId(0), None).await?;
+    }
+    // The ledger recalls a job's run only if the first version that it gets of an erased snapshot is the listed one.
+    for rows in trash.into_iter().filter(|rows| !rows.is_empty()) {
         copy_records(cluster, rows, ObjectId(0), None).await?;
     }
     Ok(if has_list { listed().await?.intersection(&offered).count() } else { offered.len() } as u64)

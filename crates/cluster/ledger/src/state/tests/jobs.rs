@@ -327,23 +327,93 @@ fn a_backup_learns_of_the_last_snapshot_of_level_1_that_had_anything() {
     assert_eq!(Vec::from_iter(found.iter().map(|snapshot| snapshot.id)), [full, empty]);
 }
 
+/// With a `subject`, its record has a mark.
+fn save_named(bench: &mut Bench, source: u64, subject: Option<u64>) {
+    use cairn_format::{series::JobMark, snapshot::Public};
+
+    let open = open_backup(source, Intent { name: Some(NAME), label: "label".into(), ..Intent::default() });
+    let Ok(Outcome::Opened(opened)) = bench.run(ALICE, open) else { panic!() };
+    let mut command = finish(&opened);
+    let Command::Finish { snapshot, .. } = &mut command else { unreachable!() };
+    let job = subject.map(|subject| JobMark { name: Some(NAME), subject });
+    (snapshot.source, snapshot.sealed) =
+        (SourceId(source), sealed_with(&Public { job, ..Public::default() }));
+    bench.run(ALICE, command).unwrap();
+}
+
+fn sealed_with(public: &cairn_format::snapshot::Public) -> Bytes {
+    let public = cairn_core::numbered::encode(public);
+    [&b"cairn record\x05"[..], &(public.len() as u32).to_le_bytes(), &public].concat().into()
+}
+
+fn ending_after_100_seconds() -> Bench {
+    let mut bench = Bench::small();
+    let rules = Some(Rules { keep_last: 1, end_after: Duration::from_secs(100), ..Rules::default() });
+    bench.run(Principal::Admin, Command::SetRules { scope: Scope::Fleet, rules }).unwrap();
+    bench
+}
+
+fn successor_without_jobs(old: &Ledger) -> Ledger {
+    let inventory = Inventory { jobs: Default::default(), ..old.inventory() };
+    Ledger::succeeding(old.remnant(), &inventory, old.last_writer).unwrap()
+}
+
 #[test]
-fn a_series_has_not_stopped_while_its_jobs_runs_must_be_set_apart() {
-    for (client_level, has_stopped) in [(Level::FOURTH, false), (Level::FIFTH, true)] {
-        let mut bench = Bench::small();
-        bench.0.map.client_level = client_level;
-        let rules = Some(Rules { end_after: Duration::from_secs(100), ..Rules::default() });
-        bench.run(Principal::Admin, Command::SetRules { scope: Scope::Fleet, rules }).unwrap();
-        for source in [1, 2] {
+fn a_series_has_not_stopped_while_its_name_may_run_on_its_machine() {
+    for level in [Level::FOURTH, Level::FIFTH] {
+        for (subjects, has_stopped) in [
+            ([None, None], false),
+            ([None, Some(1)], false),
+            ([Some(1), Some(1)], false),
+            ([Some(1), Some(2)], true),
+        ] {
+            let mut bench = ending_after_100_seconds();
+            bench.0.map.client_level = level;
+            for (source, subject) in (1..).zip(subjects) {
+                bench.0.age = bench.0.age.after(Duration::from_secs(100));
+                save_named(&mut bench, source, subject);
+            }
+            assert_eq!(bench.0.retention().silent.contains(&(HOST, SourceId(1))), has_stopped);
             bench.0.age = bench.0.age.after(Duration::from_secs(100));
-            let open = open_backup(source, Intent { name: Some(NAME), ..Intent::default() });
-            let Ok(Outcome::Opened(opened)) = bench.run(ALICE, open) else { panic!() };
-            let mut command = finish(&opened);
-            let Command::Finish { snapshot, .. } = &mut command else { unreachable!() };
-            snapshot.source = SourceId(source);
-            bench.run(ALICE, command).unwrap();
+            assert_eq!(bench.0.retention().silent.len(), 2);
         }
-        assert_eq!(bench.0.retention().silent.contains(&(HOST, SourceId(1))), has_stopped);
+    }
+}
+
+#[test]
+fn a_series_whose_runs_went_with_an_earlier_ledger_has_not_stopped() {
+    let mut bench = ending_after_100_seconds();
+    bench.0.age = bench.0.age.after(Duration::from_secs(1000));
+    save_named(&mut bench, 1, Some(1));
+    assert!(successor_without_jobs(&bench.0).retention().silent.is_empty());
+}
+
+#[test]
+fn a_series_has_not_stopped_because_its_host_was_removed_and_taken_back() {
+    let mut bench = ending_after_100_seconds();
+    bench.0.age = bench.0.age.after(Duration::from_secs(1000));
+    save_named(&mut bench, 1, Some(1));
+    let (name, id) =
+        (bench.0.hosts.name_of(HOST).into(), bench.0.snapshots.newest(HOST, SourceId(1)).unwrap().id);
+    let clear = Command::SetRules { scope: Scope::Host(HOST), rules: None };
+    for command in [Command::RemoveHost(name), Command::Undelete(vec![id]), clear] {
+        bench.run(Principal::Admin, command).unwrap();
+    }
+    assert!(bench.0.retention().silent.is_empty());
+}
+
+#[test]
+fn a_jobs_rules_outlast_the_catalog() {
+    for subject in [None, Some(1)] {
+        let mut bench = ending_after_100_seconds();
+        save_named(&mut bench, 1, subject);
+        set_keep_last(&mut bench, SourceId(1), Some(100));
+        set_keep_last(&mut bench, SourceId(NAME.0 + 1), Some(200));
+        // Without a mark it may be either job.
+        assert_eq!(
+            keep_last(&successor_without_jobs(&bench.0), 1),
+            if subject.is_some() { 100 } else { 200 }
+        );
     }
 }
 
@@ -354,11 +424,9 @@ fn a_job_with_several_feeders_is_flagged_until_it_is_confirmed() {
     let mut bench = Bench::small();
     let is_mixed_after = [7, 7, 8, 8].map(|feeder| {
         let comparison = Some(Comparison { feeder: Some(feeder), ..Comparison::default() });
-        let public = cairn_core::numbered::encode(&Public { comparison, ..Public::default() });
         let mut command = finish(&bench.open(ALICE, BACKUP));
         let Command::Finish { snapshot, .. } = &mut command else { unreachable!() };
-        snapshot.sealed =
-            [&b"cairn record\x05"[..], &(public.len() as u32).to_le_bytes(), &public].concat().into();
+        snapshot.sealed = sealed_with(&Public { comparison, ..Public::default() });
         bench.run(ALICE, command).unwrap();
         trouble(&bench.0).is_mixed
     });
