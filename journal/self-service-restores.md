@@ -10,7 +10,7 @@ Every restore took a root shell or the admin's key. A panel had to run `cairn re
 |---|---|---|
 | How does a restore get the customer's rights? | `setfsuid` on some threads is cheap, but a restore uses several pools of threads, and asks `geteuid` whether it may set owners. A keyless process that is fed by the server would be the safest, and needs a second protocol for all that a restore reads | A process that loads the credential, and then gives up root for good. It is marked as not dumpable while its saved id is still root's, since the change of the effective id resets that mark. The customer can still kill or stop it, so two minutes of silence end it |
 | Where does the undo point go? | A snapshot is deduplicated and has no size limit. But it reads the whole folder, waits in the backups' queue, fails over quota, lets a customer fill the host's quota, and needs an exception in `latest`, expiry, the jobs' history and the mirror. Hosts can't forget, so only the cluster could bound it. Renaming the old files aside is free, but counts against the customer's quota, gets backed up, and misses changed attributes | An archive on the host of just what a dry run says will change. It has none of those exceptions. It costs a second comparison of the folder, and a restore that overwrites more than the limit must go without |
-| What writes that archive? | The crate `tar` would need our own code for extended attributes, ACLs, hard links and times below a second | GNU tar, as the customer. Its output passes through the worker, which counts it, so the customer never holds the file |
+| What writes that archive? | The crate `tar` would need our own code for extended attributes, ACLs, hard links and times below a second | GNU tar, as the customer. Its output passes through the worker, which counts it, so the customer never holds the file. [Our own code](undo-points.md) has since replaced it |
 | What does a snapshot show a customer? | Everything under the home is simplest. But root made the backup, and a home may hold root's files, a mount, or a hard link to a neighbour's file | Only what the mode and ACL allowed. Folders are checked one at a time, so that an error tells no name in a closed one |
 | What ties a token or a task to a person? | Names, ids and homes are all reused | A random *tenure*, drawn when the user, folder or date changes. The home's inode and birth time and the user's name are noted too, for the panel that forgets to say that an account has gone |
 | Pages | A single-page program needs a build, a linter and a type checker, and makes every name a risk | `maud`, with no script. A page that is under way reloads itself |

@@ -11,7 +11,6 @@ Release: 1
 Summary: Deduplicating backup store for a fleet of machines
 License: MIT
 Requires: bash
-Requires: tar
 Requires(post): /usr/sbin/useradd
 
 %description

@@ -6,6 +6,6 @@
 
 **Cause.** Only the code that saves an undo point looked for symlinks.
 
-**Fix.** Every restore in place is refused if a folder that it would pass through is a symlink. A copy's folder is made without following any.
+**Fix.** Every restore in place is refused if a folder that it would pass through is a symlink. The engine follows none for a customer, so one that is made later fails its folder. A copy's folder is made without following any.
 
 **Test.** `a_token_for_a_folder_changes_nothing_outside_it_and_opens_nothing`.

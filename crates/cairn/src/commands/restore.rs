@@ -107,6 +107,7 @@ impl Args {
             dry_run: self.dry_run,
             no_sync: self.no_sync,
             guard: None,
+            refuses_links: false,
         }
     }
 }

@@ -27,6 +27,8 @@ const ANN: u32 = 61_001;
 const BOB: u32 = 61_002;
 /// A restore has changed the files, and has yet to say so.
 const MIDWAY: &str = "serve.restored";
+/// The undo point is synced, and nothing has been changed.
+const SAVED: &str = "serve.saved";
 const LONG_AGO: &str = "2020-01-01T00:00:00Z";
 
 /// Ends with the test.
@@ -248,8 +250,17 @@ impl Site {
 
     fn undo(&self, task: &Value) -> Result<Value> {
         let route = format!("/v1/tasks/{}/undo", word(&task["id"]));
-        self.server
-            .ended(&self.server.send(As::User(ANN), "POST", &route, json!({ "request_id": route }))?.json()?)
+        self.server.ended(
+            &self
+                .server
+                .send(
+                    As::User(ANN),
+                    "POST",
+                    &route,
+                    json!({ "request_id": jiff::Timestamp::now().to_string() }),
+                )?
+                .json()?,
+        )
     }
 
     /// All that a customer can tell of the files in a folder.

@@ -218,6 +218,16 @@ fn a_token_for_a_folder_changes_nothing_outside_it_and_opens_nothing() -> Result
         assert_eq!([word(&run(mode)?["state"]), site.state_of("ann/mail")?], ["failed", &mail]);
     }
     site.shell(ANN, "rm home/ann/www")?;
+    site.hold_at(SAVED)?;
+    let task = site.ask_restore("late link", "missing", "ann/www/index.html")?.json()?;
+    site.cluster.hooks().reached(SAVED)?;
+    site.shell(ANN, "ln -s mail home/ann/www")?;
+    site.cluster.hooks().release(SAVED)?;
+    assert_eq!(
+        [word(&site.server.ended(&task)?["state"]), site.state_of("ann/mail")?],
+        ["incomplete", &mail]
+    );
+    site.shell(ANN, "rm home/ann/www")?;
     assert_eq!(
         [word(&run("beside")?["state"]), site.shell(0, "stat -c %a home/ann/www")?],
         ["done", "700\n"]

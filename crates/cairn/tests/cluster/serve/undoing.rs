@@ -2,9 +2,6 @@
 
 use super::*;
 
-/// The undo point is synced, and nothing has been changed.
-const SAVED: &str = "serve.saved";
-
 #[test]
 fn what_is_written_after_the_undo_point_stays() -> Result<()> {
     let Some(site) = Site::start(&[])? else { return Ok(()) };
@@ -125,6 +122,7 @@ fn an_undo_that_runs_out_of_space_fails_and_can_be_run_again() -> Result<()> {
         let (before, task) = (site.state_of("ann")?, site.restore("1", "merge", "ann/mail")?);
         site.shell(ANN, "head -c 2M /dev/urandom >home/ann/mail/filler")?;
         let first = site.undo(&task)?;
+        ensure!(fs::read(site.home("ann/mail/1"))? == b"hi\n", "the file is cut short");
         site.shell(ANN, "rm home/ann/mail/filler")?;
         let route = format!("/v1/tasks/{}/undo", word(&task["id"]));
         let again = site.server.send(As::User(ANN), "POST", &route, json!({ "request_id": "again" }))?;
@@ -154,5 +152,103 @@ fn no_undo_point_makes_room_for_another() -> Result<()> {
     assert_eq!(site.run(As::User(BOB), "bob", json!({ "mode": "merge" }))?["error"]["code"], "too_large");
     assert_eq!([word(&site.undo(&first)?["state"]), site.state_of("ann/www")?], ["done", &before]);
     assert_eq!(site.run(As::User(BOB), "bob", json!({ "mode": "merge" }))?["can_undo"], true);
+    Ok(())
+}
+
+#[test]
+fn an_undo_takes_back_only_what_the_restore_did() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(
+        0,
+        "cd home/ann/www; chgrp 33 photos; chmod 2770 photos; setfacl -m u:61500:rwx,d:u:61500:rwx photos",
+    )?;
+    site.back_up()?;
+    site.shell(0, "cd home/ann/www; setfacl -b photos; setfacl -m u:61600:rwx photos")?;
+    site.shell(
+        ANN,
+        "cd home/ann; echo live | tee www/index.html >www/photos/cat.jpg; ln www/photos/cat.jpg mail/cat",
+    )?;
+    let photos = || {
+        site.shell(
+            0,
+            "cd home/ann/www; getfacl -n photos; stat -c '%i %h' photos/cat.jpg; cat photos/cat.jpg",
+        )
+    };
+    let (before, task) = (photos()?, site.restore("1", "merge", "ann/www")?);
+    site.shell(ANN, "cd home/ann; chmod 700 . www; echo later >www/index.html")?;
+    let undo = site.undo(&task)?;
+    assert_eq!(site.shell(0, "cd home/ann; stat -c %a . www; cat www/index.html")?, "700\n700\nlater\n");
+    assert_eq!((photos()?, &undo["problem_count"]), (before, &json!(1)), "{undo}");
+
+    site.shell(ANN, "cd home/ann; mv www/index.html later.html")?;
+    assert_eq!(site.undo(&task)?["state"], "done");
+    assert_eq!(fs::read_to_string(site.home("ann/www/index.html"))?, "live\n");
+    assert!(site.undo(&task).is_err_and(|error| error.to_string().contains("undone already")));
+    Ok(())
+}
+
+#[test]
+fn a_damaged_undo_point_changes_nothing() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.back_up()?;
+    site.shell(ANN, "head -c 64K /dev/urandom >home/ann/mail/1")?;
+    let (task, restored) = (site.restore("1", "merge", "ann")?, site.state_of("ann")?);
+    site.shell(0, "dd if=/dev/zero of=$(ls -S state/undo/* | head -1) bs=4K seek=8 count=1 conv=notrunc")?;
+    assert_eq!([word(&site.undo(&task)?["error"]["code"]), site.state_of("ann")?], ["corrupt", &restored]);
+    Ok(())
+}
+
+#[test]
+fn a_restore_adds_nothing_that_its_undo_point_doesnt_list() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.back_up()?;
+    site.hold_at(SAVED)?;
+    let task = site.ask_restore("1", "missing", "ann")?.json()?;
+    site.cluster.hooks().reached(SAVED)?;
+    site.shell(ANN, "rm home/ann/mail/1")?;
+    site.cluster.hooks().release(SAVED)?;
+    assert_eq!(site.server.ended(&task)?["state"], "incomplete");
+    assert!(!fs::exists(site.home("ann/mail/1"))?);
+    Ok(())
+}
+
+#[test]
+fn the_worker_itself_holds_its_users_lock() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.back_up()?;
+    site.hold_at(SAVED)?;
+    let task = site.ask_restore("1", "merge", "ann")?.json()?;
+    let worker = site.cluster.hooks().reached(SAVED)?;
+    let script =
+        format!("flock --nonblock state/locks/{ANN} true || readlink /proc/{worker}/fd/* | grep -c locks/");
+    assert_eq!(site.shell(0, &script)?, "1\n");
+    site.cluster.hooks().release(SAVED)?;
+    site.server.ended(&task).map(drop)
+}
+
+#[test]
+fn an_undo_point_that_gnu_tar_wrote_is_put_back() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.back_up()?;
+    let script = r"cd home/ann/www; echo live >index.html; ln index.html $'two\nlines\xff'; ln -s $(printf %0150d 1) link
+        mkfifo pipe; truncate -s 1M sparse; echo end >>sparse; setfattr -n user.a -v 0x0a3d00 sparse; setfacl -m u:10:r sparse";
+    site.shell(ANN, script)?;
+    let state =
+        || Ok::<_, anyhow::Error>(site.state_of("ann/www")? + &site.shell(0, "getfacl home/ann/www/sparse")?);
+    let save = r#"cd home/ann; tar -cf ../../old.tar --format=posix --sparse --mode=u+w --numeric-owner --xattrs --acls ./www
+        { printf 'cairn undo point 3\0'; { printf '%s\0' $PWD; find $PWD/www -print0; } | while read -rd '' path; do
+        printf '%s%08x%08x%08x%s\0' $([ -d "$path" ] && echo d || echo f) $(stat -c '0%a %u %g' "$path") "${path#/}"
+        done; printf '.\0'; } >../../old.paths"#;
+    site.shell(0, &format!("export LC_ALL=C; {save}"))?;
+    let (before, task) = (state()?, site.restore("1", "replace", "ann/www")?);
+    site.shell(
+        0,
+        &format!(
+            "rm state/undo/*; for end in tar paths; do mv old.$end state/undo/{}.$end; done",
+            word(&task["id"])
+        ),
+    )?;
+    let undo = site.undo(&task)?;
+    assert_eq!([word(&undo["state"]), state()?], ["done", &before], "{undo}");
     Ok(())
 }

@@ -52,6 +52,8 @@ pub struct Request {
     /// Removes from the restored folders what the snapshot lacks.
     pub delete: bool,
     pub guard: Option<Guard>,
+    /// See [`engine::Request::refuses_links`].
+    pub refuses_links: bool,
     /// Changes nothing, and lists what would change.
     pub dry_run: bool,
     /// Doesn't wait for the disk, so a restore of many small files ends sooner. It is off because a power cut may then leave
@@ -166,6 +168,7 @@ async fn restore_pinned(
         overwrite: request.overwrite,
         delete_except: request.delete.then(|| unsaved(call, pinned, &chosen)).transpose()?,
         guard: request.guard.clone(),
+        refuses_links: request.refuses_links,
         is_dry: request.dry_run,
         syncs: !request.no_sync,
         scratch: OsDisk::at(call.cache_dir()).unwrap_or_else(|_| OsDisk::named(call.cache_dir())),

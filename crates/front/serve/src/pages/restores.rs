@@ -158,7 +158,6 @@ pub async fn task(caller: Caller, Path(id): Path<String>, Query(query): Query<Fo
     let task = caller.server.tasks.get(scope.customer()?, &id)?;
     let (progress, may_change) = (&task.progress, !caller.grant.read_only);
     let is_broken_off = matches!(progress.state, State::Failed | State::Cancelled);
-    let can_stop = !progress.has_ended() && (task.undoes.is_none() || !progress.has_written);
     let content = html! {
         @if let Some(reason) = &progress.error { p.note.bad role="alert" { (sentence(&reason.message)) } }
         @if is_broken_off && progress.has_written { p.note.warn { "Some files may have been changed already." } }
@@ -185,7 +184,7 @@ pub async fn task(caller: Caller, Path(id): Path<String>, Query(query): Query<Fo
             h2 { (count(progress.problem_count, "problem")) }
             ul { @for problem in &progress.problems { li { (problem) } } }
         }
-        @if may_change && can_stop {
+        @if may_change && !progress.has_ended() {
             form method="post" action={ "/tasks/" (task.id) "/cancel" } { (form::fields_of(&scope)) button { "Cancel" } }
         }
         @if may_change && task.can_undo {

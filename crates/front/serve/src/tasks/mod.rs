@@ -72,6 +72,7 @@ pub struct Tasks {
     all: Mutex<HashMap<String, Stored>>,
     turns: Semaphore,
     undo_dir: PathBuf,
+    locks_dir: PathBuf,
     limits: UndoLimits,
 }
 
@@ -85,7 +86,8 @@ impl Tasks {
     pub fn open(state_dir: &Path, limits: UndoLimits) -> Result<Self> {
         let (records, undo_dir) =
             (Records::open(state_dir.join("tasks"))?, std::path::absolute(state_dir.join("undo"))?);
-        make_private_folder(&undo_dir)?;
+        let locks_dir = undo_dir.with_file_name("locks");
+        make_private_folder(&undo_dir).and(make_private_folder(&locks_dir))?;
         let all: HashMap<_, _> =
             records.all()?.into_iter().map(|stored: Stored| (stored.task.id.clone(), stored)).collect();
         let broken_off = Vec::from_iter(
@@ -96,6 +98,7 @@ impl Tasks {
             all: all.into(),
             turns: Semaphore::new(RUNNING_AT_ONCE as usize),
             undo_dir,
+            locks_dir,
             limits,
         };
         for Task { id, mut progress, .. } in broken_off {

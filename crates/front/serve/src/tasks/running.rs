@@ -2,23 +2,26 @@
 
 use std::{process::Stdio, sync::Arc, time::Duration};
 
-use cairn_core::{Context, Result, error};
+use cairn_core::{Context, Result, ensure, error};
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
     process::Command,
-    sync::oneshot,
-    time::timeout,
+    sync::{SemaphorePermit, oneshot},
+    time::{Instant, timeout, timeout_at},
 };
 
 use super::Progress;
 use crate::{Shared, worker::Order};
 
 /// A worker reports several times a second. Its customer can stop it with a signal, and mustn't keep its turn that way.
+/// One that reports no progress for as long, as on a share that hangs, goes on without a turn.
 const SILENCE_LIMIT: Duration = Duration::from_secs(120);
+/// How long a worker may take to tidy up after a cancel, and then to die.
+const LAST_WAIT: Duration = Duration::from_secs(30);
 
 pub async fn run(server: Arc<Shared>, mut order: Order, mut cancelled: oneshot::Receiver<()>) {
     let (id, mut progress) = (&order.task.id.clone(), order.task.progress.clone());
-    let turn = tokio::select! {
+    let mut turn = tokio::select! {
         biased;
         _ = &mut cancelled => None,
         turn = server.tasks.turns.acquire() => turn.ok(),
@@ -27,7 +30,7 @@ pub async fn run(server: Arc<Shared>, mut order: Order, mut cancelled: oneshot::
         order.max_undo_bytes = server.tasks.reserve(id, &order.account.tenure);
     }
     let followed = match turn {
-        Some(_) => follow(&server, &order, cancelled, &mut progress).await,
+        Some(_) => follow(&server, &order, cancelled, &mut progress, &mut turn).await,
         None => Err(error!(Interrupted, "cancelled")),
     };
     if followed.is_err() {
@@ -47,12 +50,12 @@ pub async fn run(server: Arc<Shared>, mut order: Order, mut cancelled: oneshot::
     }
 }
 
-/// Returns once the worker has gone, so that no two ever write for one account.
 async fn follow(
     server: &Shared,
     order: &Order,
     mut cancelled: oneshot::Receiver<()>,
     progress: &mut Progress,
+    turn: &mut Option<SemaphorePermit<'_>>,
 ) -> Result<()> {
     // This names the running build, also after an upgrade has replaced the file.
     let mut command = Command::new("/proc/self/exe");
@@ -64,24 +67,31 @@ async fn follow(
         .write_all((serde_json::to_string(order).expect("our types always serialise") + "\n").as_bytes())
         .await?;
     let (mut input, mut lines) = (Some(input), BufReader::new(output).lines());
+    let (mut last_line, mut advanced, mut end) = (String::new(), Instant::now(), None);
     while !progress.has_ended() {
         server.tasks.note(&order.task.id, progress.clone());
         let line = tokio::select! {
             _ = &mut cancelled, if input.is_some() => {
-                input = None;
+                (input, end) = (None, Some(Instant::now() + LAST_WAIT));
                 continue;
             }
-            line = timeout(SILENCE_LIMIT, lines.next_line()) => line,
+            line = timeout_at(end.unwrap_or(Instant::now() + SILENCE_LIMIT), lines.next_line()) => line,
         };
         let Ok(Ok(Some(line))) = line else { break };
         let Ok(reported) = serde_json::from_str(&line) else { break };
         *progress = reported;
+        if line != last_line {
+            (last_line, advanced) = (line, Instant::now());
+        }
+        turn.take_if(|_| advanced.elapsed() > SILENCE_LIMIT);
     }
     let _ = worker.start_kill();
-    let status = worker.wait().await?;
+    let status = timeout(LAST_WAIT, worker.wait()).await.ok().transpose()?;
     if progress.has_ended() {
         return Ok(());
     }
     progress.has_written = true;
+    ensure!(end.is_none(), Interrupted, "cancelled");
+    let status = status.map_or("it hangs".into(), |status| status.to_string());
     Err(error!(Io, "the restore's process ended early ({status}); run it again"))
 }

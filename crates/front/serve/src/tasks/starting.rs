@@ -148,6 +148,7 @@ impl Scope {
         all.insert(ticket.id, stored);
         let order = Order {
             account: customer.account.clone(),
+            lock: tasks.locks_dir.join(customer.account.owner.uid.to_string()),
             save_to: saves_undo.then(|| tasks.undo_point(&task.id)),
             max_undo_bytes: 0,
             put_back: task.undoes.as_deref().map(|id| tasks.undo_point(id)),

@@ -12,17 +12,16 @@ use std::{
     thread,
 };
 
-use cairn_restore::read::SnapshotPath;
 use rustix::{
-    fs::{self, AtFlags, FileType, Gid, Mode, OFlags},
+    fs::{self, AtFlags, FileType, Gid, Mode},
     process::geteuid,
 };
 
-use crate::{accounts::Owner, text::local};
+use crate::accounts::Owner;
 
 pub struct GroupGiver {
     groups: BTreeSet<u32>,
-    requests: mpsc::Sender<(OwnedFd, Gid, Mode)>,
+    requests: mpsc::Sender<(OwnedFd, Gid, Option<Mode>)>,
     outcomes: mpsc::Receiver<rustix::io::Result<()>>,
 }
 
@@ -42,9 +41,8 @@ impl GroupGiver {
             let _ = answer.send(rustix::thread::set_thread_groups(&joined));
             for (file, gid, mode) in asked {
                 let given = fs::chownat(&file, "", None, Some(gid), AtFlags::EMPTY_PATH);
-                let _ = answer.send(
-                    given.and_then(|()| fs::chmod(format!("/proc/self/fd/{}", file.as_raw_fd()), mode)),
-                );
+                let set = |mode| fs::chmod(format!("/proc/self/fd/{}", file.as_raw_fd()), mode);
+                let _ = answer.send(given.and_then(|()| mode.map_or(Ok(()), set)));
             }
         })?;
         giver.outcome().map(|()| giver)
@@ -59,14 +57,13 @@ impl GroupGiver {
     }
 
     /// Sets the group and the mode that the file had. A file gets no set-id bit, since its owner may have changed its content.
-    pub fn give(&self, path: &SnapshotPath, gid: u32, mode: u32) -> io::Result<()> {
-        let file = fs::open(local(path), OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
+    pub fn give(&self, file: OwnedFd, gid: u32, mode: u32) -> io::Result<()> {
         let (found, saved) = (fs::fstat(&file)?, Mode::from_raw_mode(mode));
         let mode = match FileType::from_raw_mode(found.st_mode) {
             _ if (found.st_gid, Mode::from_raw_mode(found.st_mode)) == (gid, saved) => return Ok(()),
-            FileType::Symlink => return Ok(()),
-            FileType::Directory => saved,
-            _ => saved - Mode::SUID - Mode::SGID,
+            FileType::Symlink => None,
+            FileType::Directory => Some(saved),
+            _ => Some(saved - Mode::SUID - Mode::SGID),
         };
         self.requests.send((file, Gid::from_raw(gid), mode)).map_err(io::Error::other)?;
         self.outcome()

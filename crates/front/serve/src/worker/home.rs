@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    os::fd::{AsFd, OwnedFd},
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
 };
 
 use cairn_core::{Context, Result};
@@ -30,6 +30,23 @@ impl Home {
         let route = [b".", below.ok_or(rustix::io::Errno::XDEV)?].concat();
         open_beneath(self.handle.as_fd(), &route, OFlags::PATH, Mounts::Enter)
     }
+
+    /// The folder that holds a path, and its name there.
+    pub fn place_of<'a>(&self, path: &'a SnapshotPath) -> rustix::io::Result<(OwnedFd, &'a [u8])> {
+        Ok(if *path == self.path {
+            (self.folder(path)?, b".")
+        } else {
+            (self.folder(&path.parent())?, name_of(path))
+        })
+    }
+
+    pub fn handle(&self, path: &SnapshotPath) -> rustix::io::Result<OwnedFd> {
+        self.place_of(path).and_then(|(folder, name)| handle_at(folder.as_fd(), name))
+    }
+}
+
+pub fn handle_at(folder: BorrowedFd, name: &[u8]) -> rustix::io::Result<OwnedFd> {
+    fs::openat(folder, name, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())
 }
 
 pub fn name_of(path: &SnapshotPath) -> &[u8] {

@@ -13,7 +13,9 @@ mod undo;
 mod unfinished;
 
 use std::{
+    fs::{File, TryLockError},
     io::{self, Write},
+    path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -22,7 +24,7 @@ use cairn_api::{
     Call, Topic,
     restore::{self, Request, Restored},
 };
-use cairn_core::{Context, Result, ensure, error};
+use cairn_core::{Context, ErrorKind, Result, ensure, error};
 use nix::unistd::{Gid, Uid, setgroups, setresgid, setresuid};
 use parking_lot::Mutex;
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
@@ -45,6 +47,8 @@ const WIND_DOWN: Duration = Duration::from_secs(6);
 pub(crate) struct Order {
     pub account: Account,
     pub task: Task,
+    /// Whoever writes for this user locks it. A worker may outlast a server that was killed.
+    pub lock: PathBuf,
     pub save_to: Option<UndoPoint>,
     pub max_undo_bytes: u64,
     /// Set for an undo.
@@ -89,17 +93,15 @@ pub async fn run(call: &Call) -> Result<()> {
 
 async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()> {
     call.ledger()?;
+    let _lock = follower.unless_cancelled(Duration::ZERO, lock(order)).await?;
     order.account.check_is_current()?;
-    let saved = order.put_back.as_ref().map(UndoPoint::open).transpose()?;
+    let asked = Vec::from_iter(order.task.paths.iter().map(|path| path.0.clone()));
+    let saved = order.put_back.as_ref().map(|point| point.open(&asked)).transpose()?;
     let draft = order.save_to.as_ref().map(|point| point.create(order.max_undo_bytes)).transpose()?;
     let (owner, home) = (&order.account.owner, &order.account.owner.folder.0);
     if let Some(saved) = saved {
         let giver = become_customer(owner, saved.owners())?;
-        if let Some(draft) = draft {
-            draft.save(home, saved.touched(), follower)?;
-        }
-        follower.begin_writing()?;
-        return saved.put_back(home, &giver, follower);
+        return saved.put_back(&Home::open(home)?.into(), draft, &giver, follower);
     }
     let mut plan = follower.unless_cancelled(Duration::ZERO, Plan::make(call, owner, &order.task)).await?;
     let (mode, mut foreign) = (order.task.mode, std::mem::take(&mut plan.foreign));
@@ -109,7 +111,7 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
     let leftovers =
         Vec::from_iter(foreign.iter().filter_map(|file| Some((*unfinished.get(&file.path)?, file.clone()))));
     foreign.retain(|file| file.is_restored_in_place(mode));
-    let home = Home::open(home)?;
+    let home = Arc::new(Home::open(home)?);
     let copy =
         order.task.progress.target.as_ref().map(|wanted| Plan::place_for_copy(&home, &order.task, &wanted.0));
     follower.progress.lock().target = copy.clone().map(FilePath);
@@ -119,9 +121,13 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
     let mut request = plan.request(&home, mode, copy.as_ref());
     if let Some(draft) = draft {
         let rehearsal = Request { dry_run: true, ..request.clone() };
-        let changes = follower.restore(call, &rehearsal).await?.changes.unwrap_or_default();
-        let guard = draft.save(&home.path, undo::touched_by(changes)?, follower)?;
-        request.guard = (mode != Mode::Missing).then_some(guard);
+        let Restored { changes, problems, .. } = follower.restore(call, &rehearsal).await?;
+        if let Some(unseen) = problems.into_iter().find(|it| it.error.is(ErrorKind::Unavailable)) {
+            return Err(unseen.error)
+                .context(|| "nothing was changed; try again, as the backup can't be read just now");
+        }
+        let intents = undo::intents_of(changes.unwrap_or_default(), |path| plan.saved_at(path))?;
+        request.guard = Some(draft.save(&home, intents, follower)?);
         call.ledger()?.env().step("serve.saved").await;
     }
     follower.begin_writing()?;
@@ -129,7 +135,7 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
         plan.make_folder_for_copy(&home, copy)?;
     }
     // This comes first, since restoring into a folder changes it.
-    for problem in leftovers.iter().filter_map(|(ended, file)| file.give_back_late(*ended, &giver)) {
+    for problem in leftovers.iter().filter_map(|(ended, file)| file.give_back_late(*ended, &home, &giver)) {
         follower.progress.lock().add_problem(problem);
     }
     let progress = follower.progress.clone();
@@ -141,7 +147,7 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
     });
     let restored = follower.restore(&call, &request).await;
     // A restore that was cancelled or has failed may have replaced files too.
-    let losses = Vec::from_iter(foreign.iter().filter_map(|file| file.give_back(&giver)));
+    let losses = Vec::from_iter(foreign.iter().filter_map(|file| file.give_back(&home, &giver)));
     let Restored { failed, problems, .. } = restored?;
     let add_problem = |problem| follower.progress.lock().add_problem(problem);
     follower.progress.lock().problem_count += failed - problems.len() as u64;
@@ -151,6 +157,16 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
     }
     plan.problems.into_iter().chain(losses).for_each(add_problem);
     Ok(())
+}
+
+async fn lock(order: &Order) -> Result<File> {
+    let file = File::create(&order.lock)?;
+    loop {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => sleep(REPORT_EVERY).await,
+            locked => return Ok(locked.map(|()| file).map_err(io::Error::from)?),
+        }
+    }
 }
 
 /// `owners` are the users and groups that the files had.

@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use cairn_format::tree::{Entry, Kind};
 use cairn_restore::read::SnapshotPath;
 
-use super::groups::GroupGiver;
+use super::{groups::GroupGiver, home::Home};
 use crate::{
     accounts::Owner,
     tasks::Mode,
@@ -30,8 +30,9 @@ pub struct Foreign {
 impl Foreign {
     pub fn of(owner: &Owner, asked: &[SnapshotPath], folder: &SnapshotPath, entry: &Entry) -> Option<Self> {
         let is_foreign = entry.uid != owner.uid || !owner.is_in(entry.gid);
-        let path =
-            (is_foreign && !matches!(entry.kind, Kind::Symlink(_))).then(|| folder.join(&entry.name))?;
+        // A symlink's owner grants nothing, so only its group is given back.
+        let matters = entry.uid == owner.uid || !matches!(entry.kind, Kind::Symlink(_));
+        let path = (is_foreign && matters).then(|| folder.join(&entry.name))?;
         owner.folder.0.contains(&path).then(|| Self {
             is_asked_for: asked.iter().any(|asked| asked.contains(&path)),
             path,
@@ -52,11 +53,11 @@ impl Foreign {
 
     /// For a file that a restore was to make, which failed at the time `ended`. If it has changed since, its owner may have
     /// closed it on purpose, so it is only named.
-    pub fn give_back_late(&self, ended: Time, giver: &GroupGiver) -> Option<String> {
+    pub fn give_back_late(&self, ended: Time, home: &Home, giver: &GroupGiver) -> Option<String> {
         let [_, gid] = self.owner;
         let found = local(&self.path).symlink_metadata().ok().filter(|found| found.gid() != gid)?;
         if found.ctime() * 1000 + found.ctime_nsec() / 1_000_000 <= ended.0.0 as i64 {
-            return self.give_back(giver);
+            return self.give_back(home, giver);
         }
         giver.can_give(self.owner).then(|| {
             format!(
@@ -67,13 +68,16 @@ impl Foreign {
     }
 
     /// Call it after the restore. It returns what is still wrong.
-    pub fn give_back(&self, giver: &GroupGiver) -> Option<String> {
+    pub fn give_back(&self, home: &Home, giver: &GroupGiver) -> Option<String> {
         let (look, [uid, gid], mode) = (|| local(&self.path).symlink_metadata().ok(), self.owner, self.mode);
         // The restore may have left the file as it was.
         let is_restored = self.mtime.is_none_or(|mtime| look().is_some_and(|found| found.mtime() == mtime));
-        if giver.can_give(self.owner) && is_restored {
+        if giver.can_give(self.owner)
+            && is_restored
+            && let Ok(file) = home.handle(&self.path)
+        {
             // A failure shows below.
-            let _ = giver.give(&self.path, gid, mode);
+            let _ = giver.give(file, gid, mode);
         }
         let (found, group_matters) = (look()?, mode >> 3 & !mode & 7 != 0 || mode & SET_GID != 0);
         (found.uid() != uid || found.gid() != gid && group_matters || found.mode() & 0o7777 != mode).then(|| {

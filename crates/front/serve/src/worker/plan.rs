@@ -1,7 +1,7 @@
 //! What a restore must know of its snapshot, and the checks of the home against that, before and after.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     fs,
     hash::{BuildHasher, RandomState},
     io,
@@ -26,6 +26,7 @@ use rustix::{
 use super::{
     home::{Home, name_of},
     owners::Foreign,
+    undo::Likeness,
 };
 use crate::{
     accounts::Owner,
@@ -49,8 +50,8 @@ pub struct Plan {
     pub problems: Vec<String>,
     /// The folders at which a restore would follow a symlink, and not replace it. Each has a mode that opens it to nobody new.
     passed: BTreeMap<SnapshotPath, u32>,
-    /// Hashes of the snapshot's paths, for the mode `replace`.
-    saved: HashSet<u64>,
+    /// What the snapshot has, by the hashes of the paths.
+    saved: HashMap<u64, Likeness>,
     hasher: RandomState,
     closed: Vec<SnapshotPath>,
 }
@@ -63,12 +64,12 @@ impl Plan {
             ..Self::default()
         };
         let pinned = plan.which.open(call, Purpose::Restore(&plan.paths)).await?;
-        let surveyed = plan.survey(&pinned, owner, task.mode).await;
+        let surveyed = plan.survey(&pinned, owner).await;
         pinned.release().await;
         surveyed.map(|()| plan)
     }
 
-    async fn survey(&mut self, pinned: &Pinned, owner: &Owner, mode: Mode) -> Result<()> {
+    async fn survey(&mut self, pinned: &Pinned, owner: &Owner) -> Result<()> {
         let (paths, tree, links) = (&self.paths, &pinned.tree, pinned.links());
         let (covered, lacks) = (pinned.covered_paths().await?, Lacks::of(&pinned.snapshot, tree)?);
         for path in paths {
@@ -81,7 +82,7 @@ impl Plan {
         let note = |folder: &SnapshotPath, entry: &Entry| {
             self.foreign.extend(Foreign::of(owner, paths, folder, entry));
             let path = folder.join(&entry.name);
-            self.saved.extend((mode == Mode::Replace).then(|| self.hasher.hash_one(&path)));
+            self.saved.insert(self.hasher.hash_one(&path), Likeness::of(entry));
             let is_in = |tops: &[SnapshotPath]| tops.is_empty() || tops.iter().any(|top| top.contains(&path));
             if matches!(entry.kind, Kind::Directory(_))
                 && owner.folder.0.contains(folder)
@@ -113,6 +114,10 @@ impl Plan {
         Ok(())
     }
 
+    pub fn saved_at(&self, path: &SnapshotPath) -> Option<Likeness> {
+        self.saved.get(&self.hasher.hash_one(path)).copied()
+    }
+
     /// `copy` is the new folder of a restore beside the files.
     pub fn request(&self, home: &Home, mode: Mode, copy: Option<&SnapshotPath>) -> Request {
         let (prefix, target) = match copy {
@@ -132,10 +137,11 @@ impl Plan {
             dry_run: false,
             no_sync: false,
             guard: None,
+            refuses_links: true,
         }
     }
 
-    /// A symlink may lead out of the token's folder, and to places that an undo knows nothing of.
+    /// A symlink may lead out of the token's folder, and to places that an undo knows nothing of. This refuses early.
     pub fn check_meets_no_link(&self) -> Result<()> {
         match self.passed.keys().find(|folder| local(folder).is_symlink()) {
             Some(link) => Err(error!(Invalid, "{link} is a symlink now; remove it, or restore a copy")),
@@ -184,7 +190,7 @@ impl Plan {
                 for entry in fs::read_dir(local(&folder))? {
                     let entry = entry?;
                     let path = folder.join(entry.file_name().as_encoded_bytes());
-                    if self.saved.contains(&self.hasher.hash_one(&path)) {
+                    if self.saved_at(&path).is_some() {
                         unlisted.extend(entry.file_type()?.is_dir().then_some(path));
                     } else if !self.closed.contains(&path)
                         && !named.range(&path..).next().is_some_and(|next| path.contains(next))

@@ -13,6 +13,6 @@ use crate::text::Time;
 /// The paths that the `failed` restores were to make, each with the time at which the last of those ended. They are in the order
 /// of time. A point may have been removed since, to make room.
 pub fn paths_of(failed: &[(Time, UndoPoint)]) -> BTreeMap<SnapshotPath, Time> {
-    let opened = failed.iter().filter_map(|(ended, point)| Some((*ended, point.open().ok()?)));
+    let opened = failed.iter().filter_map(|(ended, point)| Some((*ended, point.open(&[]).ok()?)));
     opened.flat_map(|(ended, saved)| saved.into_absent().map(move |path| (path, ended))).collect()
 }

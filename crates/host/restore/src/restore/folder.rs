@@ -123,6 +123,9 @@ impl Folder {
 
     /// Also gives the detour, if the name is a symlink's or a read-only view's.
     fn open_child(&self, child: &Arc<Place>, kind: FileType) -> io::Result<(Self, Option<Vec<u8>>)> {
+        if kind.is_symlink() && self.target.refuses_links.load(Relaxed) {
+            return Err(io::Error::other("it is a symlink now"));
+        }
         let resolve = || detour::resolve(self.target.as_fd(), &child.route_from(0).0);
         let detour = (!kind.is_dir()).then(resolve).transpose()?;
         let detour = self.target.writable_way_to(child).cloned().or(detour);
@@ -285,7 +288,7 @@ pub struct DraftName {
     is_published: bool,
 }
 
-fn draft_name(number: u64) -> Vec<u8> {
+pub fn draft_name(number: u64) -> Vec<u8> {
     static PROCESS: LazyLock<u32> = LazyLock::new(std::process::id);
     format!("{DRAFT_PREFIX}{}-{number:016x}", *PROCESS).into_bytes()
 }

@@ -45,7 +45,7 @@ mod write;
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::Path,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use cairn_core::{Context, ErrorKind, Result, ensure, error};
@@ -56,7 +56,7 @@ use cairn_source::patterns::Patterns;
 pub use self::{
     detour::leads_elsewhere,
     disks::{Format, NewFile, restore_disks},
-    folder::is_abandoned_draft,
+    folder::{draft_name, is_abandoned_draft},
     old::{Guard, Overwrite},
     owners::{Accounts, Owners},
     progress::{Notice, Problem, Progress},
@@ -100,6 +100,8 @@ pub struct Request<'a> {
     /// Removes from the restored folders what the snapshot lacks, but for what its backup didn't save.
     pub delete_except: Option<Unsaved>,
     pub guard: Option<Guard>,
+    /// Follows none of the symlinks that the target has, even on the way to what was asked for.
+    pub refuses_links: bool,
     /// Changes nothing, and reports what it would.
     pub is_dry: bool,
     /// Without syncs, a power cut may leave short files under their real names.
@@ -159,6 +161,7 @@ pub async fn restore(
         false => Target::open(target, tree.env.random(), request.syncs.then(|| Arc::new(Kernel) as _)),
     };
     let tools = Tools::new(opened.context(cannot)?, progress, overwrite, is_dry);
+    tools.target.refuses_links.store(request.refuses_links, Relaxed);
     tools.target.writable_ways.get_or_init(|| writable_ways);
     let removes_folders = request.delete_except.is_some() && overwrite.changes_folders();
     let tools = Arc::new(Tools { guard: request.guard, removes_folders, ..tools });

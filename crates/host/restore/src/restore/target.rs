@@ -11,7 +11,7 @@ use std::{
     path::Path,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -44,6 +44,7 @@ pub struct Target {
     pub syncs: Option<Arc<dyn Syncs>>,
     /// The folders that it has mounted read-only, each with the route to a writable view of the same.
     pub writable_ways: OnceLock<HashMap<SnapshotPath, Vec<u8>>>,
+    pub refuses_links: AtomicBool,
 }
 
 impl AsFd for Target {
@@ -57,7 +58,14 @@ impl Target {
     pub fn open(path: &Path, random: u64, syncs: Option<Arc<dyn Syncs>>) -> io::Result<Arc<Self>> {
         let Reached { folder, is_new } = reach(path, Missing::Make)?;
         let root = fs::openat(folder, ".", FOLDER_FLAGS, Mode::empty())?;
-        Ok(Arc::new(Self { root, is_new, next_number: random.into(), syncs, writable_ways: OnceLock::new() }))
+        Ok(Arc::new(Self {
+            root,
+            is_new,
+            next_number: random.into(),
+            syncs,
+            writable_ways: OnceLock::new(),
+            refuses_links: false.into(),
+        }))
     }
 
     /// For a dry run.
@@ -74,6 +82,7 @@ impl Target {
             next_number: 0.into(),
             syncs: None,
             writable_ways: OnceLock::new(),
+            refuses_links: false.into(),
         }))
     }
 
