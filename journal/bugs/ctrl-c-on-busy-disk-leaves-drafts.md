@@ -8,4 +8,5 @@ seconds.
 
 **Fix.** They do. If the time still runs out, the message says that drafts may be left.
 
-**Test.** No test in the project covers this. The finder's script passes.
+**Test.** `an_interrupt_removes_the_drafts_without_waiting_for_their_sync`, in
+`crates/host/restore/src/restore/tests/harm.rs`.

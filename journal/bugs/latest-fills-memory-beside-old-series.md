@@ -7,5 +7,5 @@ That took 480 MiB, and 76 by the snapshot's id.
 
 **Fix.** The two listings are merged as they are read, 256 tree chunks at a time.
 
-**Test.** No test in the project measures this. The finder's script passes, and the tests of `diff` and `latest` cover
-the merge.
+**Test.** `comparing_two_snapshots_holds_neither_listing_of_a_folder_whole`, in
+`crates/cairn/tests/cluster/reading/memory.rs`.

@@ -50,3 +50,14 @@ fn large_xattrs_at_every_level_of_a_deep_tree_do_not_pile_up_in_a_backup() -> Re
         done"#,
     )
 }
+
+/// The two listings take 300 MB.
+#[test]
+fn comparing_two_snapshots_holds_neither_listing_of_a_folder_whole() -> Result<()> {
+    script(
+        r#"mkdir share; mount -t tmpfs -o size=1g,nr_inodes=2m share share; (cd share; seq 2500 | xargs touch)
+        for night in 1 2; do setfattr -n user.stream -v $(printf %060000d $night) share/*; cairn backup share; done
+        /usr/bin/time -o ../peak -f %M "$0" diff --metadata $(cairn --json snapshots | jq -r '.[].id') >../said
+        [ $(grep -c share/ ../said) = 2500 ]; [ $(cat ../peak) -lt 262144 ]"#,
+    )
+}

@@ -255,3 +255,30 @@ fn a_file_that_is_made_after_its_folder_was_listed_is_judged_like_an_old_one() {
     assert!(!draft.publish(&root, b"page", Some(&|_| true)).unwrap());
     assert_eq!((text(&page), files_in(scene.path())), ("fresh".into(), vec![page]));
 }
+
+/// Its syncs of all interrupt the restore, and last until their sender is dropped.
+struct Busy(Arc<super::Progress>, parking_lot::Mutex<std::sync::mpsc::Receiver<()>>);
+
+impl super::Syncs for Busy {
+    fn sync_one(&self, _: std::os::fd::BorrowedFd) -> std::io::Result<()> {
+        Ok(())
+    }
+
+    fn sync_all(&self, _: std::os::fd::BorrowedFd) -> std::io::Result<()> {
+        self.0.interrupt();
+        let _ = self.1.lock().recv();
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn an_interrupt_removes_the_drafts_without_waiting_for_their_sync() {
+    let script = (0..100).fold(Script::default(), |script, number| script.file(&number.to_string(), b"text"));
+    let (target, source) = (tempfile::tempdir().unwrap(), Scripted::new(OsRuntime::current(), script.into()));
+    let (_busy, until_idle) = std::sync::mpsc::channel();
+    let syncs = Arc::new(Busy(source.progress.clone(), until_idle.into()));
+    let restoring = source.restore(target.path(), Scope::new(&[], &[]), syncs);
+    let ended =
+        tokio::time::timeout(Duration::from_secs(60), restoring).await.expect("it waits for the sync");
+    assert!(ended.is_err() && files_in(target.path()).is_empty());
+}
