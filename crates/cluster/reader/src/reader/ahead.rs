@@ -110,7 +110,7 @@ impl ChunkReader {
         located: BoxStream<'static, Result<Located<T>>>,
     ) -> BoxStream<'static, Result<(T, Vec<Result<Bytes>>)>> {
         // The walk that yields the batches mustn't queue behind a window of their content.
-        let reader = Self { spool: self.spool.clone(), ..Self::over(self.shared.clone()) };
+        let reader = Self { in_flight: Self::over(self.shared.clone()).in_flight, ..self.clone() };
         let ahead = ReadAhead {
             visitor: Visitor::new(reader, self.window_bytes() as u32 / 4),
             located,

@@ -5,9 +5,11 @@ mod plan;
 mod schedule;
 mod source;
 mod spool;
+#[cfg(test)]
+mod tests;
 mod visits;
 
-use std::{sync::Arc, time::Duration};
+use std::{borrow::Cow, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cairn_core::{ChunkId, Entry, Error, ErrorKind, Place, Position, Result, error};
@@ -60,13 +62,16 @@ pub struct ChunkReader {
     shared: Arc<Shared>,
     in_flight: Arc<Semaphore>,
     spool: Option<Arc<Spool>>,
+    outage: Arc<Mutex<Outage>>,
+    /// See [`Self::patient_with_each_read`].
+    waits_anew: bool,
 }
 
 struct Shared {
     env: Env,
     source: Source,
     position: Mutex<Position>,
-    outage: Mutex<Outage>,
+    patience: Duration,
 }
 
 /// Verifies and decodes a stored chunk, given its number in the batch.
@@ -147,15 +152,14 @@ impl ChunkReader {
 
     /// Waits for silent nodes for about `patience`, in all.
     pub fn with_patience(cluster: &Cluster, position: Position, patience: Duration) -> Self {
-        let outage = Outage::new(patience).into();
         let (env, source) = (cluster.env.clone(), Source::Cluster(Box::new(cluster.clone())));
-        Self::over(Arc::new(Shared { env, source, position: position.into(), outage }))
+        Self::over(Arc::new(Shared { env, source, position: position.into(), patience }))
     }
 
     /// The source does all the waiting.
     pub fn of_source(env: Env, source: Arc<dyn ChunkSource>) -> Self {
-        let (source, outage) = (Source::Other(source), Outage::new(Duration::ZERO).into());
-        Self::over(Arc::new(Shared { env, source, position: Mutex::default(), outage }))
+        let (source, patience) = (Source::Other(source), Duration::ZERO);
+        Self::over(Arc::new(Shared { env, source, position: Mutex::default(), patience }))
     }
 
     pub fn env(&self) -> &Env {
@@ -164,7 +168,22 @@ impl ChunkReader {
 
     /// A reader with a bound on memory of its own.
     fn over(shared: Arc<Shared>) -> Self {
-        Self { shared, in_flight: Arc::new(Semaphore::new(IN_FLIGHT_BYTES as usize)), spool: None }
+        let (in_flight, outage) =
+            (Semaphore::new(IN_FLIGHT_BYTES as usize), Mutex::new(Outage::new(shared.patience)));
+        Self { shared, in_flight: in_flight.into(), spool: None, outage: outage.into(), waits_anew: false }
+    }
+
+    /// The same reader, for a mount or an export. It outlives outages, so a read that has waited in vain takes nothing from the next.
+    pub fn patient_with_each_read(self) -> Self {
+        Self { waits_anew: true, ..self }
+    }
+
+    fn for_one_read(&self) -> Cow<'_, Self> {
+        if !self.waits_anew {
+            return Cow::Borrowed(self);
+        }
+        let outage = Mutex::new(Outage::new(self.shared.patience)).into();
+        Cow::Owned(Self { outage, waits_anew: false, ..self.clone() })
     }
 
     pub async fn read(&self, keys: &HostKeys, references: &[ChunkRef]) -> Result<Vec<Result<Chunk>>> {
@@ -183,18 +202,26 @@ impl ChunkReader {
     ) -> Result<Vec<Result<Chunk>>> {
         let search = |(chunk, place): (&ChunkRef, Option<_>)| Search::new(chunk.id, Vec::from_iter(place));
         let mut searches: Vec<_> = references.iter().zip(places).map(search).collect();
+        let reader = self.for_one_read();
         if searches.iter().any(|search| search.untried.is_empty()) {
-            self.locate(&mut searches, false).await?;
+            reader.locate(&mut searches, false).await?;
         }
         let opening = if references.len() <= INLINE_CHUNKS { Opening::Inline } else { Opening::Compute };
         let (keys, references) = (*keys, references.to_vec());
-        self.search(searches, move |number, stored| Chunk::open(&keys, &references[number], &stored), opening)
+        reader
+            .search(searches, move |number, stored| Chunk::open(&keys, &references[number], &stored), opening)
             .await
     }
 
     /// Where the best copy of each chunk lies now.
     pub async fn best_places(&self, ids: &[ChunkId]) -> Result<Vec<Option<Place>>> {
-        Ok(self.places_of(ids).await?.into_iter().map(|places| places.first().copied()).collect())
+        Ok(self
+            .for_one_read()
+            .places_of(ids)
+            .await?
+            .into_iter()
+            .map(|places| places.first().copied())
+            .collect())
     }
 
     pub async fn read_one(&self, keys: &HostKeys, reference: ChunkRef) -> Result<Chunk> {
@@ -214,8 +241,9 @@ impl ChunkReader {
         open: impl Open<T>,
     ) -> Result<Vec<Result<T>>> {
         let mut searches: Vec<_> = ids.iter().map(|&id| Search::new(id, Vec::new())).collect();
-        self.locate(&mut searches, false).await?;
-        self.search(searches, open, Opening::Compute).await
+        let reader = self.for_one_read();
+        reader.locate(&mut searches, false).await?;
+        reader.search(searches, open, Opening::Compute).await
     }
 
     /// Like [`ChunkReader::read_with`], for chunks that were located a while ago. `open` must be cheap.
@@ -249,7 +277,7 @@ impl ChunkReader {
             self.try_copies(&mut searches, &open, opening, self.read_bytes()).await;
             if !searches.iter().any(Search::is_open) {
                 if has_waited {
-                    self.shared.outage.lock().end();
+                    self.outage.lock().end();
                 }
                 break;
             }
@@ -331,7 +359,7 @@ impl ChunkReader {
 
     /// Pauses, unless this outage has used up our patience.
     pub async fn wait(&self) -> bool {
-        let Some(pause) = self.shared.outage.lock().pause(Instant::now()) else { return false };
+        let Some(pause) = self.outage.lock().pause(Instant::now()) else { return false };
         sleep(pause).await;
         true
     }
@@ -349,7 +377,7 @@ impl ChunkReader {
                 }
                 outcome => {
                     if has_waited && outcome.is_ok() {
-                        self.shared.outage.lock().end();
+                        self.outage.lock().end();
                     }
                     return outcome;
                 }
@@ -365,7 +393,7 @@ impl ChunkReader {
         let asked = Instant::now();
         let present = cluster.ledger.ask(GetPosition).await?;
         if asked.elapsed() > LEDGER_OUTAGE {
-            self.shared.outage.lock().excuse(Instant::now());
+            self.outage.lock().excuse(Instant::now());
         }
         let mut position = self.shared.position.lock();
         *position = present.max(*position);

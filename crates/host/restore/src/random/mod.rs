@@ -71,7 +71,7 @@ fn key_of(region: &Region) -> PieceKey {
 impl RandomReader {
     pub fn new(tree: Tree) -> Arc<Self> {
         Arc::new(Self {
-            tree,
+            tree: Tree { reader: tree.reader.patient_with_each_read(), ..tree },
             listings: Cache::new(CACHED_LISTINGS).into(),
             lists: Arc::new(Cache::new(CACHED_LIST_BYTES).into()),
             contents: Cache::new(CACHED_BYTES).into(),
