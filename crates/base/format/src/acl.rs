@@ -1,6 +1,9 @@
 //! POSIX ACLs, in the form in which the kernel gives them as xattrs (`linux/posix_acl_xattr.h`).
 
-use crate::tree::{Entry, Xattr};
+use crate::{
+    nfs4_acl,
+    tree::{Entry, Xattr},
+};
 
 pub const ACCESS_ACL: &str = "system.posix_acl_access";
 pub const DEFAULT_ACL: &str = "system.posix_acl_default";
@@ -65,7 +68,7 @@ pub fn renumbered(
 /// names would fall among the group or the others, so those get no more than it had.
 pub fn permissions_without_acl(entry: &Entry) -> u16 {
     let Some(acl) = entry.xattrs.iter().find(|xattr| xattr.name == ACCESS_ACL.as_bytes()) else {
-        return entry.permissions;
+        return entry.permissions & nfs4_acl::Acl::of(entry).map_or(!0, |acl| acl.widest_permissions());
     };
     let Some(rules) = rules(&acl.value) else { return entry.permissions & !0o077 };
     let mask = (entry.permissions >> 3) & 7;

@@ -6,6 +6,7 @@ pub mod excerpt;
 pub mod flags;
 pub mod keys;
 pub mod ledger;
+pub mod nfs4_acl;
 pub mod pack;
 pub mod revision;
 pub mod series;

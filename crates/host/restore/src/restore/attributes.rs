@@ -8,6 +8,7 @@ use std::{
 use cairn_format::{
     acl::{ACCESS_ACL, is_acl_twin, permissions_without_acl},
     flags::LOCKING,
+    nfs4_acl::{Acl, NFS4_ACL},
     tree::{Entry, Kind, Time, Xattr},
 };
 use cairn_source::inspect::{Status, flags_of, xattrs_of};
@@ -80,7 +81,7 @@ impl Restorer {
         // The system labels every new file by itself.
         let is_label =
             |xattr: &Xattr| xattr.name.starts_with(b"security.") && xattr.name != b"security.capability";
-        let may_set = |xattr: &&Xattr| self.is_root || needs_no_privilege(&xattr.name);
+        let may_set = |xattr: &&Xattr| self.must_set(xattr);
         (found.uid == entry.uid || !self.is_root && found.uid == self.uid)
             && has_time(status, entry.mtime)
             && (found.gid == entry.gid || !may_set_group)
@@ -88,10 +89,18 @@ impl Restorer {
             && (flags == 0 || file.is_some_and(|file| flags_of(file) & flags == flags))
             && xattrs().is_ok_and(|found| {
                 entry.real_xattrs().filter(may_set).all(|wanted| found.contains(wanted))
-                    && found
-                        .iter()
-                        .all(|found| is_label(found) || is_acl_twin(found) || entry.xattrs.contains(found))
+                    && found.iter().all(|found| {
+                        is_label(found)
+                            || is_acl_twin(found)
+                            || repeats_mode(found)
+                            || entry.xattrs.contains(found)
+                    })
             })
+    }
+
+    /// Whether it is a failure if something lacks this xattr.
+    fn must_set(&self, xattr: &Xattr) -> bool {
+        (self.is_root || needs_no_privilege(&xattr.name) || is_access_acl(xattr)) && !repeats_mode(xattr)
     }
 
     /// The flags that lock `entry`, if we may set them. They come after all else.
@@ -111,7 +120,10 @@ impl Restorer {
     /// Gives something new in `folder` the attributes of `entry`.
     pub fn adorn_new(&self, made: Made, entry: &Entry, folder: &Folder) -> io::Result<()> {
         let may_have_inherited = folder.has_default_acl && !matches!(entry.kind, Kind::Symlink(_));
-        let cleared = if may_have_inherited { made.remove_xattr(ACCESS_ACL.as_bytes()) } else { Ok(()) };
+        let cleared = match may_have_inherited.then(|| made.remove_xattr(ACCESS_ACL.as_bytes())) {
+            Some(_) if nfs4_acl_of(folder.as_fd()).is_some() => made.reset_nfs4_acl(),
+            removed => removed.unwrap_or(Ok(())),
+        };
         explain("remove its inherited ACL", cleared).and(self.adorn(made, entry))
     }
 
@@ -131,6 +143,12 @@ impl Restorer {
                 stale.try_for_each(|name| made.remove_xattr(name))
             }),
         };
+        let has_rules = nfs4_acl_of(folder.as_fd()).is_some_and(|acl| !acl.is_plain());
+        let cleared = cleared.and(if has_rules && Acl::of(entry).is_none_or(|acl| acl.is_plain()) {
+            made.reset_nfs4_acl()
+        } else {
+            Ok(())
+        });
         explain("remove its old xattrs", cleared).and(self.adorn(made, entry))
     }
 
@@ -163,18 +181,21 @@ impl Restorer {
             }
         }
         // An ACL changes the mode too, and may take away our own right to write.
-        let (acl, others): (Vec<_>, Vec<_>) =
-            entry.real_xattrs().partition(|xattr| xattr.name == ACCESS_ACL.as_bytes());
+        let (acl, others): (Vec<_>, Vec<_>) = entry.real_xattrs().partition(|xattr| is_access_acl(xattr));
         for xattr in others.iter().chain(&acl) {
             let set = made.set_xattr(&xattr.name, &xattr.value);
-            if set.is_err() && xattr.name == ACCESS_ACL.as_bytes() {
+            if set.is_err() && is_access_acl(xattr) {
                 permissions &= Mode::from_raw_mode(permissions_without_acl(entry).into());
             }
-            if self.is_root || needs_no_privilege(&xattr.name) {
+            if self.must_set(xattr) {
                 outcome = outcome.and(explain(&format!("set its xattr {}", xattr.name.escape_ascii()), set));
             }
         }
-        let differs = !acl.is_empty() || Mode::from_raw_mode(stat.st_mode) != permissions;
+        // Some NFS servers drop an ACL when the mode is set.
+        let differs = match acl.iter().any(|acl| acl.name == NFS4_ACL.as_bytes()) {
+            true => Mode::from_raw_mode(fs::fstat(made.fd())?.st_mode) != permissions,
+            false => !acl.is_empty() || Mode::from_raw_mode(stat.st_mode) != permissions,
+        };
         // A folder keeps those bits under a new owner. Setting its mode would clear set-gid, if we aren't in its group.
         let may_have_lost_bits = permissions.intersects(Mode::SUID | Mode::SGID)
             && (self.is_root || !matches!(entry.kind, Kind::Directory(_)));
@@ -219,6 +240,20 @@ fn ensure_kept(kept: &Stat, entry: &Entry, permissions: Mode) -> io::Result<()> 
     Err(io::Error::other(format!("restored, but the target {flaw}")))
 }
 
+fn is_access_acl(xattr: &Xattr) -> bool {
+    [ACCESS_ACL, NFS4_ACL].iter().any(|name| xattr.name == name.as_bytes())
+}
+
+fn repeats_mode(xattr: &Xattr) -> bool {
+    xattr.name == NFS4_ACL.as_bytes() && Acl::decode(&xattr.value).is_some_and(|acl| acl.is_plain())
+}
+
+pub fn nfs4_acl_of(file: BorrowedFd) -> Option<Acl> {
+    let mut stored = vec![0; fs::fgetxattr_query(file, NFS4_ACL).ok()?];
+    let len = fs::fgetxattr(file, NFS4_ACL, &mut stored[..]).ok()?;
+    Acl::decode(stored.get(..len)?)
+}
+
 fn needs_no_privilege(xattr: &[u8]) -> bool {
     xattr.starts_with(b"user.") || xattr.starts_with(b"system.posix_acl_")
 }
@@ -255,6 +290,11 @@ impl<'a> Made<'a> {
             Self::Handle(fd) => fs::removexattr(path_of(fd), name),
         };
         if removed == Err(Errno::NODATA) { Ok(()) } else { removed }
+    }
+
+    /// Such an ACL can't be removed. The mode, which is set later, gives the others their rights.
+    fn reset_nfs4_acl(self) -> rustix::io::Result<()> {
+        self.set_xattr(NFS4_ACL.as_bytes(), &Acl::for_owner_alone().encode())
     }
 
     fn set_mode(self, mode: Mode) -> rustix::io::Result<()> {

@@ -18,6 +18,7 @@ use rustix::{
 
 use super::{
     abandoned::has_ended,
+    attributes::nfs4_acl_of,
     detour,
     durable::FileSystem,
     flags,
@@ -52,7 +53,8 @@ impl AsFd for Folder {
 
 impl Folder {
     pub fn new(target: Arc<Target>, place: Arc<Place>, fd: OwnedFd) -> Self {
-        let has_default_acl = fs::fgetxattr(&fd, DEFAULT_ACL, &mut [0u8; 0]).is_ok();
+        let has_default_acl = fs::fgetxattr(&fd, DEFAULT_ACL, &mut [0u8; 0]).is_ok()
+            || nfs4_acl_of(fd.as_fd()).is_some_and(|acl| acl.is_inheritable());
         Self { target, place, fd, has_default_acl }
     }
 

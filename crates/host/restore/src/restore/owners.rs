@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use cairn_core::{Result, error, escape};
 use cairn_format::{
     acl::{self, ACCESS_ACL, DEFAULT_ACL},
+    nfs4_acl::{self, NFS4_ACL},
     tree::Entry,
 };
 use nix::unistd::{Group, Uid, User};
@@ -130,6 +131,10 @@ impl Owners {
                 && let Some(renumbered) = acl::renumbered(&xattr.value, user, group)
             {
                 xattr.value = renumbered;
+            } else if xattr.name == NFS4_ACL.as_bytes()
+                && let Some(acl) = nfs4_acl::Acl::decode(&xattr.value)
+            {
+                xattr.value = acl.renumbered(user, group).encode();
             }
         }
         entry

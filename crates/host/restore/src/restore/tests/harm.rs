@@ -282,3 +282,18 @@ async fn an_interrupt_removes_the_drafts_without_waiting_for_their_sync() {
         tokio::time::timeout(Duration::from_secs(60), restoring).await.expect("it waits for the sync");
     assert!(ended.is_err() && files_in(target.path()).is_empty());
 }
+
+#[tokio::test]
+async fn a_file_from_nfs_4_that_loses_its_acl_is_no_more_open_and_one_without_real_rules_is_no_failure() {
+    let target = tempfile::tempdir().unwrap();
+    for (who, problems, mode) in [(b"700000", 1, 0o600), (b"GROUP@", 0, 0o640)] {
+        // Its one rule lets `who` read.
+        let value = [[1u32, 0, 0, 1, 6].map(u32::to_be_bytes).as_flattened(), who, b"\0\0"].concat();
+        let mut script = Script::default().file("pay", b"secret");
+        let entry = script.entries[0].as_mut().unwrap();
+        (entry.permissions, entry.xattrs) =
+            (0o640, vec![cairn_format::tree::Xattr { name: b"system.nfs4_acl".into(), value }]);
+        assert_eq!(restore(&script, target.path(), "/").await.len(), problems);
+        assert_eq!(mode_of(&target.path().join("pay")), mode);
+    }
+}
