@@ -15,6 +15,8 @@ pub struct MountInfo {
     pub point: PathBuf,
     /// Other mounts of the same file system may still be writable.
     pub is_read_only: bool,
+    /// It shows other owners than the file system has.
+    pub maps_ids: bool,
     pub kind: String,
     pub source: Vec<u8>,
     /// Those of the file system. They are still escaped, so that they can be split at commas.
@@ -39,10 +41,12 @@ fn parse_line(line: &[u8]) -> Option<MountInfo> {
         (text()?.parse().ok()?, text()?.parse().ok()?, text()?.split_once(':')?);
     let device = rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?);
     let (root, point) = (path(fields.next()?), path(fields.next()?));
-    let is_read_only = fields.next()?.starts_with(b"ro");
+    let own = fields.next()?;
+    let (is_read_only, maps_ids) =
+        (own.starts_with(b"ro"), own.split(|&byte| byte == b',').any(|it| it == b"idmapped"));
     let kind = String::from_utf8_lossy(fields.by_ref().skip_while(|field| field != b"-").nth(1)?).into();
     let (source, options) = (unescape(fields.next()?), fields.next()?.into());
-    Some(MountInfo { id, parent, device, root, point, is_read_only, kind, source, options })
+    Some(MountInfo { id, parent, device, root, point, is_read_only, maps_ids, kind, source, options })
 }
 
 /// The kernel writes a space, a tab, a newline and a backslash in octal, as in `\040`.
@@ -59,7 +63,7 @@ pub fn unescape(mut text: &[u8]) -> Vec<u8> {
 
 #[test]
 fn a_line_is_read_with_its_escapes_and_whatever_optional_fields_it_has() {
-    let text = b"nonsense\n30 21 8:17 /sub /mnt/a\\040b\\011\\134\xff rw shared:5 master:1 - xfs /dev/my\\040disk ro,a=\\054\n";
+    let text = b"nonsense\n30 21 8:17 /sub /mnt/a\\040b\\011\\134\xff rw,idmapped shared:5 master:1 - xfs /dev/my\\040disk ro,a=\\054\n";
     let expected = MountInfo {
         id: 30,
         parent: 21,
@@ -67,6 +71,7 @@ fn a_line_is_read_with_its_escapes_and_whatever_optional_fields_it_has() {
         root: "/sub".into(),
         point: OsString::from_vec(b"/mnt/a b\t\\\xff".into()).into(),
         is_read_only: false,
+        maps_ids: true,
         kind: "xfs".into(),
         source: b"/dev/my disk".into(),
         options: b"ro,a=\\054".into(),

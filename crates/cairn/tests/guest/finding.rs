@@ -66,6 +66,12 @@ fn a_volume_that_cannot_have_a_snapshot_is_read_live_beside_the_others() -> Resu
     let ended = host.run("cairn run")?;
     assert!(ended.code == 1 && ended.stderr.contains("Insufficient"), "{ended:?}");
 
+    host.sh("lvcreate --yes --size 16m --name homes vg")?;
+    format(&host, "ext4 -O encrypt", "/dev/vg/homes", "/homes")?;
+    host.sh("echo row >/homes/file")?;
+    write_job(&host, &["/homes"], "")?;
+    assert!(flaws(&host.run_jobs(3)?).contains("their keys"));
+
     // LVM wouldn't freeze this one, and its snapshot would lack all that is only in the log.
     host.sh("lvcreate --size 400m --thin vg/pool --virtualsize 320m --name thin")?;
     format(&host, "xfs", "/dev/vg/thin", "/thin")?;

@@ -135,8 +135,25 @@ fn a_thin_snapshot_that_cannot_be_removed_takes_no_room() -> Result<()> {
     host.sh("lvcreate --size 60m --thin vg/pool --virtualsize 56m --name data --errorwhenfull=y")?;
     format(&host, "ext4", "/dev/vg/data", "/data")?;
     host.sh("head -c 36M /dev/urandom >/run/table; cp /run/table /data; sync")?;
+    // Such a pool leaves no time to give a snapshot up.
+    host.sh("echo rows >/data/file")?;
+    write_job(&host, &["/data/file"], "")?;
+    assert!(flaws(&host.run_jobs(3)?).contains("errorwhenfull"));
+    host.sh("lvchange --errorwhenfull=n vg/pool")?;
+
+    // Another command holds the group's lock as the job ends.
+    host.write(
+        "/run/hold",
+        "touch /run/locked; until dmsetup table | grep cairn.*error; do sleep 0.2; done",
+    )?;
+    let hook =
+        "systemd-run flock /run/lock/lvm/V_vg sh /run/hold; until [ -e /run/locked ]; do sleep 0.1; done";
+    write_job(&host, &["/data/file"], &format!("after_snapshot = '{hook}'"))?;
+    host.run_jobs(0)?;
+
     let said = run_beside(&host, "/data", "env --chdir $(echo /var/lib/cairn-jobs/cairn-snapshot-*/)")?;
     assert!(said.starts_with("1\n") && said.contains("is still there"), "{said}");
+    host.sh("lvchange --errorwhenfull=y vg/pool")?;
     // Even after a snapshot has gone, a first write takes a new block, and the old one is free only after a sync.
     host.sh("for at in {0..8}; do
         dd if=/run/table of=/data/table bs=4M count=1 skip=$at seek=$at conv=notrunc,fdatasync oflag=direct

@@ -20,5 +20,28 @@ fn a_datasets_visible_snapshots_are_left_out_unless_named() -> Result<()> {
     assert_eq!(files_in("/tank")?, 1);
     host.sh("zfs destroy tank@noon")?;
     assert_eq!(files_in("/tank")?, 1);
+    what_changes_without_a_timestamp_is_read_again(&host)
+}
+
+fn what_changes_without_a_timestamp_is_read_again(host: &Host) -> Result<()> {
+    // The first snapshot has the new ctime with the old bytes.
+    host.sh("zfs create tank/live; head -c 8192 /dev/zero >/tank/live/table; sync
+        xfs_io -c 'mmap -w 0 4096' -c 'mwrite -S 65 0 3' /tank/live/table
+        zfs snapshot tank/live@1; sync; zfs snapshot tank/live@2
+        zfs send tank/live@1 | zfs receive -o readonly=on tank/replica
+        date -s '+2 hours'; cairn backup /tank/replica
+        zfs send -i @1 tank/live@2 | zfs receive tank/replica; cairn backup /tank/replica")?;
+    assert!(host.saved("/tank/replica/table")?.starts_with("AAA"));
+
+    let flags = host
+        .sh("cairn backup -q /tank/live; chattr +d /tank/live /tank/live/table; cairn backup -q /tank/live
+        cairn restore latest /root/back >&2; lsattr -ld /root/back/tank/live{,/table}")?;
+    assert_eq!(flags.matches("No_Dump").count(), 2, "{flags}");
+
+    host.sh("zfs create -V 1M tank/disk; udevadm settle; head -c 1M /dev/urandom >/dev/zd0; udevadm settle")?;
+    let sectors_read = || anyhow::Ok(host.sh("awk '{print $3}' /sys/block/zd0/stat")?.parse::<u64>()?);
+    let before = sectors_read()?;
+    host.sh("cairn backup /dev/zd0")?;
+    assert!(sectors_read()? - before >= 2 * 2048);
     Ok(())
 }

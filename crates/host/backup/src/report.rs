@@ -37,7 +37,7 @@ pub enum Flaw {
     ChangedUnseen,
     /// The disk is saved whole, but it had changed where its bitmap marked nothing.
     BitmapMissedChange,
-    /// It is a qcow2 image, and is saved without this file that it needs.
+    /// It is a disk image, and is saved without this file that it needs.
     BackingFileLeftOut(PathBuf),
     /// The snapshot of its volume couldn't be made, or broke while it was read.
     VolumeSnapshot(Error),

@@ -32,7 +32,9 @@ impl Writes {
         let numbers = |name| -> Option<Vec<u64>> {
             text(name)?.split_whitespace().map(|word| word.parse().ok()).collect()
         };
-        is_own(&folder).then_some(())?;
+        // `zfs receive` and `zfs rollback` change a ZFS volume without a write to it.
+        let is_of_zfs = folder.file_name()?.as_encoded_bytes().starts_with(b"zd");
+        (is_own(&folder) && !is_of_zfs).then_some(())?;
         if is_exposed {
             // A write is counted when it ends, so those under way are asked for first.
             let is_idle = numbers("inflight")?.get(1) == Some(&0);

@@ -290,6 +290,14 @@ pub fn flags_of(file: BorrowedFd) -> u32 {
     timed(|| fs::ioctl_getflags(file)).map_or(0, |found| found.bits())
 }
 
+/// Those of `i`, `a` and `d`, for which the file needn't be opened. `None` if its file system doesn't tell them so.
+pub(crate) fn main_flags_at(directory: BorrowedFd, name: &[u8]) -> Option<u32> {
+    let wanted = fs::StatxAttributes::IMMUTABLE | fs::StatxAttributes::APPEND | fs::StatxAttributes::NODUMP;
+    let found = ask(|| fs::statx(directory, name, AtFlags::NO_AUTOMOUNT, fs::StatxFlags::empty())).ok()?;
+    // They have the same bits there.
+    found.stx_attributes_mask.contains(wanted).then(|| (found.stx_attributes & wanted).bits() as u32)
+}
+
 /// For what can't be opened, such as a symlink. `full_path` serves where `/proc` isn't mounted.
 pub fn xattrs_at(
     directory: BorrowedFd,

@@ -2,7 +2,7 @@
 //! that another program has mounted.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ffi::OsStr,
     fs::File,
     io,
@@ -17,6 +17,7 @@ use std::{
 
 use cairn_core::{Context, Result, Timestamp, ensure};
 
+use parking_lot::Mutex;
 use rustix::{
     fs::{CWD, OFlags, RawDir},
     io::Errno,
@@ -40,6 +41,8 @@ pub struct StandIns {
     pub date: Option<Timestamp>,
     /// Asked once all is read. Each path that it gives is a flaw of the backup, as its snapshot was missing or broke.
     pub doubts: Option<Arc<Doubts>>,
+    /// The devices of the snapshots that `doubts` has found broken. What was read there gets no stamp that counts.
+    pub broken: Arc<Mutex<BTreeSet<u64>>>,
 }
 
 pub type Doubts = dyn Fn() -> Vec<(PathBuf, cairn_core::Error)> + Send + Sync;

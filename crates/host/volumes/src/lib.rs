@@ -136,10 +136,12 @@ impl Snapshots {
             return Err(cause.clone()).context(|| format!("can't make a snapshot of {path:?}"));
         }
         let watched = self.made.values().flatten();
-        let watched =
-            watched.filter_map(|made| Some((made.watch.as_ref()?.health.clone(), made.paths.clone())));
+        let watched = watched.filter_map(|made| {
+            made.watch.as_ref().map(|watch| (watch.device, watch.health.clone(), made.paths.clone()))
+        });
         let watched = Vec::from_iter(watched);
-        stand_ins.doubts = Some(Arc::new(move || doubts(&wrongly_live, &watched)));
+        let broken = stand_ins.broken.clone();
+        stand_ins.doubts = Some(Arc::new(move || doubts(&wrongly_live, &watched, &mut broken.lock())));
         self.watch_room(&named_paths)?;
         Ok(stand_ins)
     }
@@ -233,13 +235,18 @@ fn live(real: &Path) -> Result<Held> {
 
 /// The paths that weren't read from a sound snapshot. The errors of reads would not do: they name no cause, and a file
 /// system may take a folder whose blocks it can't read for an empty one.
-fn doubts(wrongly_live: &[(PathBuf, Error)], watched: &[(Health, Vec<PathBuf>)]) -> Vec<(PathBuf, Error)> {
+fn doubts(
+    wrongly_live: &[(PathBuf, Error)],
+    watched: &[(Device, Health, Vec<PathBuf>)],
+    broken: &mut BTreeSet<u64>,
+) -> Vec<(PathBuf, Error)> {
     let live = |(path, cause): &(PathBuf, Error)| {
         (path.clone(), error!(Io, "it was read live, as it can't have a snapshot: {cause}"))
     };
     let mut doubts = Vec::from_iter(wrongly_live.iter().map(live));
-    for (health, paths) in watched {
+    for (device, health, paths) in watched {
         if let Err(cause) = health.check() {
+            broken.insert(rustix::fs::makedev(device.major, device.minor));
             doubts.extend(paths.iter().map(|path| (path.clone(), cause.clone())));
         }
     }

@@ -20,6 +20,9 @@ use crate::{
 };
 
 const UDEV_RULES: &str = include_str!("../12-cairn-snapshots.rules");
+/// ext4's flags `INCOMPAT_RECOVER` and `INCOMPAT_ENCRYPT`.
+const NEEDS_RECOVERY: u32 = 0x4;
+const ENCRYPTS: u32 = 0x1_0000;
 
 /// A logical volume. Its names are those that it had when it was found, and either may have passed to another since.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -129,6 +132,11 @@ impl Volume {
     /// Fails unless a snapshot would show what is mounted, and be frozen. For a thin one, LVM freezes only the device that
     /// is mapped straight to the pool, and during a merge it copies the content that is being discarded.
     pub fn check_faithful(&self) -> Result<()> {
+        ensure!(
+            !self.has_fscrypt(),
+            Invalid,
+            "it can have encrypted folders, and a snapshot would lack their keys"
+        );
         if !self.is_thin {
             return Ok(());
         }
@@ -143,6 +151,16 @@ impl Volume {
             "a snapshot is being merged into it; let that finish with `lvchange --refresh` while it is unmounted"
         );
         Ok(())
+    }
+
+    fn has_fscrypt(&self) -> bool {
+        let name = cairn_source::device::name(self.device).unwrap_or_default();
+        match &*self.file_system {
+            "ext4" => ext_features(&format!("/dev/{name}")).is_ok_and(|features| features & ENCRYPTS != 0),
+            "f2fs" => fs::read_to_string(format!("/sys/fs/f2fs/{name}/features"))
+                .is_ok_and(|all| all.contains("encryption")),
+            _ => false,
+        }
     }
 
     /// LVM freezes the file system by itself. `size_bytes` is the room for changes, where it needs some set aside.
@@ -179,7 +197,12 @@ impl Volume {
 
     fn unmount_and_remove(&self, name: &str, folder: &str) -> Result<()> {
         // One that was still mounted there was made to the end, and the machine hasn't restarted since.
-        let was_mounted = tools::unmount(folder)?;
+        let (device, unmounted) = (tools::mounted_at(folder).map(Device::of), tools::unmount(folder));
+        // Nothing watches its pool any more, and LVM's programs may wait for a lock without end.
+        if let Some(device) = device.filter(|device| self.is_thin && device.is_read_only()) {
+            let _ = mapper::give_up(device);
+        }
+        let was_mounted = unmounted?;
         tools::wait_for_survivor(folder.as_ref())?;
         let Some(snapshot) = find(name)? else { return self.ensure_group_is_there() };
         let change = |words: &[&str]| run_to_its_end(words, folder.as_ref()).map(drop);
@@ -283,16 +306,17 @@ fn has_ext_journal(file_system: &str) -> bool {
     matches!(file_system, "ext3" | "ext4")
 }
 
+/// The superblock's `s_feature_incompat`.
+fn ext_features(device: &str) -> Result<u32> {
+    let mut features = [0; 4];
+    let read = File::open(device).and_then(|open| open.read_exact_at(&mut features, 1024 + 0x60));
+    read.context(|| format!("can't read {device}")).map(|()| u32::from_le_bytes(features))
+}
+
 /// A freeze empties the journal, unless an error has stopped the file system. Its snapshot would then show older data.
 fn ensure_journal_is_empty(device: &str) -> Result<()> {
-    // These are `s_feature_incompat` in the superblock, and its flag `INCOMPAT_RECOVER`.
-    const FEATURES_AT: u64 = 1024 + 0x60;
-    const NEEDS_RECOVERY: u32 = 0x4;
-    let mut features = [0; 4];
-    let read = File::open(device).and_then(|open| open.read_exact_at(&mut features, FEATURES_AT));
-    read.context(|| format!("can't read {device}"))?;
     ensure!(
-        u32::from_le_bytes(features) & NEEDS_RECOVERY == 0,
+        ext_features(device)? & NEEDS_RECOVERY == 0,
         Io,
         "its file system wasn't frozen for the snapshot, as after an error of its disk; see the kernel's log"
     );

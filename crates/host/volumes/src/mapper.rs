@@ -44,6 +44,10 @@ impl Device {
         run(&[&["dmsetup", command, &major, &minor], arguments].concat())
     }
 
+    pub fn is_read_only(self) -> bool {
+        fs::read_to_string(format!("/sys/dev/block/{self}/ro")).is_ok_and(|flag| flag.trim() == "1")
+    }
+
     /// Whether it is mapped straight to a volume of a thin pool.
     pub fn is_thin(self) -> Result<bool> {
         Ok(Thin::parse(self, &self.dmsetup("table", &[])?).is_some())
@@ -88,6 +92,7 @@ impl Health {
 
 /// Watches a snapshot until it is dropped. That must come before the snapshot's removal, which frees its numbers.
 pub struct Watch {
+    pub device: Device,
     pub health: Health,
     _watcher: Option<Watcher>,
 }
@@ -96,7 +101,7 @@ impl Watch {
     /// Fails if the snapshot's pool is too full already.
     pub fn begin(snapshot: Device) -> Result<Self> {
         let Some(thin) = Thin::parse(snapshot, &snapshot.dmsetup("table", &[])?) else {
-            return Ok(Self { health: Health::Thick(snapshot), _watcher: None });
+            return Ok(Self { device: snapshot, health: Health::Thick(snapshot), _watcher: None });
         };
         let mut gauge = Gauge::default();
         if let Some(shortage) = gauge.shortage(&thin.pool.status()?) {
@@ -119,8 +124,32 @@ impl Watch {
             };
             thin.give_up().inspect_err(warn).is_ok()
         };
-        Ok(Self { health, _watcher: Some(Watcher::start(look)?) })
+        Ok(Self { device: snapshot, health, _watcher: Some(Watcher::start(look)?) })
     }
+}
+
+/// A pool that is full usually has writers wait until the snapshot is given up. One that fails them at once leaves no time
+/// for that, and so must have room for all of the volume to be overwritten.
+pub fn check_room_for_snapshot(origin: Device) -> Result<()> {
+    let Some(thin) = Thin::parse(origin, &origin.dmsetup("table", &[])?) else { return Ok(()) };
+    ensure!(
+        could_fail_writes(&thin.pool.status()?, &origin.status()?) != Some(true),
+        Full,
+        "a snapshot could fill its thin pool, which would fail the host's writes at once; extend the pool, or set \
+         `lvchange --errorwhenfull n`"
+    );
+    Ok(())
+}
+
+fn could_fail_writes(pool_status: &str, origin_status: &str) -> Option<bool> {
+    let pool = Vec::from_iter(pool_status.split_whitespace());
+    let (used, all) = pool.get(5)?.split_once('/')?;
+    let [sectors, used, all, mapped] =
+        [pool[1], used, all, origin_status.split_whitespace().nth(3)?].map(|it| it.parse::<u64>().ok());
+    Some(
+        pool.contains(&"error_if_no_space")
+            && sectors?.checked_div(all?)? * all?.saturating_sub(used?) < mapped?,
+    )
 }
 
 /// Frees the blocks of a thin snapshot, unless that has been done.
@@ -205,4 +234,14 @@ fn a_pool_is_short_when_its_data_or_metadata_is_nearly_full_or_about_to_be() {
     let is_short =
         [500, 550, 500, 570].map(|used| gauge.shortage(&status(&format!("1/1000 {used}/1000"))).is_some());
     assert_eq!(is_short, [false, false, false, true]);
+}
+
+#[test]
+fn a_pool_that_fails_writes_at_once_needs_room_for_the_whole_volume() {
+    let pool = |policy: &str| {
+        format!("0 204800 thin-pool 2 9/1000 1000/1600 - rw discard_passdown {policy}_if_no_space -")
+    };
+    let could_fail =
+        |(policy, mapped)| could_fail_writes(&pool(policy), &format!("0 204800 thin {mapped} 9")).unwrap();
+    assert_eq!([("error", 76800), ("error", 76801), ("queue", 76801)].map(could_fail), [false, true, false]);
 }

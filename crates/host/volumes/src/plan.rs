@@ -20,7 +20,11 @@ use rustix::{
     io::Errno,
 };
 
-use crate::{btrfs, lvm, mapper::Device, notes::Volume};
+use crate::{
+    btrfs, lvm,
+    mapper::{self, Device},
+    notes::Volume,
+};
 
 const SUBVOLUME_INODE: u64 = 256;
 
@@ -50,7 +54,7 @@ pub(crate) struct Within {
     pub home: PathBuf,
     /// The way from the top of the volume.
     pub rest: PathBuf,
-    /// Why its snapshot, though one could be made, wouldn't show what is mounted.
+    /// Why its snapshot, though one could be made, wouldn't show what is mounted, or could fail the host's writes.
     pub doubt: Option<Error>,
 }
 
@@ -198,6 +202,8 @@ fn volume_of(real: &Path, table: &Table, logical: &mut LogicalVolumes) -> Result
     let row = table.holding(real).ok_or_else(|| error!(Invalid, "the table of mounts doesn't list it"))?;
     let source = String::from_utf8_lossy(&row.source);
     let below = |top: &Path| real.iter().skip(top.iter().count()).collect::<PathBuf>();
+    let mut doubt =
+        row.maps_ids.then(|| error!(Invalid, "its mount maps ids, so a snapshot would show other owners"));
     let volume = match &*row.kind {
         "btrfs" => {
             let mut ways = real.ancestors().take_while(|above| above.starts_with(&row.point));
@@ -208,7 +214,7 @@ fn volume_of(real: &Path, table: &Table, logical: &mut LogicalVolumes) -> Result
             let home =
                 if rustix::fs::access(&row.point, Access::WRITE_OK).is_ok() { &row.point } else { top };
             let volume = Volume::Btrfs(top.to_string_lossy().into());
-            return Ok(Within { volume, top: top.into(), home: home.into(), rest: below(top), doubt: None });
+            return Ok(Within { volume, top: top.into(), home: home.into(), rest: below(top), doubt });
         }
         "zfs" => {
             ensure!(!source.contains('@'), Invalid, "it is a snapshot already");
@@ -218,16 +224,18 @@ fn volume_of(real: &Path, table: &Table, logical: &mut LogicalVolumes) -> Result
             let device = Device::of(real.metadata()?.dev());
             let ask = || {
                 let volume = lvm::Volume::of_device(device, row);
-                let doubt = volume.as_ref().ok().and_then(|volume| volume.check_faithful().err());
+                let doubt = volume.as_ref().ok().and_then(|volume| {
+                    volume.check_faithful().and_then(|()| mapper::check_room_for_snapshot(device)).err()
+                });
                 (volume, doubt)
             };
-            Volume::Lvm(logical.entry(device).or_insert_with(ask).0.clone()?)
+            let (volume, of_volume) = logical.entry(device).or_insert_with(ask).clone();
+            doubt = doubt.or(of_volume);
+            Volume::Lvm(volume?)
         }
         kind => return Err(error!(Invalid, "it is on {kind}, which is none of LVM, Btrfs and ZFS")),
     };
     let rest = row.root.iter().skip(1).chain(&below(&row.point)).collect();
-    let doubt =
-        if let Volume::Lvm(volume) = &volume { logical[&Device::of(volume.device)].1.clone() } else { None };
     Ok(Within { volume, top: PathBuf::new(), home: PathBuf::new(), rest, doubt })
 }
 
@@ -261,4 +269,13 @@ fn each_dataset_gets_a_snapshot_and_other_mounts_are_read_live_unless_excluded()
         parts.map(|(path, within)| (path, within.map(|within| (within.volume, within.rest)))).eq(expected)
     );
     assert!(Plan::among(&[top.join("efi")], &filter, &table).unwrap().named[&top.join("efi")].1.is_err());
+}
+
+#[test]
+fn a_mount_that_maps_ids_is_read_live_and_named() {
+    let table = Table::parse(b"1 0 0:1 / / rw,idmapped - zfs tank rw\n");
+    let plan = Plan::among(&["/".into()], &Filter::default(), &table).unwrap();
+    let state = tempfile::tempdir().unwrap();
+    let doubts = crate::Snapshots::new(state.path()).make(plan, None).unwrap().doubts.unwrap()();
+    assert!(matches!(&doubts[..], [(_, cause)] if cause.message.contains("maps ids")), "{doubts:?}");
 }

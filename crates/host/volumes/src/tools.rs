@@ -76,9 +76,14 @@ pub fn mount(kind: &str, options: &str, source: &str, folder: &str) -> Result<()
     run(&["mount", "-t", kind, "-o", options, "--source", source, "--target", folder]).map(drop)
 }
 
-/// Returns whether anything was mounted there. The folder itself isn't touched, as a broken snapshot fails every call.
+/// The device that is mounted there. The folder itself isn't touched, as a broken snapshot fails every call.
+pub fn mounted_at(folder: &str) -> Option<u64> {
+    Table::read().holding(folder.as_ref()).filter(|row| row.point == Path::new(folder)).map(|row| row.device)
+}
+
+/// Returns whether anything was mounted there.
 pub fn unmount(folder: &str) -> Result<bool> {
-    let is_mounted = Table::read().holding(folder.as_ref()).is_some_and(|row| row.point == Path::new(folder));
+    let is_mounted = mounted_at(folder).is_some();
     if is_mounted {
         run(&["umount", folder])?;
     }

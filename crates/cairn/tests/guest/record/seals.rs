@@ -22,6 +22,25 @@ const SLOW_UNMOUNT_BY_LVM: &str = r#"read -r _ size _ place < <(dmsetup table vg
 const MOUNT_IMAGE: &str = "truncate -s 16M /outer/image; mkfs.ext4 -q -O ^has_journal /outer/image
     echo /outer/image /inner ext4 loop 0 0 >>/etc/fstab; mount --mkdir /inner; systemctl daemon-reload";
 
+/// At the next shutdown `/srv/xfs-failed` fails after it was noted, while its log still ends with a remount's record.
+const FAIL_AFTER_REMOUNT: &str = r#"at_stop() { systemd-run --remain-after-exit -p RequiresMountsFor=/srv/xfs-failed -p $1=cairn-seal.service -p "ExecStop=$2" true; }
+    at_stop After 'sh -c "mount -o remount,ro /srv/xfs-failed; mount -o remount,rw /srv/xfs-failed"'
+    at_stop Before 'bash /root/crash /srv/xfs-failed'"#;
+
+/// At each boot, a loop device plays another machine that crashes between the check of `/srv/xfs-visited` and its mount.
+const VISIT_AFTER_CHECK: &str = r#"cat >/etc/systemd/system/visit.service <<'END'
+[Unit]
+DefaultDependencies=no
+Requires=dev-vg-xfs\x2dvisited.device
+After=dev-vg-xfs\x2dvisited.device cairn-seal-unmounted.service
+Before=srv-xfs\x2dvisited.mount
+[Service]
+Type=oneshot
+RemainAfterExit=yes
+ExecStart=sh -ec 'mount -o loop /dev/vg/xfs-visited /mnt; touch /mnt; sync /mnt; bash /root/crash /mnt; umount /mnt; sync /dev/vg/xfs-visited'
+END
+    systemctl add-wants local-fs.target visit.service"#;
+
 fn folders_read(host: &Host) -> Result<Vec<&'static str>> {
     let blocks = back_up_exactly(host, "/srv", "")? / 4096;
     Ok((0..).zip(FOLDERS).filter(|(bit, _)| blocks >> bit & 1 == 1).map(|(_, folder)| folder).collect())
@@ -62,8 +81,11 @@ fn only_volumes_that_were_unmounted_cleanly_and_left_alone_keep_their_stamps() -
     ))?;
     assert_eq!(folders_read(&host)?, FOLDERS[3..]);
 
+    host.write("/root/crash", &format!("{OVERWRITE_AND_CRASH}; crash $1"))?;
+    host.sh(FAIL_AFTER_REMOUNT)?;
+    host.sh(VISIT_AFTER_CHECK)?;
     host.restart_after_rescue(&format!("{OVERWRITE_AND_CRASH}; mount /dev/vdf /mnt; crash /mnt/srv/root"))?;
-    assert_eq!(folders_read(&host)?, ["root"]);
+    assert_eq!(folders_read(&host)?, ["root", "xfs-visited", "xfs-failed"]);
 
     host.cut_power()?;
     assert_eq!(folders_read(&host)?, FOLDERS);

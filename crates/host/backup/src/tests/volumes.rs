@@ -110,3 +110,20 @@ fn a_file_gets_no_stamp_from_a_snapshot_that_was_begun_in_its_tick() {
     });
     assert_eq!(reads, [1, 1, 0]);
 }
+
+#[test]
+fn no_stamp_counts_that_comes_from_a_snapshot_that_broke() {
+    let mut host = Host::new();
+    host.write("file", "rows");
+    let device = std::os::unix::fs::MetadataExt::dev(&host.path("file").metadata().unwrap());
+    // By the second of these, the file's tick is over.
+    (0..2).for_each(|_| _ = host.back_up());
+    let reads = [true, false, false].map(|breaks| {
+        let mut stand_ins = StandIns::default();
+        stand_ins.count_as_origin(&host.path(""), &host.path(""), Default::default(), None).unwrap();
+        stand_ins.broken.lock().extend(breaks.then_some(device));
+        host.trust = Some(Trust::new(Vec::new(), &host.uptime).reading(&stand_ins));
+        host.back_up().read.len()
+    });
+    assert_eq!(reads[1..], [1, 0]);
+}

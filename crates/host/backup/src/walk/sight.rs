@@ -76,17 +76,28 @@ pub fn is_unchanged(stages: &Stages, site: &Site, name: &[u8], seen: &Seen, old:
         .then(|| stages.trust.file(&site.folder.ground(), name, site.directory, status));
     old.zip(ground).is_some_and(|(old, ground)| {
         let access = || access::of_unchanged(site.folder, old, status, standing.follows_symlink);
-        stages.trust.is_unchanged(&ground, status, old) && !stages.cutter.must_cut_again(old, access())
+        let (images, path) = (&stages.reader.thin_images, || site.folder.path_of(name));
+        stages.trust.is_unchanged(&ground, status, old)
+            && !stages.cutter.must_cut_again(old, access())
+            && (status.file_type != FileType::RegularFile
+                || ground.still_has_flags(site.directory, location(name, seen), old)
+                    && images.follow(name, path, || open(site, name, seen)))
     })
+}
+
+fn location<'n>(name: &'n [u8], seen: &'n Seen) -> &'n [u8] {
+    seen.standing.stand_in().map_or(name, |path| path.as_os_str().as_encoded_bytes())
+}
+
+fn open(site: &Site, name: &[u8], seen: &Seen) -> Option<std::fs::File> {
+    inspect::open_file(site.directory, location(name, seen), seen.standing.follows_symlink)
+        .ok()
+        .map(Into::into)
 }
 
 /// Whether a file that seems unchanged is found to have other bytes than `old`, which is then named as a flaw.
 pub fn fails_spot_check(stages: &Stages, site: &Site, name: &[u8], seen: &Seen, old: Option<&Entry>) -> bool {
-    let Seen { status, standing } = seen;
-    let open = || {
-        let location = standing.stand_in().map_or(name, |path| path.as_os_str().as_encoded_bytes());
-        inspect::open_file(site.directory, location, standing.follows_symlink).ok()
-    };
+    let (status, open) = (&seen.status, || open(site, name, seen).map(Into::into));
     let fails =
         !stages.only_counts() && old.is_some_and(|old| stages.reader.finds_unseen_change(status, old, open));
     if fails {

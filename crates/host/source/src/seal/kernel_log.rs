@@ -15,10 +15,15 @@ pub fn position() -> Option<u64> {
     Some(messages()?.last()?.0)
 }
 
+/// A log of XFS that is replayed tells of a mount before, which may have been another machine's, and so counts too.
 /// `None` if the log no longer reaches back to `position`.
 pub fn mounts_after(position: u64, device: &str) -> Option<usize> {
     let messages = messages().filter(|all| all.first().is_some_and(|(number, _)| *number <= position + 1))?;
-    let starts = [format!("XFS ({device}): Mounting "), format!("EXT4-fs ({device}): mounted ")];
+    let starts = [
+        format!("XFS ({device}): Mounting "),
+        format!("XFS ({device}): Starting recovery"),
+        format!("EXT4-fs ({device}): mounted "),
+    ];
     let later = messages.iter().filter(|(number, _)| *number > position);
     Some(later.filter(|(_, text)| starts.iter().any(|start| text.starts_with(start))).count())
 }

@@ -134,7 +134,9 @@ pub(crate) fn life_of(mount: u64) -> Option<u64> {
 }
 
 pub fn note() -> Result<()> {
-    store(NOTED, &Vec::from_iter(mounted_for_writing().into_values()))
+    // After a remount, the log of XFS may end as if it were unmounted. It would then look the same after a failure.
+    let can_show_unmount = |it: &Sighting| it.label.kind != Kind::Xfs || it.clean_state().is_none();
+    store(NOTED, &Vec::from_iter(mounted_for_writing().into_values().filter(can_show_unmount)))
 }
 
 /// For when all that can be unmounted has been.

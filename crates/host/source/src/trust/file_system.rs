@@ -21,6 +21,11 @@ pub enum FileSystem {
 }
 
 impl FileSystem {
+    /// F2FS says that a file has no more data if it can't read that file's map.
+    pub(super) fn takes_errors_for_holes(self) -> bool {
+        self == Self::Local("f2fs")
+    }
+
     /// The numbers are those of `linux/magic.h`, and ZFS's own.
     pub fn of(file: BorrowedFd) -> Self {
         match crate::inspect::magic_number(file) {

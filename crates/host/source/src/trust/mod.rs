@@ -24,6 +24,7 @@ use std::{
     fs::{self, File},
     ops::Range,
     os::fd::{AsFd, BorrowedFd},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -121,6 +122,7 @@ pub struct Trust {
     parent: Option<Surroundings>,
     vouched_for: Vec<u64>,
     origins: BTreeMap<u64, Origin>,
+    broken: Arc<Mutex<BTreeSet<u64>>>,
     is_import: bool,
     devices: RwLock<FxHashMap<u64, Known>>,
     volumes: Mutex<BTreeMap<u64, Volume>>,
@@ -159,13 +161,17 @@ impl Trust {
         Self { spot_check, ..self }
     }
 
-    /// What is to be read of a file whose stamp is unchanged. ZFS refuses bytes that it didn't write, and a share's stamps
-    /// count only on the user's word.
+    /// What is to be read of a file whose stamp is unchanged. A share's stamps count only on the user's word.
     pub fn stripes_to_check(&self, status: &Status, stripe_bytes: u64) -> Vec<Range<u64>> {
         let due =
             self.spot_check.stripes(status.stamp.inode / INODES_CHECKED_TOGETHER, status.size, stripe_bytes);
-        due.filter(|_| matches!(self.kind_of(status.device), FileSystem::Local(_) | FileSystem::Overlay))
-            .collect()
+        due.filter(|_| {
+            matches!(
+                self.kind_of(status.device),
+                FileSystem::Local(_) | FileSystem::Overlay | FileSystem::Zfs
+            )
+        })
+        .collect()
     }
 
     /// Like [`Assurance::has_own_pages`], for a device that the pass has met.
@@ -187,7 +193,12 @@ impl Trust {
 
     /// A volume's snapshot that Cairn made counts as its origin, whose inodes and ctimes it has.
     pub fn reading(self, stand_ins: &StandIns) -> Self {
-        Self { origins: stand_ins.origins.clone(), is_import: stand_ins.date.is_some(), ..self }
+        Self {
+            origins: stand_ins.origins.clone(),
+            broken: stand_ins.broken.clone(),
+            is_import: stand_ins.date.is_some(),
+            ..self
+        }
     }
 
     /// Whether the modes and ACLs on this ground are all that keeps anyone out. A server may have rules that its mount
@@ -198,9 +209,13 @@ impl Trust {
 
     /// What the snapshot must keep, so that the next backup can tell whether its stamps still hold.
     pub fn record(&self) -> Surroundings {
+        let mut volumes = self.volumes.lock().clone();
+        for known in self.broken.lock().iter().filter_map(|device| self.devices.read().get(device).copied()) {
+            volumes.values_mut().filter(|it| **it == known.volume).for_each(|it| *it = Volume::default());
+        }
         Surroundings {
             privileges: self.privileges,
-            volumes: self.volumes.lock().clone(),
+            volumes,
             unchecked: self.unchecked.lock().clone(),
             ..Default::default()
         }
@@ -250,7 +265,10 @@ impl Trust {
     /// Whether the content and xattrs that `old` records are still those of the name with this ground and status.
     pub fn is_unchanged(&self, ground: &Ground, status: &Status, old: &Entry) -> bool {
         let scope = |volume| Known { volume, ..ground.known }.scope(status);
+        // See `Ground::still_has_flags`. A folder is open anyway, so its flags are simply read again.
+        let may_hide_flags = ground.known.kind == FileSystem::Zfs && status.file_type.is_dir();
         status.matches(old)
+            && !may_hide_flags
             && self.parent.as_ref().is_none_or(|parent| {
                 parent.privileges == self.privileges && !parent.unchecked.contains(&status.stamp.inode)
             })
@@ -321,7 +339,7 @@ impl Trust {
                 is_local: !is_zfs,
                 has_own_pages,
                 shows_access: self.shares_closed_folders || !self.is_import,
-                holes: !is_zfs,
+                holes: !is_zfs && !kind.takes_errors_for_holes(),
                 size: true,
                 ..Assurance::default()
             };
@@ -358,7 +376,7 @@ impl Trust {
             // The layers of an overlay may be shares.
             shows_access: self.shares_closed_folders
                 || !self.is_import && (is_exact || kind == FileSystem::Zfs),
-            holes: is_exact,
+            holes: is_exact && !kind.takes_errors_for_holes(),
             size: is_exact,
             is_generated: kind == FileSystem::Generated,
         }
@@ -373,6 +391,12 @@ pub(crate) fn settle_local(file: &File) -> bool {
 }
 
 impl Ground {
+    /// For a regular file whose stamp is unchanged. On ZFS `chattr` moves no timestamp.
+    pub fn still_has_flags(&self, folder: BorrowedFd, name: &[u8], old: &Entry) -> bool {
+        self.known.kind != FileSystem::Zfs
+            || inspect::main_flags_at(folder, name).is_none_or(|now| now == old.flags())
+    }
+
     /// Whether every change of a name passes through this kernel, and this very file system.
     pub fn shows_all_changes(&self) -> bool {
         matches!(self.known.kind, FileSystem::Local(_) | FileSystem::Zfs | FileSystem::Memory)

@@ -14,10 +14,14 @@ use std::{
 
 use cairn_core::envelope;
 use cairn_format::surroundings::Volume;
-use rustix::fs::{AtFlags, OFlags, StatxFlags, fstat, fstatvfs, statx};
+use rustix::fs::{AtFlags, OFlags, StatVfsMountFlags, StatxFlags, fstat, fstatvfs, statx};
 
 use super::FileSystem;
-use crate::{device, inspect, mounts::Table, seal};
+use crate::{
+    device, inspect,
+    mounts::{Row, Table},
+    seal,
+};
 
 /// From Linux 6.8. Unlike the plain mount id, it is never used again.
 const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
@@ -36,7 +40,7 @@ pub fn of(file: BorrowedFd) -> Option<Volume> {
     };
     match FileSystem::of(file) {
         FileSystem::Local(_) => mount_of(file).or_else(|| one_mount(file)).and_then(volume),
-        FileSystem::Zfs => volume(0),
+        FileSystem::Zfs => volume(0).filter(|_| !is_replica(file)),
         FileSystem::Overlay => {
             let (layers, mount) = (layers(file), one_mount(file));
             let life =
@@ -45,6 +49,16 @@ pub fn of(file: BorrowedFd) -> Option<Volume> {
         }
         FileSystem::Memory | FileSystem::Generated | FileSystem::Unknown => None,
     }
+}
+
+/// Whether it is a read-only dataset, whose content comes from `zfs receive`. A snapshot may have a file's new ctime with its
+/// old bytes, if those were written through a mapping, and the next one then has other bytes under the same stamp.
+fn is_replica(file: BorrowedFd) -> bool {
+    let is_it = |row: &Row| row.options().next() == Some("ro") && !row.source.contains(&b'@');
+    fstatvfs(file).is_ok_and(|found| found.f_flag.contains(StatVfsMountFlags::RDONLY))
+        && fstat(file).is_ok_and(|found| {
+            Table::read().rows().iter().any(|row| row.device == found.st_dev && is_it(row))
+        })
 }
 
 /// No other mount has the same, not even the same one in another namespace.

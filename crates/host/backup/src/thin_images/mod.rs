@@ -1,84 +1,78 @@
-//! Finds the qcow2 images in a plain backup whose backing files it leaves out. Such an image can't be booted after a restore.
+//! Finds the images in a plain backup whose backing or data files it leaves out. Such an image can't be booted after a restore.
 //!
-//! Headers are seen as their bytes go by, so this reads nothing. The parent's record speaks for the files that aren't read.
+//! Headers are seen as their bytes go by. The parent's record speaks for the files that aren't read.
+
+mod head;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ffi::OsStr,
+    fs::File,
     io::{self, Read},
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
+    sync::OnceLock,
 };
 
 use cairn_format::snapshot::ThinImage;
 use cairn_source::mounts::Mounts;
 use parking_lot::RwLock;
 
+use self::head::HEAD_BYTES;
+pub use self::head::Head;
 use crate::{
     mount_points::Ways,
     report::{Flaw, Report},
 };
 
-const MAGIC: &[u8] = b"QFI\xfb";
-/// QEMU puts the backing file's name right after the header, and allows it 1,023 bytes.
-const HEAD_BYTES: usize = 4096;
 /// Every node keeps a snapshot's record in memory. Any further images are judged only when they are read.
 const MOST_RECORD_BYTES: usize = 32 << 10;
 
-/// The name of each one's backing file, by its path in the snapshot.
 #[derive(Default)]
-pub struct ThinImages(RwLock<BTreeMap<PathBuf, PathBuf>>);
-
-/// Passes a file's bytes on, and keeps the first ones for as long as they look like a qcow2 image's.
-pub struct Head<R> {
-    source: R,
-    /// `None` once they don't.
-    kept: Option<Vec<u8>>,
-}
-
-impl<R> Head<R> {
-    pub fn new(source: R, is_at_start: bool) -> Self {
-        Self { source, kept: is_at_start.then(Vec::new) }
-    }
-
-    fn backing_file(&self) -> Option<PathBuf> {
-        let head = self.kept.as_ref()?;
-        let offset = usize::try_from(u64::from_be_bytes(*head.get(8..)?.first_chunk()?)).ok()?;
-        let len = u32::from_be_bytes(*head.get(16..)?.first_chunk()?) as usize;
-        head.get(offset..)?.get(..len).filter(|_| offset > 0 && len > 0).map(to_path)
-    }
-}
-
-impl<R: Read> Read for Head<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let len = self.source.read(buffer)?;
-        self.kept
-            .take_if(|kept| kept.iter().chain(&buffer[..len]).zip(MAGIC).any(|(found, due)| found != due));
-        if let Some(kept) = &mut self.kept {
-            kept.extend_from_slice(&buffer[..len.min(HEAD_BYTES - kept.len())]);
-        }
-        Ok(len)
-    }
+pub struct ThinImages {
+    /// The names of the files that each one needs, by its path in the snapshot.
+    needs: RwLock<BTreeMap<PathBuf, Vec<PathBuf>>>,
+    /// The last names of the parent's.
+    inherited_names: OnceLock<BTreeSet<Vec<u8>>>,
 }
 
 impl ThinImages {
     pub fn inherit(&self, images: &[ThinImage]) {
-        self.0
-            .write()
-            .extend(images.iter().map(|image| (to_path(&image.path), to_path(&image.backing_file))));
+        for image in images {
+            self.needs.write().entry(to_path(&image.path)).or_default().push(to_path(&image.backing_file));
+        }
+        let name = |image: &ThinImage| Some(to_path(&image.path).file_name()?.as_bytes().into());
+        self.inherited_names.get_or_init(|| images.iter().filter_map(name).collect());
     }
 
     /// Takes in the start of a file. Most hosts have no such images, and never build its path.
     pub fn note<R>(&self, path: impl FnOnce() -> PathBuf, head: &Head<R>) {
-        match head.backing_file() {
-            Some(backing_file) => self.0.write().insert(path(), backing_file),
-            None if self.0.read().is_empty() => None,
-            None => self.0.write().remove(&path()),
+        match head.needed_files() {
+            files if !files.is_empty() => self.needs.write().insert(path(), files),
+            _ if self.needs.read().is_empty() => None,
+            _ => self.needs.write().remove(&path()),
         };
     }
 
+    /// For a file that is unchanged, and so may be one of the parent's images in a folder that has moved. Its header is read
+    /// if it has the name of one. Returns `false` if that fails.
+    pub fn follow(
+        &self,
+        name: &[u8],
+        path: impl Fn() -> PathBuf,
+        open: impl FnOnce() -> Option<File>,
+    ) -> bool {
+        if self.inherited_names.get().is_none_or(|names| !names.contains(name)) || self.has(&path) {
+            return true;
+        }
+        open().is_some_and(|file| {
+            let mut head = Head::new(file.take(HEAD_BYTES as u64), true);
+            io::copy(&mut head, &mut io::sink()).map(|_| self.note(path, &head)).is_ok()
+        })
+    }
+
     pub fn has(&self, path: impl FnOnce() -> PathBuf) -> bool {
-        let images = self.0.read();
+        let images = self.needs.read();
         !images.is_empty() && images.contains_key(&path())
     }
 
@@ -91,7 +85,9 @@ impl ThinImages {
         report: &Report,
     ) -> Vec<ThinImage> {
         let (mut flawed, mut sound) = (Vec::new(), Vec::new());
-        for (path, name) in self.0.read().iter().filter(|(path, _)| is_saved(path)) {
+        let needs = self.needs.read();
+        let saved = needs.iter().filter(|(path, _)| is_saved(path));
+        for (path, name) in saved.flat_map(|(path, names)| names.iter().map(move |name| (path, name))) {
             let named = path.with_file_name(name);
             // As in QEMU, a colon before the first slash ends the name of a protocol.
             let is_remote = name.iter().next().is_some_and(|first| first.as_bytes().contains(&b':'));

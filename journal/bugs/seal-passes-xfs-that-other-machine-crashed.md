@@ -1,0 +1,11 @@
+# An XFS that another machine had crashed kept its seal
+
+**Found by** an independent test of the known issues, by a model.
+
+**How it showed.** That machine mounted it between the check and the host's mount. The next backup kept the old bytes.
+
+**Cause.** Cairn counted this kernel's mounts, but didn't ask whether its own had replayed the log.
+
+**Fix.** A replay breaks the seal. A machine that crashes in that gap before it has written to the log still goes unseen.
+
+**Test.** `only_volumes_that_were_unmounted_cleanly_and_left_alone_keep_their_stamps`, in `crates/cairn/tests/guest/record/seals.rs`.
