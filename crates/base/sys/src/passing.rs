@@ -3,7 +3,7 @@
 use std::{
     io::{IoSlice, IoSliceMut},
     mem::MaybeUninit,
-    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
 };
 
 use rustix::{
@@ -16,6 +16,23 @@ use rustix::{
 
 pub fn pair() -> Result<(OwnedFd, OwnedFd)> {
     socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)
+}
+
+/// The id of the process at the other end. It is zero if this namespace can't see that, which rustix's type can't hold.
+pub fn peer_process(socket: BorrowedFd) -> std::io::Result<u32> {
+    let (mut peer, mut len) =
+        (libc::ucred { pid: 0, uid: 0, gid: 0 }, size_of::<libc::ucred>() as libc::socklen_t);
+    // SAFETY: the kernel writes at most `len` bytes to `peer`, for which any bytes are valid.
+    let code = unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_PEERCRED,
+            (&raw mut peer).cast(),
+            &mut len,
+        )
+    };
+    if code == 0 { Ok(peer.pid as u32) } else { Err(std::io::Error::last_os_error()) }
 }
 
 pub fn send(socket: &impl AsFd, message: &[u8], file: Option<BorrowedFd>) -> Result<()> {

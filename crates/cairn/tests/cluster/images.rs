@@ -73,6 +73,9 @@ fn a_bitmap_that_cannot_be_trusted_is_refused_where_nothing_else_can_be_read() -
     image.write(&[(4096, 4096)])?;
     let snapshot = image.back_up(&host, marked_only)?.snapshot()?;
     image.expect_restores(&host, &snapshot, "disk")?;
+    image.sh(&format!("qemu-img resize -q --shrink disk 4M; qemu-img resize -q disk {SIZE}"))?;
+    let refused = image.back_up(&host, marked_only)?;
+    assert!(refused.code != Some(0) && refused.stderr.contains("zeros"), "{refused:?}");
     image.sh("qemu-img resize -q disk +1M")?;
     let refused = image.back_up(&host, marked_only)?;
     assert!(refused.code != Some(0) && (refused.stdout + &refused.stderr).contains("its size has changed"));
@@ -152,8 +155,19 @@ fn a_plain_backup_names_a_thin_image_whenever_its_backing_file_is_left_out() -> 
     back_up(&["--exclude=disk"], false)?;
     back_up(&[], true)?;
     assert_eq!(back_up(&["--exclude=disk", "--allow-empty"], false)?, 0);
-    image.sh("qemu-img convert all/guests/thin flat; mv flat all/guests/thin")?;
-    back_up(&["--exclude=disk"], true).map(drop)
+    image.sh("mv all/guests all/old-guests")?;
+    assert_eq!(back_up(&["--exclude=disk"], false)?, 0);
+    image
+        .sh("mv all/old-guests all/guests; qemu-img convert all/guests/thin flat; mv flat all/guests/thin")?;
+    back_up(&["--exclude=disk"], true)?;
+    image.sh("qemu-img create -q -f vmdk base 1M")?;
+    for options in
+        ["vmdk -F vmdk -b $PWD/base", "qcow2 -o data_file=$PWD/data", "vmdk -o subformat=monolithicFlat"]
+    {
+        image.sh(&format!("qemu-img create -q -f {options} all/guests/thin 1M"))?;
+        back_up(&["--exclude=disk", "--exclude=*-flat", "--allow-empty"], false)?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -186,33 +186,98 @@ fn a_disk_that_others_can_write_to_is_not_judged_by_its_bitmap() -> Result<()> {
     Ok(())
 }
 
+/// It shows `base.raw`, and is detached once its last user has closed it.
+fn loop_device(rig: &Rig) -> Result<Option<(String, std::fs::File)>> {
+    let Ok(device) = rig.sh("head -c 8M /dev/urandom >base.raw; /sbin/losetup --find --show base.raw") else {
+        eprintln!("skipped: it takes a loop device");
+        return Ok(None);
+    };
+    let open = std::fs::File::open(device.trim())?;
+    rig.sh(&format!("/sbin/losetup -d {device}")).map(|_| Some((device.trim().into(), open)))
+}
+
 #[test]
 fn a_backing_device_that_was_written_to_is_read_again() -> Result<()> {
     let Some(rig) = Rig::start()? else { return Ok(()) };
-    let Ok(device) = rig.sh("head -c 8M /dev/urandom >base; /sbin/losetup --find --show base") else {
-        eprintln!("skipped: it takes a loop device");
-        return Ok(());
-    };
-    // It is detached once its last user has closed it.
-    let (device, _open) = (device.trim(), std::fs::File::open(device.trim())?);
-    rig.sh(&format!("/sbin/losetup -d {device}; qemu-img create -f qcow2 -F raw -b {device} a.qcow2"))?;
-    for _ in 0..2 {
+    let Some((device, _open)) = loop_device(&rig)? else { return Ok(()) };
+    rig.sh(&format!("qemu-img create -f qcow2 -F raw -b {device} a.qcow2"))?;
+    let night = || {
         rig.sh(&format!("dd if=/dev/urandom of={device} count=1 conv=fsync"))?;
         let qemu = rig.boot("g", DISK, &[])?;
-        assert_eq!((rig.save("g", DISK)?, rig.save("g", DISK)?), (8 * MIB, 0));
-        qemu.quit()?;
-    }
-    Ok(())
+        let read = (rig.save("g", DISK)?, rig.save("g", DISK)?);
+        qemu.quit().map(|()| read)
+    };
+    assert_eq!([night()?, night()?], [(8 * MIB, 0); 2]);
+    let counts_writes = format!("/sys/block/{}/queue/iostats", device.trim_start_matches("/dev/"));
+    std::fs::write(&counts_writes, "0")?;
+    let uncounted = night();
+    std::fs::write(&counts_writes, "1")?;
+    uncounted.map(drop)
 }
 
 #[test]
 fn a_disk_beneath_a_filter_is_read_by_its_changes() -> Result<()> {
     let Some(rig) = Rig::start()? else { return Ok(()) };
     rig.image("a.qcow2")?;
-    let drive = "driver=copy-on-read,file.driver=qcow2,file.file.filename=a.qcow2,id=a,if=virtio";
+    let drive = "driver=copy-on-read,file.driver=qcow2,file.node-name=image,file.file.filename=a.qcow2,id=a,if=virtio";
     let qemu = rig.boot("g", &[], &["-drive", drive])?;
     rig.save("g", DISK)?;
     qemu.io("a", &["write -P 1 1M 4k"])?;
     assert_eq!(rig.save("g", DISK)?, 4 * KIB);
+
+    // The image can be named without its filter, and mustn't go back unmarked.
+    let mut errors = Vec::new();
+    for command in ["snapshot-save", "snapshot-load"] {
+        qemu.call(
+            command,
+            json!({"job-id": "own", "tag": "early", "vmstate": "image", "devices": ["image"]}),
+        )?;
+        let job = || {
+            Ok(Some(qemu.call("query-jobs", json!({}))?[0].take()).filter(|it| it["status"] == "concluded"))
+        };
+        errors.push(wait_for(command, job)?["error"].to_string());
+        qemu.call("job-dismiss", json!({"id": "own"}))?;
+    }
+    assert!(errors[0] == "null" && errors[1].contains("bitmaps"), "{errors:?}");
+    Ok(())
+}
+
+#[test]
+fn a_volume_that_was_shrunk_and_has_kept_its_bytes_is_read_again() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let Some((device, _open)) = loop_device(&rig)? else { return Ok(()) };
+    let qemu =
+        rig.boot("g", &[], &["-drive", &format!("file={device},format=raw,cache=none,id=base,if=virtio")])?;
+    rig.save("g", &["base.raw"])?;
+    qemu.io("base", &["write -P 1 5M 4k"])?;
+    assert_eq!(rig.save("g", &["base.raw"])?, 4 * KIB);
+    qemu.io("base", &["write -P 2 6M 4k"])?;
+    for (resize, size) in [("cp base.raw all; truncate -s 4M base.raw", "4M"), ("cp all base.raw", "8M")] {
+        rig.sh(&format!("{resize}; /sbin/losetup -c {device}"))?;
+        assert_eq!(qemu.human(&format!("block_resize base {size}"))?, "");
+    }
+    rig.save("g", &["base.raw"]).map(drop)
+}
+
+#[test]
+fn the_backing_file_that_counts_is_the_one_that_qemu_has_open() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    rig.sh("head -c 8M /dev/urandom >base; qemu-img create -f qcow2 -F raw -b base a.qcow2")?;
+    let qemu = rig.boot("g", DISK, &[])?;
+    rig.sh("cp base new; echo patch | dd of=new conv=notrunc; mv new base")?;
+    rig.back_up("g", &[])?;
+    assert_eq!(bytes_read(&rig.back_up("g", &[])?), 0);
+    qemu.quit()?;
+    let _qemu = rig.boot("g", DISK, &[])?;
+    assert_eq!(rig.save("g", DISK)?, 8 * MIB);
+
+    // From a container, QEMU's files can't be seen at all.
+    if rig.sh("unshare --pid --fork --mount-proc true").is_ok() {
+        let (plain, mut contained) = (rig.command("backup", "g", &[]), std::process::Command::new("unshare"));
+        contained.args(["--pid", "--fork", "--mount-proc"]).arg(plain.get_program()).args(plain.get_args());
+        contained.envs(plain.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        let report = Process::run(contained.current_dir(&rig.folder))?.ok()?.json()?;
+        assert_eq!(bytes_read(&report), 8 * MIB);
+    }
     Ok(())
 }

@@ -227,5 +227,66 @@ fn a_stopped_guests_image_that_was_converted_or_flattened_is_saved() -> Result<(
         "virsh snapshot-create-as g --disk-only --no-metadata --diskspec vda,file=$PWD/top
         virsh blockpull g vda --wait; virsh destroy --graceful g; mv top vda.qcow2; virsh define before.xml",
     )?;
-    rig.save("g", disk).map(drop)
+    rig.save("g", disk)?;
+
+    // The overlay's bitmap has the trusted name, but lacks this write.
+    rig.sh("virsh start g")?;
+    libvirt.write(3, "3M")?;
+    rig.sh(
+        "virsh snapshot-create-as g --disk-only --no-metadata --diskspec vda,file=$PWD/top; virsh destroy --graceful g
+        qemu-img convert --bitmaps -O qcow2 top flat; cat flat >vda.qcow2; virsh define before.xml",
+    )?;
+    rig.save("g", disk)?;
+
+    (0..2).try_for_each(|_| rig.back_up("g", &["--force"]).map(drop))?;
+    assert_eq!(Process::run(&mut rig.command("drop-bitmaps", "g", &[]))?.ok()?.json()?["removed"], 1);
+    Ok(())
+}
+
+#[test]
+fn a_stopped_guests_data_file_that_was_edited_is_saved() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    let (rig, disks) = (&libvirt.rig, &["vda.qcow2", "vdb.vmdk"]);
+    libvirt.define("g", disks)?;
+    rig.sh("qemu-img convert -O qcow2 -o data_file=$PWD/data,data_file_raw=on seed vda.qcow2
+        qemu-img convert -O vmdk -o subformat=monolithicFlat seed vdb.vmdk")?;
+    rig.save("g", disks)?;
+    assert_eq!(rig.save("g", disks)?, 0);
+    rig.sh("for file in data vdb-flat.vmdk; do echo patch | dd of=$file conv=notrunc; done")?;
+    rig.save("g", disks).map(drop)
+}
+
+#[test]
+fn a_stopped_guest_with_a_long_chain_is_saved() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    libvirt.define("g", &DISKS[..1])?;
+    libvirt.rig.sh(
+        "for n in {1..150}; do mv vda.qcow2 $n; qemu-img create -qu -f qcow2 -F qcow2 -b $n vda.qcow2 64M; done",
+    )?;
+    libvirt.rig.save("g", &DISKS[..1]).map(drop)
+}
+
+#[test]
+fn a_hold_that_libvirt_has_forgotten_is_released() -> Result<()> {
+    let Some(mut libvirt) = Libvirt::start()? else { return Ok(()) };
+    libvirt.define("g", DISKS)?;
+    libvirt.rig.sh("virsh start g; cp l/libvirt/qemu/run/g.xml idle.xml")?;
+    let backup = libvirt.rig.back_up_until("g", HELD)?;
+    kill_keeper(&backup)?;
+    drop(backup);
+    libvirt.rig.cluster.hooks().release(HELD)?;
+    libvirt.daemon = None;
+    libvirt.rig.sh("cat idle.xml >l/libvirt/qemu/run/g.xml")?;
+    libvirt.daemon = Some(Process::start(&mut libvirt.command)?);
+    wait_for("libvirt", || Ok(libvirt.write(1, "1M").ok()))?;
+    libvirt.rig.save("g", DISKS)?;
+    assert!(!libvirt.rig.sh("virsh qemu-monitor-command g query-named-block-nodes")?.contains("scratch"));
+
+    // This is what libvirt has noted if it is killed as it begins a backup.
+    libvirt.daemon = None;
+    libvirt.rig.sh("sed \"0,/<devices>/s||<job type='none' async='backup' flags='0x0'/>&|\" idle.xml >l/libvirt/qemu/run/g.xml")?;
+    libvirt.daemon = Some(Process::start(&mut libvirt.command)?);
+    wait_for("libvirt", || Ok(libvirt.write(2, "1M").ok()))?;
+    assert_eq!(libvirt.rig.save("g", DISKS)?, 4 * KIB);
+    Ok(())
 }

@@ -55,5 +55,9 @@ fn a_stopped_guest_gets_no_file_that_its_definition_cuts_off() -> Result<()> {
     libvirt.edit("s|<target dev='vd|<backingStore/>&|")?;
     rig.sh("qemu-img create -f qcow2 -F raw -b $PWD/seed vda.qcow2")?;
     rig.restore(&rig.back_up("g", &[])?)?;
-    rig.sh("cmp -n 64M /dev/zero restored/g/vda.raw; cmp vdb.raw restored/g/vdb.raw").map(drop)
+    rig.sh("cmp -n 64M /dev/zero restored/g/vda.raw; cmp vdb.raw restored/g/vdb.raw")?;
+    rig.sh("qemu-img create -f qcow2 -o data_file=$PWD/neighbour vda.qcow2 1M")?;
+    let refused = Process::run(&mut rig.command("backup", "g", &[]))?;
+    assert!(refused.code != Some(0) && refused.stderr.contains("neighbour"), "{refused:?}");
+    Ok(())
 }

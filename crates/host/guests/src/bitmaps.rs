@@ -3,24 +3,22 @@
 //! Each backup adds a bitmap under a new name, just before its moment, and its snapshot notes that name. No bitmap is ever
 //! cleared, and no name recurs. So the bitmap that the parent names marks at least all that was written since the parent's moment.
 
-use std::path::{Path, PathBuf};
-
 use cairn_core::Result;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::{
     Order,
+    image::Image,
     monitor::Monitor,
-    stamps,
-    tools::{digest, random},
+    open_files::Qemu,
+    tools::random,
+    witness::{self, Witness},
 };
 
 const PREFIX: &str = "cairn-";
 /// The disabled copy that an export shows.
 const CHANGES: &str = "changes";
-/// QEMU lists the image beneath one of these as if it were a backing file.
-const FILTERS: [&str; 2] = ["copy-on-read", "throttle"];
 const FINEST_BYTES: u64 = 4096;
 /// This keeps a bitmap within 64 MiB of QEMU's memory. Only a disk of more than 2 TiB gets a coarser one for it.
 const MOST_BITS: u64 = 1 << 29;
@@ -34,18 +32,6 @@ pub struct Node {
     pub image: Image,
     #[serde(default)]
     dirty_bitmaps: Vec<Bitmap>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub struct Image {
-    filename: String,
-    pub format: String,
-    pub virtual_size: u64,
-    cluster_size: Option<u64>,
-    #[serde(default)]
-    format_specific: Value,
-    backing_image: Option<Box<Image>>,
 }
 
 #[derive(Default, Deserialize)]
@@ -62,6 +48,8 @@ struct Bitmap {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Note {
     pub bitmap: String,
+    #[serde(default)]
+    pub witness: Witness,
     /// A digest of the size and the backing chain, which can change without marking anything.
     chain: String,
     /// A digest of the image file's timestamps, if the guest was stopped.
@@ -89,52 +77,18 @@ pub struct Disk {
     pub new: Note,
     /// See [`crate::staging`].
     pub is_staged: bool,
-}
-
-impl Image {
-    /// Where an image's header doesn't name its backing file as QEMU has opened it, QEMU describes the whole chain in JSON.
-    pub fn path(&self) -> PathBuf {
-        let described =
-            self.filename.strip_prefix("json:").and_then(|it| serde_json::from_str::<Value>(it).ok());
-        let mut layers = std::iter::successors(described.as_ref(), |layer| layer.get("file"));
-        layers.find_map(|layer| layer["filename"].as_str()).unwrap_or(&self.filename).into()
-    }
-
-    pub fn can_keep_bitmaps(&self) -> bool {
-        self.format == "qcow2" && self.format_specific["data"]["compat"] != "0.10"
-    }
-
-    fn filtered(&self) -> Option<&Self> {
-        self.backing_image.as_deref().filter(|_| FILTERS.contains(&&*self.format))
-    }
-
-    fn cluster_bytes(&self) -> Option<u64> {
-        self.filtered().map_or(self.cluster_size.filter(|_| self.format == "qcow2"), Self::cluster_bytes)
-    }
-
-    /// Nothing writes to a backing file while it is one, so a new timestamp there means other bytes.
-    fn chain(&self, writers: Writers, qemus_folder: &Path) -> String {
-        if let Some(filtered) = self.filtered() {
-            return filtered.chain(writers, qemus_folder);
-        }
-        let describe = |image: &Image| {
-            let stamp = stamps::of_base(&qemus_folder.join(image.path()));
-            (image.path(), image.format.clone(), image.virtual_size, stamp)
-        };
-        let first = if writers == Writers::NotTheGuest { Some(self) } else { self.backing_image.as_deref() };
-        let below = std::iter::successors(first, |it| it.backing_image.as_deref());
-        digest(&(
-            self.path(),
-            self.virtual_size,
-            writers == Writers::Several,
-            Vec::from_iter(below.map(describe)),
-        ))
-    }
+    pub has_other_writers: bool,
 }
 
 impl Node {
+    /// With their witnesses.
     pub fn bitmaps_of_cairn(&self) -> impl Iterator<Item = &str> {
         self.dirty_bitmaps.iter().map(|bitmap| &*bitmap.name).filter(|name| name.starts_with(PREFIX))
+    }
+
+    /// A bitmap and its witness count as one.
+    pub fn count_bitmaps_of_cairn(&self) -> usize {
+        self.bitmaps_of_cairn().filter(|name| witness::owner(name) == *name).count()
     }
 
     pub fn bytes_marked_in(&self, name: &str) -> Option<u64> {
@@ -147,17 +101,16 @@ impl Node {
 }
 
 impl Disk {
-    pub fn new(name: &str, node: Node, writers: Writers, order: &Order, qemus_folder: &Path) -> Self {
-        let (file_name, chain) = (format!("{name}.raw"), node.image.chain(writers, qemus_folder));
+    pub fn new(name: &str, node: Node, writers: Writers, order: &Order, qemu: &Qemu) -> Self {
+        let (file_name, chain) = (format!("{name}.raw"), node.image.chain(writers, qemu));
         let old = order.notes.get(&file_name).and_then(|note| serde_json::from_str::<Note>(note).ok());
         let old = old.filter(|old| old.chain == chain && writers != Writers::Several);
-        Self {
-            file_name,
-            node,
-            old,
-            new: Note { bitmap: prefix_of(order) + &random(), chain, stamp: None },
-            is_staged: false,
-        }
+        // The backup itself notices a cut that has lost data.
+        let loses_data_at_cut =
+            node.image.format == "qcow2" || qemu.find(&node.image.path()).is_some_and(|path| path.is_file());
+        let witness = if loses_data_at_cut { Witness::Empty } else { Witness::MarksEnd };
+        let new = Note { bitmap: prefix_of(order) + &random(), witness, chain, stamp: None };
+        Self { file_name, node, old, new, is_staged: false, has_other_writers: writers == Writers::Several }
     }
 
     pub fn granularity(&self) -> u64 {
@@ -166,9 +119,15 @@ impl Disk {
 
     /// The bitmap of all that was written since the parent's moment.
     pub fn trusted(&self) -> Option<&str> {
-        let name = &self.old.as_ref()?.bitmap;
+        let Note { bitmap: name, witness, .. } = self.old.as_ref()?;
         let is_sound = |it: &Bitmap| it.name == *name && it.recording && !it.inconsistent && !it.busy;
-        self.node.dirty_bitmaps.iter().any(is_sound).then_some(name)
+        let marked_in_witness = self.node.bytes_marked_in(&witness::of(name));
+        let has_all_marks = match witness {
+            Witness::None => true,
+            Witness::Empty => marked_in_witness.is_some(),
+            Witness::MarksEnd => marked_in_witness > Some(0),
+        };
+        (has_all_marks && self.node.dirty_bitmaps.iter().any(is_sound)).then_some(name)
     }
 
     /// The bitmaps that earlier backups of this series have left. Another series of the guest has its own.
@@ -177,17 +136,27 @@ impl Disk {
         self.node.bitmaps_of_cairn().filter(move |name| name.starts_with(&prefix))
     }
 
-    /// Those of them that no backup will use. One without a parent can't tell, since it may fail and the next have one.
-    pub fn useless(&self, order: &Order) -> impl Iterator<Item = &str> {
-        self.earlier(order).filter(|name| !order.notes.is_empty() && Some(*name) != self.trusted())
+    /// Those of them that this backup doesn't use.
+    pub fn unused(&self, order: &Order) -> impl Iterator<Item = &str> {
+        self.earlier(order).filter(|name| Some(witness::owner(name)) != self.trusted())
     }
 
-    /// The action of a transaction that begins the new bitmap.
-    pub fn add_bitmap(&self) -> Value {
-        json!({"type": "block-dirty-bitmap-add", "data": {
-            "node": self.node.node_name, "name": self.new.bitmap, "granularity": self.granularity(),
-            "persistent": self.node.image.can_keep_bitmaps() && !self.node.ro,
-        }})
+    /// Those that no backup will use. One without a parent can't tell, since it may fail and the next have one.
+    pub fn useless(&self, order: &Order) -> impl Iterator<Item = &str> {
+        self.unused(order).filter(|_| !order.notes.is_empty())
+    }
+
+    /// The actions of a transaction that begin the new bitmap and its witness.
+    pub fn add_bitmap(&self) -> [Value; 2] {
+        let add = |name: &str, granularity: u64, is_disabled: bool| {
+            json!({"type": "block-dirty-bitmap-add", "data": {
+                "node": self.node.node_name, "name": name, "granularity": granularity, "disabled": is_disabled,
+                "persistent": self.node.image.can_keep_bitmaps() && !self.node.ro,
+            }})
+        };
+        let (name, fine) = (&self.new.bitmap, self.granularity());
+        let of_witness = if self.new.witness == Witness::MarksEnd { fine } else { witness::COARSE_BYTES };
+        [add(name, fine, false), add(&witness::of(name), of_witness, true)]
     }
 
     /// Exports the node `view`, which shows the disk at the moment. With `changes`, the export also has the union of those
@@ -223,6 +192,7 @@ impl Disk {
             note: json!(self.new).to_string(),
             cluster_bytes: self.node.image.cluster_bytes(),
             is_staged: self.is_staged,
+            may_change: self.has_other_writers,
         })
     }
 }

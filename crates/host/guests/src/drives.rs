@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use cairn_core::{Result, ensure};
+use cairn_core::{Result, ensure, error};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::{
     bitmaps::{Node, Writers},
-    monitor::{Monitor, query},
+    monitor::{Monitor, ask_for, nodes, query},
     stores::Unreadable,
 };
 
@@ -23,6 +23,7 @@ pub struct Drive {
     device: String,
     has_own_id: bool,
     pub is_removable: bool,
+    /// The first beneath any filters, since an image can be changed without those.
     pub node: Node,
 }
 
@@ -57,8 +58,22 @@ pub fn drives(monitor: &dyn Monitor) -> Result<Vec<Drive>> {
             );
             id.clone_from(&node.node_name);
         }
+        while let Some(image) = node.image.take_filtered() {
+            *node = beneath(monitor, &node.node_name)?;
+            node.image = image;
+        }
     }
     Ok(all)
+}
+
+/// The node that a filter passes its requests on to.
+fn beneath(monitor: &dyn Monitor, filter: &str) -> Result<Node> {
+    // Only the statistics tell of the nodes' links. They call the one beneath the parent.
+    let all: Vec<Value> = ask_for(monitor, "query-blockstats", json!({"query-nodes": true}))?;
+    let name =
+        all.iter().find(|it| it["node-name"] == filter).and_then(|it| it["parent"]["node-name"].as_str());
+    let found = nodes(monitor)?.into_iter().find(|node| Some(&*node.node_name) == name);
+    found.ok_or_else(|| error!(Io, "QEMU lists nothing beneath the filter {filter}"))
 }
 
 /// One that was added to the machine, at its start or later.

@@ -88,6 +88,8 @@ pub struct Export {
     pub cluster_bytes: Option<u64>,
     /// If so, it has only the blocks that were zeroed in it just before the last [`Keeper::fill_stage`].
     pub is_staged: bool,
+    /// Other guests can write to the disk, and nothing holds their writes back.
+    pub may_change: bool,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -326,7 +328,7 @@ pub fn drop_bitmaps(guest: &Guest, scratch: &Path) -> Result<usize> {
             migration::ensure_settled(&*machine)?;
             machine.disks(&[])?.values().map(|drive| &drive.node).try_fold(0, |count, node| {
                 node.bitmaps_of_cairn().try_for_each(|name| node.remove_bitmap(&*machine, name))?;
-                Ok(count + node.bitmaps_of_cairn().count())
+                Ok(count + node.count_bitmaps_of_cairn())
             })
         }
         Found::Stopped(domain) => stopped::drop_bitmaps(&domain, &scratch),

@@ -7,7 +7,7 @@
 //! # Rule 51: A guest's bitmaps miss no write
 //!
 //! The new bitmap begins before the backup's moment, and the old one is copied after it. No bitmap is cleared, and no
-//! name recurs. A bitmap is trusted only under the same backing chain. What was read counts only if QEMU's jobs still
+//! name recurs. A bitmap is trusted only under the same backing chain, and beside its witness. What was read counts only if QEMU's jobs still
 //! ran afterwards. Only the keeper changes a guest, and it undoes its changes when the backup is gone. It writes to an
 //! image only through the QEMU that runs the guest, or where this machine alone has that image.
 
@@ -17,6 +17,8 @@ mod definition;
 mod direct;
 mod drives;
 mod guest;
+mod hold;
+mod image;
 mod keeper;
 mod libvirt;
 mod migration;
@@ -31,6 +33,7 @@ mod stopped;
 mod stores;
 mod tools;
 mod virsh;
+mod witness;
 
 pub use self::{
     guest::{Address, Guest, Hypervisor},

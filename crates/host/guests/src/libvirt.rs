@@ -22,8 +22,9 @@ use crate::{
     bitmaps::{Disk, Node},
     definition::{DefinedDisk, Definition, Place, attribute, parse_xml},
     drives::{Drive, drives, stores_without_drive},
+    hold,
     keeper::Files,
-    monitor::{Monitor, outcome, query, wait_until},
+    monitor::{Monitor, nodes, outcome, parse_deep, query, wait_until},
     running::{Held, Hold, Listed, Machine, View},
     scratch::Scratch,
     staging,
@@ -66,9 +67,18 @@ impl Domain {
         folder.map(Into::into).ok_or_else(|| error!(Io, "can't find libvirt's folder for the guest"))
     }
 
+    /// What libvirt is doing with the guest. `None` if it was killed as it began a backup. It then can neither end that nor
+    /// begin another for as long as the guest runs, so Cairn holds the disks by itself.
+    fn job(&self) -> Result<Option<String>> {
+        match self.run("domjobinfo", &[]) {
+            Err(cause) if cause.message.contains("backup job data missing") => Ok(None),
+            described => described.map(Some),
+        }
+    }
+
     /// The scratch folder of Cairn's backup, if libvirt is running one.
     fn held_in(&self) -> Result<Option<PathBuf>> {
-        if !self.run("domjobinfo", &[])?.contains("Backup") {
+        if self.job()?.is_none_or(|job| !job.contains("Backup")) {
             return Ok(None);
         }
         let xml = self.run("backup-dumpxml", &[])?;
@@ -79,10 +89,32 @@ impl Domain {
         Ok(image.and_then(|image| Path::new(image).parent()).map(Into::into))
     }
 
+    /// Removes from QEMU what is left of a hold that libvirt has lost track of, as when it was restarted at either end of it.
+    fn remove_forgotten(&self, scratch: &Scratch) -> Result<()> {
+        let is_ours = |node: &Node| node.image.path().starts_with(scratch.path());
+        wait_until("QEMU to let go of the scratch images", || {
+            let ours = Vec::from_iter(nodes(self)?.into_iter().filter(is_ours));
+            // A backup that libvirt can describe is another program's by now, and so are the jobs.
+            if ours.is_empty() || self.run("backup-dumpxml", &[]).is_ok() {
+                return Ok(true);
+            }
+            // QEMU refuses each step until those before it have taken effect.
+            let _ = self.call("nbd-server-stop", json!({}));
+            for job in
+                query::<Vec<Listed>>(self, "query-jobs")?.iter().filter(|it| it.id.starts_with("backup-"))
+            {
+                ["job-cancel", "job-dismiss"]
+                    .iter()
+                    .for_each(|step| _ = self.call(step, json!({"id": job.id})));
+            }
+            ours.iter().for_each(|node| _ = self.call("blockdev-del", json!({"node-name": node.node_name})));
+            Ok(false)
+        })
+    }
+
     /// `images` has each disk's target, and its scratch image with the path.
     fn views(&self, images: Vec<(&str, File, PathBuf)>) -> Result<Vec<View>> {
-        let nodes = self.call("query-named-block-nodes", json!({"flat": true}))?;
-        let nodes: Vec<Node> = serde_json::from_value(nodes).unwrap_or_default();
+        let nodes = nodes(self)?;
         let jobs: Vec<Listed> = query(self, "query-jobs")?;
         let view = |(target, scratch_image, path)| {
             let node = nodes.iter().find(|node| node.image.format == "qcow2" && node.image.path() == path);
@@ -103,7 +135,7 @@ impl Monitor for Domain {
         } else {
             self.run("qemu-monitor-command", &[&request])
         };
-        outcome(command, serde_json::from_str(&answer?).unwrap_or_default())
+        outcome(command, parse_deep(answer?.as_bytes()))
     }
 }
 
@@ -138,8 +170,8 @@ impl Machine for Domain {
         added.map(drop)
     }
 
-    fn folder(&self) -> Result<PathBuf> {
-        Ok("/".into())
+    fn process(&self) -> Result<u64> {
+        Ok(query::<Value>(self, "query-cpus-fast")?[0]["thread-id"].as_u64().unwrap_or_default())
     }
 
     fn files(&self) -> Result<Files> {
@@ -166,8 +198,9 @@ impl Machine for Domain {
     }
 
     fn prepare<'a>(&'a self, disks: &'a [Disk], scratch: &'a Scratch) -> Result<Hold<'a>> {
+        let Some(job) = self.job()? else { return hold::prepare(self, disks, scratch) };
         // libvirt would wait half a minute for its other job, with the guest frozen.
-        let is_idle = self.run("domjobinfo", &[])?.contains("None");
+        let is_idle = job.contains("None");
         ensure!(
             is_idle,
             Io,
@@ -199,15 +232,18 @@ impl Machine for Domain {
     }
 
     fn release(&self, scratch: &Scratch) -> Result<()> {
+        if self.job()?.is_none() {
+            return hold::release(self, scratch).and(self.remove_forgotten(scratch));
+        }
         let folder = self.held_in()?;
         folder.iter().try_for_each(|folder| scratch.check_abandoned(folder))?;
         let abort = || {
-            if folder.is_none() {
-                return Ok(());
+            if folder.is_some() {
+                // It may be ending by itself, so only the wait can fail.
+                let _ = self.run("domjobabort", &[]);
+                wait_until("libvirt to end its backup", || Ok(self.held_in()?.is_none()))?;
             }
-            // It may be ending by itself, so only the wait can fail.
-            let _ = self.run("domjobabort", &[]);
-            wait_until("libvirt to end its backup", || Ok(self.held_in()?.is_none()))
+            self.remove_forgotten(scratch)
         };
         if self.definition.has_io_threads { staging::remove_around(self, abort) } else { abort() }
     }

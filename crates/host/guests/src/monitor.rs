@@ -2,18 +2,21 @@
 
 use std::{
     io::{self, BufRead, BufReader, Read, Write},
-    os::{fd::BorrowedFd, unix::net::UnixStream},
+    os::{
+        fd::{AsFd, BorrowedFd},
+        unix::net::UnixStream,
+    },
     path::Path,
     time::{Duration, Instant},
 };
 
 use cairn_core::{Context, Result, error};
 use parking_lot::Mutex;
-use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with, sockopt};
-use serde::de::DeserializeOwned;
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with};
+use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
-use crate::tools::random;
+use crate::{bitmaps::Node, tools::random};
 
 /// A command may wait for the guest's writes to reach a busy disk.
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -42,19 +45,29 @@ pub fn add_node_on(monitor: &dyn Monitor, file: BorrowedFd, mut node: Value) -> 
     added.and(monitor.call("remove-fd", json!({"fdset-id": set}))).map(drop)
 }
 
+/// Without their backing images.
+pub fn nodes(monitor: &dyn Monitor) -> Result<Vec<Node>> {
+    ask_for(monitor, "query-named-block-nodes", json!({"flat": true}))
+}
+
 pub fn node_names(monitor: &dyn Monitor) -> Result<Vec<String>> {
-    let nodes = monitor.call("query-named-block-nodes", json!({"flat": true}))?;
-    Ok(nodes
-        .as_array()
-        .into_iter()
-        .flatten()
-        .filter_map(|node| Some(node["node-name"].as_str()?.into()))
-        .collect())
+    Ok(nodes(monitor)?.into_iter().map(|node| node.node_name).collect())
 }
 
 pub fn query<T: DeserializeOwned>(monitor: &dyn Monitor, command: &str) -> Result<T> {
-    serde_json::from_value(monitor.call(command, json!({}))?)
+    ask_for(monitor, command, json!({}))
+}
+
+pub fn ask_for<T: DeserializeOwned>(monitor: &dyn Monitor, command: &str, arguments: Value) -> Result<T> {
+    serde_json::from_value(monitor.call(command, arguments)?)
         .map_err(|cause| error!(Io, "QEMU's answer to {command} makes no sense: {cause}"))
+}
+
+/// For what QEMU says, which is nested as deeply as a chain of images is long. What isn't JSON counts as `null`.
+pub fn parse_deep(text: &[u8]) -> Value {
+    let mut parser = serde_json::Deserializer::from_slice(text);
+    parser.disable_recursion_limit();
+    Value::deserialize(&mut parser).unwrap_or_default()
 }
 
 /// What a command has returned, or else its error.
@@ -81,6 +94,8 @@ pub struct Line(Mutex<BufReader<Timed>>);
 struct Timed {
     socket: UnixStream,
     deadline: Instant,
+    /// QEMU's answers grow with a disk's chain of images, and have no limit.
+    is_monitor: bool,
 }
 
 impl Read for Timed {
@@ -98,7 +113,11 @@ impl Line {
         // This also bounds the wait for a place in the listener's backlog.
         socket.set_write_timeout(Some(patience))?;
         connect(&socket, &SocketAddrUnix::new(path)?)?;
-        Ok(Self(Mutex::new(BufReader::new(Timed { socket, deadline: Instant::now() + patience }))))
+        Ok(Self(Mutex::new(BufReader::new(Timed {
+            socket,
+            deadline: Instant::now() + patience,
+            is_monitor: false,
+        }))))
     }
 
     pub fn to_monitor(path: &Path) -> Result<Self> {
@@ -112,14 +131,14 @@ impl Line {
         let greeting = read_line(&mut line.0.lock())
             .context(|| format!("{path:?} may have another client; give Cairn a monitor of its own"))?;
         cairn_core::ensure!(greeting.get("QMP").is_some(), Invalid, "{path:?} isn't a QMP monitor");
+        line.0.lock().get_mut().is_monitor = true;
         line.call("qmp_capabilities", json!({}))?;
         Ok(line)
     }
 
-    /// The folder in which the peer's relative paths begin.
-    pub fn peers_folder(&self) -> Result<std::path::PathBuf> {
-        let peer = sockopt::socket_peercred(&self.0.lock().get_ref().socket).map_err(io::Error::from)?;
-        Ok(format!("/proc/{}/cwd", peer.pid.as_raw_nonzero()).into())
+    /// It is zero for a process that this one can't see.
+    pub fn peer(&self) -> io::Result<u32> {
+        cairn_sys::passing::peer_process(self.0.lock().get_ref().socket.as_fd())
     }
 
     /// Sends `file` along with the command. Events, and late answers to earlier commands, are passed over.
@@ -133,7 +152,7 @@ impl Line {
         let (mut line, id) = (self.0.lock(), json!(random()));
         let request = format!("{}\n", json!({"execute": command, "arguments": arguments, "id": id}));
         let mut exchange = || -> Result<Value> {
-            let (Timed { socket, deadline }, (first, rest)) =
+            let (Timed { socket, deadline, .. }, (first, rest)) =
                 (line.get_mut(), request.as_bytes().split_at(1));
             *deadline = Instant::now() + patience;
             cairn_sys::passing::send(&*socket, first, file).map_err(io::Error::from)?;
@@ -162,9 +181,10 @@ impl Monitor for Line {
 
 /// A line that isn't JSON counts as `null`.
 fn read_line(line: &mut BufReader<Timed>) -> Result<Value> {
-    let mut text = Vec::new();
-    match line.take(MAX_ANSWER_BYTES).read_until(b'\n', &mut text) {
+    let (mut text, is_monitor) = (Vec::new(), line.get_ref().is_monitor);
+    match line.take(if is_monitor { u64::MAX } else { MAX_ANSWER_BYTES }).read_until(b'\n', &mut text) {
         Ok(0) => Err(error!(Io, "QEMU has closed the connection")),
+        Ok(_) if is_monitor => Ok(parse_deep(&text)),
         Ok(_) => Ok(serde_json::from_slice(&text).unwrap_or_default()),
         Err(cause) if cause.kind() == io::ErrorKind::WouldBlock => Err(error!(Io, "no answer came in time")),
         Err(cause) => Err(cause.into()),

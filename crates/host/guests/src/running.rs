@@ -19,10 +19,12 @@ use crate::{
     keeper::{Backup, Files},
     migration,
     monitor::{Monitor, query},
+    open_files::Qemu,
     relay,
     scratch::Scratch,
     staging::Stage,
     stores::Unreadable,
+    witness::{self, Witness},
 };
 
 const LOOK_AT_ROOM_EVERY: Duration = Duration::from_millis(50);
@@ -35,8 +37,8 @@ pub trait Machine: Monitor {
     fn unreadable(&self) -> Result<Vec<Unreadable>>;
     /// Adds a read-only node on a file of a few bytes.
     fn add_small_node(&self, file: File, node: Value) -> Result<()>;
-    /// Where QEMU's relative paths begin.
-    fn folder(&self) -> Result<PathBuf>;
+    /// The id of QEMU's process, or of one of its threads.
+    fn process(&self) -> Result<u64>;
     /// What is saved beside the disks.
     fn files(&self) -> Result<Files>;
     /// Whether a program in the guest has opened the agent's port.
@@ -78,24 +80,27 @@ pub struct Listed {
 pub fn clear(machine: &dyn Machine, scratch: &Scratch) -> Result<()> {
     let _ = agent::thaw(machine, scratch);
     migration::lift_bar(machine);
+    witness::clear(machine);
     machine.release(scratch)
 }
 
 /// The caller must [`clear`] the guest before this, and after it.
 pub fn keep(machine: &dyn Machine, order: &Order, scratch: &Scratch, backup: &mut Backup) -> Result<()> {
     migration::ensure_settled(machine)?;
-    let folder = machine.folder()?;
+    let qemu = Qemu::with_id(machine.process()?);
     let drives = machine.disks(&order.skipped_disks)?;
     let disk = |(name, drive): (String, Drive)| {
         let writers = drive.writers(machine, &name)?;
         let is_staged = drive.needs_stage(machine)?;
-        Ok(Disk { is_staged, ..Disk::new(&name, drive.node, writers, order, &folder) })
+        Ok(Disk { is_staged, ..Disk::new(&name, drive.node, writers, order, &qemu) })
     };
     let disks = drives.into_iter().map(disk).collect::<Result<Vec<_>>>()?;
     ensure!(!disks.is_empty(), Invalid, "the guest has no disk");
     let was_read = show(machine, &disks, order, scratch, backup);
     if was_read != Ok(true) {
-        remove_bitmaps(machine, &disks, order, |disk| vec![&disk.new.bitmap]);
+        remove_bitmaps(machine, &disks, order, |disk| {
+            [disk.new.bitmap.clone(), witness::of(&disk.new.bitmap)]
+        });
         return was_read.map(drop);
     }
     // The guest needn't wait for the commit. If this fails, the caller's attempt tells why.
@@ -103,7 +108,7 @@ pub fn keep(machine: &dyn Machine, order: &Order, scratch: &Scratch, backup: &mu
     // A backup that says nothing more may still have committed, so then both bitmaps stay.
     if backup.confirm() {
         remove_bitmaps(machine, &disks, order, |disk| {
-            disk.earlier(order).filter(|name| disk.useless(order).all(|gone| gone != *name)).collect()
+            disk.earlier(order).filter(|name| disk.useless(order).all(|gone| gone != *name))
         });
     }
     Ok(())
@@ -111,9 +116,14 @@ pub fn keep(machine: &dyn Machine, order: &Order, scratch: &Scratch, backup: &mu
 
 /// A bitmap that can't be removed only costs memory, and the next backup tries again. A QEMU that has handed its images
 /// over has let go of the sound bitmaps in them, and refuses.
-fn remove_bitmaps(machine: &dyn Machine, disks: &[Disk], order: &Order, choose: impl Fn(&Disk) -> Vec<&str>) {
+fn remove_bitmaps<'d, Names: IntoIterator<Item: AsRef<str>>>(
+    machine: &dyn Machine,
+    disks: &'d [Disk],
+    order: &Order,
+    choose: impl Fn(&'d Disk) -> Names,
+) {
     for disk in disks.iter().filter(|_| !order.is_dry_run) {
-        choose(disk).into_iter().for_each(|name| _ = disk.node.remove_bitmap(machine, name));
+        choose(disk).into_iter().for_each(|name| _ = disk.node.remove_bitmap(machine, name.as_ref()));
     }
 }
 
@@ -129,7 +139,7 @@ fn show(
     let (files, hold) = (machine.files()?, machine.prepare(disks, scratch)?);
     let frozen = if order.is_dry_run || !order.freezes { Ok(false) } else { agent::freeze(machine, scratch) };
     // The new bitmaps begin before the moment, and the old ones are copied after it. So each errs only by marking too much.
-    let actions = Vec::from_iter(disks.iter().filter(|_| !order.is_dry_run).map(Disk::add_bitmap));
+    let actions = Vec::from_iter(disks.iter().filter(|_| !order.is_dry_run).flat_map(Disk::add_bitmap));
     let held = machine.call("transaction", json!({"actions": actions})).and_then(|_| hold());
     let Held { socket, views } = held.inspect_err(|_| _ = agent::thaw(machine, scratch))?;
     watching_room(machine, disks, &views, scratch, || {
@@ -137,7 +147,11 @@ fn show(
         migration::lift_bar(machine);
         // No migration can end while the hold stands, but one may have ended just before.
         migration::ensure_settled(machine)?;
-        remove_bitmaps(machine, disks, order, |disk| disk.useless(order).collect());
+        remove_bitmaps(machine, disks, order, |disk| disk.useless(order));
+        // No disk can be resized under the hold. One whose witness lacks its mark is read whole next time.
+        for disk in disks.iter().filter(|disk| disk.new.witness == Witness::MarksEnd && !order.is_dry_run) {
+            let _ = witness::mark_end(machine, disk);
+        }
         let frozen = frozen.and_then(|frozen| thawed.map(|()| frozen));
         let mut stages = BTreeMap::new();
         let export = |(disk, view): (&Disk, &View)| {

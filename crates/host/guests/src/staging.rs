@@ -10,8 +10,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::{
-    bitmaps::Node,
-    monitor::{Monitor, add_node_on, node_names, query, wait_until},
+    monitor::{Monitor, add_node_on, node_names, nodes, query, wait_until},
     scratch::Scratch,
     tools::random,
 };
@@ -127,9 +126,8 @@ impl Stage {
 }
 
 fn marked_bytes(monitor: &dyn Monitor, node_name: &str) -> Result<u64> {
-    let nodes = monitor.call("query-named-block-nodes", json!({"flat": true}))?;
-    let node = nodes.as_array().into_iter().flatten().find(|node| node["node-name"] == node_name);
-    let bytes = node.and_then(|node| Node::deserialize(node).ok()?.bytes_marked_in(WANTED));
+    let node = nodes(monitor)?.into_iter().find(|node| node.node_name == node_name);
+    let bytes = node.and_then(|node| node.bytes_marked_in(WANTED));
     bytes.ok_or_else(|| error!(Io, "QEMU stopped holding the guest's disk"))
 }
 

@@ -7,8 +7,9 @@ use std::{
 };
 
 use cairn_core::{Context, Result};
+use cairn_source::device::counts_writes;
 
-use crate::tools::{digest, random};
+use crate::tools::digest;
 
 /// A digest that any write to the image changes.
 pub fn of_image(path: &Path) -> Result<String> {
@@ -21,20 +22,22 @@ pub fn of_image(path: &Path) -> Result<String> {
 }
 
 /// The same for an image that a guest only reads. libvirt changes such a file's owner, and each hypervisor may have its own
-/// copy. One on the network has none.
+/// copy. `None` if a write mightn't show.
 pub fn of_base(path: &Path) -> Option<String> {
     let found = path.metadata().ok()?;
-    Some(if found.file_type().is_block_device() {
-        of_device(&found).unwrap_or_else(|_| random())
-    } else {
-        digest(&(found.len(), found.mtime(), found.mtime_nsec()))
-    })
+    if found.file_type().is_block_device() {
+        return of_device(&found).ok().filter(|_| counts_writes(folder_of(&found).as_ref()));
+    }
+    Some(digest(&(found.len(), found.mtime(), found.mtime_nsec())))
+}
+
+fn folder_of(device: &Metadata) -> String {
+    format!("/sys/dev/block/{}:{}", rustix::fs::major(device.rdev()), rustix::fs::minor(device.rdev()))
 }
 
 /// The kernel counts only this machine's writes, and starts again with each boot and each new device of that number.
 fn of_device(found: &Metadata) -> Result<String> {
-    let (major, minor) = (rustix::fs::major(found.rdev()), rustix::fs::minor(found.rdev()));
-    let folder = format!("/sys/dev/block/{major}:{minor}");
+    let folder = folder_of(found);
     let since = (fs::read_to_string("/proc/sys/kernel/random/boot_id")?, fs::metadata(&folder)?.ino());
     // This counts the changes of its medium, such as a loop device's file. A partition has none.
     let medium = fs::read_to_string(format!("{folder}/diskseq")).ok();

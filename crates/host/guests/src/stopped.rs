@@ -5,7 +5,7 @@
 use std::{
     fs::{self, File},
     os::fd::AsFd,
-    path::Path,
+    path::{Path, PathBuf},
     process::Command,
 };
 
@@ -20,11 +20,12 @@ use crate::{
     keeper::Backup,
     libvirt::Domain,
     monitor::{Line, Monitor, query},
-    open_files,
+    open_files::{self, Qemu},
     running::Machine,
     scratch::Scratch,
     stamps,
     tools::{self, Daemon},
+    witness,
 };
 
 const MONITOR: &str = "monitor";
@@ -104,32 +105,43 @@ fn change_bitmap(node: &Node, options: &[&str], name: &str) -> Result<()> {
     tools::run(command).map(drop)
 }
 
-/// Names the bitmap for the next backup. Where none can be added, the parent's goes on, which only marks too much. If
-/// there is none of either, the image is read whole once it has changed.
-fn bitmap_from_now(disk: &Disk, order: &Order) -> String {
+/// Adds the disk's new bitmap, if that is needed and safe. Returns whether it has.
+fn add_bitmap(disk: &Disk, order: &Order) -> bool {
     let Disk { node, new, .. } = disk;
     // An empty one is as good as new. Two jobs would otherwise touch a template in turns for ever.
     let is_needed = disk.trusted().is_none_or(|name| node.bytes_marked_in(name) != Some(0));
-    let add = || {
-        disk.useless(order).for_each(|name| _ = change_bitmap(node, &["--remove"], name));
-        change_bitmap(node, &["--add", "-g", &disk.granularity().to_string()], &new.bitmap).is_ok()
-    };
-    let may_add = || !order.is_dry_run && node.image.can_keep_bitmaps() && is_ours_alone(&node.image.path());
-    let is_added = is_needed && may_add() && add();
-    disk.trusted().filter(|_| !is_added).unwrap_or(&new.bitmap).into()
+    if !is_needed || order.is_dry_run || !node.image.can_keep_bitmaps() || !is_ours_alone(&node.image.path())
+    {
+        return false;
+    }
+    disk.unused(order).for_each(|name| _ = change_bitmap(node, &["--remove"], name));
+    let (fine, coarse) = (disk.granularity().to_string(), witness::COARSE_BYTES.to_string());
+    change_bitmap(node, &["--add", "-g", &fine], &new.bitmap).is_ok()
+        && change_bitmap(node, &["--add", "-g", &coarse, "--disable"], &witness::of(&new.bitmap)).is_ok()
+}
+
+fn stamp_of(files: &[PathBuf]) -> Result<String> {
+    files.iter().map(|path| stamps::of_image(path)).collect()
 }
 
 pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Backup) -> Result<()> {
-    let (_daemon, line) = start_daemon(scratch)?;
+    let (daemon, line) = start_daemon(scratch)?;
     let (mut exports, mut stamps) = (Vec::new(), Vec::new());
     for defined in domain.definition.disks.iter().filter(|disk| !order.skipped_disks.contains(&disk.target)) {
-        let look = || {
-            open(domain, &line, defined)
-                .map(|node| Disk::new(&defined.target, node, Writers::AllMark, order, "/".as_ref()))
+        let look = || -> Result<Disk> {
+            let (node, qemu) = (open(domain, &line, defined)?, Qemu::with_id(daemon.0.id().into()));
+            Ok(Disk::new(&defined.target, node, Writers::AllMark, order, &qemu))
         };
         let mut disk = look()?;
-        let path = disk.node.image.path();
-        let mut before = stamps::of_image(&path)?;
+        let files = disk.node.image.files();
+        ensure!(
+            files.len() == 1 || !defined.is_chain_ended,
+            Invalid,
+            "the header of {} names {:?}, which its definition doesn't; it is saved only while its guest runs",
+            defined.target,
+            files[1]
+        );
+        let mut before = stamp_of(&files)?;
         // An image that is untouched since the parent isn't written to, and goes on with the parent's bitmap.
         if let Some(old) = disk.old.clone().filter(|old| old.stamp.as_ref() == Some(&before)) {
             disk.new = old;
@@ -137,11 +149,17 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
         } else {
             // The daemon would go on looking for the list of bitmaps where it was.
             line.call("blockdev-del", json!({"node-name": disk.node.node_name}))?;
-            let bitmap = bitmap_from_now(&disk, order);
+            let added = add_bitmap(&disk, order).then_some(disk.new);
             // The daemon must read the image's tables and bitmaps after the stamp is taken.
-            before = stamps::of_image(&path)?;
+            before = stamp_of(&files)?;
             disk = look()?;
-            (disk.new.bitmap, disk.new.stamp) = (bitmap, path.is_file().then(|| before.clone()));
+            // A data file is made to be written without its image, which marks nothing.
+            disk.old.take_if(|_| files.len() > 1);
+            // Where none was added the parent's bitmap goes on, which only marks too much.
+            if let Some(next) = added.or(disk.trusted().and(disk.old.clone())) {
+                (disk.new.bitmap, disk.new.witness) = (next.bitmap, next.witness);
+            }
+            disk.new.stamp = files.iter().all(|path| path.is_file()).then(|| before.clone());
             let changes = disk.trusted();
             exports.push(disk.export(
                 &line,
@@ -149,7 +167,7 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
                 changes.as_ref().map(std::slice::from_ref),
             )?);
         }
-        stamps.push((path, before));
+        stamps.push((files, before));
     }
     ensure!(!exports.is_empty(), Invalid, "the guest has no disk");
     let others = domain.definition.other_stores.iter().cloned().chain(domain.definition.unreadable_nvram());
@@ -157,8 +175,8 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
     let moment = Moment { socket: scratch.socket(SERVER), exports, files, unreadable, frozen: Ok(false) };
     if backup.read(&moment, |_, _| unreachable!("none of these disks is staged"))? {
         ensure!(!domain.definition_now()?.is_running, Io, "the guest was started during its backup");
-        for (path, before) in stamps {
-            ensure!(stamps::of_image(&path)? == before, Io, "{path:?} changed while it was read");
+        for (files, before) in stamps {
+            ensure!(stamp_of(&files)? == before, Io, "{:?} changed while it was read", files[0]);
         }
         // The old bitmap stays until the image next changes, since its removal would move the stamp.
         backup.confirm();
@@ -181,7 +199,7 @@ pub fn drop_bitmaps(domain: &Domain, scratch: &Scratch) -> Result<usize> {
             Vec::from_iter(node.bitmaps_of_cairn()).join(", ")
         );
         node.bitmaps_of_cairn().try_for_each(|name| change_bitmap(&node, &["--remove"], name))?;
-        count += node.bitmaps_of_cairn().count();
+        count += node.count_bitmaps_of_cairn();
     }
     Ok(count)
 }

@@ -91,13 +91,14 @@ impl Disks for GuestsDisks {
             self.listener.hear(Notice::Trouble(Error { message, ..cause }));
         }
         futures::executor::block_on(self.env.step("guest.held"));
-        let disk = |Export { file_name, name, bitmap, note, cluster_bytes, is_staged }| Disk {
+        let disk = |Export { file_name, name, bitmap, note, cluster_bytes, is_staged, may_change }| Disk {
             name: file_name,
             address: Address::unix(&moment.socket, name),
             bitmap,
             note,
             cluster_bytes,
             is_staged,
+            may_change,
         };
         Ok(Moment {
             disks: moment.exports.into_iter().map(disk).collect(),

@@ -30,6 +30,14 @@ pub fn is_own(folder: &Path) -> bool {
     }
 }
 
+/// Whether the kernel counts the writes to the disk or partition with this folder in sysfs.
+pub fn counts_writes(folder: &Path) -> bool {
+    let disk = folder.join(if folder.join("partition").exists() { ".." } else { "." });
+    fs::read_to_string(disk.join("queue/iostats")).is_ok_and(|setting| setting.trim() == "1")
+        // Device-mapper used to count whatever this setting said.
+        || disk.join("dm").exists() && !is_linux_at_least(6, 4)
+}
+
 /// The file that a loop device shows.
 pub fn image_of(folder: &Path) -> Option<PathBuf> {
     let line = fs::read(folder.join("loop/backing_file")).ok()?;

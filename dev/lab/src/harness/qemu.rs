@@ -80,12 +80,14 @@ impl Qemu {
         Ok(())
     }
 
-    /// Those of all its nodes.
+    /// Those of all its nodes. A witness is listed only if its bitmap has gone.
     pub fn bitmaps(&self) -> Result<Vec<String>> {
         let nodes = self.call("query-named-block-nodes", json!({"flat": true}))?;
         let lists =
             nodes.as_array().into_iter().flatten().filter_map(|node| node["dirty-bitmaps"].as_array());
-        Ok(lists.flatten().filter_map(|bitmap| Some(bitmap["name"].as_str()?.into())).collect())
+        let names = Vec::from_iter(lists.flatten().filter_map(|bitmap| bitmap["name"].as_str()));
+        let stands_alone = |name: &&&str| name.strip_suffix("-witness").is_none_or(|it| !names.contains(&it));
+        Ok(names.iter().filter(stands_alone).map(ToString::to_string).collect())
     }
 
     /// Whether it has no job, export, scratch node or descriptor of a backup's.

@@ -47,11 +47,7 @@ type Attempt = Result<Option<Extent>, Reason>;
 impl DiskPass<'_> {
     pub fn save(&self) -> Result<(Option<Extent>, DiskReport)> {
         let may_read_all = self.can_read_unmarked || self.disk.bitmap.is_none();
-        let bitmap = self.disk.bitmap.as_ref().map(|name| format!("{}{name}", context::DIRTY_BITMAP));
-        let mut contexts = [None; 2];
-        (contexts[BITMAP], contexts[ALLOCATION]) =
-            (bitmap.as_deref(), may_read_all.then_some(context::ALLOCATION));
-        let mut client = Client::connect(&self.disk.address, &contexts, PATIENCE)?;
+        let mut client = self.connect(may_read_all)?;
         let (name, bytes, read_whole) = (self.disk.name.clone(), client.size_bytes(), self.doubt(&client));
         ensure!(
             bytes <= MAX_TEBIBYTES << 40,
@@ -89,6 +85,22 @@ impl DiskPass<'_> {
         Ok((image, report))
     }
 
+    /// A server that has only the marked blocks may refuse to map the others. Where it does map them, that shows a cut.
+    fn connect(&self, may_read_all: bool) -> Result<Client> {
+        let bitmap = self.disk.bitmap.as_ref().map(|name| format!("{}{name}", context::DIRTY_BITMAP));
+        let connect = |allocation| {
+            let mut contexts = [None; 2];
+            (contexts[BITMAP], contexts[ALLOCATION]) = (bitmap.as_deref(), allocation);
+            Client::connect(&self.disk.address, &contexts, PATIENCE)
+        };
+        let mut client = connect(Some(context::ALLOCATION))?;
+        if may_read_all || client.block_status(0..client.size_bytes(), |_, _, _| {}).is_ok() {
+            return Ok(client);
+        }
+        drop(client);
+        connect(None)
+    }
+
     /// What speaks against the bitmap before anything is read.
     fn doubt(&self, client: &Client) -> Option<Reason> {
         match self.earlier {
@@ -117,14 +129,28 @@ impl DiskPass<'_> {
         let disk_bytes = client.size_bytes();
         let choice = if uses_bitmap { Choice::MarkedAnd(stripes) } else { Choice::All };
         let (scan, (sender, batches)) = (self.scan(client, choice), mpsc::sync_channel(1));
+        let mut first_reading = self.disk.may_change.then(blake3::Hasher::new);
         let built = thread::scope(|scope| {
-            let scanning = thread::Builder::new()
-                .spawn_scoped(scope, move || scan.run(|batch| sender.send(batch).is_ok()))?;
+            let sum = &mut first_reading;
+            let pass_on = move |batch: Batch| {
+                sum.iter_mut().for_each(|sum| batch.sum_marked(sum));
+                sender.send(batch).is_ok()
+            };
+            let scanning = thread::Builder::new().spawn_scoped(scope, move || scan.run(pass_on))?;
             let built = self.build(batches, disk_bytes, report);
             // Either failure ends the batches early, and then the image is cut short.
             scanning.join().expect("the scan doesn't panic")?;
             self.stages.report.verdict().map(|()| built)
         })?;
+        if let Some(first) = first_reading.filter(|_| built.is_ok()) {
+            let choice = if uses_bitmap { Choice::MarkedAnd(&[]) } else { Choice::All };
+            let mut second = blake3::Hasher::new();
+            self.check(client, choice, report, |batch| {
+                batch.sum_marked(&mut second);
+                true
+            })?;
+            report.is_torn = first.finalize() != second.finalize();
+        }
         Ok(match built {
             Ok((image, last)) if uses_bitmap && self.can_read_unmarked => {
                 self.check_tail(client, last.as_ref(), report)?.map_or(Ok(image), Err)
@@ -142,18 +168,32 @@ impl DiskPass<'_> {
     ) -> Result<Option<Reason>> {
         let choice = Choice::UnmarkedIn(telling_range(last, self.disk.cluster_bytes, client.size_bytes()));
         let (key, mut reason) = (PrintKey::of(&self.stages.keys), None);
-        self.scan(client, choice).run(|Batch { sections, bytes }| {
-            report.bytes_checked += bytes.len() as u64;
-            self.stages.report.observer.counters().bytes_checked.fetch_add(bytes.len() as u64, Relaxed);
+        self.check(client, choice, report, |Batch { sections, bytes }| {
             reason =
                 changed_block(last, &key, &sections, &bytes).map(|block| match self.disk.cluster_bytes {
                     _ if block.ends_with(&[0; SECTOR_BYTES]) => Reason::UnmarkedZeros,
                     Some(_) => Reason::UnmarkedEnd,
                     None => Reason::ChangeMissed,
                 });
-            reason.is_none() && !self.stages.report.is_stopped()
+            reason.is_none()
         })?;
-        self.stages.report.verdict().map(|()| reason)
+        Ok(reason)
+    }
+
+    /// Reads blocks that aren't saved, for as long as `compare` wants more.
+    fn check(
+        &self,
+        client: &mut Client,
+        choice: Choice,
+        report: &mut DiskReport,
+        mut compare: impl FnMut(Batch) -> bool,
+    ) -> Result<()> {
+        self.scan(client, choice).run(|batch| {
+            report.bytes_checked += batch.bytes.len() as u64;
+            self.stages.report.observer.counters().bytes_checked.fetch_add(batch.bytes.len() as u64, Relaxed);
+            compare(batch) && !self.stages.report.is_stopped()
+        })?;
+        self.stages.report.verdict()
     }
 
     fn build(

@@ -45,11 +45,13 @@ impl Disks for Export {
             note,
             cluster_bytes,
             is_staged: false,
+            // An export of the marked blocks alone is a view of one moment.
+            may_change: !self.is_marked_only,
         };
         Ok(Moment { disks: vec![disk], files: Vec::new(), unreadable: Vec::new() })
     }
 
-    /// Only the program that made the export can know whether it held still.
+    /// The second reading shows whether it held still.
     fn confirm(&self) -> Result<()> {
         Ok(())
     }

@@ -86,6 +86,8 @@ pub struct Disk {
     pub cluster_bytes: Option<u64>,
     /// Its export has only the blocks that were asked for with [`Disks::fill_stage`].
     pub is_staged: bool,
+    /// Nothing is known to hold it still, so what is saved of it is read twice.
+    pub may_change: bool,
 }
 
 /// What a pass must know besides its [`Stages`].
@@ -169,6 +171,9 @@ impl Images {
             let (image, report) = pass.save().context(|| format!("can't save the disk {name:?}"))?;
             if report.read_whole == Some(Reason::ChangeMissed) {
                 stages.report.flaw(&folder.join(name), Flaw::BitmapMissedChange);
+            }
+            if report.is_torn {
+                stages.report.flaw(&folder.join(name), Flaw::ChangedWhileRead);
             }
             entries.insert(name, image.into());
             saved.push((SavedDisk { name: name.clone(), note: note.clone() }, report));

@@ -12,6 +12,9 @@ pub struct DiskReport {
     /// Its size without the holes that its server told of, and without the sections that are all zeros.
     #[serde(skip)]
     pub bytes_of_data: u64,
+    /// A second reading gave other bytes.
+    #[serde(skip)]
+    pub is_torn: bool,
     /// What its bitmap marks, if that was used.
     pub bytes_marked: Option<u64>,
     /// Without `bytes_checked`.

@@ -7,7 +7,7 @@ use cairn_format::tree::{BLOCK_BYTES, SECTION_BLOCKS, SECTION_BYTES};
 use cairn_nbd::{client::Client, protocol::context};
 
 use super::{Disk, Disks, blocks::Blocks};
-use crate::read::Pace;
+use crate::{cut::is_zero, read::Pace};
 
 /// The numbers of the client's contexts.
 pub const BITMAP: usize = 0;
@@ -52,6 +52,21 @@ impl Section {
 pub struct Batch {
     pub sections: Vec<Section>,
     pub bytes: Vec<u8>,
+}
+
+impl Batch {
+    /// Adds each marked block that isn't zeros, with its place.
+    pub fn sum_marked(&self, sum: &mut blake3::Hasher) {
+        let mut contents = self.bytes.chunks(BLOCK_BYTES);
+        for section in &self.sections {
+            for (number, block) in section.read().iter().zip(&mut contents) {
+                if section.marked.contains(number) && !is_zero(block) {
+                    sum.update(&(section.start + (number * BLOCK_BYTES) as u64).to_le_bytes());
+                    sum.update(blake3::hash(block).as_bytes());
+                }
+            }
+        }
+    }
 }
 
 /// Which blocks a scan reads.

@@ -46,9 +46,8 @@ impl Disk {
         );
         ensure_no_other_writer(&folder)?;
         ensure!(text("queue/zoned").is_err() || text("queue/zoned")? == "none", Invalid, "{name} is zoned");
-        // Device-mapper used to count whatever this setting said.
         ensure!(
-            text("queue/iostats")? == "1" || is_mapper && !device::is_linux_at_least(6, 4),
+            device::counts_writes(&folder),
             Invalid,
             "{name} doesn't count its writes; set its queue/iostats to 1"
         );

@@ -29,6 +29,8 @@ pub struct Drive {
     pub cluster_bytes: Option<u64>,
     pub lacks_bitmap: bool,
     pub is_torn: bool,
+    /// Its first block is written after each read.
+    pub is_live: bool,
     /// The next block status calls everything zeros.
     pub races_a_discard: bool,
     /// The notes that the last backup was given.
@@ -105,6 +107,9 @@ impl Drive {
                     reply::OFFSET_DATA,
                     &[request.offset.as_bytes(), &self.bytes[start..][..len]].concat(),
                 )?;
+                if self.is_live {
+                    self.write(0..1);
+                }
                 continue;
             }
             let status = |id: u32, map: &[bool], flags: [u32; 2]| {
@@ -138,6 +143,7 @@ impl Disks for Hypervisor {
     fn open(&self, notes: &BTreeMap<String, String>) -> Result<Moment> {
         self.drive.lock().notes = notes.values().cloned().collect();
         let cluster_bytes = self.drive.lock().cluster_bytes;
+        let may_change = self.drive.lock().is_live;
         let (socket, drive) = (self.folder.path().join("s"), self.drive.clone());
         let listener = UnixListener::bind(&socket)?;
         std::thread::spawn(move || listener.accept().and_then(|(stream, _)| drive.lock().serve(stream)));
@@ -148,6 +154,7 @@ impl Disks for Hypervisor {
             note: "next".into(),
             cluster_bytes,
             is_staged: false,
+            may_change,
         };
         Ok(Moment {
             disks: vec![disk],

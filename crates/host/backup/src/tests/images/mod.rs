@@ -239,3 +239,12 @@ fn a_disk_is_weighed_without_its_holes() {
     guest.drive.lock().zero(0..12 * MIB / BLOCK_BYTES, true);
     assert_eq!((guest.back_up().unwrap().bytes_of_data, guest.bytes_before), (0, Some(6 * MIB as u64)));
 }
+
+#[test]
+fn a_disk_that_is_written_while_it_is_read_is_named() {
+    let mut guest = Guest::new(1 << 20);
+    guest.drive.lock().write(0..4);
+    guest.drive.lock().is_live = true;
+    guest.back_up().unwrap();
+    assert!(guest.flaws.concat().contains("changed while it was read"), "{:?}", guest.flaws);
+}
