@@ -7,7 +7,7 @@ use std::{
 
 use rustix::{
     io::{Errno, Result},
-    ioctl::{Getter, Opcode, Setter, Updater, ioctl, opcode},
+    ioctl::{Getter, NoArg, Opcode, Setter, Updater, ioctl, opcode},
 };
 
 const GROUP: u8 = 0x94;
@@ -22,6 +22,13 @@ pub fn commit(file: BorrowedFd) -> Result<u64> {
         let generation = ioctl(file, Getter::<START_SYNC, u64>::new())?;
         ioctl(file, Setter::<WAIT_SYNC, u64>::new(generation)).map(|()| generation)
     }
+}
+
+/// Syncs the file system, and wakes the thread that frees the room of removed subvolumes. That sleeps for half a minute.
+pub fn start_freeing(file: BorrowedFd) -> Result<()> {
+    const SYNC: Opcode = opcode::none(GROUP, 8);
+    // SAFETY: it has no argument.
+    unsafe { ioctl(file, NoArg::<SYNC>::new()) }
 }
 
 /// Gives `each` the offset and bytes of every item of one kind that an inode has, in order, until it returns `false`.

@@ -79,6 +79,11 @@ impl Shelf {
         Ok(open_beneath(self.folder.as_fd(), name, OFlags::RDONLY, Mounts::Enter)?)
     }
 
+    /// Has the room of the removed snapshot freed at once.
+    pub fn start_freeing(&self) {
+        let _ = btrfs::start_freeing(self.folder.as_fd());
+    }
+
     pub fn remove(&self) -> io::Result<()> {
         match destroy(&self.folder, &self.name) {
             Ok(()) | Err(Errno::NOENT) => {}

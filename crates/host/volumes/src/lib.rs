@@ -220,8 +220,13 @@ impl Snapshots {
     /// What can't be removed stays noted, for [`remove_leftovers`]. Says why each of those is there.
     #[must_use]
     pub fn remove(self) -> Vec<Error> {
-        drop((self.watcher, self.made));
-        self.notes.iter().rev().filter_map(|note| note.remove().err()).collect()
+        let is_short_of_room = self.watcher.is_some_and(|mut watcher| watcher.end());
+        drop(self.made);
+        let failures = self.notes.iter().rev().filter_map(|note| note.remove().err()).collect();
+        if is_short_of_room {
+            self.notes.iter().filter_map(|note| note.shelf.as_ref()).for_each(Shelf::start_freeing);
+        }
+        failures
     }
 }
 
