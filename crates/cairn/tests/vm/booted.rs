@@ -96,7 +96,9 @@ fn a_writing_guest_is_saved_with_every_synced_file_and_is_always_thawed() -> Res
     machine.sh("touch /run/refuse")?;
     let refused = Process::run(&mut rig.command("backup", "g", &[]))?.ok()?;
     assert!(refused.json()?["frozen"] == false && refused.stderr.contains("power cut"), "{refused:?}");
-    machine.sh("rm /run/refuse")?;
+    machine.sh("rm /run/refuse; for top in /one /two /; do fsfreeze --freeze $top; done")?;
+    assert_eq!(rig.back_up("g", &[])?["frozen"], false);
+    machine.sh("for top in / /one /two; do fsfreeze --unfreeze $top; done")?;
 
     for kills_keeper in [false, true] {
         machine.sh("rm /run/hooked; touch /run/stall")?;

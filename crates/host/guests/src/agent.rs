@@ -27,7 +27,13 @@ pub fn freeze(machine: &dyn Machine, scratch: &Scratch) -> Result<bool> {
     ensure!(is_thawed(machine)?, Io, "another program has frozen it");
     migration::bar(machine, scratch)?;
     fs::write(scratch.path().join(FROZEN), "").context(|| format!("can't write to {:?}", scratch.path()))?;
-    machine.ask_agent("guest-fsfreeze-freeze", FREEZE_PATIENCE).map(|_| true)
+    let count = machine.ask_agent("guest-fsfreeze-freeze", FREEZE_PATIENCE)?;
+    // A thaw would then only undo the guest's own freezes.
+    if count == 0 && is_thawed(machine)? {
+        forget_freeze(scratch);
+    }
+    ensure!(count != 0, Io, "its agent found no file system to freeze");
+    Ok(true)
 }
 
 fn is_thawed(machine: &dyn Machine) -> Result<bool> {
@@ -38,7 +44,7 @@ pub fn may_be_frozen(scratch: &Scratch) -> bool {
     scratch.path().join(FROZEN).exists()
 }
 
-/// For a guest whose memory is gone.
+/// For a guest that wasn't frozen after all, or whose memory is gone.
 pub fn forget_freeze(scratch: &Scratch) {
     let _ = fs::remove_file(scratch.path().join(FROZEN));
 }
