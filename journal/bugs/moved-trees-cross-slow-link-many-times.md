@@ -6,6 +6,7 @@ Found by an independent test of the store, by a model.
 
 **Cause.** A host reads such trees by name. It asked one more node after 1, 3 and 7 seconds, however large the reply was, and all of them sent it.
 
-**Fix.** It asks another, or gives up, only when a read of a shard of that size would: by the link's measured rate, and within the budget for second reads.
+**Fix.** The network counts a large reply's bytes as they arrive. The host asks another node, or gives up, only after a wait in which none came.
+A first attempt went by the rate that reads of shards had measured. Their small samples overrated the link, and 1.8 times the bytes still crossed it.
 
-**Test.** `links::a_second_holder_is_not_asked_while_a_large_reply_may_be_crossing_the_link` in `cairn-store`.
+**Test.** `links::a_second_holder_is_asked_only_once_nothing_crosses_the_link` in `cairn-store`.

@@ -12,7 +12,7 @@ use std::{
 };
 
 use cairn_core::{Error, NodeId, Principal, Result, error};
-use cairn_env::Payload;
+use cairn_env::{Intake, Payload};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{
@@ -23,6 +23,7 @@ use tokio::{
 
 use crate::{
     addresses,
+    budget::Lane,
     delays::{Delays, Trickle},
     frame::{self, ALIVE_INTERVAL, FrameWriter, Kind, RECEIPT},
     tls,
@@ -109,6 +110,7 @@ pub(crate) struct Connection {
     /// Of the request that is arriving at the peer, by its word.
     peers_trickle: AtomicU32,
     delays: Arc<Delays>,
+    intake: Arc<Mutex<Intake>>,
     /// Nothing has arrived since we last spoke. It outlasts an abandoned call, so that callers who give up
     /// early still find out that the peer is silent.
     unanswered: AtomicBool,
@@ -126,6 +128,7 @@ impl Connection {
         connector: tls::Connector,
         address: Arc<str>,
         delays: Arc<Delays>,
+        intake: Arc<Mutex<Intake>>,
         on_ready: impl FnOnce(),
         on_end: impl FnOnce(&Ending),
         retire: impl Fn() -> bool,
@@ -141,6 +144,7 @@ impl Connection {
             trickle: Trickle::default(),
             peers_trickle: 0.into(),
             delays,
+            intake,
             unanswered: true.into(),
             spoke: Notify::new(),
             frames_written: 0.into(),
@@ -228,9 +232,13 @@ impl Connection {
             let header = frame::read_header(&mut stream).await?;
             self.has_shaken_hands.store(true, Relaxed);
             self.hear();
-            let on_progress = || {
+            let on_progress = |arrived_bytes: usize| {
                 self.hear();
                 self.trickle.note_progress();
+                if Lane::of(header.bulk_bytes()) == Lane::Bulk {
+                    // A link that a rebuild fills has little left for shards, and isn't slow.
+                    self.intake.lock().bytes += arrived_bytes as u64;
+                }
             };
             let (_, payload) = frame::read_body(&mut stream, header, on_progress).await?;
             self.trickle.note_end();

@@ -68,7 +68,7 @@ mod tests {
             let failure = loop {
                 let header = frame::read_header(&mut reader).await.unwrap();
                 if header.kind == Kind::Failure {
-                    break frame::read_body(&mut reader, header, || {}).await.unwrap().1.head;
+                    break frame::read_body(&mut reader, header, |_| {}).await.unwrap().1.head;
                 }
             };
             let (found, message): (u8, String) = envelope::decode(&failure, "a failure").unwrap();

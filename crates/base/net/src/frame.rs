@@ -169,10 +169,10 @@ impl Body {
 pub(crate) async fn read_body(
     stream: &mut (impl AsyncRead + Unpin),
     header: Header,
-    on_progress: impl Fn(),
+    on_progress: impl Fn(usize),
 ) -> io::Result<(Bytes, Payload)> {
     let mut body = Body::new(header);
-    body.fill(stream, |_| on_progress()).await?;
+    body.fill(stream, on_progress).await?;
     Ok(body.split())
 }
 
@@ -241,7 +241,7 @@ mod tests {
     fn decode(mut bytes: &[u8]) -> io::Result<(Bytes, Payload)> {
         block_on(async {
             let header = read_header(&mut bytes).await?;
-            read_body(&mut bytes, header, || {}).await
+            read_body(&mut bytes, header, |_| {}).await
         })
     }
 

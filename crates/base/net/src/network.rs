@@ -147,6 +147,7 @@ impl TcpNetwork {
                 self.connector.clone(),
                 address.clone(),
                 self.delays.clone(),
+                self.intake.clone(),
                 on_ready,
                 on_end,
                 retire,
@@ -207,10 +208,6 @@ impl Network for TcpNetwork {
         let this = self.this.upgrade().expect("a network in use is alive");
         Box::pin(async move {
             let reply = reply.await?;
-            if Lane::of(reply.bulk.len()) == Lane::Bulk {
-                // A link that a rebuild fills has little left for shards, and isn't slow.
-                this.intake.lock().bytes += reply.bulk.len() as u64;
-            }
             let (bytes, mut state) = (sent_bytes + reply.bulk.len(), this.state.lock());
             state.speed.note(bytes, began);
             if state.speed.is_fast {

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Cluster;
 
-/// A second node is asked no sooner than this.
+/// A second node is asked if nothing has arrived for this long.
 const NODE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Has a node read chunks of one pack, if the index places them there. The reply's bulk holds them back to back.
@@ -53,10 +53,7 @@ impl ReadByName {
             ensure!(read.is_err() || fits, Unavailable, "a node's answer doesn't fit the request");
             Ok(read.map(|()| bulk))
         };
-        cluster
-            .objects
-            .ask_a_holder(self.pack, NODE_PATIENCE, Some(self.bytes() as usize), "read", ask)
-            .await?
+        cluster.objects.ask_a_holder(self.pack, NODE_PATIENCE, true, "read", ask).await?
     }
 }
 

@@ -5,21 +5,22 @@ use std::time::Duration;
 use cairn_core::{ErrorKind, ObjectRef, Result, ensure, error};
 use cairn_env::Endpoint;
 use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep};
+use tokio::time::timeout;
 
-use super::{Located, Objects, health::Awaited, objects::endpoint};
+use super::{Located, Objects, objects::endpoint};
 
 /// Once all nodes have been asked, a longer wait than this is the last.
 pub(super) const LONGEST_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Objects {
     /// Asks a second node if the first fails or takes longer than `patience`, and a third after twice as long again.
-    /// A reply of `reply_bytes` is also given its time to cross the link. `task` completes "no node can ... pack 7.1".
+    /// With `has_bulk_reply`, no node is late while bytes arrive, since a second reply would only share their link.
+    /// `task` completes "no node can ... pack 7.1".
     pub async fn ask_a_holder<T, F: Future<Output = Result<T>>>(
         &self,
         pack: ObjectRef,
         mut patience: Duration,
-        reply_bytes: Option<usize>,
+        has_bulk_reply: bool,
         task: &str,
         ask: impl Fn(Endpoint) -> F,
     ) -> Result<T> {
@@ -32,10 +33,9 @@ impl Objects {
         let mut untried = holders.filter(|&node| map.is_up(node)).collect::<Vec<_>>().into_iter();
         let (ask, map) = (&ask, &map);
         let ask = |node| async move {
-            let awaited = reply_bytes.map(|bytes| self.health.await_from(node, bytes));
             tokio::select! {
                 biased;
-                answer = ask(endpoint(map, node)?) => answer.inspect(|_| awaited.into_iter().for_each(Awaited::note_answered)),
+                answer = ask(endpoint(map, node)?) => answer,
                 () = self.ledger.until_down(node) => Err(error!(Unavailable, "node {node} is down")),
             }
         };
@@ -44,29 +44,26 @@ impl Objects {
         loop {
             let node = untried.next();
             asked.extend(node.map(ask));
-            let is_late = async {
-                let began = Instant::now();
-                sleep(patience).await;
-                while reply_bytes
-                    .is_some_and(|bytes| !self.health.may_hedge(node.as_slice(), began, 1, bytes))
-                {
-                    sleep(patience).await;
+            let waiting = async {
+                loop {
+                    let arrived = self.env.intake().bytes;
+                    let answer = timeout(patience, asked.next()).await;
+                    if answer.is_ok() || !has_bulk_reply || self.env.intake().bytes == arrived {
+                        return answer;
+                    }
                 }
             };
-            tokio::select! {
+            let answer = tokio::select! {
                 biased;
-                answer = asked.next() => match answer {
-                    Some(Err(error)) if !error.is(ErrorKind::Denied) => failure = error,
-                    Some(answer) => return answer,
-                    None => break,
-                },
-                () = is_late => {
-                    if untried.len() == 0 && patience > LONGEST_PATIENCE {
-                        break;
-                    }
-                    patience *= 2;
-                }
-                _ = self.ledger.until_slow(map, node) => {}
+                answer = waiting => answer,
+                _ = self.ledger.until_slow(map, node) => continue,
+            };
+            match answer {
+                Ok(Some(Err(error))) if !error.is(ErrorKind::Denied) => failure = error,
+                Ok(Some(answer)) => return answer,
+                Ok(None) => break,
+                Err(_) if untried.len() == 0 && patience > LONGEST_PATIENCE => break,
+                Err(_) => patience *= 2,
             }
         }
         // The next attempt may find other nodes up.

@@ -39,7 +39,7 @@ impl Objects {
     pub async fn verify_parity(&self, pack: ObjectRef, afresh: bool) -> Result<Parity> {
         let patience = if afresh { LONGEST_PATIENCE } else { NODE_PATIENCE };
         let ask = |to| async move { self.env.call(&to, &VerifyParity { pack, afresh }).await };
-        self.ask_a_holder(pack, patience, None, "verify the parity of", ask).await
+        self.ask_a_holder(pack, patience, false, "verify the parity of", ask).await
     }
 
     /// What else a range of an object may hold, for a caller who can tell that the bytes it read are wrong. If one shard is

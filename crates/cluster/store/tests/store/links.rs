@@ -130,18 +130,22 @@ async fn write_beside_a_slower_disk(cluster: &Cluster) -> (Duration, u64) {
 }
 
 #[test]
-fn a_second_holder_is_not_asked_while_a_large_reply_may_be_crossing_the_link() {
+fn a_second_holder_is_asked_only_once_nothing_crosses_the_link() {
     on_cluster(6, "4+2", Options::default(), async |cluster| {
-        let pack = cluster.store(&[MEDIUM]).await[0];
-        for (reply_bytes, is_hedged) in [(5 << 20, false), (5000, true)] {
+        let (pack, objects) = (cluster.store(&[LARGE]).await[0], cluster.objects());
+        cluster.world.net().set_link("admin", Link { bytes_per_second: 200_000, delay: SECOND / 100 });
+        for is_sending in [true, false] {
             let asked = std::cell::Cell::new(0);
             let ask = |_| async {
                 asked.update(|count| count + 1);
-                tokio::time::sleep(SECOND * 10).await;
+                match is_sending {
+                    true => drop(objects.read(pack, 0..pack.len).await?),
+                    false => tokio::time::sleep(SECOND * 10).await,
+                }
                 Ok(())
             };
-            cluster.objects().ask_a_holder(pack, SECOND, Some(reply_bytes), "read", ask).await.unwrap();
-            assert_eq!(asked.get() > 1, is_hedged);
+            objects.ask_a_holder(pack, SECOND, true, "read", ask).await.unwrap();
+            assert_eq!(asked.get() == 1, is_sending);
         }
     });
 }
