@@ -144,6 +144,9 @@ pub struct Private {
     pub thin_images: Vec<ThinImage>,
     #[n(11)]
     pub erasure: Option<Erasure>,
+    /// When its job began to prepare the source, by the host's clock. A volume's snapshot shows a moment before the writer opened.
+    #[n(12)]
+    pub prepared: Option<Timestamp>,
 }
 
 /// A qcow2 image that was saved as a plain file, and needs another file.
