@@ -46,6 +46,7 @@ impl Command {
             | Self::Retire { .. }
             | Self::Swap { .. }
             | Self::Settle { .. }
+            | Self::KeepSalvaged { .. }
             | Self::MoveRecord { .. }
             | Self::Filled { .. }
             | Self::Discard { .. }

@@ -101,6 +101,7 @@ impl Command {
             | Self::Filled { .. }
             | Self::SplitRanges { .. }
             | Self::Settle { .. }
+            | Self::KeepSalvaged { .. }
             | Self::Swap { .. }
             | Self::MarkLost(_)
             | Self::MarkFound(_)

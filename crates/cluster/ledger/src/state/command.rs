@@ -378,6 +378,12 @@ pub enum Command {
         host: String,
         name: String,
     },
+    /// From level 6. Like `Settle`, but the writer goes on awaiting salvage, since silent nodes may hold more of its packs.
+    KeepSalvaged {
+        salvager: WriterId,
+        writer: WriterId,
+        batch: Batch,
+    },
 }
 
 impl Command {

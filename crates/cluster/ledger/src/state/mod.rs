@@ -311,7 +311,13 @@ impl Ledger {
                 }
             }
             Command::Close(writer) => self.close(by, time, writer)?,
-            Command::Settle { salvager, writer, batch } => self.settle(by, time, salvager, writer, batch)?,
+            Command::Settle { salvager, writer, batch } => {
+                self.keep_salvaged(by, time, salvager, writer, batch)?;
+                self.settle_writer(writer);
+            }
+            Command::KeepSalvaged { salvager, writer, batch } => {
+                self.keep_salvaged(by, time, salvager, writer, batch)?
+            }
             Command::Pin { writer, snapshots } => return self.pin(by, writer, snapshots).map(Outcome::view),
             Command::Swap { writer, inputs, outputs } => self.swap(by, writer, &inputs, outputs)?,
             Command::Forget(snapshots) => self.forget(time, &snapshots)?,

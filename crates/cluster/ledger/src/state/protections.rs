@@ -1,8 +1,11 @@
 //! The little of a ledger that every node notes on its disk, so that no loss of the voters takes it away (rule 42).
 
-use cairn_core::Numbered;
+use cairn_core::{Level, NodeId, Numbered};
 
-use super::{Age, Keeping, LOST_LEDGER_HOLD, Ledger, Lock, Operators, Policy, Remnant};
+use super::{
+    Age, Keeping, KnownMirrors, LOST_LEDGER_HOLD, Ledger, Lock, Mirroring, Node, NodeSpec, NodeState,
+    Operators, Policy, Remnant, Settings,
+};
 
 /// A clone shares all that is large.
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
@@ -13,6 +16,20 @@ pub struct Protections {
     operators: Operators,
     keeping: Keeping,
     policy: Policy,
+    /// From level 6.
+    #[n(6)]
+    pub setup: Option<Setup>,
+}
+
+/// What else the admin has decided, and no disk of shards would show.
+#[derive(Clone, Debug, PartialEq, Numbered)]
+pub struct Setup {
+    /// Also those that were removed, whose certificates must stay refused.
+    pub nodes: Vec<(NodeId, NodeSpec, NodeState)>,
+    settings: Settings,
+    client_level: Level,
+    mirroring: Mirroring,
+    known_mirrors: KnownMirrors,
 }
 
 impl Protections {
@@ -28,7 +45,20 @@ impl Ledger {
         // It may name millions of snapshots, and a recovery that needs the note makes it anew.
         keeping.holds.0.remove(LOST_LEDGER_HOLD);
         let (lock, operators) = (self.lock.clone(), self.operators.clone());
-        Protections { age: self.age, lock, operators, keeping, policy: self.settings().policy }
+        let setup = (self.level() >= Level::SIXTH).then(|| Setup {
+            nodes: self.map.nodes.iter().map(|node| (node.id, node.spec.clone(), node.state)).collect(),
+            settings: self.settings().clone(),
+            client_level: self.map.client_level,
+            mirroring: Mirroring {
+                last_push: None,
+                failure: None,
+                awaits_fill: false,
+                fill: None,
+                ..self.mirroring.clone()
+            },
+            known_mirrors: KnownMirrors { undeleted: Default::default(), ..self.known_mirrors.clone() },
+        });
+        Protections { age: self.age, lock, operators, keeping, policy: self.settings().policy, setup }
     }
 }
 
@@ -36,9 +66,18 @@ impl Remnant {
     /// For those of a later state of the same ledger.
     pub fn replace_protections(
         &mut self,
-        Protections { age, lock, operators, keeping, policy }: Protections,
+        Protections { age, lock, operators, keeping, policy, setup }: Protections,
     ) {
         (self.age, self.lock, self.operators) = (self.age.max(age), lock, operators);
         (self.keeping, self.map.settings.policy) = (keeping, policy);
+        if let Some(Setup { nodes, settings, client_level, mirroring, known_mirrors }) = setup {
+            let node = |(id, spec, state)| Node { id, spec, state, up: false, full: false, slow: None };
+            self.map.nodes = nodes.into_iter().map(node).collect();
+            (self.map.settings, self.map.client_level) = (settings, client_level);
+            self.map.level = self.map.level.max(Level::SIXTH);
+            self.mirroring =
+                Mirroring { awaits_fill: self.mirroring.awaits_fill, fill: self.mirroring.fill, ..mirroring };
+            self.known_mirrors = known_mirrors;
+        }
     }
 }

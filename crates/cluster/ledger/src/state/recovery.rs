@@ -555,6 +555,7 @@ impl Ledger {
             "only objects of an earlier ledger can be adopted"
         );
         let is_fourth = self.level() >= Level::FOURTH;
+        let mut new_packs = Vec::new();
         for pack in packs {
             self.attribute(&pack, WriterPacks::UNKNOWN_HOST);
             // The old ledger's charges are kept, so what it didn't charge for stays free.
@@ -563,9 +564,9 @@ impl Ledger {
             if is_fourth {
                 self.packs.begin_grace(pack.id.writer(), time);
             }
-            let host = self.packs.of_writer(pack.id.writer()).and_then(|packs| packs.host).filter(|_| is_new);
-            host.into_iter().for_each(|host| self.charge(pack.id, host, pack.len));
+            new_packs.extend(is_new.then_some(pack));
         }
+        self.charge_adopted(&new_packs);
         self.commit(writer, own);
         let forgotten = self.tombstones.ids();
         for (record, object, bytes) in
@@ -575,11 +576,22 @@ impl Ledger {
                 self.adopt_snapshot(record, object, bytes);
             }
         }
+        if self.level() >= Level::SIXTH {
+            // The records have named their hosts.
+            self.charge_adopted(&new_packs);
+        }
         self.advance_adoption(next);
         if is_fourth && next.is_none() {
             self.extend_lost_ledger_hold(time);
         }
         Ok(())
+    }
+
+    fn charge_adopted(&mut self, packs: &[ObjectRef]) {
+        for pack in packs {
+            let host = self.packs.of_writer(pack.id.writer()).and_then(|packs| packs.host);
+            host.into_iter().for_each(|host| self.charge(pack.id, host, pack.len));
+        }
     }
 
     pub(super) fn advance_adoption(&mut self, next: Option<ObjectId>) {

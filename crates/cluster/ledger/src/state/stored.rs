@@ -149,6 +149,7 @@ impl Command {
             }
             Self::FillPacks { .. } | Self::AdvanceFill(_) => Level::FIFTH,
             Self::AddHostMember { .. } | Self::RevokeHostMember { .. } => Level::FIFTH,
+            Self::KeepSalvaged { .. } => Level::SIXTH,
             Self::EnrolHosts(_) | Self::FillSnapshots { .. } => Level::FIFTH,
             Self::SetCounting(_) => Level::FIFTH,
             Self::NoteAccess { .. } | Self::Revise(_) => Level::FIFTH,

@@ -430,7 +430,7 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) fn settle(
+    pub(super) fn keep_salvaged(
         &mut self,
         by: Principal,
         time: Timestamp,
@@ -456,7 +456,6 @@ impl Ledger {
         }
         self.packs.note_salvage(id, time, series);
         self.packs.note_salvage(salvager, time, series);
-        self.settle_writer(id);
         Ok(())
     }
 

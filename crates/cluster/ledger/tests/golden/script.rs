@@ -176,7 +176,10 @@ impl Script<'_> {
             0..6 => {
                 let closed = dice.pick(ledger.writers().filter(|writer| writer.closed.is_some()))?;
                 let batch = Batch { packs: self.object(closed).into_iter().collect(), ..self.batch(job?)? };
-                Command::Settle { salvager: job?.id, writer: closed.id, batch }
+                match ledger.level() >= cairn_core::Level::SIXTH && ledger.position().0.is_multiple_of(5) {
+                    true => Command::KeepSalvaged { salvager: job?.id, writer: closed.id, batch },
+                    false => Command::Settle { salvager: job?.id, writer: closed.id, batch },
+                }
             }
             6..9 => {
                 let inputs = self.some(ledger.segments().iter().map(|segment| segment.object.id), 0.6);
