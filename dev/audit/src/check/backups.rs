@@ -29,7 +29,9 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
                     && saved.as_ref().is_some_and(names_missed_change)
                 {
                     verdict.count("backup named a write whose mark a cut had dropped", 1);
-                } else if matches!(ending, Ending::Failed(why) if why.contains(DATE_REFUSED)) {
+                } else if facts.has_wrong_clocks
+                    && matches!(ending, Ending::Failed(why) if why.contains(DATE_REFUSED))
+                {
                     verdict.count("import refused by a leader whose clock was behind", 1);
                 } else {
                     judge_ending("backup", ending, verdict);

@@ -23,6 +23,7 @@ pub struct Facts<'a> {
     pub snapshots_by_tag: HashMap<&'a str, HashSet<&'a str>>,
     pub lack_by_tag: HashMap<&'a str, Lack>,
     pub undeleted: HashSet<&'a str>,
+    pub has_wrong_clocks: bool,
     /// By tag, the digest of a guest's disk after a write during that backup.
     overwritten: HashMap<&'a str, &'a str>,
     /// By snapshot, its digest once a path has been erased from it.
@@ -58,6 +59,7 @@ impl<'a> Facts<'a> {
                 }
                 Event::Forgetting(ids) => facts.expired.extend(ids.iter().map(String::as_str)),
                 Event::Erasing { snapshot, digest } => _ = facts.erased.insert(snapshot, digest),
+                Event::Fault(fault) => facts.has_wrong_clocks |= fault == "WrongClocks",
                 Event::Undeleting(id) => _ = facts.undeleted.insert(id),
                 Event::Overwritten { tag, digest } => _ = facts.overwritten.insert(tag, digest),
                 _ => {}

@@ -178,6 +178,14 @@ fn a_short_run_is_excused_only_what_it_left_to_chance() {
 }
 
 #[test]
+fn a_date_may_be_refused_only_if_clocks_were_wrong() {
+    let refused = || backed_up("t", "other", Ending::Failed("in the future by the cluster's clock".into()));
+    let is_borne = |record| !judge(&[record]).violations.contains_key(&Claim::FaultsAreBorne);
+    assert!(!is_borne(vec![refused()]));
+    assert!(is_borne(vec![Event::Fault(format!("{:?}", crate::local::Fault::WrongClocks)), refused()]));
+}
+
+#[test]
 fn the_last_lines_name_what_broke() {
     let text = judge(&[with("status", &Event::Status(status(1)))]).to_string();
     let [.., claim, example, _] = Vec::from_iter(text.lines())[..] else { panic!("{text}") };

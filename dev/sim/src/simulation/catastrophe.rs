@@ -100,7 +100,7 @@ pub async fn with_backups<T>(run: &Run, story: impl Future<Output = T>) -> T {
     let ended = std::cell::Cell::new(false);
     let hosts = (0..run.hosts.len()).map(|host| keep_backing_up(run, host, || !ended.get()));
     let story = async {
-        let outcome = story.await;
+        let outcome = run.excuses.during(Box::pin(story)).await;
         ended.set(true);
         outcome
     };

@@ -17,6 +17,8 @@ const AFTERMATH: Duration = Duration::from_secs(30);
 pub struct Excuses {
     lack_of_space: Mutex<Option<Instant>>,
     evictions: Mutex<Option<Instant>>,
+    /// Of a finale in which hosts go on backing up.
+    finale: Mutex<Option<Instant>>,
 }
 
 fn extend(last: &Mutex<Option<Instant>>, end: Instant) {
@@ -36,6 +38,14 @@ impl Excuses {
     pub fn note_evictions(&self, end: Instant) {
         extend(&self.evictions, end);
     }
+
+    /// Runs a story whose faults may keep hosts from the cluster.
+    pub async fn during<T>(&self, story: impl Future<Output = T>) -> T {
+        *self.finale.lock() = Some(Instant::now() + Duration::from_secs(86_400));
+        let outcome = story.await;
+        *self.finale.lock() = Some(Instant::now());
+        outcome
+    }
 }
 
 impl Run {
@@ -48,9 +58,11 @@ impl Run {
             ErrorKind::Fenced => {
                 is_recent(&self.excuses.evictions) || self.is_beyond_the_code() || is_recovering
             }
-            // A command that has never had an answer soon gives up, since its addresses may be wrong.
+            // A command that has never had an answer soon gives up, since its addresses may be wrong. One that gives up
+            // long after the faults has no such excuse.
             ErrorKind::Unavailable => {
-                says(&["can't reach the cluster"]) || self.is_beyond_the_code() || is_recovering
+                let is_soon = Instant::now() < self.storm_ends + AFTERMATH || is_recent(&self.excuses.finale);
+                is_soon && says(&["can't reach the cluster"]) || self.is_beyond_the_code() || is_recovering
             }
             ErrorKind::NotFound | ErrorKind::Corrupt | ErrorKind::Invalid => self.is_ruined(),
             ErrorKind::Denied => is_recovering && says(&["`cairn recover`", "another ledger"]),
