@@ -46,6 +46,7 @@ pub async fn audit(run: &Run) {
     } else {
         check_that_nothing_is_lost(run).await;
         super::lameness::demand_progress(run).await;
+        Box::pin(super::journals::fail_disks_beneath(run)).await;
         until_settled(cluster).await;
     }
 

@@ -44,6 +44,13 @@ impl Store {
         Self { drive: self.drive.copy(), folder: self.folder, home: self.home.as_ref().map(Drive::copy) }
     }
 
+    /// Whether it has a shard that only its journal would keep through a power cut.
+    pub async fn rests_on_journal(&self, env: &Env) -> bool {
+        let (all, synced) = (self.copy(), Self { home: None, ..self.copy() });
+        synced.drive.roll_back(&self.drive.image());
+        synced.open(env).await.list(.., usize::MAX).len() < all.open(env).await.list(.., usize::MAX).len()
+    }
+
     /// Call it on a copy, since opening a shelf tidies it.
     pub async fn open(&self, env: &Env) -> Arc<Shelf> {
         let top = self.drive.mount();
@@ -124,6 +131,14 @@ impl Census {
             slots.extend(slot.map(|slot| (slot, *node)));
         }
         Spread { needed: shards.first().map_or(1, |shard| shard.header.code.data.into()), slots }
+    }
+
+    /// The slots of which some node has a shard.
+    pub fn slots_of(&self, object: Name) -> BTreeSet<u8> {
+        let headers = self.0.get(&object).into_iter().flatten().map(|shard| shard.header);
+        headers
+            .flat_map(|header| (0..header.code.width() as u8).filter(move |&slot| header.fits(slot)))
+            .collect()
     }
 
     /// The chunks that a pack's header lists, if all its data shards are here.

@@ -28,7 +28,7 @@ const LONGEST_GAP: Duration = Duration::from_secs(2);
 /// What the judge knows and the cluster may not.
 pub struct Judge {
     /// Reads the copies of the drives.
-    process: Process,
+    pub process: Process,
     known: Mutex<Known>,
 }
 
@@ -86,7 +86,7 @@ pub async fn watch_status(run: &Run) {
 
 impl Run {
     /// A node may commit and sweep in the very instant of a verdict, before the watch on the replicas has had its turn.
-    fn newest_ledger(&self) -> Ledger {
+    pub(super) fn newest_ledger(&self) -> Ledger {
         for replica in self.cluster.machines().iter().filter_map(Machine::replica) {
             self.judge.see(&replica.read());
         }

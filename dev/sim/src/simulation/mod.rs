@@ -10,6 +10,7 @@ mod faults;
 mod going_back;
 mod good_news;
 mod guarding;
+mod journals;
 mod lameness;
 mod mid_round;
 mod minority;

@@ -111,12 +111,13 @@ impl Run {
     /// Picks snapshots that the admin is about to forget.
     pub(super) fn doom_some(&self) -> Vec<SnapshotId> {
         let doomed = self.complete_backups().into_iter().filter(|_| self.dice.chance(0.5));
-        let forget = |index: usize| {
-            let saved = &mut self.backups.lock()[index];
-            saved.forgotten = true;
-            saved.snapshot
-        };
-        doomed.filter_map(forget).collect()
+        doomed.filter_map(|index| self.doom(index)).collect()
+    }
+
+    pub(super) fn doom(&self, index: usize) -> Option<SnapshotId> {
+        let saved = &mut self.backups.lock()[index];
+        saved.forgotten = true;
+        saved.snapshot
     }
 
     fn random_file(&self) -> u64 {
