@@ -1,177 +1,139 @@
-"""Drives the built product on a cluster formed as docs/deploy.md says. Importing it enters a scratch folder, W."""
+"""Drives the built product on a cluster formed as docs/deploy.md says. A client is named by its credential, such as `admin` or the host `h`."""
 
-import atexit
+import hashlib
+import itertools
 import json
 import os
-import signal
-import socket
+import re
+import shutil
 import subprocess
-import sys
 import tempfile
-import time
-import types
 from collections.abc import Callable, Sequence
-from typing import Any, NoReturn
+from typing import Any
 
-BIN = os.path.realpath(os.environ.get("CAIRN_BIN", "target/release/cairn"))
-W = os.path.realpath(tempfile.mkdtemp(prefix="cairn-"))
-PROCS: list[subprocess.Popen[bytes]] = []
-UNDO: list[Callable[[], object]] = []
-os.chdir(W)
-signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+from lib.case import Ended, Started, W, call, finish, put, until
 
-
-@atexit.register
-def _clean() -> None:
-    for p in PROCS:
-        if p.poll() is None:
-            p.kill()
-            p.wait()
-    for f in UNDO:
-        f()
-    os.chdir("/")
-    subprocess.run(["rm", "-rf", W])
-
-
-def argv(who: str, *a: object) -> list[str]:
-    return [BIN, "--config", f"{W}/{who}.toml", "--cache-dir", f"{W}/cache-{who}", *map(str, a)]
-
-
-class Started(subprocess.Popen[bytes]):
-    "A process whose output goes to the files o and e, and which began at the time t."
-
-    def __init__(self, cmd: Sequence[str], **k: Any) -> None:
-        self.o, self.e, self.t = tempfile.TemporaryFile(dir=W), tempfile.TemporaryFile(dir=W), time.time()
-        super().__init__(cmd, stdout=self.o, stderr=self.e, **k)
-
-
-def start(cmd: Sequence[str], **k: Any) -> Started:
-    p = Started(cmd, **k)
-    PROCS.append(p)
-    return p
-
-
-def finish(p: Started, limit: float = 300) -> types.SimpleNamespace:
-    while not (w := os.wait4(p.pid, os.WNOHANG))[0]:
-        if time.time() - p.t > limit:
-            os.kill(p.pid, 9)
-        time.sleep(0.003)
-    p.returncode = os.waitstatus_to_exitcode(w[1])
-    PROCS.remove(p)
-    p.o.seek(0)
-    p.e.seek(0)
-    r = types.SimpleNamespace(
-        rc=p.returncode,
-        out=p.o.read().decode(errors="replace"),
-        err=p.e.read().decode(errors="replace").strip(),
-        s=round(time.time() - p.t, 2),
-        cpu=round(w[2].ru_utime + w[2].ru_stime, 2),
-        mib=w[2].ru_maxrss >> 10,
-    )
-    p.o.close()
-    p.e.close()
-    try:
-        r.j = json.loads(r.out)
-    except ValueError:
-        r.j = None
-    return r
-
-
-def run(who: str, *a: object, limit: float = 300, **k: Any) -> types.SimpleNamespace:
-    return finish(start(argv(who, *a), **k), limit)
-
-
-def must(who: str, *a: object, **k: Any) -> types.SimpleNamespace:
-    r = run(who, *a, **k)
-    if r.rc:
-        print("setup failed:", a[:3], r.rc, r.err[-500:])
-        sys.exit(2)
-    return r
-
-
+BIN = os.environ["CAIRN_BIN"]
 NODE: dict[str, subprocess.Popen[bytes]] = {}
+PORTS = itertools.count(7441)
 
 
-def _addr() -> str:
-    with socket.socket() as s:
-        s.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{s.getsockname()[1]}"
+def argv(who: str, *words: object) -> list[str]:
+    return [BIN, "--config", f"{W}/{who}.toml", "--cache-dir", f"{W}/cache-{who}", *map(str, words)]
 
 
-def up(n: str, pre: Sequence[str] = ()) -> None:
-    NODE[n] = subprocess.Popen([*pre, BIN, "node", "--dir", f"{W}/{n}"], stderr=open(f"{W}/{n}.log", "a"))
-    PROCS.append(NODE[n])
+def run(who: str, *words: object, limit: float = 300, **options: Any) -> Ended:
+    return finish(Started(argv(who, *words), **options), limit)
 
 
-def down(n: str) -> None:
-    NODE[n].kill()
-    NODE[n].wait()
+def must(who: str, *words: object, **options: Any) -> Ended:
+    done = run(who, *words, **options)
+    assert done.code == 0, (words[:4], done.code, done.err[-500:])
+    return done
 
 
-def setting(n: str, line: str) -> None:
-    t = open(f"{n}/node.toml").read()
-    open(f"{n}/node.toml", "w").write(line + "\n" + t)
+def in_force(who: str, *words: object) -> Ended:
+    """For a change that protects data. With voters down it is made, and exits 3."""
+    done = run(who, *words)
+    assert done.code == 0 or (done.code == 3 and "in force" in done.err), (words[:4], done.code, done.err[-500:])
+    return done
 
 
-def add_node(n: str, domain: str | None = None, extra: str = "") -> str:
-    token = must("admin", "node", "invite", n, "--address", (a := _addr()), "--domain", domain or n).out.strip()
-    subprocess.run([BIN, "node", "join", token, "--dir", n], check=True, capture_output=True)
-    setting(n, extra)
-    up(n)
-    return a
+def new_address(ip: str = "127.0.0.1") -> str:
+    return f"{ip}:{next(PORTS)}"
+
+
+def up(name: str, under: Sequence[str] = ()) -> None:
+    NODE[name] = subprocess.Popen([*under, BIN, "node", "--dir", f"{W}/{name}"], stderr=open(f"{W}/{name}.log", "a"))
+
+
+def down(name: str) -> None:
+    NODE[name].kill()
+    NODE[name].wait()
+
+
+def setting(name: str, line: str) -> None:
+    put(f"{name}/node.toml", f"{line}\n{open(f'{name}/node.toml').read()}".encode())
+
+
+def list_disks(name: str, paths: Sequence[str]) -> None:
+    """Changes the node's line `disks` in one step."""
+    rest = re.sub(r"(?m)^disks = .*\n", "", open(f"{name}/node.toml").read())
+    put(f"{name}/node.new", f"disks = {json.dumps(paths)}\n{rest}".encode())
+    os.chmod(f"{name}/node.new", 0o600)
+    os.rename(f"{name}/node.new", f"{name}/node.toml")
+
+
+def join(name: str, address: str, *options: str) -> None:
+    call(BIN, "node", "join", in_force("admin", "node", "invite", name, "--address", address, *options).out.strip(), "--dir", name)
+
+
+def add_node(name: str, domain: str | None = None) -> None:
+    join(name, new_address(), "--domain", domain or name)
+    up(name)
+
+
+def point_at(who: str, addresses: Sequence[str]) -> None:
+    put(f"{who}.toml", re.sub(r"nodes = \[[^\]]*\]", f"nodes = {json.dumps(addresses)}", open(f"{who}.toml").read()).encode())
 
 
 def status() -> dict[str, Any]:
-    return run("admin", "--json", "status").j or {}
+    return run("admin", "--json", "status").json or {}
 
 
 def healthy(limit: float = 90) -> bool:
-    end = time.time() + limit
-    while time.time() < end:
-        if (s := status()).get("healthy") and all(n["state"] != "invited" for n in s["nodes"]):
-            return True
-        time.sleep(0.3)
-    return False
+    return bool(until(lambda: (said := status()).get("healthy") and all(node["state"] != "invited" for node in said["nodes"]), limit, 0.3))
 
 
-def cluster(count: int = 1, domain: Callable[[int], str] = lambda i: f"n{i}", extra: str = "", planned: int = 0) -> None:
-    "Nodes n0.. on loopback, formed as docs/deploy.md says, with default settings, and a host h."
-    subprocess.run(
-        [BIN, "init", "n0", "--address", (a := _addr()), "--domain", domain(0), "--nodes", str(planned or count), "--dir", "n0", "--out", "admin.toml"],
-        check=True,
-        capture_output=True,
-    )
-    setting("n0", extra)
-    up("n0")
-    every = [a] + [add_node(f"n{i}", domain(i), extra) for i in range(1, count)]
-    t = open("admin.toml").read()
-    open("admin.toml", "w").write(t.replace(f'"{a}"', json.dumps(every)[1:-1]))
-    assert healthy()
-    host("h")
+def cluster(
+    count: int = 1,
+    *options: str,
+    planned: int = 0,
+    ip: str = "127.0.0.1",
+    domain: Callable[[int], str] = lambda number: f"n{number}",
+    settings: Callable[[str], str] = lambda name: "",
+    under: Callable[[str], Sequence[str]] = lambda name: (),
+) -> None:
+    """Starts the nodes n0, n1 and so on, and enrols the host h. The `options` go to `cairn init`. `under` gives the command that runs a node."""
+    addresses = [new_address(ip) for _ in range(count)]
+    call(BIN, "init", "n0", "--address", addresses[0], "--domain", domain(0), "--nodes", planned or count, "--dir", "n0", "--out", "admin.toml", *options)
+    for number, address in enumerate(addresses):
+        name = f"n{number}"
+        if number:
+            join(name, address, "--domain", domain(number))
+        setting(name, settings(name))
+        up(name, under(name))
+    point_at("admin", addresses)
+    assert healthy(), "the cluster didn't become healthy"
+    enrol("h")
 
 
-def host(n: str) -> None:
-    must("admin", "host", "add", n, "--out", f"{n}.toml")
+def enrol(name: str) -> None:
+    must("admin", "host", "add", name, "--out", f"{name}.toml")
 
 
-def put(path: str, data: bytes) -> None:
-    os.makedirs(os.path.dirname(path), exist_ok=True)
-    f = open(path, "wb")
-    f.write(data)
-    f.close()
+def back_up(*words: object, who: str = "h") -> str:
+    return str(must(who, "--json", "backup", *words).json["snapshot"])
 
 
-def verdict(bad: object, line: str) -> NoReturn:
-    "The runner believes an exit code only if this line comes with it."
-    print(f"verdict {1 if bad else 0}: {line}")
-    sys.exit(1 if bad else 0)
+def back_up_text(who: str, text: str) -> str:
+    put("src/f", text.encode() * 100)
+    return back_up("src", who=who)
 
 
-def exit_2_on_error() -> None:
-    "An exception is then a failure of the set-up."
+def dump(path: str, snapshot: str = "latest") -> bytes:
+    return subprocess.run(argv("h", "dump", snapshot, path), capture_output=True, check=True, timeout=120).stdout
 
-    def failed(kind: type[BaseException], error: BaseException, trace: types.TracebackType | None) -> None:
-        sys.__excepthook__(kind, error, trace)
-        sys.exit(2)
 
-    sys.excepthook = failed
+def manifest(root: str) -> dict[str, bytes]:
+    paths = (f"{folder}/{name}" for folder, _, names in os.walk(root) for name in names)
+    return {os.path.relpath(path, root): hashlib.sha256(open(path, "rb").read()).digest() for path in paths}
+
+
+def restore_afresh(snapshot: str, source: str, *options: str, limit: float = 120) -> tuple[Ended, dict[str, bytes]]:
+    """Restores without a cache. Also returns the manifest of what came back of `source`."""
+    out = tempfile.mkdtemp()
+    done = finish(Started([BIN, "--config", "h.toml", "--cache-dir", f"{out}/cache", "restore", *options, snapshot, f"{out}/to"]), limit)
+    files = manifest(f"{out}/to{source}")
+    shutil.rmtree(out)
+    return done, files

@@ -1,0 +1,21 @@
+"""A MariaDB of the script's own, and the manual's job for it."""
+
+import os
+
+from lib.case import SOURCE, Started, W, attempt, call, put, wait_for
+
+
+def start_mariadb(*options: str) -> None:
+    """Also writes the manual's job to jobs.toml, and has every client use this server."""
+    put("jobs.toml", open(f"{SOURCE}/docs/run.md").read().split("# MariaDB")[1].split("```toml")[1].split("```")[0].encode())
+    own = ["--no-defaults", "--user=root", f"--datadir={W}/db", "--innodb-log-file-size=64M"]
+    call("mariadb-install-db", *own, "--skip-test-db")
+    Started(["mariadbd", *own, f"--socket={W}/db.sock", "--skip-networking", *options])
+    put("root/.my.cnf", f"[client]\nsocket={W}/db.sock\n".encode())
+    os.environ["HOME"] = f"{W}/root"
+    wait_for("MariaDB", lambda: attempt("mariadb -e 'select 1'").returncode == 0)
+    assert sql("select @@datadir").startswith(W)
+
+
+def sql(text: str) -> str:
+    return call("mariadb", "-NB", "-e", text)
