@@ -34,7 +34,7 @@ pub async fn audit(run: &Run) {
     let cluster = &run.cluster;
     tracing::info!("the audit begins");
     let holds = cluster.admin.ledger.ask(GetRetention).await.expect("P6: the ledger is back").holds;
-    // Each recovery has found the last leader's copy, or else `minority::cut_off` has demanded this hold and released it.
+    // Each finale has judged the hold that its recovery left, and released it.
     assert!(
         !holds.0.contains_key(LOST_LEDGER_HOLD),
         "a recovery holds everything, though no commit was lost"

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use cairn_core::{ErrorCode, Level, NodeId, Principal};
 use cairn_env::Env;
-use cairn_ledger::{Command, LOST_LEDGER_HOLD, LedgerClient, keeping::GetRetention};
+use cairn_ledger::{Command, LedgerClient, keeping::GetRetention};
 use cairn_node::LEDGER_FOLDER;
 use cairn_recovery::{Wish, take_over};
 use tokio::time::{sleep, timeout};
@@ -33,7 +33,7 @@ pub fn names(nodes: &[NodeId]) -> Vec<String> {
 /// not the others have replaced the ledger meanwhile.
 pub async fn cut_off(run: &Run) {
     let (dice, cluster) = (&run.dice, &run.cluster);
-    let (nodes, _) = voters_first(run).await;
+    let (nodes, voters) = voters_first(run).await;
     let (few, most) = nodes.split_at(if dice.chance(0.3) { nodes.len() / 2 } else { (nodes.len() - 1) / 2 });
     if few.is_empty() || cluster.ledger().level() < Level::FIFTH {
         return;
@@ -62,13 +62,14 @@ pub async fn cut_off(run: &Run) {
 
     net.heal();
     if is_replaced {
-        recovery::finish(run).await;
+        let was_held = recovery::finish(run).await;
+        assert!(was_held || !must_hold_all, "P7: a recovery without a catalog holds nothing");
+        assert!(
+            !was_held || few.len() > voters / 2,
+            "a recovery holds everything, though most voters took part"
+        );
     }
     if must_hold_all {
-        let admin = cluster.reconnected().admin.ledger;
-        let holds = admin.ask(GetRetention).await.expect("P6: the ledger is back").holds;
-        assert!(holds.0.contains_key(LOST_LEDGER_HOLD), "P7: a recovery without a catalog holds nothing");
-        admin.submit(Command::ReleaseHold(LOST_LEDGER_HOLD.into())).await.expect("P6: the ledger is back");
         run.note("recovery: without any catalog");
     }
     run.is_recovering.store(false, Ordering::Relaxed);

@@ -43,7 +43,10 @@ pub async fn lose_the_ledger(run: &Run) {
     if away.len() > parity {
         note_packs_out_of_reach(run, away.iter().copied().collect()).await;
     }
+    let voters = super::catastrophe::until_healthy(run).await.voters;
     let story = async {
+        let is_silent = |&&voter: &&NodeId| away.contains(&voter) || is_lost && voter != keeper;
+        let mut may_doubt = voters.iter().filter(is_silent).count() > voters.len() / 2;
         sleep(dice.up_to(SECOND)).await;
         away.iter().for_each(|&node| cluster.machine(node).process.lose_power());
         if is_lost {
@@ -66,6 +69,8 @@ pub async fn lose_the_ledger(run: &Run) {
         if !away.is_empty() && !next_away.is_empty() {
             // It joins the copies of those that have returned, and leaves others behind with a ledger of their own.
             run.note("recovery: a second, with other nodes away");
+            // The first one's ledger may still have a single voter.
+            may_doubt = true;
             next_away.iter().for_each(|&node| cluster.machine(node).process.lose_power());
             sleep(dice.up_to(SECOND * 3)).await;
             let outcome = cluster.recover(true).await;
@@ -74,7 +79,10 @@ pub async fn lose_the_ledger(run: &Run) {
             sleep(dice.up_to(SECOND * 3)).await;
             next_away.iter().for_each(|&node| cluster.restart(node));
         }
-        finish(run).await;
+        assert!(
+            !finish(run).await || may_doubt,
+            "a recovery holds everything, though no commit can be missing"
+        );
     };
     run.is_recovering.store(true, Ordering::Relaxed);
     if away.len() > parity {
@@ -142,18 +150,19 @@ async fn interrupted_run(run: &Run, anew: bool, keeper: NodeId, away: &[NodeId])
     }
 }
 
-/// Does what the command's messages ask for, until it exits 0.
-pub async fn finish(run: &Run) {
-    let mut anew = true;
+/// Does what the command's messages ask for, until it exits 0. Says whether there was a hold `lost-ledger` to release.
+pub async fn finish(run: &Run) -> bool {
+    let (mut anew, mut was_held) = (true, false);
     for _ in 0..MAX_UNDISTURBED_RUNS {
         let outcome = run.cluster.recover(anew).await;
         if outcome.is_ok() && run.cluster.ledger().holds().0.contains_key(LOST_LEDGER_HOLD) {
             let (admin, release) =
                 (run.cluster.reconnected().admin, Command::ReleaseHold(LOST_LEDGER_HOLD.into()));
             admin.ledger.submit(release).await.expect("a recovered ledger releases its hold");
+            was_held = true;
         }
         match outcome {
-            Ok(damaged) if damaged.is_empty() => return,
+            Ok(damaged) if damaged.is_empty() => return was_held,
             Ok(damaged) => {
                 // Those whose backups were never reported complete may have lost chunks to an earlier collection.
                 let promised: Vec<_> =
