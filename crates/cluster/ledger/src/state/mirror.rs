@@ -29,6 +29,9 @@ pub struct Mirroring {
     /// From level 5, how far the fill has come since.
     #[n(6)]
     pub fill: Option<super::FillStage>,
+    /// From level 6, the mirror that the cluster was made for, until its first push to any.
+    #[n(7)]
+    pub to_take_over: Option<String>,
 }
 
 /// A script may push to a new place every night.
@@ -152,6 +155,7 @@ impl Mirroring {
     }
 
     fn note_push(&mut self, time: Timestamp, url: String, outcome: Result<Pushed, String>) {
+        self.to_take_over.take_if(|_| outcome.is_ok());
         let is_another = self.url.as_ref() != Some(&url);
         // Neither a copy that was made once, nor a mistyped address, takes the place of the mirror.
         if is_another && (self.schedule.is_some() || outcome.is_err()) {
@@ -339,6 +343,13 @@ impl Ledger {
         remnant.mirroring = Mirroring { awaits_fill: true, ..Mirroring::default() };
         let inventory = Inventory { jobs: remnant.hosts.jobs.clone(), ..Inventory::default() };
         Self::succeeding(remnant, &inventory, last_writer)
+    }
+
+    /// For the first state of a cluster that awaits its fill.
+    #[must_use]
+    pub fn made_for(mut self, url: String) -> Self {
+        self.mirroring.to_take_over = (self.level() >= Level::SIXTH).then_some(url);
+        self
     }
 
     /// The mirror may have been pushed to since this cluster was made for it.
