@@ -25,6 +25,8 @@ pub struct Met {
     mounts: Mutex<Paths<Option<u64>>>,
     /// The folders that the walk has listed and found to be the tops of mounts, each with its last device.
     entered: Mutex<BTreeMap<PathBuf, u64>>,
+    /// The empty folders that stand for Btrfs subvolumes.
+    stubs: Mutex<Paths<()>>,
     /// The mount points at which the walk found only the folder beneath.
     away: Mutex<BTreeSet<PathBuf>>,
 }
@@ -38,6 +40,10 @@ struct Paths<Fact> {
 impl<Fact: Copy + Default + PartialEq> Paths<Fact> {
     fn is_full(&self) -> bool {
         self.bytes > MOST_BYTES
+    }
+
+    fn paths(&self) -> std::vec::IntoIter<PathBuf> {
+        Vec::from_iter(self.listed.keys().map(|path| OsString::from_vec(path.clone()).into())).into_iter()
     }
 
     /// Of a path that is met with two different facts, neither is kept.
@@ -85,9 +91,15 @@ impl Met {
     }
 
     pub fn mount_points(&self) -> impl Iterator<Item = PathBuf> {
-        Vec::from_iter(self.mounts.lock().listed.keys().cloned())
-            .into_iter()
-            .map(|path| OsString::from_vec(path).into())
+        self.mounts.lock().paths()
+    }
+
+    pub fn note_stub(&self, path: impl FnOnce() -> PathBuf) {
+        self.stubs.lock().add(path, ());
+    }
+
+    pub fn stubs(&self) -> impl Iterator<Item = PathBuf> {
+        self.stubs.lock().paths()
     }
 
     /// `None` if there are too many gaps to list. A mount that isn't listed is only spared by a restore.

@@ -13,6 +13,7 @@ use std::{
     sync::{Arc, OnceLock, Weak},
 };
 
+use cairn_format::tree::Entry;
 use cairn_format::tree::Xattr;
 use cairn_source::trust::Ground;
 use cairn_sys::{Mounts, open_beneath};
@@ -57,6 +58,9 @@ pub struct Folder {
     pub is_mount_root: bool,
     /// See [`Folder::view`]. It is set as soon as the folder is open.
     pub view: OnceLock<u64>,
+    /// The top of the server's Btrfs subvolume that it lies in, if any. Each has its own inode numbers, but a share shows
+    /// them all on one device.
+    pub served_subvolume: OnceLock<PathHash>,
     /// Whether a folder in it may have been swapped for one with the same stamp, so that this look must list them all.
     pub doubts_stamps: OnceLock<bool>,
     /// Whether everyone on this host may reach what is in it. It is set once its ACL has been read.
@@ -116,6 +120,7 @@ impl Folder {
             status,
             is_mount_root,
             view: OnceLock::new(),
+            served_subvolume: OnceLock::new(),
             doubts_stamps: OnceLock::new(),
             public: OnceLock::new(),
             public_before: OnceLock::new(),
@@ -242,6 +247,14 @@ impl Folder {
     /// A bind mount or a named symlink can show a folder a second time. Each showing has a number of its own.
     pub fn view(&self) -> u64 {
         self.view.get().copied().unwrap_or_default()
+    }
+
+    /// Keeps a file of this folder from being restored as another name of its clone in another [subvolume](Self::served_subvolume).
+    pub fn tell_from_clones(&self, mut entry: Entry) -> Entry {
+        if let (Some(link), Some(PathHash(top))) = (&mut entry.hard_link, self.served_subvolume.get()) {
+            link.device ^= u64::from_le_bytes(*top.first_chunk().expect("it has 16 bytes"));
+        }
+        entry
     }
 
     pub fn name(&self) -> &[u8] {

@@ -144,3 +144,15 @@ fn a_listed_symlink_is_saved_as_one_with_and_without_snapshots() -> Result<()> {
     assert_eq!(host.tree_after(&format!("{job}\nsnapshot = true"), 0)?, live);
     Ok(())
 }
+
+#[test]
+fn a_nested_subvolume_that_a_rollback_leaves_empty_is_a_loss() -> Result<()> {
+    let Some(host) = Host::as_root_with("mkfs.btrfs")? else { return Ok(()) };
+    host.mount("btrfs")?;
+    host.sh("cd disk; btrfs subvolume create srv; btrfs subvolume create srv/db; seq 99 >srv/page; echo row >srv/db/table")?;
+    host.write_jobs("[[job]]\nname = 'srv'\npaths = ['$W/disk/srv']")?;
+    host.run(&[], 0)?;
+    host.sh("cd disk; mv srv broken; btrfs subvolume snapshot broken srv")?;
+    assert_eq!(host.run(&[], 0)?[0]["backup"]["emptied"][0], crate::text(&host.path("disk/srv/db")));
+    Ok(())
+}

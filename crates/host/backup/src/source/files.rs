@@ -92,8 +92,10 @@ impl Files {
         if self.mounts.has_servers() && Limits::read(MOST_TASKS).spare_threads < MOST_TASKS {
             self.mounts.ask_ahead(|point| self.leads_into(point));
         }
-        let own_cache =
-            cache_folder.and_then(|folder| folder.metadata().ok()).map(|own| (own.dev(), own.ino()));
+        let own_cache = cache_folder.and_then(|folder| {
+            let (own, real) = (folder.metadata().ok()?, folder.canonicalize().unwrap_or(folder.into()));
+            Some(((own.dev(), own.ino()), real.file_name()?.as_bytes().into()))
+        });
         let scope = self.scope(own_cache);
         stages.reader.thin_images.inherit(&self.thin_images.lock());
         let walked = walk::walk(stages, &scope, cores)?;
@@ -107,6 +109,8 @@ impl Files {
             };
             *self.thin_images.lock() =
                 stages.reader.thin_images.judge(is_saved, &self.ways, &self.mounts, stages.report);
+            // A rollback leaves these in the places of nested subvolumes.
+            self.met.stubs().for_each(|path| survey.add_part(path));
             super::conclude(&walked, stages, survey)?;
         }
         Ok(walked.root)
@@ -291,7 +295,7 @@ impl Files {
         lasting.map(|(point, _)| point).filter(is_late).cloned().collect()
     }
 
-    fn scope(&self, own_cache: Option<(u64, u64)>) -> Scope<'_> {
+    fn scope(&self, own_cache: Option<((u64, u64), Vec<u8>)>) -> Scope<'_> {
         Scope {
             selection: &self.selection,
             filter: &self.filter,

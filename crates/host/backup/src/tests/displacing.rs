@@ -428,3 +428,37 @@ fn the_wait_for_a_lease_ends_when_a_fifo_takes_the_files_name() {
     let flaws = flaws.recv_timeout(Duration::from_secs(40)).unwrap();
     assert!(flaws.len() == 1 && flaws[0].contains("another kind of file"), "{flaws:?}");
 }
+
+#[test]
+fn a_file_that_leaves_its_inode_number_to_its_successor_is_followed() {
+    // A large file is opened only after all the names of its folder have been seen.
+    for (bait, len) in [("bait", 100), ("zait", 1 << 20)] {
+        let Some(mut rig) = Rig::with("mkfs.ext4") else { return };
+        rig.run(&format!(
+            "mkfs.ext4 image 32M; mount image $M; cd $M; rmdir lost+found; mkdir a z; echo x >z/{bait}"
+        ));
+        rig.host.write("z/dump", noise(1, len));
+        let top = rig.host.path("");
+        at_step(&mut rig.host, 0, &top, "cp z/dump a; rm z/dump; echo next >z/dump");
+        assert_eq!(rig.host.back_up().flaws, [""; 0]);
+        rig.host.assert_saved();
+    }
+}
+
+#[test]
+fn a_named_file_that_is_rotated_to_another_named_path_is_saved() {
+    // The second time, that happens in a recheck.
+    for step in [1, 3] {
+        let (mut host, names) = (Host::new(), ["log.1", "log.2", "log.now"]);
+        names.iter().for_each(|name| host.write(name, name));
+        let top = host.path("");
+        at_each_step(&mut host, move |now| match now {
+            _ if now == step => change_by(&top, "mv log.now log.1; echo next >log.now"),
+            1 => change_by(&top, "touch other log.now; echo >>log.2"),
+            2 if step == 3 => change_by(&top, "echo >>log.2"),
+            _ => {}
+        });
+        assert_eq!(host.back_up_only(&names, Filter::default()).flaws, [""; 0]);
+        assert!(saved_marks(&host).contains(&"log.now".into()), "{step}");
+    }
+}

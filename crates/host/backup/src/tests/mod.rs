@@ -22,6 +22,7 @@ mod settling;
 mod shapes;
 mod share;
 mod spot_checks;
+mod subvolumes;
 mod trusting;
 mod two_reads;
 mod unchanged;

@@ -19,6 +19,8 @@ pub struct Server {
     pub valid_for: Duration,
     /// If not, the mtime stands in, as over SFTP.
     pub has_ctimes: bool,
+    /// Whether `stat` gives the numbers that the files have on the server, as over NFS.
+    pub has_real_numbers: bool,
     /// A folder's time, as if all its changes fell within one second of a clock that is wrong.
     pub folders_second: Seconds,
     /// How far the server's clock is ahead of ours.
@@ -42,6 +44,7 @@ impl Server {
         Self {
             valid_for,
             has_ctimes: true,
+            has_real_numbers: false,
             folders_second: Box::new(|_| None),
             lead: Duration::ZERO,
             unanswered: Arc::default(),
@@ -115,6 +118,10 @@ impl Filesystem for Server {
 
     fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         match self.attributes(self.path(inode)).filter(|found| found.ino == inode) {
+            Some(found) if self.has_real_numbers => {
+                let ino = self.path(inode).symlink_metadata().map_or(inode, |real| INodeNo(real.ino()));
+                reply.attr(&self.valid_for, &FileAttr { ino, ..found })
+            }
             Some(found) => reply.attr(&self.valid_for, &found),
             None => reply.error(Errno::ENOENT),
         }

@@ -64,6 +64,11 @@ impl<'a> Worker<'_, 'a> {
                 && let Sight::Seen(seen) = self.see(site, name, hint)
                 && old.differs_from(&seen.status)
             {
+                if seen.standing.is_named()
+                    && !old.is(folder, site.directory, &seen.status, self.moves.pass_start)
+                {
+                    self.moves.note_named_file_replaced();
+                }
                 return self.read_again(site, old, seen);
             }
             return Verdict::Settled(Some(old.entry));

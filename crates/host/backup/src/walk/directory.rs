@@ -165,9 +165,19 @@ impl<'a> Worker<'_, 'a> {
         }
         let is_link = standing.follows_symlink
             && Status::at(directory.as_fd(), name, false).is_ok_and(|it| it.file_type == FileType::Symlink);
-        let is_new_view = is_mount || is_link || standing.stand_in().is_some();
-        folder.view.get_or_init(|| if is_new_view { self.moves.place_of(folder) } else { above.view() });
         let (device, has_server) = (folder.status.device, folder.ground().has_foreign_clock());
+        let is_served_subvolume = has_server && folder.status.stamp.inode == sight::SUBVOLUME_INODES[0];
+        let inherited = above.served_subvolume.get().copied().filter(|_| !is_mount);
+        if let Some(top) = (is_served_subvolume && !is_mount).then_some(folder.path_hash).or(inherited) {
+            folder.served_subvolume.get_or_init(|| top);
+        }
+        if standing.is_wanted
+            && sight::is_subvolume_stub(folder.descriptor()?.as_fd(), folder.status.stamp.inode)
+        {
+            self.scope.met.note_stub(|| folder.path());
+        }
+        let is_new_view = is_mount || is_link || standing.stand_in().is_some() || is_served_subvolume;
+        folder.view.get_or_init(|| if is_new_view { self.moves.place_of(folder) } else { above.view() });
         let is_border = is_mount || device != above.status.device;
         if is_border {
             self.scope.met.note_entered(folder.path(), device);
@@ -410,7 +420,7 @@ impl<'a> Worker<'_, 'a> {
                 // The stamps differ only in an import, whose unchanged listings would otherwise be sent again.
                 let kept =
                     |old: Entry| Entry { stamp: old.stamp, ..status.entry(name, old.kind, old.xattrs, true) };
-                run.push(old.map(|old| kept(old).with_link_digest(digest)));
+                run.push(old.map(|old| site.folder.tell_from_clones(kept(old).with_link_digest(digest))));
             } else {
                 jobs.extend(self.read(site, name, seen, (old, similar), run));
             }

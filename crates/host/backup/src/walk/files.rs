@@ -17,6 +17,7 @@ use rustix::io::Errno;
 use super::{
     found::Found,
     job::{BigFile, Job, Sections, Slot},
+    moment::{Birth, Moment},
     worker::Worker,
 };
 use crate::{
@@ -57,7 +58,7 @@ impl<'a> Worker<'_, 'a> {
             self.moves.note_escape(&folder, &name, status.stamp.inode);
             return None;
         }
-        let entry = status.entry(name, kind, xattrs, stamped);
+        let entry = folder.tell_from_clones(status.entry(name, kind, xattrs, stamped));
         self.note_saved(&folder, &status, &entry);
         Some(entry)
     }
@@ -94,7 +95,7 @@ impl<'a> Worker<'_, 'a> {
         archives::note(self.stages, name, versions, || folder.path_of(name));
         self.stages.report.count(1, entry.size().saturating_sub(counted_bytes));
         self.note_saved(folder, file.status(), &entry);
-        Some(entry)
+        Some(folder.tell_from_clones(entry))
     }
 
     /// For a file that failed once it was open. A server may know nothing more of one that has been removed or renamed, and
@@ -123,7 +124,7 @@ impl<'a> Worker<'_, 'a> {
         let entry = (!standing.follows_symlink).then(|| self.readings.take(folder, name, status))??;
         self.stages.report.count(1, entry.size());
         self.note_saved(folder, status, &entry);
-        Some(entry)
+        Some(folder.tell_from_clones(entry))
     }
 
     fn open_file(&self, found: &Found) -> Option<OpenFile<'a>> {
@@ -142,6 +143,14 @@ impl<'a> Worker<'_, 'a> {
         self.stages.report.observer.counters().gauges.note_opened(status, found.old.as_ref());
         if file.status().stamp.inode != status.stamp.inode {
             self.moves.note_escape(folder, name, status.stamp.inode);
+        } else if file.status().stamp != status.stamp
+            && !folder.ground().has_foreign_clock()
+            && let Ok(directory) = folder.descriptor()
+            && Moment::at(status.stamp.ctime).birth_of(directory.as_fd(), name) != Birth::Before
+            && Status::of(directory.as_fd()).is_ok_and(|now| now.stamp != folder.status.stamp)
+        {
+            // It may only have got the number of the file that was seen.
+            self.moves.note_disturbed(folder);
         }
         Some(file)
     }

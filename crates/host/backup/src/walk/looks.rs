@@ -61,6 +61,8 @@ pub struct Outcome {
     pub has_fugitive: bool,
     /// No sweep so far is known to have missed nothing.
     pub is_in_doubt: bool,
+    /// The recheck has given up a named file, which may have moved to another. Only a recheck looks at those again.
+    pub owes_recheck: bool,
     /// Some file awaits a [`Look::Finish`].
     pub has_successors: bool,
 }
@@ -97,7 +99,8 @@ pub struct Schedule {
 impl Schedule {
     pub fn after(&mut self, look: Look, outcome: Outcome) -> Next {
         self.has_rechecked = (look == Look::Recheck || self.has_rechecked && !outcome.had_setback)
-            && !outcome.found_change_on_server;
+            && !outcome.found_change_on_server
+            && !outcome.owes_recheck;
         if outcome.had_setback {
             *self = Self { setbacks: self.setbacks, has_rechecked: self.has_rechecked, ..Self::default() };
             return self.search_again();

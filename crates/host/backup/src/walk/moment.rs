@@ -1,6 +1,10 @@
 //! Compares the times of files with the start of a pass or of a look.
 
-use std::{os::fd::BorrowedFd, thread, time::Duration};
+use std::{
+    os::fd::BorrowedFd,
+    thread,
+    time::{Duration, Instant},
+};
 
 use cairn_format::tree::Time;
 use cairn_source::{inspect, trust::FileSystem};
@@ -14,6 +18,8 @@ pub struct Moment {
     exact: Time,
     /// By the clock that stamps files, which lags by up to a tick.
     tick: Time,
+    /// By a clock that nobody sets.
+    steady: Option<Instant>,
 }
 
 impl Moment {
@@ -21,11 +27,11 @@ impl Moment {
         let [tick, exact] = [ClockId::RealtimeCoarse, ClockId::Realtime]
             .map(clock_gettime)
             .map(|now| Time { seconds: now.tv_sec, nanoseconds: now.tv_nsec as u32 });
-        Self { exact, tick }
+        Self { exact, tick, steady: Some(Instant::now()) }
     }
 
     pub fn at(time: Time) -> Self {
-        Self { exact: time, tick: time }
+        Self { exact: time, tick: time, steady: None }
     }
 
     pub fn time(self) -> Time {
@@ -40,6 +46,26 @@ impl Moment {
         {
             thread::sleep(Duration::from_millis(1));
         }
+    }
+
+    /// If the clock has been set back since this moment: a time before it, by the clock as it runs now.
+    pub fn after_step_back(self) -> Option<Time> {
+        // In this order, a delay between the two readings only makes the wall clock seem ahead.
+        let (passed, now) = (self.steady?.elapsed(), Self::now());
+        let millis = |time: Time| i128::from(time.seconds) * 1000 + i128::from(time.nanoseconds / 1_000_000);
+        let is_behind = millis(now.exact) - millis(self.exact) + 1 < passed.as_millis() as i128;
+        is_behind.then(|| Time { seconds: now.tick.seconds - passed.as_secs() as i64 - 1, nanoseconds: 0 })
+    }
+
+    /// Widens [`Self::may_precede`]. What counts as born after this moment stays the same.
+    pub fn count_changes_from(&mut self, time: Time) {
+        self.tick = self.tick.min(time);
+    }
+
+    #[cfg(test)]
+    pub fn before_step_back(mut self, seconds: i64) -> Self {
+        [&mut self.exact, &mut self.tick].into_iter().for_each(|time| time.seconds += seconds);
+        self
     }
 
     /// Whether a change after this moment could have left `ctime`. FAT rounds it down by up to two seconds.

@@ -150,7 +150,14 @@ impl Moves {
     }
 
     pub fn end_look(&mut self, patterns: Option<&Patterns>) {
-        let departures = &mut self.state.get_mut().departures;
+        let State { departures, outcome, .. } = self.state.get_mut();
+        if let Some(start) = self.look_start.after_step_back() {
+            // The changes since the step seem older than the look, and may seem older than the pass.
+            self.pass_start.count_changes_from(start);
+            (outcome.was_disturbed, outcome.was_disturbed_locally, *self.watches_all.get_mut()) =
+                (true, true, true);
+            departures.note_disturbed(None);
+        }
         departures.end_look();
         patterns.inspect(|patterns| departures.excuse_excluded_folders(patterns));
     }
@@ -519,6 +526,11 @@ impl Moves {
         above.chain([self.place(folder, name)]).for_each(|place| successors.set(place, ()));
     }
 
+    /// Only once, since a file may be replaced all the time.
+    pub fn note_named_file_replaced(&self) {
+        self.state.lock().outcome.owes_recheck |= self.rechecks == 1;
+    }
+
     pub fn leads_to_successor(&self, folder: &Folder, name: &[u8]) -> bool {
         let successors = &self.state.lock().successors;
         successors.has_overflowed || successors.rows.contains_key(&self.place(folder, name))
@@ -621,4 +633,15 @@ fn a_servers_folder_is_compared_with_itself_and_not_with_our_clock() {
     assert!(!has_changed(&moves, &before) && has_changed(&moves, &after));
     moves.note_listed(&after, true, true);
     assert!(moves.outcome().was_disturbed && !has_changed(&moves, &after));
+}
+
+#[test]
+fn a_look_proves_nothing_if_the_clock_was_set_back_during_it() {
+    let mut moves = Moves::new(None);
+    moves.end_look(None);
+    assert!(!moves.outcome().was_disturbed);
+    let start = Moment::now().before_step_back(60);
+    (moves.pass_start, moves.look_start) = (start, start);
+    moves.end_look(None);
+    assert!(moves.outcome().was_disturbed && moves.may_have_moved(Moment::now().time()));
 }

@@ -20,8 +20,8 @@ pub struct Scope<'a> {
     pub filter: &'a Filter,
     pub mounts: &'a Mounts,
     pub met: &'a Met,
-    /// The identity of the cache's folder, which changes during every backup and holds keys.
-    pub own_cache: Option<(u64, u64)>,
+    /// The identity and the name of the cache's folder, which changes during every backup and holds keys.
+    pub own_cache: Option<((u64, u64), Vec<u8>)>,
 }
 
 /// Where a name stands to the paths asked for.

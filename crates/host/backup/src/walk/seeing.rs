@@ -1,9 +1,14 @@
 //! What a worker does with the first sight of a name.
 
+use std::io;
+
 use cairn_format::tree::{DirectoryBuilder, Entry, Kind, Time};
 use cairn_source::inspect::Status;
+use rustix::fs::FileType;
 
 use super::{
+    looks::Look,
+    moment::{Birth, Moment},
     names::Hint,
     sight::{Seen, Sight, Site},
     worker::Worker,
@@ -13,14 +18,11 @@ impl<'a> Worker<'_, 'a> {
     pub fn see(&self, site: &Site<'_, 'a>, name: &[u8], hint: Hint) -> Sight<'a> {
         let _subject = self.attend(site.folder, name);
         let sight = self.scope.see(site, name, hint).and_then(|sight| {
-            // An overlay may list other inodes than its files have, so the folder must have changed too.
             // A server's folder is compared with itself by the next look anyway.
             if let Sight::Seen(Seen { status, standing }) = &sight
-                && hint.inode != 0
                 && standing.stand_in().is_none()
-                && hint.inode != status.stamp.inode
                 && !site.folder.ground().has_foreign_clock()
-                && Status::of(site.directory)?.stamp != site.folder.status.stamp
+                && self.may_have_replaced_another(site, name, hint, status)?
             {
                 self.moves.note_disturbed(site.folder);
             }
@@ -32,6 +34,29 @@ impl<'a> Worker<'_, 'a> {
                 false => Sight::Gone,
             }
         })
+    }
+
+    /// Whether the file that has `status` may have taken this name from one that has yet to be saved.
+    fn may_have_replaced_another(
+        &self,
+        site: &Site,
+        name: &[u8],
+        hint: Hint,
+        status: &Status,
+    ) -> io::Result<bool> {
+        let (listed, is_fresh) = (site.folder.status.stamp, self.moves.may_have_moved(status.stamp.ctime));
+        if !site.standing.is_wanted {
+            // No listing tells what a named file was when the pass began.
+            let is_doubted =
+                self.moves.look == Look::First && status.file_type == FileType::RegularFile && is_fresh;
+            return Ok(is_doubted && self.moves.may_have_moved(Status::of(site.directory)?.stamp.ctime));
+        }
+        // A new file may get the number of the one that has just gone.
+        let is_new = || is_fresh && Moment::at(listed.ctime).birth_of(site.directory, name) != Birth::Before;
+        // An overlay may list other inodes than its files have, so the folder must have changed too.
+        Ok(hint.inode != 0
+            && (hint.inode != status.stamp.inode || is_new())
+            && Status::of(site.directory)?.stamp != listed)
     }
 
     /// The empty folder that stands for a mount which isn't entered.

@@ -27,7 +27,7 @@ use cairn_source::{
 
 const BTRFS_MAGIC: u32 = 0x9123_683e;
 /// The inode of a subvolume's root, and that of the empty folder which stands for one in a snapshot.
-const SUBVOLUME_INODES: [u64; 2] = [256, 2];
+pub const SUBVOLUME_INODES: [u64; 2] = [256, 2];
 /// The name and the inode of the folder in which ZFS shows a dataset's snapshots, also over NFS. Each is mounted only once
 /// it is opened, so the table of mounts can't keep a backup out.
 const ZFS_SNAPSHOTS: (&[u8], u64) = (b".zfs", (1 << 48) - 1);
@@ -171,7 +171,13 @@ impl<'a> Scope<'a> {
             status => status?,
         };
         let is_folder = status.file_type == FileType::Directory;
-        let is_own = self.own_cache == Some(status.identity())
+        // A server may give many files one number.
+        let is_own_cache = |(identity, own_name): &((u64, u64), Vec<u8>)| {
+            is_folder
+                && *identity == status.identity()
+                && (own_name == name || !site.folder.ground().has_foreign_clock())
+        };
+        let is_own = self.own_cache.as_ref().is_some_and(is_own_cache)
             || is_cairns_own(site.directory, name, status.file_type)
             || (name, status.stamp.inode) == ZFS_SNAPSHOTS
             || is_folder && !site.standing.is_named() && is_part_of_mirror(site.directory, name);
