@@ -22,7 +22,7 @@ pub struct Totals {
 /// A fall to under one part in this many is a loss. Logs that are rotated and compressed fall less far.
 pub const STEEP_FALL: u64 = 4;
 /// Fewer files than this come and go as a matter of course.
-const FEW_FILES: u64 = 16;
+pub const FEW_FILES: u64 = 16;
 
 impl Totals {
     /// Whether these totals are nothing, or far below `earlier`.

@@ -174,3 +174,22 @@ fn find_gives_each_version_of_a_file_and_the_snapshots_that_have_it() -> Result<
     expect_refusal(&web, "find report.pdf --host db", "only its own")?;
     expect_refusal(&web, "find report.pdf --job none", "no snapshot")
 }
+
+#[test]
+fn a_rescued_hosts_first_rules_begin_as_the_fleets() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, file) = (cluster.admin(), cluster.path("file"));
+    fs::write(&file, "text")?;
+    cluster.host("web")?.snapshot(&file)?;
+    for command in [
+        "policy set --keep-last 10",
+        "host remove web --yes",
+        "undelete --host web",
+        "policy set --host web --keep-yearly 7",
+    ] {
+        ask(admin, command)?;
+    }
+    let shown = admin.run(&["policy"])?.ok()?.stdout;
+    assert!(shown.contains("host web: 10 last, 7 yearly"), "{shown}");
+    Ok(())
+}

@@ -1,11 +1,12 @@
 //! The handlers of [`cairn_ledger::admission`].
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{Principal, Result, Timestamp};
 use cairn_ledger::{
-    Command, Ledger, Writer,
+    Command, Ledger, Retention, Writer,
     admission::{Activity, AskTurn, ListRunning, ReportActivity, Running, StopBackups, Turn, WaitsFor},
+    keeping::GetRetention,
     messages::{Heartbeat, Pulse},
     queries::host_meant,
 };
@@ -49,6 +50,19 @@ impl LedgerService {
         let slack = ledger.settings().heartbeat_interval() * HEARTBEATS_OF_SLACK;
         let places = places(&ledger, self.env.wall_clock());
         self.liveness.lock().queue.ask((host, request.nonce), parent, request.waited, places, slack)
+    }
+
+    /// The ledger doesn't know who waits in the queue, and the queue doesn't know for which series.
+    pub(crate) async fn get_retention(
+        self: Arc<Self>,
+        peer: Principal,
+        request: GetRetention,
+    ) -> Result<Retention> {
+        let waiting =
+            BTreeSet::from_iter(self.liveness.lock().queue.in_order().iter().map(|&(host, _)| host));
+        let mut retention = self.query(peer, request).await?;
+        retention.silent.retain(|(host, _)| !waiting.contains(host));
+        Ok(retention)
     }
 
     pub(crate) async fn report_activity(

@@ -2,9 +2,9 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use cairn_core::{Build, ErrorKind, Position, Principal, Result, ensure, error};
+use cairn_core::{Build, Epoch, ErrorKind, Position, Principal, Result, SnapshotId, ensure, error};
 use cairn_ledger::{
-    Command, Outcome, Proposal,
+    Command, Ledger, Outcome, Proposal,
     changes::{Change, GetTicket, Ticket},
     messages::Submitted,
     policy,
@@ -34,13 +34,39 @@ struct Tickets {
     /// The tickets below this may have been used, and their answers dropped.
     first_remembered: u64,
     answers: VecDeque<(Principal, u64, Result<Outcome>)>,
+    /// As it was when the current tickets were issued.
+    damage: Damage,
+}
+
+/// What is known of lost data. An expiry goes by that too, but the commands that change it take no ticket.
+#[derive(Default, PartialEq)]
+struct Damage {
+    last_loss: Epoch,
+    assessed_loss: Epoch,
+    /// Those that are damaged, and then those that are unverified.
+    snapshots: [Vec<SnapshotId>; 2],
+}
+
+impl Damage {
+    fn of(ledger: &Ledger) -> Self {
+        let all = ledger.snapshots();
+        let snapshots = [all.damaged().iter().copied().collect(), all.unverified().map(|it| it.id).collect()];
+        Self { last_loss: all.last_loss(), assessed_loss: all.assessed_loss(), snapshots }
+    }
 }
 
 impl Tickets {
-    fn issue(&mut self, term: Term) -> Ticket {
+    fn note(&mut self, damage: Damage) {
+        if damage != self.damage {
+            (self.damage, self.first_current) = (damage, self.next);
+        }
+    }
+
+    fn issue(&mut self, term: Term, damage: Damage) -> Ticket {
         if term > self.term {
             *self = Self { term, ..Self::default() };
         }
+        self.note(damage);
         self.next += 1;
         Ticket { term, number: self.next - 1 }
     }
@@ -72,7 +98,8 @@ impl Tickets {
 impl LedgerService {
     pub(crate) async fn get_ticket(self: Arc<Self>, _: Principal, _: GetTicket) -> Result<Ticket> {
         let term = self.status().leading.ok_or_else(deposed)?;
-        Ok(self.changes.tickets.lock().issue(term))
+        let damage = self.read_copy(Damage::of).await;
+        Ok(self.changes.tickets.lock().issue(term, damage))
     }
 
     pub(crate) async fn change(
@@ -107,6 +134,10 @@ impl LedgerService {
         // A leader has applied all that earlier terms will ever commit.
         if let Some(outcome) = self.replica.read().outcome_of_ticket(peer, ticket)? {
             return Ok(Some(Ok(outcome)));
+        }
+        if rests_on_reading {
+            let damage = self.read_copy(Damage::of).await;
+            self.changes.tickets.lock().note(damage);
         }
         {
             let tickets = self.changes.tickets.lock();

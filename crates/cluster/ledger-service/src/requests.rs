@@ -96,7 +96,7 @@ impl LedgerService {
         self.on_leader(router, Self::query::<cairn_ledger::versions::ListVersions>);
         self.on_leader(router, Self::query::<cairn_ledger::versions::ListOpenBackups>);
         self.on_leader(router, Self::query::<GetAudit>);
-        self.on_leader(router, Self::query::<cairn_ledger::keeping::GetRetention>);
+        self.on_leader(router, Self::get_retention);
         self.on_leader(router, Self::query::<cairn_ledger::keeping::GetUsage>);
         self.on_leader(router, Self::get_lock);
     }
@@ -237,7 +237,7 @@ impl LedgerService {
         last.get_or_insert_with(|| (map.version, MapPieces::of(map.clone()).into())).1.clone()
     }
 
-    async fn query<Q: Query>(self: Arc<Self>, peer: Principal, query: Q) -> Result<Q::Reply> {
+    pub(crate) async fn query<Q: Query>(self: Arc<Self>, peer: Principal, query: Q) -> Result<Q::Reply> {
         self.raft.confirm().await?;
         self.read_copy(move |ledger| query.answer(ledger, peer)).await
     }

@@ -114,8 +114,24 @@ impl Ledger {
             failed: job.and_then(Job::failure),
             is_mixed,
             is_incomplete: is_mixed || newest.is_some_and(lacks_something),
-            is_old: newest.is_some() && job.is_some_and(|job| job.is_overdue(age.now, age.old_after)),
+            is_old: newest.zip(job).is_some_and(|((newest, _), job)| {
+                job.is_overdue(age.now, age.old_after) && !self.runs_apart(newest, job, age)
+            }),
         }
+    }
+
+    /// Whether a job that seems overdue is on time by the series of one run each, which it may get until hosts write level 5.
+    fn runs_apart(&self, newest: &Snapshot, job: &Job, age: Age) -> bool {
+        let is_on_time = |(source, other): (SourceId, &Job)| {
+            let (own, [run]) = (job.runs.last()?, &other.runs[..]) else { return None };
+            let is_apart =
+                other.name == job.name && self.snapshots().newest(newest.host, source)?.record.version() < 5;
+            let as_late = Timestamp(own.time.0.saturating_add(age.now.0.saturating_sub(run.time.0)));
+            Some(is_apart && !job.is_overdue(as_late, age.old_after))
+        };
+        job.name.is_some()
+            && newest.record.version() < 5
+            && self.hosts().jobs().of_host(newest.host).any(|other| is_on_time(other) == Some(true))
     }
 }
 
@@ -160,10 +176,12 @@ impl Query for ListJobs {
 }
 
 /// What a backup needs of one of its host's series, oldest first: the newest snapshot, and before it the newest in
-/// which nothing was emptied, if that is another.
+/// which nothing was emptied, and the last ones that it may not have seen.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetSeries(pub SourceId);
 leader_rpc!(GetSeries, "ledger.series", Writers, Vec<Snapshot>);
+
+const MOST_OVERLAPPING_RUNS: usize = 3;
 
 impl Query for GetSeries {
     fn answer(&self, ledger: &Ledger, peer: Principal) -> Result<Self::Reply> {
@@ -173,7 +191,18 @@ impl Query for GetSeries {
         let is_emptied =
             |it: &Snapshot| it.public().emptied_paths > 0 || it.record.version() == 1 && it.bytes == 0;
         let full = series.iter().rfind(|snapshot| !is_emptied(snapshot));
-        let mut found: Vec<_> = full.into_iter().chain(series.last()).copied().cloned().collect();
+        let with = series.last().and_then(|last| last.public().comparison).map(|comparison| comparison.with);
+        let parent = series.iter().find(|snapshot| Some(snapshot.record.writer) == with);
+        let mut unseen = Vec::from_iter(
+            series
+                .iter()
+                .filter(|it| with.is_some() && parent.is_none_or(|parent| it.committed > parent.committed)),
+        );
+        unseen.sort_by_key(|snapshot| std::cmp::Reverse(snapshot.committed));
+        unseen.truncate(MOST_OVERLAPPING_RUNS);
+        let mut found: Vec<_> =
+            full.into_iter().chain(unseen).chain(series.last()).copied().cloned().collect();
+        found.sort_by_cached_key(|snapshot| snapshot.record.precedence());
         found.dedup_by_key(|snapshot| snapshot.id);
         Ok(found)
     }

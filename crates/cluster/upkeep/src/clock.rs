@@ -1,6 +1,8 @@
 //! The time that policy goes by. No promise depends on it, but one wrong clock shouldn't decide what expires.
 
-use cairn_core::{Result, Timestamp, error};
+use std::collections::BTreeMap;
+
+use cairn_core::{Result, Timestamp, ensure};
 use cairn_env::rpc;
 use cairn_ledger::LedgerClient;
 use futures::future::join_all;
@@ -13,14 +15,25 @@ const CLOCKS_ASKED: usize = 5;
 pub struct ReadClock;
 rpc!(ReadClock, "collect.clock", Monitors, Timestamp);
 
-/// The median of a few nodes' wall clocks.
+/// The median of a few nodes' wall clocks, from as many failure domains as there are. It fails if too few answer.
 pub async fn agreed_time(ledger: &LedgerClient) -> Result<Timestamp> {
     let map = ledger.refresh_map().await?;
-    let nodes = map.members().filter(|node| node.up).take(CLOCKS_ASKED);
-    let readings =
-        nodes.map(|node| async move { ledger.env().call(&node.endpoint(), &ReadClock).await.ok() });
-    let mut times: Vec<_> = join_all(readings.collect::<Vec<_>>()).await.into_iter().flatten().collect();
+    let mut taken = BTreeMap::<_, usize>::new();
+    let mut nodes = Vec::from_iter(map.members().filter(|node| node.up).map(|node| {
+        (*taken.entry(&node.spec.domain).and_modify(|count| *count += 1).or_default(), node.endpoint())
+    }));
+    nodes.sort_by_key(|&(rank, _)| rank);
+    let (wanted, mut unasked, mut times) = (nodes.len().min(CLOCKS_ASKED), nodes.into_iter(), Vec::new());
+    while times.len() < wanted && unasked.len() > 0 {
+        let read = |(_, node)| async move { ledger.env().call(&node, &ReadClock).await.ok() };
+        let readings = Vec::from_iter(unasked.by_ref().take(wanted - times.len()).map(read));
+        times.extend(join_all(readings).await.into_iter().flatten());
+    }
+    ensure!(
+        times.len() >= wanted.div_ceil(2).max(1),
+        Unavailable,
+        "too few nodes tell the time; see `cairn status`"
+    );
     times.sort();
-    let median = times.get(times.len().saturating_sub(1) / 2);
-    median.copied().ok_or_else(|| error!(Unavailable, "no node tells the time; see `cairn status`"))
+    Ok(times[(times.len() - 1) / 2])
 }

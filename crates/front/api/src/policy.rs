@@ -221,7 +221,14 @@ async fn plan_set(
     let (mut policy, mut can_expire, mut new_rules) = (stored, false, Vec::new());
     for (scope, base) in whose.scopes(call).await? {
         let old = before.rules_for(base);
-        let new = Rules { end_after: end_after.unwrap_or(old.end_after), ..rules.over(old.clone()) };
+        // A host whose removal was taken back has no rules. Its first ones begin as the fleet's, like any host's.
+        let are_first = *old == Rules::default() && rules.over(old.clone()).has_keep_rule();
+        let start = if are_first && !before.rules_for(base.host().map_or(base, Scope::Host)).has_keep_rule() {
+            &before.fleet
+        } else {
+            old
+        };
+        let new = Rules { end_after: end_after.unwrap_or(old.end_after), ..rules.over(start.clone()) };
         can_expire |= new.can_expire();
         if scope == Scope::Fleet {
             policy = new.put_counts_in(stored);

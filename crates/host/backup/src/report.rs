@@ -4,7 +4,10 @@
 //! and ends it. The two never share a type, so one can't be taken for the other.
 
 use std::{
-    fmt, io,
+    collections::HashSet,
+    fmt,
+    hash::BuildHasher,
+    io,
     path::{Path, PathBuf},
     sync::{
         OnceLock,
@@ -15,8 +18,12 @@ use std::{
 use cairn_client::passes::interrupted;
 use cairn_core::{Error, Result};
 use cairn_format::series::{FlawedFile, Loss};
+use parking_lot::Mutex;
 
 use crate::profile::Gauges;
+
+/// Their hashes take 9 MB.
+const MOST_FLAWS: usize = 900_000;
 
 /// Why a file is missing from a snapshot, or can't be relied on.
 #[derive(Debug)]
@@ -169,6 +176,8 @@ impl Observer for Counters {
 pub struct Report<'a> {
     pub observer: &'a dyn Observer,
     failure: OnceLock<Error>,
+    /// Hashes of the flawed paths, since the observer lists only the first.
+    flawed: Mutex<HashSet<u64>>,
 }
 
 impl<'a> Report<'a> {
@@ -177,7 +186,7 @@ impl<'a> Report<'a> {
         let Counters { files, bytes, flawed_files, .. } = observer.counters();
         [files, bytes, flawed_files].iter().for_each(|counter| counter.store(0, Relaxed));
         observer.begin_pass();
-        Self { observer, failure: OnceLock::new() }
+        Self { observer, failure: OnceLock::new(), flawed: Mutex::default() }
     }
 
     pub fn count(&self, files: u64, bytes: u64) {
@@ -190,7 +199,15 @@ impl<'a> Report<'a> {
         if !self.is_stopped() {
             self.observer.counters().flawed_files.fetch_add(1, Relaxed);
             self.observer.flaw(path, &flaw);
+            let mut flawed = self.flawed.lock();
+            let hash = (flawed.len() < MOST_FLAWS).then(|| flawed.hasher().hash_one(path));
+            flawed.extend(hash);
         }
+    }
+
+    pub fn may_be_flawed(&self, path: &Path) -> bool {
+        let flawed = self.flawed.lock();
+        flawed.len() == MOST_FLAWS || flawed.contains(&flawed.hasher().hash_one(path))
     }
 
     pub fn fail(&self, error: Error) {

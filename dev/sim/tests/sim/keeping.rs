@@ -169,3 +169,65 @@ fn a_node_that_has_not_heard_of_a_raised_quota_refuses_nothing() {
         }
     });
 }
+
+#[test]
+fn an_expiry_is_planned_again_if_a_pack_is_lost_meanwhile() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        cluster.enrol("web").await.back_up(&Tree::of(0..20)).await.unwrap();
+        let mut pack = cluster.ledger().packs().iter().next().map(|(pack, _)| pack);
+        let plan = || {
+            let (lost, cluster) = (pack.take(), &cluster);
+            async move {
+                if let Some(pack) = lost {
+                    submit(cluster, Command::MarkLost(vec![pack])).await.unwrap();
+                }
+                Ok((vec![Command::Forget(Vec::new())], lost))
+            }
+        };
+        assert_eq!(cluster.admin.ledger.decide(plan).await, Ok(None));
+    });
+}
+
+#[test]
+fn one_clock_does_not_tell_the_time_when_the_first_nodes_are_gone() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(9)).await;
+        cluster.until_healthy().await;
+        let (machines, ledger) = (cluster.machines(), &cluster.admin.ledger);
+        let before = cairn_upkeep::clock::agreed_time(ledger).await.unwrap();
+        let leader = cluster.leader().unwrap().process.name().clone();
+        let ahead = machines[..5].iter().position(|it| *it.process.name() == leader).unwrap_or(4);
+        machines[ahead].process.jump_clock(YEAR_MS);
+        for (_, machine) in machines[..5].iter().enumerate().filter(|&(at, _)| at != ahead) {
+            world.net().partition(&["admin"], &[machine.process.name()]);
+        }
+        assert!(cairn_upkeep::clock::agreed_time(ledger).await.unwrap().since(before) < END);
+    });
+}
+
+#[test]
+fn a_job_that_waits_for_its_turn_has_not_stopped() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let (web, (_process, db)) = (cluster.enrol("web").await, cluster.enrol("db").await.connect());
+        web.back_up(&Tree::of(0..20)).await.unwrap();
+        let rules = Some(Rules { end_after: END / 60, ..Rules::default() });
+        submit(&cluster, Command::SetRules { scope: Scope::Host(WEB), rules }).await.unwrap();
+        submit(&cluster, Command::SetPolicy(Policy { max_backups: 1, ..Policy::default() })).await.unwrap();
+        sleep(END / 30).await;
+        let _place = Lease::open(&db.ledger, Role::Backup { source: SourceId(1) }).await.unwrap();
+        let silent =
+            async || cairn_upkeep::retention::stored(&cluster.admin.ledger).await.unwrap().silent.len();
+        assert_eq!(silent().await, 1);
+        let (_process, host) = web.connect();
+        let turn = cairn_ledger::admission::AskTurn {
+            nonce: 1,
+            source: SourceId(1),
+            parent: None,
+            waited: Duration::ZERO,
+        };
+        host.ledger.ask(turn).await.unwrap();
+        assert_eq!(silent().await, 0);
+    });
+}

@@ -11,7 +11,7 @@ use super::{
     selections::Selections,
 };
 
-/// Out of one series' `history`, oldest first. Today is one of the `days`. If a day's first is incomplete or in doubt, its first
+/// Out of one series' `history`, oldest first. Today is one of the `days`. If a day's first is damaged, incomplete or in doubt, its first
 /// sound one stays too. A host chooses its imports' dates, so those don't count.
 ///
 /// Where the dates go back, nothing tells which of them are wrong. So each stretch of one day's dates keeps its first.
@@ -21,15 +21,17 @@ pub fn keep(days: u32, rules: &Rules, history: &[Dated], now: Timestamp) -> Vec<
     };
     let day = |snapshot: &Dated| Reason::Daily.period(snapshot, &zone);
     let today = day(&Dated { time: now, ..Dated::default() });
-    let mut recent = Vec::from_iter(history.iter().filter(|it| !it.is_import() && !it.is_damaged));
+    let mut recent = Vec::from_iter(history.iter().filter(|it| !it.is_import()));
     recent.retain(|snapshot| !snapshot.is_in_future(now) && today - day(snapshot) < days.into());
     let days = Vec::from_iter(recent.iter().map(|snapshot| day(snapshot)));
     let firsts = Selections::of(&recent).pick(|places| {
         let firsts = places.chunk_by(|&a, &b| days[a] == days[b]).flat_map(|of_a_day| {
-            let sound = of_a_day.iter().find(|&&at| !recent[at].is_flawed && recent[at].doubt.is_none());
-            of_a_day.first().into_iter().chain(sound)
+            let whole = || of_a_day.iter().filter(|&&at| !recent[at].is_damaged);
+            let is_sound = |&&at: &&usize| !recent[at].is_flawed && recent[at].doubt.is_none();
+            // Damage may pass, and may have hit only one file.
+            [of_a_day.first(), of_a_day.iter().find(is_sound), whole().next(), whole().find(is_sound)]
         });
-        firsts.copied().collect()
+        firsts.flatten().copied().collect()
     });
     firsts.into_iter().map(|at| recent[at].id).collect()
 }
@@ -65,7 +67,7 @@ mod tests {
         let mut history = Vec::from_iter((216..222).map(at));
         history[0].comparison = Some(Comparison { is_import: true, ..Comparison::default() });
         (history[1].is_damaged, history[2].is_flawed, history[3].is_flawed) = (true, true, true);
-        assert_eq!(kept(7, "UTC", &history), [218, 220]);
+        assert_eq!(kept(7, "UTC", &history), [217, 218, 220]);
     }
 
     #[test]

@@ -65,6 +65,12 @@ fn keep_among(policy: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Sna
             reasons.extend((!reasons.contains(&Reason::Held)).then_some(Reason::Held));
         }
     }
+    let newest = history.iter().rev().find_map(|snapshot| snapshot.comparison.as_ref());
+    for &peak in newest.iter().flat_map(|comparison| &comparison.declines) {
+        if let Some(fullest) = history.iter().find(|snapshot| snapshot.time >= peak && !snapshot.is_damaged) {
+            kept.entry(fullest.id).or_insert_with(|| vec![Reason::Peak]);
+        }
+    }
     kept
 }
 

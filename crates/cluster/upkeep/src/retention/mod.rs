@@ -55,7 +55,8 @@ pub async fn expired(ledger: &LedgerClient, replica: &Replica, retention: Retent
     ensure!(state.has_catalog(), Unavailable, "this node no longer votes");
     state.check_not_halted()?;
     state.check_not_adopting()?;
-    if state.mirroring().fill.is_some() {
+    // Until a recovery has ended, what seems damaged may only be away.
+    if state.mirroring().fill.is_some() || state.recovery().is_some() {
         return Ok(Vec::new());
     }
     let judge_all = move || {

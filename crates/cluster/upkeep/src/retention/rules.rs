@@ -97,6 +97,8 @@ pub enum Reason {
     Unproven,
     /// It is the first of one of the last days.
     Floor,
+    /// It is the fullest that is left of something that has halved since.
+    Peak,
 }
 
 impl Reason {
@@ -152,6 +154,7 @@ impl fmt::Display for Reason {
             Self::Mixed => "its job has held dumps that may differ",
             Self::Unproven => "the later ones expire nothing",
             Self::Floor => "first of its day",
+            Self::Peak => "it has twice as much of something as the last one",
             Self::Daily => "daily",
             Self::Weekly => "weekly",
             Self::Monthly => "monthly",
@@ -175,8 +178,8 @@ pub fn keep(rules: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Snapsh
     let good = trustworthy(history, now);
     // A wrong date makes a snapshot no less complete, so the other kinds are also left out whatever the dates.
     let whole = those(history, |snapshot| !snapshot.is_damaged);
-    let mut runs = vec![Vec::from_iter(history)];
-    for sound in [&good, &whole] {
+    let mut runs = Vec::new();
+    for sound in [history, &good, &whole] {
         // While a loss lasts no snapshot is complete, and only the unflawed have sound copies of what was written since.
         for run in [Vec::from_iter(sound), sound.iter().filter(|snapshot| !snapshot.is_flawed).collect()] {
             let is_same = |other: &Vec<&Dated>| other.iter().map(|it| it.id).eq(run.iter().map(|it| it.id));
@@ -200,8 +203,8 @@ pub fn keep(rules: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Snapsh
         }
     }
     // A date that was once in the future makes the right ones after it look wrong.
-    let past = those(&whole, |snapshot| !snapshot.is_in_future(now));
-    for snapshot in [&good, &past].into_iter().flat_map(|sound| overtaken(sound, rules.keep_last, now)) {
+    let past = [history, &whole].map(|snapshots| those(snapshots, |snapshot| !snapshot.is_in_future(now)));
+    for snapshot in past.iter().chain([&good]).flat_map(|sound| overtaken(sound, rules.keep_last, now)) {
         kept.entry(snapshot.id).or_insert_with(|| vec![Reason::Pace]);
     }
     kept

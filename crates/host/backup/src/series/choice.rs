@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cairn_core::{Level, Result, SnapshotId, SourceId};
 use cairn_format::{
     keys::{HostKeys, Keyring},
-    series::Doubt,
+    series::{Doubt, Loss},
 };
 use cairn_ledger::{
     LedgerClient,
@@ -43,7 +43,8 @@ impl Job {
                 .iter()
                 .filter_map(|snapshot| Past::open(snapshot, &keys.for_record(&snapshot.record)))
                 .collect();
-            if past.last().is_some_and(|last| self.repeats(keys, last)) {
+            let parent = past.iter().max_by_key(|past| past.surroundings.last_forced);
+            if [past.last(), parent].iter().all(|past| past.is_some_and(|it| self.repeats(keys, level, it))) {
                 return Ok(self.choose(keys, level, &past));
             }
         }
@@ -86,9 +87,9 @@ impl Job {
 
     /// Whether `last` settles the choice by itself. An import needs the whole series to find its place, and a loss needs it to
     /// see whether the held snapshot has been forgotten.
-    fn repeats(&self, keys: &HostKeys, last: &Past) -> bool {
+    fn repeats(&self, keys: &HostKeys, level: Level, last: &Past) -> bool {
         !self.is_import
-            && last.private.recipe == self.recipe(keys)
+            && last.private.recipe == self.recipe_at(keys, level)
             && self.is_like(keys, last)
             && last.details.paths == self.paths
             && last.private.contents.losses.is_empty()
@@ -124,8 +125,21 @@ impl Job {
         let last_run = self.last_run(keys, own, past);
         let losses = parent.iter().chain(&last_run).flat_map(|parent| &parent.private.contents.losses);
         let listed: BTreeSet<_> = past.iter().map(|past| past.id).collect();
+        let unnamed = losses.clone().filter(|loss| loss.had == Loss::UNNAMED).map(|loss| loss.hold.snapshot);
+        let unnamed = BTreeSet::from_iter(unnamed);
+        let held_for_unnamed = past.iter().filter(|past| unnamed.contains(&past.id)).cloned().collect();
         let forgotten = losses.map(|loss| loss.hold.snapshot).filter(|id| !listed.contains(id)).collect();
-        Series { source, parent, nearest, last_run, level, forgotten, mixed, is_apart: false }
+        Series {
+            source,
+            parent,
+            nearest,
+            last_run,
+            level,
+            forgotten,
+            held_for_unnamed,
+            mixed,
+            is_apart: false,
+        }
     }
 
     /// The last snapshot of a named job, whether that is in its `own` series or was set apart.
@@ -161,7 +175,10 @@ impl Job {
     /// The series whose data is most likely to resemble this backup's.
     fn nearest<'a>(&self, keys: &HostKeys, all: &'a [History<'a>]) -> Option<&'a History<'a>> {
         let dateless = |paths: &[Vec<u8>]| Vec::from_iter(paths.iter().map(|path| undated(path)));
-        let (paths, recipes) = (dateless(&self.paths), [self.recipe(keys), self.recipe_apart(keys)]);
+        let (paths, recipes) = (
+            dateless(&self.paths),
+            [self.recipe(keys), self.recipe_at(keys, Level::FOURTH), self.recipe_apart(keys)],
+        );
         let likeness = |Past { details, private, .. }: &Past| {
             let shared = overlap(&dateless(&details.paths), &paths);
             // Yesterday's dump, under yesterday's number, has the bases for today's patches.
@@ -181,7 +198,9 @@ impl Job {
             history.iter().min_by_key(|past| past.time.0.abs_diff(self.time.0))
         } else {
             // A record below level 3 can't pass its losses on, so they are found again from the last snapshot without any.
-            history.iter().rfind(|past| !past.hides_losses)
+            let sound = history.iter().filter(|past| !past.hides_losses);
+            // A run that began beside a forced one has kept whatever that was to mend.
+            sound.max_by_key(|past| past.surroundings.last_forced)
         };
         chosen.copied().unwrap_or(last(history)).clone()
     }
@@ -190,7 +209,9 @@ impl Job {
     fn is_like(&self, keys: &HostKeys, past: &Past) -> bool {
         (past.private.machine == self.machine || self.follows_guest)
             && past.private.job == self.name
-            && (past.private.recipe == self.recipe(keys) || inherited::has_recipe(self, keys, past))
+            && (past.private.recipe == self.recipe(keys)
+                || past.source == self.source(keys)
+                || inherited::has_recipe(self, keys, past))
     }
 
     /// Everything but the machine, the name and the paths that tells one job from another.
@@ -203,6 +224,15 @@ impl Job {
         let options = self.name.is_none().then_some(&self.options);
         let command = self.command.as_ref().map(|command| (&command.words, &command.folder));
         hash(keys, "recipe 5", &(BTreeSet::from_iter(&self.tags), command, options))
+    }
+
+    /// The one to record. Until hosts may write level 5 they may go back to 0.4.0, which knows only its own.
+    pub(super) fn recipe_at(&self, keys: &HostKeys, level: Level) -> u64 {
+        if level < Level::FIFTH && self.guest.is_none() {
+            inherited::recipe(self, keys)
+        } else {
+            self.recipe(keys)
+        }
     }
 
     /// That of a snapshot which was [set apart](Series::admit). No job has it, so no backup joins such a series.

@@ -5,14 +5,14 @@ use std::{cmp::Reverse, collections::BTreeSet, os::unix::ffi::OsStrExt};
 use cairn_core::{Level, Timestamp, WriterId, escape};
 use cairn_format::{
     keys::HostKeys,
-    series::{Comparison, Contents, FlawedFile, Totals},
+    series::{Comparison, Contents, FlawedFile, Loss, Totals},
     snapshot::{Details, Private, Public, SnapshotRecord, seal_note},
     surroundings::Surroundings,
 };
 
 use super::{
     Job, Series, Survey, as_path,
-    losses::{Judgement, unnamed},
+    losses::{Judgement, declines, summed_up},
 };
 
 /// A record has room for this many bytes of lost paths, and of flawed files, before compression.
@@ -44,8 +44,15 @@ impl Job {
         let is_accepted = |path: &[u8]| accepted.iter().any(|accepted| as_path(path).starts_with(accepted));
         let given_up = losses.extract_if(.., |loss| series.forgotten.contains(&loss.hold.snapshot));
         let given_up = BTreeSet::from_iter(given_up.map(|loss| loss.path));
-        losses.retain(|loss| !is_accepted(&loss.path));
+        let is_made_up = |loss: &Loss| {
+            let held = series.held_for_unnamed.iter().find(|held| held.id == loss.hold.snapshot);
+            loss.had == Loss::UNNAMED
+                && held.is_some_and(|it| survey.makes_up_for(it, as_path(&loss.path), details))
+        };
+        losses.retain(|loss| !is_accepted(&loss.path) && !is_made_up(loss));
         peaks.retain(|peak| !is_accepted(&peak.path) && !given_up.contains(&peak.path));
+        let is_sixth = series.level >= Level::SIXTH;
+        let declines = if is_sixth { declines(&peaks, time) } else { Vec::new() };
         peaks.truncate(fitting(peaks.iter().map(|peak| peak.path.len()), PEAKS_BYTES));
         let mut covers = Vec::from_iter(covers);
         covers.truncate(fitting(covers.iter().map(|cover| cover.point.len()), COVERS_BYTES));
@@ -53,9 +60,8 @@ impl Job {
             (losses.len() as u32, Vec::from_iter(losses.iter().map(|loss| loss.hold)));
         holds.dedup();
         let fitting = fitting(losses.iter().map(|loss| loss.path.len()), LOSSES_BYTES);
-        let mut others: Vec<_> = losses.drain(fitting..).map(|loss| unnamed(loss.hold)).collect();
-        others.dedup();
-        losses.extend(others);
+        let others = losses.split_off(fitting);
+        losses.extend(others.chunk_by(|one, next| one.hold == next.hold).map(summed_up));
         let sizes = flaws.iter().map(|flaw| flaw.path.len() + flaw.problem.len());
         flaws.truncate(self::fitting(sizes, FLAWS_BYTES));
 
@@ -76,7 +82,7 @@ impl Job {
                 holds,
                 is_import: self.is_import,
                 feeder: None,
-                declines: Vec::new(),
+                declines,
             }),
             expires_nothing: series.doubt(self).filter(|_| series.level >= Level::FIFTH),
             owner: keys.owner,
@@ -89,8 +95,18 @@ impl Job {
         let broken_links = survey.broken_links(&losses);
         let contents = Contents { parts: survey.parts(), losses, flaws };
         let mounts = survey.mounts.iter().map(|point| point.as_os_str().as_bytes().into()).collect();
-        let surroundings =
-            Some(Surroundings { peaks, broken_links, covers, lists: self.lists(keys), ..surroundings });
+        let last_forced = match &survey.before {
+            _ if self.is_forced && is_sixth && !self.is_import => writer,
+            before => before.as_ref().map(|before| before.surroundings.last_forced).unwrap_or_default(),
+        };
+        let surroundings = Some(Surroundings {
+            peaks,
+            broken_links,
+            covers,
+            last_forced,
+            lists: self.lists(keys),
+            ..surroundings
+        });
         let mut private = Private { mounts, emptied, contents, surroundings, ..self.private(keys, series) };
         self.make_room(keys, details, &public, &mut private);
         (public, private)

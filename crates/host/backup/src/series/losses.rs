@@ -4,11 +4,13 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     os::unix::ffi::OsStrExt,
     path::Path,
+    time::Duration,
 };
 
 use cairn_core::{SnapshotId, Timestamp};
 use cairn_format::{
-    series::{Hold, Loss, Totals},
+    series::{FEW_FILES, Hold, Loss, Part, Totals},
+    snapshot::Details,
     surroundings::{Cover, Peak},
 };
 
@@ -22,6 +24,10 @@ const LARGE_DUMP_BYTES: u64 = 64 << 10;
 
 /// Amounts that differ by less than one part in this many are as good as each other.
 const NEAR: u64 = 16;
+
+/// A part that has halved is no loss, and nobody is asked to accept it. So what is kept for it is limited.
+const LONGEST_DECLINE: Duration = Duration::from_secs(90 * 86_400);
+const MOST_DECLINES: usize = 8;
 
 /// A part's bytes and its files each have their peak.
 #[derive(Clone, Copy)]
@@ -99,7 +105,7 @@ impl Survey {
         }
         let whole = Totals { files: before.details.files, bytes: before.details.bytes };
         if self.parts.values().any(|part| part.totals[0].is_none()) && self.has_fallen(saved, whole) {
-            judgement.losses.push(unnamed(hold));
+            judgement.losses.push(unnamed(Path::new("/"), hold));
         }
         let share = |left: u64, most: u64| u128::from(left) * 1000 / u128::from(most.max(1));
         let depth = |peak: &Peak| {
@@ -108,6 +114,23 @@ impl Survey {
         judgement.peaks.sort_by_key(depth);
         judgement.covers = judge.covers(before, &judgement.losses);
         judgement
+    }
+
+    /// Whether the new snapshot, which has saved `details`, has about all that `held` has at or below `folder`.
+    pub(super) fn makes_up_for(&self, held: &Past, folder: &Path, details: &Details) -> bool {
+        let mut parts = held.private.contents.parts.iter();
+        let is_back = |Part { path, totals, is_passing }: &Part| {
+            let now = self.parts.get(as_path(path)).and_then(|part| part.totals[1]).unwrap_or_default();
+            *is_passing
+                || !as_path(path).starts_with(folder)
+                || totals.is_some_and(|had| !self.has_fallen(now, had))
+        };
+        // Unreadable files are no parts of it, and nor are the paths that its record had no room for.
+        let [has, had] = [details, &held.details].map(|all| Totals { files: all.files, bytes: all.bytes });
+        parts.all(is_back)
+            && details.flawed_files <= held.details.flawed_files
+            && Measure::Files.comes_near(has, had)
+            && !self.has_fallen(has, had)
     }
 
     /// Whether a loss came slowly, so that an earlier snapshot than the parent should be held.
@@ -214,9 +237,22 @@ impl<'a> Judge<'a> {
     /// also if the part has a loss already: the snapshot that is held for that may be a remnant.
     fn follow_decline(&self, before: &Past, night: Loss, earlier: Vec<&Peak>, judgement: &mut Judgement) {
         let Loss { ref path, had, has, hold, .. } = night;
-        // Other totals than were left mean that a part has come or gone within this one.
-        let earlier = earlier.iter().filter(|peak| peak.left == had);
-        let known = earlier.map(|peak| (peak.most, peak.time)).chain([(had, before.time)]);
+        let scaled = earlier.iter().map(|peak| (most_beside(peak, had), peak.time));
+        let known = scaled.chain([(had, before.time)]);
+        // What has gone missing from within the part may come back, and with it its share of the peak.
+        let within = self
+            .survey
+            .parts
+            .range(as_path(path).to_owned()..)
+            .take_while(|(it, _)| it.starts_with(as_path(path)));
+        if !earlier.is_empty() && within.skip(1).any(|(_, part)| part.is_passing.is_none()) {
+            let highest = |measure: Measure| {
+                earlier.iter().max_by_key(|peak| (measure.of(peak.most), measure.of(peak.left)))
+            };
+            let mut whole = Vec::from_iter([Measure::Bytes, Measure::Files].into_iter().filter_map(highest));
+            whole.dedup();
+            judgement.peaks.extend(whole.into_iter().copied().cloned());
+        }
         for measure in [Measure::Bytes, Measure::Files] {
             let highest = known.clone().max_by_key(|&(most, time)| (measure.of(most), time));
             let Some((most, time)) = highest.filter(|&(most, _)| measure.of(has) < measure.of(most)) else {
@@ -244,8 +280,39 @@ impl<'a> Judge<'a> {
     }
 }
 
-pub(super) fn unnamed(hold: Hold) -> Loss {
-    Loss { path: b"/".into(), had: Loss::UNNAMED, has: Totals::default(), unmounted: None, hold }
+/// The peak of a part that `had` so much in the snapshot which recorded `peak`. That is less than was left if some of it counts
+/// as a part of its own now, and the rest has then fallen in the same proportion.
+fn most_beside(peak: &Peak, had: Totals) -> Totals {
+    let scale = |measure: Measure| {
+        let [most, left, had] = [peak.most, peak.left, had].map(|totals| u128::from(measure.of(totals)));
+        (if had < left { most * had / left } else { most }) as u64
+    };
+    Totals { files: scale(Measure::Files), bytes: scale(Measure::Bytes) }
+}
+
+/// One loss in place of some that have one hold, at the folder that they all lie in.
+pub(super) fn summed_up(losses: &[Loss]) -> Loss {
+    let has_all = |folder: &&Path| losses.iter().all(|loss| as_path(&loss.path).starts_with(folder));
+    unnamed(as_path(&losses[0].path).ancestors().find(has_all).unwrap_or(Path::new("/")), losses[0].hold)
+}
+
+/// The times of the deepest of the `peaks` that have recently been halved. By the time that such a fall is a loss, the rules
+/// might have expired all that had much more.
+pub(super) fn declines(peaks: &[Peak], now: Timestamp) -> Vec<Timestamp> {
+    let is_halved = |Peak { most, left, .. }: &&Peak| {
+        left.bytes.saturating_mul(2) < most.bytes
+            || most.files >= FEW_FILES && left.files.saturating_mul(2) < most.files
+    };
+    let peaks = peaks.iter().filter(|peak| !peak.left.has_fallen_from(peak.most));
+    let (times, mut seen) = (peaks.filter(is_halved).map(|peak| peak.time), BTreeSet::new());
+    times
+        .filter(|&time| now.since(time) <= LONGEST_DECLINE && seen.insert(time))
+        .take(MOST_DECLINES)
+        .collect()
+}
+
+fn unnamed(path: &Path, hold: Hold) -> Loss {
+    Loss { path: bytes(path), had: Loss::UNNAMED, has: Totals::default(), unmounted: None, hold }
 }
 
 fn combine(one: Totals, other: Totals, how: fn(u64, u64) -> u64) -> Totals {

@@ -69,6 +69,8 @@ pub struct Job {
     /// The date of an import's snapshot.
     pub time: Timestamp,
     pub is_import: bool,
+    /// It reads everything, whatever its parent has.
+    pub is_forced: bool,
     pub schedule: Option<JobSchedule>,
 }
 
@@ -112,6 +114,8 @@ pub struct Series {
     pub level: Level,
     /// The snapshots that were held for the parent's losses, and are no longer listed. Those losses are over.
     forgotten: Vec<SnapshotId>,
+    /// The snapshots that are held for losses which the parent had no room to name.
+    held_for_unnamed: Vec<Past>,
     /// The series which shows that the job is [mixed](Doubt::Mixed). Confirming that one settles it.
     mixed: Option<SourceId>,
     /// It was made for this one run.
@@ -147,7 +151,8 @@ impl Job {
     /// The part of its record that is known before the pass.
     fn private(&self, keys: &HostKeys, series: &Series) -> Private {
         let (job, machine, is_stream) = (self.name.clone(), self.machine.clone(), self.is_stream);
-        let recipe = if series.is_apart { self.recipe_apart(keys) } else { self.recipe(keys) };
+        let recipe =
+            if series.is_apart { self.recipe_apart(keys) } else { self.recipe_at(keys, series.level) };
         Private { job, machine, recipe, is_stream, ..Private::default() }
     }
 

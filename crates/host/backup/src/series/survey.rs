@@ -5,6 +5,7 @@ use std::{
     io,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
+    sync::atomic::Ordering::Relaxed,
 };
 
 use cairn_core::{SnapshotId, Timestamp};
@@ -17,12 +18,14 @@ use cairn_format::{
 
 use super::{
     Past, as_path,
-    totals::{Finder, Nodes, count},
+    totals::{Finder, Nodes, count, each_diminished},
 };
 use crate::report::Report;
 
 /// What a record has room for. Further mounts count with the folders that they are mounted in.
 const MOST_MOUNTS: usize = 16_384;
+/// More losses than a record can name, so that the parent is held until all is back.
+const MOST_UNLISTED_FLAWS: usize = 8192;
 
 /// How the host's mounts and symlinks lie in a snapshot.
 #[derive(Clone, Default)]
@@ -246,14 +249,24 @@ impl Survey {
     pub fn conclude(&mut self, nodes: Nodes, root: ChunkRef, report: &Report) {
         let flaws = report.observer.first_flaws();
         let flawed = BTreeSet::from_iter(flaws.iter().map(|flaw| as_path(&flaw.path)));
-        self.count(nodes, root, &flawed);
+        let are_all_listed = report.observer.counters().flawed_files.load(Relaxed) <= flaws.len() as u64;
+        let mut unlisted = Vec::new();
+        if let Some(before) = self.before.as_ref().filter(|_| !are_all_listed) {
+            each_diminished(nodes, before.details.root, root, |path| {
+                let is_wanted = unlisted.len() < MOST_UNLISTED_FLAWS && report.may_be_flawed(path);
+                unlisted.extend(is_wanted.then(|| path.to_owned()));
+            });
+        }
+        self.count(
+            nodes,
+            root,
+            &flawed.iter().copied().chain(unlisted.iter().map(PathBuf::as_path)).collect(),
+        );
         for point in self.gone_unsaved().filter(|point| !is_within(point, &flawed)) {
             report.flaw(point, io::Error::other("it was unmounted while the backup ran").into());
         }
         // Past the flaws that are listed, it can't be told which paths have been reported.
-        if report.observer.counters().flawed_files.load(std::sync::atomic::Ordering::Relaxed)
-            > flaws.len() as u64
-        {
+        if !are_all_listed {
             return;
         }
         let mut tree = Finder::new(root);

@@ -1,7 +1,13 @@
 //! Counts the files below a path of a saved tree. What two trees share is passed over by its id, so a night's totals
 //! cost only as much as its changes.
 
-use std::{iter::Peekable, os::unix::ffi::OsStrExt, path::Path, vec};
+use std::{
+    ffi::OsStr,
+    iter::Peekable,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+    vec,
+};
 
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
@@ -96,4 +102,29 @@ pub fn count(nodes: Nodes, mut totals: Totals, old: Option<Kind>, new: Option<Ki
             None => open.pop().map(|_| [None, None])?,
         };
     }
+}
+
+/// Calls `visit` with each path of the tree `old` that `new` lacks, or where it has a folder that differs.
+pub fn each_diminished(
+    nodes: Nodes,
+    old: ChunkRef,
+    new: ChunkRef,
+    mut visit: impl FnMut(&Path),
+) -> Option<()> {
+    let mut open = vec![[old, new].map(|root| Listing::of(Some(&Kind::Directory(root))))];
+    let mut folder = PathBuf::from("/");
+    while let Some([old, new]) = open.last_mut() {
+        let Some(name) = old.next_name(nodes)?.map(<[u8]>::to_vec) else {
+            open.pop();
+            folder.pop();
+            continue;
+        };
+        let pair = [old.take(nodes, &name)?, new.take(nodes, &name)?];
+        if pair[0] != pair[1] && matches!(pair[1], None | Some(Kind::Directory(_))) {
+            folder.push(OsStr::from_bytes(&name));
+            visit(&folder);
+            open.push(pair.each_ref().map(|kind| Listing::of(kind.as_ref().filter(|_| pair[1].is_some()))));
+        }
+    }
+    Some(())
 }

@@ -314,6 +314,21 @@ fn a_night_of_retries_hides_no_rhythm() {
 }
 
 #[test]
+fn a_job_is_not_old_while_its_runs_are_set_apart() {
+    let mut ledger = Bench::small().0;
+    for (day, source) in (0..).zip([1, 1, 1, 1, 2, 3, 4]) {
+        let open = open_backup(source, Intent { name: Some(NAME), ..Intent::default() });
+        let Ok(Outcome::Opened(opened)) = apply(&mut ledger, day * DAY_MS, open) else { panic!() };
+        let mut command = finish(&opened);
+        let Command::Finish { snapshot, .. } = &mut command else { unreachable!() };
+        snapshot.source = SourceId(source);
+        apply(&mut ledger, day * DAY_MS, command).unwrap();
+    }
+    let age = |day| Age { now: Timestamp(day * DAY_MS), old_after: Duration::from_secs(26 * 3600) };
+    assert_eq!([7, 8].map(|day| ledger.fleet(age(day))[0].1.is_old), [false, true]);
+}
+
+#[test]
 fn a_backup_learns_of_the_last_snapshot_of_level_1_that_had_anything() {
     use crate::{fleet::GetSeries, queries::Query};
     let mut bench = Bench::small();

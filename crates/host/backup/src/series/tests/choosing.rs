@@ -87,3 +87,13 @@ fn a_run_without_its_list_fails_in_the_series_that_had_that_list() {
     let failed = |job: Job| job.choose_failed(&KEYS, Level::THIRD, &past).source;
     assert_eq!([listed("/etc"), named(listed("/etc")), job("/etc")].map(failed), sources);
 }
+
+#[test]
+fn a_forced_run_is_the_parent_though_another_began_while_it_read() {
+    let (mut host, job) = (Host::at(Level::NEWEST), job("/srv"));
+    host.series(&job);
+    let beside = job.choose(&KEYS, host.level, &[host.listed[0].1.clone()]);
+    host.series(&Job { is_forced: true, ..job.clone() });
+    host.save(&job, beside, &Found::default());
+    assert_eq!([(); 2].map(|()| host.series(&job).1), [Some(2), Some(4)]);
+}

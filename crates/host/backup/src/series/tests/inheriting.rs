@@ -140,3 +140,12 @@ fn the_ids_of_series_never_change() {
         [[1655226655002596699, 4922773401954884284], [11179710916224039797, 1935509342866674449]]
     );
 }
+
+#[test]
+fn a_host_that_may_go_back_records_the_recipe_that_it_will_look_for() {
+    for (level, is_inherited) in [(Level::FOURTH, true), (Level::FIFTH, false)] {
+        let (mut host, job) = (Host::at(level), named(job("/srv")));
+        host.series(&job);
+        assert_eq!(host.listed[0].1.private.recipe == inherited::recipe(&job, &KEYS), is_inherited);
+    }
+}

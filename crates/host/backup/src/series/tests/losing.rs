@@ -297,3 +297,44 @@ fn each_disk_of_a_guest_is_missed_by_itself_whatever_the_guest_is_called() {
     assert_eq!(host.night(&guest("/d"), &blank), lost("/d/sda.raw", 2));
     assert_eq!(host.night(&guest("/d"), &found(&[("/d/sda.raw", 90), ("/d/vda.raw", 900)])), []);
 }
+
+#[test]
+fn unreadable_files_leave_a_declining_part_its_peak() {
+    for (shut, nights) in [(1, 1), (29, 1), (29, 3)] {
+        let (mut host, job) = (Host::at(Level::NEWEST), job("/www"));
+        let with = |bytes: u64| found(&[("/www/a", bytes * (30 - shut)), ("/www/b", bytes * shut)]);
+        assert_eq!([100, 30].map(|bytes| host.night(&job, &with(bytes))), [[], []]);
+        let mut flawed = Found { unreadable: vec!["/www/b".into()], flawed_files: 1, ..with(30) };
+        flawed.files.pop_last();
+        (0..nights).for_each(|_| assert_eq!(host.night(&job, &flawed), lost("/www/b", 2)));
+        (0..3).for_each(|_| assert_eq!(host.night(&job, &with(30)), []));
+        assert_eq!(host.night(&job, &with(10)).len(), 1, "{shut}, {nights}");
+    }
+}
+
+#[test]
+fn a_part_that_has_halved_keeps_its_fullest_snapshot_for_a_while() {
+    for (last, nights, losses) in [(16, 1, lost("/www", 1)), (24, 90, Vec::new())] {
+        let (mut host, job) = (Host::at(Level::NEWEST), job("/www"));
+        for bytes in [81, 54, 36, 24] {
+            assert_eq!(host.night(&job, &found(&[("/www/a", bytes)])), []);
+        }
+        (0..nights).for_each(|_| assert_eq!(host.night(&job, &found(&[("/www/a", last)])), losses));
+        assert!(!losses.is_empty() || host.listed.len() == 2);
+    }
+}
+
+#[test]
+fn a_flaw_that_is_not_among_the_listed_ones_is_a_loss_too() {
+    let (mut host, job) = (Host::at(Level::NEWEST), job("/home"));
+    host.back_up(&job, &found(&[("/home/ann/a", 900), ("/home/deleted", 1), ("/home/zoe/a", 1)]));
+    let root = host.tree(&[(&"/home/ann/a".into(), &900)], 1);
+    // These list no flaw at all.
+    let counters = crate::Counters::default();
+    let report = crate::report::Report::new(&counters);
+    report.flaw(Path::new("/home/zoe"), rustix::io::Errno::ACCESS.into());
+    let mut survey = Survey::new(&job.paths, Layout::default(), Some(host.listed[0].1.clone()));
+    survey.conclude(&|node| host.nodes.get(&node.id).cloned(), root, &report);
+    let losses = survey.judge(Default::default(), host.now).losses;
+    assert_eq!(Vec::from_iter(losses.iter().map(|loss| escape(&loss.path))), ["/home/zoe"]);
+}

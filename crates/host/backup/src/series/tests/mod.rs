@@ -213,7 +213,8 @@ fn more_losses_than_a_record_can_name_still_hold_their_snapshot() {
     assert!(host.back_up(&job, &found(&[])).losses.len() < 2000);
     let all_but_the_last = host.back_up(&job, &found(&all[..2999]));
     let losses = all_but_the_last.losses.iter().map(|loss| (escape(&loss.path), loss.hold.snapshot));
-    assert_eq!(Vec::from_iter(losses), [("/".into(), good.id), (paths[2999].clone(), good.id)]);
+    assert_eq!(Vec::from_iter(losses), [("/home".into(), good.id), (paths[2999].clone(), good.id)]);
+    assert_eq!(host.back_up(&job, &found(&all)).losses, []);
 }
 
 #[test]
