@@ -77,7 +77,9 @@ impl LedgerService {
 
         self.check_level_allows(&command)?;
         let link = link.filter(|_| self.replica.read().level() >= Level::THIRD);
-        let ticket = ticket.filter(|_| self.replica.read().level() >= Level::SIXTH);
+        // The leader's own changes end with its term, so no successor is asked for them again.
+        let ticket = ticket
+            .filter(|_| !matches!(by, Principal::Node(_)) && self.replica.read().level() >= Level::SIXTH);
         let mut proposal = Proposal { link, ticket, ..Proposal::new(by, self.env.wall_clock(), command) };
         for _ in 0..MAX_DECISIONS {
             let mut entry = self.prepare(&mut proposal, ahead);

@@ -17,6 +17,7 @@ use cairn_ledger::{
         ListAwaited, ListHosts, ListSnapshots, Query, Summary, WhichOffered,
     },
     report::ListFleetJobs,
+    successors::{Seal, SealOfLevel5},
     team::{GetAudit, GetLock, ListForgotten, ListOperators},
     waits::Purpose,
 };
@@ -44,6 +45,9 @@ impl LedgerService {
         router.on(self, Self::await_verdict);
         router.on(self, Self::acknowledge);
         router.on(self, Self::seal);
+        router.on(self, |service, peer, SealOfLevel5(ledger)| {
+            service.seal(peer, Seal { ledger, sender_level: cairn_core::Level::FIFTH })
+        });
         router.on(self, Self::succeed);
         router.on(self, Self::greet);
         router.on(self, Self::compare_deeds);
@@ -160,13 +164,17 @@ impl LedgerService {
 
     fn redirect<T>(&self) -> Result<Routed<T>> {
         let (leader, node) = (self.leader(), self.settings.node);
-        match self.raft.disk_failure().filter(|_| leader.is_none()) {
+        // Each of these tells the caller that the cluster exists, so that it waits as long as for any outage.
+        match self.raft.disk_failure().filter(|_| leader.is_none() && self.status().voters.is_only(node)) {
             None => Ok(Routed::Redirect(leader)),
             // No other node can take over, so waiting won't help.
-            Some(failure) if failure.is(ErrorKind::Full) && self.status().voters.is_only(node) => Err(
-                error!(Full, "the disk of node {node} is full, so the ledger can't commit; free some space"),
-            ),
-            Some(failure) => Err(error!(Unavailable, "the disk of node {node} fails: {failure}")),
+            Some(failure) if failure.is(ErrorKind::Full) => Err(error!(
+                Full,
+                "the disk of node {node} is full, so the ledger can't commit; free some space"
+            )),
+            Some(failure) => {
+                Err(error!(TooFewNodes, "the disk of node {node}, the only voter, fails: {failure}"))
+            }
         }
     }
 

@@ -109,7 +109,12 @@ impl LedgerService {
         is_news
     }
 
-    pub(crate) async fn seal(self: Arc<Self>, _: Principal, Seal(ledger): Seal) -> Result<()> {
+    pub(crate) async fn seal(
+        self: Arc<Self>,
+        _: Principal,
+        Seal { ledger, sender_level }: Seal,
+    ) -> Result<()> {
+        self.check_may_recover(sender_level)?;
         let service = self.clone();
         let seal = move || {
             let disk = service.disk.lock();
@@ -170,16 +175,17 @@ impl LedgerService {
         self.has_successor.subscribe().wait_for(|&has| has).await.expect("this service holds the sender");
     }
 
-    pub(crate) async fn succeed(self: Arc<Self>, _: Principal, request: Succeed) -> Result<()> {
+    fn check_may_recover(&self, sender_level: cairn_core::Level) -> Result<()> {
         // A node that has lost its ledger can't tell of which level its shards are.
-        let level =
-            Some(self.replica.read()).filter(|ledger| ledger.is_initialised()).map(|ledger| ledger.level());
-        if level.is_none_or(|level| level >= cairn_core::Level::FIFTH) {
-            crate::guards::check_knows_level(
-                request.sender_level,
-                level.unwrap_or(cairn_core::Level::NEWEST),
-            )?;
+        let ledger = self.replica.read();
+        match if ledger.is_initialised() { ledger.level() } else { cairn_core::Level::NEWEST } {
+            level if level < cairn_core::Level::FIFTH => Ok(()),
+            level => crate::guards::check_knows_level(sender_level, level),
         }
+    }
+
+    pub(crate) async fn succeed(self: Arc<Self>, _: Principal, request: Succeed) -> Result<()> {
+        self.check_may_recover(request.sender_level)?;
         let Some(state) = self.arriving.lock().add(request)? else { return Ok(()) };
         let successor = Ledger::decode(&state)?;
         let (id, position) = {

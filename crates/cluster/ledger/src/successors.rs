@@ -54,8 +54,17 @@ pub struct WholeLog {
 /// Has a node promise, durably, to take no more part in its ledger until it is given a successor (rule 43). It refuses if that
 /// is no longer this one.
 #[derive(Serialize, Deserialize)]
-pub struct Seal(pub Option<LedgerId>);
-rpc!(Seal, "recovery.seal", Admin, ());
+pub struct Seal {
+    pub ledger: Option<LedgerId>,
+    /// A node that would refuse this build's successor refuses its seal too.
+    pub sender_level: cairn_core::Level,
+}
+rpc!(Seal, "recovery.seal_at_level", Admin, ());
+
+/// [`Seal`], as 0.5.0 sends and serves it.
+#[derive(Serialize, Deserialize)]
+pub struct SealOfLevel5(pub Option<LedgerId>);
+rpc!(SealOfLevel5, "recovery.seal", Admin, ());
 
 impl LedgerClient {
     /// To the old ledger, the nodes that have moved to a successor are down. So those are the ones to ask.

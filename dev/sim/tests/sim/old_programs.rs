@@ -161,7 +161,7 @@ fn the_release_before_forgets_nothing_changes_no_policy_and_continues_no_series_
 }
 
 #[test]
-fn the_release_before_neither_checks_nor_recovers_a_cluster_at_level_5() {
+fn earlier_releases_neither_check_nor_seal_nor_recover_a_cluster() {
     scenario(Blueprint::new(3), async |cluster, _| {
         let admin = &cluster.admin;
         expect_told_to_upgrade(read_at(Level::FOURTH, &admin.ledger).await);
@@ -170,6 +170,9 @@ fn the_release_before_neither_checks_nor_recovers_a_cluster_at_level_5() {
         let (ledger, piece, sender_level) = (LedgerId(9), Default::default(), Level::default());
         let first_piece = Succeed { ledger, offset: 0, piece, is_last: false, sender_level };
         expect_told_to_upgrade(admin.env.call(&cluster.machines()[0].process.endpoint(), &first_piece).await);
+        let seal = cairn_ledger::successors::SealOfLevel5(Some(cluster.ledger().id()));
+        expect_told_to_upgrade(admin.env.call(&cluster.machines()[0].process.endpoint(), &seal).await);
+        expect_told_to_upgrade(submit_at(Level::FIFTH, &admin.ledger, Command::Halt).await);
         Ok(())
     });
 }

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use cairn_core::{ErrorCode, NodeId, Principal};
 use cairn_ledger::{
-    Command,
+    Command, LedgerClient,
     messages::{Report, Status, ToLeader},
 };
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    cluster::{Cluster, SECOND, VOTER_PATIENCE},
+    cluster::{Cluster, SECOND, VOTER_PATIENCE, seeds},
     for_each_seed,
 };
 
@@ -117,4 +117,18 @@ fn a_command_gives_up_while_the_only_voters_disk_hangs() {
         sleep(SECOND * 300).await;
         cluster.commit("second").await;
     });
+}
+
+#[test]
+fn a_command_that_begins_while_every_voters_disk_hangs_waits_for_them() {
+    for nodes in [1, 3] {
+        for_each_seed(1, async |world| {
+            let cluster = Cluster::found(world, nodes).await;
+            cluster.nodes.iter().for_each(|node| node.drive.hang_until(Instant::now() + SECOND * 90));
+            let add = |name: &str| Command::AddHosts(vec![name.into()]);
+            assert!(timeout(SECOND * 30, cluster.admin.submit(add("first"))).await.is_err());
+            let late = LedgerClient::new(cluster.world.start("late", Principal::Admin).env(), seeds());
+            late.submit(add("second")).await.unwrap();
+        });
+    }
 }
