@@ -208,7 +208,8 @@ impl<M: Machine> Raft<M> {
         let state = self.state.lock();
         let voters = state.hearsay.1.nodes().chain(state.protocol.log().voters().nodes());
         let mut sources: Vec<_> = voters.filter_map(|node| state.endpoint(node)).collect();
-        if sources.is_empty() || attempt > 2 {
+        // Most seeds don't vote, so they are asked only to find a leader.
+        if sources.is_empty() || attempt > 2 && state.hearsay.0.is_none() {
             sources.extend(self.settings.seeds.iter().cloned());
         }
         sources.retain(|source| {

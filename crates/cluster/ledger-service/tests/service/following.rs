@@ -113,7 +113,7 @@ fn a_command_gives_up_while_the_only_voters_disk_hangs() {
         hang_disk(&cluster, NodeId(1));
         let answer =
             timeout(SECOND * 400, cluster.admin.submit(Command::AddHosts(vec!["first".into()]))).await;
-        assert_eq!(answer.expect("it gives up").unwrap_err().code, ErrorCode::NoCluster);
+        assert_eq!(answer.expect("it gives up").unwrap_err().code, ErrorCode::TooFewNodes);
         sleep(SECOND * 300).await;
         cluster.commit("second").await;
     });
