@@ -133,7 +133,8 @@ pub async fn mend(call: &Call, request: &Request) -> Result<Erased> {
 
 /// Oldest first.
 pub async fn list(call: &Call, host: &str) -> Result<Vec<Pending>> {
-    let (admin, ledger) = (call.credential()?.admin()?.key, call.ledger_of_level(Level::FIFTH).await?);
+    let admin = call.credential()?.admin()?.key;
+    call.ledger_of_level(Level::FIFTH).await?;
     let listed = |pending: cairn_erase::Pending| Pending {
         paths: pending.paths.iter().map(SnapshotPath::to_json).collect(),
         snapshots: pending.snapshots,
@@ -142,7 +143,7 @@ pub async fn list(call: &Call, host: &str) -> Result<Vec<Pending>> {
         locked_for: pending.locked_for,
         holds: pending.holds.into_iter().collect(),
     };
-    Ok(cairn_erase::pending(&ledger, &admin, host).await?.into_iter().map(listed).collect())
+    Ok(cairn_erase::pending(&call.cluster()?, &admin, host).await?.into_iter().map(listed).collect())
 }
 
 async fn eraser(call: &Call, request: &Request) -> Result<Eraser> {

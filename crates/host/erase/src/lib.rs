@@ -4,6 +4,8 @@
 //! regions that must change ([`rewrite`]), and commits new records under the old ids ([`output`]). It keeps no state of its
 //! own: a pass that follows a killed one finds what is left to do in the snapshots themselves.
 
+mod history;
+mod layers;
 mod output;
 mod record;
 mod rewrite;
@@ -92,6 +94,8 @@ struct Progress {
     settled: BTreeSet<SnapshotId>,
     /// A purge between two passes may take the last records that show what the paths held.
     erased: survey::Chunks,
+    /// See [`layers::flatten`].
+    shown: survey::Chunks,
 }
 
 impl Eraser {
@@ -109,9 +113,8 @@ impl Eraser {
         &self.paths
     }
 
-    /// As records have them.
     fn stored_paths(&self) -> Vec<Vec<u8>> {
-        self.paths.iter().map(|path| [b"/", path.relative()].concat()).collect()
+        versions::stored(&self.paths)
     }
 
     /// `on_wait` is told how many of the host's backups are running, whenever the erasure begins to wait for some.
@@ -160,7 +163,9 @@ impl Eraser {
         progress.report.doubts.extend(unreadable);
         let is_due =
             |version: &&Version| !version.is_former() && !progress.settled.contains(&version.digest());
-        let due = Vec::from_iter(versions.iter().filter(is_due));
+        let mut due = Vec::from_iter(versions.iter().filter(is_due));
+        // A disk shows a chunk before it overwrites it.
+        due.sort_by_key(|version| version.record().writer);
         if due.is_empty() && !is_first {
             return Ok(false);
         }
@@ -208,6 +213,7 @@ impl Eraser {
     ) -> Result<()> {
         let roots = versions.iter().map(|version| version.details.root).collect();
         let mut rewriter = Rewriter::new(reader, versions[0].keys, survey, roots).await?;
+        rewriter.shown.clone_from(&progress.shown);
         for version in versions {
             let places = version.places_of(&self.paths);
             progress.report.note_views(version, &places, &self.paths, survey);
@@ -222,6 +228,7 @@ impl Eraser {
                 None => _ = progress.settled.insert(version.digest()),
             }
         }
+        progress.shown = rewriter.shown;
         Ok(())
     }
 }

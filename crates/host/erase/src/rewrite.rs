@@ -5,12 +5,13 @@ use cairn_core::{ChunkId, Error, Result, error};
 use cairn_format::{
     chunk::{Chunk, ChunkRef, Sharing},
     keys::HostKeys,
-    tree::{Content, DirectoryBuilder, Entry, Extent, FileBuilder, Kind, Region},
+    tree::{Content, DirectoryBuilder, Entry, Extent, FileBuilder, Kind, Layer, Region, Span},
 };
 use cairn_restore::read::SnapshotPath;
 use rustc_hash::FxHashMap;
 
 use crate::{
+    layers,
     output::Output,
     scan::Scan,
     survey::{Chunks, Survey},
@@ -28,10 +29,12 @@ pub struct Rewriter<'a> {
     /// What the last tree was to lack.
     paths: Vec<SnapshotPath>,
     survey: &'a Survey,
-    /// Its matches are the erased folders' listings, and the nodes with a patch that rests on an erased chunk.
+    /// Its matches are the erased folders' listings, and the nodes with a patch or a layer that rests on an erased chunk.
     scan: Scan,
     /// By the old top. A folder on the way to one of the paths also has its own path here.
     done: FxHashMap<(ChunkId, Option<SnapshotPath>), Rewritten>,
+    /// See [`layers::flatten`].
+    pub shown: Chunks,
 }
 
 /// A folder whose entries are being copied.
@@ -62,11 +65,21 @@ impl<'a> Rewriter<'a> {
         if !erased.is_empty() || !listings.is_empty() {
             let matches = |node: &Chunk| {
                 Ok(listings.contains(&node.id())
+                    || Layer::is(node)
+                        && node.children.iter().any(|child| erased.contains(&child.id.prefix()))
                     || Region::beside_patches(node)?.iter().any(|it| rests_on(erased, it)))
             };
             scan.visit(roots, matches).await?;
         }
-        Ok(Self { reader, keys, paths: Vec::new(), survey, scan, done: FxHashMap::default() })
+        Ok(Self {
+            reader,
+            keys,
+            paths: Vec::new(),
+            survey,
+            scan,
+            done: FxHashMap::default(),
+            shown: Chunks::default(),
+        })
     }
 
     /// A tree may be deeper than the stack.
@@ -169,18 +182,65 @@ impl<'a> Rewriter<'a> {
         if let Some(known) = self.done.get(&(old.id, None)) {
             return Ok(known.clone());
         }
-        let node = self.reader.read_one(&self.keys, old).await;
-        let mut regions = match node.and_then(|node| Extent { len, chunk: Some(old) }.parts(&node)) {
-            Ok(regions) => regions,
-            Err(cause) => return Ok((old, Some(cause))),
+        let rewritten = match self.reader.read_one(&self.keys, old).await {
+            Ok(node) if Layer::is(&node) => self.section(&node, len, output).await?,
+            Ok(node) if Span::is_list(&node) => match Span::parts(&node, len) {
+                Ok(spans) => self.sections(old, spans, output).await?,
+                Err(cause) => (old, Some(cause)),
+            },
+            node => match node.and_then(|node| Extent { len, chunk: Some(old) }.parts(&node)) {
+                Ok(regions) => self.regions(regions, output).await?,
+                Err(cause) => (old, Some(cause)),
+            },
         };
+        Ok(self.done.entry((old.id, None)).or_insert(rewritten).clone())
+    }
+
+    /// The same for a node in which nothing may have to change.
+    async fn part(&mut self, node: ChunkRef, len: u64, output: &mut Output<'_>) -> Result<Rewritten> {
+        match self.scan.of(node).has_match {
+            true => Box::pin(self.file(node, len, output)).await,
+            false => Ok((node, self.unreadable_below(node))),
+        }
+    }
+
+    async fn section(&mut self, top: &Chunk, len: u64, output: &mut Output<'_>) -> Result<Rewritten> {
+        match layers::flatten(self.reader, &self.keys, (top, len), &self.survey.erased, &mut self.shown)
+            .await?
+        {
+            Ok(chunks) => {
+                let new = chunks.last().unwrap_or(top).reference;
+                output.store(chunks).await.map(|()| (new, None))
+            }
+            Err(cause) => Ok((top.reference, Some(cause))),
+        }
+    }
+
+    /// The tree keeps its shape, so that the disk's next backup can build on it.
+    async fn sections(
+        &mut self,
+        old: ChunkRef,
+        mut spans: Vec<Span>,
+        output: &mut Output<'_>,
+    ) -> Result<Rewritten> {
+        let (mut doubt, mut nodes) = (None, Vec::new());
+        for Span { extent, .. } in &mut spans {
+            let Some(below) = extent.node() else { continue };
+            let (new, own_doubt) = self.part(below, extent.len, output).await?;
+            (extent.chunk, doubt) = (Some(new), doubt.or(own_doubt));
+        }
+        let new = Span::join(&self.keys, spans, &mut nodes).extent.chunk.unwrap_or(old);
+        if new != old {
+            output.store(nodes).await?;
+        }
+        Ok((new, doubt))
+    }
+
+    async fn regions(&mut self, mut regions: Vec<Region>, output: &mut Output<'_>) -> Result<Rewritten> {
         let mut doubt = None;
         for region in &mut regions {
             let Some(below) = region.node() else { continue };
-            let (new, own_doubt) = match self.scan.of(below).has_match {
-                true => Box::pin(self.file(below, region.len, output)).await?,
-                false => (below, self.unreadable_below(below)),
-            };
+            let (new, own_doubt) = self.part(below, region.len, output).await?;
             (region.chunk, doubt) = (Some(new), doubt.or(own_doubt));
         }
         let mut patches =
@@ -195,7 +255,7 @@ impl<'a> Rewriter<'a> {
             .and_then(|all| all.chunk)
             .expect("a node lists more than a hole");
         output.store(nodes).await?;
-        Ok(self.done.entry((old.id, None)).or_insert((new, doubt)).clone())
+        Ok((new, doubt))
     }
 
     /// A region that can't be read stays a patch, since its chunks may come back. The reason is then returned.

@@ -39,6 +39,12 @@ pub struct Listing {
     pub in_bases: Vec<Entry>,
 }
 
+impl Listing {
+    pub fn get(&self, name: &[u8]) -> Option<&Entry> {
+        self.entries.binary_search_by(|entry| entry.name[..].cmp(name)).ok().map(|at| &self.entries[at])
+    }
+}
+
 pub fn sum(one: Totals, other: Totals) -> Totals {
     Totals { files: one.files.saturating_add(other.files), bytes: one.bytes.saturating_add(other.bytes) }
 }

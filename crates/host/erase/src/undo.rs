@@ -8,11 +8,12 @@ use std::{
 use cairn_client::Cluster;
 use cairn_core::{Result, SnapshotId, Timestamp, ensure, error, escape};
 use cairn_format::keys::Key;
-use cairn_ledger::{LedgerClient, Wholeness, team::GetLock};
+use cairn_ledger::{Wholeness, team::GetLock};
 use cairn_restore::read::SnapshotPath;
 
 use crate::{
     Eraser, Progress, Report,
+    history::History,
     output::Output,
     pause_before_retry,
     versions::{self, Version},
@@ -30,38 +31,13 @@ pub struct Pending {
     pub holds: BTreeSet<String>,
 }
 
-struct ById<'a>(BTreeMap<SnapshotId, &'a Version>);
-
-impl<'a> ById<'a> {
-    fn new(versions: &'a [Version]) -> Self {
-        Self(versions.iter().map(|version| (version.id(), version)).collect())
-    }
-
-    /// The erasures in force that can be traced, the latest first: the paths of each, and the version before it if that is kept.
-    fn erasures_of(&self, mut version: &'a Version) -> Vec<(&'a [Vec<u8>], Option<&'a Version>)> {
-        let mut erasures = Vec::new();
-        // A host may write anything in its own record.
-        while let Some(erasure) =
-            version.private.erasure.as_ref().filter(|_| version.public.revision.is_some())
-        {
-            let former = self.0.get(&erasure.former).copied().filter(|former| {
-                former.kept.snapshot.former_of == Some(version.kept.snapshot.lasting_id())
-                    && former.record().revised_by() < version.record().revised_by()
-            });
-            erasures.push((&erasure.paths[..], former));
-            let Some(former) = former else { break };
-            version = former;
-        }
-        erasures
-    }
-}
-
 /// Oldest first.
-pub async fn pending(ledger: &LedgerClient, admin: &Key, host: &str) -> Result<Vec<Pending>> {
+pub async fn pending(cluster: &Cluster, admin: &Key, host: &str) -> Result<Vec<Pending>> {
+    let ledger = &cluster.ledger;
     let ((versions, _), (_, now)) = (versions::list(ledger, admin, host).await?, ledger.ask(GetLock).await?);
-    let (by_id, mut by_paths) = (ById::new(&versions), BTreeMap::<_, Pending>::new());
+    let (history, mut by_paths) = (History::traced(cluster, &versions).await?, BTreeMap::<_, Pending>::new());
     let current = versions.iter().filter(|version| !version.is_former());
-    for (paths, former) in current.flat_map(|version| by_id.erasures_of(version)) {
+    for (paths, former) in current.flat_map(|version| history.erasures_of(version)) {
         let Some((former, in_trash)) = former.and_then(|former| Some((former, former.kept.in_trash?))) else {
             continue;
         };
@@ -96,7 +72,7 @@ pub async fn mend(cluster: Cluster, admin: Key, host: String, dry_run: bool) -> 
         NoSuchSnapshot,
         "no damaged snapshot of that host has an earlier version that is known to be whole; see `cairn status`"
     );
-    eraser.go_back(&ById::new(&versions), goals, dry_run, &mut progress).await?;
+    eraser.go_back(&History::recorded(&versions), goals, dry_run, &mut progress).await?;
     Ok(progress.report)
 }
 
@@ -118,9 +94,10 @@ impl Eraser {
 
     async fn try_to_undo(&self, dry_run: bool, progress: &mut Progress) -> Result<()> {
         let (versions, _) = versions::list(&self.cluster.ledger, &self.admin, &self.host).await?;
-        let (by_id, wanted, mut goals) = (ById::new(&versions), self.stored_paths(), BTreeMap::new());
+        let history = History::traced(&self.cluster, &versions).await?;
+        let (wanted, mut goals) = (self.stored_paths(), BTreeMap::new());
         for version in versions.iter().filter(|version| !version.is_former()) {
-            let erasures = by_id.erasures_of(version);
+            let erasures = history.erasures_of(version);
             let (own, earlier) =
                 erasures.split_at(erasures.iter().take_while(|(paths, _)| *paths == wanted).count());
             // The version before it also has what the later erasure took out.
@@ -136,20 +113,27 @@ impl Eraser {
             }
             if own.last().is_some_and(|(_, former)| former.is_none()) {
                 progress.report.doubts.insert(version.id(), error!(NotFound, "its grace period is over"));
+            } else if own.is_empty()
+                && !earlier.is_empty()
+                && version.private.erasure.as_ref().is_some_and(|it| it.paths == wanted)
+            {
+                let reason =
+                    error!(NotFound, "it can be undone only together with an earlier erasure; see --list");
+                progress.report.doubts.insert(version.id(), reason);
             }
         }
-        self.go_back(&by_id, goals, dry_run, progress).await
+        self.go_back(&history, goals, dry_run, progress).await
     }
 
     /// `goals` has the former version that each snapshot is to be like again.
     async fn go_back(
         &self,
-        by_id: &ById<'_>,
+        history: &History<'_>,
         goals: BTreeMap<SnapshotId, &Version>,
         dry_run: bool,
         progress: &mut Progress,
     ) -> Result<()> {
-        for same_key in versions::by_key(goals.keys().map(|id| by_id.0[id])) {
+        for same_key in versions::by_key(goals.keys().map(|id| history.by_id[id])) {
             let mut output = Output::new(self, same_key[0].keys, dry_run, true);
             let adding = async {
                 for version in same_key {

@@ -110,6 +110,11 @@ pub fn part_in(path: &SnapshotPath, folder: SnapshotPath, twin: SnapshotPath) ->
     if path.contains(&folder) { Some(twin) } else { path.behind(&[(folder, twin)]) }
 }
 
+/// As records have them.
+pub fn stored(paths: &[SnapshotPath]) -> Vec<Vec<u8>> {
+    paths.iter().map(|path| [b"/", path.relative()].concat()).collect()
+}
+
 /// In order, and without those that lie inside another.
 pub fn outermost(mut paths: Vec<SnapshotPath>) -> Vec<SnapshotPath> {
     paths.sort();

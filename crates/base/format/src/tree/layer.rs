@@ -144,6 +144,10 @@ impl Layer {
         Self { below: None, map, prints: vec![Print::default(); blocks] }
     }
 
+    pub fn is(node: &Chunk) -> bool {
+        Tag::Layer.marks(node)
+    }
+
     /// How many layers lie below it.
     pub fn depth(&self) -> u8 {
         self.below.map_or(0, |below| below.depth + 1)

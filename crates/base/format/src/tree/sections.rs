@@ -22,6 +22,10 @@ pub struct Span {
 }
 
 impl Span {
+    pub fn is_list(node: &Chunk) -> bool {
+        Tag::Sections.marks(node)
+    }
+
     /// Decodes a list of spans that has `len` bytes in all.
     pub fn parts(node: &Chunk, len: u64) -> Result<Vec<Self>> {
         let rows: Vec<(u64, Option<u64>)> = Tag::Sections.decode(node)?;
@@ -40,7 +44,8 @@ impl Span {
             .ok_or_else(|| error!(Corrupt, "tree {} is not a list of {len} bytes of an image", node.id()))
     }
 
-    fn join(keys: &HostKeys, parts: Vec<Self>, nodes: &mut Vec<Chunk>) -> Self {
+    /// The reverse of [`Span::parts`].
+    pub fn join(keys: &HostKeys, parts: Vec<Self>, nodes: &mut Vec<Chunk>) -> Self {
         let children = Vec::from_iter(parts.iter().filter_map(|part| part.extent.chunk));
         let row = |part: &Self| (part.extent.len, part.extent.chunk.map(|_| part.zeros_hash));
         let rows = Vec::from_iter(parts.iter().map(row));

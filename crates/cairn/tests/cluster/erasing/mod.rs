@@ -1,5 +1,6 @@
 //! `cairn erase`.
 
+mod disks;
 mod site;
 mod successors;
 mod views;

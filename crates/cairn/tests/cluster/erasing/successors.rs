@@ -109,3 +109,32 @@ fn an_undo_that_was_never_committed_can_be_mended_after_a_recovery_has_found_it(
     assert_eq!(site.count_with_acme(&admin, &[])?, 0);
     Ok(())
 }
+
+#[test]
+fn two_erasures_between_two_pushes_can_be_undone_after_a_fill() -> Result<()> {
+    for is_purged in [false, true] {
+        let mut site = Site::start(ClusterSpec::nodes(1))?;
+        let (admin, (_, url)) = (site.admin.clone(), in_folder(&site.cluster));
+        site.back_up()?;
+        push(&admin, &url, &[])?;
+        let [acme, bob] = ["acme", "bob"].map(|home| format!("--path={}", site.homes.join(home).display()));
+        for path in [&acme, &bob] {
+            admin.run(&["erase", "--host=web", "--yes", path])?.ok()?;
+        }
+        if is_purged {
+            admin.run(&["gc", "--purge"])?.ok()?;
+        }
+        push(&admin, &url, &[])?;
+        let filled = made_for(&url, &admin)?;
+        filled.admin().run(&["mirror", "fill", &url])?.ok()?;
+        // Without the version between them, they can be undone only together.
+        let undos: &[&[&str]] = if is_purged { &[&[&acme, &bob]] } else { &[&[&bob], &[&acme]] };
+        let pending = filled.admin().json(&["erase", "--host=web", "--list"])?;
+        assert_eq!(pending.as_array().map(Vec::len), Some(undos.len()));
+        for paths in undos {
+            filled.admin().run(&[&["erase", "--host=web", "--undo"], *paths].concat())?.ok()?;
+        }
+        assert_eq!(site.count_with_acme(filled.admin(), &[])?, 1);
+    }
+    Ok(())
+}

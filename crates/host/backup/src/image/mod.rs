@@ -216,7 +216,8 @@ impl Outset {
         let absence = if self.is_forced { Reason::Forced } else { Reason::NoParent };
         let (details, private) =
             self.parent.as_ref().filter(|_| stages.parent.parent.is_some()).ok_or(absence)?;
-        if private.disks.iter().all(|disk| disk.name != name) {
+        // Layers over another guest's disk would keep that guest's blocks alive.
+        if !self.is_same_series || private.disks.iter().all(|disk| disk.name != name) {
             return Err(absence);
         }
         image_in(stages, details, name).ok_or(Reason::ParentInDoubt)
