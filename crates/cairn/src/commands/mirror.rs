@@ -27,6 +27,9 @@ pub enum Args {
         /// Go on even if the mirror is gone, has lost pushes or its catalogue, or has snapshots that this cluster never had
         #[arg(long)]
         anew: bool,
+        /// Make it this cluster's mirror, after a fill. The cluster that had it can then push only by taking it back
+        #[arg(long)]
+        take_over: bool,
     },
     /// Have the cluster push by itself. The nodes use their own keys to S3
     Schedule {
@@ -69,8 +72,8 @@ impl From<Terms> for mirroring::Terms {
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     match args {
-        Args::Push { url, terms, purge, anew } => {
-            push(context, Push { address: url, terms: terms.into(), purge, anew }).await
+        Args::Push { url, terms, purge, anew, take_over } => {
+            push(context, Push { address: url, terms: terms.into(), purge, anew, take_over }).await
         }
         Args::Schedule { url, every, terms, .. } => {
             let reply = mirroring::schedule(context, url, every, terms.into()).await?;
@@ -147,7 +150,8 @@ async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result
         "Backups and restores work, but nothing is deleted yet. Below format level 4 a fill can't take over what \
          is named above. Set that by hand, or let the level rise, and run `cairn mirror fill` again before any push."
     } else if report.ok {
-        "Filled. Put the new nodes' addresses in the hosts' credentials, and set the policy and the mirror's schedule \
+        "Filled. Put the new nodes' addresses in the hosts' credentials. Unless this is a rehearsal, take the mirror \
+         over with `cairn mirror push URL --take-over`, and set the policy and the mirror's schedule \
          again. If a revocation warned that this mirror wasn't told, and no push followed, revoke again. Repeat each \
          `cairn erase` that no complete push to this mirror followed."
     } else {

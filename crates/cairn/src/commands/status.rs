@@ -52,6 +52,7 @@ fn label(concern: Concern) -> Option<&'static str> {
         Concern::LostPacks => "Lost",
         Concern::Damage => "DAMAGE",
         Concern::Unverified => "UNVERIFIED",
+        Concern::MirrorNotTakenOver => "NO MIRROR",
         Concern::LowSpace | Concern::MirrorFailed => return None,
     })
 }

@@ -48,6 +48,7 @@ pub struct Origin {
 
 /// What a new cluster takes over from the one that a mirror was made of.
 pub struct Predecessor {
+    url: String,
     admin: Credential,
     remnant: Remnant,
     last_writer: WriterId,
@@ -70,7 +71,7 @@ impl Origin {
             "this credential doesn't open the snapshots in {address}; use the admin's of the cluster that pushed them"
         );
         let remnant = mirror.site.latest_remnant(&manifest).await?;
-        Ok(Some(Predecessor { admin, remnant, last_writer: manifest.last_writer }))
+        Ok(Some(Predecessor { url: address.to_string(), admin, remnant, last_writer: manifest.last_writer }))
     }
 }
 
@@ -124,9 +125,10 @@ pub fn found(
     // The old cluster's nodes have certificates of the same authority, and may be in the wrong hands.
     let founding = if predecessor.is_some() { genesis.id().0 } else { 0 };
     let (genesis, credential) = match predecessor {
-        Some(old) => {
-            (genesis.awaiting_fill(old.remnant, old.last_writer)?, old.admin.moved_to(seeds.clone()))
-        }
+        Some(old) => (
+            genesis.awaiting_fill(old.remnant, old.last_writer)?.made_for(old.url),
+            old.admin.moved_to(seeds.clone()),
+        ),
         None => (genesis, Credential::generate(seeds.clone())),
     };
     nodes.iter().try_for_each(|(_, dir)| settings::claim_folder(dir))?;

@@ -4,6 +4,7 @@
 use std::cell::OnceCell;
 
 use cairn_core::{ChunkId, SnapshotId, WriterId};
+use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{Snapshot, View};
 use rustc_hash::FxHashMap;
 
@@ -38,29 +39,35 @@ pub struct Revised<'a> {
     view: &'a View,
     rows: &'a [SnapshotRow],
     roots: OnceCell<FxHashMap<SnapshotId, ChunkId>>,
-    latest_rows: OnceCell<FxHashMap<SnapshotId, &'a SnapshotRow>>,
+    versions: OnceCell<FxHashMap<SnapshotId, Vec<&'a SnapshotRow>>>,
 }
 
 impl<'a> Revised<'a> {
     pub fn of(view: &'a View, rows: &'a [SnapshotRow]) -> Self {
-        Self { view, rows, roots: Default::default(), latest_rows: Default::default() }
+        Self { view, rows, roots: Default::default(), versions: Default::default() }
     }
 
     /// The view's index lacks the listings that an erasure has written since it was pinned.
     pub fn is_in_view(&self, snapshot: &Snapshot) -> bool {
         let roots = || self.roots.get_or_init(|| self.view.roots.iter().copied().collect());
-        let revision = snapshot.record.revision();
-        revision.is_none_or(|it| it.of == snapshot.id && roots().get(&it.of) == Some(&snapshot.record.root))
+        snapshot.record.revision().is_none() || roots().get(&snapshot.id) == Some(&snapshot.record.root)
     }
 
-    /// What the mirror shows in place of this revision, which it lacks.
-    pub fn other_row_of(&self, snapshot: &Snapshot) -> Option<&'a SnapshotRow> {
-        snapshot.record.revision()?;
-        let latest = self.latest_rows.get_or_init(|| {
-            let mut rows = Vec::from_iter(self.rows);
+    /// The mirror's rows of one snapshot. It shows the last.
+    pub fn versions_of(&self, id: SnapshotId) -> &[&'a SnapshotRow] {
+        let versions = self.versions.get_or_init(|| {
+            let (mut rows, mut by_id) = (Vec::from_iter(self.rows), FxHashMap::<_, Vec<_>>::default());
             rows.sort_by_cached_key(|row| row.record.revised_by());
-            rows.into_iter().map(|row| (row.record.id(), row)).collect()
+            rows.into_iter().for_each(|row| by_id.entry(row.record.id()).or_default().push(row));
+            by_id
         });
-        latest.get(&snapshot.id).copied()
+        versions.get(&id).map_or(&[], Vec::as_slice)
+    }
+
+    /// Those that came before this record.
+    pub fn earlier_than(&self, record: &SnapshotRecord) -> &[&'a SnapshotRow] {
+        let Some(revision) = record.revision() else { return &[] };
+        let all = self.versions_of(revision.of);
+        &all[..all.partition_point(|row| row.record.revised_by() < Some(revision.writer))]
     }
 }

@@ -211,8 +211,17 @@ impl Node {
         if let Some(buckets) = config.buckets.clone() {
             let scratch = watched(MARKS_FOLDER).await?;
             Filler::serve(cluster.clone(), buckets.clone(), runner.clone(), &mut routes);
-            Pusher::start(cluster.clone(), replica.clone(), buckets, runner.clone(), scratch, &mut routes)
-                .await?;
+            let founding = (config.founding != 0).then_some(cairn_core::LedgerId(config.founding));
+            Pusher::start(
+                cluster.clone(),
+                replica.clone(),
+                founding,
+                buckets,
+                runner.clone(),
+                scratch,
+                &mut routes,
+            )
+            .await?;
         }
         let (objects, index_folder) = (&cluster.objects, watched(INDEX_FOLDER).await?);
         let index =

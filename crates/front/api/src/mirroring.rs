@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cairn_buckets::RealBuckets;
-use cairn_core::{Result, Timestamp, ensure, escape};
+use cairn_core::{Level, Result, Timestamp, ensure, escape};
 use cairn_ledger::{Command, MirrorSchedule, keeping::GetUsage, queries::GetMirroring};
 pub use cairn_mirror::push::{Phase, Progress};
 use cairn_mirror::{Address, Buckets, push};
@@ -32,6 +32,8 @@ pub struct Push {
     pub purge: bool,
     /// Goes on even if the mirror is gone, has lost pushes, or has snapshots that this cluster never had.
     pub anew: bool,
+    /// Makes it this cluster's mirror, after a fill or after a rehearsal has taken it.
+    pub take_over: bool,
 }
 
 /// [`Progress`] says what each field means.
@@ -90,20 +92,23 @@ impl Terms {
 /// Brings a mirror up to date, and waits for that. For S3 it lends the nodes the keys in this process's environment.
 pub async fn push(
     call: &Call,
-    Push { address, terms, purge, anew }: Push,
+    Push { address, terms, purge, anew, take_over }: Push,
     show: impl FnMut(&Progress),
 ) -> Result<Pushed> {
     call.credential()?.admin()?;
     terms.check()?;
     let (ledger, url) = (call.ledger()?, address.to_string());
-    let scheduled = ledger.ask(GetMirroring).await?.0.schedule.filter(|schedule| schedule.url == url);
+    // From level 6 the leader adds the schedule's terms, since only it can tell whether this is the scheduled mirror.
+    let adds_terms = ledger.map().await?.level < Level::SIXTH;
+    let scheduled = ledger.ask(GetMirroring).await?.0.schedule.filter(|it| adds_terms && it.url == url);
     let options = push::Options {
         access: if matches!(address, Address::S3 { .. }) { RealBuckets.own_access()? } else { None },
-        address,
         delay: terms.delay.or(scheduled.as_ref().and_then(|schedule| schedule.delay)),
         bytes_per_second: terms.limit_upload.or(scheduled.and_then(|schedule| schedule.bytes_per_second)),
         purge,
         anew,
+        take_over,
+        ..push::Options::to(address)
     };
     let done = push::push(&ledger, options, show).await?;
     let has_not_erased = purge && (done.held_back.is_some() || done.refused_removal.is_some());

@@ -142,8 +142,16 @@ fn blueprint_with(bucket: &Memory, nodes: usize) -> Blueprint {
 
 async fn push(cluster: &TestCluster) -> Result<cairn_mirror::push::Progress> {
     let (address, access, delay, bytes_per_second) = (URL.parse()?, None, None, None);
-    let options =
-        cairn_mirror::push::Options { address, access, delay, bytes_per_second, purge: false, anew: false };
+    let options = cairn_mirror::push::Options {
+        address,
+        access,
+        delay,
+        bytes_per_second,
+        purge: false,
+        anew: false,
+        take_over: false,
+        is_namesake: false,
+    };
     cairn_mirror::push::push(&cluster.admin.ledger, options, |_| {}).await
 }
 
@@ -188,6 +196,8 @@ fn a_wrong_clock_neither_hastens_an_expiry_nor_sticks() {
                 bytes_per_second: None,
                 purge: false,
                 anew: false,
+                take_over: false,
+                is_namesake: false,
             };
             cairn_mirror::push::push(&cluster.admin.ledger, options, |_| {}).await.unwrap();
             let objects = bucket.0.lock().objects.clone();
@@ -225,6 +235,8 @@ fn a_full_disk_of_a_node_is_not_taken_for_a_full_mirror() {
             bytes_per_second,
             purge: true,
             anew: false,
+            take_over: false,
+            is_namesake: false,
         };
         let push = || cairn_mirror::push::push(&cluster.admin.ledger, options.clone(), |_| {});
         cluster.enrol("web1").await.back_up(&Tree::of(0..8)).await.unwrap();

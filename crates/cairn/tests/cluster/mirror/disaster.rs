@@ -143,7 +143,7 @@ fn every_mirrored_snapshot_outlives_killed_pushes_a_failing_s3_and_all_nodes() -
     );
     assert!(figure(&new.host("newcomer")?.backup(&source)?, "bytes_new") < 8192);
     // It takes the mirror over, and sends only what it has kept for longer than that did.
-    assert!(figure(&push(&new_admin, URL, &[])?, "bytes_sent") < sent / 4);
+    assert!(figure(&push(&new_admin, URL, &["--take-over"])?, "bytes_sent") < sent / 4);
     purge(&new_admin)?;
 
     // The copied records are found by a recovery that has no ledger to go by.

@@ -297,3 +297,22 @@ fn a_push_renews_the_object_lock_of_all_that_is_needed_once_half_of_it_has_run_o
     assert!(refused.code == Some(3) && refused.stdout.contains("s3:PutObjectRetention"), "{refused:?}");
     Ok(())
 }
+
+#[test]
+fn a_push_counts_for_the_scheduled_mirror_only_if_its_keys_lead_to_that_place() -> Result<()> {
+    let (near, far) = (S3::start()?, S3::start()?);
+    let cluster = crate::start(ClusterSpec { variables: near.variables(true), ..ClusterSpec::nodes(1) })?;
+    let (admin, host) = (cluster.admin(), cluster.host("web")?);
+    admin.run(&["mirror", "schedule", URL])?.ok()?;
+    admin.wait_for_status("a push", |status| status["mirror"]["last_push"].is_string())?;
+    host.snapshot(&source(&cluster, 1, 1)?)?;
+    let mut other_spelling = near.variables(true);
+    other_spelling[0].1.push('/');
+    for (variables, behind) in [(far.variables(true), 1), (other_spelling, 0)] {
+        Process::run(admin.command(&["mirror", "push", URL]).envs(variables))?.ok()?;
+        assert_eq!(admin.json(&["status"])?["mirror"]["snapshots_behind"], behind);
+    }
+    Process::run(admin.command(&["host", "revoke", "web"]).envs(far.variables(true)))?.ok()?;
+    assert_eq!([near, far].map(|s3| files_in(&s3.folder().join("revoked")).len()), [1, 1]);
+    Ok(())
+}

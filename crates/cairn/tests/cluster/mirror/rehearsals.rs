@@ -5,7 +5,7 @@ use std::fs;
 use anyhow::{Context, Result};
 use cairn_lab::harness::{Client, ClusterSpec, LocalCluster, wait_for};
 
-use super::{in_folder, push, successors::made_for};
+use super::{in_folder, listed, push, successors::made_for};
 use crate::client_crashes::source;
 
 fn filled_from(cluster: &LocalCluster) -> Result<LocalCluster> {
@@ -70,4 +70,27 @@ fn a_host_and_a_recovery_pass_over_an_address_that_another_cluster_has() -> Resu
     let plan = cluster.admin().run(&["recover", "--anew"])?;
     assert!(plan.stdout.contains("shards are on"), "{plan:?}");
     Ok(())
+}
+
+#[test]
+fn a_filled_cluster_gets_the_mirror_only_when_it_is_told_to_and_the_original_can_take_it_back() -> Result<()>
+{
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host, (_, url)) = (cluster.admin(), cluster.host("web")?, in_folder(&cluster));
+    let snapshot = host.snapshot(&source(&cluster, 1, 1)?)?;
+    let filled = filled_from(&cluster)?;
+    let is_refused = |admin: &Client| {
+        let pushed = admin.run(&["mirror", "push", &url, "--anew", "--delay", "0s"])?;
+        anyhow::Ok(pushed.code == Some(1) && pushed.stderr.contains("--take-over"))
+    };
+    let is_asked = || anyhow::Ok(filled.admin().run(&["status"])?.stdout.contains("--take-over"));
+    filled.admin().run(&["forget", &snapshot])?.ok()?;
+    assert!(is_refused(filled.admin())? && is_asked()?);
+    push(filled.admin(), &url, &["--take-over", "--delay", "0s"])?;
+    filled.admin().run(&["host", "revoke", "web"])?.ok()?;
+    assert!(is_refused(admin)? && !is_asked()?);
+    push(admin, &url, &["--take-over"])?;
+    assert!(is_refused(filled.admin())?);
+    assert_eq!(listed(&host, &url)?, [snapshot]);
+    admin.run(&["check", "--read-data", "--mirror", &url])?.ok().map(drop)
 }

@@ -68,12 +68,12 @@ fn a_successor_expires_no_snapshot_that_it_never_had_unless_it_is_told_to() -> R
     new.admin().run(&["forget", &first])?.ok()?;
     new.admin().run(&["gc", "--purge"])?.ok()?;
 
-    let refusal = new.admin().run(&["mirror", "push", &far])?;
+    let refusal = new.admin().run(&["mirror", "push", &far, "--take-over"])?;
     let cause = format!("1 snapshots that this cluster never had, such as {later}");
     assert!(refusal.code == Some(1) && refusal.stderr.contains(&cause), "{}", refusal.stderr);
     assert_eq!(listed(admin, &far)?, [first, later]);
-    push(new.admin(), &near, &[])?;
-    assert_eq!(push(new.admin(), &far, &["--anew"])?["snapshots"], 0);
+    push(new.admin(), &near, &["--take-over"])?;
+    assert_eq!(push(new.admin(), &far, &["--anew", "--take-over"])?["snapshots"], 0);
     Ok(())
 }
 
@@ -91,7 +91,7 @@ fn a_cluster_whose_fill_cannot_end_yet_pushes_and_lets_nothing_expire() -> Resul
     assert_eq!(new.admin().run(&["mirror", "fill", &url])?.code, Some(1));
     new.admin().run(&["forget", &damaged])?.ok()?;
     let later = new.host("db")?.snapshot(&source(&cluster, 3, 1)?)?;
-    assert!(push(new.admin(), &url, &["--delay", "0s"])?["held_back"].is_string());
+    assert!(push(new.admin(), &url, &["--delay", "0s", "--take-over"])?["held_back"].is_string());
     assert_eq!(listed(admin, &url)?, [&*damaged, &sound, &later]);
     new.admin().run(&["mirror", "fill", &url])?.ok()?;
     push(new.admin(), &url, &[])?;
@@ -191,7 +191,7 @@ fn a_successor_does_not_cut_short_the_lock_of_a_forgotten_snapshot_that_it_never
     push(admin, &far, &[])?;
     let new = made_for(&near, admin)?;
     new.admin().run(&["mirror", "fill", &near])?.ok()?;
-    assert!(new.admin().run(&["mirror", "push", &far])?.stderr.contains("never had"));
+    assert!(new.admin().run(&["mirror", "push", &far, "--take-over"])?.stderr.contains("never had"));
     assert_eq!(listed(admin, &far)?, [locked]);
     Ok(())
 }
@@ -387,6 +387,9 @@ fn a_filled_cluster_that_loses_its_ledger_may_still_push_to_the_mirror_that_it_c
     crate::recovery::lose_ledger(&mut new, 0..1)?;
     crate::recovery::await_plan(new.admin(), 0)?;
     new.admin().run(&["recover", "--yes"])?.ok()?;
+    assert!(new.admin().run(&["mirror", "push", &url])?.stderr.contains("--take-over"));
+    push(new.admin(), &url, &["--take-over"])?;
+    new.admin().run(&["recover", "--anew", "--yes"])?.ok()?;
     push(new.admin(), &url, &[])?;
     assert_eq!(listed(new.admin(), &url)?, [snapshot]);
     Ok(())

@@ -11,7 +11,8 @@ use std::{
 };
 
 use cairn_core::{
-    Context, ErrorKind, IdRange, Level, ObjectId, Result, SegmentRef, Timestamp, ensure, error,
+    Context, ErrorKind, IdRange, LedgerId, Level, ObjectId, Position, Result, SegmentRef, Timestamp, ensure,
+    error,
 };
 use cairn_index::MAX_SEGMENT_ENTRIES;
 use cairn_ledger::{Command, Horizon, Host, Lease, Ledger, Pushed, Replica, Role, View};
@@ -28,6 +29,7 @@ use super::{
     job::{Connect, Headers, Load, Pushing, ReadHeaders, Terms, WriteLayer},
     listing::Listing,
     locking,
+    ownership::Owner,
     reach::is_cut_off,
     reserve,
     revocations::remnant_of,
@@ -59,6 +61,7 @@ pub enum Aim {
 pub struct Attempt<'a> {
     pub cluster: &'a Cluster,
     pub replica: &'a Replica,
+    pub founding: Option<LedgerId>,
     pub site: &'a Site,
     pub options: &'a Options,
     pub progress: &'a watch::Sender<Progress>,
@@ -95,9 +98,15 @@ impl Attempt<'_> {
     /// Says whether it has committed. One that only makes room doesn't unless that frees something, or dates it.
     pub async fn run(&self, enlistment: &mut Enlistment, aim: Aim) -> Result<bool> {
         let Self { cluster, replica, site, options, .. } = *self;
-        let old = site.newest().await?.unwrap_or(Manifest { delay: DEFAULT_DELAY, ..Manifest::default() });
+        let mut old =
+            site.newest().await?.unwrap_or(Manifest { delay: DEFAULT_DELAY, ..Manifest::default() });
         self.enter(Phase::Surveying);
-        self.check_may_follow(&old, &self.ledger()?)?;
+        let owner = Owner::of(site, &old, replica, self.founding).await?;
+        self.check_may_follow(&old, owner, &self.ledger()?)?;
+        if owner == Owner::Relative {
+            // A rehearsal may have tried out a purge.
+            old.delay = old.delay.max(DEFAULT_DELAY);
+        }
         self.check_erases_no_protection(&old).await?;
         let (mut old_snapshots, _) = self.read_list::<SnapshotRow>(&old.snapshots).await?;
         let (mut old_packs, has_lost_packs) = self.read_list::<PackRow>(&old.packs).await?;
@@ -107,7 +116,7 @@ impl Attempt<'_> {
             Err(error) => return Err(error),
         };
         let mut uploaders = site.uploaders(&old).await?;
-        let (url, number, mut survey) = (site.address.to_string(), old.number + 1, Survey::take(site).await?);
+        let (url, number, mut survey) = (options.name(), old.number + 1, Survey::take(site).await?);
         survey.acquit(site, &old).await?;
 
         let old_horizon = old_horizon.unwrap_or(Horizon { uploads: None, copies: old.last_writer });
@@ -138,7 +147,7 @@ impl Attempt<'_> {
                 delay: if is_recovering { Duration::MAX } else { delay.max(ledger.lock().in_force(age)) },
                 may_date: !is_recovering && (aim == Aim::Send || options.purge),
             };
-            let listing = Listing::of(&ledger, &view, &old_snapshots, clock, aim == Aim::Send);
+            let listing = Listing::of(&ledger, &view, &old_snapshots, clock, aim == Aim::Send)?;
             listing.renumber_hosts(&ledger, &mut old_snapshots);
             (age, delay, clock, listing, is_recovering, ledger.collection().map(|round| round.collector))
         };
@@ -255,7 +264,7 @@ impl Attempt<'_> {
         let (mut remnant, last_writer) = {
             let ledger = self.ledger()?;
             ledger.add_uploaders(&mut uploaders);
-            (remnant_of(&ledger, &snapshots), ledger.last_writer())
+            (remnant_of(&ledger, &snapshots), ledger.last_writer().max(old.last_writer))
         };
         remnant.horizon = Some(horizon);
         remnant.note_manifest(&url, number);
@@ -306,7 +315,9 @@ impl Attempt<'_> {
         });
         let mut garbage = survey.garbage([(&old, &old_packs), (&manifest, &packs)]);
         garbage.retain(|name| !matches!(name, Name::Unindexed(id) if unindexed.contains(id)));
-        garbage.extend(survey.revocations_up_to(remnant.position));
+        // Another cluster's notes have positions that this one may never reach.
+        let overtaken = if owner == Owner::Relative { Position(u64::MAX) } else { remnant.position };
+        garbage.extend(survey.revocations_up_to(overtaken));
         self.sweep(garbage, &probes, number).await;
         if aim == Aim::Send {
             reserve::set_aside(site, &manifest).await;
@@ -367,7 +378,7 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    fn check_may_follow(&self, old: &Manifest, ledger: &Ledger) -> Result<()> {
+    fn check_may_follow(&self, old: &Manifest, owner: Owner, ledger: &Ledger) -> Result<()> {
         let address = &self.site.address;
         ledger.check_not_adopting()?;
         ledger.check_fill_is_checked()?;
@@ -377,14 +388,7 @@ impl Attempt<'_> {
             LevelTooLow,
             "a mirror needs format level 3; see `cairn level`"
         );
-        // Following another cluster would forget all of the mirror's snapshots.
-        ensure!(
-            old.number == 0
-                || old.ledger == ledger.id()
-                || ledger.lineage().predecessors.contains(&old.ledger),
-            Invalid,
-            "{address} is the mirror of another cluster; choose another place"
-        );
+        owner.refusal(address, self.options.take_over).map_or(Ok(()), Err)?;
         ensure!(
             old.number >= self.least_manifest,
             Invalid,
@@ -437,13 +441,13 @@ impl Attempt<'_> {
             return Ok(());
         }
         let in_doubt = rows.iter().filter(|row| row.forgotten.is_none() || old.ledger != ledger.id());
-        let (url, ids) = (self.site.address.to_string(), in_doubt.map(|row| row.record.id()));
+        let (url, ids) = (self.options.name(), in_doubt.map(|row| row.record.id()));
         let unknown = ledger.never_had_of(&url, (old.ledger, old.number), ids);
         let Some(example) = unknown.first() else { return Ok(()) };
         Err(error!(
             Invalid,
             "{} has {} snapshots that this cluster never had, such as {example}, and a push would let them expire; restore \
-             what you need with --mirror, and then run `cairn mirror push --anew`, or push to another place",
+             what you need with --mirror, and then push with --anew too, or push to another place",
             self.site.address,
             unknown.len()
         ))

@@ -21,6 +21,28 @@ pub struct Options {
     pub purge: bool,
     /// Go on from what is there, though it lacks a push or its catalogue, or has snapshots that the ledger never had.
     pub anew: bool,
+    /// Make it this cluster's mirror, though another that is related by a fill has pushed last.
+    #[serde(default)]
+    pub take_over: bool,
+    /// Only the leader sets this, if `access` leads to another place than its own keys do.
+    #[serde(default)]
+    pub is_namesake: bool,
+}
+
+impl Options {
+    /// A plain push, with the leader's keys.
+    pub fn to(address: Address) -> Self {
+        let (access, delay, bytes_per_second, purge, anew, take_over, is_namesake) = Default::default();
+        Self { address, access, delay, bytes_per_second, purge, anew, take_over, is_namesake }
+    }
+
+    /// What the ledger knows the mirror by.
+    pub(super) fn name(&self) -> String {
+        match self.access.as_ref().filter(|_| self.is_namesake) {
+            Some(access) => super::namesakes::name_of(&self.address, access),
+            None => self.address.to_string(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_core::{ChunkId, SnapshotId, Timestamp};
+use cairn_core::{ChunkId, Result, SnapshotId, Timestamp, ensure};
+use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{Forgotten, Ledger, Snapshot, View, Wholeness};
 
 use super::rules::Clock;
@@ -22,49 +23,102 @@ pub struct Listing {
 }
 
 impl Listing {
-    pub fn of(ledger: &Ledger, view: &View, old: &[SnapshotRow], clock: Clock, takes_new: bool) -> Self {
-        let revised = Revised::of(view, old);
-        let old: BTreeMap<_, _> = old.iter().map(|row| (row.record.digest(), row.forgotten)).collect();
-        let can_send = |snapshot: &Snapshot| {
-            takes_new
-                && ledger.snapshots().wholeness(snapshot) == Wholeness::Whole
-                && revised.is_in_view(snapshot)
+    /// It is `Stale` if an erasure has overtaken the view.
+    pub fn of(
+        ledger: &Ledger,
+        view: &View,
+        rows: &[SnapshotRow],
+        clock: Clock,
+        takes_new: bool,
+    ) -> Result<Self> {
+        let revised = Revised::of(view, rows);
+        let old: BTreeMap<_, _> = rows.iter().map(|row| (row.record.digest(), row.forgotten)).collect();
+        // Says whether the mirror will have it.
+        let add = |listing: &mut Self, snapshot: &Snapshot, date| {
+            let (record, digest) = (&snapshot.record, snapshot.record.digest());
+            if !old.contains_key(&digest) {
+                if takes_new && ledger.snapshots().wholeness(snapshot) == Wholeness::Whole {
+                    ensure!(
+                        revised.is_in_view(snapshot),
+                        Stale,
+                        "an erasure has changed a snapshot meanwhile"
+                    );
+                    listing.new.insert(digest);
+                // An undo goes back to a tree that the mirror may have already.
+                } else if revised.earlier_than(record).iter().all(|row| row.record.root != record.root) {
+                    return Ok(false);
+                }
+            }
+            listing.rows.insert(digest, row_of(snapshot, date));
+            Ok(true)
         };
+        let is_due = |row: &SnapshotRow| !clock.keeps(clock.dated(row.forgotten));
         let mut listing = Self::default();
         for snapshot in view.roots.iter().filter_map(|(id, _)| ledger.snapshots().get(*id)) {
-            let digest = snapshot.record.digest();
-            if !old.contains_key(&digest) {
-                if !can_send(snapshot) {
-                    listing.left_out += 1;
-                    // The record that the mirror has may be the only one that restores.
-                    let stand_in = revised
-                        .other_row_of(snapshot)
-                        .map(|row| SnapshotRow { forgotten: None, ..row.clone() });
-                    listing.rows.extend(stand_in.map(|row| (row.record.digest(), row)));
-                    continue;
+            if !add(&mut listing, snapshot, None)? {
+                listing.left_out += 1;
+                // Any record that the mirror has may be the only one that restores.
+                if let Some((&shown, hidden)) = revised.earlier_than(&snapshot.record).split_last() {
+                    listing
+                        .rows
+                        .insert(shown.record.digest(), SnapshotRow { forgotten: None, ..shown.clone() });
+                    hidden.iter().filter(|row| is_due(row)).for_each(|row| listing.protect(&row.record));
                 }
-                listing.new.insert(digest);
-            }
-            listing.rows.insert(digest, row_of(snapshot, None));
-        }
-        for Forgotten { snapshot, locked_until, .. } in ledger.snapshots().forgotten() {
-            let digest = snapshot.record.digest();
-            let date = clock.dated(old.get(&digest).copied().flatten());
-            let is_protected = ledger.age() < *locked_until || ledger.holds().on(snapshot).is_some();
-            // The mirror must stop showing what was erased from a forgotten snapshot, too.
-            if !old.contains_key(&digest) {
-                let would_stay = date.is_some() && (clock.keeps(date) || is_protected);
-                if !(would_stay && revised.other_row_of(snapshot).is_some() && can_send(snapshot)) {
-                    continue;
-                }
-                listing.new.insert(digest);
-                listing.rows.insert(digest, row_of(snapshot, date));
-            }
-            if !clock.keeps(date) && is_protected {
-                listing.protected.insert(digest, snapshot.record.root);
             }
         }
-        listing
+        let is_protected =
+            |it: &Forgotten| ledger.age() < it.locked_until || ledger.holds().on(&it.snapshot).is_some();
+        let mut unsent = Vec::new();
+        for forgotten in ledger.snapshots().forgotten() {
+            let record = &forgotten.snapshot.record;
+            match old.get(&record.digest()) {
+                Some(&date) if !clock.keeps(clock.dated(date)) && is_protected(forgotten) => {
+                    listing.protect(record)
+                }
+                // What was erased before the mirror got the snapshot never goes there.
+                None if !revised.earlier_than(record).is_empty() => unsent.push(forgotten),
+                _ => {}
+            }
+        }
+        let stays = |listing: &Self, row: &SnapshotRow| !is_due(row) || listing.marks(row.record.digest());
+        // The mirror must stop showing what was erased from a forgotten snapshot, too. An undo needs the versions in between.
+        unsent.sort_by_cached_key(|it| it.snapshot.record.revised_by());
+        let (date, mut with_new_version) = (Some(clock.now), BTreeSet::new());
+        for forgotten @ Forgotten { snapshot, .. } in unsent {
+            let hides_one = with_new_version.contains(&snapshot.lasting_id())
+                || revised.earlier_than(&snapshot.record).iter().any(|row| stays(&listing, row));
+            if !hides_one && !is_protected(forgotten) {
+                continue;
+            }
+            if add(&mut listing, snapshot, date)? {
+                with_new_version.insert(snapshot.lasting_id());
+                if !clock.keeps(date) {
+                    listing.protect(&snapshot.record);
+                }
+            } else if hides_one && snapshot.former_of.is_none() {
+                listing.left_out += 1;
+            }
+        }
+        // Only the latest version hides the earlier ones, so it goes last.
+        for row in rows.iter().filter(|row| row.record.revision().is_some()) {
+            let Some((&latest, earlier)) = revised.versions_of(row.record.id()).split_last() else {
+                continue;
+            };
+            let hides_one =
+                with_new_version.contains(&row.record.id()) || earlier.iter().any(|row| stays(&listing, row));
+            if hides_one && !stays(&listing, latest) {
+                listing.protect(&latest.record);
+            }
+        }
+        Ok(listing)
+    }
+
+    fn protect(&mut self, record: &SnapshotRecord) {
+        self.protected.insert(record.digest(), record.root);
+    }
+
+    fn marks(&self, digest: SnapshotId) -> bool {
+        self.rows.contains_key(&digest) || self.protected.contains_key(&digest)
     }
 
     /// A recovery without a ledger may have given a host another number. The rows that only the mirror has follow the listed ones

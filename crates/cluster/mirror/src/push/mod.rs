@@ -16,6 +16,8 @@ mod compare;
 mod job;
 mod listing;
 mod locking;
+mod namesakes;
+mod ownership;
 mod reach;
 mod reserve;
 mod revocations;

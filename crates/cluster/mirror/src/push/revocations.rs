@@ -2,12 +2,13 @@
 //!
 //! A push may take days, so the word goes in a note of its own, which the next push removes.
 
-use cairn_core::Result;
+use cairn_core::{Result, error};
 use cairn_env::wire;
-use cairn_ledger::{Ledger, LedgerClient, Remnant, Replica, leader_rpc};
+use cairn_ledger::{Ledger, LedgerClient, Remnant, leader_rpc};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 
+use super::{Pusher, namesakes, ownership::Owner};
 use crate::{Access, Name, Site, SnapshotRow};
 
 /// Only the admin may lend keys.
@@ -28,33 +29,33 @@ pub async fn tell_mirrors(ledger: &LedgerClient, access: Option<Access>) -> Resu
     ledger.ask(TellMirrors(access)).await
 }
 
-pub(super) async fn tell(site: &Site, replica: &Replica, is_watched: bool) -> Result<()> {
-    let lacks_pushes = || cairn_core::error!(NotFound, "it has no manifest, so it may not be mounted");
-    let manifest = site.newest().await?.ok_or_else(lacks_pushes)?;
-    let (is_own, is_inherited, first_event, needs_rows) = {
-        let ledger = replica.copy();
-        let oldest = ledger.audit().trails.values().filter_map(|trail| trail.events.front());
-        (
-            manifest.ledger == ledger.id(),
-            ledger.lineage().predecessors.contains(&manifest.ledger),
-            oldest.map(|event| event.position).min(),
-            !ledger.unnoted_departures().is_empty(),
-        )
-    };
-    if !is_own && !is_inherited {
-        return Ok(());
+impl Pusher {
+    /// `name` is what the ledger knows the mirror by.
+    pub(super) async fn tell(&self, name: &str, lent: Option<Access>) -> Result<()> {
+        let address = name.split(namesakes::MARK).next().unwrap_or(name).parse()?;
+        let lent = if name.contains(namesakes::MARK) {
+            let fitting = lent.filter(|lent| namesakes::name_of(&address, lent) == name);
+            Some(fitting.ok_or_else(|| error!(Denied, "the admin must lend the keys to that server"))?)
+        } else if self.is_namesake(&address, lent.as_ref()).await {
+            None
+        } else {
+            lent
+        };
+        let access = self.access_to(&address, lent)?;
+        let site = Site::open(&self.cluster.env, self.buckets.clone(), &address, access, false).await?;
+        let lacks_pushes = || error!(NotFound, "it has no manifest, so it may not be mounted");
+        let manifest = site.newest().await?.ok_or_else(lacks_pushes)?;
+        match Owner::of(&site, &manifest, &self.replica, self.founding).await? {
+            // No fill from it knows this cluster's credentials.
+            Owner::Stranger => return Ok(()),
+            owner => owner.refusal(&address, false).map_or(Ok(()), Err)?,
+        }
+        let needs_rows = !self.replica.copy().unnoted_departures().is_empty();
+        let rows = site.rows(if needs_rows { &manifest.snapshots } else { &[] }).try_concat().await?;
+        let mut remnant = remnant_of(&self.replica.copy(), &rows);
+        remnant.note_manifest(name, manifest.number);
+        site.create(Name::Revocation(remnant.position), vec![wire::encode(&remnant).into()]).await
     }
-    // A drill knows the mirrors of the cluster that it was filled from, and mustn't write to them. It watches none, and
-    // only a recovery keeps the audit record.
-    if !is_own && !is_watched {
-        let pushed = site.remnant(&manifest).await?.position;
-        let is_recovered = first_event.is_some_and(|first| first <= pushed);
-        cairn_core::ensure!(is_recovered, Denied, "an earlier cluster wrote it, and this may be a drill");
-    }
-    let rows = site.rows(if needs_rows { &manifest.snapshots } else { &[] }).try_concat().await?;
-    let mut remnant = remnant_of(&replica.copy(), &rows);
-    remnant.note_manifest(&site.address.to_string(), manifest.number);
-    site.create(Name::Revocation(remnant.position), vec![wire::encode(&remnant).into()]).await
 }
 
 /// What a new cluster takes over: the credentials that were issued and revoked, the rules and holds, and the size of a chunk.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cairn_core::{ErrorKind, Principal, Result, error};
+use cairn_core::{ErrorKind, LedgerId, Principal, Result, error};
 use cairn_env::{Backoff, Disk, Router};
 use cairn_ledger::{Command, Ledger, MirrorSchedule, Replica};
 use cairn_mark::{Enlistment, Steps, Worker};
@@ -26,7 +26,7 @@ use super::{
     job::{Connect, Load, Pushing, ReadHeaders, WriteLayer},
     reach::is_cut_off,
     reserve,
-    revocations::{self, TellMirrors, Untold},
+    revocations::{TellMirrors, Untold},
     send::SendChunks,
 };
 use crate::{Access, Address, Buckets, Site};
@@ -74,6 +74,8 @@ pub(super) async fn report(task: Task<Job>) -> Result<Report> {
 pub struct Pusher {
     pub(super) cluster: Cluster,
     pub(super) replica: Replica,
+    /// The cluster's first ledger, if it was filled from a mirror.
+    pub(super) founding: Option<LedgerId>,
     pub(super) buckets: Arc<dyn Buckets>,
     pub(super) runner: Arc<Runner>,
     /// The pushes that this node has delegated, by their ids. Each lasts only as long as its task, since it may hold keys.
@@ -87,6 +89,7 @@ impl Pusher {
     pub async fn start(
         cluster: Cluster,
         replica: Replica,
+        founding: Option<LedgerId>,
         buckets: Arc<dyn Buckets>,
         runner: Arc<Runner>,
         scratch: Arc<dyn Disk>,
@@ -105,6 +108,7 @@ impl Pusher {
         let pusher = Arc::new(Self {
             cluster,
             replica,
+            founding,
             buckets,
             runner,
             orders: Mutex::default(),
@@ -147,14 +151,7 @@ impl Pusher {
         let lent = request.0.filter(|_| peer == Principal::Admin);
         let tell = async |url: String| {
             let is_watched = watched.as_ref() == Some(&url);
-            let telling = async {
-                let address = url.parse()?;
-                let access = self.access_to(&address, lent.clone())?;
-                let site =
-                    Site::open(&self.cluster.env, self.buckets.clone(), &address, access, false).await?;
-                revocations::tell(&site, &self.replica, is_watched).await
-            };
-            let told = timeout(TELLING_PATIENCE, telling).await;
+            let told = timeout(TELLING_PATIENCE, self.tell(&url, lent.clone())).await;
             let error = told.unwrap_or_else(|_| Err(error!(Unavailable, "it doesn't answer"))).err()?;
             Some(Untold { url, is_watched, reason: error.message })
         };
@@ -187,10 +184,8 @@ impl Pusher {
                 continue;
             }
             sleep(wait).await;
-            let &MirrorSchedule { ref url, delay, bytes_per_second, .. } = schedule;
-            let Ok(address) = url.parse() else { return std::future::pending().await };
-            let options =
-                Options { address, access: None, delay, bytes_per_second, purge: false, anew: false };
+            let Ok(address) = schedule.url.parse() else { return std::future::pending().await };
+            let options = Options::to(address);
             if self.runner.run(|job| self.clone().push(options, job)).await.is_err() {
                 sleep(schedule.every.min(LONGEST_NAP)).await;
             }
@@ -205,12 +200,17 @@ impl Pusher {
         }
     }
 
-    async fn push(self: Arc<Self>, options: Options, job: Arc<Job>) -> Result<()> {
-        let (url, progress) = (job.url.get_or_init(|| options.address.to_string()).clone(), &job.figures);
+    async fn push(self: Arc<Self>, mut options: Options, job: Arc<Job>) -> Result<()> {
+        options.is_namesake = self.is_namesake(&options.address, options.access.as_ref()).await;
+        let (url, progress) = (job.url.get_or_init(|| options.name()).clone(), &job.figures);
         let turn = self.turns.lock().entry(url.clone()).or_default().clone();
         let _turn = turn.lock().await;
         self.replica.reach(self.cluster.ledger.position()).await;
         let known = self.replica.read().known_mirror(&url);
+        if let Some(schedule) = self.replica.read().mirroring().schedule.as_ref().filter(|it| it.url == url) {
+            options.delay = options.delay.or(schedule.delay);
+            options.bytes_per_second = options.bytes_per_second.or(schedule.bytes_per_second);
+        }
         let least_manifest = if options.anew { 0 } else { known.manifest };
         let mut outcome = self.persist(options.clone(), least_manifest, progress).await;
         if outcome.as_ref().is_err_and(is_cut_off) {
@@ -256,6 +256,7 @@ impl Pusher {
         let mut attempt = Attempt {
             cluster,
             replica,
+            founding: self.founding,
             site: &site,
             options: &options,
             progress,

@@ -69,6 +69,8 @@ pub enum Concern {
     LowSpace,
     /// The last push to the mirror failed.
     MirrorFailed,
+    /// The cluster was filled from a mirror, and has none of its own yet.
+    MirrorNotTakenOver,
 }
 
 impl Finding {
@@ -207,6 +209,15 @@ pub(super) fn all(redundancy: &Redundancy, outlook: &Outlook, mirroring: &Mirror
     }
     if let (Some(_), Some((time, reason))) = (&mirroring.url, &mirroring.failure) {
         add(Concern::MirrorFailed, format!("at {}: {}", cairn_units::local_time(*time), escape(reason)));
+    }
+    if let Some(url) = mirroring.to_take_over.as_ref().map(escape) {
+        add(
+            Concern::MirrorNotTakenOver,
+            format!(
+                "new backups have no second copy; unless this is a rehearsal, run `cairn mirror push {url} --take-over` \
+                 once the fill has ended"
+            ),
+        );
     }
     findings
 }

@@ -53,11 +53,20 @@ fn a_mirror_of_hosts_with_own_keys_stops_an_older_fill_and_fills_no_cluster_that
         crate::old_programs::read_at(Level::FOURTH, &old.ledger).await.unwrap();
         build.store(5, Relaxed);
         cluster.restart(cluster.machines()[0].id);
-        let has_risen = async || cluster.leader().is_some() && cluster.ledger().level() == Level::NEWEST;
+        let has_risen = async || cluster.leader().is_some() && cluster.ledger().level() == Level::FIFTH;
         cluster.until("the level has risen", has_risen).await;
         let push = async || {
             let (address, access, delay, bytes_per_second) = (URL.parse().unwrap(), None, None, None);
-            let options = Options { address, access, delay, bytes_per_second, purge: false, anew: false };
+            let options = Options {
+                address,
+                access,
+                delay,
+                bytes_per_second,
+                purge: false,
+                anew: false,
+                take_over: false,
+                is_namesake: false,
+            };
             cairn_mirror::push::push(ledger, options, |_| {}).await.unwrap();
             open(&cluster).await.unwrap()
         };
@@ -92,7 +101,16 @@ fn fill_at_the_third_level(rises: bool) {
     World::run(1, async |world| {
         let cluster = TestCluster::start_at(Level::THIRD, &world, blueprint()).await;
         let (address, access, delay, bytes_per_second) = (URL.parse().unwrap(), None, None, None);
-        let options = Options { address, access, delay, bytes_per_second, purge: false, anew: false };
+        let options = Options {
+            address,
+            access,
+            delay,
+            bytes_per_second,
+            purge: false,
+            anew: false,
+            take_over: false,
+            is_namesake: false,
+        };
         let push = || cairn_mirror::push::push(&cluster.admin.ledger, options.clone(), |_| {});
         cluster.enrol("web1").await.back_up(&Tree::of(0..8)).await.unwrap();
         push().await.unwrap();
@@ -116,7 +134,16 @@ fn fill_at_the_third_level(rises: bool) {
             async || Vec::from_iter(cairn_mirror::missed_protections(&cluster.admin, &mirror).await.unwrap());
         assert_eq!(missed().await, ["a longer lock", "the revocation of host web1"]);
         let (address, access, delay, bytes_per_second) = (URL.parse().unwrap(), None, None, None);
-        let options = Options { address, access, delay, bytes_per_second, purge: false, anew: false };
+        let options = Options {
+            address,
+            access,
+            delay,
+            bytes_per_second,
+            purge: false,
+            anew: false,
+            take_over: false,
+            is_namesake: false,
+        };
         let push = || cairn_mirror::push::push(&cluster.admin.ledger, options.clone(), |_| {});
         assert!(push().await.is_err_and(|error| error.message.contains("a longer lock")));
         if rises {

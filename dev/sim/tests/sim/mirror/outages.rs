@@ -164,7 +164,16 @@ impl Scene {
 
 fn options() -> Options {
     let (address, access, delay, bytes_per_second) = (URL.parse().unwrap(), None, None, None);
-    Options { address, access, delay, bytes_per_second, purge: false, anew: false }
+    Options {
+        address,
+        access,
+        delay,
+        bytes_per_second,
+        purge: false,
+        anew: false,
+        take_over: false,
+        is_namesake: false,
+    }
 }
 
 async fn packs_of(mirror: &Mirror) -> Vec<PackRow> {

@@ -22,7 +22,16 @@ fn worn_packs_are_not_read_back_whatever_else_their_round_could_retire() {
             let cluster = TestCluster::start(&world, Blueprint { configure, ..Blueprint::new(6) }).await;
             let (host, ledger) = (cluster.enrol("web1").await, &cluster.admin.ledger);
             let (address, access, delay, bytes_per_second) = (URL.parse().unwrap(), None, None, None);
-            let options = Options { address, access, delay, bytes_per_second, purge: false, anew: false };
+            let options = Options {
+                address,
+                access,
+                delay,
+                bytes_per_second,
+                purge: false,
+                anew: false,
+                take_over: false,
+                is_namesake: false,
+            };
             let push = async || cairn_mirror::push::push(ledger, options.clone(), |_| {}).await.unwrap();
             let tree = |hour: u64| Tree::of((0..=hour).flat_map(|file| [file * 16, file * 16 + 8]));
             for hour in 0..60 {
