@@ -39,9 +39,8 @@ impl Admission {
         let mut mount = Mount { path: path.clone(), point, disk: label.map(|label| label.disk) };
         if let Some(mounts) = &self.mounts {
             if !self.listed.iter().any(|place| place.path == *path) {
-                let is_same =
-                    mount.disk.is_some() && mounts.last(path)?.is_some_and(|last| last.disk == mount.disk);
-                ensure!(is_same, NotFound, "the disk that is leaving isn't there");
+                // It may be another of the node's disks than before, if they have changed places.
+                ensure!(mount.disk.is_some(), NotFound, "the disk that is leaving isn't there");
                 return Ok(Verdict::Taken(mount.disk));
             }
             if folder.size_of(MARKER_FILE).is_err() && !self.check_mounted(mounts, &mount)? {
@@ -78,7 +77,12 @@ impl Admission {
             let system = mounts.system_points();
             let is_own_mount =
                 |place: &DiskFolder| place.folder.mount_point().is_ok_and(|it| !system.contains(&it));
-            let is_bare = system.contains(&now.point) && self.listed.iter().any(is_own_mount);
+            // All paths may have changed at once, and then the disks that are leaving are the only sign.
+            let was_own_mount = |path: String| {
+                mounts.last(&path).is_ok_and(|it| it.is_some_and(|it| !system.contains(&it.point)))
+            };
+            let is_bare = system.contains(&now.point)
+                && (self.listed.iter().any(is_own_mount) || mounts.paths().0.into_iter().any(was_own_mount));
             ensure!(
                 !is_bare,
                 NotFound,

@@ -317,7 +317,8 @@ impl Disks {
         let allowed_bytes = allowed_bytes.saturating_sub(disks.iter().map(|disk| disk.backlog.bytes()).sum());
         let room = |disk: &LoadedDisk| -> Room {
             let room = disk.room(capacity_bytes);
-            room.at_most(room.free_bytes.saturating_sub(disk.backlog.bytes()).min(allowed_bytes))
+            let room = room.at_most(room.free_bytes.saturating_sub(disk.backlog.bytes()).min(allowed_bytes));
+            if patience.is_none() { room.for_repair() } else { room }
         };
         // A sound shard for another slot must be replaced where it lies, or `locate` might go on finding it.
         if let Some((disk, Held { rotten: false, .. })) = &held {

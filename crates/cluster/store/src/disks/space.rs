@@ -4,6 +4,8 @@ use cairn_env::Space;
 
 /// Volumes and their tables hold more than this for each file.
 const BYTES_PER_FILE: u64 = 1 << 20;
+/// Enough of the reserve for collection to copy a few packs at a time.
+const COLLECTION_BYTES: u64 = 128 << 20;
 
 /// The room on one disk, or under a node's `capacity`.
 #[derive(Clone, Copy)]
@@ -33,6 +35,12 @@ impl Room {
     #[must_use]
     pub fn at_most(self, bytes: u64) -> Self {
         Self { free_bytes: self.free_bytes.min(bytes), ..self }
+    }
+
+    /// What repair may use. Collection couldn't free anything on a disk that repair had filled.
+    #[must_use]
+    pub fn for_repair(self) -> Self {
+        self.at_most(self.free_bytes.saturating_sub(COLLECTION_BYTES.min(self.reserve_bytes * 3 / 4)))
     }
 
     pub fn is_full(self) -> bool {

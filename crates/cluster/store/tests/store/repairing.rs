@@ -298,3 +298,16 @@ fn a_long_repair_turns_to_what_a_further_failure_has_left_worse_off() {
         assert!(count(cluster, &copied, 3).await < 5000);
     });
 }
+
+#[test]
+fn repair_leaves_room_for_collection() {
+    on_cluster(2, "1+1", cairn_store::Options::default(), async |cluster| {
+        cluster.store(&Vec::from_iter(100_000..100_040)).await;
+        let node = cairn_core::NodeId(2);
+        cluster.node(node).drive.set_capacity(Some(3_000_000));
+        cluster.lose_shards(node);
+        tokio::time::sleep(crate::cluster::SECOND * 20).await;
+        assert!(cluster.status().await.reports[&node].missing_shards > Some(0));
+        cluster.store(&[200_000]).await;
+    });
+}

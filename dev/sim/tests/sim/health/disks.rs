@@ -514,3 +514,30 @@ fn rot_is_reported_even_after_it_is_mended() {
         assert!(filled.report().await.disks[0].rotten_shards > 0);
     });
 }
+
+#[test]
+fn a_disk_is_read_at_a_retired_path_though_it_has_changed_places_with_another() {
+    each_seed(1, async |world| {
+        let filled = Filled::new(&world, 1, 2).await;
+        filled.cluster.machine(LONE).process.lose_power();
+        filled.cluster.machine(LONE).retire_disk(0);
+        let [first, second] = [0, 1].map(|number| filled.disk(LONE, number).image());
+        filled.disk(LONE, 0).roll_back(&second);
+        filled.disk(LONE, 1).roll_back(&first);
+        filled.cluster.restart(LONE);
+        filled.cluster.until_healthy().await;
+        filled.assert_restores().await;
+    });
+}
+
+#[test]
+fn a_bare_folder_is_refused_though_it_replaces_the_only_path() {
+    each_seed(1, async |world| {
+        let filled = Filled::new(&world, 1, 1).await;
+        let bare = filled.cluster.add_disk(LONE);
+        bare.set_mounted(false);
+        filled.cluster.machine(LONE).retire_disk(0);
+        sleep(SECOND * 10).await;
+        assert_eq!(bare.files(), []);
+    });
+}
