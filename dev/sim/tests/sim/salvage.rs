@@ -50,6 +50,10 @@ impl Casualty {
     /// Waits for the salvage, and gives the packs that the index then names.
     pub async fn assert_salvaged(&self, cluster: &TestCluster) -> Vec<ObjectRef> {
         cluster.until("the writer is settled", async || cluster.ledger().is_settled(self.writer)).await;
+        self.assert_indexed(cluster).await
+    }
+
+    async fn assert_indexed(&self, cluster: &TestCluster) -> Vec<ObjectRef> {
         let (admin, position) = (&cluster.admin, cluster.ledger().position());
         admin.objects.wait_swept(position, cluster.leader().unwrap().replica().unwrap()).await;
         let mut homes = Vec::new();
@@ -230,4 +234,24 @@ fn a_mixture_of_two_packs_is_never_indexed() {
             assert_eq!(Vec::from_iter(places.iter().map(|place| place.pack)), [whole], "with {sent} shards");
         });
     }
+}
+
+#[test]
+fn one_dead_node_keeps_no_readable_pack_out_of_the_index_after_all_have_restarted() {
+    on_six_nodes(async |cluster| {
+        let casualty = Casualty::on(cluster).await;
+        let dead = casualty.holder(cluster);
+        cluster.machines().iter().for_each(|machine| machine.process.lose_power());
+        (1..=6).map(NodeId).filter(|&node| node != dead).for_each(|node| cluster.restart(node));
+        cluster.until("a node leads", async || cluster.leader().is_some()).await;
+        cluster.until("both packs are live", async || cluster.ledger().packs().count() == 2).await;
+        assert!(!cluster.ledger().is_settled(casualty.writer));
+        casualty.assert_indexed(cluster).await;
+        cluster.restart(dead);
+        cluster
+            .until("the writer is settled", async || {
+                cluster.leader().is_some() && cluster.ledger().is_settled(casualty.writer)
+            })
+            .await;
+    });
 }

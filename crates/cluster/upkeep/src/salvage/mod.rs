@@ -1,19 +1,19 @@
 //! Salvage (rule 5): what a backup stored before it died goes into the index, and its writer is settled.
 //!
-//! Nothing counts until the one `Settle` step, so a salvager may die, or meet a rival, at any point.
+//! Nothing counts until it is committed, so a salvager may die, or meet a rival, at any point.
 //!
 //! # Rule 5: An unfinished backup is sealed, and then salvaged
 //!
 //! A backup that closes without finishing is *sealed*: a node acknowledges a shard only if, after the sync, its replica
 //! still shows the writer open. Salvage then lists the writer's packs on the nodes, indexes each that has `k` shards,
-//! at full width, and settles the writer. It waits while silent nodes could change the result. A node that has
+//! at full width, and settles the writer. While silent nodes could hold more, it commits only the packs. A node that has
 //! restarted, or has gained or lost a disk, since the writer opened can't vouch that it never had a shard.
 
 mod verdict;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cairn_core::{Entry, ErrorKind, HostId, IdRange, ObjectRef, Result, WriterId, ensure, error};
+use cairn_core::{Entry, ErrorKind, HostId, IdRange, Level, ObjectRef, Result, WriterId, ensure, error};
 use cairn_format::pack::{self, PackBuilder};
 use cairn_ledger::{Batch, Command, Group, Lease, Ledger, LedgerClient, NodeState, Replica, Role, Writer};
 use cairn_store::{Listing, ObjectWriter, Objects, Scrutiny};
@@ -81,11 +81,11 @@ impl Salvager {
     }
 
     async fn persevere(self: Arc<Self>, id: WriterId) {
-        let mut backoff = BACKOFF;
+        let (mut backoff, mut tried) = (BACKOFF, BTreeMap::new());
         loop {
             let turn = self.turns.acquire().await;
             let Some(writer) = self.replica.read().writer(id).cloned() else { return };
-            match self.salvage(&writer).await {
+            match self.salvage(&writer, &mut tried).await {
                 Ok(()) => return,
                 Err(error) if backoff == BACKOFF => {
                     tracing::info!(%error, writer = %id, "salvage must wait")
@@ -97,28 +97,51 @@ impl Salvager {
         }
     }
 
-    async fn salvage(&self, writer: &Writer) -> Result<()> {
-        let env = self.ledger.env();
-        let plan = self.plan(writer).await?;
-        env.step("salvage.sealed").await;
+    /// `tried` has the packs of earlier attempts, each with whether it was saved.
+    async fn salvage(&self, writer: &Writer, tried: &mut BTreeMap<ObjectRef, bool>) -> Result<()> {
+        let Plan { adopt, copy, copy_if_room, is_partial } = self.plan(writer).await?;
+        let packs = [(adopt, Way::Adopt), (copy, Way::Copy), (copy_if_room, Way::CopyIfConfirmed)];
+        let packs = packs.into_iter().flat_map(|(packs, way)| packs.into_iter().map(move |pack| (pack, way)));
+        if !is_partial {
+            let rest = packs.filter(|(pack, _)| tried.get(pack) != Some(&true)).collect();
+            return self.keep(writer, rest, true).await.map(drop);
+        }
+        let packs = Vec::from_iter(packs.filter(|(pack, _)| !tried.contains_key(pack)));
+        if !packs.is_empty() && self.replica.read().level() >= Level::SIXTH {
+            tried.extend(self.keep(writer, packs, false).await?);
+        }
+        Err(error!(Unavailable, "nodes that are down may hold some of its packs"))
+    }
 
+    /// Says of each pack whether it could be saved.
+    async fn keep(
+        &self,
+        writer: &Writer,
+        packs: Vec<(ObjectRef, Way)>,
+        settles: bool,
+    ) -> Result<Vec<(ObjectRef, bool)>> {
+        let env = self.ledger.env();
+        env.step("salvage.sealed").await;
         let lease = Lease::open(&self.ledger, Role::Maintenance).await?;
         let output = ObjectWriter::new(&self.objects, &lease, None);
-        let packs =
-            [(plan.adopt, Way::Adopt), (plan.copy, Way::Copy), (plan.copy_if_room, Way::CopyIfConfirmed)];
-        let packs = packs.into_iter().flat_map(|(packs, way)| packs.into_iter().map(move |pack| (pack, way)));
-        let saves = stream::iter(packs.collect::<Vec<_>>())
-            .map(|(pack, way)| self.save(pack, way, writer.owner.host(), &output));
+        let saves =
+            stream::iter(packs.clone()).map(|(pack, way)| self.save(pack, way, writer.owner.host(), &output));
         let saved: Vec<Option<Saved>> = saves.buffered(PACKS_AT_ONCE).try_collect().await?;
+        let originals = Vec::from_iter(packs.iter().zip(&saved).map(|((pack, _), it)| (*pack, it.is_some())));
         let (packs, entries): (Vec<_>, Vec<_>) = saved.into_iter().flatten().unzip();
         let segments = cairn_index::write_segments(&output, entries.concat(), IdRange::ALL).await?;
         env.step("salvage.segments_written").await;
 
         let (count, batch) = (packs.len(), Batch { packs, segments });
-        self.ledger.submit(Command::Settle { salvager: lease.writer(), writer: writer.id, batch }).await?;
-        tracing::info!(writer = %writer.id, packs = count, "salvaged an unfinished backup");
+        let (salvager, writer) = (lease.writer(), writer.id);
+        let command = match settles {
+            true => Command::Settle { salvager, writer, batch },
+            false => Command::KeepSalvaged { salvager, writer, batch },
+        };
+        self.ledger.submit(command).await?;
+        tracing::info!(%writer, settles, packs = count, "salvaged an unfinished backup");
         env.step("salvage.settled").await;
-        lease.close().await
+        lease.close().await.map(|()| originals)
     }
 
     async fn plan(&self, writer: &Writer) -> Result<Plan> {
@@ -136,9 +159,7 @@ impl Salvager {
         for node in ledger.map().nodes.iter().filter(|node| node.state != NodeState::Active && !node.up) {
             listings.entry(node.id).or_insert(Listing { shards: BTreeMap::new(), is_witness: false });
         }
-        let plan = judge(&writer.groups, &listings, |pack| ledger.packs().group_of(pack));
-        let mut plan =
-            plan.ok_or_else(|| error!(Unavailable, "nodes that are down may hold some of its packs"))?;
+        let mut plan = judge(&writer.groups, &listings, |pack| ledger.packs().group_of(pack));
         // Otherwise each backup that fails for want of space would eat into collection's reserve.
         if ledger.map().members().any(|node| node.full) {
             plan.copy_if_room.clear();

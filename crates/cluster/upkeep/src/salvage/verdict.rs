@@ -14,10 +14,11 @@ pub struct Plan {
     pub copy: Vec<ObjectRef>,
     /// The same, but never acknowledged. Copying them only saves an upload.
     pub copy_if_room: Vec<ObjectRef>,
+    /// Silent nodes could change the fate of another pack that may have been acknowledged.
+    pub is_partial: bool,
 }
 
 /// `groups` are those that the writer was given, as they were then and as they are now. A node without a listing is silent.
-/// `None` if silent nodes could change the fate of a pack that may have been acknowledged.
 ///
 /// A pack is acknowledged only once every node of its group has it. So one witness that lacks it settles the
 /// matter, whereas a node that has restarted may just have lost its disk.
@@ -25,15 +26,14 @@ pub fn judge(
     groups: &[Group],
     listings: &BTreeMap<NodeId, Listing>,
     live_group: impl Fn(ObjectId) -> Option<GroupId>,
-) -> Option<Plan> {
+) -> Plan {
     let silent = |group: &Group| group.nodes().filter(|node| !listings.contains_key(node)).count();
     let witnesses = |group: &Group| -> Vec<&Listing> {
         group.nodes().filter_map(|node| listings.get(&node)).filter(|listing| listing.is_witness).collect()
     };
     // There may be a pack that only the silent nodes know of.
-    if groups.iter().any(|group| witnesses(group).is_empty() && silent(group) >= group.data_shards.into()) {
-        return None;
-    }
+    let is_partial =
+        groups.iter().any(|group| witnesses(group).is_empty() && silent(group) >= group.data_shards.into());
     let shards = listings.values().flat_map(|listing| listing.shards.values());
     let packs: BTreeSet<ObjectRef> = shards
         .filter(|shard| {
@@ -41,7 +41,7 @@ pub fn judge(
         })
         .map(|shard| shard.object)
         .collect();
-    let mut plan = Plan::default();
+    let mut plan = Plan { is_partial, ..Plan::default() };
     for pack in packs {
         // A group appears more than once if its slots moved between grants.
         let versions = || groups.iter().filter(|group| group.id == pack.group);
@@ -66,11 +66,11 @@ pub fn judge(
             }
             Some(_) if found >= needed => plan.copy.push(pack),
             None if found >= needed => plan.copy_if_room.push(pack),
-            Some(silent) if found + silent >= needed => return None,
+            Some(silent) if found + silent >= needed => plan.is_partial = true,
             _ => {}
         }
     }
-    Some(plan)
+    plan
 }
 
 #[cfg(test)]
@@ -101,7 +101,7 @@ mod tests {
             (NodeId(slot.into()), Listing { shards, is_witness: letter.is_uppercase() })
         };
         let listings = (0..).zip(nodes.chars()).filter(|(_, letter)| *letter != '-').map(listing).collect();
-        judge(std::slice::from_ref(&group), &listings, |_| None)
+        Some(judge(std::slice::from_ref(&group), &listings, |_| None)).filter(|plan| !plan.is_partial)
     }
 
     #[test]
