@@ -79,6 +79,8 @@ fn run(cli: Cli) -> Result<Exit> {
     let mut exit = runtime.block_on(cli.command.run(&context));
     if context.has_fragile_change() {
         output::note(&format!("warning: {}", cairn_ledger::lasting::FRAGILE_CHANGE));
+    }
+    if context.has_fragile_change() || context.may_be_stale() {
         exit = exit.map(|exit| if exit == Exit::Complete { Exit::Incomplete } else { exit });
     }
     context.finish();

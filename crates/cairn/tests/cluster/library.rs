@@ -141,3 +141,18 @@ async fn the_status_has_an_alarm_once_half_of_the_nodes_are_down() -> Result<()>
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_idle_connection_leaves_a_later_list_of_nodes_alone() -> Result<()> {
+    let cluster = crate::start(ClusterSpec { code: Some("1+1".into()), ..ClusterSpec::nodes(3) })?;
+    let admin = cluster.admin();
+    let idle = Arc::new(Connection::new(Some(admin.config.clone()), Some(admin.cache.clone()), |_| {}));
+    idle.ledger()?.map().await?;
+    admin.run(&["node", "drain", cluster.node_name(2), "--yes"])?.ok()?;
+    admin.wait_for_status("the node to leave", |status| status["nodes"][2].is_null())?;
+    let list = admin.cache.join(format!("nodes-{}", idle.credential()?.fingerprint()));
+    let current = fs::read(&list)?;
+    idle.finish();
+    assert_eq!(fs::read(&list)?, current);
+    Ok(())
+}

@@ -133,7 +133,14 @@ fn drained_nodes_that_went_on_are_taken_back_only_by_name() -> Result<()> {
     for node in 2..5 {
         admin.run(&["node", "drain", cluster.node_name(node)])?.ok()?;
     }
-    admin.wait_for_status("them to be removed", |status| status["nodes"][2].is_null())?;
+    // `status` drops a node as soon as it is given up, a moment before it is removed.
+    let runtime = tokio::runtime::Runtime::new()?;
+    let connection =
+        cairn_api::Connection::new(Some(admin.config.clone()), Some(admin.cache.clone()), |_| {});
+    wait_for("them to be removed", || {
+        let map = runtime.block_on(async { connection.ledger()?.refresh_map().await })?;
+        Ok(map.nodes[2..].iter().all(|node| node.state == cairn_ledger::NodeState::Removed).then_some(()))
+    })?;
     (0..2).try_for_each(|node| cluster.kill(node))?;
     (2..5).for_each(|node| cluster.thaw(node));
     // The recovery's request to halt may be what it commits.

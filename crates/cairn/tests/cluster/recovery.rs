@@ -398,3 +398,15 @@ fn a_recovery_exits_3_only_if_a_snapshot_may_have_left_no_trace() -> Result<()> 
     }
     Ok(())
 }
+
+#[test]
+fn without_most_of_the_nodes_only_a_snapshot_that_is_named_by_its_id_is_beyond_doubt() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(2))?;
+    let (host, path) = (cluster.host("web")?, source(&cluster, 1, 1)?);
+    let snapshot = host.snapshot(&path)?;
+    cluster.kill(1 - cluster.leader()?)?;
+    wait_for("the doubt", || Ok((host.run(&["snapshots"])?.code == Some(3)).then_some(())))?;
+    let latest = host.run(&["restore", "latest", text(&cluster.path("out"))])?;
+    assert!(latest.code == Some(3) && latest.stderr.contains("newer snapshots"), "{latest:?}");
+    host.expect_restores(&snapshot, &path)
+}

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cairn_core::{Error, Level, NodeId, Position, Principal, Result, ensure, error};
 use cairn_env::Endpoint;
-use cairn_ledger::{Command, Electorate, Ledger};
+use cairn_ledger::{Command, Electorate, Ledger, successors::IsCurrent};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -104,6 +104,27 @@ impl LedgerService {
             }
             *confirmed = self.count_once(wanted).await.max(*confirmed);
         }
+    }
+
+    /// A node that a recovery has sealed acknowledges nothing. A new leader has yet to hear the nodes' reports.
+    pub(crate) async fn is_current(self: Arc<Self>, _: Principal, _: IsCurrent) -> Result<bool> {
+        let began = Instant::now();
+        let follows = |node| {
+            node == self.settings.node
+                || self
+                    .liveness
+                    .lock()
+                    .report(node, REPORT_LIFE)
+                    .is_some_and(|report| report.acknowledged > Position(0))
+        };
+        while self.needs_most_members() && !self.electorate().1.is_most(follows) {
+            ensure!(self.status().leading.is_some(), Unavailable, "the ledger's leader has changed");
+            if began.elapsed() > PATIENCE_WITH_THE_DOWN {
+                return Ok(false);
+            }
+            sleep(HOLD / 5).await;
+        }
+        Ok(true)
     }
 
     /// Makes the electorate change by one node at a time, each step known to most of the nodes before the next. A recovery that

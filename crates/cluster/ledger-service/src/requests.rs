@@ -70,6 +70,7 @@ impl LedgerService {
         self.on_leader(router, Self::get_ticket);
         self.on_leader(router, Self::change);
         self.on_leader(router, Self::is_lasting);
+        self.on_leader(router, Self::is_current);
         self.on_leader(router, Self::heartbeat);
         self.on_leader(router, Self::contend);
         self.on_leader(router, Self::report_activity);

@@ -460,7 +460,7 @@ impl LedgerClient {
     /// only node that we know.
     async fn call<R: LeaderRpc>(&self, target: &Endpoint, request: &ToLeader<R>) -> Result<Routed<R::Reply>> {
         if let Some(rehearsals) = &self.rehearsals {
-            Box::pin(rehearsals.check(&self.env, target, || self.seeds())).await?;
+            Box::pin(rehearsals.check(self, target)).await?;
         }
         match self.env.call(target, request).await? {
             Routed::Redirect(None) => {

@@ -5,7 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -14,16 +14,18 @@ use cairn_env::{Endpoint, Env, rpc};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Ledger, messages::WhoLeads};
+use crate::{Ledger, LedgerClient, messages::WhoLeads};
 
 /// Each dead address costs a filled cluster's clients up to this much.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a client that has never used a filled cluster waits for the original, which may only be restarting.
+const ORIGINALS_GRACE: Duration = Duration::from_secs(30);
 /// A server's client outlasts a rehearsal, and a disaster too.
 const VERDICT_LIFE: Duration = Duration::from_secs(600);
 
-/// Asks any node where its cluster came from, and which of these addresses aren't its members'. `None` if it wasn't filled.
+/// Asks any node where its cluster came from, and which of these addresses aren't its nodes'. `None` if it wasn't filled.
 #[derive(Serialize, Deserialize)]
 pub struct WhichOrigin(Vec<Arc<str>>);
 rpc!(WhichOrigin, "ledger.origin", Members, Option<Origin>);
@@ -32,6 +34,7 @@ rpc!(WhichOrigin, "ledger.origin", Members, Option<Origin>);
 pub struct Origin {
     /// The cluster's first ledger.
     founding: LedgerId,
+    ledger: LedgerId,
     predecessors: BTreeSet<LedgerId>,
     others: Vec<Arc<str>>,
 }
@@ -41,9 +44,10 @@ impl WhichOrigin {
     pub fn answer(self, founding: u64, ledger: &Ledger) -> Option<Origin> {
         (founding != 0).then(|| {
             let mut others = self.0;
-            others.retain(|address| ledger.map().members().all(|node| node.spec.address != *address));
+            others.retain(|address| ledger.map().nodes.iter().all(|node| node.spec.address != *address));
             Origin {
                 founding: LedgerId(founding),
+                ledger: ledger.id(),
                 predecessors: ledger.lineage().predecessors.clone(),
                 others,
             }
@@ -53,24 +57,31 @@ impl WhichOrigin {
 
 type Verdict = tokio::sync::Mutex<Option<(Instant, Result<()>)>>;
 
-/// What a client has found out about each address.
 #[derive(Default)]
-pub(crate) struct Rehearsals(Mutex<BTreeMap<Arc<str>, Arc<Verdict>>>);
+pub(crate) struct Rehearsals {
+    verdicts: Mutex<BTreeMap<Arc<str>, Arc<Verdict>>>,
+    /// When the client began to wait for an original.
+    waiting_since: OnceLock<Instant>,
+}
+
+/// What is at an address that a filled cluster doesn't know.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Sighting {
+    Other,
+    /// A disaster leaves this, and so does a restart.
+    NoLeader,
+    Original,
+}
 
 impl Rehearsals {
     /// Fails as `Unavailable` if `node` belongs to a rehearsal, so that it is passed over like one that is down.
-    pub async fn check(
-        &self,
-        env: &Env,
-        node: &Endpoint,
-        seeds: impl FnOnce() -> Vec<Endpoint>,
-    ) -> Result<()> {
-        let known = self.0.lock().entry(node.address.clone()).or_default().clone();
+    pub async fn check(&self, client: &LedgerClient, node: &Endpoint) -> Result<()> {
+        let known = self.verdicts.lock().entry(node.address.clone()).or_default().clone();
         let mut known = known.lock().await;
         if let Some((_, verdict)) = known.as_ref().filter(|(since, _)| since.elapsed() < VERDICT_LIFE) {
             return verdict.clone();
         }
-        let verdict = find_original(env, node, seeds()).await?.map_or(Ok(()), |original| {
+        let verdict = self.find_original(client, node).await?.map_or(Ok(()), |original| {
             let refusal = error!(
                 Unavailable,
                 "{} is passed over, since its cluster was filled from the mirror of one that still runs at {original}; stop \
@@ -82,41 +93,57 @@ impl Rehearsals {
         });
         known.insert((Instant::now(), verdict)).1.clone()
     }
+
+    /// An address of the cluster that `node`'s was filled from, unless that is lost.
+    async fn find_original(&self, client: &LedgerClient, node: &Endpoint) -> Result<Option<Arc<str>>> {
+        let seeds = client.seeds().into_iter().map(|seed| seed.address).filter(|it| *it != node.address);
+        let (env, question) = (client.env(), WhichOrigin(seeds.collect()));
+        let filled = match env.call(node, &question).await {
+            Ok(Some(filled)) => filled,
+            Err(error) if error.is(ErrorKind::Unavailable) || error.code == ErrorCode::WrongCluster => {
+                return Err(error);
+            }
+            // A node of 0.5.0 doesn't know the question, and any other refusal meets the caller's own request too.
+            Ok(None) | Err(_) => return Ok(None),
+        };
+        let is_new =
+            ![filled.founding, filled.ledger].into_iter().any(|ledger| client.seen().has_used(ledger));
+        loop {
+            let looks = Vec::from_iter(
+                filled.others.iter().map(|address| look_at(env, address.clone(), &filled, node)),
+            );
+            match join_all(looks).await.into_iter().max() {
+                Some((Sighting::Original, address)) => return Ok(Some(address)),
+                Some((Sighting::NoLeader, address)) if is_new => {
+                    if self.waiting_since.get_or_init(Instant::now).elapsed() >= ORIGINALS_GRACE {
+                        tracing::warn!(
+                            "turning to {}, whose cluster was filled from a mirror, since no other answers at {address}; \
+                             take the addresses of the cluster that isn't meant out of `nodes` in the credential",
+                            node.address
+                        );
+                        return Ok(None);
+                    }
+                }
+                _ => return Ok(None),
+            }
+            sleep(PATIENCE / 6).await;
+        }
+    }
 }
 
-/// An address of the cluster that `node`'s was filled from, unless that is lost. A few nodes without a leader are what a disaster leaves.
-async fn find_original(env: &Env, node: &Endpoint, seeds: Vec<Endpoint>) -> Result<Option<Arc<str>>> {
-    let addresses =
-        Vec::from_iter(seeds.into_iter().map(|seed| seed.address).filter(|it| *it != node.address));
-    let filled = match env.call(node, &WhichOrigin(addresses.clone())).await {
-        Ok(Some(filled)) => filled,
-        Err(error) if error.is(ErrorKind::Unavailable) || error.code == ErrorCode::WrongCluster => {
-            return Err(error);
+/// `node` is one of the `filled` cluster's.
+async fn look_at(env: &Env, address: Arc<str>, filled: &Origin, node: &Endpoint) -> (Sighting, Arc<str>) {
+    let other = Endpoint { address, node: None };
+    let look = async {
+        let is_earlier =
+            |it: &Origin| it.founding != filled.founding && filled.predecessors.contains(&it.founding);
+        match env.call(&other, &WhichOrigin(Vec::new())).await {
+            Ok(Some(origin)) if !is_earlier(&origin) => Sighting::Other,
+            _ if follows_stranger(env, &other, node).await == Some(true) => Sighting::Original,
+            _ => Sighting::NoLeader,
         }
-        // A node of 0.5.0 doesn't know the question, and any other refusal meets the caller's own request too.
-        Ok(None) | Err(_) => return Ok(None),
     };
-    let examine = |address: &Arc<str>| {
-        let (other, filled) = (Endpoint { address: address.clone(), node: None }, &filled);
-        timeout(PATIENCE, async move {
-            let is_earlier =
-                |it: Origin| it.founding != filled.founding && filled.predecessors.contains(&it.founding);
-            let is_original =
-                env.call(&other, &WhichOrigin(Vec::new())).await.ok().map(|it| it.is_none_or(is_earlier));
-            let has_leader =
-                is_original != Some(false) && follows_stranger(env, &other, node).await == Some(true);
-            (has_leader || is_original == Some(true)).then_some((has_leader, other.address))
-        })
-    };
-    let answers = join_all(Vec::from_iter(filled.others.iter().map(examine))).await;
-    let originals = Vec::from_iter(answers.into_iter().flatten().flatten());
-    let filled_nodes = 1 + addresses.len().saturating_sub(filled.others.len());
-    let are_many = originals.len() >= filled_nodes;
-    Ok(originals
-        .into_iter()
-        .max()
-        .filter(|(has_leader, _)| *has_leader || are_many)
-        .map(|(_, address)| address))
+    (timeout(PATIENCE, look).await.unwrap_or(Sighting::NoLeader), other.address)
 }
 
 /// Whether `other` has a leader that is no member of `node`'s cluster. It may itself be one, under another address.

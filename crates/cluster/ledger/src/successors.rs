@@ -19,6 +19,11 @@ const PATIENCE: Duration = Duration::from_millis(500);
 pub struct WhichPredecessors;
 rpc!(WhichPredecessors, "ledger.predecessors", Members, BTreeSet<LedgerId>);
 
+/// Asks whether most of the members still follow this ledger. Otherwise they may have a successor, with snapshots that this lacks.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct IsCurrent;
+crate::leader_rpc!(IsCurrent, "ledger.is_current", Members, bool);
+
 /// What a node tells a recovery of its part in a ledger.
 #[derive(Serialize, Deserialize)]
 pub struct Membership {

@@ -137,8 +137,13 @@ impl Node {
                     .is_ok_and(|found| found.iter().zip(&packs).any(is_gone))
             })
         }));
-        let witness =
-            Witness::serve(config.spec.clone(), replica.clone(), ledger_service.clone(), &mut early_routes);
+        let witness = Witness::serve(
+            config.founding,
+            config.spec.clone(),
+            replica.clone(),
+            ledger_service.clone(),
+            &mut early_routes,
+        );
         let other_routes = OnceLock::new();
         Ok(Arc::new(Self {
             env,
@@ -194,7 +199,7 @@ impl Node {
         self.ledger_service.replayed().await;
         let forgotten =
             ForgottenNote::load(env, watched(FORGOTTEN_FOLDER).await?, store.disks().clone()).await;
-        let roster = RosterNote::load(env, watched(HOSTS_FOLDER).await?).await;
+        let roster = RosterNote::load(env, watched(HOSTS_FOLDER).await?, store.disks().clone()).await;
         self.witness.note_loaded(store.disks().clone(), forgotten.clone(), roster.clone());
 
         self.caught_up().await;
@@ -237,8 +242,8 @@ impl Node {
             env.spawn(index.run()),
             env.spawn(consolidator.run()),
             env.spawn(store.run()),
-            env.spawn(forgotten.follow(env.clone(), replica.clone())),
-            env.spawn(roster.follow(env.clone(), replica.clone())),
+            env.spawn(forgotten.follow(replica.clone())),
+            env.spawn(roster.follow(replica.clone())),
             env.spawn(salvage::run(objects.clone(), replica.clone(), ledger.clone())),
         ];
         assert!(self.other_routes.set(routes.into()).is_ok(), "a node runs once");

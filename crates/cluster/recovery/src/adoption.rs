@@ -11,7 +11,10 @@ use cairn_core::{
 };
 use cairn_env::Backoff;
 use cairn_format::snapshot::SnapshotRecord;
-use cairn_ledger::{Adoption, Batch, Command, Lease, Lineage, Recovery, Role, queries::GetRecovery};
+use cairn_ledger::{
+    Adoption, Batch, Command, LOST_SNAPSHOTS_HOLD, Lease, Lineage, Recovery, Role, keeping::GetRetention,
+    queries::GetRecovery,
+};
 use cairn_reader::Cluster;
 use cairn_store::{ObjectWriter, SMALL_OBJECT_BYTES, ShardHeader};
 use futures::{StreamExt, future::try_join_all, stream};
@@ -57,8 +60,16 @@ pub async fn adopt(
     let output = ObjectWriter::new(&cluster.objects, &lease, None);
     let (mut adopted, mut count, mut doubted_page) = (Adopted::default(), FIRST_PAGE_SHARDS, None);
     while let Some((lineage, Recovery::Adopting { next: first })) = cluster.ledger.ask(GetRecovery).await? {
-        let (objects, mut next) = list(cluster, &lineage, ListShards { first, count }).await?;
+        let (mut objects, mut next) = list(cluster, &lineage, ListShards { first, count }).await?;
+        let can_grow = count < PAGE_SHARDS;
         count = PAGE_SHARDS.min(count * 4);
+        // A pack is charged only if its host is known by then, and a backup's record follows its packs.
+        match next.map(|next| ObjectId::new(next.writer(), 0)) {
+            Some(whole) if whole > first => next = Some(whole),
+            Some(_) if can_grow => continue,
+            _ => {}
+        }
+        objects.retain(|(_, object)| next.is_none_or(|next| object.id < next));
         let unreadable_before = adopted.unreadable;
         let (mut packs, mut entries, mut snapshots, mut record_bytes) =
             (Vec::new(), Vec::new(), Vec::new(), 0);
@@ -114,8 +125,23 @@ pub async fn end(cluster: &Cluster, explain: impl FnOnce(String)) -> Result<bool
             explain(refusal.message);
             Ok(false)
         }
-        ended => ended.map(|_| true),
+        Err(error) => Err(error),
+        Ok(_) if has_doubting_hold(cluster).await? => {
+            cluster.ledger.submit(Command::ReleaseHold(LOST_SNAPSHOTS_HOLD.into())).await.map(|_| true)
+        }
+        Ok(_) => Ok(true),
     }
+}
+
+/// Whether the plan of the recovery that is under way found that snapshots may have left no trace.
+pub async fn may_lack_snapshots(cluster: &Cluster) -> Result<bool> {
+    let recovery = cluster.ledger.ask(GetRecovery).await?;
+    Ok(recovery.is_some_and(|(lineage, _)| lineage.may_lack_snapshots) || has_doubting_hold(cluster).await?)
+}
+
+async fn has_doubting_hold(Cluster { ledger, .. }: &Cluster) -> Result<bool> {
+    Ok(ledger.map().await?.level >= Level::THIRD
+        && ledger.ask(GetRetention).await?.holds.0.contains_key(LOST_SNAPSHOTS_HOLD))
 }
 
 /// The next packs and snapshot records that have shards enough, and where the ones after them start.

@@ -7,20 +7,16 @@ use cairn_core::{LedgerId, Position, envelope::Envelope};
 use cairn_env::{Disk, Env};
 use cairn_ledger::{Ledger, Remnant, Replica, Tombstones};
 use cairn_store::Disks;
-use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
+
+use super::note_file::{NoteFile, PAUSE_AFTER_FAILURE};
 
 const FILE: &str = "snapshots";
-/// On each disk for shards.
-const COPY_FOLDER: &str = "forgotten";
 const NOTE: Envelope = Envelope { name: "note of forgotten snapshots", magic: *b"CRFS", version: 1 };
 /// Gathers the removals of a busy ledger into few writes.
 const PAUSE: Duration = Duration::from_millis(500);
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(10);
-/// A disk for shards may hang.
-const DISK_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Forgotten {
@@ -40,34 +36,15 @@ impl Forgotten {
 }
 
 pub struct ForgottenNote {
-    folder: Arc<dyn Disk>,
-    /// Each has a copy, since their shards may outlast `folder`.
-    disks: Arc<Disks>,
+    file: NoteFile,
     saved: Mutex<Forgotten>,
 }
 
 impl ForgottenNote {
-    /// One that can't be read is passed over, since every other node has one too.
     pub async fn load(env: &Env, folder: Arc<dyn Disk>, disks: Arc<Disks>) -> Arc<Self> {
-        let (own, others) = (folder.clone(), disks.listed_folders());
-        let read = |folder: Arc<dyn Disk>| NOTE.decode::<Forgotten>(&folder.read(FILE).ok()??).ok();
-        let copies = move || {
-            others.iter().filter_map(|disk| read(disk.folder(COPY_FOLDER).ok()?)).max_by_key(|it| it.position)
-        };
-        let saved = match env.blocking(move || read(own)).await {
-            Some(saved) => Some(saved),
-            None => timeout(DISK_PATIENCE, env.blocking(copies)).await.ok().flatten(),
-        };
-        Arc::new(Self { folder, disks, saved: Mutex::new(saved.unwrap_or_default()) })
-    }
-
-    /// A copy that fails is left as it was. The store reports a disk that goes bad, and then no longer lists it.
-    async fn copy_to_disks(&self, env: &Env, note: Arc<[u8]>) {
-        let copy = |disk: Arc<dyn Disk>| {
-            let note = note.clone();
-            timeout(DISK_PATIENCE, env.blocking(move || disk.folder(COPY_FOLDER)?.replace(FILE, &note)))
-        };
-        join_all(self.disks.listed_folders().into_iter().map(copy)).await;
+        let file = NoteFile::new(env, folder, disks, ("forgotten", FILE));
+        let saved = file.load(|bytes| NOTE.decode::<Forgotten>(bytes).ok(), |note| note.position).await;
+        Arc::new(Self { file, saved: Mutex::new(saved.unwrap_or_default()) })
     }
 
     pub(super) fn saved(&self) -> Forgotten {
@@ -75,7 +52,11 @@ impl ForgottenNote {
     }
 
     /// Start it once the replica has caught up.
-    pub async fn follow(self: Arc<Self>, env: Env, replica: Replica) {
+    pub async fn follow(self: Arc<Self>, replica: Replica) {
+        futures::future::join(self.keep_noting(replica), self.file.keep_copying()).await;
+    }
+
+    async fn keep_noting(&self, replica: Replica) {
         loop {
             let ledger = replica.copy();
             let mut now = Forgotten {
@@ -95,15 +76,12 @@ impl ForgottenNote {
                 saved.position < position && saved.tombstones != now.tombstones
             };
             if is_news {
-                let (folder, bytes) = (self.folder.clone(), Arc::<[u8]>::from(NOTE.encode(&now)));
-                let copy = bytes.clone();
-                if let Err(error) = env.blocking(move || folder.replace(FILE, &bytes)).await {
+                if let Err(error) = self.file.save(NOTE.encode(&now)).await {
                     tracing::warn!(%error, "can't write data/forgotten/{FILE}");
                     sleep(PAUSE_AFTER_FAILURE).await;
                     continue;
                 }
                 *self.saved.lock() = now;
-                self.copy_to_disks(&env, copy).await;
             }
             sleep(PAUSE).await;
             until_purge(&replica, seen).await;

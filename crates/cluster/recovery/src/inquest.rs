@@ -97,6 +97,9 @@ pub(super) struct Testimony {
     /// See [`Disks::have_kept_all_shards`]. A node of 0.5.0 doesn't say.
     #[serde(default)]
     pub has_kept_shards: Option<bool>,
+    /// From its certificate. A node of 0.5.0 doesn't say.
+    #[serde(default)]
+    pub founding: Option<u64>,
 }
 
 impl Testimony {
@@ -134,6 +137,7 @@ pub(super) struct Tally {
 
 /// A node's side.
 pub struct Witness {
+    founding: u64,
     spec: NodeSpec,
     replica: Replica,
     service: Arc<LedgerService>,
@@ -145,12 +149,14 @@ pub struct Witness {
 impl Witness {
     /// Serve it from the node's start, so that a node that loads for long isn't taken for gone.
     pub fn serve(
+        founding: u64,
         spec: NodeSpec,
         replica: Replica,
         service: Arc<LedgerService>,
         router: &mut Router,
     ) -> Arc<Self> {
         let witness = Arc::new(Self {
+            founding,
             spec,
             replica,
             service,
@@ -235,7 +241,7 @@ impl Witness {
         let ledger = self.service.last_known();
         let remnant = ledger.is_initialised().then(|| ledger.remnant());
         Ok(Some(Testimony {
-            may_lack_snapshots: ledger.recovery().is_some() && ledger.lineage().may_lack_snapshots,
+            may_lack_snapshots: ledger.recovery().is_some() && ledger.may_lack_snapshots(),
             node: self.replica.node(),
             spec: self.spec.clone(),
             remnant,
@@ -246,6 +252,7 @@ impl Witness {
             forgotten,
             membership,
             lacks_catalog: !ledger.has_catalog(),
+            founding: Some(self.founding),
             has_kept_shards: Some(disks.have_kept_all_shards()),
             kept_snapshots: ledger.records().count() as u64,
         }))
@@ -477,13 +484,18 @@ async fn ask_around(env: &Env, seeds: &[Endpoint]) -> Result<Answers> {
     let mut silent_seeds = BTreeSet::from_iter(seeds.iter().map(|seed| seed.address.clone()));
     let (mut testimonies, mut asked, mut loading) =
         (BTreeMap::<_, Testimony>::new(), BTreeSet::new(), Vec::new());
-    let mut stranger = None;
+    let (mut stranger, mut founding) = (None, None);
     while !unasked.is_empty() {
         // A replacement may have the address of a dead member.
         unasked.retain(|node| testimonies.values().all(|said| said.spec.address != node.address));
         let round = unasked.drain(..).filter(|node| asked.insert((node.address.clone(), node.node)));
-        for (answer, node) in join_all(round.map(async |node| (env.call(&node, &Examine).await, node))).await
-        {
+        let mut answers = join_all(round.map(async |node| (env.call(&node, &Examine).await, node))).await;
+        // A rehearsal may have one of the original's addresses. Its own admin's credential has none of the original's.
+        let said = answers.iter().filter_map(|(answer, _)| answer.as_ref().ok()?.as_ref());
+        let age = |it: &&Testimony| (it.founding > Some(0), it.remnant.as_ref().map(|copy| copy.position));
+        founding = founding.or(said.min_by_key(age).and_then(|oldest| oldest.founding));
+        answers.retain(|(answer, _)| !matches!(answer, Ok(Some(said)) if said.founding.zip(founding).is_some_and(|(its, ours)| its != ours)));
+        for (answer, node) in answers {
             if answer.is_ok() {
                 silent_seeds.remove(&node.address);
             }
@@ -499,6 +511,7 @@ async fn ask_around(env: &Env, seeds: &[Endpoint]) -> Result<Answers> {
                     unasked.extend(
                         noted.map(|(&id, spec)| Endpoint { address: spec.address.clone(), node: Some(id) }),
                     );
+                    unasked.extend(testimony.roster.iter().flat_map(Roster::nodes));
                     if let Some(twin) =
                         testimonies.get(&testimony.node).filter(|twin| twin.spec != testimony.spec)
                     {

@@ -9,13 +9,14 @@ mod forgotten;
 mod handover;
 mod holding;
 mod inquest;
+mod note_file;
 mod plan;
 mod proof;
 mod quorum;
 mod roster;
 mod takeover;
 
-pub use adoption::{Adopted, adopt, end};
+pub use adoption::{Adopted, adopt, end, may_lack_snapshots};
 pub use forgotten::ForgottenNote;
 pub use inquest::{Inquest, Witness};
 pub use plan::Plan;

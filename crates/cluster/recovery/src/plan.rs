@@ -36,6 +36,10 @@ pub struct Plan {
     pub may_lack_snapshots: bool,
     /// The drained nodes that become members again.
     pub taken_back: Vec<NodeSpec>,
+    /// The names of the nodes whose drains it cancels.
+    pub undrained: Vec<String>,
+    /// Nothing is left of the mirrors' schedule.
+    pub may_lack_mirrors: bool,
     /// Why it mustn't be carried out, if too few nodes answer.
     pub lack_of_nodes: Option<Error>,
 }
@@ -116,8 +120,21 @@ impl Plan {
             remnant.tombstones.include(&older);
         }
 
+        let lacks_commits =
+            !inquest.is_after_handover && (inquest.lacks_commits() || noted_protections.is_some());
+        if lacks_commits {
+            inventory.list_trash_again(&mut remnant);
+        }
+
         for (other, _) in &inquest.others {
             let Remnant { map, .. } = &mut remnant;
+            if other.map.ledger == map.ledger {
+                let is_removed = |id| other.map.node(id).is_some_and(|node| node.state == NodeState::Removed);
+                map.nodes
+                    .iter_mut()
+                    .filter(|node| is_removed(node.id))
+                    .for_each(|node| node.state = NodeState::Removed);
+            }
             (map.level, map.client_level) =
                 (map.level.max(other.map.level), map.client_level.max(other.map.client_level));
         }
@@ -129,6 +146,8 @@ impl Plan {
         let mut claims: BTreeMap<GroupId, Vec<Claim>> = BTreeMap::new();
         let Remnant { map, predecessors, .. } = &mut remnant;
         let taken_back = newest.map_or(Ok(Vec::new()), |newest| take_back_removed(map, inquest, newest))?;
+        let draining = map.nodes.iter().filter(|node| node.state == NodeState::Draining);
+        let undrained = draining.map(|node| node.spec.name.clone()).collect();
         enrol_nodes(map, inquest);
         for said in
             inquest.testimonies.values().filter(|said| map.node(said.node).is_some_and(|node| node.up))
@@ -145,12 +164,16 @@ impl Plan {
         clashes::check(inquest, |said, holding| {
             map.node(said.node).is_some_and(|node| node.up) && predecessors.contains(&holding.ledger)
         })?;
+        let has_noted_setup = noted_protections.is_some_and(|noted| noted.setup.is_some());
         if newest.is_none() {
+            // The disks may hold data of any level that the nodes have reached, and a hold may be older than that.
+            map.level = inquest.highest_level.max(if has_noted_setup { Level::SIXTH } else { Level::THIRD });
+        }
+        let lacks_setup = newest.is_none() && !has_noted_setup;
+        if lacks_setup {
             let telling = |claim: &&Claim| (!claim.may_be_narrowed, claim.holding.code.width());
             let widest = claims.values().flatten().max_by_key(telling).map(|claim| claim.holding.code);
             map.settings.code = widest.unwrap_or(Code::default_for(inquest.testimonies.len()));
-            // The disks may hold data of any level that the nodes have reached, and a hold may be older than that.
-            map.level = inquest.highest_level.max(Level::THIRD);
             map.client_level = map.level;
         }
         (map.ledger, map.settings) = (id, settle(&map.settings));
@@ -175,10 +198,8 @@ impl Plan {
             let silent = ledger.map().members().filter(|node| !node.up).map(|node| node.id);
             ledger.declare_gone(Vec::from_iter(silent.filter(|node| !electorate.nodes.contains_key(node))));
         }
-        let may_lack_protections = !inquest.is_after_handover
-            && (inquest.lacks_commits()
-                || noted_protections.is_some()
-                || !inquest.has_heard_of_every_commit());
+        let may_lack_protections =
+            lacks_commits || !inquest.is_after_handover && !inquest.has_heard_of_every_commit();
         if may_lack_protections {
             ledger.hold_everything(inquest.time);
             ledger.await_snapshots(inquest.inventory_of_placement.iter().flat_map(|(_, ids)| ids).copied());
@@ -198,6 +219,8 @@ impl Plan {
             may_lack_protections,
             may_lack_snapshots,
             taken_back,
+            undrained,
+            may_lack_mirrors: lacks_setup,
             lack_of_nodes: None,
         })
     }

@@ -8,18 +8,21 @@ use std::{
 };
 
 use cairn_core::{LedgerId, Level, Numbered, Position, envelope::Envelope, numbered};
-use cairn_env::{Disk, Env};
-use cairn_ledger::{Host, Hosts, Ledger, Protections, Remnant, Replica};
+use cairn_env::{Disk, Endpoint, Env};
+use cairn_ledger::{Host, Hosts, Ledger, NodeState, Protections, Remnant, Replica};
+use cairn_store::Disks;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::inquest::Inquest;
+use super::{
+    inquest::Inquest,
+    note_file::{NoteFile, PAUSE_AFTER_FAILURE},
+};
 
 const FILE: &str = "roster";
 const NOTE: Envelope = Envelope { name: "note of the hosts", magic: *b"CRHR", version: 1 };
 /// Each look compares all hosts, and a busy ledger always has a new commit.
 const PAUSE: Duration = Duration::from_millis(500);
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default, PartialEq, Numbered)]
 pub(super) struct Roster {
@@ -32,6 +35,13 @@ pub(super) struct Roster {
 }
 
 impl Roster {
+    /// The nodes that may have shards.
+    pub fn nodes(&self) -> impl Iterator<Item = Endpoint> {
+        let all = self.protections.iter().flat_map(|it| &it.setup).flat_map(|setup| &setup.nodes);
+        all.filter(|(.., state)| !matches!(state, NodeState::Removed | NodeState::Invited))
+            .map(|(id, spec, _)| Endpoint { address: spec.address.clone(), node: Some(*id) })
+    }
+
     fn says_as_much_as(&self, ledger: &Ledger) -> bool {
         self.ledger == ledger.id()
             && self.hosts.has_enrolments_of(ledger.hosts())
@@ -40,17 +50,16 @@ impl Roster {
 }
 
 pub struct RosterNote {
-    folder: Arc<dyn Disk>,
+    file: NoteFile,
     saved: Mutex<Roster>,
 }
 
 impl RosterNote {
-    /// One that can't be read is passed over, since every other node has one too.
-    pub async fn load(env: &Env, folder: Arc<dyn Disk>) -> Arc<Self> {
-        let disk = folder.clone();
-        let read =
-            move || numbered::decode(&NOTE.decode::<Vec<u8>>(&disk.read(FILE).ok()??).ok()?, NOTE.name).ok();
-        Arc::new(Self { folder, saved: Mutex::new(env.blocking(read).await.unwrap_or_default()) })
+    pub async fn load(env: &Env, folder: Arc<dyn Disk>, disks: Arc<Disks>) -> Arc<Self> {
+        let file = NoteFile::new(env, folder, disks, ("hosts", FILE));
+        let decode = |bytes: &[u8]| numbered::decode(&NOTE.decode::<Vec<u8>>(bytes).ok()?, NOTE.name).ok();
+        let saved = file.load(decode, |note: &Roster| note.position).await;
+        Arc::new(Self { file, saved: Mutex::new(saved.unwrap_or_default()) })
     }
 
     /// `None` if the node's own copy of the ledger says as much.
@@ -61,12 +70,15 @@ impl RosterNote {
     }
 
     /// Start it once the replica has caught up.
-    pub async fn follow(self: Arc<Self>, env: Env, replica: Replica) {
+    pub async fn follow(self: Arc<Self>, replica: Replica) {
+        futures::future::join(self.keep_noting(replica), self.file.keep_copying()).await;
+    }
+
+    async fn keep_noting(&self, replica: Replica) {
         loop {
             let (position, news) = self.look_at(&replica.read());
             if let Some(news) = news {
-                let (folder, bytes) = (self.folder.clone(), NOTE.encode(&numbered::encode(&news)));
-                if let Err(error) = env.blocking(move || folder.replace(FILE, &bytes)).await {
+                if let Err(error) = self.file.save(NOTE.encode(&numbered::encode(&news))).await {
                     tracing::warn!(%error, "can't write data/hosts/{FILE}");
                     sleep(PAUSE_AFTER_FAILURE).await;
                     continue;
@@ -80,9 +92,12 @@ impl RosterNote {
 
     fn look_at(&self, ledger: &Ledger) -> (Position, Option<Roster>) {
         let (saved, position) = (self.saved.lock(), ledger.position());
+        // The disks keep their copies when `data/` is emptied to join another ledger.
+        let is_of_another = saved.ledger != ledger.id() && !ledger.is_halted();
         // A ledger that has gone back knows less than the note.
-        let is_news =
-            ledger.level() >= Level::FIFTH && saved.position < position && !saved.says_as_much_as(ledger);
+        let is_news = ledger.level() >= Level::FIFTH
+            && (saved.position < position || is_of_another)
+            && !saved.says_as_much_as(ledger);
         (
             position,
             is_news.then(|| Roster {
@@ -150,6 +165,12 @@ impl Inquest {
                 && !copies().any(|copy| copy.knows(noted.ledger, noted.position))
             {
                 successor.include_hosts(&noted.hosts);
+                if copies()
+                    .max_by_key(|copy| copy.position)
+                    .is_some_and(|base| base.map.ledger == noted.ledger)
+                {
+                    successor.take_later_limits(&noted.hosts);
+                }
             }
         }
     }

@@ -22,12 +22,13 @@ pub struct Call {
     connection: Arc<Connection>,
     listener: Arc<dyn Fn(Notice) + Send + Sync>,
     fragile: Arc<AtomicBool>,
+    stale: Arc<AtomicBool>,
 }
 
 impl Call {
     /// `listener` gets each notice as it arises, so also those of an operation that then fails. It must not block.
     pub fn new(connection: Arc<Connection>, listener: impl Fn(Notice) + Send + Sync + 'static) -> Self {
-        Self { connection, listener: Arc::new(listener), fragile: Arc::default() }
+        Self { connection, listener: Arc::new(listener), fragile: Arc::default(), stale: Arc::default() }
     }
 
     /// The same call, with another listener.
@@ -39,6 +40,28 @@ impl Call {
     /// operation, and tell the person [`cairn_ledger::lasting::FRAGILE_CHANGE`].
     pub fn has_fragile_change(&self) -> bool {
         self.fragile.load(Relaxed)
+    }
+
+    /// Whether this call has gone by a list of snapshots that may lack the newest. It has warned of that.
+    pub fn may_be_stale(&self) -> bool {
+        self.stale.load(Relaxed)
+    }
+
+    /// Call it before an answer that rests on the whole list of snapshots.
+    pub(crate) async fn doubt_list_unless_current(&self) -> Result<()> {
+        let is_current = match self.ledger()?.ask(cairn_ledger::successors::IsCurrent).await {
+            // A leader of the previous release can't tell.
+            Err(error) if error.is(cairn_core::ErrorKind::Newer) => true,
+            answer => answer?,
+        };
+        if !is_current && !self.stale.swap(true, Relaxed) {
+            self.warn(
+                Topic::StaleList,
+                "half of the nodes or more don't answer the leader, and if they have been recovered without it, they may have newer \
+                 snapshots; see `cairn status`",
+            );
+        }
+        Ok(())
     }
 
     pub fn ledger(&self) -> Result<LedgerClient> {

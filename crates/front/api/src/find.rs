@@ -88,6 +88,7 @@ pub async fn find(call: &Call, request: &Request) -> Result<Report> {
     let (patterns, ledger) = (Arc::new(patterns), call.ledger()?);
     // This puts the search in the audit record.
     Lease::open(&ledger, Role::Reader { snapshot: None }).await?.close().await?;
+    call.doubt_list_unless_current().await?;
     let list = || ledger.snapshots(request.host.clone(), ANY_ID);
     // Pinning would cost more than a small search does. Instead a search that collection has disturbed is made again.
     loop {

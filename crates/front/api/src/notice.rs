@@ -30,6 +30,8 @@ pub enum Severity {
 pub enum Topic {
     /// `latest` means an older snapshot, because the newer ones lack the path.
     OlderSnapshot,
+    /// The list of snapshots may lack the newest.
+    StaleList,
     /// A restore of `latest` leaves out what the host's other jobs saved.
     OtherJobs,
     /// The path is empty in this snapshot, and not in an earlier one.

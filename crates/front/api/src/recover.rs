@@ -101,8 +101,7 @@ pub async fn recover(call: &Call, request: &Request) -> Result<Recovered> {
     let Some(cluster) = begin(call, request, approve).await? else {
         return Ok(Recovered::Kept { ok: true, gone: request.gone.clone() });
     };
-    let is_noted =
-        cluster.ledger.ask(GetRecovery).await?.is_some_and(|(lineage, _)| lineage.may_lack_snapshots);
+    let is_noted = cairn_recovery::may_lack_snapshots(&cluster).await?;
     let may_lack_snapshots = is_noted || may_lack_snapshots.get();
     let credential = call.credential()?;
     let show = |Adopted { packs, snapshots, unreadable }| {
@@ -270,8 +269,17 @@ fn describe(plan: &Plan) -> String {
     lines.extend(plan.rotated_apart.iter().map(|host| {
         format!("Host {host} was given different keys by those ledgers, and its credential opens only one side's snapshots. Run `cairn host add {host}` afterwards.")
     }));
+    lines.extend(
+        plan.undrained
+            .iter()
+            .map(|node| format!("The drain of {node} is cancelled. Drain it again afterwards.")),
+    );
+    lines
+        .extend(plan.may_lack_mirrors.then(|| {
+            "No node remembers the mirrors. If there were any, schedule their pushes again.".into()
+        }));
     lines.extend(plan.may_lack_protections.then(|| {
-        "No node that answers is sure to have all of the old ledger's commits, so holds, a lock, longer rules or revocations may be lost."
+        "No node that answers is sure to have all of the old ledger's commits, so holds, a lock, longer rules, undeletes or revocations may be lost."
             .into()
     }));
     lines.extend(plan.may_lack_snapshots.then(|| MAY_LACK_SNAPSHOTS.into()));

@@ -71,6 +71,7 @@ impl Which {
         }
         let Latest { chosen, is_older, others, rivals, fuller } = match mirror {
             None => {
+                call.doubt_list_unless_current().await?;
                 wanted.find(&call.cluster()?, self.host.clone(), |record| credential.keys_for(record)).await?
             }
             Some(mirror) => mirrors::find_latest(call, mirror, &wanted, self.host.as_deref()).await?,

@@ -69,6 +69,7 @@ pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
     let mirror = mirrors::open_if_named(call, request.mirror.as_ref()).await?;
     let all: Vec<_> = match &mirror {
         None => {
+            call.doubt_list_unless_current().await?;
             let listed = call.ledger()?.snapshots(request.host.clone(), ANY_ID).await?;
             listed.into_iter().map(|(snapshot, wholeness)| (None, snapshot, wholeness)).collect()
         }

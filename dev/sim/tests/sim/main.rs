@@ -15,6 +15,7 @@ mod lock;
 mod losses;
 mod majority;
 mod mirror;
+mod nodes_notes;
 mod old_programs;
 mod outgrown;
 mod parity;

@@ -394,3 +394,20 @@ fn a_recovery_with_every_voter_behind_a_cut_holds_everything_also_after_the_merg
         host.restore(snapshot, &tree).await.unwrap();
     });
 }
+
+#[test]
+fn a_node_that_is_slow_to_restart_in_a_recovery_causes_no_hold() {
+    World::run(1, async |world| {
+        let Split { cluster, observer, .. } = Split::start(&world).await;
+        let mut halted = world.stop_at("recovery.halted");
+        let delay = async {
+            halted.reached().await;
+            cluster.machine(observer).process.crash();
+            drop(halted);
+            sleep(SECOND * 8).await;
+            cluster.restart(observer);
+        };
+        assert_eq!(tokio::join!(cluster.recover(true), delay).0, Ok(vec![]));
+        assert!(cluster.ledger().holds().0.is_empty());
+    });
+}

@@ -19,16 +19,16 @@ use tokio::time::sleep;
 const SECOND: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_secs(86_400);
 
-fn stop(cluster: &TestCluster, nodes: &[u32]) {
+pub fn stop(cluster: &TestCluster, nodes: &[u32]) {
     nodes.iter().for_each(|&node| cluster.machine(NodeId(node)).process.lose_power());
 }
 
-async fn start(cluster: &TestCluster, nodes: &[u32]) {
+pub async fn start(cluster: &TestCluster, nodes: &[u32]) {
     nodes.iter().for_each(|&node| cluster.restart(NodeId(node)));
     sleep(SECOND * 5).await;
 }
 
-fn lose_ledger(cluster: &TestCluster, nodes: &[u32]) {
+pub fn lose_ledger(cluster: &TestCluster, nodes: &[u32]) {
     stop(cluster, nodes);
     for &node in nodes {
         let folder = cluster.machine(NodeId(node)).drive.mount().folder(LEDGER_FOLDER).unwrap();
@@ -36,7 +36,7 @@ fn lose_ledger(cluster: &TestCluster, nodes: &[u32]) {
     }
 }
 
-async fn submit(cluster: &TestCluster, command: Command) {
+pub async fn submit(cluster: &TestCluster, command: Command) {
     cluster.reconnected().admin.ledger.submit(command).await.unwrap();
 }
 
@@ -659,8 +659,16 @@ fn a_recovery_doubts_the_copies_of_voters_who_may_have_missed_a_commit() {
 
 #[test]
 fn a_recovery_counts_a_node_as_lost_if_one_of_its_disks_or_journals_is() {
-    let losses: [fn(&cairn_sim::Machine); 3] = [
+    let losses: [fn(&cairn_sim::Machine); 4] = [
         |_| {},
+        |machine| {
+            for disk in &machine.disks {
+                disk.files()
+                    .iter()
+                    .filter(|(path, _)| path.starts_with("volumes"))
+                    .for_each(|(path, _)| disk.lose_file(path));
+            }
+        },
         |machine| machine.disks[0].wipe(),
         |machine| {
             let volumes = machine.disks[0].mount().folder("volumes").unwrap();

@@ -35,10 +35,14 @@ fn a_host_uses_a_filled_cluster_only_once_the_original_is_lost() -> Result<()> {
     let filled = filled_from(&cluster)?;
     name_first(&host, &filled)?;
     assert!(lists(&cluster, &host.snapshot(&source(&cluster, 2, 1)?)?)?);
+    name_first(cluster.admin(), &filled)?;
+    let plan = cluster.admin().run(&["recover", "--anew"])?;
+    assert!(plan.stdout.contains("last listed 2 snapshots"), "{plan:?}");
     cluster.kill(0)?;
-    for number in [3, 4] {
-        assert!(lists(&filled, &host.snapshot(&source(&cluster, number, 1)?)?)?);
-        fs::remove_dir_all(&host.cache)?;
+    for is_first in [true, false] {
+        let backup = host.start_backup(&files, &[])?.wait()?.ok()?;
+        assert_eq!(backup.stderr.contains("turning to"), is_first, "{backup:?}");
+        assert!(lists(&filled, backup.json()?["snapshot"].as_str().context("no id")?)?);
     }
     Ok(())
 }

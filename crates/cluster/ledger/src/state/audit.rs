@@ -1,7 +1,7 @@
 //! The record of who did what, and when. It keeps the commands themselves, so a new command that people give is
 //! recorded without more code, and no replica depends on a build's wording.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{
     HostId, Level, Numbered, Position, Principal, Result, SnapshotId, Timestamp, ensure, numbered,
@@ -80,11 +80,32 @@ impl Audit {
         })
     }
 
-    /// As much as [`Audit::has_last_deed_of`] needs of the other.
-    pub(super) fn with_only_last_deed(&self) -> Self {
-        let mut short = Self::default();
-        self.last_deed().into_iter().for_each(|(actor, deed)| short.add(actor, deed.clone(), Level::NEWEST));
+    /// The events after `position`, and as much as [`Audit::has_last_deed_of`] needs of the other.
+    pub(super) fn since(&self, position: Position) -> Self {
+        let (mut short, deed) = (Self::default(), self.last_deed().map(|(_, deed)| deed));
+        for (actor, trail) in &self.trails {
+            let wanted =
+                trail.events.iter().filter(|&event| event.position > position || Some(event) == deed);
+            wanted.for_each(|event| short.add(actor, event.clone(), Level::NEWEST));
+        }
         short
+    }
+
+    /// Adds the events that only another ledger has recorded.
+    pub(super) fn include(&mut self, other: &Self, level: Level) {
+        for (actor, theirs) in &other.trails {
+            let own = self.trails.remove(actor).unwrap_or_default();
+            self.bytes = self.bytes.saturating_sub(own.bytes);
+            let known = BTreeSet::from_iter(own.events.iter().map(|event| (event.position, event.time)));
+            let news = theirs.events.iter().filter(|event| !known.contains(&(event.position, event.time)));
+            let mut events = Vec::from_iter(own.events.iter().chain(news).cloned());
+            events.sort_by_key(|event| event.position);
+            self.trails.insert(
+                actor.clone(),
+                Trail { dropped: own.dropped.max(theirs.dropped), ..Trail::default() },
+            );
+            events.into_iter().for_each(|event| self.add(actor, event, level));
+        }
     }
 
     fn last_deed(&self) -> Option<(&Actor, &Event)> {

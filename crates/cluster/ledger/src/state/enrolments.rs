@@ -10,13 +10,13 @@ use std::{
     iter::once,
 };
 
-use cairn_core::{HostId, Level, Numbered, Principal, Result, check_name, ensure};
+use cairn_core::{HostId, Level, Numbered, Principal, Result, Timestamp, check_name, ensure};
 use cairn_format::{
     keys::{Key, KeyId, Owner},
     snapshot::SnapshotRecord,
 };
 
-use super::{Host, HostMember, Hosts, Ledger};
+use super::{Audit, Command, Host, HostMember, Hosts, Ledger};
 
 /// The default is that of a host from below level 5, whose only key follows from its name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
@@ -130,7 +130,21 @@ impl Hosts {
     /// Whether both let in the same credentials, under the same names and with the same keys.
     pub fn has_enrolments_of(&self, other: &Self) -> bool {
         fn enrolment(host: &Host) -> impl PartialEq {
-            (host.id, &host.name, host.credential, host.revoked, host.is_removed, host.quota, &host.enrolment)
+            // Every field is named, so that whoever adds one must decide whether the nodes note it.
+            let Host {
+                id,
+                name,
+                credential,
+                revoked,
+                is_removed,
+                quota,
+                may_import,
+                enrolment,
+                last_success: _,
+                last_failure: _,
+                build: _,
+            } = host;
+            (id, name, credential, revoked, is_removed, quota, may_import, enrolment)
         }
         self.iter().map(enrolment).eq(other.iter().map(enrolment))
     }
@@ -310,6 +324,39 @@ impl Ledger {
         host.enrolment.later_keys.extend(gets_key.then_some(key));
         host.enrolment.note_keys.extend((is_new || gets_key).then_some(key).zip(note_key));
         host.clone()
+    }
+
+    /// Takes the quotas and the rights to import from a later state of the ledger that this successor was made from.
+    pub fn take_later_limits(&mut self, later: &Hosts) {
+        for host in later.iter() {
+            if let Some(own) = self.hosts.same_as(host).and_then(|id| self.hosts.get_mut(id)) {
+                (own.quota, own.may_import) = (host.quota, host.may_import);
+            }
+        }
+    }
+
+    /// The same from the other side of a split, for each limit that was last set there. Call it before the audit records are joined.
+    pub(super) fn inherit_limits(&mut self, other: &Hosts, theirs: &Audit, ids: &BTreeMap<HostId, HostId>) {
+        fn last_changes(audit: &Audit) -> BTreeMap<(&str, bool), Timestamp> {
+            let mut last = BTreeMap::new();
+            for event in audit.trails.values().flat_map(|trail| &trail.events) {
+                if let Command::SetQuota { host, .. } | Command::AllowImports { host, .. } = &event.command {
+                    let is_quota = matches!(event.command, Command::SetQuota { .. });
+                    let time = last.entry((host.as_str(), is_quota)).or_insert(event.time);
+                    *time = event.time.max(*time);
+                }
+            }
+            last
+        }
+        let ours = last_changes(&self.audit);
+        for (limit @ (name, is_quota), time) in last_changes(theirs) {
+            let Some(host) = other.named(name).filter(|_| ours.get(&limit) < Some(&time)) else { continue };
+            match ids.get(&host.id).and_then(|&id| self.hosts.get_mut(id)).filter(|own| !own.is_removed) {
+                Some(own) if is_quota => own.quota = host.quota,
+                Some(own) => own.may_import = host.may_import,
+                None => {}
+            }
+        }
     }
 
     /// Takes in the hosts of another copy of the ledger. Returns the id here of each.

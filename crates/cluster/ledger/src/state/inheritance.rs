@@ -24,6 +24,9 @@ use super::{
 /// Stands in for the holds, the lock and the rules that a recovery may have lost, until the admin releases it.
 pub const LOST_LEDGER_HOLD: &str = "lost-ledger";
 
+/// Below level 5 this hold, which holds nothing, stands in for [`Lineage::may_lack_snapshots`].
+pub const LOST_SNAPSHOTS_HOLD: &str = "lost-snapshots";
+
 /// How many snapshots an error names.
 const MAX_NAMED: usize = 1000;
 
@@ -48,6 +51,9 @@ impl Ledger {
             own.snapshots.extend(theirs.snapshots.iter().copied());
         }
         self.inherit_snapshots(other, inventory, &hosts, time);
+        self.inherit_limits(&other.hosts, &inventory.audit, &hosts);
+        let level = self.level();
+        self.audit.include(&inventory.audit, level);
         self.lock.include_earlier(self.age, &other.lock, other.age);
         if other.lock.period > self.lock.period {
             // It refuses only a period that the other ledger would have refused too.

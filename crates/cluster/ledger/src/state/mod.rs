@@ -96,7 +96,7 @@ pub use self::{
     history::{History, Link, gone_back},
     hosts::{Host, Hosts},
     imports::sort_by_age,
-    inheritance::LOST_LEDGER_HOLD,
+    inheritance::{LOST_LEDGER_HOLD, LOST_SNAPSHOTS_HOLD},
     jobs::{Ending, Intent, Job, JobSchedule, Jobs, Run},
     map::{ClusterMap, Group, Node, NodeSpec, NodeState, Slot},
     members::HostMember,

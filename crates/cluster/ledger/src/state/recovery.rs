@@ -160,6 +160,11 @@ impl Inventory {
         self.packs.include_later(later.packs);
         self.garbage = later.garbage;
         self.drop_purged(placement, placement.map.ledger, &placement.tombstones, time);
+        self.list_trash_again(placement);
+    }
+
+    /// For a copy that lacks commits, any of which may have been an undelete. The snapshots keep their locks.
+    pub fn list_trash_again(&mut self, placement: &mut Remnant) {
         for Forgotten { snapshot, locked_until, .. } in
             self.trash.extract_if(.., |old| old.snapshot.former_of.is_none())
         {
@@ -361,7 +366,7 @@ impl Ledger {
             .filter(|&old| earlier.snapshots.trash.get(&old.snapshot.id) != Some(old));
         let name_in = |ledger: &Self, host, source| ledger.hosts.jobs.get(host, source)?.name;
         let jobs = self.hosts.jobs.names(|host, source| name_in(earlier, host, source).is_none());
-        let audit = self.audit.with_only_last_deed();
+        let audit = self.audit.since(earlier.position);
         let (trash, undone) = (trash.cloned().collect(), Some(undone));
         Inventory { snapshots, trash, jobs, audit, undone, ..Inventory::default() }
     }
@@ -476,9 +481,20 @@ impl Ledger {
         Ok(ledger)
     }
 
-    /// For a successor's first state. The levels below 5 have no place for it.
+    /// For a successor's first state.
     pub fn set_may_lack_snapshots(&mut self, may_lack: bool) {
         self.lineage.may_lack_snapshots = may_lack && self.level() >= Level::FIFTH;
+        if may_lack && (Level::THIRD..Level::FIFTH).contains(&self.level()) {
+            let since =
+                self.holds().0.get(super::LOST_LEDGER_HOLD).map(|hold| hold.since).unwrap_or_default();
+            let blank = super::NamedHold { since, ..Default::default() };
+            self.keeping.holds.0.entry(super::LOST_SNAPSHOTS_HOLD.into()).or_insert(blank);
+        }
+    }
+
+    /// Whether so many disks were lost before its recovery that a snapshot may have left no trace on the others.
+    pub fn may_lack_snapshots(&self) -> bool {
+        self.lineage.may_lack_snapshots || self.holds().0.contains_key(super::LOST_SNAPSHOTS_HOLD)
     }
 
     /// Drops what holds only for the commits, packs and snapshots that one ledger has seen come.

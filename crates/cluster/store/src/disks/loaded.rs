@@ -104,12 +104,13 @@ impl LoadedDisk {
     ) -> Result<Arc<Self>> {
         let (shelf, asked) =
             (Shelf::open_with(&env, folder.clone(), Some(home.clone())).await?, folder.clone());
+        let has_shards = shelf.count() > 0;
         let prepare = move || {
             // A disk that takes no writes can still be read.
             let _ = asked
                 .folder(STAGING_FOLDER)
                 .and_then(|staging| staging.list()?.iter().try_for_each(|name| staging.remove(name)));
-            asked.file_system().map(|file_system| (file_system, siblings::read(&*asked)))
+            asked.file_system().map(|file_system| (file_system, siblings::read(&*asked, has_shards)))
         };
         let (file_system, siblings) = env.blocking(prepare).await?;
         let disk = Arc::new(Self {

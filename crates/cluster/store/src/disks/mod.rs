@@ -356,11 +356,11 @@ impl Disks {
     }
 
     /// Counts from 1. It rises whenever a disk enters or leaves service.
-    pub(crate) fn life(&self) -> u64 {
+    pub fn life(&self) -> u64 {
         *self.life.borrow()
     }
 
-    pub(crate) async fn until_after_life(&self, life: u64) {
+    pub async fn until_after_life(&self, life: u64) {
         self.life.subscribe().wait_for(|&now| now > life).await.expect("this holds the sender");
     }
 

@@ -10,14 +10,21 @@ use super::{Disks, LoadedDisk, label::DiskId, routing::stores};
 
 const NOTE: Envelope = Envelope { name: "note of a node's disks", magic: *b"CSIB", version: 1 };
 const FILE: &str = "siblings";
-/// Stands for whatever a node had before its first note.
+/// Stands for whatever a node had before its first note, or in volumes that have vanished.
 const UNKNOWN: DiskId = 0;
 
-pub type Siblings = BTreeSet<DiskId>;
+#[derive(PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct Siblings {
+    ids: BTreeSet<DiskId>,
+    /// This disk itself.
+    has_shards: bool,
+}
 
 /// It blocks. One that can't be read is passed over, since the node's other disks have theirs.
-pub fn read(folder: &dyn Disk) -> Option<Siblings> {
-    NOTE.decode(&folder.read(FILE).ok()??).ok()
+pub fn read(folder: &dyn Disk, has_shards: bool) -> Option<Siblings> {
+    let mut noted: Siblings = NOTE.decode(&folder.read(FILE).ok()??).ok()?;
+    noted.ids.extend((noted.has_shards && !has_shards).then_some(UNKNOWN));
+    Some(noted)
 }
 
 impl Disks {
@@ -36,8 +43,8 @@ impl Disks {
         if is_whole && disk.shelf.misses_journal() {
             disk.shelf.stop_missing_journals().await?;
         }
-        let mut siblings = match self.noted_siblings() {
-            _ if is_whole => Siblings::new(),
+        let mut ids = match self.noted_siblings() {
+            _ if is_whole => BTreeSet::new(),
             Some(noted) => noted,
             None => {
                 // No shard is stored before the ledger has told this.
@@ -47,12 +54,13 @@ impl Disks {
                     ledger.recovery().is_some() && ledger.check_not_awaiting_fill().is_ok()
                 };
                 let cannot_tell = is_adopting && !self.have_shards();
-                Siblings::from_iter(
+                BTreeSet::from_iter(
                     (has_lost_all || cannot_tell || !self.are_all_loaded()).then_some(UNKNOWN),
                 )
             }
         };
-        siblings.extend(self.holders(is_whole));
+        ids.extend(self.holders(is_whole));
+        let siblings = Siblings { ids, has_shards: disk.shelf.count() > 0 };
         if disk.id.is_some() && disk.siblings.lock().as_ref() != Some(&siblings) {
             let (folder, shelf, note) = (disk.folder.clone(), disk.shelf.clone(), NOTE.encode(&siblings));
             let write = move || shelf.call_roll().and_then(|()| Ok(folder.replace(FILE, &note)?));
@@ -76,8 +84,11 @@ impl Disks {
         all.filter(|disk| disk.is_in_service() || !is_whole).filter_map(|disk| disk.id).collect()
     }
 
-    fn noted_siblings(&self) -> Option<Siblings> {
-        self.loaded().iter().filter_map(|disk| disk.siblings.lock().clone()).reduce(|all, more| &all | &more)
+    fn noted_siblings(&self) -> Option<BTreeSet<DiskId>> {
+        self.loaded()
+            .iter()
+            .filter_map(|disk| Some(disk.siblings.lock().as_ref()?.ids.clone()))
+            .reduce(|all, more| &all | &more)
     }
 
     fn have_shards(&self) -> bool {

@@ -1,0 +1,176 @@
+//! What a recovery takes from the nodes' own notes and from other ledgers, when its best copy is old or missing (rule 42).
+
+use std::{sync::Arc, time::Duration};
+
+use cairn_core::{ErrorKind, Level, NodeId};
+use cairn_ledger::{Command, LOST_SNAPSHOTS_HOLD, MirrorSchedule, NodeState};
+use cairn_sim::{Blueprint, TestCluster, Tree, World};
+use tokio::time::sleep;
+
+use crate::successors::{lose_ledger, start, stop, submit};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn quota(bytes: u64) -> Command {
+    Command::SetQuota { host: "web".into(), bytes: Some(bytes) }
+}
+
+#[test]
+fn revocations_rights_the_mirrors_schedule_and_usage_outlast_the_only_ssd() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint { disks: 1, ..Blueprint::new(1) }).await;
+        let (host, stolen) = (cluster.enrol("web").await, cluster.enrol("stolen").await);
+        for host in [&host, &stolen] {
+            host.back_up(&Tree::of(0..8)).await.unwrap();
+        }
+        let schedule = MirrorSchedule {
+            url: "s3://far".into(),
+            every: SECOND * 86_400,
+            delay: None,
+            bytes_per_second: None,
+        };
+        let imports = |is_allowed| Command::AllowImports { host: "web".into(), is_allowed };
+        let changes = [Command::RevokeHost("stolen".into()), Command::ScheduleMirror(Some(schedule.clone()))];
+        for command in changes.into_iter().chain([true, false].map(imports)) {
+            submit(&cluster, command).await;
+            sleep(SECOND * 2).await;
+        }
+        let before = cluster.ledger();
+        stop(&cluster, &[1]);
+        cluster.machine(NodeId(1)).drive.wipe();
+        start(&cluster, &[1]).await;
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        assert_eq!(stolen.back_up(&Tree::of(0..1)).await.unwrap_err().kind, ErrorKind::Denied);
+        let ledger = cluster.ledger();
+        let web = ledger.hosts().named("web").unwrap();
+        assert_eq!((web.may_import, &ledger.mirroring().schedule), (false, &Some(schedule)));
+        assert_eq!(
+            (ledger.settings(), ledger.map().client_level),
+            (before.settings(), before.map().client_level)
+        );
+        assert_eq!(ledger.charges().of(web.id), before.charges().of(web.id));
+    });
+}
+
+#[test]
+fn a_removed_node_stays_removed() {
+    // The removal is then known from the end of a log, or only from the notes.
+    for emptied in [&[1, 2][..], &[1, 2, 4]] {
+        World::run(1, async |world| {
+            let mut blueprint = Blueprint::new(4);
+            blueprint.settings.code = "1+1".parse().unwrap();
+            let (cluster, drained) = (TestCluster::start(&world, blueprint).await, NodeId(3));
+            let is_removed =
+                async || cluster.ledger().map().node(drained).unwrap().state == NodeState::Removed;
+            submit(&cluster, Command::Drain(drained)).await;
+            cluster.until("it has left", is_removed).await;
+            sleep(SECOND * 2).await;
+            stop(&cluster, &[1, 2, 3, 4]);
+            lose_ledger(&cluster, emptied);
+            start(&cluster, &[1, 2, 4]).await;
+            assert_eq!(cluster.recover(false).await, Ok(vec![]));
+            assert!(is_removed().await);
+        });
+    }
+}
+
+#[test]
+fn an_old_voters_copy_undoes_no_undelete_and_no_quota() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(5)).await;
+        let snapshot = cluster.enrol("web").await.back_up(&Tree::of(0..8)).await.unwrap();
+        submit(&cluster, quota(10)).await;
+        submit(&cluster, Command::Forget(vec![snapshot])).await;
+        for name in ["later", "last"] {
+            cluster.enrol(name).await;
+        }
+        sleep(SECOND).await;
+        stop(&cluster, &[5]);
+        submit(&cluster, Command::Undelete(vec![snapshot])).await;
+        submit(&cluster, quota(500)).await;
+        sleep(SECOND * 2).await;
+        lose_ledger(&cluster, &[1, 2, 3, 4]);
+        start(&cluster, &[1, 2, 3, 4, 5]).await;
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        let ledger = cluster.ledger();
+        assert!(ledger.snapshots().get(snapshot).is_some());
+        assert_eq!(ledger.hosts().named("web").unwrap().quota, Some(500));
+    });
+}
+
+#[test]
+fn a_merge_keeps_the_other_sides_audit_record_and_later_quota() {
+    World::run(1, async |world| {
+        let (cluster, old) = (TestCluster::start(&world, Blueprint::new(6)).await, [1, 2, 3, 4]);
+        cluster.enrol("web").await;
+        submit(&cluster, quota(10)).await;
+        sleep(SECOND * 2).await;
+        stop(&cluster, &old);
+        assert_eq!(cluster.recover(true).await, Ok(vec![]));
+        stop(&cluster, &[5, 6]);
+        start(&cluster, &old).await;
+        submit(&cluster, quota(500)).await;
+        start(&cluster, &[5, 6]).await;
+        assert_eq!(cluster.recover(true).await, Ok(vec![]));
+        let ledger = cluster.ledger();
+        let events = Vec::from_iter(ledger.audit().trails.values().flat_map(|trail| &trail.events));
+        assert_eq!(
+            [10, 500].map(|bytes| events.iter().filter(|it| it.command == quota(bytes)).count()),
+            [1, 1]
+        );
+        assert_eq!(ledger.hosts().named("web").unwrap().quota, Some(500));
+    });
+}
+
+#[test]
+fn at_level_4_the_doubt_about_missing_snapshots_lasts_until_the_recovery_ends() {
+    World::run(1, async |world| {
+        let configure =
+            Arc::new(|config: &mut cairn_node::Config| config.ledger.newest_level = Level::FOURTH);
+        let at_level_4 = |ledger: cairn_ledger::Ledger| ledger.founded_at(Level::FOURTH);
+        let cluster =
+            TestCluster::start_from(at_level_4, &world, Blueprint { configure, ..Blueprint::new(1) });
+        cluster.enrol("web").await.back_up(&Tree::of(0..8)).await.unwrap();
+        stop(&cluster, &[1]);
+        cluster.machine(NodeId(1)).drive.wipe();
+        start(&cluster, &[1]).await;
+        let wish = cairn_recovery::Wish::default();
+        let begin = async || {
+            cairn_recovery::take_over(&cluster.admin.env, cluster.seeds(), &wish, Clone::clone, |_| Ok(()))
+                .await
+        };
+        begin().await.unwrap();
+        assert_eq!(cairn_recovery::may_lack_snapshots(&begin().await.unwrap().unwrap()).await, Ok(true));
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        assert!(
+            cluster.ledger().level() == Level::FOURTH
+                && !cluster.ledger().holds().0.contains_key(LOST_SNAPSHOTS_HOLD)
+        );
+    });
+}
+
+#[test]
+fn a_recovery_asks_the_node_that_has_a_dead_members_address() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(5)).await;
+        stop(&cluster, &[4]);
+        let spec = |node| {
+            cluster
+                .machine(NodeId(1))
+                .replica()
+                .unwrap()
+                .read()
+                .map()
+                .node(NodeId(node))
+                .unwrap()
+                .spec
+                .clone()
+        };
+        submit(&cluster, Command::AddNode(cairn_ledger::NodeSpec { address: spec(5).address, ..spec(4) }))
+            .await;
+        sleep(SECOND).await;
+        let seeds = vec![cluster.machine(NodeId(1)).process.endpoint()];
+        let inquest = cairn_recovery::Inquest::hold(&cluster.admin.env, seeds).await.unwrap();
+        assert!(inquest.endpoints().iter().any(|node| node.node == Some(NodeId(5))));
+    });
+}
