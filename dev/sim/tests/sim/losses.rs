@@ -239,3 +239,17 @@ fn groups_in_doubt_concern_only_the_hosts_that_have_packs_in_them() {
         Ok(())
     });
 }
+
+#[test]
+fn a_damaged_parent_voids_the_cache() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        host.back_up(&Tree::of(0..100)).await?;
+        let damaged = host.back_up(&Tree::of(100..101)).await?;
+        cluster.admin.ledger.submit(Command::Reject(vec![pack_of(cluster, &host, 100).await?])).await?;
+        until_damaged_are(cluster, &[damaged]).await;
+        let before = host.drive.used_bytes();
+        host.back_up(&Tree::of(200..201)).await?;
+        assert!(host.drive.used_bytes() < before);
+        Ok(())
+    });
+}

@@ -46,7 +46,8 @@ pub(super) struct CachedIndex {
     env: Env,
     disk: Option<Arc<dyn Disk>>,
     lineage: Lineage,
-    /// A copy that is remembered isn't verified again, and those of a distrusted parent must be.
+    /// A copy that is remembered isn't verified again, and those of a distrusted parent must be. A damaged parent may
+    /// lack chunks that are remembered, in a pack that is still offered.
     is_void: bool,
     loaded: OnceCell<FxHashMap<ChunkId, Hit>>,
     unsaved: Mutex<Vec<(ChunkId, Hit)>>,
@@ -60,7 +61,9 @@ impl CachedIndex {
         parent: Option<&Parent>,
     ) -> Self {
         let lineage = Lineage { ledger, parent: parent.map_or(NONE, |parent| parent.snapshot.id) };
-        let is_void = parent.is_some_and(|parent| parent.is_distrusted);
+        let is_void = parent.is_some_and(|parent| {
+            parent.is_distrusted || parent.wholeness == cairn_ledger::Wholeness::Damaged
+        });
         Self { env, disk, lineage, is_void, loaded: OnceCell::new(), unsaved: Mutex::default() }
     }
 
