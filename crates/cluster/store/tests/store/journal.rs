@@ -329,3 +329,25 @@ fn a_disk_stops_missing_its_journal_once_repair_has_rebuilt_the_shards() {
         assert!(cluster.objects().count_shards(&[pack], true).await.unwrap()[0].is_complete());
     });
 }
+
+#[test]
+fn a_journal_is_missed_if_it_was_emptied_but_not_if_one_of_its_shards_was_removed() {
+    for is_emptied in [false, true] {
+        World::run(0, async |world| {
+            let drives = [world.drive(), world.drive()];
+            let (process, shelf) = open(&world, &drives, Level::FIFTH).await;
+            for len in 1..=3 {
+                back_up(&shelf, len).await.unwrap();
+            }
+            if !is_emptied {
+                shelf::remove(&shelf, &[3]).await.unwrap();
+            }
+            process.lose_power();
+            let journals = drives[1].mount().folder("journal").unwrap();
+            for name in journals.list().unwrap().iter().filter(|_| is_emptied) {
+                journals.replace(name, &[]).unwrap();
+            }
+            assert_eq!(open(&world, &drives, Level::FIFTH).await.1.misses_journal(), is_emptied);
+        });
+    }
+}

@@ -204,15 +204,16 @@ impl Journal {
         let (journal, began) = (self.prepare(&mut state, volume), Instant::now());
         let before = state.len;
         state.unsynced = Some(file.clone());
-        if let Err(error) = journal.and_then(|journal| write(&*journal, before, volume, offset, batch)) {
+        let written = journal.and_then(|journal| write(&*journal, before, volume, offset, batch));
+        let time = began.elapsed();
+        if let Err(error) = written.and_then(|()| self.raise_flag(&mut state, volume)) {
             tracing::debug!(%error, "writing without the journal");
             state.batches_to_skip = PAUSE_BATCHES;
             drop(state);
             return self.sync_volume().map(|()| SyncDue::No);
         }
         state.len += bytes;
-        if state.sync_time.is_some_and(|sync| began.elapsed() > sync.mul_f64(0.5 + bytes as f64 / SYNC_BYTES))
-        {
+        if state.sync_time.is_some_and(|sync| time > sync.mul_f64(0.5 + bytes as f64 / SYNC_BYTES)) {
             state.batches_to_skip = PAUSE_BATCHES;
         }
         Ok(match before {
@@ -222,7 +223,7 @@ impl Journal {
         })
     }
 
-    /// Gives the file that takes records. It is made before the flag, so a flag without a journal shows a loss.
+    /// Gives the file that takes records.
     fn prepare(&self, state: &mut State, volume: VolumeName) -> io::Result<Arc<dyn File>> {
         if state.len == 0
             && self.all.0.space()?.free_bytes.min(self.volumes.space()?.free_bytes) < LEAST_FREE_BYTES
@@ -237,12 +238,17 @@ impl Journal {
                 none.insert(file)
             }
         };
+        Ok(file.clone())
+    }
+
+    /// It follows the first batch, so a flag beside a journal that is missing or empty shows a loss.
+    fn raise_flag(&self, state: &mut State, volume: VolumeName) -> io::Result<()> {
         if !state.has_flag {
             self.volumes.open_or_create(&flag_name(volume))?;
             self.volumes.sync_dir()?;
             state.has_flag = true;
         }
-        Ok(file.clone())
+        Ok(())
     }
 
     /// On return, every batch that was recorded before the call is durable in the volume itself.

@@ -68,8 +68,12 @@ impl Log {
                 let catalog = log.catalog.lock();
                 catalog.get(id).is_some() && catalog.is_sound(id)
             };
-            if objects.iter().all(is_listed) && remove_flag(&*log.folder, &flag_name(name)).is_ok() {
-                flags.retain(|flag| *flag != flag_name(name));
+            let was_emptied = objects.is_empty() && flags.contains(&flag_name(name));
+            if was_emptied || remove_flag(&*log.folder, &flag_name(name)).is_err() {
+                continue;
+            }
+            flags.retain(|flag| *flag != flag_name(name));
+            if objects.iter().all(is_listed) {
                 journals.iter().for_each(|all| drop(all.remove(name)));
             }
         }
