@@ -6,6 +6,7 @@ Found by an independent test of the core, by a model.
 
 **Cause.** The choice of a slot's new node only preferred one with room.
 
-**Fix.** The cluster moves an absent node's slot by itself only if the new node stays under 90%. The price is that the other slots keep less parity until the rack returns, nodes are added, or the admin runs `cairn node rebuild`.
+**Fix.** If an absent node's slots would fill another beyond 98%, the cluster by itself moves only those that fit under 90%. A first version had only the lower limit, and an independent test
+showed that it left half of a node unrebuilt in a cluster that had room for all (`failed-node-stays-unrebuilt-despite-room`). The price is that the other slots keep less parity until the rack returns, nodes are added, or the admin runs `cairn node rebuild`.
 
 **Test.** `an_absent_racks_slots_move_only_as_far_as_they_leave_room_for_backups` in the ledger's `policy`.

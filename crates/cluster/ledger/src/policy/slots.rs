@@ -13,6 +13,8 @@ use crate::{ClusterMap, Group, Ledger, Node, SlotMove};
 
 /// How far the shards of absent nodes may fill the others, unless the admin asks for more.
 const MOST_UNASKED_FILL: f64 = 0.9;
+/// The same if all of a node's shards then have a place, which is worth more room.
+const MOST_FILL_FOR_ALL: f64 = 0.98;
 
 /// The best node to take a slot of the group, beside the nodes in `staying`. One without room comes last, and a full
 /// one only with `may_be_full`: the planner must then make room on it.
@@ -53,6 +55,11 @@ pub fn evacuate(map: &ClusterMap, usage: &Usage, node: NodeId, may_fill: bool) -
 /// Those moves of [`evacuate`] that leave their targets room for backups. The cluster makes no others by itself.
 pub fn evacuate_unasked(map: &ClusterMap, usage: &Usage, node: NodeId) -> Vec<SlotMove> {
     let (mut moves, mut loads) = (evacuate(map, usage, node, false), Loads::of(map, usage));
+    let mut after = Loads::of(map, usage);
+    moves.iter().for_each(|&step| after.note(step));
+    if moves.iter().all(|step| after.fill(step.to) <= MOST_FILL_FOR_ALL) {
+        return moves;
+    }
     moves.retain(|&step| {
         let share = loads.share(step.to, usage.slot_bytes(step.group));
         let leaves_room = share == 0.0 || loads.fill(step.to) + share <= MOST_UNASKED_FILL;

@@ -177,6 +177,17 @@ fn a_dead_nodes_slots_go_to_many_others_and_a_node_that_has_shrunk_sheds_some() 
 }
 
 #[test]
+fn all_slots_of_a_dead_node_move_if_the_others_can_just_hold_them() {
+    let mut model = Model::apart("4+2", vec![20 * TB; 7]);
+    model.write(0.8, TB / 50);
+    let usage = model.report();
+    assert_eq!(
+        slots::evacuate_unasked(&model.map, &usage, NodeId(1)),
+        slots::evacuate(&model.map, &usage, NodeId(1), false)
+    );
+}
+
+#[test]
 fn an_absent_racks_slots_move_only_as_far_as_they_leave_room_for_backups() {
     let mut model = Model::apart("4+2", vec![20 * TB; 9]);
     model.write(0.68, TB / 50);
