@@ -18,10 +18,14 @@ def only(side: Iterable[str]) -> None:
     time.sleep(3)
 
 
+def recover(*options: str) -> None:
+    recovery = run("admin", "recover", "--yes", *options, limit=120)
+    assert recovery.code in (0, 3), recovery.err
+
+
 def merge() -> None:
     only(list(NODE))
-    recovery = run("admin", "recover", "--anew", "--yes", limit=120)
-    assert recovery.code in (0, 3), recovery.err
+    recover("--anew")
 
 
 def give_disk(name: str, folder: str) -> None:
