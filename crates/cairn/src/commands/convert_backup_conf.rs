@@ -20,11 +20,15 @@ pub struct Args {
 
 type Variables = BTreeMap<String, String>;
 
-/// Each step can be repeated, and `backup.conf` goes last. No file loses what it held.
+/// Each step can be repeated, and the copy that marks the conversion comes last. No file loses what it held. `backup.conf` stays,
+/// since a machine that goes back to 0.4.0 needs it.
 pub fn run(Args { folder }: Args) -> Result<Exit> {
     let [old, converted, jobs, environment] =
         ["backup.conf", "backup.conf.converted", "jobs.toml", "environment"].map(|name| folder.join(name));
     let text = fs::read(&old).context(|| format!("can't read {old:?}"))?;
+    if fs::read(&converted).is_ok_and(|earlier| earlier == text) {
+        return Ok(Exit::Complete);
+    }
     // Configuration management may put the old file back, long after more jobs have been added to the new one.
     ensure!(
         !converted.exists(),
@@ -55,12 +59,13 @@ pub fn run(Args { folder }: Args) -> Result<Exit> {
         ));
     }
     // A file without a job fails each night, where the packaged one would save what nobody has asked for.
-    let head = "# Converted from backup.conf, which is now backup.conf.converted. After a change, run `cairn run --check`.";
+    let head =
+        "# Converted from backup.conf, which is no longer used. After a change, run `cairn run --check`.";
     let body = job
         .as_deref()
         .unwrap_or("# That file had a mistake. Write its job here, as /usr/share/doc/cairn/jobs.md shows.\n");
     settings_file::write_private(&jobs, &format!("{head}\n\n{body}"))?;
-    fs::rename(&old, &converted).context(|| format!("can't rename {old:?}"))?;
+    fs::copy(&old, &converted).context(|| format!("can't copy {old:?}"))?;
     job.map_err(|problem| error!(Invalid, "{old:?} has a mistake, so write its job in {jobs:?}: {problem}"))?;
     cairn_jobs::file::check(&jobs)?;
     output::print(&format!("converted {old:?} to {jobs:?}")).map(|()| Exit::Complete)

@@ -51,7 +51,7 @@ impl Scene {
     fn shell(&self, client: &Client, script: &str) -> Result<Vec<Value>> {
         let path = |name| self.cluster.path(name);
         let script = script.replace(" /home", &format!(" {}", text(&self.home)));
-        let script = script.replace("/mnt/old", text(&path("mounted")));
+        let script = script.replace("/var/lib/cairn-import", text(&path("mounted")));
         let start = r#"set -e; cairn() { "$BINARY" "$@" --json; }"#;
         let mut shell = Command::new("bash");
         shell.args(["-c", &format!("{start}\n{script}")]).current_dir(path(""));

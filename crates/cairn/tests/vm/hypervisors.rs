@@ -106,3 +106,39 @@ fn a_renamed_guest_keeps_its_series_and_has_lost_nothing() -> Result<()> {
     assert_eq!((&ended.json()?["job"], bytes_read(&ended.json()?)), (&first["job"], 0));
     Ok(())
 }
+
+#[test]
+fn guests_that_share_a_uuid_have_a_series_each_even_when_one_is_away() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let boot = |name: &str| {
+        rig.image(&format!("{name}.qcow2"))?;
+        rig.boot(name, &[&format!("{name}.qcow2")], &["-uuid", "11111111-2222-3333-4444-555555555555"])
+    };
+    let lines = format!("guests = '{}/*.qmp'", rig.folder.display());
+    let (_shop, first, _copy) = (boot("shop")?, run_job(&rig, &lines)?, boot("copy")?);
+    assert_eq!([first.0, run_job(&rig, &lines)?.0], [Some(0); 2]);
+    for (name, away) in [("copy", "shop"), ("shop", "copy")] {
+        assert_eq!(bytes_read(&run_job(&rig, &format!("{lines}\nskip = ['{away}']"))?.1[name]["backup"]), 0);
+    }
+    assert_eq!(rig.host.json(&["job", "list"])?.as_array().map(Vec::len), Some(2));
+    Ok(())
+}
+
+#[test]
+fn a_date_finds_the_guest_that_has_the_name_now() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    let (rig, save) = (&libvirt.rig, |name: &str| {
+        let saved = run_job(&libvirt.rig, "guests = 'libvirt'")?.1[name]["backup"]["snapshot"].clone();
+        anyhow::Ok((saved, format!("--at={}", jiff::Timestamp::now())))
+    });
+    libvirt.define("vps", &["vda.qcow2"])?;
+    let (_, too_early) = save("vps")?;
+    libvirt.define("trial", &["vdb.qcow2"])?;
+    let (own, then) = save("trial")?;
+    rig.sh("virsh undefine vps; virsh domrename trial vps")?;
+    save("vps")?;
+    let restore = |at| rig.host.json(&["vm", "restore", "vps", rig.folder.join("out").to_str().unwrap(), at]);
+    assert!(restore(&too_early).is_err());
+    assert_eq!(restore(&then)?["snapshot"], own);
+    Ok(())
+}

@@ -86,7 +86,9 @@ pub fn listing(job: &Job, dump: &Dump, leash: &Leash) -> impl FnOnce() -> Result
 pub fn streams(job: &Job, dump: &Dump, items: BTreeSet<OsString>, leash: &Leash) -> Result<Streams> {
     let output = |item: Option<&OsStr>| {
         // The item is never part of the script, so nothing in it is run.
-        let child = |script| Child::of_script(script, job.label(), leash).with_argument(item);
+        let child = |script| {
+            Child::of_script(script, job.label(), leash).with_argument(item).with_patience(dump.timeout)
+        };
         Output::of(job, dump.scripts.iter().map(child))
     };
     let Names::Many { start, end, .. } = &dump.names else { return Ok(Streams::One(output(None))) };
@@ -107,7 +109,7 @@ pub struct Output {
 
 impl Output {
     pub fn of(job: &Job, commands: impl IntoIterator<Item = Child>) -> Box<dyn Read + Send> {
-        let may_end = job.options.allow_empty_dump || job.options.allow_empty;
+        let may_end = job.options.allow_empty_dump;
         Box::new(Self { commands: commands.into_iter().collect(), may_end })
     }
 }

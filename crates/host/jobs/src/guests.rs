@@ -22,6 +22,7 @@ use crate::{
 
 /// One guest reads while the other waits for its agent or its commit. More would pass a host's two cores and 256 MiB.
 const GUESTS_AT_ONCE: usize = 2;
+const ASKED_AT_ONCE: usize = 8;
 
 /// How a guest is held during its backup.
 #[derive(Clone, Debug)]
@@ -117,11 +118,11 @@ impl Disks for GuestsDisks {
 }
 
 impl Runner<'_> {
-    /// `job` gives the name and the options.
+    /// `job` gives the name and the options. A clone has the UUID of another guest, and is told from that by its name.
     pub(crate) async fn back_up_guest(
         &self,
         job: &Job,
-        guest: Guest,
+        (guest, is_clone): (Guest, bool),
         holding: &Holding,
         stop: impl Future<Output = Error>,
     ) -> Result<Report> {
@@ -135,6 +136,7 @@ impl Runner<'_> {
             found = async { env.blocking(move || guest.identified()).await } => found,
         };
         let guest = match found {
+            Ok(guest) if is_clone => as_clone(guest),
             Ok(guest) => guest,
             // Whoever has stopped the job shouldn't wait while the cluster is told of each guest.
             Err(cause) if [ErrorCode::Interrupted, ErrorCode::OutOfTime].contains(&cause.code) => {
@@ -193,14 +195,14 @@ impl Runner<'_> {
             ..given
         };
         let each = &Job { options, ..job.clone() };
-        let save = |guest: Guest| async move {
+        let save = |(guest, is_clone): (Guest, bool)| async move {
             let name = guest.name.clone();
             let own = guests
                 .skipped
                 .iter()
                 .filter_map(|it| Some(it.strip_prefix(&name)?.strip_prefix('/')?.into()));
             let holding = Holding { skipped_disks: own.collect(), ..guests.holding.clone() };
-            let saved = self.back_up_guest(each, guest, &holding, stop.clone()).await;
+            let saved = self.back_up_guest(each, (guest, is_clone), &holding, stop.clone()).await;
             let outcome = Outcome::of(job.label().into(), saved);
             self.listener
                 .job_ended(&Outcome { job: format!("{}, {name:?}", job.label()), ..outcome.clone() });
@@ -223,17 +225,60 @@ impl Runner<'_> {
 
 /// The guest that has waited longest comes first, so that a job which keeps running out of time starves none. New guests
 /// come last, since a first backup may take hours.
-async fn list(run: &Run<'_>, Guests { hypervisor, skipped, saved, .. }: Guests) -> Result<Vec<Guest>> {
+async fn list(
+    run: &Run<'_>,
+    Guests { hypervisor, skipped, saved, holding }: Guests,
+) -> Result<Vec<(Guest, bool)>> {
     let mut found = run.runner.connection.ledger()?.env().blocking(move || hypervisor.guests()).await?;
     found.retain(|guest| !skipped.contains(&guest.name));
     // A mistyped pattern or URI mustn't pass for a backup.
     ensure!(!found.is_empty(), NotFound, "there is no guest to save; check the job's `guests`");
-    found.retain(|guest| !saved.contains(&guest.name));
     // If the cluster doesn't answer, this fails once in place of each guest.
     let known = identity::series_of_guests(run).await?;
+    let clones = clones_among(run, &found, &holding, &known).await?;
+    found.retain(|guest| !saved.contains(&guest.name));
     found.sort_by_cached_key(|guest| {
         let last_saved = GuestSeries::named(&known, &guest.name).and_then(|series| series.last_saved);
         (last_saved.is_none(), last_saved)
     });
-    Ok(found)
+    Ok(found.into_iter().map(|guest| (guest.clone(), clones.contains(&guest.name))).collect())
+}
+
+fn as_clone(guest: Guest) -> Guest {
+    Guest { uuid: guest.uuid.as_ref().map(|uuid| format!("{uuid} {}", guest.name)), ..guest }
+}
+
+/// The names of the guests that must not go by their UUID alone: another guest has it too, or once had. Only libvirt rules that out.
+/// The UUID's series stays with the name that it was last saved under.
+async fn clones_among(
+    run: &Run<'_>,
+    guests: &[Guest],
+    holding: &Holding,
+    known: &[GuestSeries],
+) -> Result<Vec<String>> {
+    let env = run.runner.connection.ledger()?.env().clone();
+    let unidentified = Vec::from_iter(guests.iter().filter(|guest| guest.uuid.is_none()).cloned());
+    // A guest that doesn't answer fails at its turn.
+    let identify = move |guest: Guest| {
+        let env = env.clone();
+        async move { env.blocking(move || guest.identified().ok().filter(|guest| guest.uuid.is_some())).await }
+    };
+    let answers: Vec<_> =
+        futures::stream::iter(unidentified).map(identify).buffered(ASKED_AT_ONCE).collect().await;
+    let series_of = |guest| {
+        let job = Job { input: Input::Guest(guest, holding.clone()), ..run.job.clone() };
+        identity::first_series_id(&Run::new(run.runner, &job))
+    };
+    let mut clones = Vec::new();
+    for guest in answers.iter().flatten() {
+        let last_series = GuestSeries::named(known, &guest.name).map(|series| series.source);
+        let is_shared =
+            answers.iter().flatten().any(|other| other.uuid == guest.uuid && other.name != guest.name);
+        if last_series == Some(series_of(as_clone(guest.clone()))?)
+            || is_shared && last_series != Some(series_of(guest.clone())?)
+        {
+            clones.push(guest.name.clone());
+        }
+    }
+    Ok(clones)
 }

@@ -75,6 +75,8 @@ pub struct Dump {
     pub items: Vec<String>,
     /// Commands that print more items.
     pub listers: Vec<Script>,
+    /// For how long a dump may print nothing.
+    pub timeout: Option<Duration>,
 }
 
 /// `cairn backup --help` describes each of these.

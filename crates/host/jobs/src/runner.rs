@@ -93,7 +93,7 @@ impl Runner<'_> {
         );
         self.keys()?;
         if let Input::Guest(guest, holding) = &job.input {
-            return self.back_up_guest(job, guest.clone(), holding, stop).await;
+            return self.back_up_guest(job, (guest.clone(), false), holding, stop).await;
         }
         let mut run = Run::new(self, job);
         match run.plain_source() {

@@ -6,7 +6,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, DirBuilder},
-    os::unix::fs::DirBuilderExt,
+    os::unix::fs::{DirBuilderExt, FileExt},
     path::{Path, PathBuf},
     str::FromStr,
     time::Duration,
@@ -70,6 +70,8 @@ pub struct Timetable {
     state_dir: PathBuf,
     /// By how many ticks this machine's periods are shifted, which spreads a fleet evenly over any period.
     shift: i64,
+    keys: HostKeys,
+    /// By [`Self::key`].
     last_runs: BTreeMap<String, LastRun>,
 }
 
@@ -95,19 +97,30 @@ impl Timetable {
     /// If its file is missing or damaged, every job is due.
     pub fn read(state_dir: &Path, keys: &HostKeys) -> Self {
         let shift = i64::from(keys.source(&[this_machine(keys).into_bytes()]).0 as u32);
-        Self { state_dir: state_dir.into(), shift, last_runs: read_last_runs(state_dir) }
+        Self { state_dir: state_dir.into(), shift, keys: *keys, last_runs: read_last_runs(state_dir) }
+    }
+
+    /// Jobs of one name are different ones if they have different credentials, machines or tags.
+    fn key(&self, job: &Job) -> String {
+        let words = job.options.machine.iter().chain(&job.options.tags).map(|word| word.clone().into_bytes());
+        format!("{}.{}", job.label(), self.keys.source(&Vec::from_iter(words)))
+    }
+
+    /// Release 0.5.0 noted a run under the name alone.
+    fn last_run(&self, job: &Job) -> Option<&LastRun> {
+        self.last_runs.get(&self.key(job)).or_else(|| self.last_runs.get(job.label()))
     }
 
     /// The jobs to run now. Those whose last run saved nothing go last, as they may hang again.
     pub(crate) fn due(&self, mut jobs: Vec<Job>, now: &Zoned) -> Vec<Job> {
         jobs.retain(|job| self.is_due(job, now));
-        jobs.sort_by_key(|job| self.last_runs.get(job.label()).is_some_and(|last| !last.is_saved));
+        jobs.sort_by_key(|job| self.last_run(job).is_some_and(|last| !last.is_saved));
         jobs
     }
 
     /// Call when the job's turn comes. `None` if another run has it or has done it, or its hours have ended meanwhile.
     pub(crate) fn claim(&mut self, job: &Job, now: &Zoned) -> Option<Claim> {
-        let _lock = turn::try_for(job.label(), &self.state_dir.join("due")).transpose()?.ok();
+        let _lock = turn::try_for(&self.key(job), &self.state_dir.join("due")).transpose()?.ok();
         self.last_runs = read_last_runs(&self.state_dir);
         self.is_due(job, now).then_some(Claim { _lock })
     }
@@ -132,7 +145,7 @@ impl Timetable {
             let period = |second| self.period_at(job, second, now.time_zone());
             period(last.began_second) < period(now.timestamp().as_second() - DAY)
         };
-        let last = self.last_runs.get(job.label());
+        let last = self.last_run(job);
         job.hours.is_none_or(|hours| hours.contain(now.time()))
             && (hours_for_one_run(job).is_none_or(has_had_turn) || last.is_none_or(is_overdue))
             && last.is_none_or(is_owed)
@@ -148,23 +161,28 @@ impl Timetable {
     }
 
     pub(crate) fn saved_guests(&mut self, job: &Job) -> Option<&mut Vec<String>> {
-        self.last_runs.get_mut(job.label()).map(|last| &mut last.saved_guests)
+        self.last_runs.get_mut(&self.key(job)).map(|last| &mut last.saved_guests)
     }
 
     /// Call before a run too, since it may be killed.
     pub(crate) fn note(&mut self, job: &Job, began_second: i64, is_saved: bool, listener: &dyn Listener) {
-        let last = self.last_runs.remove(job.label());
+        let last = self.last_runs.remove(&self.key(job));
         let period = |second| self.period_at(job, second, &TimeZone::system());
         let earlier_try = last.filter(|last| period(last.began_second) == period(began_second));
         let saved_guests = earlier_try.map(|last| last.saved_guests).unwrap_or_default();
         // Another run may have noted other jobs meanwhile.
         self.last_runs = read_last_runs(&self.state_dir);
-        self.last_runs.insert(job.label().into(), LastRun { began_second, is_saved, saved_guests });
+        self.last_runs.insert(self.key(job), LastRun { began_second, is_saved, saved_guests });
         self.last_runs.retain(|_, last| last.began_second.abs_diff(began_second) <= LONGEST_PERIOD.as_secs());
         let text = serde_json::to_string(&self.last_runs).expect("it is plain data");
         // If the folder can't be made, the write says why.
         let _ = DirBuilder::new().recursive(true).mode(0o700).create(&self.state_dir);
-        if let Err(cause) = settings_file::write_private(&self.state_dir.join(FILE_NAME), &text) {
+        let path = self.state_dir.join(FILE_NAME);
+        if let Err(cause) = settings_file::write_private(&path, &text) {
+            // A full disk has no room for a new file, and a run that isn't noted would be repeated at every tick.
+            let old = fs::File::options().write(true).open(&path);
+            let _ =
+                old.and_then(|old| old.write_all_at(text.as_bytes(), 0).and(old.set_len(text.len() as u64)));
             listener.hear(Notice::Trouble(cause));
         }
     }
@@ -191,7 +209,10 @@ mod tests {
     ) -> Vec<i64> {
         let mut job = Job::new(Some("a".into()), Input::Files(Files::default()), Options::default());
         (job.every, job.hours) = (every.parse().ok(), hours.parse().ok());
-        let mut timetable = Timetable { state_dir: PathBuf::new(), shift, last_runs: BTreeMap::new() };
+        let mut timetable = Timetable {
+            shift,
+            ..Timetable::read(Path::new("/nonexistent"), &HostKeys::new(Key([0; 32]), Key([0; 32])))
+        };
         let runs = |minute: &i64| {
             let began_second = minute * 60;
             let is_due = timetable

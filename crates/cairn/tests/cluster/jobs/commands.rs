@@ -101,3 +101,16 @@ fn the_manuals_recipes_pass_the_check() -> Result<()> {
         .iter()
         .try_for_each(|recipe| host.write_jobs(recipe).and_then(|()| host.run(&["--check"], 0)).map(drop))
 }
+
+#[test]
+fn a_dump_that_hangs_or_prints_nothing_fails_alone_even_where_losses_are_accepted() -> Result<()> {
+    let host = Host::new()?;
+    host.write_jobs(
+        "[[job]]\nname = 'db'\nfor_each = ['empty', 'hung', 'whole']\nsave_as = '/db/{}'\noptions = ['--allow-empty']
+        dump_timeout = '10s'\ndump = 'case $1 in hung) echo start; sleep 600;; whole) echo rows;; esac'",
+    )?;
+    let flaws = &host.run(&[], 3)?[0]["backup"]["flaws"];
+    assert_eq!([&flaws[0]["path"], &flaws[1]["path"]], ["/db/empty", "/db/hung"]);
+    assert_eq!(host.cairn(&["dump", "latest", "/db/whole"])?, "rows\n");
+    Ok(())
+}

@@ -25,7 +25,9 @@ fn the_job_saves_the_same_files_in_the_same_series() -> Result<()> {
     let after = &host.run(&[], 0)?[0]["backup"];
     assert_eq!([&after["job"], &after["files"]], [&before["job"], &1.into()]);
     let left = host.sh("cat jobs.toml.unused environment; ls backup.conf*")?;
-    assert_eq!(left, "packaged\nCAIRN_LOG=\"warn\"\nhttps_proxy=\"x\"\nbackup.conf.converted");
+    assert_eq!(left, "packaged\nCAIRN_LOG=\"warn\"\nhttps_proxy=\"x\"\nbackup.conf\nbackup.conf.converted");
+    // Each later installation runs it again.
+    host.cairn(&["convert-backup-conf", text(host.work.path())])?;
     Ok(())
 }
 

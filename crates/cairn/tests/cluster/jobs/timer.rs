@@ -82,3 +82,26 @@ fn it_fires_on_the_night_that_the_clocks_go_forward() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn jobs_of_one_name_in_two_series_are_each_due() -> Result<()> {
+    let host = Host::new()?;
+    for tag in ["ann", "bob"] {
+        host.write_jobs(&format!(
+            "[[job]]\nname = 'files'\npaths = ['$W/jobs.toml']\nevery = '14d'\noptions = ['--tag={tag}']"
+        ))?;
+        assert_eq!(results(&host.run(&["--due"], 0)?), ["saved"]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_run_is_noted_on_a_full_disk() -> Result<()> {
+    let Some(host) = Host::as_root_with("mount")? else { return Ok(()) };
+    host.sh("mkdir state; mount -t tmpfs -o size=16k x state; echo {} >state/timetable-1.json; ! cat /dev/zero >state/log")?;
+    host.write_jobs("[[job]]\nname = 'files'\npaths = ['$W/jobs.toml']\nevery = '14d'")?;
+    let is_idle = || anyhow::Ok(results(&host.run(&["--due"], 0)?).is_empty());
+    // A period may begin between two runs, but not twice.
+    assert!(!is_idle()? && (is_idle()? || is_idle()?));
+    Ok(())
+}

@@ -21,6 +21,7 @@ use crate::{
 /// A saved disk's name ends in this.
 const SAVED_SUFFIX: &[u8] = b".raw";
 
+#[derive(Clone)]
 pub struct Request {
     pub which: Which,
     /// The guest's folder in the snapshot, which is `/NAME`.
@@ -50,6 +51,9 @@ pub struct RestoredFile {
 
 /// It writes with the rights of this process, and blocks while it does, so a server gives it a thread of its own.
 pub async fn restore(call: &Call, request: &Request, watcher: impl Watcher) -> Result<Restored> {
+    let followed = super::namesakes::follow(call, &request.which, &request.guest).await?;
+    let request = &followed
+        .map_or_else(|| request.clone(), |(which, guest)| Request { which, guest, ..request.clone() });
     let mut pinned = request.which.open(call, Purpose::Browse(std::slice::from_ref(&request.guest))).await?;
     pinned.tree.spool_to(call.cache_dir()).await;
     let restored = restore_pinned(request, &pinned, watcher).await;

@@ -2,6 +2,7 @@
 
 pub mod guest;
 mod links;
+mod namesakes;
 mod owners;
 
 use std::{

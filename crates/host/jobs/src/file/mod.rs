@@ -5,13 +5,16 @@ mod options;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeSet, ops::Range, path::Path};
+use std::{collections::BTreeSet, ops::Range, path::Path, time::Duration};
 
 use cairn_core::{Context, Error, Result, error, escape_path};
 use serde::Deserialize;
 use toml::Spanned;
 
 use crate::{Dump, Files, Input, Job, Names, Options, Script, Snapshot, values};
+
+/// One dump that hangs mustn't cost the others their snapshot. The packaged units end a run after two silent hours.
+const DUMP_TIMEOUT: Duration = Duration::from_secs(3600);
 
 type Text = Option<Spanned<String>>;
 type Texts = Vec<Spanned<String>>;
@@ -59,6 +62,7 @@ struct Written {
     snapshot_size: Text,
     after_snapshot: Commands,
     dump: Commands,
+    dump_timeout: Text,
     save_as: Text,
     for_each: Texts,
     for_each_from: Commands,
@@ -187,14 +191,17 @@ impl Written {
                     scripts: scripts("dump", &self.dump)?,
                     items: each(&self.for_each, item)?,
                     listers: scripts("for_each_from", &self.for_each_from)?,
+                    timeout: value(&self.dump_timeout, cairn_units::parse_duration)?
+                        .or(has_list.then_some(DUMP_TIMEOUT))
+                        .filter(|timeout| !timeout.is_zero()),
                 })
             }
             None if files.paths.is_empty() && files.files_from.is_empty() => {
                 return Err(lacks("`paths` or `dump`"));
             }
             None => {
-                let of_dumps =
-                    spans(self.for_each.iter().chain(&self.save_as)).chain(spans(&self.for_each_from));
+                let of_dumps = spans(self.for_each.iter().chain(&self.save_as).chain(&self.dump_timeout))
+                    .chain(spans(&self.for_each_from));
                 refuse(of_dumps, "this needs a `dump` command")?;
                 Input::Files(files)
             }

@@ -16,7 +16,11 @@ use std::{
 use cairn_core::{Result, ensure, error};
 use cairn_sys::launcher;
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    io::retry_on_intr,
+    process::{Pid, Signal, kill_process, set_parent_process_death_signal},
+};
 
 use super::Leash;
 use crate::{
@@ -51,6 +55,8 @@ pub struct Child {
     /// Whether it is a script whose `ERR` trap leaves marks.
     has_trap: bool,
     marks: Option<Marks>,
+    /// For how long it may print nothing.
+    patience: Option<Duration>,
     leash: Leash,
 }
 
@@ -66,6 +72,7 @@ impl Child {
             messages,
             has_trap: false,
             marks,
+            patience: None,
             leash: leash.clone(),
         }
     }
@@ -78,6 +85,11 @@ impl Child {
 
     pub fn with_argument(mut self, argument: Option<&OsStr>) -> Self {
         self.command.iter_mut().for_each(|command| _ = command.args(argument));
+        self
+    }
+
+    pub fn with_patience(mut self, patience: Option<Duration>) -> Self {
+        self.patience = patience;
         self
     }
 
@@ -236,6 +248,14 @@ impl Read for Child {
             self.output = Some(output);
         }
         let (process, output) = self.process.as_mut().zip(self.output.as_mut()).expect("it was just started");
+        if let Some(patience) = self.patience.and_then(|patience| Timespec::try_from(patience).ok())
+            && retry_on_intr(|| poll(&mut [PollFd::new(&*output, PollFlags::IN)], Some(&patience)))? == 0
+        {
+            let seconds = patience.tv_sec;
+            return Err(self.failed(&format!(
+                "printed nothing for {seconds} s; look for a lock, or raise `dump_timeout`"
+            )));
+        }
         let read = output.read(buffer)?;
         if read == 0 && !buffer.is_empty() {
             let status = process.wait()?;

@@ -35,6 +35,10 @@ pub enum Place {
     TrapReplaced,
     Arithmetic,
     Unparsed,
+    /// Nor does the trap run if it is killed, or ends with an error of bash's own.
+    ProcessSubstitution,
+    FileSubstitution,
+    RedirectedGroup,
 }
 
 impl fmt::Display for Place {
@@ -47,6 +51,9 @@ impl fmt::Display for Place {
             Self::DroppedExit => "as bash drops the status of this substitution; assign it to a variable first",
             Self::TrapReplaced => "as the script has an ERR trap of its own, or `set +E`; use an EXIT trap",
             Self::Arithmetic => "as bash goes on after an error in arithmetic once `shopt` has changed its syntax; use `(( ))`",
+            Self::ProcessSubstitution => "as bash doesn't look at how `<( )` ends; use a pipeline or a variable",
+            Self::FileSubstitution => "as this bash goes on if `$(<FILE)` fails; write `$(cat FILE)`",
+            Self::RedirectedGroup => "as this bash goes on if it can't open the file of a loop or group; put that in `( )`, before its `<` or `>`",
             Self::Unparsed => "as Cairn can't follow its syntax; put it in a file, and run that",
         })
     }
@@ -83,12 +90,15 @@ impl Scope {
     }
 }
 
+/// Major and minor.
+pub type Version = (u32, u32);
+
 /// The doubtful lines, counted from one.
-pub fn find(text: &str) -> BTreeMap<usize, Place> {
+pub fn find(text: &str, bash: Version) -> BTreeMap<usize, Place> {
     let mut search = Search { line: 1, ..Search::default() };
     // The first pass learns the functions, since one may call another that is defined after it.
     for _ in 0..2 {
-        search = Search { functions: search.functions, line: 1, ..Search::default() };
+        search = Search { functions: search.functions, line: 1, bash, ..Search::default() };
         search.program(text, Scope::OUTERMOST);
     }
     if let (true, Some(line)) = (search.replaces_trap, search.relies_on_trap) {
@@ -110,6 +120,7 @@ pub fn changes_syntax(text: &str) -> bool {
 
 #[derive(Default)]
 struct Search {
+    bash: Version,
     found: BTreeMap<usize, Place>,
     /// Each body has the number of lines that precede the text which it was parsed from.
     functions: BTreeMap<String, Vec<(usize, FunctionBody)>>,
@@ -277,7 +288,14 @@ impl Search {
             }
             CompoundCommand::Coprocess(_) => self.note(Place::Background),
         }
-        redirects.iter().flat_map(|list| &list.0).for_each(|redirect| self.redirect(redirect, scope));
+        let opens_file = |redirect: &IoRedirect| matches!(redirect, IoRedirect::File(_, _, IoFileRedirectTarget::Filename(word)) | IoRedirect::OutputAndError(word, _) if word.value != "/dev/null");
+        let is_checked = scope.status_is_seen || matches!(compound, CompoundCommand::Subshell(_));
+        for redirect in redirects.iter().flat_map(|list| &list.0) {
+            if !is_checked && opens_file(redirect) && self.bash < (5, 1) {
+                self.note(Place::RedirectedGroup);
+            }
+            self.redirect(redirect, scope);
+        }
     }
 
     fn test(&mut self, test: &ExtendedTestExpr, scope: Scope) {
@@ -360,11 +378,11 @@ impl Search {
         }
     }
 
-    /// Whoever reads `<( )` to its end has waited for it. Nothing waits for `>( )`.
     fn process(&mut self, kind: &ProcessSubstitutionKind, list: &CompoundList, scope: Scope) {
-        if matches!(kind, ProcessSubstitutionKind::Write) {
-            self.note(Place::Background);
-        }
+        self.note(match kind {
+            ProcessSubstitutionKind::Read => Place::ProcessSubstitution,
+            ProcessSubstitutionKind::Write => Place::Background,
+        });
         self.relies_on_trap.get_or_insert(self.line);
         self.list(list, scope.subshell(false));
     }
@@ -405,6 +423,9 @@ impl Search {
                 WordPiece::CommandSubstitution(inner) | WordPiece::BackquotedCommandSubstitution(inner) => {
                     if !is_seen {
                         self.relies_on_trap.get_or_insert(self.line);
+                        if inner.trim_start().starts_with('<') && self.bash < (5, 2) {
+                            self.note(Place::FileSubstitution);
+                        }
                     }
                     self.program(&inner, scope.subshell(std::mem::take(&mut is_seen)));
                 }

@@ -17,6 +17,7 @@ use std::{
     io,
     os::unix::fs::FileExt,
     process::{Command, Stdio},
+    sync::LazyLock,
 };
 
 use rustix::fs::{MemfdFlags, OFlags, fcntl_setfl, memfd_create};
@@ -30,6 +31,15 @@ const TRAP: &str = "exec 241>&0 </dev/null; \
 const MOST_BYTES: usize = 100_000;
 /// Of a line that a message quotes.
 const QUOTED_CHARS: usize = 80;
+
+/// One that can't be asked counts as the oldest.
+static BASH: LazyLock<hidden::Version> = LazyLock::new(|| {
+    let mut bash = Command::new("bash");
+    bash.args(["-c", "echo ${BASH_VERSINFO[@]::2}"]);
+    let said = cairn_sys::launcher::output(bash).map(|output| output.stdout).unwrap_or_default();
+    let parse = |(major, minor): (&str, &str)| major.parse().ok().zip(minor.parse().ok());
+    String::from_utf8_lossy(&said).trim().split_once(' ').and_then(parse).unwrap_or_default()
+});
 
 /// One command of a job, which may have many lines.
 #[derive(Clone, Debug, PartialEq)]
@@ -62,7 +72,7 @@ impl Script {
 
     /// A message for each line in which a command could fail without failing the script.
     pub(crate) fn doubts(&self) -> Vec<String> {
-        let found = if self.is_plain { Default::default() } else { hidden::find(&self.text) };
+        let found = if self.is_plain { Default::default() } else { hidden::find(&self.text, *BASH) };
         let lines = Vec::from_iter(self.text.lines());
         let describe = |(line, place): (usize, hidden::Place)| {
             let text = lines.get(line - 1).map_or("", |text| text.trim());
@@ -75,7 +85,7 @@ impl Script {
     /// After an error in arithmetic, bash goes on with the next of its outermost commands, and no trap runs. So there should be
     /// only one. But bash parses that before it runs any of it, so the text must be whole, and not change how bash parses.
     fn as_one_command(&self) -> String {
-        match hidden::changes_syntax(&self.text) || !hidden::find(&self.text).is_empty() {
+        match hidden::changes_syntax(&self.text) || !hidden::find(&self.text, *BASH).is_empty() {
             true => self.text.clone(),
             false => format!("{{ :; {}\n\n}}", self.text),
         }

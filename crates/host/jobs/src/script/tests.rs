@@ -130,8 +130,8 @@ fn only_a_plain_script_passes_over_a_failed_substitution() {
 
 #[test]
 fn only_an_exit_with_zero_is_harmless_in_a_substitution() {
-    assert_eq!(script("cat <(exit 0)").doubts().len(), 0);
-    assert_eq!(script("cat <(exec pg_dump -Z 0)").doubts().len(), 1);
+    assert_eq!(script("echo $(exit 0)").doubts().len(), 0);
+    assert_eq!(script("echo $(exec pg_dump -Z 0)").doubts().len(), 1);
 }
 
 #[test]
@@ -155,4 +155,28 @@ fn an_error_in_arithmetic_fails_the_script() {
     // These would break inside a group.
     assert_eq!(run(&script("cat <<END\na\n  END")).as_deref(), Some("a\n  END\n"));
     assert_eq!(run(&script("shopt -s expand_aliases\nalias say=echo\nsay a")).as_deref(), Some("a\n"));
+}
+
+#[test]
+fn a_process_substitution_that_dies_unseen_is_doubted() {
+    for text in ["cat <(echo a; kill -9 $BASHPID; echo b)", "set -u\ncat <(echo a; echo $none)"] {
+        assert_eq!((run(&script(text)).as_deref(), script(text).doubts().len()), (Some("a\n"), 1));
+    }
+}
+
+#[test]
+fn what_an_older_bash_passes_over_is_doubted_there() {
+    for (text, counts) in [
+        ("for db in $(<list); do :; done\necho on", [1, 1, 0]),
+        ("while read db; do :; done <list\necho on", [1, 0, 0]),
+        ("{ echo a; } >file\necho on", [1, 0, 0]),
+        ("x=$(<list)\n(echo a) >file\n{ echo a; } 2>/dev/null\nwhile read db; do :; done <list", [0; 3]),
+    ] {
+        assert_eq!(
+            [(4, 4), (5, 1), (5, 2)].map(|bash| super::hidden::find(text, bash).len()),
+            counts,
+            "{text}"
+        );
+    }
+    assert!(*super::BASH >= (4, 4));
 }
