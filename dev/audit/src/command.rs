@@ -136,6 +136,8 @@ impl Running {
         let message = last_words(&log);
         let ending = match (status.code(), &output) {
             (Some(0), Ok(_)) => Ending::Succeeded,
+            // A listing warns while half of the nodes are away. It must be whole all the same.
+            (Some(3), Ok(_)) if log.contains("half of the nodes or more don't answer") => Ending::Succeeded,
             (Some(3), Ok(_)) if !message.is_empty() => Ending::Flawed,
             (Some(0), Err(error)) => Ending::Broke(format!("its output isn't as documented: {error}")),
             (Some(1), _) if self.stopped_with.is_some() && message.contains("interrupted") => Ending::Killed,
