@@ -386,7 +386,9 @@ fn a_recovery_with_every_voter_behind_a_cut_holds_everything_also_after_the_merg
         };
         world.net().partition(&side(true), &[side(false), vec!["rescuer.*".into()]].concat());
         // It replaces the ledger, but can end only if the shards happen to lie on its side.
-        let _ = cluster.recover(true).await;
+        if let Err(refusal) = cluster.recover(true).await {
+            assert!(refusal.message.contains("whose records weren't found"), "{refusal:?}");
+        }
 
         world.net().heal();
         assert_eq!(cluster.recover(true).await, Ok(vec![]));
