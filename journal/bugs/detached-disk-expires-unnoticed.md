@@ -8,6 +8,6 @@ disk.
 **Cause.** Only the guest's folder as a whole was compared with the last snapshot. A rename of the guest also accepted all its losses.
 
 **Fix.** Each disk is a part of its own, which `--skip-disk` or `--accept-loss` accepts. Parts, peaks and losses follow a guest to its new
-name. A loss of the whole folder that 0.5.0 recorded no longer ends by itself, and must be accepted.
+name.
 
 **Test.** `losing::each_disk_of_a_guest_is_missed_by_itself_whatever_the_guest_is_called`.

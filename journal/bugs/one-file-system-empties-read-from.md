@@ -6,6 +6,7 @@ Found by an independent test of a host's backups, by a model.
 
 **Cause.** The other folder's device was taken for a mount.
 
-**Fix.** `-x` doesn't apply to a path that the user has given a folder for. It still applies to the mounts inside that.
+**Fix.** With `-x`, a path that the user has given a folder for counts as named. The first fix exempted every stand-in in the walk instead.
+A second test showed that this missed a path below a mount, and let a job's own volume snapshots defeat `-x`.
 
 **Test.** `mounting::one_file_system_keeps_no_backup_out_of_a_folder_that_it_was_told_to_read`.

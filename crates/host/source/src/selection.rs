@@ -131,6 +131,8 @@ impl Selection {
                 );
             }
             root.node(path).stand_in = Some(stand_in.clone());
+            // A folder that the user has given is wanted on whatever device it lies, and beyond whatever mount.
+            root.node(path).named |= filter.one_file_system && is_inside(path) && stand_ins.is_foreign(path);
             // The way there needn't exist.
             for above in path
                 .ancestors()

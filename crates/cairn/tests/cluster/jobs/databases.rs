@@ -217,9 +217,9 @@ fn the_mariadb_recipe_gives_back_the_bytes_that_were_there() -> Result<()> {
         create table é (ü varchar(9) default 'ö', e enum('ä', 'ö'), g text as (concat(ü, 'é'))) charset latin1;
         insert into é (e) values ('ä');
         create table modern (id uuid, address inet6, body longblob) with system versioning;
-        insert into modern values (uuid(), '::ffff:1.2.3.4', ',''::1'''), (uuid(), '2001:db8::1', repeat('x', 26000000));
+        insert into modern values (uuid(), '::ffff:1.2.3.4', ',''::1'''), (uuid(), '2001:db8:1:2:3:4:5:0', repeat('x', 26000000));
         delete from modern limit 1;
-        create sequence numbers nocache; do nextval(numbers);
+        create sequence numbers nocache; create table orders (id int default nextval(numbers)); insert into orders values ();
         create view seen as select 'é' x, name from old;
         create trigger marks before insert on é for each row set new.ü = 'ß';
         create procedure header() select /* why */ 'To: é\r\nFrom: b';")?;

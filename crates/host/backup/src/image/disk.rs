@@ -227,8 +227,7 @@ impl DiskPass<'_> {
                 self.count(section, report);
                 let span = saver.save(section, bytes)?;
                 if span.extent.chunk.is_some() {
-                    report.bytes_of_data +=
-                        section.len.saturating_sub((section.zeros.count() * BLOCK_BYTES) as u64);
+                    report.bytes_of_data += section.len;
                 }
                 builder.push(&keys, span, &mut lists);
             }

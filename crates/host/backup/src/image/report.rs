@@ -9,7 +9,7 @@ pub struct DiskReport {
     pub name: String,
     /// Its size.
     pub bytes: u64,
-    /// Its size without the holes that its server told of, and without the sections that are all zeros.
+    /// Its size without the sections that are all zeros. Smaller holes come and go with the page cache.
     #[serde(skip)]
     pub bytes_of_data: u64,
     /// A second reading gave other bytes.

@@ -86,7 +86,15 @@ impl Survey {
         let Some(before) = &self.before else { return Judgement::default() };
         let (judge, hold) = (Judge::new(self, before), Hold { snapshot: before.id, since: now });
         let mut losses = before.private.contents.losses.clone();
-        losses.retain_mut(|loss| loss.had == Loss::UNNAMED || judge.still_lacks(loss));
+        losses.retain_mut(|loss| match &self.folder_of_disks {
+            _ if loss.had == Loss::UNNAMED => true,
+            // Release 0.5.0 judged a guest as a whole, by the sizes of its disks.
+            Some(folder) if folder == as_path(&loss.path) => {
+                loss.has = saved;
+                saved.has_fallen_from(loss.had)
+            }
+            _ => judge.still_lacks(loss),
+        });
         let mut judgement = Judgement { losses, ..Judgement::default() };
         let mut peaks = BTreeMap::<_, Vec<_>>::new();
         for peak in &before.surroundings.peaks {

@@ -59,6 +59,7 @@ pub struct Survey {
     pub(super) before: Option<Past>,
     pub(super) layout: Layout,
     pub(super) is_stream: bool,
+    pub(super) folder_of_disks: Option<PathBuf>,
     /// Where the files of the named paths are saved.
     named: BTreeSet<PathBuf>,
     /// Where those of a named path were saved last time, if that was elsewhere, and where they are now.
@@ -180,7 +181,7 @@ impl Survey {
             Surveyed { totals: sums.map(Some), was_passing: false, is_passing: Some(false) },
         );
         // A disk is no command's output, and may well halve when it is trimmed.
-        (self.parts, self.is_stream) = (parts, false);
+        (self.parts, self.is_stream, self.folder_of_disks) = (parts, false, Some(folder.into()));
     }
 
     /// Whether it needs no count of what the parent has at `path`.

@@ -259,13 +259,19 @@ fn files_whose_reads_hang_are_named_and_after_three_passes_their_mount_is() {
 fn one_file_system_keeps_no_backup_out_of_a_folder_that_it_was_told_to_read() {
     let Some(mut rig) = Rig::with("mount") else { return };
     rig.run(
-        "mkdir -p lower $M/db; mount -t tmpfs x lower; mkdir lower/disk; echo rows >lower/table
+        "mkdir -p lower $M/db $M/var; mount -t tmpfs x $M/var; mkdir $M/var/db $M/var/log; mount -t tmpfs x lower; mkdir lower/disk; echo rows >lower/table
         mount -t tmpfs x lower/disk; touch lower/disk/other",
     );
     let mut stand_ins = StandIns::default();
-    stand_ins.add(&rig.host.path("db"), &rig.work.path().join("lower")).unwrap();
+    for path in ["db", "var/db"] {
+        stand_ins.add(&rig.host.path(path), &rig.work.path().join("lower")).unwrap();
+    }
     let filter = Filter { one_file_system: true, ..Filter::default() };
     let source = Source::files_from(stand_ins, &[rig.host.path("")], filter).unwrap();
     assert_eq!(rig.host.try_back_up(&source).unwrap().flaws, [""; 0]);
-    assert_eq!(rig.host.saved_names(), ["db", "db/disk", "db/table"]);
+    assert_eq!(
+        rig.host.saved_names(),
+        ["db", "db/disk", "db/table", "var", "var/db", "var/db/disk", "var/db/table"]
+    );
+    rig.run("umount -l $M/var");
 }

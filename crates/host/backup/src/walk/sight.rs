@@ -197,10 +197,8 @@ impl<'a> Scope<'a> {
         }
         let is_on_other_device = status.device != site.folder.status.device;
         // The device tells of mounts that the table doesn't: those made since, or all if `/proc` is missing.
-        // A folder that the user has given for a path is wanted on whatever device it lies.
         if filter.one_file_system
             && is_folder
-            && standing.selection.is_none_or(|selection| selection.stand_in.is_none())
             && (mount.is_some() || is_on_other_device && !is_subvolume(site.directory, &status))
         {
             standing = standing.excluded();

@@ -338,3 +338,18 @@ fn a_flaw_that_is_not_among_the_listed_ones_is_a_loss_too() {
     let losses = survey.judge(Default::default(), host.now).losses;
     assert_eq!(Vec::from_iter(losses.iter().map(|loss| escape(&loss.path))), ["/home/zoe"]);
 }
+
+#[test]
+fn a_loss_of_a_guest_as_a_whole_ends_when_its_disk_is_back() {
+    let (mut host, whole) = (Host::at(Level::NEWEST), named(job("/g")));
+    let disks = [("/g/vda.raw", 100), ("/g/vdb.raw", 900)];
+    host.night(&whole, &found(&disks));
+    assert_eq!(host.night(&whole, &found(&disks[..1])), lost("/g", 1));
+    let series =
+        whole.choose(&KEYS, host.level, &Vec::from_iter(host.listed.iter().map(|(_, past)| past.clone())));
+    let guest = Job { guest: Some("uuid".into()), ..whole };
+    assert_eq!(
+        [1, 2].map(|count| host.save(&guest, series.clone(), &found(&disks[..count])).losses.len()),
+        [1, 0]
+    );
+}

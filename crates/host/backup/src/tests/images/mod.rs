@@ -235,7 +235,7 @@ fn zeros_are_believed_only_if_a_second_look_agrees() {
 fn a_disk_is_weighed_without_its_holes() {
     let mut guest = saved_guest(12 * MIB);
     guest.bytes_before = Some(0);
-    assert_eq!(guest.back_up().unwrap().bytes_of_data, 6 * MIB as u64);
+    assert_eq!(guest.back_up().unwrap().bytes_of_data, 8 * MIB as u64);
     guest.drive.lock().zero(0..12 * MIB / BLOCK_BYTES, true);
     assert_eq!((guest.back_up().unwrap().bytes_of_data, guest.bytes_before), (0, Some(6 * MIB as u64)));
 }
