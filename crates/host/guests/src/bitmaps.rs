@@ -55,6 +55,9 @@ pub struct Note {
     /// A digest of the image file's timestamps, if the guest was stopped.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stamp: Option<String>,
+    /// The mtime of the image's file, and the member of the host that had it, if the guest may move.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub written: Option<(std::time::Duration, String)>,
 }
 
 /// Who may write to a disk.
@@ -109,7 +112,7 @@ impl Disk {
         let loses_data_at_cut =
             node.image.format == "qcow2" || qemu.find(&node.image.path()).is_some_and(|path| path.is_file());
         let witness = if loses_data_at_cut { Witness::Empty } else { Witness::MarksEnd };
-        let new = Note { bitmap: prefix_of(order) + &random(), witness, chain, stamp: None };
+        let new = Note { bitmap: prefix_of(order) + &random(), witness, chain, stamp: None, written: None };
         Self { file_name, node, old, new, is_staged: false, has_other_writers: writers == Writers::Several }
     }
 
