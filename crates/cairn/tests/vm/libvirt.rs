@@ -290,3 +290,26 @@ fn a_hold_that_libvirt_has_forgotten_is_released() -> Result<()> {
     assert_eq!(libvirt.rig.save("g", DISKS)?, 4 * KIB);
     Ok(())
 }
+
+#[test]
+fn a_copy_that_a_moved_guest_has_left_behind_is_refused() -> Result<()> {
+    let Some(mut libvirt) = Libvirt::start()? else { return Ok(()) };
+    libvirt.define("g", &["vda.qcow2"])?;
+    let rig = &mut libvirt.rig;
+    rig.host.config = rig.cluster.path("member");
+    let words = ["host", "add", "pool", "--member", "one", "--out"];
+    Process::run(rig.cluster.admin().command(&words).arg(&rig.host.config))?.ok()?;
+    rig.sh("cp -p vda.qcow2 moved; qemu-io -c 'write -P 2 0 1M' moved; touch -d '-1 hour' vda.qcow2")?;
+    rig.back_up("g", &["--machine=old"])?;
+    rig.sh("mv vda.qcow2 left; mv moved vda.qcow2")?;
+    rig.back_up("g", &["--machine=new"])?;
+    rig.sh("mv left vda.qcow2")?;
+    for _ in 0..2 {
+        let refused = Process::run(&mut rig.command("backup", "g", &["--machine=old"]))?;
+        assert!(
+            refused.code != Some(0) && format!("{refused:?}").contains("undefine it here"),
+            "{refused:?}"
+        );
+    }
+    rig.back_up("g", &["--machine=old", "--force"]).map(drop)
+}

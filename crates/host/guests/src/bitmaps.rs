@@ -112,7 +112,11 @@ impl Disk {
         let loses_data_at_cut =
             node.image.format == "qcow2" || qemu.find(&node.image.path()).is_some_and(|path| path.is_file());
         let witness = if loses_data_at_cut { Witness::Empty } else { Witness::MarksEnd };
-        let new = Note { bitmap: prefix_of(order) + &random(), witness, chain, stamp: None, written: None };
+        let written = order.member.clone().and_then(|member| {
+            let file = qemu.find(&node.image.path())?.metadata().ok().filter(|found| found.is_file())?;
+            Some((file.modified().ok()?.duration_since(std::time::UNIX_EPOCH).ok()?, member))
+        });
+        let new = Note { bitmap: prefix_of(order) + &random(), witness, chain, stamp: None, written };
         Self { file_name, node, old, new, is_staged: false, has_other_writers: writers == Writers::Several }
     }
 

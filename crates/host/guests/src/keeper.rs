@@ -47,6 +47,8 @@ pub struct Order {
     pub scratch: PathBuf,
     /// Each series of a guest has its own bitmaps.
     pub series: u64,
+    /// This machine, if other members of its host may save the guest into the same series.
+    pub member: Option<String>,
     /// What the parent snapshot has noted of each disk, by the name of its file.
     pub notes: BTreeMap<String, String>,
     pub skipped_disks: Vec<String>,

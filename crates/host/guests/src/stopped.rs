@@ -7,6 +7,7 @@ use std::{
     os::fd::AsFd,
     path::{Path, PathBuf},
     process::Command,
+    time::Duration,
 };
 
 use cairn_core::{Context, Result, ensure, error};
@@ -15,7 +16,7 @@ use serde_json::{Value, json};
 
 use crate::{
     Moment, Order,
-    bitmaps::{Disk, Node, Writers},
+    bitmaps::{Disk, Node, Note, Writers},
     definition::{DefinedDisk, Layer, Place},
     keeper::Backup,
     libvirt::Domain,
@@ -102,7 +103,27 @@ fn is_ours_alone(image: &Path) -> bool {
 fn change_bitmap(node: &Node, options: &[&str], name: &str) -> Result<()> {
     let mut command = Command::new("qemu-img");
     command.args(["bitmap", "-f", "qcow2"]).args(options).arg(node.image.path()).arg(name);
-    tools::run(command).map(drop)
+    let modified = fs::metadata(node.image.path())?.modified()?;
+    tools::run(command)?;
+    // The guest's bytes are no newer for this, and a stale copy mustn't seem so. Only the owner and root may set it.
+    let _ = File::open(node.image.path()).and_then(|image| image.set_modified(modified));
+    Ok(())
+}
+
+/// Refuses a copy that was left behind when the guest moved to another member. `written` is the latest mtime of its images.
+fn check_is_current(order: &Order, written: Option<(Duration, String)>) -> Result<()> {
+    let saved =
+        order.notes.values().filter_map(|note| serde_json::from_str::<Note>(note).ok()?.written).max();
+    let Some(((own, here), (latest, there))) = written.zip(saved) else { return Ok(()) };
+    // A copy that keeps the time may round it.
+    let is_same = own.as_millis() == latest.as_millis() || own == Duration::from_secs(latest.as_secs());
+    ensure!(
+        here == there || own > latest || is_same,
+        Invalid,
+        "its images here are older than those that the machine {there:?} has saved; if it has moved there, undefine it here. \
+         If this is the copy to keep, back it up once with --force"
+    );
+    Ok(())
 }
 
 /// Adds the disk's new bitmap, if that is needed and safe. Returns whether it has.
@@ -126,13 +147,14 @@ fn stamp_of(files: &[PathBuf]) -> Result<String> {
 
 pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Backup) -> Result<()> {
     let (daemon, line) = start_daemon(scratch)?;
-    let (mut exports, mut stamps) = (Vec::new(), Vec::new());
+    let (mut exports, mut stamps, mut written) = (Vec::new(), Vec::new(), None);
     for defined in domain.definition.disks.iter().filter(|disk| !order.skipped_disks.contains(&disk.target)) {
         let look = || -> Result<Disk> {
             let (node, qemu) = (open(domain, &line, defined)?, Qemu::with_id(daemon.0.id().into()));
             Ok(Disk::new(&defined.target, node, Writers::AllMark, order, &qemu))
         };
         let mut disk = look()?;
+        written = written.max(disk.new.written.clone());
         let files = disk.node.image.files();
         ensure!(
             files.len() == 1 || !defined.is_chain_ended,
@@ -170,6 +192,7 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
         stamps.push((files, before));
     }
     ensure!(!exports.is_empty(), Invalid, "the guest has no disk");
+    check_is_current(order, written)?;
     let others = domain.definition.other_stores.iter().cloned().chain(domain.definition.unreadable_nvram());
     let (files, unreadable) = (domain.files()?, order.without_skipped(others.collect()));
     let moment = Moment { socket: scratch.socket(SERVER), exports, files, unreadable, frozen: Ok(false) };

@@ -155,6 +155,7 @@ impl Runner<'_> {
                 holding.scratch.clone().unwrap_or_else(|| cairn_guests::default_scratch(&cache_dir)),
             )?,
             series,
+            member: identity::member(&Run::new(self, &job))?,
             notes: BTreeMap::new(),
             skipped_disks: holding.skipped_disks.clone(),
             freezes: holding.freezes,

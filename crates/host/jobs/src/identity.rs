@@ -213,6 +213,13 @@ pub fn first_series_id(run: &Run<'_>) -> Result<cairn_core::SourceId> {
     Ok(as_given(run, run.runner.connection.ledger()?.env(), &keys)?.source(&keys))
 }
 
+/// This machine, if the run's series is that of a guest which may move among the host's members.
+pub fn member(run: &Run<'_>) -> Result<Option<String>> {
+    let keys = run.runner.keys()?;
+    let job = as_given(run, run.runner.connection.ledger()?.env(), &keys)?;
+    Ok(job.follows_guest.then_some(job.machine))
+}
+
 /// The job as far as it can be told without a look at the disk.
 fn as_given(run: &Run<'_>, env: &Env, keys: &HostKeys) -> Result<Job> {
     let paths = run.paths().iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect();
