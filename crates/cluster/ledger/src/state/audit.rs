@@ -17,6 +17,8 @@ use super::{Command, Ledger, Role};
 const MAX_BYTES: u64 = 4 << 20;
 /// Of the person and the action in a [`Command::NoteAccess`].
 const MAX_WORD_BYTES: usize = 128;
+/// At how many places a trail is sampled.
+const SAMPLED_RUNS: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Actor {
@@ -47,6 +49,17 @@ pub struct Trail {
     bytes: u64,
 }
 
+impl Event {
+    /// The person and the action, if a server has named them.
+    fn reader(&self) -> Option<(&str, &str)> {
+        if let Command::NoteAccess { person, action, .. } = &self.command {
+            Some((person, action))
+        } else {
+            None
+        }
+    }
+}
+
 impl Trail {
     /// A server reads under one credential for many people, who mustn't push out what its holder has done. So from level 5
     /// the reads make room while they are the greater number.
@@ -55,6 +68,18 @@ impl Trail {
             |event: &Event| matches!(event.command, Command::Open { .. } | Command::NoteAccess { .. });
         let has_more_reads =
             || 2 * self.events.iter().filter(|event| is_read(event)).count() > self.events.len();
+        if level >= Level::SIXTH && (is_read(self.events.front()?) || has_more_reads()) {
+            // Whoever has read most in one way makes room. A sample tells that, and costs the same however long the trail is.
+            let mut counts = BTreeMap::<_, usize>::new();
+            let sample = (0..self.events.len()).step_by(self.events.len().div_ceil(SAMPLED_RUNS));
+            // Neighbours count too, since a person's events alternate with those of the pins.
+            let sample = sample.flat_map(|at| at..at + 4).filter_map(|at| self.events.get(at));
+            sample.filter(|it| is_read(it)).for_each(|it| *counts.entry(it.reader()).or_default() += 1);
+            let busiest = counts.into_iter().max_by_key(|&(_, count)| count).map(|(reader, _)| reader);
+            let is_due = |it: &Event| is_read(it) && busiest.is_none_or(|busiest| it.reader() == busiest);
+            let oldest = self.events.iter().position(is_due)?;
+            return Some(self.events.remove(oldest));
+        }
         if level >= Level::FIFTH && !is_read(self.events.front()?) && has_more_reads() {
             return Some(self.events.remove(self.events.iter().position(is_read)?));
         }
@@ -312,4 +337,20 @@ fn reads_push_out_no_deeds_of_the_same_credential() {
         audit.trails[&Actor::Admin].events.iter().filter(|event| **event == deed).count()
     };
     assert_eq!([Level::FOURTH, Level::FIFTH].map(deeds_kept), [0, 100]);
+}
+
+#[test]
+fn a_persons_listings_push_out_no_other_reads_of_the_same_server() {
+    let others_kept = |level| {
+        let (mut audit, path) = (Audit::default(), bytes::Bytes::from(vec![0; 10_000]));
+        let flood = std::iter::repeat_n(("bob", "browse"), 1000);
+        for (person, action) in [("ann", "browse"), ("bob", "download")].into_iter().chain(flood) {
+            let (person, action, path) = (person.into(), action.into(), path.clone());
+            let command = Command::NoteAccess { person, action, snapshot: None, path };
+            let event = Event { position: Position(1), time: Timestamp(1), command, snapshots: None };
+            audit.add(&Actor::Admin, event, level);
+        }
+        audit.trails[&Actor::Admin].events.iter().filter(|it| it.reader() != Some(("bob", "browse"))).count()
+    };
+    assert_eq!([Level::FIFTH, Level::SIXTH].map(others_kept), [0, 2]);
 }

@@ -165,11 +165,12 @@ impl Hosts {
     }
 
     /// A release before level 5 hands out the key that follows from the name. That must be the host's only key, and no other's.
-    pub(super) fn check_keys_of_names_suit(&self, names: &[String]) -> Result<()> {
+    pub(super) fn check_keys_of_names_suit(&self, names: &[String], level: Level) -> Result<()> {
         let used = BTreeSet::from_iter(self.iter().map(Host::name_in_records));
         for name in names {
             let suits = self.named(name).map_or(!used.contains(name.as_str()), |host| {
-                !host.is_removed && host.name_in_records() == name && host.enrolment.has_only_key_of_name()
+                let may_have_leaked = host.is_removed || host.revoked && level >= Level::SIXTH;
+                !may_have_leaked && host.name_in_records() == name && host.enrolment.has_only_key_of_name()
             });
             ensure!(
                 suits,

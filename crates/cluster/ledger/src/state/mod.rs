@@ -263,7 +263,7 @@ impl Ledger {
             Command::SplitRanges { bits } => self.split_ranges(bits, decision)?,
             Command::AddHosts(names) => {
                 if self.level() >= Level::FIFTH {
-                    self.hosts.check_keys_of_names_suit(&names)?;
+                    self.hosts.check_keys_of_names_suit(&names, self.level())?;
                 }
                 self.check_names_are_free(&names)?;
                 self.free_names(&names);

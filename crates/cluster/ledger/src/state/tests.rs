@@ -328,7 +328,7 @@ fn a_host_is_confined_to_its_own_writers_and_snapshots() {
         Err(ErrorKind::NotFound)
     );
     bench.run(Principal::Admin, Command::RevokeHost("bob".into())).unwrap();
-    bench.run(Principal::Admin, Command::AddHosts(vec!["bob".into()])).unwrap();
+    bench.credential_for("bob", 1, false);
     assert_eq!(bench.run(BOB, finish(&bob)), Err(ErrorKind::Denied));
 }
 

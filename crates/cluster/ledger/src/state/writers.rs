@@ -162,7 +162,12 @@ impl Ledger {
         let id = match self.opened_with(by, nonce) {
             Some(id) => id,
             None => {
-                let siblings = self.writers.of_host(by.host()).filter(|writer| writer.owner == by).count();
+                // Customers can kill their restores, which mustn't use up the places of the backups.
+                let is_alike = |writer: &Writer| {
+                    self.level() < Level::SIXTH || writer.is_backup() == matches!(role, Role::Backup { .. })
+                };
+                let own = self.writers.of_host(by.host()).filter(|writer| writer.owner == by);
+                let siblings = own.filter(|writer| is_alike(writer)).count();
                 ensure!(
                     by.is_trusted() || siblings < MAX_WRITERS_PER_HOST,
                     Invalid,
@@ -234,6 +239,12 @@ impl Ledger {
                         is_member,
                         Denied,
                         "the host of snapshot {id} is not in this credential's group {group}"
+                    );
+                    let key = found.and_then(|it| it.record.owner()?.key);
+                    ensure!(
+                        self.level() < Level::SIXTH || key.map_or(0, |key| key.group) == group,
+                        Denied,
+                        "snapshot {id} was made while its host was not in the group of this credential"
                     );
                 }
                 Some(id)

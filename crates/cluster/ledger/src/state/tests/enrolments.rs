@@ -10,7 +10,7 @@ use super::*;
 
 const ADMIN: Principal = Principal::Admin;
 
-fn principal(host: &Host) -> Principal {
+pub(super) fn principal(host: &Host) -> Principal {
     Principal::Host { id: host.id, credential: host.credential }
 }
 
@@ -23,7 +23,7 @@ fn sealed(opened: &Opened, owner: Option<Owner>) -> SnapshotRecord {
 }
 
 impl Bench {
-    fn credential_for(&mut self, name: &str, key: u8, rotate: bool) -> Host {
+    pub(super) fn credential_for(&mut self, name: &str, key: u8, rotate: bool) -> Host {
         let wanted = NewHost { name: name.into(), key: KeyId::new([key; 16]), rotate, note_key: None };
         let Outcome::Enrolled(mut hosts) = self.admin(Command::EnrolHosts(vec![wanted])) else { panic!() };
         hosts.remove(0)
@@ -281,4 +281,45 @@ fn a_member_is_shut_out_alone_or_with_its_host_and_no_merge_lets_it_in_again() {
     assert!(bench.0.remnant().has_revoked(Principal::Host { id: pool.id, credential: left }));
     bench.credential_for("pool", 2, true);
     assert_eq!(admitted(&bench), [false; 4]);
+}
+
+#[test]
+fn an_earlier_release_gives_no_revoked_host_its_leaked_key_again() {
+    let mut bench = Bench::small();
+    bench.admin(Command::RevokeHost("alice".into()));
+    assert_eq!(bench.run(ADMIN, Command::AddHosts(vec!["alice".into()])), Err(ErrorKind::Invalid));
+}
+
+#[test]
+fn support_pins_no_snapshot_from_before_its_host_joined_the_group() {
+    let (mut bench, role) = (Bench::small(), cairn_core::OperatorRole::Support(2));
+    let (_, earlier) = bench.back_up(ALICE);
+    let key = KeyId { group: 2, ..KeyId::new([1; 16]) };
+    bench.admin(Command::EnrolHosts(vec![NewHost {
+        name: "alice".into(),
+        key,
+        rotate: true,
+        note_key: None,
+    }]));
+    let host = bench.0.hosts.named("alice").unwrap().clone();
+    let later = bench.back_up_naming(&host, host.owners().last()).unwrap().id();
+    bench.admin(Command::AddOperator(OperatorSpec {
+        nonce: 1,
+        name: "desk".into(),
+        role,
+        folder: None,
+        valid_for: None,
+    }));
+    let refusals = [earlier, later].map(|id| {
+        let open = Command::Open { nonce: id.0, role: Role::Reader { snapshot: Some(id) } };
+        bench.run(Principal::Operator { id: 1, role }, open).err()
+    });
+    assert_eq!(refusals, [Some(ErrorKind::Denied), None]);
+}
+
+#[test]
+fn readers_leave_a_host_its_places_for_backups() {
+    let (mut bench, role) = (Bench::small(), Role::Reader { snapshot: None });
+    assert!((5000..7000).any(|nonce| bench.0.open(ALICE, Timestamp(1), nonce, role, None, None).is_err()));
+    bench.open(ALICE, BACKUP);
 }

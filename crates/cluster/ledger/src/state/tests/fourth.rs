@@ -149,7 +149,11 @@ fn two_successors_of_one_ledger_share_no_numbers_and_no_credentials() {
     let [mut drill, mut real] = [0x1234_5678, 0x2345_6789].map(|id| bench.successor(id));
     let issue = |it: &mut Bench| {
         it.admin(Command::RevokeHost("bob".into()));
-        [it.enrol("test"), it.enrol("bob"), it.appoint("ann")]
+        [
+            it.enrol("test"),
+            super::enrolments::principal(&it.credential_for("bob", 1, false)),
+            it.appoint("ann"),
+        ]
     };
     let (drills, reals) = (issue(&mut drill), issue(&mut real));
     for peer in drills {
