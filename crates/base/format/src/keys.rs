@@ -145,6 +145,11 @@ impl HostKeys {
         self.only_note_key.unwrap_or_else(|| self.host.derive("note", &[]))
     }
 
+    /// For the notes that name a customer's paths, which those who may read only jobs' notes can't open.
+    pub fn for_paths(&self) -> Self {
+        Self { only_note_key: Some(self.host.derive("path note", &[])), ..*self }
+    }
+
     /// The id of [`HostKeys::host`].
     pub fn key_id(&self) -> Option<KeyId> {
         self.owner?.key
@@ -184,7 +189,10 @@ impl Keyring {
 
     /// A note doesn't name its key, so each is tried.
     pub fn open_note(&self, sealed: &[u8]) -> Option<String> {
-        self.0.iter().rev().find_map(|keys| open_note(keys, sealed))
+        self.0
+            .iter()
+            .rev()
+            .find_map(|keys| open_note(keys, sealed).or_else(|| open_note(&keys.for_paths(), sealed)))
     }
 }
 

@@ -28,7 +28,7 @@ pub struct VolumeId([u8; VOLUME_ID_BYTES]);
 pub struct Handle {
     pub volume: VolumeId,
     /// A `struct file_handle`.
-    bytes: Box<[u8]>,
+    pub bytes: Box<[u8]>,
 }
 
 /// Room for any `struct file_handle`.

@@ -32,9 +32,10 @@ pub async fn run(Args { by, host, since }: Args, context: &Context) -> Result<Ex
 }
 
 fn row(Listed { time, by, kind, action, host, details }: &Listed) -> [String; 5] {
-    let mut shown = details[..details.len().min(NAMES_SHOWN)].join(" ");
-    if details.len() > NAMES_SHOWN {
-        shown += &format!(" and {} more", details.len() - NAMES_SHOWN);
+    let most = if action == "serve" { details.len() } else { NAMES_SHOWN };
+    let mut shown = details[..details.len().min(most)].join(" ");
+    if details.len() > most {
+        shown += &format!(" and {} more", details.len() - most);
     }
     let by = match kind {
         ActorKind::Admin | ActorKind::Cluster => by.clone(),

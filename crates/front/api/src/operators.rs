@@ -110,7 +110,7 @@ pub async fn add(call: &Call, Add { name, role, valid_for, out }: Add) -> Result
         let (keys, host) = (admin.keyring_of(host), &host.name);
         let found = excerpts(&cluster, host, &keys, &path).await?;
         ensure!(!found.records.is_empty(), NoSuchPath, "no snapshot of {host} has {path}; see `cairn ls`");
-        (folder, parts) = (Some(seal_note(&keys, nonce, &path.to_string())), Some(found));
+        (folder, parts) = (Some(seal_note(&keys.for_paths(), nonce, &path.to_string())), Some(found));
     }
     let spec = OperatorSpec { nonce, name: name.clone(), role, folder, valid_for };
     let Outcome::Operator(principal) = ledger.submit(Command::AddOperator(spec)).await? else {

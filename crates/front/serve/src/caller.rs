@@ -50,10 +50,11 @@ impl FromRequestParts<Arc<Shared>> for Caller {
     /// A browser sends its cookie by itself, so the API takes none. Pages take nothing else.
     async fn from_request_parts(parts: &mut Parts, server: &Arc<Shared>) -> Result<Self, Failure> {
         if !is_api(parts.uri.path()) {
-            let lines =
-                parts.headers.get_all(header::COOKIE).into_iter().filter_map(|line| line.to_str().ok());
+            // Another site's cookie in the same line may hold any bytes.
+            let lines = parts.headers.get_all(header::COOKIE).into_iter();
+            let lines = Vec::from_iter(lines.map(|line| String::from_utf8_lossy(line.as_bytes())));
             let mut cookies =
-                lines.flat_map(|line| line.split(';')).filter_map(|pair| pair.trim().split_once('='));
+                lines.iter().flat_map(|line| line.split(';')).filter_map(|pair| pair.trim().split_once('='));
             let (_, secret) =
                 cookies.find(|(name, _)| *name == COOKIE).ok_or_else(|| error!(BadToken, ""))?;
             return Ok(Self::with_token(server, secret)?);
@@ -148,7 +149,7 @@ impl Caller {
     }
 
     /// A customer gets their own folder. Staff get that of the account that they name, or else everything.
-    pub fn scope(&self, account: Option<&str>) -> Result<Scope> {
+    pub async fn scope(&self, account: Option<&str>) -> Result<Scope> {
         let account = match (&self.account, account) {
             (Some(own), named) => {
                 ensure!(named.is_none_or(|name| name == own.name), Denied, "that is not your account");
@@ -163,7 +164,7 @@ impl Caller {
             Denied,
             "accounts need a server that runs on their host, with that host's credential"
         );
-        account.check_is_current()?;
+        self.server.accounts.check_is_current(&account).await?;
         let folder = self.grant.folder.as_ref().unwrap_or(&account.owner.folder).0.clone();
         Ok(Scope::new(self.clone(), Some(Customer { account, folder })))
     }

@@ -1,11 +1,11 @@
 //! Errors as HTTP replies, and the headers and the time limit that every reply has.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
-    extract::Request,
-    http::{HeaderValue, StatusCode, header},
+    extract::{Request, State},
+    http::{HeaderValue, StatusCode, Uri, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -13,7 +13,7 @@ use cairn_core::{Error, ErrorKind, error};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{caller::Caller, pages};
+use crate::{Shared, caller::Caller, pages};
 
 /// Until the head of the reply. A download may then take longer.
 const TIME_LIMIT: Duration = Duration::from_secs(60);
@@ -72,8 +72,9 @@ impl IntoResponse for Failure {
     }
 }
 
-pub async fn no_such_route(_: Caller) -> Failure {
-    error!(NotFound, "there is nothing at this address; /v1/openapi.json describes the API").into()
+pub async fn no_such_route(_: Caller, address: Uri) -> Failure {
+    let advice = if is_api(address.path()) { "; /v1/openapi.json describes the API" } else { "" };
+    error!(NotFound, "there is nothing at this address{advice}").into()
 }
 
 pub fn is_api(path: &str) -> bool {
@@ -81,12 +82,15 @@ pub fn is_api(path: &str) -> bool {
 }
 
 /// Surrounds every route.
-pub async fn finish(request: Request, next: Next) -> Response {
+pub async fn finish(State(server): State<Arc<Shared>>, request: Request, next: Next) -> Response {
     let is_api = is_api(request.uri().path());
     let mut response = tokio::time::timeout(TIME_LIMIT, next.run(request)).await.unwrap_or_else(|_| {
         Failure::from(error!(Unavailable, "the backup store didn't answer within a minute; try again"))
             .into_response()
     });
+    if response.status() == StatusCode::FORBIDDEN {
+        response = Failure::from(server.heed(error_of(response).await)).into_response();
+    }
     let status = response.status();
     if status.is_client_error() || status.is_server_error() {
         let error = error_of(response).await;

@@ -21,7 +21,7 @@ use std::{ffi::OsString, fs::File, net::SocketAddr, path::PathBuf, sync::Arc, ti
 
 use axum::{Router, extract::DefaultBodyLimit, middleware};
 use cairn_api::Call;
-use cairn_core::{Result, error, escape_path};
+use cairn_core::{Error, ErrorCode, ErrorKind, Result, error, escape_path};
 
 use crate::{accounts::Accounts, caller::Places, listening::Listeners, tasks::Tasks, tokens::Tokens};
 pub use crate::{listening::Tls, tasks::UndoLimits};
@@ -54,6 +54,19 @@ struct Shared {
     tasks: Tasks,
     places: Places,
     jobs: pages::JobsCache,
+    selections: pages::Selections,
+}
+
+impl Shared {
+    /// Every failure passes through here. After a recovery, the next request must meet the new ledger.
+    fn heed(&self, error: Error) -> Error {
+        if (error.kind, error.code) != (ErrorKind::Denied, ErrorCode::Stale) {
+            return error;
+        }
+        tracing::warn!(%error, "connecting anew");
+        self.call.begin_anew();
+        error!(Unavailable, "the backup store has just been recovered; try again")
+    }
 }
 
 /// A server whose sockets are open, and that answers once it is run.
@@ -89,6 +102,7 @@ impl Server {
             tasks,
             places: Places::default(),
             jobs: Default::default(),
+            selections: Default::default(),
         });
         Ok(Self { shared, listeners, _lock: lock })
     }
@@ -106,7 +120,7 @@ impl Server {
             .merge(pages::all())
             .fallback(failure::no_such_route)
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-            .layer(middleware::from_fn(failure::finish))
+            .layer(middleware::from_fn_with_state(shared.clone(), failure::finish))
             .with_state(shared.clone());
         let sweep = async {
             loop {

@@ -12,6 +12,7 @@ use axum::Router;
 use cairn_core::{Context, Result, ensure, error, escape_path};
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use rustix::net::sockopt::set_socket_linger;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -114,20 +115,25 @@ impl Listeners {
     }
 
     async fn accept_remote(&self, listener: &TcpListener, router: Router) -> std::io::Result<()> {
-        let ((stream, from), tls) = (listener.accept().await?, self.tls.clone());
+        let ((mut stream, from), tls) = (listener.accept().await?, self.tls.clone());
         let own = self.places.take(from.ip().to_string(), CONNECTIONS_PER_ADDRESS);
         let Some(places) = own.zip(self.places.take("network".into(), NETWORK_CONNECTIONS)) else {
             return Ok(());
         };
         let _ = stream.set_nodelay(true);
+        // HTTP/1.0, which proxies speak, ends a reply by closing the connection. So a failure must reset it, also that of
+        // this process.
+        set_socket_linger(&stream, Some(Duration::ZERO))?;
         tokio::spawn(async move {
-            match tls {
-                None => answer(stream, Peer::Loopback, router).await,
-                Some(tls) => {
-                    if let Ok(Ok(stream)) = timeout(PATIENCE, tls.accept(stream)).await {
-                        answer(stream, Peer::Encrypted, router).await;
-                    }
-                }
+            let is_cut_short = match tls {
+                None => answer(&mut stream, Peer::Loopback, router).await,
+                Some(tls) => match timeout(PATIENCE, tls.accept(&mut stream)).await {
+                    Ok(Ok(stream)) => answer(stream, Peer::Encrypted, router).await,
+                    _ => false,
+                },
+            };
+            if !is_cut_short {
+                let _ = set_socket_linger(&stream, None);
             }
             drop(places);
         });
@@ -143,16 +149,18 @@ async fn pause_after_failure(accepted: std::io::Result<()>) {
     }
 }
 
-async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, peer: Peer, router: Router) {
+/// Returns whether a reply's body has failed midway.
+async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, peer: Peer, router: Router) -> bool {
     let service = service_fn(move |mut request: hyper::Request<Incoming>| {
         request.extensions_mut().insert(peer);
         router.clone().call(request)
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(MAX_HEAD_BYTES);
-    if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {
-        tracing::debug!(%error, "a connection ended early");
-    }
+    let served = http.serve_connection(TokioIo::new(stream), service).await;
+    served
+        .inspect_err(|error| tracing::debug!(%error, "a connection ended early"))
+        .is_err_and(|error| error.is_user())
 }
 
 /// Anyone may connect, since the kernel says who they are.

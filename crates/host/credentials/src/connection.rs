@@ -6,6 +6,7 @@ use cairn_core::{ErrorCode, Result, error};
 use cairn_env::Access;
 use cairn_ledger::LedgerClient;
 use cairn_reader::Cluster;
+use parking_lot::Mutex;
 
 use crate::{
     credential::Credential,
@@ -26,7 +27,7 @@ pub struct Connection {
     warn: fn(&str),
     cache_dir: OnceLock<PathBuf>,
     credential: OnceLock<Result<Credential>>,
-    connected: OnceLock<(LedgerClient, KnownNodes, SeenLedger, LastSnapshots, KeptMap)>,
+    connected: Mutex<Option<(LedgerClient, KnownNodes, SeenLedger, LastSnapshots, KeptMap)>>,
 }
 
 impl Connection {
@@ -38,7 +39,7 @@ impl Connection {
             warn,
             cache_dir: OnceLock::new(),
             credential: OnceLock::new(),
-            connected: OnceLock::new(),
+            connected: Mutex::default(),
         }
     }
 
@@ -84,7 +85,7 @@ impl Connection {
 
     /// For commands that need only the ledger.
     pub fn ledger(&self) -> Result<LedgerClient> {
-        if let Some((ledger, ..)) = self.connected.get() {
+        if let Some((ledger, ..)) = &*self.connected.lock() {
             return Ok(ledger.clone());
         }
         let credential = self.credential()?;
@@ -100,12 +101,17 @@ impl Connection {
         ledger.recall_confirmed(last.at_start.clone());
         let kept = KeptMap(self.cache_dir().join(format!("map-{}", credential.fingerprint())));
         ledger.keep_pieces(kept.read());
-        Ok(self.connected.get_or_init(|| (ledger, known, seen, last, kept)).0.clone())
+        Ok(self.connected.lock().get_or_insert((ledger, known, seen, last, kept)).0.clone())
+    }
+
+    /// Has later work begin as a new command would. A client is bound to the first ledger that it meets.
+    pub fn begin_anew(&self) {
+        *self.connected.lock() = None;
     }
 
     /// Keeps what the command has learnt of the cluster, for the next one.
     pub fn finish(&self) {
-        if let Some((ledger, known, seen, last, kept)) = self.connected.get()
+        if let Some((ledger, known, seen, last, kept)) = &*self.connected.lock()
             && let Some(map) = ledger.known_map()
         {
             seen.save(ledger.seen());

@@ -98,7 +98,7 @@ impl<'a> Output<'a> {
     async fn commit(&mut self, is_last: bool, progress: &mut Progress) -> Result<()> {
         if let Some(session) = &self.session {
             let names = Vec::from_iter(self.eraser.paths.iter().map(ToString::to_string)).join(" ");
-            let paths = seal_note(&self.keys, session.lease().writer().0, &names);
+            let paths = seal_note(&self.keys.for_paths(), session.lease().writer().0, &names);
             let terms = Revisions { is_last, is_undo: self.is_undo, paths, ..Revisions::default() };
             let digests = Vec::from_iter(self.drafts.iter().map(|draft| draft.record.digest()));
             session.commit_revisions(std::mem::take(&mut self.drafts), terms).await?;

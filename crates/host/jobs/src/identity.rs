@@ -188,6 +188,7 @@ fn describe(run: &Run<'_>, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> R
         time: given.time.unwrap_or_else(|| env.wall_clock()),
         is_import: given.time.is_some(),
         is_forced: given.force,
+        prepared: run.prepared,
         schedule: run.job.every.map(|period| period.within(run.job.hours)),
     })
 }

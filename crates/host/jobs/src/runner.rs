@@ -197,6 +197,7 @@ impl Run<'_> {
 
     /// Runs `before`, makes the volumes' snapshots and lists the dumps.
     async fn prepare(&mut self, snapshots: &mut Snapshots, stop: &Stop) -> Result<Source> {
+        self.prepared = jiff::Timestamp::now().as_millisecond().try_into().ok().map(cairn_core::Timestamp);
         let job = self.job;
         let ready = async {
             for script in &job.before {

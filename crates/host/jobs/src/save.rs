@@ -66,12 +66,14 @@ pub struct Run<'a> {
     pub place: Option<Cluster>,
     /// A flaw that the snapshot will have, whatever it holds.
     pub doubt: Option<String>,
+    /// When its commands began, which come before its volumes' snapshots.
+    pub prepared: Option<cairn_core::Timestamp>,
 }
 
 impl<'a> Run<'a> {
     pub fn new(runner: &'a Runner<'a>, job: &'a Job) -> Self {
-        let (series, listed, place, doubt) = Default::default();
-        Self { runner, job, leash: runner.leash(), series, listed, place, doubt }
+        let (series, listed, place, doubt, prepared) = Default::default();
+        Self { runner, job, leash: runner.leash(), series, listed, place, doubt, prepared }
     }
 
     pub fn tell(&self, notice: Notice) {

@@ -201,3 +201,46 @@ fn a_customer_opens_nothing_that_another_machine_saved() -> Result<()> {
     assert_eq!(site.server.get(ann, "/v1/search?name=strangers")?.json()?["found"], json!([]));
     Ok(())
 }
+
+#[test]
+fn a_search_gives_the_newest_versions_and_only_those_with_keys_read_its_words() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    let (admin, mut newest) = (site.cluster.admin(), String::new());
+    for _ in 0..2 {
+        site.shell(ANN, "cd home/ann; echo line | tee -a payroll{1..150}")?;
+        newest = site.back_up()?;
+    }
+    let appoint = |role: &str, options: &[&str]| -> Result<Client> {
+        let file = site.cluster.path(role);
+        admin
+            .run(&[&["operator", "add", role, "--role", role, "--out", text(&file)], options].concat())?
+            .ok()?;
+        Ok(Client::new(env!("CARGO_BIN_EXE_cairn").as_ref(), &file, &site.cluster.path("")))
+    };
+    let console = Server::start(&appoint("support", &["--group", "0"])?, site.cluster.path("console"), &[])?;
+    let found = console.get(ROOT, "/v1/search?name=payroll&host=web1")?.json()?;
+    assert_eq!(each(&found["found"], "snapshot").iter().filter(|id| **id == newest).count(), 150);
+
+    let reads = |client: &Client| {
+        Ok::<_, anyhow::Error>(client.run(&["audit", "--host", "web1"])?.ok()?.stdout.contains("payroll"))
+    };
+    assert_eq!([reads(admin)?, reads(&appoint("monitor", &["--read-reasons"])?)?], [true, false]);
+    Ok(())
+}
+
+#[test]
+fn a_job_that_began_before_a_home_changed_hands_stays_closed() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    let (jobs, moment) = (site.cluster.path("jobs.toml"), site.cluster.path("moment"));
+    let before = format!("date -u +%FT%T.%3NZ >{}", text(&moment));
+    fs::write(
+        &jobs,
+        format!("[[job]]\nname = 'homes'\npaths = ['{}']\nbefore = ['sleep 0.01; {before}']", site.home("")),
+    )?;
+    site.web.run(&["run", "--jobs", text(&jobs), "--state-dir", text(&site.cluster.path("jobs"))])?.ok()?;
+    for (since, count) in [(LONG_AGO, 1), (fs::read_to_string(moment)?.trim(), 0)] {
+        site.register("ann", ANN, since)?.json()?;
+        assert_eq!(each(&site.server.get(As::User(ANN), "/v1/points")?.json()?, "id").len(), count);
+    }
+    Ok(())
+}

@@ -1,9 +1,10 @@
-//! Headless Chromium, driven through WebDriver with nothing but the keyboard.
+//! Headless Chromium, driven through WebDriver, mostly with the keyboard.
 
 use super::*;
 
 const TAB: &str = "\u{e004}";
 pub const ENTER: &str = "\u{e007}";
+pub const UP: &str = "\u{e013}";
 /// WebDriver's name for the field that holds an element's id.
 const ELEMENT: &str = "element-6066-11e4-a52e-4f735466cecf";
 const SCREENS: [(&str, u32, u32); 2] = [("phone", 375, 740), ("desktop", 1280, 900)];
@@ -67,6 +68,17 @@ impl Browser {
         self.post("/url", json!({ "url": url })).map(drop)
     }
 
+    pub fn go_back(&self) -> Result<()> {
+        self.post("/back", json!({})).and_then(|_| self.post("/refresh", json!({}))).map(drop)
+    }
+
+    /// For a button that lies behind hundreds of controls.
+    pub fn click(&self, label: &str) -> Result<()> {
+        let found =
+            self.post("/element", json!({ "using": "xpath", "value": format!("//button[.='{label}']") }))?;
+        self.post(&format!("/element/{}/click", word(&found[ELEMENT])), json!({})).map(drop)
+    }
+
     /// Tabs to the next control whose name, as a screen reader says it, holds `label`, and types there.
     pub fn press(&self, label: &str, keys: &str) -> Result<()> {
         for _ in 0..60 {
@@ -81,6 +93,10 @@ impl Browser {
             )?;
         }
         anyhow::bail!("the keyboard doesn't reach {label:?} on this page:\n{}", self.text()?)
+    }
+
+    pub fn source(&self) -> Result<String> {
+        Ok(word(&self.get("/source")?))
     }
 
     fn text(&self) -> Result<String> {

@@ -1,7 +1,7 @@
 //! The web pages, as a customer and an operator use them.
 
 use super::{
-    browser::{Browser, ENTER},
+    browser::{Browser, ENTER, UP},
     *,
 };
 
@@ -96,5 +96,47 @@ fn an_operator_finds_why_a_job_failed() -> Result<()> {
     assert!(browser.see("Recent runs")?.contains(&reason));
     browser.press("Hosts", ENTER)?;
     browser.see("Find a host")?;
+    cluster.admin().run(&["host", "revoke", "web1"])?.ok()?;
+    browser.press("Find a host", &format!("WEB{ENTER}"))?;
+    browser.see("revoked")?;
+    for (route, words) in [
+        ("/hosts/web1", "revoked"),
+        ("/hosts/web1?job=deadbeef", "no such job"),
+        ("/jobs?skip=200", "orders"),
+        ("/", "1 host failed: db1"),
+    ] {
+        browser.open(&format!("{}{route}", server.url))?;
+        browser.see(words)?;
+    }
+    assert!(overview.contains("As of") && browser.source()?.contains(r#"http-equiv="refresh""#));
+    Ok(())
+}
+
+#[test]
+fn a_customers_choices_outlast_the_next_page_and_going_back() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(ANN, "cd home/ann/mail; touch f{001..201}")?;
+    site.cluster.admin().run(&["host", "set", "web1", "--imports", "allow"])?.ok()?;
+    let id = site.web.start_backup(site.home("").as_ref(), &["--time", "2024-01-01"])?.wait()?.snapshot()?;
+    let (browser, token) =
+        (Browser::start()?, site.server.token(json!({ "person": "Ann", "account": "ann" }))?);
+    browser.open(&site.server.url)?;
+    browser.press("Token", &format!("{token}{ENTER}"))?;
+    browser.see("Restore points")?;
+    browser.open(&format!("{}/snapshots/{id}/files?path={}", site.server.url, site.home("ann/mail")))?;
+    browser.press("Select f001", " ")?;
+    browser.click("Next page")?;
+    browser.see("Selected on earlier pages: 1")?;
+    browser.press("Select f201", &format!(" {ENTER}"))?;
+    let question = browser.see("How should it be restored")?;
+    assert!(
+        question.contains("f001") && question.contains("f201") && !question.contains("exactly"),
+        "{question}"
+    );
+    browser.press("Put the files back", &format!("{UP}{ENTER}"))?;
+    assert!(browser.see("Restore finished")?.contains("Restore a copy"));
+    browser.go_back()?;
+    browser.see("You have begun this restore already")?;
+    assert!(browser.source()?.contains(r#"value="beside" checked"#));
     Ok(())
 }

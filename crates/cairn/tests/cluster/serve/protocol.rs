@@ -1,5 +1,10 @@
 //! Tokens, TLS, the description, and choosing by date.
 
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+};
+
 use super::*;
 
 #[test]
@@ -128,5 +133,34 @@ fn a_repeated_request_makes_one_token_and_revives_none() -> Result<()> {
     site.server.send(ROOT, "DELETE", &format!("/v1/tokens/{}", ids[0]), Value::Null)?;
     assert_eq!(site.server.send(ROOT, "POST", "/v1/tokens", request("ann"))?.refusal(), "400 invalid");
     assert_eq!(site.server.get(As::Token(&token), "/v1/points")?.refusal(), "401 bad_token");
+    Ok(())
+}
+
+#[test]
+fn a_server_copes_with_foreign_cookies_old_proxies_and_a_recovery() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let web = cluster.host("web1")?;
+    fs::create_dir(cluster.path("data"))?;
+    fs::write(cluster.path("data/large"), vec![1; 48 << 20])?;
+    web.snapshot(&cluster.path("data"))?;
+    let server = Server::start(&web, cluster.path("console"), &[])?;
+    let token = server.staff_token(&["noc"])?;
+    let ask = |route: &str| -> Result<_> {
+        let (mut line, mut status) = (TcpStream::connect(server.url.trim_start_matches("http://"))?, [0; 12]);
+        line.write_all(
+            format!("GET {route} HTTP/1.0\r\nCookie: user=Zoë; cairn_token={token}\r\n\r\n").as_bytes(),
+        )?;
+        line.read_exact(&mut status)?;
+        ensure!(status.ends_with(b"200"), "{}", status.escape_ascii());
+        Ok(line)
+    };
+    ask("/snapshots/latest/files")?.read_to_end(&mut Vec::new())?;
+
+    cluster.admin().run(&["recover", "--anew", "--yes"])?;
+    wait_for("the new ledger", || Ok(server.get(As::Token(&token), "/v1/snapshots")?.json().ok()))?;
+
+    let mut archive = ask("/snapshots/latest/download")?;
+    drop(server);
+    assert!(archive.read_to_end(&mut Vec::new()).is_err(), "a part passes for the whole");
     Ok(())
 }

@@ -1,15 +1,18 @@
 //! Restore points, their folders, and the search.
 
-use axum::extract::{Path, Query};
+use axum::{
+    extract::{Path, Query},
+    response::Redirect,
+};
 use cairn_api::ls::{FileType, Listed};
 use cairn_core::{Timestamp, escape};
 use cairn_restore::read::SnapshotPath;
 use maud::{Html, html};
 
 use super::{
-    form::{self, hidden},
+    form::{self, Posted, hidden},
     layout::{Page, Reload, badge, date, link, moment, page, sentence, table, text},
-    restores,
+    restores, selections,
 };
 use crate::{
     caller::Caller,
@@ -36,10 +39,11 @@ fn name_of(path: &SnapshotPath) -> String {
 }
 
 pub async fn points(caller: Caller, Query(query): Query<ForAccount>) -> Reply<Page> {
-    let scope = caller.scope(query.account.as_deref())?;
+    let scope = caller.scope(query.account.as_deref()).await?;
     let (points, tasks) = (scope.points().await?, caller.server.tasks.list(scope.customer()?));
     let day = |time| date(time, "%A, %-d %B %Y");
     let content = html! {
+        @if tasks.first().is_some_and(|task| !task.progress.has_ended()) { (restores::list(&scope, &tasks[..1])) }
         @if points.is_empty() {
             p.empty { "There is no backup of this folder yet. It will be listed here once the next backup has run." }
         } @else {
@@ -76,8 +80,12 @@ pub fn search_form(scope: &Scope, host: Option<&str>, name: &str) -> Html {
 }
 
 pub async fn search(caller: Caller, Query(query): Query<Search>) -> Reply<Page> {
-    let scope = caller.scope(query.account.as_deref())?;
-    let matches = scope.search(&query.name, query.host.clone()).await?;
+    let scope = caller.scope(query.account.as_deref()).await?;
+    // A phone's keyboard adds a space, and people write `*.php`, or a path.
+    let name =
+        query.name.trim_end_matches('/').rsplit('/').next().unwrap_or_default().trim_matches([' ', '*']);
+    let name = if name.is_empty() { &query.name } else { name };
+    let matches = scope.search(name, query.host.clone()).await?;
     let rows = matches.found.iter().map(|found| {
         let snapshot = found.snapshot.to_string();
         [
@@ -87,11 +95,17 @@ pub async fn search(caller: Caller, Query(query): Query<Search>) -> Reply<Page> 
             text(moment(found.last)),
         ]
     });
+    let if_empty = match matches.incomplete {
+        true => "Nothing was found in the rest.",
+        false => "No backup has a file with that in its name. Capital letters count.",
+    };
     let content = html! {
-        (search_form(&scope, query.host.as_deref(), &query.name))
-        @if matches.incomplete { p.note.warn { "Some folders couldn't be searched, as their backups are damaged." } }
-        @if matches.truncated { p.note.warn { "These are only the first matches. Give more of the name." } }
-        (table(["File", "Size", "First backup", "Last backup"], rows, "No backup has a file with that in its name. Capital letters count."))
+        @if let Some(host) = &query.host { p { "On " (host) "." } }
+        (search_form(&scope, query.host.as_deref(), name))
+        @if matches.incomplete { p.note.warn { "Some backups couldn't be searched in full." } }
+        @for problem in &matches.problems { p.note.warn { (sentence(problem)) } }
+        @if matches.truncated { p.note.warn { "There are more matches. These are the newest versions of the first files." } }
+        (table(["File", "Size", "First backup", "Last backup"], rows, if_empty))
     };
     Ok(page(Some(&caller), "Search", Reload::Never, content))
 }
@@ -106,27 +120,56 @@ fn size_of(file_type: FileType, bytes: u64) -> String {
 }
 
 pub async fn folder(caller: Caller, Path(snapshot): Path<String>, Query(place): Query<Place>) -> Reply<Page> {
-    let (scope, which, path) = place.find(&caller, snapshot)?;
-    let Folder { snapshot, time, files, next, warnings, .. } =
+    folder_page(caller, snapshot, place, None).await
+}
+
+pub async fn folder_with_ticks(
+    caller: Caller,
+    Path((snapshot, selection)): Path<(String, String)>,
+    Query(place): Query<Place>,
+) -> Reply<Page> {
+    folder_page(caller, snapshot, place, Some(selection)).await
+}
+
+/// Goes to a folder's next page, and keeps what is ticked.
+pub async fn turn_page(Query(place): Query<Vec<(String, String)>>, posted: Posted) -> Reply<Redirect> {
+    let selection = selections::keep(&posted.scope().await?, &posted)?;
+    let place = serde_urlencoded::to_string(place).expect("pairs of texts always encode");
+    Ok(Redirect::to(&format!("/snapshots/{}/files/{selection}?{place}", posted.snapshot()?)))
+}
+
+async fn folder_page(
+    caller: Caller,
+    snapshot: String,
+    place: Place,
+    selection: Option<String>,
+) -> Reply<Page> {
+    let (scope, which, path) = place.find(&caller, snapshot).await?;
+    let ticked = selection.map(|id| selections::get(&scope, &id)).transpose()?.unwrap_or_default();
+    let Folder { snapshot, host, time, files, next, warnings, .. } =
         scope.list(&which, path.clone(), place.after, FILES_PER_PAGE).await?;
     let may_restore = scope.customer.is_some() && !caller.grant.read_only;
     let is_folder = files.first().is_none_or(|first| first.path != path);
     let content = html! {
+        @if scope.customer.is_none() { p.quiet { "On " (host) "." } }
         (trail(&scope, &snapshot, &path))
         @for warning in &warnings { p.note.warn { (sentence(warning)) } }
         form method="post" action="/restores/new" {
             (form::fields_of(&scope))
             (hidden("snapshot", &snapshot))
+            @for path in &ticked { (hidden("path", &form::path_value(path))) }
+            @if !ticked.is_empty() { p.note { "Selected on earlier pages: " (ticked.len()) "." } }
             @if files.is_empty() { p.empty { "This folder was empty." } } @else {
                 ul.files { @for file in &files { (row(&scope, &snapshot, file, may_restore && is_folder)) } }
-            }
-            @if let Some(next) = next {
-                p { a href=(link(&scope, "files", &[("path", &path.to_json()), ("after", &next.0.to_json())])) { "Next page" } }
             }
             div.actions {
                 @if may_restore && is_folder && !files.is_empty() { button.primary { "Restore selected…" } }
                 @if may_restore { button form="whole" { "Restore this " (if is_folder { "folder" } else { "file" }) "…" } }
                 @if is_folder { a.button href=(download_link(&scope, &snapshot, &path)) { "Download this folder" } }
+                @if let Some(next) = next {
+                    @let address = link(&scope, &format!("/snapshots/{snapshot}/files"), &[("path", &path.to_json()), ("after", &next.0.to_json())]);
+                    @if may_restore { button formaction=(address) { "Next page" } } @else { a.button href=(address) { "Next page" } }
+                }
             }
         }
         form #whole method="post" action="/restores/new" {

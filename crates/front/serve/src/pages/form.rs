@@ -80,8 +80,14 @@ impl Posted {
         self.all(name).next().unwrap_or_default()
     }
 
-    pub fn scope(&self) -> Result<Scope> {
-        self.caller.scope(self.all("account").next())
+    pub async fn scope(&self) -> Result<Scope> {
+        let account = self.all("account").next();
+        self.caller.scope(account).await
+    }
+
+    /// It is safe in an address.
+    pub fn snapshot(&self) -> Result<&str> {
+        self.field("snapshot").parse::<cairn_restore::read::Choice>().map(|_| self.field("snapshot"))
     }
 
     pub fn paths(&self) -> Result<Vec<FilePath>> {

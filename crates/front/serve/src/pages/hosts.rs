@@ -1,6 +1,6 @@
 //! The hosts, each one's history and usage, and this host's accounts.
 
-use std::time::Duration;
+use std::{collections::HashMap, time::Duration};
 
 use axum::extract::{Path, Query};
 use cairn_api::{
@@ -8,6 +8,7 @@ use cairn_api::{
     jobs::{self, Job, RunResult, TestResult},
     snapshots,
 };
+use cairn_core::{ErrorKind, error};
 use cairn_env::Access;
 use cairn_units::bytes;
 use maud::{Html, html};
@@ -15,7 +16,7 @@ use serde::Deserialize;
 
 use super::{
     files::{folder_link, search_form},
-    layout::{Page, Reload, badge, host_link, link, moment, page, table, text},
+    layout::{Page, Reload, badge, host_link, link, moment, page, pager, table, text, window},
 };
 use crate::{caller::Caller, failure::Reply, reading::Scope};
 
@@ -28,13 +29,32 @@ pub struct Narrowing {
     name: String,
     /// A job's id.
     job: Option<String>,
+    #[serde(default)]
+    skip: usize,
+}
+
+fn has_failed_test(job: &Job) -> bool {
+    job.test.as_ref().is_some_and(|test| test.result == TestResult::Failed)
+}
+
+/// `jobs` include its troubled ones.
+fn host_badges(host: &hosts::Listed, jobs: &[&Job]) -> Html {
+    let any = |is_so: fn(&Job) -> bool| jobs.iter().any(|job| !job.dismissed && is_so(job));
+    badges([
+        (host.revoked, "", "revoked"),
+        (host.last_failure.is_some(), "bad", "failed"),
+        (any(has_failed_test), "bad", "test failed"),
+        (host.incomplete, "warn", "incomplete"),
+        (host.old, "warn", "late"),
+        (any(|job| job.mixed), "warn", "mixed"),
+        (host.last_success.is_none(), "warn", "no backup"),
+    ])
 }
 
 pub fn job_badges(job: &Job) -> Html {
-    let test_failed = job.test.as_ref().is_some_and(|test| test.result == TestResult::Failed);
     badges([
         (job.failed, "bad", "failed"),
-        (test_failed, "bad", "test failed"),
+        (has_failed_test(job), "bad", "test failed"),
         (job.incomplete, "warn", "incomplete"),
         (job.old, "warn", "late"),
         (job.mixed, "warn", "mixed"),
@@ -59,23 +79,26 @@ pub fn why(job: &Job) -> String {
     Vec::from_iter([of_run, of_test, late, mixed].into_iter().flatten()).join("\n")
 }
 
-pub async fn list(caller: Caller, Query(Narrowing { name, .. }): Query<Narrowing>) -> Reply<Page> {
+pub async fn list(caller: Caller, Query(Narrowing { name, skip, .. }): Query<Narrowing>) -> Reply<Page> {
     let mut hosts = hosts::list(caller.fleet()?).await?;
-    hosts.retain(|host| host.name.contains(name.trim()));
+    let Some(jobs) = caller.server.jobs.get(caller.fleet()?).await.transpose()? else {
+        return Ok(page(Some(&caller), "Hosts", Reload::Soon, super::overview::loading()));
+    };
+    let mut troubled = HashMap::<_, Vec<_>>::new();
+    jobs.troubled.iter().for_each(|job| troubled.entry(job.host.as_str()).or_default().push(job));
+    let jobs_of = |host: &hosts::Listed| troubled.get(host.name.as_str()).map_or(&[][..], Vec::as_slice);
+    hosts.retain(|host| host.name.to_lowercase().contains(&name.trim().to_lowercase()));
     hosts.sort_by_cached_key(|host| {
-        let is_well = !host.old && !host.incomplete && host.last_success.is_some();
+        let is_well =
+            !host.old && !host.incomplete && host.last_success.is_some() && jobs_of(host).is_empty();
         (host.revoked, host.last_failure.is_none(), is_well, host.name.clone())
     });
-    let rows = hosts.iter().take(ROWS_SHOWN).map(|host| {
+    let shown = window(skip, ROWS_SHOWN, hosts.len());
+    let address = link(&Scope::new(caller.clone(), None), "/hosts", &[("name", &name), ("skip", "")]);
+    let rows = hosts[shown.clone()].iter().map(|host| {
         [
             html! { a href=(host_link(&host.name)) { (host.name) } },
-            badges([
-                (host.revoked, "", "revoked"),
-                (host.last_failure.is_some(), "bad", "failed"),
-                (host.incomplete, "warn", "incomplete"),
-                (host.old, "warn", "late"),
-                (host.last_success.is_none(), "warn", "no backup"),
-            ]),
+            host_badges(host, jobs_of(host)),
             text(host.last_success.map_or("Never".into(), moment)),
             text(bytes(host.uploaded.sum())),
             text(host.version.as_deref().unwrap_or_default()),
@@ -88,7 +111,7 @@ pub async fn list(caller: Caller, Query(Narrowing { name, .. }): Query<Narrowing
             button { "Search" }
         }
         (table(["Host", "State", "Last backup", "Last upload", "Release"], rows, "There is no such host. The admin enrols one with `cairn host add`."))
-        @if hosts.len() > ROWS_SHOWN { p.quiet { "These are " (ROWS_SHOWN) " of " (hosts.len()) " hosts, with the troubled ones first. Search for any other." } }
+        (pager(&address, shown.clone(), ROWS_SHOWN, hosts.len()))
     };
     Ok(page(Some(&caller), "Hosts", Reload::Never, content))
 }
@@ -99,13 +122,17 @@ pub async fn show(
     Path(name): Path<String>,
     Query(Narrowing { job, .. }): Query<Narrowing>,
 ) -> Reply<Page> {
-    let (call, scope, host) = (caller.fleet()?, caller.scope(None)?, Some(name.clone()));
+    let (call, scope, host) = (caller.fleet()?, caller.scope(None).await?, Some(name.clone()));
     let (credential, filter) =
         (call.credential()?, jobs::Filter { job: job.clone(), ..jobs::Filter::default() });
     let mut jobs = jobs::list(call, host.clone(), &filter).await?;
     jobs.sort_by_cached_key(|job| (!job.failed, why(job).is_empty(), job.job.clone()));
     let usage =
         if credential.may(Access::Monitors) { hosts::usage(call, Some(&name)).await?.pop() } else { None };
+    if job.is_some() && jobs.is_empty() {
+        return Err(error!(NotFound, "this host has no such job").into());
+    }
+    let all = if credential.may(Access::Monitors) { hosts::list(call).await? } else { Vec::new() };
     let latest = job.is_none().then_some(1);
     let snapshots =
         snapshots::list(call, &snapshots::Request { host, job: job.clone(), latest, ..Default::default() })
@@ -114,6 +141,7 @@ pub async fn show(
     if let (Some(_), Some(job)) = (job, jobs.first()) {
         let content = html! {
             p { (job_badges(job)) "On " a href=(host_link(&name)) { (name) } " " span.quiet { (job.paths) } }
+            @for reason in why(job).lines() { p.note.warn { (reason) } }
             h2 { "Recent runs" } (run_table(job))
             h2 { "Snapshots" } (snapshots)
         };
@@ -136,6 +164,7 @@ pub async fn show(
         ]
     });
     let content = html! {
+        @for host in all.iter().filter(|host| host.name == name) { p { (host_badges(host, &Vec::from_iter(&jobs))) } }
         @if let Some(usage) = usage {
             dl.tiles {
                 div { dt { "Stored" } dd { (bytes(usage.stored_bytes)) } }
@@ -188,10 +217,11 @@ fn snapshot_table(scope: &Scope, snapshots: &[snapshots::Listed], can_open: bool
 
 pub async fn accounts(caller: Caller) -> Reply<Page> {
     caller.fleet()?;
-    let rows = caller.server.accounts.all()?.into_iter().map(|account| {
+    let rows = caller.server.accounts.all_checked().await?.into_iter().map(|(check, account)| {
+        let is_closed = check.as_ref().is_err_and(|error| error.is(ErrorKind::Denied));
         [
             html! { a href={ "/points?account=" (account.name) } { (account.name) } },
-            badges([(account.check_is_current().is_err(), "bad", "closed")]),
+            badges([(is_closed, "bad", "closed"), (check.is_err() && !is_closed, "warn", "not answering")]),
             text(&account.owner.folder.0),
             text(moment(account.owner.since.0)),
         ]

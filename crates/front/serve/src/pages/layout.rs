@@ -1,12 +1,14 @@
 //! What all pages share.
 
+use std::ops::Range;
+
 use cairn_core::Timestamp;
 use cairn_env::Access;
 use maud::{DOCTYPE, Html, html};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::form;
-use crate::{caller::Caller, reading::Scope};
+use crate::{caller::Caller, reading::Scope, text::Time};
 
 pub type Page = axum::response::Html<String>;
 
@@ -15,6 +17,8 @@ pub enum Reload {
     Never,
     /// The page shows something that is under way.
     Soon,
+    /// People leave it open, to watch.
+    EachMinute,
 }
 
 pub fn page(caller: Option<&Caller>, title: &str, reload: Reload, content: Html) -> Page {
@@ -25,6 +29,7 @@ pub fn page(caller: Option<&Caller>, title: &str, reload: Reload, content: Html)
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
                 @if reload == Reload::Soon { meta http-equiv="refresh" content="3"; }
+                @if reload == Reload::EachMinute { meta http-equiv="refresh" content="60"; }
                 title { (title) " – Cairn" }
                 link rel="icon" href="data:,";
                 link rel="stylesheet" href="/style.css";
@@ -35,7 +40,11 @@ pub fn page(caller: Option<&Caller>, title: &str, reload: Reload, content: Html)
                     a.brand href="/" { "Cairn" }
                     @if let Some(caller) = caller { (navigation(caller)) }
                 }
-                main #main { h1 { (title) } (content) }
+                main #main {
+                    h1 { (title) }
+                    @if caller.is_some_and(|caller| caller.fleet().is_ok()) { (as_of(Time::now())) }
+                    (content)
+                }
             }
         }
     };
@@ -86,6 +95,25 @@ pub fn date(time: Timestamp, format: &str) -> String {
 
 pub fn moment(time: Timestamp) -> String {
     date(time, "%-d %b %Y, %H:%M %Z")
+}
+
+pub fn as_of(time: Time) -> Html {
+    html! { p.quiet { "As of " (date(time.0, "%-d %b %Y, %H:%M:%S %Z")) "." } }
+}
+
+/// The rows of a long list that one page shows. The list may have shrunk since its address was made.
+pub fn window(skip: usize, per_page: usize, total: usize) -> Range<usize> {
+    let first = skip.min(total.saturating_sub(1) / per_page * per_page);
+    first..total.min(first + per_page)
+}
+
+/// `address` lacks only the number of rows to skip.
+pub fn pager(address: &str, shown: Range<usize>, per_page: usize, total: usize) -> Html {
+    html! { @if shown.len() < total { p {
+        (shown.start + 1) " to " (shown.end) " of " (total) ". "
+        @if shown.start > 0 { a href={ (address) (shown.start.saturating_sub(per_page)) } { "Previous page" } " " }
+        @if shown.end < total { a href={ (address) (shown.end) } { "Next page" } }
+    } } }
 }
 
 pub fn count(number: u64, noun: &str) -> String {

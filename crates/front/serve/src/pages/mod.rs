@@ -7,6 +7,7 @@ mod hosts;
 mod layout;
 mod overview;
 mod restores;
+mod selections;
 mod session;
 
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use axum::{
     routing::{get, post},
 };
 
-pub use self::{overview::JobsCache, session::failed};
+pub use self::{overview::JobsCache, selections::Selections, session::failed};
 use crate::Shared;
 
 pub fn all() -> Router<Arc<Shared>> {
@@ -32,9 +33,11 @@ pub fn all() -> Router<Arc<Shared>> {
         .route("/accounts", get(hosts::accounts))
         .route("/points", get(files::points))
         .route("/search", get(files::search))
-        .route("/snapshots/{snapshot}/files", get(files::folder))
+        .route("/snapshots/{snapshot}/files", get(files::folder).post(files::turn_page))
+        .route("/snapshots/{snapshot}/files/{selection}", get(files::folder_with_ticks))
         .route("/snapshots/{snapshot}/download", get(crate::routes::files::download))
-        .route("/restores/new", post(restores::confirm))
+        .route("/restores/new", post(restores::select))
+        .route("/snapshots/{snapshot}/restore/{selection}", get(restores::confirm))
         .route("/restores", post(restores::begin))
         .route("/tasks/{id}", get(restores::task))
         .route("/tasks/{id}/cancel", post(restores::cancel))

@@ -9,7 +9,7 @@ use axum::{
 use cairn_api::{
     Call, Severity,
     jobs::{self, Job, Period},
-    status::{self, Health},
+    status::{self, Concern, Finding, Health},
 };
 use cairn_core::{Result, error};
 use cairn_units::bytes;
@@ -24,9 +24,12 @@ use tokio::{
 use super::{
     chart,
     hosts::{job_badges, why},
-    layout::{Page, Reload, badge, count, host_link, moment, or_failure, page, sentence, table, text},
+    layout::{
+        Page, Reload, as_of, badge, count, host_link, moment, or_failure, page, pager, sentence, table, text,
+        window,
+    },
 };
-use crate::{caller::Caller, failure::Reply, tokens::Role};
+use crate::{caller::Caller, failure::Reply, text::Time, tokens::Role};
 
 const JOBS_ON_OVERVIEW: usize = 10;
 const JOBS_PER_PAGE: usize = 100;
@@ -36,9 +39,10 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const FRESH_FOR: Duration = Duration::from_secs(15);
 const READING_LIMIT: Duration = Duration::from_secs(60);
 
-struct Jobs {
+pub struct Jobs {
+    read: Time,
     /// Failed ones first, and then the most recent.
-    troubled: Vec<Job>,
+    pub troubled: Vec<Job>,
     hours: Vec<Period>,
 }
 
@@ -50,7 +54,7 @@ pub struct JobsCache(Mutex<Option<Reading>>);
 
 impl JobsCache {
     /// `None` while they are being read.
-    async fn get(&self, call: &Call) -> Option<Result<Arc<Jobs>>> {
+    pub async fn get(&self, call: &Call) -> Option<Result<Arc<Jobs>>> {
         let mut reading = {
             let mut last = self.0.lock();
             last.take_if(|reading| {
@@ -75,12 +79,13 @@ fn begin_reading(call: Call) -> Reading {
 }
 
 async fn read_jobs(call: &Call) -> Result<Jobs> {
+    let read = Time::now();
     let (hours, mut troubled) = jobs::periods(call, None, Duration::from_secs(3600), 24).await?;
     troubled.sort_by_key(|job| std::cmp::Reverse((job.failed, job.runs.last().map(|run| run.time))));
-    Ok(Jobs { troubled, hours })
+    Ok(Jobs { read, troubled, hours })
 }
 
-fn loading() -> Html {
+pub fn loading() -> Html {
     html! { progress aria-label="Loading" {} p.quiet role="status" { "Reading the jobs. This page updates itself." } }
 }
 
@@ -91,8 +96,8 @@ pub async fn home(caller: Caller) -> Reply<Response> {
     let call = caller.fleet()?;
     let (health, jobs) =
         tokio::join!(status::status(call, status::Request::default()), caller.server.jobs.get(call));
-    let reload = if jobs.is_none() && health.is_ok() { Reload::Soon } else { Reload::Never };
-    let content = or_failure(health.map(|health| {
+    let reload = if jobs.is_none() && health.is_ok() { Reload::Soon } else { Reload::EachMinute };
+    let content = or_failure(health.map_err(|error| caller.server.heed(error)).map(|health| {
         html! {
             (summary(&health))
             (jobs.map_or_else(loading, |jobs| or_failure(jobs.map(|jobs| recent(&jobs)))))
@@ -103,8 +108,26 @@ pub async fn home(caller: Caller) -> Reply<Response> {
     Ok(page(Some(&caller), "Overview", reload, content).into_response())
 }
 
+/// The command line has a label for each.
+fn words_of(finding: &Finding) -> String {
+    let subject = match finding.concern {
+        Concern::LostPacks => "lost: ",
+        Concern::MirrorFailed => "the last push to the mirror failed ",
+        Concern::DiskFailed | Concern::DiskWorn | Concern::Slow | Concern::LedgerDiffers => "node ",
+        _ => "",
+    };
+    sentence(&format!("{subject}{}", finding.message))
+}
+
 fn summary(health: &Health) -> Html {
-    let never = health.hosts.as_ref().map_or(&[][..], |hosts| &hosts.never);
+    let attention = health.hosts.iter().flat_map(|hosts| {
+        [
+            (&hosts.failed, "failed"),
+            (&hosts.incomplete, "made an incomplete backup"),
+            (&hosts.old, "didn't back up on time"),
+            (&hosts.never, "never finished a backup"),
+        ]
+    });
     html! {
         dl.tiles {
             div { dt { "Cluster" } dd { @if health.healthy { (badge("good", "Healthy")) } @else { (badge("bad", "Not healthy")) } } }
@@ -114,14 +137,17 @@ fn summary(health: &Health) -> Html {
             div { dt { "Backups running" } dd { (health.open_backups) } }
             div { dt { "Backups waiting" } dd { (health.waiting_backups) } }
         }
-        @for finding in &health.findings {
-            p.note.bad[finding.severity == Severity::Warning].warn[finding.severity == Severity::Note] { (sentence(&finding.message)) }
+        @for node in health.nodes.iter().filter(|node| node.state == "down") {
+            p.note.bad { "Node " (node.name) " is down. Start it, or drain it if it is gone for good." }
         }
-        @if !never.is_empty() {
+        @for finding in &health.findings {
+            p.note.bad[finding.severity == Severity::Warning].warn[finding.severity == Severity::Note] { (words_of(finding)) }
+        }
+        @for (names, trouble) in attention.filter(|(names, _)| !names.is_empty()) {
             p.note.warn {
-                (count(never.len() as u64, "host")) " never finished a backup: "
-                @for name in never.iter().take(10) { a href=(host_link(name)) { (name) } " " }
-                @if never.len() > 10 { a href="/hosts" { "and more" } }
+                (count(names.len() as u64, "host")) " " (trouble) ": "
+                @for name in names.iter().take(10) { a href=(host_link(name)) { (name) } " " }
+                @if names.len() > 10 { a href="/hosts" { "and more" } }
             }
         }
     }
@@ -130,6 +156,7 @@ fn summary(health: &Health) -> Html {
 fn recent(jobs: &Jobs) -> Html {
     html! {
         h2 { "Failed and late jobs" }
+        (as_of(jobs.read))
         (job_table(jobs.troubled.iter().take(JOBS_ON_OVERVIEW)))
         @if jobs.troubled.len() > JOBS_ON_OVERVIEW { p { a href="/jobs" { "Show all " (jobs.troubled.len()) } } }
         h2 { "The last 24 hours" }
@@ -147,7 +174,11 @@ fn job_table<'a>(jobs: impl Iterator<Item = &'a Job>) -> Html {
             text(why(job)),
         ]
     });
-    table(["Host", "Job", "State", "Last run", "Reason"], rows, "No job has failed, and none is late.")
+    table(
+        ["Host", "Job", "State", "Last run", "Reason"],
+        rows,
+        "No job has failed, and none has missed its schedule.",
+    )
 }
 
 fn nodes(health: &Health) -> Html {
@@ -181,10 +212,11 @@ pub async fn troubled_jobs(caller: Caller, Query(Paging { skip }): Query<Paging>
     let Some(jobs) = caller.server.jobs.get(caller.fleet()?).await.transpose()? else {
         return Ok(page(Some(&caller), title, Reload::Soon, loading()));
     };
-    let next = skip.saturating_add(JOBS_PER_PAGE);
+    let shown = window(skip, JOBS_PER_PAGE, jobs.troubled.len());
     let content = html! {
-        (job_table(jobs.troubled.iter().skip(skip).take(JOBS_PER_PAGE)))
-        @if next < jobs.troubled.len() { p { a href={ "/jobs?skip=" (next) } { "Next page" } } }
+        p.quiet { "The jobs were read on " (moment(jobs.read.0)) "." }
+        (job_table(jobs.troubled[shown.clone()].iter()))
+        (pager("/jobs?skip=", shown, JOBS_PER_PAGE, jobs.troubled.len()))
     };
-    Ok(page(Some(&caller), title, Reload::Never, content))
+    Ok(page(Some(&caller), title, Reload::EachMinute, content))
 }

@@ -12,6 +12,7 @@ use super::{
     files::folder_link,
     form::{self, Posted, hidden},
     layout::{Page, Reload, badge, count, link, moment, page, sentence, table, text},
+    selections,
 };
 use crate::{
     caller::Caller,
@@ -34,7 +35,7 @@ const MODES: [(Mode, &str, &str, &str); 4] = [
         Mode::Replace,
         "replace",
         "Make it exactly as it was",
-        "As the first, and files that were added since are deleted, new mail included.",
+        "As the first, and files that were added since are deleted, new mail included. Any that the backup would have left out stay, and are named.",
     ),
     (
         Mode::Beside,
@@ -44,27 +45,45 @@ const MODES: [(Mode, &str, &str, &str); 4] = [
     ),
 ];
 
-pub async fn confirm(posted: Posted) -> Reply<Page> {
-    let (scope, paths) = (posted.scope()?, Vec::from_iter(posted.paths()?.into_iter().map(|path| path.0)));
+pub async fn select(posted: Posted) -> Reply<Redirect> {
+    let scope = posted.scope().await?;
+    let address = format!("/snapshots/{}/restore/{}", posted.snapshot()?, selections::keep(&scope, &posted)?);
+    Ok(Redirect::to(&link(&scope, &address, &[])))
+}
+
+pub async fn confirm(
+    caller: Caller,
+    Path((snapshot, selection)): Path<(String, String)>,
+    Query(query): Query<ForAccount>,
+) -> Reply<Page> {
+    let scope = caller.scope(query.account.as_deref()).await?;
+    let paths = selections::get(&scope, &selection)?;
     let first = paths
         .first()
         .ok_or_else(|| error!(Invalid, "nothing is selected; go back, and tick a file or a folder"))?;
-    let snapshot = scope
-        .choose(&Which { snapshot: posted.field("snapshot").into(), ..Which::default() }, &paths)
-        .await?;
-    let id = snapshot.id.to_string();
+    let snapshot = scope.choose(&Which { snapshot, ..Which::default() }, &paths).await?;
+    let (id, (lacks, can_replace)) =
+        (snapshot.id.to_string(), scope.preview(snapshot.clone(), &paths).await?);
+    let begun = caller.server.tasks.get(scope.customer()?, &scope.task_id_of(&selection)?).ok();
+    let chosen = begun.as_ref().map_or(MODES[0].0, |task| task.mode);
     let content = html! {
+        @if let Some(task) = &begun {
+            p.note.warn { "You have begun this restore already. " a href=(task_link(&scope, &task.id)) { "See how it went" } }
+        }
         p { "From the backup of " strong { (moment(snapshot.record.time)) } ":" }
         ul { @for path in &paths { li { (path) } } }
+        @for lack in &lacks { p.note.warn { (sentence(lack)) } }
         form method="post" action="/restores" {
+            // Of two such fields, the first counts.
+            @if begun.is_none() { (hidden("request_id", &selection)) }
             (form::fields_of(&scope))
             (hidden("snapshot", &id))
             @for path in &paths { (hidden("path", &form::path_value(path))) }
             fieldset {
                 legend { "How should it be restored?" }
-                @for (mode, value, name, effect) in MODES {
+                @for (mode, value, name, effect) in MODES.into_iter().filter(|(mode, ..)| can_replace || *mode != Mode::Replace) {
                     label.choice {
-                        input type="radio" name="mode" value=(value) checked[mode == MODES[0].0];
+                        input type="radio" name="mode" value=(value) checked[mode == chosen];
                         span { strong { (name) } small.quiet { (effect) } }
                     }
                 }
@@ -92,8 +111,8 @@ fn without_undo() -> Html {
     }
 }
 
-fn task_link(scope: &Scope, task: &Task) -> String {
-    link(scope, &format!("/tasks/{}", task.id), &[])
+fn task_link(scope: &Scope, id: &str) -> String {
+    link(scope, &format!("/tasks/{id}"), &[])
 }
 
 pub async fn begin(posted: Posted) -> Reply<Redirect> {
@@ -106,20 +125,20 @@ pub async fn begin(posted: Posted) -> Reply<Redirect> {
         mode: chosen.ok_or_else(|| error!(Invalid, "choose how it should be restored"))?.0,
         without_undo: !posted.field("without_undo").is_empty(),
     };
-    let scope = posted.scope()?;
-    Ok(Redirect::to(&task_link(&scope, &scope.restore(request).await?)))
+    let scope = posted.scope().await?;
+    Ok(Redirect::to(&task_link(&scope, &scope.restore(request).await?.id)))
 }
 
 pub async fn cancel(Path(id): Path<String>, posted: Posted) -> Reply<Redirect> {
-    let scope = posted.scope()?;
+    let scope = posted.scope().await?;
     scope.caller.check_may_change()?;
-    Ok(Redirect::to(&task_link(&scope, &scope.caller.server.tasks.cancel(scope.customer()?, &id)?)))
+    Ok(Redirect::to(&task_link(&scope, &scope.caller.server.tasks.cancel(scope.customer()?, &id)?.id)))
 }
 
 pub async fn undo(Path(id): Path<String>, posted: Posted) -> Reply<Redirect> {
-    let (scope, without_undo) = (posted.scope()?, !posted.field("without_undo").is_empty());
+    let (scope, without_undo) = (posted.scope().await?, !posted.field("without_undo").is_empty());
     let request = Undo { request_id: posted.field("request_id").into(), without_undo };
-    Ok(Redirect::to(&task_link(&scope, &scope.undo(&id, request).await?)))
+    Ok(Redirect::to(&task_link(&scope, &scope.undo(&id, request).await?.id)))
 }
 
 /// Its tone, and its state in words.
@@ -144,7 +163,7 @@ pub fn list(scope: &Scope, tasks: &[Task]) -> Html {
             @if task.paths.len() > 1 { " and " (task.paths.len() - 1) " more" }
         };
         [
-            html! { a href=(task_link(scope, task)) { (moment(task.created.0)) } },
+            html! { a href=(task_link(scope, &task.id)) { (moment(task.created.0)) } },
             what,
             text(&task.person),
             badge(tone, &words),
@@ -154,13 +173,20 @@ pub fn list(scope: &Scope, tasks: &[Task]) -> Html {
 }
 
 pub async fn task(caller: Caller, Path(id): Path<String>, Query(query): Query<ForAccount>) -> Reply<Page> {
-    let scope = caller.scope(query.account.as_deref())?;
+    let scope = caller.scope(query.account.as_deref()).await?;
     let task = caller.server.tasks.get(scope.customer()?, &id)?;
     let (progress, may_change) = (&task.progress, !caller.grant.read_only);
     let is_broken_off = matches!(progress.state, State::Failed | State::Cancelled);
     let content = html! {
         @if let Some(reason) = &progress.error { p.note.bad role="alert" { (sentence(&reason.message)) } }
-        @if is_broken_off && progress.has_written { p.note.warn { "Some files may have been changed already." } }
+        @if is_broken_off && progress.has_written { p.note.warn {
+            @if progress.target.is_some() { "The copy is incomplete. Your other files weren't changed." }
+            @else { "It stopped partway, so some files may have been changed already. Run it again to finish it." }
+            @if progress.files > 0 { " At least " (count(progress.files, "file")) " had been put in place." }
+        } }
+        @if let Some(undo) = &task.undone_by {
+            p.note.warn { "This has been undone since. " a href=(task_link(&scope, undo)) { "See the undo" } }
+        }
         @if progress.state == State::Cancelled && !progress.has_written { p.note.good { "No file was changed." } }
         @if !progress.has_ended() {
             @let total = progress.total_bytes.filter(|_| progress.has_written);
@@ -169,8 +195,9 @@ pub async fn task(caller: Caller, Path(id): Path<String>, Query(query): Query<Fo
         }
         @if progress.has_written && !is_broken_off {
             p.note.good[progress.state == State::Done] role="status" {
+                @if !progress.has_ended() { (cairn_units::bytes(progress.bytes)) " read, and " }
                 (count(progress.files, "file")) " in place"
-                @if task.undoes.is_none() { " (" (cairn_units::bytes(progress.bytes)) ")" }
+                @if task.undoes.is_none() && progress.has_ended() { " (" (cairn_units::bytes(progress.bytes)) ")" }
                 @if progress.deleted > 0 { ", and " (count(progress.deleted, "item")) " removed" } "."
             }
         }
@@ -179,10 +206,15 @@ pub async fn task(caller: Caller, Path(id): Path<String>, Query(query): Query<Fo
             @else { "From the backup of " strong { (moment(task.snapshot_time.0)) } ":" }
         }
         ul { @for path in &task.paths { li { (path.0) } } }
+        p.quiet {
+            "Begun by " (task.person) " on " (moment(task.created.0))
+            @for (.., name, _) in MODES.iter().filter(|(mode, ..)| *mode == task.mode && task.undoes.is_none()) { ": " (name) } "."
+        }
         @if let Some(target) = &progress.target { p { "The copy's folder is " strong { (target.0) } "." } }
         @if progress.problem_count > 0 {
             h2 { (count(progress.problem_count, "problem")) }
             ul { @for problem in &progress.problems { li { (problem) } } }
+            @if progress.problem_count > progress.problems.len() as u64 { p { "These are only the first " (progress.problems.len()) "." } }
         }
         @if may_change && !progress.has_ended() {
             form method="post" action={ "/tasks/" (task.id) "/cancel" } { (form::fields_of(&scope)) button { "Cancel" } }
@@ -190,6 +222,7 @@ pub async fn task(caller: Caller, Path(id): Path<String>, Query(query): Query<Fo
         @if may_change && task.can_undo {
             form method="post" action={ "/tasks/" (task.id) "/undo" } {
                 (form::fields_of(&scope))
+                p.quiet { "An undo leaves the files that have changed since, and names them." }
                 div.actions { button { "Undo this" } }
                 (without_undo())
             }

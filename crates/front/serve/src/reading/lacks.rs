@@ -97,7 +97,7 @@ impl Lacks {
             for name in path.components().skip(asked.components().count()) {
                 if !verdicts.contains_key(&folder) {
                     let is_open = match rights::reach(owner, tree, &folder).await {
-                        Err(error) if error.is(ErrorKind::Denied) => false,
+                        Err(error) if error.is(ErrorKind::Denied) || error.is(ErrorKind::Corrupt) => false,
                         Err(error) if error.is(ErrorKind::NotFound) => true,
                         reached => reached.map(|_| true)?,
                     };

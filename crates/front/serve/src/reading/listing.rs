@@ -15,6 +15,8 @@ pub const MAX_PAGE: usize = 1000;
 #[derive(Serialize, ToSchema)]
 pub struct Folder {
     pub snapshot: String,
+    /// The name that it had then.
+    pub host: String,
     pub time: Time,
     pub path: FilePath,
     /// By name. If the path is not a folder, this is its own entry.
@@ -59,7 +61,16 @@ impl Scope {
                 _ => {}
             }
         }
+        warnings.extend(self.lacks_in(&opened, std::slice::from_ref(&path)).await?);
         let (snapshot, time) = (opened.snapshot.id.to_string(), Time(opened.snapshot.record.time));
-        Ok(Folder { snapshot, time, path: FilePath(path), files, next, warnings })
+        Ok(Folder {
+            snapshot,
+            host: opened.snapshot.record.host.clone(),
+            time,
+            path: FilePath(path),
+            files,
+            next,
+            warnings,
+        })
     }
 }

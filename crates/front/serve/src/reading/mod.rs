@@ -15,11 +15,14 @@ use cairn_api::{
     snapshot_choice::{Purpose, Which},
 };
 use cairn_backup::series::this_machine;
-use cairn_core::{Level, Result, SnapshotId, ensure, error};
+use cairn_core::{ErrorCode, Level, Result, SnapshotId, ensure, error, escape};
 use cairn_format::{snapshot::seal_note, tree::Entry};
 use cairn_ledger::{Command, Snapshot, Wholeness, queries::GetPosition};
 use cairn_reader::ChunkReader;
-use cairn_restore::read::{Choice, Pinned, SnapshotPath, Tree, Wanted};
+use cairn_restore::{
+    read::{Choice, Pinned, SnapshotPath, Tree, Wanted},
+    restore::Unsaved,
+};
 use parking_lot::Mutex;
 
 pub use self::{
@@ -32,6 +35,8 @@ use crate::{
     accounts::{Account, Owner},
     caller::Caller,
 };
+
+const LACKS_SHOWN: usize = 10;
 
 #[derive(Clone)]
 pub struct Customer {
@@ -102,28 +107,28 @@ impl Scope {
             let listed = ledger.snapshots(None, choice.ids()).await?.into_iter().map(|listed| {
                 let record = &listed.0.record;
                 let private = record.open_all(&credential.keys_for(record)?)?.1.unwrap_or_default();
-                Ok((private.machine, listed))
+                let began = private.prepared.unwrap_or(record.time).min(record.time);
+                Ok((private.machine, began, listed))
             });
             listed.collect::<Result<Vec<_>>>()
         };
         let mut listed = list(choice).await?;
         if credential.is_of_member() {
-            listed.retain(|(machine, _)| own.contains(machine));
-        } else if listed.iter().any(|(machine, _)| !own.contains(machine)) {
+            listed.retain(|(machine, ..)| own.contains(machine));
+        } else if listed.iter().any(|(machine, ..)| !own.contains(machine)) {
             let all = list(Choice::Latest).await?;
             // An import's date says nothing of when its machine ran.
             let (imports, backups): (Vec<_>, Vec<_>) =
-                all.iter().partition(|(_, (it, _))| it.record.is_import());
-            let times = backups.iter().map(|(machine, (it, _))| (machine.as_str(), it.record.time));
+                all.iter().partition(|(.., (it, _))| it.record.is_import());
+            let times = backups.iter().map(|(machine, _, (it, _))| (machine.as_str(), it.record.time));
             let mut names = machines::with_former_names(&own, times.clone());
             let regular = HashMap::<_, _>::from_iter(times);
             names.extend(
-                imports.iter().map(|(machine, _)| machine.as_str()).filter(|it| !regular.contains_key(it)),
+                imports.iter().map(|(machine, ..)| machine.as_str()).filter(|it| !regular.contains_key(it)),
             );
-            listed.retain(|(machine, _)| names.contains(machine.as_str()));
+            listed.retain(|(machine, ..)| names.contains(machine.as_str()));
         }
-        let listed = listed.into_iter().map(|(_, listed)| listed);
-        Ok(listed.filter(|(snapshot, _)| snapshot.record.time >= owner.since.0).collect())
+        Ok(listed.into_iter().filter(|(_, began, _)| *began >= owner.since.0).map(|(.., it)| it).collect())
     }
 
     async fn reader(&self) -> Result<ChunkReader> {
@@ -161,6 +166,26 @@ impl Scope {
         choice.pick(listed, None)
     }
 
+    /// What a restore of these paths would lack, and whether the mode `replace` is possible.
+    pub async fn preview(&self, snapshot: Snapshot, paths: &[SnapshotPath]) -> Result<(Vec<String>, bool)> {
+        let keys = self.call.credential()?.keys_for(&snapshot.record)?;
+        let contents = snapshot.record.open_all(&keys)?.1.unwrap_or_default().contents;
+        let opened = Pinned::without_pin(snapshot, self.reader().await?, keys)?;
+        Ok((self.lacks_in(&opened, paths).await?, Unsaved::of(&opened, &contents).is_ok()))
+    }
+
+    /// The first of them. Staff get notices instead.
+    async fn lacks_in(&self, opened: &Pinned, paths: &[SnapshotPath]) -> Result<Vec<String>> {
+        let Some(owner) = self.owner() else { return Ok(Vec::new()) };
+        let (lacks, mut all) = (Lacks::of(&opened.snapshot, &opened.tree)?, Vec::new());
+        for path in paths {
+            all.extend(lacks.within(owner, &opened.tree, path).await?);
+        }
+        let more = all.drain(all.len().min(LACKS_SHOWN)..).count();
+        all.extend((more > 0).then(|| format!("the backup has {more} more such shortcomings here")));
+        Ok(all)
+    }
+
     /// Pins a snapshot, finds the entry at `path`, which is `None` for `/`, and records that.
     async fn open(
         &self,
@@ -168,6 +193,22 @@ impl Scope {
         which: &Which,
         path: &SnapshotPath,
     ) -> Result<(Opened, Option<Entry>)> {
+        let found = self.pin_and_find(which, path).await;
+        let (opened, entry) =
+            self.noting_refusal(action, &format!("{path} in {}", escape(&which.snapshot)), found).await?;
+        self.record(action, Some(&opened.snapshot), &path.to_string()).await?;
+        Ok((opened, entry))
+    }
+
+    async fn noting_refusal<T>(&self, action: &str, what: &str, outcome: Result<T>) -> Result<T> {
+        if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Denied) {
+            // The log has it even if the cluster refuses this too.
+            let _ = self.record(&format!("refused {action}"), None, what).await;
+        }
+        outcome
+    }
+
+    async fn pin_and_find(&self, which: &Which, path: &SnapshotPath) -> Result<(Opened, Option<Entry>)> {
         let (paths, credential) = (std::slice::from_ref(path), self.call.credential()?);
         let opened = Opened(Some(match self.customer {
             None => which.open(&self.call, Purpose::Browse(paths)).await?,
@@ -180,7 +221,6 @@ impl Scope {
             None => opened.tree.resolve(path).await?.pop(),
             Some(owner) => Some(rights::reach(owner, &opened.tree, path).await?),
         };
-        self.record(action, Some(&opened.snapshot), &path.to_string()).await?;
         Ok((opened, entry))
     }
 
@@ -202,11 +242,23 @@ impl Scope {
         let path = if keys.is_for_excerpts() {
             Default::default()
         } else {
-            seal_note(&keys, ledger.env().random(), path)
+            seal_note(&keys.for_paths(), ledger.env().random(), &shortened(path))
         };
         ledger
             .submit(Command::NoteAccess { person: person.clone(), action: action.into(), snapshot: id, path })
             .await?;
         Ok(())
     }
+}
+
+/// A note has room for 484 bytes, and a file's name comes last.
+fn shortened(path: &str) -> String {
+    if path.len() <= 484 {
+        return path.into();
+    }
+    format!(
+        "{}…{}",
+        &path[..path.floor_char_boundary(240)],
+        &path[path.ceil_char_boundary(path.len() - 240)..]
+    )
 }

@@ -1,9 +1,10 @@
 //! What a customer may read of their folder in a snapshot. The backup read it as root, so it may hold what they never
 //! could open: a file of root's, a hard link to a neighbour's, or a mount.
 
-use cairn_core::{Result, ensure};
+use cairn_core::{ErrorCode, Result, ensure, error};
 use cairn_format::{
     acl::{self, ACCESS_ACL, Rule},
+    nfs4_acl,
     tree::{Entry, Kind},
 };
 use cairn_restore::read::{Depth, SnapshotPath, Step, Tree, Walk};
@@ -19,6 +20,18 @@ const MAX_CLOSED: usize = 1000;
 fn allows(owner: &Owner, entry: &Entry, wanted: u16) -> bool {
     if entry.uid == owner.uid {
         return true;
+    }
+    if let Some(acl) = nfs4_acl::Acl::of(entry) {
+        let rights = acl.rights(|rule| match (&rule.who[..], rule.id()) {
+            (nfs4_acl::OWNER, _) => false,
+            (nfs4_acl::GROUP, _) => owner.is_in(entry.gid),
+            (nfs4_acl::EVERYONE, _) => true,
+            (_, Some(id)) if rule.names_group() => owner.is_in(id),
+            (_, Some(id)) => id == owner.uid,
+            // A name may be the customer's, or not.
+            (_, None) => rule.denies(),
+        });
+        return rights & wanted == wanted;
     }
     let of_mode = |class, shift: u16| Rule { class, id: None, rights: entry.permissions >> shift & 7 };
     let rules = match entry.xattrs.iter().find(|xattr| xattr.name == ACCESS_ACL.as_bytes()) {
@@ -51,7 +64,11 @@ pub async fn reach(owner: &Owner, tree: &Tree, path: &SnapshotPath) -> Result<En
     ensure!(reached.contains(path), Denied, "{path} lies outside {reached}");
     let mut ahead = path.components().skip(owner.folder.0.components().count());
     loop {
-        let entry = tree.resolve(&reached).await?.pop().expect("no account's folder is /");
+        let entries = tree.resolve(&reached).await.map_err(|error| match error.code {
+            ErrorCode::NoSuchPath => error!(NoSuchPath, "this backup has no {reached}; choose another"),
+            _ => error,
+        });
+        let entry = entries?.pop().expect("no account's folder is /");
         let next = ahead.next();
         let is_passed = next.is_some() && matches!(entry.kind, Kind::Directory(_));
         let is_open = if is_passed { allows(owner, &entry, SEARCH) } else { may_read(owner, &entry) };
@@ -112,4 +129,22 @@ impl Survey {
         }
         Ok(survey)
     }
+}
+
+#[test]
+fn an_acl_of_nfs_4_decides_in_place_of_the_mode() {
+    let value = b"\0\0\0\x01\0\0\0\0\0\0\0\0\0\0\0\x01\0\0\0\x0233\0\0".to_vec();
+    let xattrs = vec![cairn_format::tree::Xattr { name: nfs4_acl::NFS4_ACL.into(), value }];
+    let any = cairn_source::inspect::Status::at(rustix::fs::CWD, b"/", false).unwrap();
+    let entry = Entry {
+        uid: 0,
+        gid: 7,
+        permissions: 0o640,
+        ..any.entry(Vec::new(), Kind::Symlink(Vec::new()), xattrs, false)
+    };
+    let (folder, since) = (crate::text::FilePath(SnapshotPath::root()), crate::text::Time::now());
+    let reads = |uid| {
+        allows(&Owner { uid, gid: uid, groups: Vec::new(), folder: folder.clone(), since }, &entry, READ)
+    };
+    assert_eq!([7, 33].map(reads), [false, true]);
 }

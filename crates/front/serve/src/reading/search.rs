@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use cairn_api::find::{self, Found};
 use cairn_core::{ErrorKind, Result, ensure};
 use cairn_env::Access;
+use cairn_ledger::Snapshot;
 use cairn_restore::read::Choice;
 use serde::Serialize;
 use tokio::sync::Semaphore;
@@ -14,6 +15,7 @@ use super::{Scope, rights};
 use crate::{accounts::Owner, text::literal_pattern};
 
 const MAX_MATCHES: usize = 200;
+const MAX_PROBLEMS: usize = 5;
 /// A search holds all its matches in memory, so few run at once.
 static SEARCHES: Semaphore = Semaphore::const_new(2);
 
@@ -21,10 +23,12 @@ static SEARCHES: Semaphore = Semaphore::const_new(2);
 pub struct Matches {
     /// Each version of each file, by path.
     pub found: Vec<Found>,
-    /// There were more. Give more of the name.
+    /// There were more, so these are the newest versions of the first files.
     pub truncated: bool,
-    /// Some folders couldn't be searched, as the store has lost their listings.
+    /// Some folders couldn't be searched, as the store has lost their listings, or the credential lacks their key.
     pub incomplete: bool,
+    /// The first reasons for that. An account gets none.
+    pub problems: Vec<String>,
 }
 
 impl Scope {
@@ -48,15 +52,33 @@ impl Scope {
             ..find::Request::default()
         };
         let _turn = SEARCHES.acquire().await;
-        self.record("search", None, &format!("{name} in {top}")).await?;
-        let find::Report { mut found, problems } = find::find(&self.call, &request).await?;
+        let what = format!("{name} in {top}");
+        self.record("search", self.any_snapshot_of(&request.host).await?.as_ref(), &what).await?;
+        let what =
+            request.host.iter().fold(what, |what, host| format!("{what} of {}", cairn_core::escape(host)));
+        let find::Report { mut found, mut problems } =
+            self.noting_refusal("search", &what, find::find(&self.call, &request).await).await?;
         found.retain(|found| top.contains(&found.path));
+        put_newest_versions_first(&mut found);
         if let Some(owner) = self.owner() {
             found = self.in_open_folders(owner, found).await?;
         }
         let truncated = found.len() > MAX_MATCHES;
         found.truncate(MAX_MATCHES);
-        Ok(Matches { found, truncated, incomplete: !problems.is_empty() })
+        found.sort_by(|a, b| (&a.path, a.first).cmp(&(&b.path, b.first)));
+        let incomplete = !problems.is_empty();
+        problems.truncate(if self.customer.is_some() { 0 } else { MAX_PROBLEMS });
+        Ok(Matches { found, truncated, incomplete, problems })
+    }
+
+    /// One that the credential opens. It gives the audit record its host, and the key for the words.
+    async fn any_snapshot_of(&self, host: &Option<String>) -> Result<Option<Snapshot>> {
+        let credential = self.call.credential()?;
+        if !credential.opens_many_hosts() {
+            return Ok(None);
+        }
+        let listed = self.call.ledger()?.snapshots(host.clone(), Choice::Latest.ids()).await?;
+        Ok(listed.into_iter().map(|(it, _)| it).rfind(|it| credential.keys_for(&it.record).is_ok()))
     }
 
     /// The first matches whose folders the owner could list.
@@ -83,4 +105,13 @@ impl Scope {
         }
         Ok(kept)
     }
+}
+
+/// Each path's newest version, then each one's second newest, and so on.
+fn put_newest_versions_first(found: &mut Vec<Found>) {
+    found.sort_by(|a, b| (&a.path, b.last).cmp(&(&b.path, a.last)));
+    let ages = Vec::from_iter(found.chunk_by(|a, b| a.path == b.path).flat_map(|versions| 0..versions.len()));
+    let mut aged = Vec::from_iter(ages.into_iter().zip(found.drain(..)));
+    aged.sort_by_key(|(age, _)| *age);
+    found.extend(aged.into_iter().map(|(_, version)| version));
 }

@@ -1,7 +1,7 @@
 //! Accounts and tokens.
 
 use axum::{Json, extract::Path, http::StatusCode};
-use cairn_core::{Result, ensure, error};
+use cairn_core::{ErrorKind, Result, ensure, error};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -21,9 +21,10 @@ pub struct Account {
     closed: bool,
 }
 
-impl From<accounts::Account> for Account {
-    fn from(account: accounts::Account) -> Self {
-        Self { closed: account.check_is_current().is_err(), name: account.name, owner: account.owner }
+impl Account {
+    fn of((check, account): (Result<()>, accounts::Account)) -> Self {
+        let closed = check.is_err_and(|error| error.is(ErrorKind::Denied));
+        Self { closed, name: account.name, owner: account.owner }
     }
 }
 
@@ -64,7 +65,7 @@ pub async fn whoami(caller: Caller) -> Json<Grant> {
 )]
 pub async fn list_accounts(caller: Caller) -> Reply<Json<Vec<Account>>> {
     caller.fleet()?;
-    Ok(Json(caller.server.accounts.all()?.into_iter().map(Into::into).collect()))
+    Ok(Json(caller.server.accounts.all_checked().await?.into_iter().map(Account::of).collect()))
 }
 
 /// Says whose a folder is, and since when.
@@ -81,11 +82,11 @@ pub async fn register_account(
     Json(owner): Json<Owner>,
 ) -> Reply<Json<Account>> {
     caller.check_is_panel()?;
-    let account = caller.server.accounts.register(name, owner)?;
+    let account = caller.server.accounts.register(name, owner).await?;
     let (folder, since) = (&account.owner.folder.0, String::from(account.owner.since));
     tracing::info!(person = caller.grant.person, account = account.name, %folder, since, "an account is registered");
     caller.server.tasks.sweep(&caller.server.accounts)?;
-    Ok(Json(account.into()))
+    Ok(Json(Account::of((Ok(()), account))))
 }
 
 /// Removes an account, with its tokens, tasks and undo points. Its files and backups stay.
@@ -120,7 +121,7 @@ pub async fn list_tokens(caller: Caller) -> Reply<Json<Vec<Token>>> {
     responses((status = CREATED, body = Issued), (status = "default", body = Failed))
 )]
 pub async fn make_token(caller: Caller, Json(request): Json<NewToken>) -> Reply<(StatusCode, Json<Issued>)> {
-    let issued = issue(&caller, request)?;
+    let issued = issue(&caller, request).await?;
     tracing::info!(
         person = caller.grant.person,
         holder = issued.about.grant.person,
@@ -130,7 +131,7 @@ pub async fn make_token(caller: Caller, Json(request): Json<NewToken>) -> Reply<
     Ok((StatusCode::CREATED, Json(issued)))
 }
 
-fn issue(
+async fn issue(
     caller: &Caller,
     NewToken { request_id, person, role, account, folder, read_only, valid_for }: NewToken,
 ) -> Result<Issued> {
@@ -155,7 +156,7 @@ fn issue(
         return issue(Grant::staff(person, role, read_only), None);
     }
     ensure!(account.is_some(), Invalid, "a customer's token needs an `account`");
-    let scope = caller.scope(account.as_deref())?;
+    let scope = caller.scope(account.as_deref()).await?;
     let (home, folder) = (scope.top(), folder.unwrap_or(FilePath(scope.top())));
     ensure!(home.contains(&folder.0), Invalid, "{} lies outside {home}", folder.0);
     let tenure = scope.customer()?.account.tenure.clone();

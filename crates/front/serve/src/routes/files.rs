@@ -40,8 +40,8 @@ pub struct Place {
 }
 
 impl Place {
-    pub fn find(&self, caller: &Caller, snapshot: String) -> Result<(Scope, Which, SnapshotPath)> {
-        let scope = caller.scope(self.account.as_deref())?;
+    pub async fn find(&self, caller: &Caller, snapshot: String) -> Result<(Scope, Which, SnapshotPath)> {
+        let scope = caller.scope(self.account.as_deref()).await?;
         let (host, job, at) = (self.host.clone(), self.job.clone(), self.at.map(|at| at.0));
         let path = self.path.clone().map_or_else(|| scope.top(), |path| path.0);
         Ok((scope, Which { snapshot, host, job, at, ..Which::default() }, path))
@@ -67,7 +67,7 @@ pub struct Search {
     responses((status = OK, body = [Point]), (status = "default", body = Failed))
 )]
 pub async fn list_points(caller: Caller, Query(query): Query<ForAccount>) -> Reply<Json<Vec<Point>>> {
-    Ok(Json(caller.scope(query.account.as_deref())?.points().await?))
+    Ok(Json(caller.scope(query.account.as_deref()).await?.points().await?))
 }
 
 /// Lists a folder. The snapshot is an id, the start of one, or `latest`.
@@ -82,7 +82,7 @@ pub async fn list_files(
     Path(snapshot): Path<String>,
     Query(place): Query<Place>,
 ) -> Reply<Json<Folder>> {
-    let (scope, which, path) = place.find(&caller, snapshot)?;
+    let (scope, which, path) = place.find(&caller, snapshot).await?;
     Ok(Json(scope.list(&which, path, place.after, place.limit.unwrap_or(MAX_PAGE)).await?))
 }
 
@@ -100,7 +100,7 @@ pub async fn download(
     Path(snapshot): Path<String>,
     Query(place): Query<Place>,
 ) -> Reply<Response> {
-    let (scope, which, path) = place.find(&caller, snapshot)?;
+    let (scope, which, path) = place.find(&caller, snapshot).await?;
     Ok(scope.download(&which, path).await?)
 }
 
@@ -112,5 +112,5 @@ pub async fn download(
     responses((status = OK, body = Matches), (status = "default", body = Failed))
 )]
 pub async fn search(caller: Caller, Query(query): Query<Search>) -> Reply<Json<Matches>> {
-    Ok(Json(caller.scope(query.account.as_deref())?.search(&query.name, query.host).await?))
+    Ok(Json(caller.scope(query.account.as_deref()).await?.search(&query.name, query.host).await?))
 }

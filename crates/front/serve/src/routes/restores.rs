@@ -25,7 +25,7 @@ pub async fn restore(
     Query(query): Query<ForAccount>,
     Json(request): Json<Restore>,
 ) -> Reply<(StatusCode, Json<Task>)> {
-    Ok((StatusCode::ACCEPTED, Json(caller.scope(query.account.as_deref())?.restore(request).await?)))
+    Ok((StatusCode::ACCEPTED, Json(caller.scope(query.account.as_deref()).await?.restore(request).await?)))
 }
 
 /// Lists an account's tasks of the last week, newest first.
@@ -36,7 +36,7 @@ pub async fn restore(
     responses((status = OK, body = [Task]), (status = "default", body = Failed))
 )]
 pub async fn list_tasks(caller: Caller, Query(query): Query<ForAccount>) -> Reply<Json<Vec<Task>>> {
-    Ok(Json(caller.server.tasks.list(caller.scope(query.account.as_deref())?.customer()?)))
+    Ok(Json(caller.server.tasks.list(caller.scope(query.account.as_deref()).await?.customer()?)))
 }
 
 /// Shows how far a task has come.
@@ -51,7 +51,7 @@ pub async fn show_task(
     Path(id): Path<String>,
     Query(query): Query<ForAccount>,
 ) -> Reply<Json<Task>> {
-    Ok(Json(caller.server.tasks.get(caller.scope(query.account.as_deref())?.customer()?, &id)?))
+    Ok(Json(caller.server.tasks.get(caller.scope(query.account.as_deref()).await?.customer()?, &id)?))
 }
 
 /// Has a task stop soon. What it has restored stays, and can be undone.
@@ -67,7 +67,7 @@ pub async fn cancel_task(
     Query(query): Query<ForAccount>,
 ) -> Reply<Json<Task>> {
     caller.check_may_change()?;
-    Ok(Json(caller.server.tasks.cancel(caller.scope(query.account.as_deref())?.customer()?, &id)?))
+    Ok(Json(caller.server.tasks.cancel(caller.scope(query.account.as_deref()).await?.customer()?, &id)?))
 }
 
 /// Begins a task that puts back what another has changed.
@@ -83,5 +83,5 @@ pub async fn undo_task(
     Query(query): Query<ForAccount>,
     Json(request): Json<Undo>,
 ) -> Reply<(StatusCode, Json<Task>)> {
-    Ok((StatusCode::ACCEPTED, Json(caller.scope(query.account.as_deref())?.undo(&id, request).await?)))
+    Ok((StatusCode::ACCEPTED, Json(caller.scope(query.account.as_deref()).await?.undo(&id, request).await?)))
 }

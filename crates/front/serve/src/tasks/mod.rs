@@ -62,6 +62,9 @@ struct Stored {
     /// How large its undo point may become while it runs.
     #[serde(skip)]
     room: u64,
+    /// Its worker died, and may have left a pin.
+    #[serde(skip)]
+    was_killed: bool,
     /// Dropping it cancels the task.
     #[serde(skip)]
     wanted: Option<oneshot::Sender<()>>,

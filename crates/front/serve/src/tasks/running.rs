@@ -91,6 +91,7 @@ async fn follow(
         return Ok(());
     }
     progress.has_written = true;
+    server.tasks.all.lock().entry(order.task.id.clone()).and_modify(|stored| stored.was_killed = true);
     ensure!(end.is_none(), Interrupted, "cancelled");
     let status = status.map_or("it hangs".into(), |status| status.to_string());
     Err(error!(Io, "the restore's process ended early ({status}); run it again"))

@@ -13,6 +13,9 @@ use crate::{
 };
 
 const MAX_PATHS: usize = 1000;
+/// A customer can kill their workers, and each leaves one of the host's pins in use for a lease.
+const MAX_RECENT_KILLS: usize = 10;
+const RECENT: std::time::Duration = std::time::Duration::from_secs(300);
 
 /// Names a request's task, and tells a repeat.
 struct Ticket {
@@ -83,6 +86,10 @@ impl Scope {
         self.begin(ticket, task, None, !request.without_undo).await
     }
 
+    pub fn task_id_of(&self, request_id: &str) -> Result<String> {
+        Ok(digest(&(&self.customer()?.account.tenure, request_id)))
+    }
+
     fn ticket(&self, request_id: &str, request: &impl serde::Serialize) -> Result<Ticket> {
         self.caller.check_may_change()?;
         ensure!(
@@ -90,7 +97,7 @@ impl Scope {
             Invalid,
             "request_id is empty; give any text that is new for each request"
         );
-        Ok(Ticket { id: digest(&(&self.customer()?.account.tenure, request_id)), request: digest(request) })
+        Ok(Ticket { id: self.task_id_of(request_id)?, request: digest(request) })
     }
 
     fn repeat(&self, ticket: &Ticket) -> Result<Option<Task>> {
@@ -124,6 +131,12 @@ impl Scope {
             Busy,
             "another restore of this account is under way; wait for its end, or cancel it"
         );
+        let killed = all.values().filter(|other| other.tenure == tenure && other.was_killed);
+        ensure!(
+            killed.filter(|other| task.created < other.used.after(RECENT)).count() < MAX_RECENT_KILLS,
+            Busy,
+            "many of this account's restores have just been killed; try again in five minutes"
+        );
         let points = all.values().filter(|other| other.tenure == tenure && other.task.can_undo).count();
         ensure!(
             !saves_undo || points < UNDO_POINTS_PER_ACCOUNT + usize::from(task.undoes.is_some()),
@@ -142,6 +155,7 @@ impl Scope {
             used: task.created,
             failed: None,
             room: 0,
+            was_killed: false,
             wanted: Some(wanted),
         };
         tasks.records.put(&task.id, &stored)?;

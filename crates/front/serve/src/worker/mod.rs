@@ -148,7 +148,12 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
     let restored = follower.restore(&call, &request).await;
     // A restore that was cancelled or has failed may have replaced files too.
     let losses = Vec::from_iter(foreign.iter().filter_map(|file| file.give_back(&home, &giver)));
-    let Restored { failed, problems, .. } = restored?;
+    let Restored { failed, problems, .. } = restored.map_err(|mut error| {
+        if error.is(ErrorKind::Full) {
+            error.message = "the disk or the quota is full; make room, or choose fewer files".into();
+        }
+        error
+    })?;
     let add_problem = |problem| follower.progress.lock().add_problem(problem);
     follower.progress.lock().problem_count += failed - problems.len() as u64;
     problems.iter().for_each(|it| add_problem(format!("{}: {}", it.path, it.error)));

@@ -71,6 +71,8 @@ pub struct Job {
     pub is_import: bool,
     /// It reads everything, whatever its parent has.
     pub is_forced: bool,
+    /// See [`Private::prepared`].
+    pub prepared: Option<Timestamp>,
     pub schedule: Option<JobSchedule>,
 }
 
@@ -153,7 +155,8 @@ impl Job {
         let (job, machine, is_stream) = (self.name.clone(), self.machine.clone(), self.is_stream);
         let recipe =
             if series.is_apart { self.recipe_apart(keys) } else { self.recipe_at(keys, series.level) };
-        Private { job, machine, recipe, is_stream, ..Private::default() }
+        let prepared = self.prepared.filter(|_| series.level >= Level::SIXTH);
+        Private { job, machine, recipe, is_stream, prepared, ..Private::default() }
     }
 
     /// It fails if the snapshot's record would be too large.

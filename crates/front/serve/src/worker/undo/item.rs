@@ -61,7 +61,7 @@ fn is_acl(xattr: &Xattr) -> bool {
 }
 
 /// Every file on such a share has one, so it can only be replaced.
-const NFS4_ACL: &[u8] = b"system.nfs4_acl";
+const NFS4_ACL: &[u8] = cairn_format::nfs4_acl::NFS4_ACL.as_bytes();
 
 fn pair(time: Time) -> (i64, u32) {
     (time.seconds, time.nanoseconds)
