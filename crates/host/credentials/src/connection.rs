@@ -20,6 +20,8 @@ use crate::{
 const SYSTEM_CREDENTIAL: &str = "/etc/cairn/credential.toml";
 const SYSTEM_CACHE: &str = "/var/cache/cairn";
 
+type Connected = (LedgerClient, KnownNodes, SeenLedger, LastSnapshots, KeptMap);
+
 /// Each part is opened when it is first needed. Many tasks may use one connection at once.
 pub struct Connection {
     config: Option<PathBuf>,
@@ -27,7 +29,7 @@ pub struct Connection {
     warn: fn(&str),
     cache_dir: OnceLock<PathBuf>,
     credential: OnceLock<Result<Credential>>,
-    connected: Mutex<Option<(LedgerClient, KnownNodes, SeenLedger, LastSnapshots, KeptMap)>>,
+    connected: Mutex<Option<Connected>>,
 }
 
 impl Connection {
