@@ -252,3 +252,22 @@ fn an_undo_point_that_gnu_tar_wrote_is_put_back() -> Result<()> {
     assert_eq!([word(&undo["state"]), state()?], ["done", &before], "{undo}");
     Ok(())
 }
+
+#[test]
+fn an_undo_copes_with_symlinks_and_closed_folders_and_keeps_later_hardening() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    let script = "cd home/ann/www; mkdir -p shut/in fixed; touch shut/in/f fixed/f; ln -s photos link
+        setfattr -n user.a -v 1 fixed shut; chmod 0 shut/in shut; chmod 555 fixed";
+    site.shell(ANN, script)?;
+    site.back_up()?;
+    site.shell(0, "cd home/ann; rm -r www/shut mail/1")?;
+    site.shell(ANN, "cd home/ann/www; echo live >fixed/f; ln -sfn fixed link")?;
+    let (before, task) = (site.state_of("ann/www")?, site.restore("1", "merge", "ann")?);
+    site.shell(0, "cd home/ann; chgrp 33 mail; chmod 1555 mail")?;
+    let (restored, undo) = (site.state_of("ann/www")?, site.undo(&task)?);
+    assert_eq!([word(&undo["state"]), site.state_of("ann/www")?], ["done", &before], "{undo}");
+    assert_eq!(site.shell(0, "cd home/ann; stat -c '%a %g' mail; ls mail")?, "1555 33\n");
+    let redo = site.undo(&undo)?;
+    assert_eq!([word(&redo["state"]), site.state_of("ann/www")?], ["done", &restored], "{redo}");
+    Ok(())
+}

@@ -1,6 +1,7 @@
 //! The customer's home, in which every path is reached without following a symlink.
 
 use std::{
+    collections::BTreeMap,
     io,
     os::fd::{AsFd, BorrowedFd, OwnedFd},
 };
@@ -8,6 +9,7 @@ use std::{
 use cairn_core::{Context, Result};
 use cairn_restore::read::SnapshotPath;
 use cairn_sys::{Mounts, open_beneath};
+use parking_lot::Mutex;
 use rustix::fs::{self, Mode, OFlags};
 
 use crate::text::local;
@@ -15,13 +17,15 @@ use crate::text::local;
 pub struct Home {
     pub path: SnapshotPath,
     handle: OwnedFd,
+    /// The true modes of the folders that were closed to their owner, and are open just so that an undo can look into them.
+    pub unlocked: Mutex<BTreeMap<SnapshotPath, u16>>,
 }
 
 impl Home {
     pub fn open(path: &SnapshotPath) -> Result<Self> {
         let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let handle = fs::open(local(path), flags, Mode::empty()).map_err(io::Error::from).context(|| path)?;
-        Ok(Self { path: path.clone(), handle })
+        Ok(Self { path: path.clone(), handle, unlocked: Mutex::default() })
     }
 
     /// A handle on the home, or on a folder in it.

@@ -30,6 +30,7 @@ pub struct Likeness {
     pub size: u64,
     pub mtime: (i64, u32),
     pub mode: u16,
+    gid: u32,
     /// A hash of the ACLs and the user's xattrs.
     xattrs: u32,
 }
@@ -72,7 +73,8 @@ impl Likeness {
         let xattrs = Vec::from_iter(entry.real_xattrs().filter(|xattr| is_the_owners(xattr)));
         Self {
             is_folder: matches!(entry.kind, Kind::Directory(_)),
-            size: entry.size(),
+            size: if let Kind::File(content) = &entry.kind { content.size() } else { 0 },
+            gid: entry.gid,
             mtime: pair(entry.mtime),
             mode: entry.permissions,
             xattrs: cairn_core::envelope::checksum(&cairn_core::envelope::encode(&xattrs)),
@@ -100,7 +102,11 @@ impl Item {
     pub fn find(home: &Home, path: &SnapshotPath) -> Result<Option<Self>> {
         match home.place_of(path).and_then(|(folder, name)| Self::at(folder.as_fd(), name)) {
             Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => Ok(None),
-            found => found.map(Some).map_err(io::Error::from).context(|| path),
+            found => {
+                let mut item = found.map_err(io::Error::from).context(|| path)?;
+                item.likeness.mode = home.unlocked.lock().get(path).copied().unwrap_or(item.likeness.mode);
+                Ok(Some(item))
+            }
         }
     }
 
@@ -161,6 +167,7 @@ impl Item {
         }
         if !self.file_type().is_symlink() {
             let path = format!("/proc/self/fd/{}", handle.as_raw_fd());
+            fs::chmod(&path, Mode::from_raw_mode(fs::fstat(&handle)?.st_mode) | Mode::RUSR | Mode::WUSR)?;
             for stale in Self::at(folder, name)?.xattrs.iter().filter(|xattr| xattr.name != NFS4_ACL) {
                 fs::removexattr(&path, &stale.name[..])?;
             }
@@ -171,6 +178,39 @@ impl Item {
             self.xattrs.iter().filter(|xattr| is_acl(xattr)).try_for_each(set)?;
         }
         if giver.can_give(self.owner) { giver.give(handle, gid, mode.as_raw_mode()) } else { Ok(()) }
+    }
+
+    /// For a folder of this user's that is this item still. It changes nothing else.
+    pub fn set_mode(
+        &self,
+        home: &Home,
+        path: &SnapshotPath,
+        mode: u16,
+        giver: &GroupGiver,
+    ) -> io::Result<()> {
+        let handle = home.handle(path)?;
+        match giver.can_give(self.owner) {
+            true => giver.give(handle, self.owner[1], mode.into()),
+            false => Ok(fs::chmod(format!("/proc/self/fd/{}", handle.as_raw_fd()), u32::from(mode).into())?),
+        }
+    }
+
+    /// Takes from the folder as it is `now` the group, and each bit of the mode, that isn't as a task has `left` it.
+    pub fn keep_later_changes(&mut self, left: Likeness, now: &Self, giver: &GroupGiver) {
+        let mut later = now.likeness.mode ^ left.mode;
+        // A task that was killed may have left it open to its owner, and without a set-gid bit that only the giver can set.
+        if now.likeness.mode & 0o700 == 0o700 {
+            later &= !0o700;
+        }
+        if giver.can_give(now.owner) {
+            later &= !0o2000;
+        }
+        // Those are judged together with the ACL.
+        later &= !0o077;
+        self.likeness.mode = self.likeness.mode & !later | now.likeness.mode & later;
+        if now.owner[1] != left.gid {
+            (self.owner[1], self.likeness.gid) = (now.owner[1], now.owner[1]);
+        }
     }
 
     pub fn give_time(&self, folder: BorrowedFd, name: &[u8]) -> io::Result<()> {

@@ -59,6 +59,16 @@ struct Undo<'a> {
     devices: HashMap<u64, OwnedFd>,
 }
 
+impl Step<'_> {
+    /// Whether it is a folder that must be opened to its owner for the undo.
+    fn is_opened(&self) -> bool {
+        let needed = if self.action == Action::Nothing { 0o100 } else { 0o700 };
+        self.found
+            .as_ref()
+            .is_some_and(|it| it.is_folder() && it.is_own() && it.likeness.mode & needed != needed)
+    }
+}
+
 impl Record {
     fn action(&self, found: Option<&Item>) -> Action {
         let (before, intent) = (self.before.as_ref(), self.intent);
@@ -97,11 +107,35 @@ impl Record {
 }
 
 impl Saved {
+    /// Unlocks the folders that can't be looked into, and takes in what has been done to each since the task.
+    fn meet_folders(&mut self, home: &Home, giver: &GroupGiver) {
+        for (path, Record { before, intent }) in &mut self.records {
+            // What fails here fails again for its step, and is named then.
+            let Some(now) = Item::find(home, path).ok().flatten().filter(Item::is_folder) else { continue };
+            let mode = now.likeness.mode;
+            if mode & 0o500 != 0o500 && now.is_own() && now.set_mode(home, path, mode | 0o500, giver).is_ok()
+            {
+                home.unlocked.lock().insert(path.clone(), mode);
+            }
+            if let (Some(before), Intent::Leave(left)) = (before, intent)
+                && before.is_folder()
+                && left.is_folder
+            {
+                before.keep_later_changes(*left, &now, giver);
+            }
+        }
+    }
+
     fn steps(&self, home: &Home, follower: &Follower) -> Result<Vec<Step<'_>>> {
         let (mut steps, mut needed) = (Vec::new(), BTreeSet::new());
         for (path, record) in self.records.iter().rev() {
             follower.ensure_wanted()?;
-            let (before, found) = (record.before.as_ref(), Item::find(home, path)?);
+            let name =
+                |error: &cairn_core::Error| follower.progress.lock().add_problem(error.message.clone());
+            let (before, Ok(found)) = (record.before.as_ref(), Item::find(home, path).inspect_err(name))
+            else {
+                continue;
+            };
             let is_lacking = needed.remove(path) && found.is_none();
             let action = if is_lacking { Action::PutBack } else { record.action(found.as_ref()) };
             needed.extend((action == Action::PutBack && before.is_some()).then(|| path.parent()));
@@ -113,19 +147,25 @@ impl Saved {
 
     /// `draft` is the undo's own point.
     pub(in crate::worker) fn put_back(
-        &self,
+        mut self,
         home: &Arc<Home>,
         draft: Option<Draft>,
         giver: &GroupGiver,
         follower: &Follower,
     ) -> Result<()> {
-        let steps = self.steps(home, follower)?;
-        let intents = steps.iter().filter(|step| matches!(step.action, Action::PutBack | Action::Rights));
-        let intents = intents.map(|step| {
-            (step.path.clone(), step.before.map_or(Intent::Remove, |it| Intent::Leave(it.likeness)))
+        self.meet_folders(home, giver);
+        let prepared = self.steps(home, follower).and_then(|steps| {
+            let intent = |step: &Step| step.before.map_or(Intent::Remove, |it| Intent::Leave(it.likeness));
+            let due = steps.iter().filter(|step| matches!(step.action, Action::PutBack | Action::Rights));
+            let intents = due.map(|step| (step.path.clone(), intent(step)));
+            draft.map(|draft| draft.save(home, intents.collect(), follower)).transpose()?;
+            Ok((other_names(home, &steps, follower)?, steps))
         });
-        draft.map(|draft| draft.save(home, intents.collect(), follower)).transpose()?;
-        let names = other_names(home, &steps, follower)?;
+        let unlocked = std::mem::take(&mut *home.unlocked.lock());
+        for (path, &mode) in unlocked.iter().rev() {
+            Item::find(home, path)?.map(|folder| folder.set_mode(home, path, mode, giver)).transpose()?;
+        }
+        let (names, steps) = prepared?;
         follower.begin_writing()?;
         let mut undo = Undo { data: &self.data, home, giver, follower, names, devices: HashMap::new() };
         let outcome = (undo.each(steps.iter(), Undo::open_folder))
@@ -191,14 +231,14 @@ impl Undo<'_> {
 
     /// Lets its owner write to a folder, and removes the drafts of a task that was killed.
     fn open_folder(&mut self, step: &Step) -> Result<()> {
-        let Some(found) = step.found.as_ref().filter(|it| it.is_folder() && step.action != Action::Nothing)
-        else {
-            return Ok(());
-        };
-        let (above, name) = self.place_of(step.path)?;
-        if found.is_own() && found.likeness.mode & 0o700 != 0o700 {
-            found.give_rights(above.as_fd(), name, 0o700, self.giver)?;
+        let Some(found) = step.found.as_ref().filter(|it| it.is_folder()) else { return Ok(()) };
+        if step.is_opened() {
+            found.set_mode(self.home, step.path, found.likeness.mode | 0o700, self.giver)?;
         }
+        if step.action == Action::Nothing {
+            return Ok(());
+        }
+        let (above, name) = self.place_of(step.path)?;
         let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         // Another user's folder may be one that can't be listed.
         let Ok(folder) = fs::openat(above, name, flags, Mode::empty()) else { return Ok(()) };
@@ -300,16 +340,18 @@ impl Undo<'_> {
     fn close(&mut self, step: &Step) -> Result<()> {
         let Some(now) = Item::find(self.home, step.path)? else { return Ok(()) };
         let before = step.before.filter(|before| before.is_folder() == now.is_folder());
-        if now.is_folder() && now.is_own() && step.action != Action::Nothing {
+        if now.is_folder() && now.is_own() {
             let (folder, name) = self.place_of(step.path)?;
-            let opened = step.found.as_ref().filter(|it| it.is_folder() && it.likeness.mode & 0o700 != 0o700);
-            let wanted =
-                before.filter(|_| matches!(step.action, Action::PutBack | Action::Rights)).or(opened);
             let rights = |it: &Item| (it.likeness.mode, it.likeness.rights(), it.owner[1]);
-            if let Some(wanted) = wanted.filter(|wanted| rights(wanted) != rights(&now)) {
-                wanted.give_rights(folder.as_fd(), name, 0, self.giver)?;
+            if let Some(wanted) = before.filter(|_| matches!(step.action, Action::PutBack | Action::Rights)) {
+                if rights(wanted) != rights(&now) {
+                    wanted.give_rights(folder.as_fd(), name, 0, self.giver)?;
+                }
+            } else if let Some(found) = step.found.as_ref().filter(|_| step.is_opened()) {
+                now.set_mode(self.home, step.path, found.likeness.mode, self.giver)?;
             }
-            before.map(|before| before.give_time(folder.as_fd(), name)).transpose()?;
+            let earlier = before.filter(|_| step.action != Action::Nothing);
+            earlier.map(|before| before.give_time(folder.as_fd(), name)).transpose()?;
         }
         ensure!(step.action != Action::Spare, Io, "{CHANGED}");
         let is_back = |before: &&Item| match before.is_folder() {
