@@ -6,6 +6,6 @@
 
 **Cause.** An account's snapshots were chosen by time alone.
 
-**Fix.** An account opens only snapshots whose record names this machine, or a name given with `cairn serve --machine`. A host without members is one machine, so there a name whose backups overlap no other's, and don't follow this machine's, counts as a former name. That keeps a rebuilt machine's restore points, and closes a clone's. A member that is rebuilt needs `--machine`, and each request decrypts the records that it lists.
+**Fix.** An account opens only snapshots whose record names this machine, or a name given with `cairn serve --machine`. A first fix also took any machine whose backups overlapped no other's for a former name. An independent test by a model showed that a retired clone passes for one once older snapshots expire, so that guess went. A machine that is rebuilt or renamed needs `--machine`, and each request decrypts the records that it lists.
 
-**Test.** `a_customer_opens_nothing_that_another_machine_saved` and `a_rebuilt_machine_keeps_its_past_and_a_clone_is_a_stranger`.
+**Test.** `a_customer_opens_nothing_that_another_machine_saved`.

@@ -192,10 +192,10 @@ fn a_customer_opens_nothing_that_another_machine_saved() -> Result<()> {
     let Some(site) = Site::start(&["--machine", "named"])? else { return Ok(()) };
     let back_up_as =
         |machine| site.web.start_backup(site.home("").as_ref(), &["--machine", machine])?.wait()?.snapshot();
-    let (former, own, named) = (back_up_as("before-rebuild")?, site.back_up()?, back_up_as("named")?);
+    let (_, own, named) = (back_up_as("retired-clone")?, site.back_up()?, back_up_as("named")?);
     site.shell(ANN, "touch home/ann/strangers")?;
     let (ann, other) = (As::User(ANN), back_up_as("other")?);
-    assert_eq!(each(&site.server.get(ann, "/v1/points")?.json()?, "id"), [named, own, former]);
+    assert_eq!(each(&site.server.get(ann, "/v1/points")?.json()?, "id"), [named, own]);
     assert_eq!(site.read(ann, &other, "download", "ann/strangers")?.refusal(), "404 no_such_snapshot");
     assert_eq!(site.read(ann, "latest", "download", "ann/strangers")?.refusal(), "404 no_such_path");
     assert_eq!(site.server.get(ann, "/v1/search?name=strangers")?.json()?["found"], json!([]));

@@ -244,3 +244,14 @@ fn a_copy_goes_where_the_customer_can_write() -> Result<()> {
     assert_eq!(fs::read_to_string(word(&task["target"]) + "/www/photos/cat.jpg")?, "cat\n", "{task}");
     Ok(())
 }
+
+#[test]
+fn nothing_is_deleted_from_a_folder_that_a_refused_one_was_merged_into() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    let home = site.home("ann");
+    site.web.run(&["backup", &site.home("ann/mail"), &site.home("ann/www")])?.ok()?;
+    site.shell(0, "chown 0:0 home/ann; cd home/ann; mv mail/1 www; rmdir mail; ln -s www mail")?;
+    let said = site.web.run(&["restore", "latest", &home, "--strip-prefix", &home, "--delete"])?.stderr;
+    assert!(said.contains("the same as") && fs::exists(site.home("ann/www/1"))?, "{said}");
+    Ok(())
+}

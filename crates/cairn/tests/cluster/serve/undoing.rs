@@ -231,7 +231,7 @@ fn an_undo_point_that_gnu_tar_wrote_is_put_back() -> Result<()> {
     let Some(site) = Site::start(&[])? else { return Ok(()) };
     site.back_up()?;
     let script = r"cd home/ann/www; echo live >index.html; ln index.html $'two\nlines\xff'; ln -s $(printf %0150d 1) link
-        mkfifo pipe; truncate -s 1M sparse; echo end >>sparse; setfattr -n user.a -v 0x0a3d00 sparse; setfacl -m u:10:r sparse";
+        chmod 700 .; setfattr -n user.a -v 1 .; mkfifo pipe; truncate -s 1M sparse; echo end >>sparse; setfattr -n user.a -v 0x0a3d00 sparse; setfacl -m u:10:r sparse";
     site.shell(ANN, script)?;
     let state =
         || Ok::<_, anyhow::Error>(site.state_of("ann/www")? + &site.shell(0, "getfacl home/ann/www/sparse")?);
@@ -250,6 +250,7 @@ fn an_undo_point_that_gnu_tar_wrote_is_put_back() -> Result<()> {
     )?;
     let undo = site.undo(&task)?;
     assert_eq!([word(&undo["state"]), state()?], ["done", &before], "{undo}");
+    assert_eq!(site.undo(&undo)?["state"], "done");
     Ok(())
 }
 
@@ -269,5 +270,21 @@ fn an_undo_copes_with_symlinks_and_closed_folders_and_keeps_later_hardening() ->
     assert_eq!(site.shell(0, "cd home/ann; stat -c '%a %g' mail; ls mail")?, "1555 33\n");
     let redo = site.undo(&undo)?;
     assert_eq!([word(&redo["state"]), site.state_of("ann/www")?], ["done", &restored], "{redo}");
+    Ok(())
+}
+
+#[test]
+fn an_undo_knows_the_modes_that_tasks_leave() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(0, "cd home/ann; chown 33:33 www/index.html; chmod 664 www/index.html; chmod 555 mail")?;
+    site.back_up()?;
+    let script = "cd home/ann; rm -f www/index.html; mkdir new; echo live | tee www/index.html new/f mail/1
+        setfacl -m u:33:rx new; chmod 555 new";
+    site.shell(ANN, script)?;
+    let (before, task) = (site.state_of("ann")?, site.restore("1", "replace", "ann")?);
+    // As a killed undo leaves it.
+    site.shell(ANN, "chmod 755 home/ann/mail")?;
+    let undo = site.undo(&task)?;
+    assert_eq!([word(&undo["state"]), site.state_of("ann")?], ["done", &before], "{undo}");
     Ok(())
 }

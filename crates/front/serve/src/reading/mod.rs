@@ -3,12 +3,11 @@
 mod download;
 mod lacks;
 mod listing;
-mod machines;
 mod points;
 pub mod rights;
 mod search;
 
-use std::{collections::HashMap, ops::Deref, sync::Arc};
+use std::{ops::Deref, sync::Arc};
 
 use cairn_api::{
     Call, Severity,
@@ -103,32 +102,16 @@ impl Scope {
         let (credential, ledger) = (self.call.credential()?, self.call.ledger()?);
         let own =
             [&[this_machine(&*credential.keyring()?)], &self.caller.server.settings.machines[..]].concat();
-        let list = async |choice: Choice| {
-            let listed = ledger.snapshots(None, choice.ids()).await?.into_iter().map(|listed| {
-                let record = &listed.0.record;
-                let private = record.open_all(&credential.keys_for(record)?)?.1.unwrap_or_default();
-                let began = private.prepared.unwrap_or(record.time).min(record.time);
-                Ok((private.machine, began, listed))
-            });
-            listed.collect::<Result<Vec<_>>>()
-        };
-        let mut listed = list(choice).await?;
-        if credential.is_of_member() {
-            listed.retain(|(machine, ..)| own.contains(machine));
-        } else if listed.iter().any(|(machine, ..)| !own.contains(machine)) {
-            let all = list(Choice::Latest).await?;
-            // An import's date says nothing of when its machine ran.
-            let (imports, backups): (Vec<_>, Vec<_>) =
-                all.iter().partition(|(.., (it, _))| it.record.is_import());
-            let times = backups.iter().map(|(machine, _, (it, _))| (machine.as_str(), it.record.time));
-            let mut names = machines::with_former_names(&own, times.clone());
-            let regular = HashMap::<_, _>::from_iter(times);
-            names.extend(
-                imports.iter().map(|(machine, ..)| machine.as_str()).filter(|it| !regular.contains_key(it)),
-            );
-            listed.retain(|(machine, ..)| names.contains(machine.as_str()));
+        let mut kept = Vec::new();
+        for listed in ledger.snapshots(None, choice.ids()).await? {
+            let record = &listed.0.record;
+            let private = record.open_all(&credential.keys_for(record)?)?.1;
+            // A record of level 1 names no machine.
+            let is_own = private.as_ref().map_or(!credential.is_of_member(), |it| own.contains(&it.machine));
+            let began = private.and_then(|it| it.prepared).unwrap_or(record.time).min(record.time);
+            kept.extend((is_own && began >= owner.since.0).then_some(listed));
         }
-        Ok(listed.into_iter().filter(|(_, began, _)| *began >= owner.since.0).map(|(.., it)| it).collect())
+        Ok(kept)
     }
 
     async fn reader(&self) -> Result<ChunkReader> {

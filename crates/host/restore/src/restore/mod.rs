@@ -134,8 +134,11 @@ pub async fn restore(
     let recorded = request.all_views.into_iter().map(|view| (view.path, view.origin));
     let recorded = BTreeMap::from_iter(recorded.chain(selection.links.iter().cloned()));
     twins.retain(|twin| !clashes::is_recorded(twin, &recorded));
+    // The files of a path that is refused lie in its twin.
+    let mut merged = Vec::new();
     for (path, other) in clashes::find(tree, &selection, &twins, backed_up).await? {
         twins::own(&mut selection).refused.insert(path.clone());
+        merged.push(other.clone());
         let error = error!(
             Io,
             "not restored: in the target it is the same as {other}, which the snapshot has with other content. \
@@ -189,7 +192,7 @@ pub async fn restore(
             twins.extend(twins::ends_of(target, prefix, links));
             moved::spare_in_new_places(&twins, &mut saved, &mut unsaved);
         }
-        unsaved.paths.extend(hollow());
+        unsaved.paths.extend(hollow().chain(merged));
         let pruner = Pruner::new(tools.clone(), selection.clone(), scope(), saved, unsaved)?;
         pruner.run(&tree.env, all.apply(walk(Depth::Entries).await?), &mut report).await?;
     }

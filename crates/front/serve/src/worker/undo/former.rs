@@ -43,7 +43,7 @@ fn records_of(list: &[u8], archive: &File, asked: &[SnapshotPath]) -> Option<BTr
         let path = path_in(line)?;
         let number = |at: usize| u32::from_str_radix(str::from_utf8(&line[at..at + 8]).ok()?, 16).ok();
         let (archived, is_folder) = (items.remove(&path), line[0] == b'd');
-        let only_leads_on = is_folder && (archived.is_none() || !asked.iter().any(|top| top.contains(&path)));
+        let only_leads_on = is_folder && !asked.iter().any(|top| top.contains(&path));
         // The archive has no socket, and lacks some folders.
         let kind = if is_folder { FileType::Directory } else { FileType::Socket }.as_raw_mode();
         let mut item = archived.unwrap_or(Item { kind, ..Item::default() });
@@ -122,6 +122,9 @@ fn items_of(archive: &File, home: &SnapshotPath) -> Option<BTreeMap<SnapshotPath
                 item.xattrs.push(Xattr { name: name.into(), value: acl_of(str::from_utf8(&text).ok()?)? });
             }
         }
+        // Three rules only repeat the mode, and the kernel keeps no such ACL.
+        item.xattrs.retain(|it| it.name != ACCESS_ACL.as_bytes() || it.value.len() > 4 + 3 * 8);
+        item.set_xattrs(item.xattrs.clone());
         items.insert(path, item);
     }
     Some(items)

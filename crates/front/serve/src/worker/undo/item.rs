@@ -64,6 +64,10 @@ fn is_acl(xattr: &Xattr) -> bool {
 /// Every file on such a share has one, so it can only be replaced.
 const NFS4_ACL: &[u8] = cairn_format::nfs4_acl::NFS4_ACL.as_bytes();
 
+fn hash_of(xattrs: &[impl Serialize]) -> u32 {
+    cairn_core::envelope::checksum(&cairn_core::envelope::encode(xattrs))
+}
+
 fn pair(time: Time) -> (i64, u32) {
     (time.seconds, time.nanoseconds)
 }
@@ -77,7 +81,7 @@ impl Likeness {
             gid: entry.gid,
             mtime: pair(entry.mtime),
             mode: entry.permissions,
-            xattrs: cairn_core::envelope::checksum(&cairn_core::envelope::encode(&xattrs)),
+            xattrs: hash_of(&xattrs),
         }
     }
 
@@ -89,6 +93,12 @@ impl Likeness {
             && !wanted.is_folder
             && (self.size, self.mode & 0o777) == (wanted.size, wanted.mode & 0o777)
             && times.any(|time| time == self.mtime)
+    }
+
+    /// A restore that can't give the group leaves the actual one only the rights of others.
+    pub fn as_restored_to(self, now: Self) -> Self {
+        let mode = self.mode & (!0o070 | self.mode << 3);
+        if now.gid != self.gid && now.mode & 0o070 == mode & 0o070 { Self { mode, ..self } } else { self }
     }
 
     /// What a folder lets others do. A task that was killed may have left the rest of its mode wrong.
@@ -134,6 +144,11 @@ impl Item {
         })
     }
 
+    pub fn set_xattrs(&mut self, mut xattrs: Vec<Xattr>) {
+        xattrs.sort();
+        (self.likeness.xattrs, self.xattrs) = (hash_of(&xattrs), xattrs);
+    }
+
     pub fn file_type(&self) -> FileType {
         FileType::from_raw_mode(self.kind)
     }
@@ -176,6 +191,10 @@ impl Item {
             self.xattrs.iter().filter(|xattr| !is_acl(xattr)).try_for_each(set)?;
             fs::chmod(&path, mode)?;
             self.xattrs.iter().filter(|xattr| is_acl(xattr)).try_for_each(set)?;
+            // An ACL takes them away again.
+            if extra & !self.likeness.mode != 0 {
+                fs::chmod(&path, mode)?;
+            }
         }
         if giver.can_give(self.owner) { giver.give(handle, gid, mode.as_raw_mode()) } else { Ok(()) }
     }

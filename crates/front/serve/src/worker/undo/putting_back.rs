@@ -80,6 +80,8 @@ impl Record {
             return if is_due { Action::PutBack } else { Action::Nothing };
         };
         let now = found.likeness;
+        let intent =
+            if let Intent::Leave(left) = intent { Intent::Leave(left.as_restored_to(now)) } else { intent };
         if let Some(before) = before.filter(|before| before.is_folder() && now.is_folder) {
             let earlier = before.likeness.rights();
             return match intent {
@@ -116,6 +118,11 @@ impl Saved {
             if mode & 0o500 != 0o500 && now.is_own() && now.set_mode(home, path, mode | 0o500, giver).is_ok()
             {
                 home.unlocked.lock().insert(path.clone(), mode);
+            }
+            // Of some folders, a point of 0.5.0 has only the mode and the owner.
+            if let Some(bare) = before.as_mut().filter(|it| it.is_folder() && it.identity == (0, 0)) {
+                bare.likeness.mtime = now.likeness.mtime;
+                bare.set_xattrs(now.xattrs.clone());
             }
             if let (Some(before), Intent::Leave(left)) = (before, intent)
                 && before.is_folder()
@@ -349,6 +356,13 @@ impl Undo<'_> {
                 }
             } else if let Some(found) = step.found.as_ref().filter(|_| step.is_opened()) {
                 now.set_mode(self.home, step.path, found.likeness.mode, self.giver)?;
+            } else if let Some(mode) =
+                before.map(|it| it.likeness.mode).filter(|&mode| mode != now.likeness.mode)
+                && step.action == Action::Time
+                && now.likeness.mode == mode | 0o700
+            {
+                // As a task that was killed leaves it.
+                now.set_mode(self.home, step.path, mode, self.giver)?;
             }
             let earlier = before.filter(|_| step.action != Action::Nothing);
             earlier.map(|before| before.give_time(folder.as_fd(), name)).transpose()?;
