@@ -261,20 +261,29 @@ impl<'a> Judge<'a> {
             whole.dedup();
             judgement.peaks.extend(whole.into_iter().copied().cloned());
         }
-        for measure in [Measure::Bytes, Measure::Files] {
-            let highest = known.clone().max_by_key(|&(most, time)| (measure.of(most), time));
+        // What has come since the part's last loss is in no snapshot that is held, so it has a peak of its own.
+        let standing =
+            judgement.losses.iter().filter(|loss| loss.path == *path && loss.hold.since < hold.since);
+        let starts = [None].into_iter().chain(standing.map(|loss| Some(loss.hold.since)).max());
+        for (start, measure) in starts.flat_map(|start| [(start, Measure::Bytes), (start, Measure::Files)]) {
+            let highest = known
+                .clone()
+                .filter(|&(_, time)| Some(time) >= start)
+                .max_by_key(|&(most, time)| (measure.of(most), time));
             let Some((most, time)) = highest.filter(|&(most, _)| measure.of(has) < measure.of(most)) else {
                 continue;
             };
             let peak = Peak { path: path.clone(), most, time, left: has };
-            if judgement.peaks.last() != Some(&peak) {
+            if !judgement.peaks.iter().rev().take_while(|it| it.path == *path).any(|it| *it == peak) {
                 judgement.peaks.push(peak);
             }
             if !self.survey.has_fallen(measure.take(most, has), most) {
                 continue;
             }
             let losses = &mut judgement.losses;
-            if losses.iter().any(|loss| loss.path == *path && measure.comes_near(loss.had, most)) {
+            if losses.iter().any(|loss| {
+                loss.path == *path && Some(loss.hold.since) > start && measure.comes_near(loss.had, most)
+            }) {
                 continue;
             }
             let fullest = self.survey.listed.iter().find(|(listed, _)| *listed >= time);

@@ -43,12 +43,16 @@ impl<'a> OpenFile<'a> {
         // An append may move the last block, so nothing goes unread from the last section on.
         self.unchanged.as_ref().inspect(|unchanged| unchanged.keep_no_more());
         let mut sums = Vec::from_iter(last.unread.is_empty().then(|| last.clone()));
+        sums.iter().for_each(|last| self.waive(last, 1));
         for range in self.ranges_of(sums.first().map_or(last.range.start, |last| last.range.end)..size) {
             let part = Part::summed(self.holes_in(&range), range, 0);
+            self.waive(&part, 3);
             sums.push(Part { checksum: self.sum_again(&part, true)?, ..part });
         }
         let Some(rest) = self.sum_to_end(size)? else { return Ok(None) };
         let (end, mtime) = (rest.range.end, status_of(&self.folder, self.content.file.as_fd())?.mtime());
+        self.waive(&rest, 3);
+        self.reader.pace.pay((end - size) as usize);
         sums.push(rest);
         if !self.all_hold(earlier)? {
             return Ok(None);
@@ -56,6 +60,14 @@ impl<'a> OpenFile<'a> {
         let parts = [earlier, &self.read_all(outbox, last.range.start..end)?].concat();
         let is_whole = parts.iter().map(|part| part.content.size()).sum::<u64>() == end;
         Ok((is_whole && self.all_hold(&sums)?).then_some((parts, mtime)))
+    }
+
+    /// What was just written or read lies in the page cache. Under a limit on reading, a log would grow faster than it is followed.
+    fn waive(&self, Part { range, holes, .. }: &Part, readings: u64) {
+        if self.assurance.is_local {
+            let bytes: u64 = super::between(range, holes).iter().map(|data| data.end - data.start).sum();
+            self.reader.pace.waive(bytes * readings);
+        }
     }
 
     fn all_hold(&self, parts: &[Part]) -> io::Result<bool> {
@@ -76,7 +88,6 @@ impl<'a> OpenFile<'a> {
             }
         };
         self.reader.report.observer.counters().bytes_read.fetch_add(bytes, Relaxed);
-        self.reader.pace.pay(bytes as usize);
         Ok(has_ended.then(|| Part::summed(Vec::new(), start..start + bytes, sum.finalize())))
     }
 }

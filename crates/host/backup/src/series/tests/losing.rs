@@ -353,3 +353,10 @@ fn a_loss_of_a_guest_as_a_whole_ends_when_its_disk_is_back() {
         [1, 0]
     );
 }
+
+#[test]
+fn what_has_come_since_a_loss_is_missed_though_it_goes_slowly() {
+    let (mut host, job) = (Host::at(Level::NEWEST), job("/www"));
+    let nights = [1000, 1, 200, 60, 18].map(|bytes| host.night(&job, &found(&[("/www/a", bytes)])));
+    assert_eq!(nights[3..], [lost("/www", 1), [lost("/www", 1), lost("/www", 3)].concat()]);
+}
