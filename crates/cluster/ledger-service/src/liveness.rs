@@ -125,15 +125,17 @@ impl Liveness {
         }
         let (now, lease) = (self.now, ledger.settings().lease);
         let first = || Deadline { at: now + lease, is_doubted: false };
-        let respite = |role| match role {
-            Role::Reader { snapshot: Some(id) } if ledger.snapshots().get(id).is_none() => {
+        let respite = |role, pinned| match (role, pinned) {
+            // After an erasure it pins a former version, though its snapshot is listed.
+            (Role::Reader { .. }, Some(id)) if ledger.snapshots().get(id).is_none() => {
                 lease * (LEASES_OF_A_LAST_READER - 1)
             }
             _ => Duration::ZERO,
         };
         let open = ledger.writers().filter(|writer| writer.closed.is_none());
         open.filter(|writer| {
-            self.deadlines.entry(writer.id).or_insert_with(first).at + respite(writer.role) < now
+            self.deadlines.entry(writer.id).or_insert_with(first).at + respite(writer.role, writer.parent)
+                < now
         })
         .map(|writer| writer.id)
         .collect()

@@ -148,10 +148,20 @@ impl Pinned {
 /// Pins again after each eviction. If the snapshot has left the trash in between, reading goes on for as long as its
 /// chunks last: each is verified, so that is safe.
 async fn keep_pinned(current: Arc<Mutex<Lease>>, id: SnapshotId) {
+    let version_of = |lease: &Lease| lease.opened().parent.as_ref().map(|it| it.snapshot.record.former_id());
+    let opened = version_of(&current.lock());
     loop {
         let lease = current.lock().clone();
         lease.lost().await;
-        match Lease::read_on(lease.ledger(), id).await {
+        let mut renewed = Lease::read_on(lease.ledger(), id).await;
+        // After an erasure the id means another tree than the one that is being read.
+        if let (Ok(later), Some(former)) = (&renewed, opened)
+            && version_of(later) != opened
+        {
+            let _ = later.close().await;
+            renewed = Lease::read_on(lease.ledger(), former).await;
+        }
+        match renewed {
             Ok(renewed) => {
                 *current.lock() = renewed;
                 lease.ledger().env().step("reader.pinned_again").await;

@@ -1,0 +1,11 @@
+# An erasure unpinned a reader that fell silent
+
+Found by an independent test of the mirror, by a model.
+
+**How it showed.** A mount that was paused for two leases later gave I/O errors for other customers' files.
+
+**Cause.** The longer lease went by the snapshot's id, which is still listed.
+
+**Fix.** It goes by the version that the reader pins.
+
+**Test.** Only the script that showed it, which now passes.
