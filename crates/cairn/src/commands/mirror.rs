@@ -152,11 +152,11 @@ async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result
     } else if report.ok {
         "Filled. Put the new nodes' addresses in the hosts' credentials. Unless this is a rehearsal, take the mirror \
          over with `cairn mirror push URL --take-over`, and set the policy and the mirror's schedule \
-         again. If a revocation warned that this mirror wasn't told, and no push followed, revoke again. Repeat each \
-         `cairn erase` that no complete push to this mirror followed."
+         again. Repeat each revocation and `cairn erase` that this mirror wasn't told of, unless a complete push \
+         followed."
     } else {
         "Backups, restores and pushes work, but nothing is deleted yet. Mend or forget what is damaged, and run `cairn mirror fill` again."
     };
     context.print(&filled, || format!("{}\n{verdict}", check::text(report)))?;
-    check::exit(report).map(|_| Exit::complete_if(filled.ok))
+    check::exit(report).map(|_| Exit::complete_if(filled.ok && filled.has_erased))
 }

@@ -86,10 +86,11 @@ impl<J: Job> Coordinator<J> {
         self.perform_and(step, |node, report| Ok((node, report))).await
     }
 
-    async fn perform_and<S: Step<J>, T>(
+    /// `judge` sees each worker's outcome, and its first error ends the step.
+    pub async fn perform_and<S: Step<J>, T>(
         &mut self,
         step: &S,
-        judge: fn(NodeId, Result<S::Report>) -> Result<T>,
+        judge: impl Fn(NodeId, Result<S::Report>) -> Result<T>,
     ) -> Result<Vec<T>> {
         self.steps_taken += 1;
         let (this, bulk) = (&*self, Bytes::from(wire::encode(step)));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cairn_core::{Level, Result, SnapshotId, Timestamp, ensure, escape};
 use cairn_erase::{Eraser, Report};
-use cairn_ledger::{queries::GetMirroring, team::ListOperators};
+use cairn_ledger::team::ListOperators;
 use cairn_restore::read::SnapshotPath;
 use serde::Serialize;
 
@@ -92,24 +92,27 @@ pub async fn erase(call: &Call, request: &Request) -> Result<Erased> {
         );
     }
     if report.is_outrun {
+        let warning = match report.is_still_saved {
+            true => format!("{host} keeps saving these paths; delete them there, and run this again"),
+            false => format!(
+                "each backup of {host} builds on erased data before this has rewritten it; pause them, and run this again"
+            ),
+        };
+        call.warn(Topic::Erasure, warning);
+    }
+    if let count @ 1.. = report.unfinished_backups.len() {
         call.warn(
             Topic::Erasure,
-            format!("{host} keeps saving these paths; delete them there, and run this again"),
+            format!("{count} backups of {host} left no snapshot, and may go on and save these paths; run this again once they have ended"),
         );
     }
     if !report.changed.is_empty() {
         warn_of_folder_credentials(call, &request.host).await?;
-        if let Some(url) = call.ledger()?.ask(GetMirroring).await?.0.url.filter(|_| !request.dry_run) {
-            call.warn(
-                Topic::Erasure,
-                format!(
-                    "a fill from {} brings the data back, until `cairn mirror push` has left out no snapshot",
-                    escape(url)
-                ),
-            );
-        }
     }
     let mut erased = reply(request, eraser.paths(), report);
+    if !request.dry_run {
+        erased.is_complete &= tell_mirrors(call, eraser.note(false).await?).await?;
+    }
     erased.pending =
         list(call, &request.host).await?.into_iter().find(|pending| pending.paths == erased.paths);
     Ok(erased)
@@ -117,7 +120,47 @@ pub async fn erase(call: &Call, request: &Request) -> Result<Erased> {
 
 pub async fn undo(call: &Call, request: &Request) -> Result<Erased> {
     let eraser = eraser(call, request).await?;
-    Ok(reply(request, eraser.paths(), eraser.undo(request.dry_run).await?))
+    let note = eraser.note(true).await?.filter(|_| !request.dry_run);
+    let mut undone = reply(request, eraser.paths(), eraser.undo(request.dry_run).await?);
+    undone.is_complete &= tell_mirrors(call, note).await?;
+    Ok(undone)
+}
+
+/// Says whether the mirror that `cairn status` shows has the note.
+async fn tell_mirrors(call: &Call, note: Option<Vec<u8>>) -> Result<bool> {
+    let Some(note) = note else { return Ok(true) };
+    let untold = crate::mirrors::tell(call, Some(note)).await?;
+    for mirror in &untold {
+        let (url, reason) = (escape(&mirror.url), escape(&mirror.reason));
+        call.warn(
+            Topic::Erasure,
+            format!("the mirror {url} wasn't told ({reason}). A fill from it takes this back, until it has had a push"),
+        );
+    }
+    Ok(!untold.iter().any(|mirror| mirror.is_watched))
+}
+
+/// Ends a fill with the erasures that came after the mirror's last push. Says whether each is complete.
+pub(crate) async fn repeat_noted(call: &Call, mirror: &cairn_mirror::Mirror) -> Result<bool> {
+    let (admin, notes) = (call.credential()?.admin()?.key, mirror.site.noted_erasures().await?);
+    let mut is_complete = true;
+    for (host, paths, report) in Box::pin(cairn_erase::repeat(&call.cluster()?, admin, &notes)).await? {
+        let (host, paths) = (escape(host), Vec::from_iter(paths.iter().map(ToString::to_string)).join(", "));
+        if let count @ 1.. = report.changed.len() {
+            call.note(
+                Topic::Erasure,
+                format!("erased {paths} from {count} snapshots of {host}, as the old cluster had"),
+            );
+        }
+        for (id, cause) in report.doubts {
+            call.warn(
+                Topic::Erasure,
+                format!("snapshot {id} may still hold some of {paths}: {}", escape(cause.message)),
+            );
+            is_complete = false;
+        }
+    }
+    Ok(is_complete)
 }
 
 /// Takes damaged snapshots back to a version that is whole. The request's paths don't count.
@@ -188,7 +231,7 @@ fn reply(request: &Request, paths: &[SnapshotPath], report: Report) -> Erased {
         views: report.views.iter().map(SnapshotPath::to_json).collect(),
         snapshots,
         bytes_stored_whole: report.bytes_stored_whole,
-        is_complete: report.doubts.is_empty() && !report.is_outrun,
+        is_complete: report.doubts.is_empty() && !report.is_outrun && report.unfinished_backups.is_empty(),
         unfinished: report
             .doubts
             .into_iter()

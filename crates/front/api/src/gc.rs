@@ -58,6 +58,18 @@ pub async fn collect(
     };
     let options = Options { grace: grace.or(purge.then_some(Duration::ZERO)), dry_run, purge };
     let done = cairn_collect::collect(&call.ledger()?, options, show).await?;
+    // An earlier round may have retired the packs that such a node still has.
+    let mut is_thorough = done.is_thorough();
+    if purge && !dry_run {
+        for node in call.ledger()?.refresh_map().await?.storage_nodes().filter(|node| !node.up) {
+            let name = escape(&node.spec.name);
+            call.inform(
+                Topic::CollectionHindered,
+                format!("node {name} may still have purged data; purge again once it is back"),
+            );
+            is_thorough = false;
+        }
+    }
     Ok(Collected {
         dry_run,
         epoch: done.epoch,
@@ -72,6 +84,6 @@ pub async fn collect(
         trees_marked: done.trees_marked,
         references_marked: done.references_marked,
         backups_evicted: done.backups_evicted,
-        is_complete: !purge || dry_run || done.is_thorough(),
+        is_complete: !purge || dry_run || is_thorough && done.nodes_unswept == 0,
     })
 }

@@ -68,6 +68,9 @@ pub struct Scheduled {
 pub struct Filled {
     /// The fill has ended. Otherwise nothing is deleted until it has been run again.
     pub ok: bool,
+    /// False if an erasure that came after the last push couldn't be repeated in full.
+    #[serde(skip)]
+    pub has_erased: bool,
     /// The mirror's protections that the cluster lacks, in words.
     pub missed: BTreeSet<String>,
     pub over_quota: Vec<String>,
@@ -215,12 +218,23 @@ async fn fill_and_check(
              with `cairn host set {host} --quota`, until collection has freed what it no longer needs"
         ));
     }
+    let mut has_erased = true;
     if report.ok || report.has_damage {
         cairn_mirror::note_checked(cluster).await?;
+        has_erased = crate::erase::repeat_noted(call, mirror).await?;
     }
     let ok = report.ok && missed.is_empty();
     if ok {
         cluster.ledger.submit(Command::EndRecovery).await?;
     }
-    Ok(Filled { ok, missed, over_quota, forgotten, bytes_copied: bytes, damaged_packs, check: report })
+    Ok(Filled {
+        ok,
+        has_erased,
+        missed,
+        over_quota,
+        forgotten,
+        bytes_copied: bytes,
+        damaged_packs,
+        check: report,
+    })
 }

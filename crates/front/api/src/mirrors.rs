@@ -123,6 +123,20 @@ pub(crate) async fn pass_on_revocation(call: &Call) -> bool {
     })
 }
 
+/// Leaves the note of an `erasure` in each mirror, or else one of who has been revoked.
+pub(crate) async fn tell(call: &Call, erasure: Option<Vec<u8>>) -> Result<Vec<Untold>> {
+    let ledger = call.ledger()?;
+    let lent = call.credential()?.admin().ok().and_then(|_| RealBuckets.own_access().ok()?);
+    match tell_mirrors(&ledger, lent, erasure).await {
+        Ok(untold) => Ok(untold),
+        // The cluster may have no mirror.
+        Err(cause) => {
+            let url = ledger.ask(GetMirroring).await?.0.url;
+            Ok(Vec::from_iter(url.map(|url| Untold { url, is_watched: true, reason: cause.message })))
+        }
+    }
+}
+
 async fn tell_of_revocation(call: &Call) -> Result<bool> {
     let ledger = call.ledger()?;
     let is_halted = ledger.ask(cairn_ledger::messages::GetStatus).await?.summary.halted;
@@ -133,15 +147,7 @@ async fn tell_of_revocation(call: &Call) -> Result<bool> {
              again once `cairn recover` has ended",
         );
     }
-    let lent = call.credential()?.admin().ok().and_then(|_| RealBuckets.own_access().ok()?);
-    let untold = match tell_mirrors(&ledger, lent).await {
-        Ok(untold) => untold,
-        // The cluster may have no mirror.
-        Err(cause) => {
-            let url = ledger.ask(GetMirroring).await?.0.url;
-            Vec::from_iter(url.map(|url| Untold { url, is_watched: true, reason: cause.message }))
-        }
-    };
+    let untold = tell(call, None).await?;
     for Untold { url, reason, .. } in &untold {
         call.warn(Topic::RevocationMayBeLost, format!("the mirror {} wasn't told ({}). A cluster that is filled from it would let the credential in, until \
              the admin runs `cairn mirror push`",

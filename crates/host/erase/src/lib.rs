@@ -6,11 +6,14 @@
 
 mod history;
 mod layers;
+mod namesakes;
+mod notes;
 mod output;
 mod record;
 mod rewrite;
 mod scan;
 mod survey;
+mod twins;
 mod undo;
 mod versions;
 
@@ -20,13 +23,16 @@ use std::{
 };
 
 use cairn_client::{ChunkReader, Cluster};
-use cairn_core::{Error, ErrorKind, Result, SnapshotId, Timestamp, ensure, error};
+use cairn_core::{Error, ErrorKind, Result, SnapshotId, Timestamp, WriterId, ensure, error};
 use cairn_format::{keys::Key, series::Totals};
 use cairn_ledger::{Lease, Role, queries::GetPosition, versions::ListOpenBackups};
 use cairn_restore::read::SnapshotPath;
 use tokio::time::sleep;
 
-pub use self::undo::{Pending, mend, pending};
+pub use self::{
+    notes::repeat,
+    undo::{Pending, mend, pending},
+};
 use self::{output::Output, rewrite::Rewriter, survey::Survey, versions::Version};
 
 /// A host that still saves the paths, and never rests, would otherwise keep an erasure going for ever.
@@ -42,6 +48,8 @@ pub struct Eraser {
     host: String,
     /// In order. None lies inside another.
     paths: Vec<SnapshotPath>,
+    /// The snapshots that may change, if not all.
+    only: Option<BTreeSet<SnapshotId>>,
 }
 
 #[derive(Default)]
@@ -59,6 +67,10 @@ pub struct Report {
     pub shared: BTreeMap<SnapshotPath, BTreeSet<SnapshotPath>>,
     /// Whether backups were still adding to the data when the erasure gave up waiting for them.
     pub is_outrun: bool,
+    /// Whether the last of their snapshots had one of the paths, and not just patches on its data.
+    pub is_still_saved: bool,
+    /// The backups that were waited for, and have left no snapshot. One that was only silent may yet begin again.
+    pub unfinished_backups: BTreeSet<WriterId>,
 }
 
 impl Report {
@@ -106,7 +118,7 @@ impl Eraser {
             Invalid,
             "/ can't be erased; to erase all of a host's snapshots, use `cairn host remove`"
         );
-        Ok(Self { cluster, admin, host, paths: versions::outermost(paths) })
+        Ok(Self { cluster, admin, host, paths: versions::outermost(paths), only: None })
     }
 
     pub fn paths(&self) -> &[SnapshotPath] {
@@ -128,22 +140,23 @@ impl Eraser {
                     Ok(has_changed) => break has_changed,
                 }
             };
-            if dry_run || waits > 0 && !has_changed {
+            if dry_run || self.only.is_some() || waits > 0 && !has_changed {
                 break;
             }
             if waits == MOST_WAITS {
                 progress.report.is_outrun = true;
                 break;
             }
-            self.await_backups(&on_wait).await?;
+            progress.report.unfinished_backups.extend(self.await_backups(&on_wait).await?);
         }
         Ok(progress.report)
     }
 
     /// A backup that began before the commit builds on its parent as that was, so its snapshot needs a pass too.
-    async fn await_backups(&self, on_wait: impl Fn(usize)) -> Result<()> {
+    async fn await_backups(&self, on_wait: impl Fn(usize)) -> Result<Vec<WriterId>> {
         let running = || self.cluster.ledger.ask(ListOpenBackups(self.host.clone()));
-        let mut awaited = running().await?;
+        let all = running().await?;
+        let mut awaited = all.clone();
         if !awaited.is_empty() {
             on_wait(awaited.len());
             self.cluster.env.step("erase.waiting").await;
@@ -153,14 +166,18 @@ impl Eraser {
             let now = running().await?;
             awaited.retain(|writer| now.contains(writer));
         }
-        Ok(())
+        Ok(all)
     }
 
     /// Says whether it has changed any snapshot.
     async fn pass(&self, dry_run: bool, progress: &mut Progress) -> Result<bool> {
         let (ledger, is_first) = (&self.cluster.ledger, progress.settled.is_empty());
         let (versions, unreadable) = versions::list(ledger, &self.admin, &self.host).await?;
+        // A snapshot that a collection took while it was being read holds nothing.
+        let kept = BTreeSet::from_iter(versions.iter().map(|version| version.kept.snapshot.lasting_id()));
+        progress.report.doubts.retain(|id, _| kept.contains(id));
         progress.report.doubts.extend(unreadable);
+        versions.iter().for_each(|it| _ = progress.report.unfinished_backups.remove(&it.record().writer));
         let is_due =
             |version: &&Version| !version.is_former() && !progress.settled.contains(&version.digest());
         let mut due = Vec::from_iter(versions.iter().filter(is_due));
@@ -175,11 +192,12 @@ impl Eraser {
         let mut survey = Survey::take(&reader, &versions, &self.paths).await?;
         survey.erased.extend(&progress.erased);
         progress.erased.clone_from(&survey.erased);
-        if is_first {
+        if is_first && self.only.is_none() {
             self.check_each_is_known(&versions, &survey)?;
         }
         progress.report.pointers.extend(survey.pointers.iter().cloned());
         self.cluster.env.step("erase.surveyed").await;
+        progress.report.is_still_saved = due.iter().any(|version| !survey.found_in(version).is_empty());
         let mut has_changed = false;
         for same_key in versions::by_key(due) {
             let mut output = Output::new(self, same_key[0].keys, dry_run, false);
@@ -193,8 +211,12 @@ impl Eraser {
     fn check_each_is_known(&self, versions: &[Version], survey: &Survey) -> Result<()> {
         for (path, stored) in self.paths.iter().zip(self.stored_paths()) {
             let mut erasures = versions.iter().filter_map(|version| version.private.erasure.as_ref());
+            let mut places =
+                versions.iter().flat_map(|version| version.places_of(std::slice::from_ref(path)));
             ensure!(
-                survey.may_have(path) || erasures.any(|erasure| erasure.paths.contains(&stored)),
+                survey.may_have(path)
+                    || places.any(|place| survey.may_have(&place))
+                    || erasures.any(|erasure| erasure.paths.contains(&stored)),
                 NoSuchPath,
                 "no snapshot of {} has {path}; `cairn find` and `cairn ls` show the paths that were saved",
                 cairn_core::escape(&self.host)
@@ -218,12 +240,19 @@ impl Eraser {
             let places = version.places_of(&self.paths);
             progress.report.note_views(version, &places, &self.paths, survey);
             let (root, doubt) = rewriter.root(version.details.root, &places, output).await?;
+            let mut doubt = doubt.or_else(|| twins::renamed_guest(version, &survey.guests, &places));
+            for (erased, _) in survey.found_in(version) {
+                if doubt.is_none() && !version.views().any(|(view, _)| view.contains(erased)) {
+                    doubt = twins::named_view(reader, version, erased, &places).await?;
+                }
+            }
             progress.report.doubts.remove(&version.id());
             progress
                 .report
                 .doubts
                 .extend(survey.doubt_of(version).or(doubt).map(|doubt| (version.id(), doubt)));
-            match record::without(version, root, self, &places, survey.found_in(version)) {
+            let is_hidden = survey.hidden.contains(&version.id());
+            match record::without(version, root, self, &places, survey.found_in(version), is_hidden) {
                 Some(content) => output.add(version, version.id(), content, progress).await?,
                 None => _ = progress.settled.insert(version.digest()),
             }

@@ -11,16 +11,17 @@ use cairn_restore::read::SnapshotPath;
 use crate::{
     Eraser,
     scan::sum,
-    versions::{Content, Version},
+    versions::{Content, Version, stored},
 };
 
-/// `None` if nothing changes. `found` has each of the `places` that the snapshot had.
+/// `None` if nothing changes, unless it `must_record` the erasure. `found` has each of the `places` that the snapshot had.
 pub fn without(
     version: &Version,
     root: ChunkRef,
     eraser: &Eraser,
     places: &[SnapshotPath],
     found: &[(SnapshotPath, Totals)],
+    must_record: bool,
 ) -> Option<Content> {
     let is_erased =
         |path: &[u8]| SnapshotPath::parse(path).is_ok_and(|path| places.iter().any(|it| it.contains(&path)));
@@ -45,7 +46,7 @@ pub fn without(
         }
         surroundings.views.retain(|view| view.path != view.origin);
         if let Some(coverage) = &mut surroundings.coverage {
-            let stored = eraser.stored_paths();
+            let stored = [eraser.stored_paths(), stored(places)].concat();
             coverage.gaps.retain(|gap| !is_erased(gap) || stored.contains(gap));
             // The snapshot no longer says what was there, so `restore --delete` must leave it alone.
             for gap in found.iter().map(|(path, _)| [b"/", path.relative()].concat()) {
@@ -70,7 +71,7 @@ pub fn without(
         let left = less_below(b"/", Totals { files: details.files, bytes: details.bytes });
         (details.root, details.files, details.bytes) = (root, left.files, left.bytes);
     }
-    if content == version.content {
+    if content == version.content && !must_record {
         return None;
     }
     content.private.erasure =

@@ -3,20 +3,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_backup::similar_names::without_digits;
 use cairn_client::ChunkReader;
-use cairn_core::{ChunkId, Error, Result, SnapshotId};
+use cairn_core::{ChunkId, Error, Result, SnapshotId, SourceId};
 use cairn_format::{
     chunk::{Chunk, ChunkKind, ChunkRef},
     series::Totals,
-    tree::{Entry, Kind, Region},
+    tree::{Entry, Kind},
 };
-use cairn_restore::read::{SnapshotPath, Tree};
+use cairn_restore::read::SnapshotPath;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
+    history::History,
+    namesakes::Namesakes,
     scan::Scan,
-    versions::{Version, by_key, part_in},
+    twins,
+    versions::{Version, by_key, part_in, stored},
 };
 
 /// The starts of the ids of data chunks. A false match only stores a region whole that needn't have been.
@@ -26,39 +28,21 @@ pub type Chunks = FxHashSet<u64>;
 pub struct Survey {
     /// No patch may go on resting on one of these.
     pub erased: Chunks,
-    /// The erased folders' listings that name an inode which no other folder has.
+    /// The erased folders' listings with an entry that no other folder is likely to have.
     pub listings: FxHashSet<ChunkId>,
     pub pointers: BTreeSet<(SnapshotPath, Vec<u8>)>,
+    /// See [`twins::guests_at`].
+    pub guests: BTreeSet<SourceId>,
+    /// The snapshots that lack one of the paths only by an erasure of other paths, which could still be undone.
+    pub hidden: BTreeSet<SnapshotId>,
     found: BTreeMap<SnapshotId, Vec<(SnapshotPath, Totals)>>,
     /// The paths that some record has, or may have below a listing that can't be read.
     known: BTreeSet<SnapshotPath>,
     doubts: BTreeMap<SnapshotId, Error>,
 }
 
-/// The chunks of the files beside a path whose names differ from its name only in their digits, such as other customers' dumps.
-#[derive(Default)]
-struct Namesakes {
-    /// Those that hold nothing but the files' own content: whole chunks, and patches, on which later ones may rest.
-    own: Chunks,
-    bases: Chunks,
-}
-
-fn data_in(chunks: impl IntoIterator<Item = ChunkRef>) -> impl Iterator<Item = u64> {
+pub fn data_in(chunks: impl IntoIterator<Item = ChunkRef>) -> impl Iterator<Item = u64> {
     chunks.into_iter().filter(|chunk| chunk.kind == ChunkKind::Data).map(|chunk| chunk.id.prefix())
-}
-
-impl Namesakes {
-    fn add(&mut self, node: &Chunk) -> Result<()> {
-        let regions = Region::beside_patches(node)?;
-        if regions.is_empty() {
-            self.own.extend(data_in(node.children.iter().copied()));
-        }
-        for region in regions {
-            self.own.extend(data_in(region.chunk));
-            self.bases.extend(data_in(region.patch.iter().flat_map(|patch| patch.bases.iter().copied())));
-        }
-        Ok(())
-    }
 }
 
 impl Survey {
@@ -72,14 +56,26 @@ impl Survey {
                     .into_iter()
                     .for_each(|place| by_place.entry(place).or_default().push(version));
             }
-            let mut scans = [true, false].map(|counts| Scan::new(reader, same_key[0].keys, counts));
+            let [mut inside, mut beside] =
+                [true, false].map(|counts| Scan::new(reader, same_key[0].keys, counts));
             for (place, versions) in by_place {
-                survey.add(reader, &versions, &place, &mut scans, &mut namesakes).await?;
+                survey.add(reader, &versions, &place, &mut inside).await?;
+                let roots = versions.iter().map(|version| version.details.root).collect();
+                namesakes.search(&mut beside, roots, &place).await?;
             }
         }
-        // A backup patches a new file against its namesake. If no snapshot that is left shows whose a base was, it may have
-        // come from a version of the erased file that has expired.
-        survey.erased.extend(namesakes.bases.difference(&namesakes.own));
+        survey.erased.extend(namesakes.unclaimed_bases());
+        survey.guests = twins::guests_at(paths, versions);
+        let (history, wanted) = (History::recorded(versions), stored(paths));
+        for version in versions {
+            let erasures = history.erasures_of(version);
+            let mut formers = erasures.iter().filter_map(|(_, former)| *former);
+            if erasures.iter().all(|(paths, _)| *paths != wanted)
+                && formers.any(|it| !survey.found_in(it).is_empty())
+            {
+                survey.hidden.insert(version.id());
+            }
+        }
         Ok(survey)
     }
 
@@ -101,22 +97,20 @@ impl Survey {
         reader: &ChunkReader,
         versions: &[&Version],
         path: &SnapshotPath,
-        [inside, beside]: &mut [Scan; 2],
-        namesakes: &mut Namesakes,
+        inside: &mut Scan,
     ) -> Result<()> {
-        let (keys, name) = (versions[0].keys, path.components().last().unwrap_or_default());
+        let name = path.components().last().unwrap_or_default();
         // The path's entry, by the folder that it is in.
         let mut entries = FxHashMap::<_, Result<Option<Entry>>>::default();
         let mut listings = FxHashMap::default();
         for version in versions {
-            let tree =
-                Tree { env: reader.env().clone(), reader: reader.clone(), keys, root: version.details.root };
+            let tree = version.tree(reader);
             let entry = match tree.kind_at(&path.parent()).await {
                 Ok(Some(Kind::Directory(folder))) => {
                     if let Some(known) = entries.get(&folder.id) {
                         known.clone()
                     } else {
-                        let entry = self.search(folder, name, [inside, beside], namesakes).await?;
+                        let entry = self.search(folder, name, inside).await?;
                         entries.entry(folder.id).or_insert(entry).clone()
                     }
                 }
@@ -148,7 +142,8 @@ impl Survey {
         for (top, version) in listings {
             let mounts = version.mounts_below(path);
             let is_own = |entry: &Entry| {
-                entry.stamp.is_some()
+                // A share gives no stamps.
+                (entry.stamp.is_some() || inside.totals_of(entry).bytes > 0)
                     && entry.hard_link.is_none()
                     && !mounts.contains(&path.join(&entry.name))
             };
@@ -159,13 +154,12 @@ impl Survey {
         Ok(())
     }
 
-    /// Takes in the chunks of `name` and of its namesakes, and returns its entry. The inner error is the folder's.
+    /// Takes in the chunks of `name`, and returns its entry. The inner error is the folder's.
     async fn search(
         &mut self,
         folder: ChunkRef,
         name: &[u8],
-        [inside, beside]: [&mut Scan; 2],
-        namesakes: &mut Namesakes,
+        inside: &mut Scan,
     ) -> Result<Result<Option<Entry>>> {
         let listing = match inside.list(folder).await? {
             Ok(listing) => listing,
@@ -180,11 +174,6 @@ impl Survey {
             Ok(false)
         };
         inside.visit(trees, gather).await?;
-        let is_namesake =
-            |entry: &&Entry| entry.name != name && without_digits(&entry.name).eq(without_digits(name));
-        let others =
-            listing.entries.iter().filter(is_namesake).filter_map(|entry| entry.kind.extent()?.node());
-        beside.visit(others.collect(), |node| namesakes.add(node).map(|()| false)).await?;
         Ok(Ok(listing.entries.into_iter().find(|entry| entry.name == name)))
     }
 

@@ -3,6 +3,7 @@
 use std::{cell::LazyCell, collections::BTreeMap};
 
 use cairn_backup::lists_all_mounts;
+use cairn_client::ChunkReader;
 use cairn_core::{Error, Result, SnapshotId, ensure};
 use cairn_format::{
     keys::{HostKeys, Key},
@@ -13,7 +14,7 @@ use cairn_ledger::{
     LedgerClient, Snapshot,
     versions::{ListVersions, SnapshotVersion},
 };
-use cairn_restore::read::SnapshotPath;
+use cairn_restore::read::{SnapshotPath, Tree};
 
 /// What a record says.
 #[derive(Clone, PartialEq)]
@@ -75,8 +76,15 @@ impl Version {
     /// What was merely mounted below a path may be everybody's, such as a `/usr` that is in every jail. If the backup didn't
     /// save it under its own name, the record takes its oldest mount for the origin of all others. So those views stay.
     pub fn places_of(&self, paths: &[SnapshotPath]) -> Vec<SnapshotPath> {
-        let (mut places, knows_all_mounts) = (paths.to_vec(), self.coverage().is_some_and(lists_all_mounts));
-        for path in paths {
+        // Readers follow a symlink that the backup was given by name.
+        let parse = |path: &[u8]| SnapshotPath::parse(path).ok();
+        let links = self.private.surroundings.iter().flat_map(|surroundings| &surroundings.links);
+        let links = Vec::from_iter(links.filter_map(|link| parse(&link.named).zip(parse(&link.real))));
+        let behind =
+            |path: &SnapshotPath| Some(path.parent().behind(&links)?.join(path.components().last()?));
+        let paths = Vec::from_iter(paths.iter().cloned().chain(paths.iter().filter_map(behind)));
+        let (mut places, knows_all_mounts) = (paths.clone(), self.coverage().is_some_and(lists_all_mounts));
+        for path in &paths {
             let mounts = LazyCell::new(|| self.mounts_below(path));
             for (view, origin) in self.views() {
                 let may_be_shared = *path != origin
@@ -87,6 +95,15 @@ impl Version {
             }
         }
         outermost(places)
+    }
+
+    /// The paths that the backup was given.
+    pub fn named_paths(&self) -> impl Iterator<Item = SnapshotPath> {
+        self.details.paths.iter().filter_map(|path| SnapshotPath::parse(path).ok())
+    }
+
+    pub fn tree(&self, reader: &ChunkReader) -> Tree {
+        Tree { env: reader.env().clone(), reader: reader.clone(), keys: self.keys, root: self.details.root }
     }
 
     fn coverage(&self) -> Option<&Coverage> {

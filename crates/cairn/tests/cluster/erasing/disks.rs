@@ -39,6 +39,12 @@ fn a_disk_that_was_saved_over_an_erased_one_keeps_none_of_its_blocks() -> Result
     assert_eq!(apart["disks"][0]["read_whole"], "no_parent");
     let erased = admin.run(&["erase", "--json", "--host=web", "--yes", "--path=/guest/1"])?.json()?;
     assert_eq!(erased["bytes_stored_whole"], 32_768, "{erased} {next}");
+    assert!(
+        erased["unfinished"][0]["reason"]
+            .as_str()
+            .is_some_and(|why| why.starts_with("/guest/2 is in the series")),
+        "{erased}"
+    );
     expect_gone(admin, &chunks)?;
     image.sh("qemu-img convert disk raw")?;
     let dumped = host.command(&["dump", next["snapshot"].as_str().unwrap(), "/guest/2/vda.raw"]).output()?;

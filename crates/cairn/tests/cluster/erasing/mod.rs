@@ -1,6 +1,7 @@
 //! `cairn erase`.
 
 mod disks;
+mod other_names;
 mod site;
 mod successors;
 mod views;
@@ -10,7 +11,7 @@ use std::fs;
 use anyhow::Result;
 use cairn_lab::{
     fleet::{noise, write},
-    harness::{ClusterSpec, Process},
+    harness::{Client, ClusterSpec, Process, Signal, wait_for},
     manifest::Manifest,
 };
 
@@ -230,5 +231,24 @@ fn a_running_backups_patches_are_found_after_a_purge_and_later_ones_use_no_erase
     fs::write(&video, [b"edited", &noise(1, 600_000)[6..]].concat())?;
     site.back_up()?;
     assert_eq!(site.count_with_acme(&admin, &[])?, 0);
+    Ok(())
+}
+
+#[test]
+fn an_evicted_restore_pins_the_version_that_it_opened() -> Result<()> {
+    let mut site = Site::start(ClusterSpec::nodes(1).lease("4s"))?;
+    let (id, target, hooks) = (site.back_up()?, site.cluster.path("target"), site.cluster.hooks());
+    ["reader.located", "reader.pinned_again"].iter().try_for_each(|step| hooks.arm(step))?;
+    let restore = Process::start(&mut site.host.command(&["restore", &id, text(&target)]))?;
+    hooks.reached("reader.located")?;
+    let evictions = || site.cluster.log().matches("evicting a silent writer").count();
+    let before = evictions();
+    restore.signal(Signal::STOP);
+    wait_for("its eviction", || Ok((evictions() > before).then_some(())))?;
+    let admin = Client { hooks: None, ..site.admin.clone() };
+    site.start_erasing(&admin, &["--yes"])?.wait()?.ok()?;
+    restore.signal(Signal::CONT);
+    hooks.reached("reader.pinned_again")?;
+    assert_eq!(admin.run(&["gc", "--purge", "--json"])?.json()?["snapshots_pinned"], 1);
     Ok(())
 }

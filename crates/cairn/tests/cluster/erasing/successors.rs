@@ -5,7 +5,7 @@ use std::fs;
 use anyhow::Result;
 use cairn_lab::harness::{ClusterSpec, wait_for};
 
-use super::site::{Site, expect_gone, planted_chunks};
+use super::site::{Site, expect_gone, index, planted_chunks};
 use crate::{
     mirror::{in_folder, listed, push, successors::made_for},
     recovery::{await_plan, lose_ledger},
@@ -47,19 +47,22 @@ fn the_mirror_hides_it_at_the_next_push_and_drops_it_after_the_delay_and_the_hol
 }
 
 #[test]
-fn a_mirror_that_would_bring_it_back_is_named_and_a_schedule_pushes_at_once() -> Result<()> {
+fn a_mirror_that_cannot_be_told_is_named_and_a_schedule_pushes_at_once() -> Result<()> {
     let mut site = Site::start(ClusterSpec::nodes(1))?;
     let (admin, (_, url)) = (site.admin.clone(), in_folder(&site.cluster));
     site.back_up()?;
     push(&admin, &url, &[])?;
-    let warning = site.erase(&["--yes"])?.ok()?.stderr;
+    let (folder, away) = (site.cluster.path("mirror"), site.cluster.path("away"));
+    fs::rename(&folder, &away)?;
+    let untold = site.erase(&["--yes"])?;
+    fs::rename(&away, &folder)?;
     let count = push(&admin, &url, &[])?["snapshots"].as_u64();
     site.erase(&["--undo"])?.ok()?;
     push(&admin, &url, &[])?;
     admin.run(&["mirror", "schedule", &url])?.ok()?;
     site.erase(&["--yes"])?.ok()?;
     wait_for("a push", || Ok((site.count_with_acme(&admin, &["--mirror", &url])? == 0).then_some(())))?;
-    assert!(warning.contains(&format!("a fill from {url} brings the data back")), "{warning}");
+    assert!(untold.code == Some(3) && untold.stderr.contains(&url), "{untold:?}");
     assert_eq!(count, Some(1));
     Ok(())
 }
@@ -96,7 +99,15 @@ fn an_undo_that_was_never_committed_can_be_mended_after_a_recovery_has_found_it(
     site.cluster.kill(2)?;
     drop(undoing);
     site.cluster.hooks().release("erase.records_stored")?;
-    expect_gone(&admin, &chunks)?;
+    let is_down = |node: &serde_json::Value| node["state"] == "down";
+    admin.wait_for_status("the node's absence", |status| {
+        status["nodes"].as_array().is_some_and(|all| all.iter().any(is_down))
+    })?;
+    wait_for("a purge of all but that node", || {
+        assert_eq!(admin.run(&["gc", "--purge"])?.code, Some(3));
+        Ok(index(&admin)?.is_disjoint(&chunks).then_some(()))
+    })?;
+    admin.run(&["check", "--read-data"])?.ok()?;
     lose_ledger(&mut site.cluster, 0..3)?;
     await_plan(&admin, 0)?;
     let recovered = admin.run(&["recover", "--yes"])?;
@@ -136,5 +147,36 @@ fn two_erasures_between_two_pushes_can_be_undone_after_a_fill() -> Result<()> {
         }
         assert_eq!(site.count_with_acme(filled.admin(), &[])?, 1);
     }
+    Ok(())
+}
+
+#[test]
+fn a_fill_repeats_an_erasure_that_no_push_followed_unless_it_was_undone() -> Result<()> {
+    let mut site = Site::start(ClusterSpec::nodes(1))?;
+    let (admin, (folder, url)) = (site.admin.clone(), in_folder(&site.cluster));
+    site.back_up()?;
+    push(&admin, &url, &[])?;
+    for (deed, with_acme) in [("--yes", 0), ("--undo", 1)] {
+        site.erase(&[deed])?.ok()?;
+        let filled = made_for(&url, &admin)?;
+        filled.admin().run(&["mirror", "fill", &url])?.ok()?;
+        assert_eq!(site.count_with_acme(filled.admin(), &[])?, with_acme);
+    }
+    push(&admin, &url, &[])?;
+    assert_eq!(fs::read_dir(folder.join("erased"))?.count(), 0);
+    Ok(())
+}
+
+#[test]
+fn a_purge_that_mends_the_mirror_sends_no_erased_chunk() -> Result<()> {
+    let mut site = Site::start(ClusterSpec::nodes(1))?;
+    let (admin, (folder, url)) = (site.admin.clone(), in_folder(&site.cluster));
+    site.back_up()?;
+    let chunks = planted_chunks(&admin)?;
+    push(&admin, &url, &[])?;
+    site.erase(&["--yes"])?.ok()?;
+    fs::remove_dir_all(folder.join("packs"))?;
+    push(&admin, &url, &["--purge", "--delay", "0s"])?;
+    assert_eq!((site.count_in_mirror(&chunks)?, site.count_with_acme(&admin, &["--mirror", &url])?), (0, 0));
     Ok(())
 }

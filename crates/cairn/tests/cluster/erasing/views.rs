@@ -91,3 +91,26 @@ fn a_view_that_the_record_lacks_is_named() -> Result<()> {
     site.erase(&["--yes", "--path", text(&jail)])?.ok()?;
     expect_gone(&site.admin, &chunks)
 }
+
+#[test]
+fn a_second_run_keeps_the_gap_that_a_view_has_left() -> Result<()> {
+    let site = Site::start(ClusterSpec::nodes(1))?;
+    let Some(_) = back_up_with(&site, "mkdir jail; mount --bind acme jail", "")? else { return Ok(()) };
+    let path = site.homes.join("acme/www");
+    for changed in [1, 0] {
+        let erased = site.admin.json(&["erase", "--host=web", "--yes", "--path", text(&path)])?;
+        assert_eq!(erased["snapshots"].as_array().map(Vec::len), Some(changed));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_view_that_was_named_as_a_path_is_named_though_its_listing_differs() -> Result<()> {
+    let site = Site::start(ClusterSpec::nodes(1))?;
+    let jail = site.cluster.path("jail");
+    let mounts = "mkdir ../jail ../empty; mount --bind acme ../jail; mount --bind ../empty ../jail/www";
+    let Some(_) = back_up_with(&site, mounts, text(&jail))? else { return Ok(()) };
+    let erased = site.erase(&["--yes"])?;
+    assert!(erased.code == Some(3) && erased.stdout.contains(text(&jail)), "{erased:?}");
+    Ok(())
+}

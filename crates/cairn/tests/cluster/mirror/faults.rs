@@ -316,3 +316,21 @@ fn a_push_counts_for_the_scheduled_mirror_only_if_its_keys_lead_to_that_place() 
     assert_eq!([near, far].map(|s3| files_in(&s3.folder().join("revoked")).len()), [1, 1]);
     Ok(())
 }
+
+#[test]
+fn neither_an_old_note_nor_a_gateways_404_passes_for_a_lock() -> Result<()> {
+    let s3 = S3::start()?;
+    let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
+    let (admin, host) = (cluster.admin(), cluster.host("web")?);
+    s3.front.forbids_removal.store(true, Relaxed);
+    for (night, days) in [(1, 30), (2, 1), (3, 30)] {
+        *s3.front.lock_days.lock() = Some(days);
+        s3.front.loses_locking.store(true, Relaxed);
+        host.snapshot(&source(&cluster, night, 1)?)?;
+        let until = push(admin, URL, &[])?["locked_until"].as_str().unwrap().to_owned();
+        let locks = s3.front.locks.lock();
+        let locked = locks.iter().filter(|(key, end)| key.contains("/packs/") && **end >= until);
+        assert_eq!(locked.count(), files_in(&s3.folder().join("packs")).len());
+    }
+    Ok(())
+}

@@ -62,6 +62,8 @@ pub struct Front {
     modes: Mutex<BTreeMap<String, String>>,
     pub forbids_locking: AtomicBool,
     pub hides_lock: AtomicBool,
+    /// The next request to extend a lock gets a gateway's 404.
+    pub loses_locking: AtomicBool,
     pub lists_nothing: AtomicBool,
     pub forbids_removal: AtomicBool,
     /// As Amazon does, the refusal repeats the request.
@@ -170,6 +172,9 @@ impl Front {
             return reply(format!(
                 "<Retention><Mode>{mode}</Mode><RetainUntilDate>{present}</RetainUntilDate></Retention>"
             ));
+        }
+        if path.contains("/packs/") && self.loses_locking.swap(false, Relaxed) {
+            return Response::builder().status(404).body("no route".to_owned().into()).unwrap();
         }
         let body = String::from_utf8_lossy(&body);
         let until = body.split(['<', '>']).skip_while(|&part| part != "RetainUntilDate").nth(1).unwrap();

@@ -477,3 +477,38 @@ fn a_fill_can_be_cancelled_before_and_after_it_copies_the_packs() -> Result<()> 
     admin.run(&["mirror", "fill", &url])?.ok()?;
     admin.add_host("web")?.expect_restores(&snapshot, &files)
 }
+
+#[test]
+fn a_fill_reports_a_rotten_pack_and_ends_after_the_clusters_own_push() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (folder, url)) = (cluster.admin(), in_folder(&cluster));
+    let damaged = cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    push(admin, &url, &[])?;
+    for pack in files_in(&folder.join("packs")) {
+        let mut bytes = fs::read(&pack)?;
+        bytes[0] ^= 1;
+        fs::remove_file(&pack).and_then(|()| fs::write(&pack, bytes))?;
+    }
+    let new = made_for(&url, admin)?;
+    assert_eq!(new.admin().run(&["mirror", "fill", &url])?.code, Some(1));
+    let later = new.host("db")?.snapshot(&source(&cluster, 2, 1)?)?;
+    assert!(push(new.admin(), &url, &["--take-over"])?["objects_mended"].as_u64() > Some(0));
+    new.admin().run(&["forget", &damaged, &later])?.ok()?;
+    new.admin().run(&["mirror", "fill", &url])?.ok().map(drop)
+}
+
+#[test]
+fn a_host_that_is_removed_just_before_the_fill_leaves_no_keys_to_its_names_next_holder() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url)) = (cluster.admin(), in_folder(&cluster));
+    cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    push(admin, &url, &[])?;
+    let new = made_for(&url, admin)?;
+    admin.run(&["host", "remove", "web", "--yes"])?.ok()?;
+    push(admin, &url, &[])?;
+    new.admin().run(&["mirror", "fill", &url])?.ok()?;
+    let next = new.host("web")?;
+    push(new.admin(), &url, &["--take-over"])?;
+    assert!(listed(&next, &url)?.is_empty());
+    Ok(())
+}

@@ -88,8 +88,8 @@ impl Locks {
         );
         let (status, refusal) = self.send(Method::PUT, path, body).await?;
         // An object that was removed is a delete marker, which allows no such method.
-        let is_done =
-            status.is_success() || matches!(status, StatusCode::NOT_FOUND | StatusCode::METHOD_NOT_ALLOWED);
+        let is_done = status.is_success()
+            || matches!(element(&refusal, "Code"), Some("NoSuchKey" | "NoSuchVersion" | "MethodNotAllowed"));
         Ok((!is_done).then(|| format!("{status} {}", self.errors.without_secrets(&refusal))))
     }
 
@@ -108,7 +108,9 @@ impl Locks {
         let (head, body) = self.client.execute(request).await.map_err(|cause| failed(&cause))?.into_parts();
         let body = String::from_utf8_lossy(&body.bytes().await.map_err(|cause| failed(&cause))?).into_owned();
         let may_pass = head.status.is_server_error() && head.status != StatusCode::NOT_IMPLEMENTED;
-        if may_pass || head.status == StatusCode::TOO_MANY_REQUESTS {
+        // A gateway says that too, while it has no way to the server.
+        let is_gateways = head.status == StatusCode::NOT_FOUND && element(&body, "Code").is_none();
+        if may_pass || is_gateways || head.status == StatusCode::TOO_MANY_REQUESTS {
             return Err(failed(&format!("{} {body}", head.status)));
         }
         Ok((head.status, body))

@@ -204,9 +204,9 @@ impl Round<'_> {
         self.notes.retired += retired;
         self.has_unsaved_work = true;
         self.cluster.env.step("collect.retired").await;
-        for (node, error) in
-            self.cluster.objects.wait_swept(self.cluster.ledger.position(), self.replica).await
-        {
+        let unswept = self.cluster.objects.wait_swept(self.cluster.ledger.position(), self.replica).await;
+        self.progress.send_modify(|progress| progress.nodes_unswept = unswept.len() as u64);
+        for (node, error) in unswept {
             let notice =
                 format!("node {} has yet to remove the retired packs: {error}", self.replica.name_of(node));
             tracing::warn!("{notice}");

@@ -78,6 +78,9 @@ pub struct Progress {
     /// Snapshots that were forgotten before the round began, and whose chunks it kept for a writer that pins them.
     #[serde(default)]
     pub snapshots_pinned: u64,
+    /// Nodes that haven't confirmed that they removed the packs which were retired last.
+    #[serde(default)]
+    pub nodes_unswept: u64,
 }
 
 impl Progress {

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use cairn_core::{
-    Epoch, HostId, Numbered, ObjectRef, Position, Principal, Result, Timestamp, WriterId, ensure,
+    Epoch, HostId, Level, Numbered, ObjectRef, Position, Principal, Result, Timestamp, WriterId, ensure,
 };
 use cairn_format::snapshot::SnapshotRecord;
 
@@ -100,7 +100,10 @@ impl Ledger {
             && let Some(snapshot) = self.snapshots.unlist(id)
         {
             // The grace period and the lock begin anew, since only this ledger's own count of time can be trusted.
-            let (since, locked_until) = (self.age, self.age.after(self.lock.in_force(self.age)));
+            let (since, mut locked_until) = (self.age, self.age.after(self.lock.in_force(self.age)));
+            if self.level() >= Level::SIXTH {
+                locked_until = locked_until.max(self.kept_locks.undeleted.remove(&id).unwrap_or_default());
+            }
             self.put_in_trash(Forgotten { snapshot, time, since, unlisted: committed, locked_until });
         }
     }

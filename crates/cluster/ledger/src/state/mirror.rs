@@ -294,13 +294,15 @@ impl Ledger {
 
     /// Whether a credential has been revoked or a path erased since the last push. A fill from the mirror might undo that.
     pub fn is_push_urgent(&self) -> bool {
-        let Some(pushed) = &self.mirroring.last_push else { return false };
+        self.mirroring.last_push.as_ref().is_some_and(|pushed| self.has_news_for_mirror(pushed.position))
+    }
+
+    /// The same since any position.
+    pub fn has_news_for_mirror(&self, since: Position) -> bool {
         let trails =
             self.audit.trails.iter().filter(|(actor, _)| matches!(actor, Actor::Admin | Actor::Operator(_)));
         trails
-            .flat_map(|(_, trail)| {
-                trail.events.iter().rev().take_while(|event| event.position > pushed.position)
-            })
+            .flat_map(|(_, trail)| trail.events.iter().rev().take_while(|event| event.position > since))
             .any(|event| {
                 matches!(
                     event.command,
@@ -358,6 +360,31 @@ impl Ledger {
         let is_filling = self.mirroring.awaits_fill || self.recovery == Some(Recovery::AwaitingCheck);
         if is_filling && self.lineage.predecessors.contains(&remnant.map.ledger) && is_news {
             self.inherit(remnant, &Inventory::default(), Timestamp::default());
+            if self.level() >= Level::SIXTH {
+                remnant
+                    .hosts
+                    .iter()
+                    .filter(|host| host.is_removed)
+                    .for_each(|host| self.inherit_removal(host));
+            }
+        }
+    }
+
+    /// A merge takes it for a mere revocation, and the name's next holder would then get the host's keys.
+    fn inherit_removal(&mut self, theirs: &Host) {
+        if let Some(own) =
+            self.hosts.get_mut(theirs.id).filter(|own| own.revoked && own.credential == theirs.credential)
+        {
+            (own.is_removed, own.quota) = (true, None);
+        }
+    }
+
+    /// A fill begins the lock of a forgotten snapshot anew, which may by then be shorter than what is left of its own.
+    pub fn add_locks_of_trash(&self, remnant: &mut Remnant) {
+        let anew = self.age.after(self.lock.period);
+        for old in self.snapshots.forgotten().filter(|old| old.locked_until > anew) {
+            let kept = remnant.kept_locks.undeleted.entry(old.snapshot.lasting_id()).or_default();
+            *kept = old.locked_until.max(*kept);
         }
     }
 

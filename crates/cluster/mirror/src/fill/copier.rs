@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use cairn_core::{Entry, HostId, IdRange, Level, ObjectId, ObjectRef, Result};
+use cairn_core::{Entry, ErrorKind, HostId, IdRange, Level, ObjectId, ObjectRef, Result};
 use cairn_format::pack::{Listed, PackBuilder, TARGET_BYTES, decode_header};
 use cairn_ledger::{Batch, Command, Lease, Role, WriterPacks};
 use cairn_reader::Cluster;
@@ -14,7 +14,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Condition, Mirror, PackRow, Site, SnapshotRow, index::host_in, manifest::is_damage,
+    Condition, Kind, Mirror, PackRow, Site, SnapshotRow, index::host_in, manifest::is_damage,
     site::SHORT_TAIL_BYTES,
 };
 
@@ -121,6 +121,12 @@ async fn copy_pack(copier: Arc<Copier>, output: ObjectWriter, row: PackRow) -> R
         }
     }
     let read = site.read(row.name(), row.len).await;
+    // A push would go on relying on it. One that is missing it notices by itself.
+    if read.as_ref().is_err_and(|error| error.is(ErrorKind::Corrupt))
+        && let Err(error) = site.suspect(Kind::Pack, row.id).await
+    {
+        tracing::warn!(%error, "can't report a damaged pack; run `cairn check --mirror --read-data` before the next push");
+    }
     let Some((mut listed, body)) =
         unless_damaged(read.and_then(|body| Ok((decode_header(row.object(), &body)?, body))))?
     else {

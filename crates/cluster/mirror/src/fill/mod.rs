@@ -199,11 +199,15 @@ async fn list_snapshots(cluster: &Cluster, site: &Site, manifest: &Manifest) -> 
     // Until then the ledger refuses to pass off a part of the list as the whole.
     let has_list = !cluster.ledger.ask(GetMirroring).await?.0.awaits_fill;
     let before = if has_list { listed().await? } else { BTreeSet::new() };
+    // The cluster may have pushed there itself, and knows best what has become of its own snapshots.
+    let is_own = manifest.ledger == cluster.ledger.map().await?.ledger;
+    let lineage = cluster.ledger.ask(GetRecovery).await?.filter(|_| is_own).map(|(lineage, _)| lineage);
     let (mut parts, mut offered) = (site.rows::<SnapshotRow>(&manifest.snapshots), BTreeSet::new());
     let mut trash = Vec::new();
     while let Some(mut rows) = parts.try_next().await? {
         // The ledger passes over those that it has forgotten.
         rows.retain(|row| !before.contains(&row.record.digest()));
+        rows.retain(|row| lineage.as_ref().is_none_or(|lineage| lineage.has_inherited(row.record.writer)));
         offered.extend(rows.iter().map(|row| row.record.digest()));
         trash.push(Vec::from_iter(rows.extract_if(.., |row| row.forgotten.is_some())));
         copy_records(cluster, rows, ObjectId(0), None).await?;

@@ -11,8 +11,8 @@ use std::{
 };
 
 use cairn_core::{
-    Context, ErrorKind, IdRange, LedgerId, Level, ObjectId, Position, Result, SegmentRef, Timestamp, ensure,
-    error,
+    Context, ErrorKind, IdRange, LedgerId, Level, NodeId, ObjectId, Position, Result, SegmentRef, Timestamp,
+    ensure, error,
 };
 use cairn_index::MAX_SEGMENT_ENTRIES;
 use cairn_ledger::{Command, Horizon, Host, Lease, Ledger, Pushed, Replica, Role, View};
@@ -20,6 +20,7 @@ use cairn_mark::{Coordinator, ENDLESS, Enlistment, GiveWay};
 use cairn_reader::Cluster;
 use cairn_upkeep::clock::agreed_time;
 use futures::StreamExt;
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::{sync::watch, time::timeout};
 
@@ -48,6 +49,8 @@ const REPORT_PACKS: usize = 1 << 22;
 /// An attempt pins its snapshots. A first push may take weeks, and the cluster would fill up if nothing could expire meanwhile.
 const LONGEST_SENDING: Duration = Duration::from_secs(2 * 24 * 3600);
 
+/// A node is left out once its sending has ended so many attempts.
+const MAX_FAILED_SENDINGS: usize = 3;
 /// The largest of so many is tried for whether it can be read.
 const OLDEST_PACKS: usize = 128;
 
@@ -69,6 +72,8 @@ pub struct Attempt<'a> {
     pub least_manifest: u32,
     /// An earlier attempt found no room, so there is none for the copies that a purge makes.
     pub was_full: bool,
+    /// The node whose sending has ended an attempt, for each such attempt.
+    pub failed_senders: Mutex<Vec<NodeId>>,
     /// The last attempt to send found nothing needless in the packs of interrupted pushes. To give them up then gains nothing.
     pub needs_all_that_was_left: AtomicBool,
 }
@@ -118,6 +123,8 @@ impl Attempt<'_> {
         let mut uploaders = site.uploaders(&old).await?;
         let (url, number, mut survey) = (options.name(), old.number + 1, Survey::take(site).await?);
         survey.acquit(site, &old).await?;
+        // They are listed before the view is pinned, so that has their erasures.
+        let noted_erasures = site.list_all(Name::ERASURES).await?;
 
         let old_horizon = old_horizon.unwrap_or(Horizon { uploads: None, copies: old.last_writer });
         let horizon = if aim == Aim::Send { replica.read().horizon() } else { old_horizon };
@@ -125,7 +132,7 @@ impl Attempt<'_> {
         let view = Arc::new(lease.pin(true).await?);
         let now = agreed_time(&cluster.ledger).await?;
         // This attempt may leave packs and never end. If it does end, it reports such a failure.
-        let _ = locking::forget_if_off(site, now).await;
+        let _ = locking::forget_if_off(site, number, now).await;
         replica.reach(view.position).await;
         self.check_has_had_all(&old, &old_snapshots, &self.ledger()?)?;
         let (age, delay, clock, listing, is_recovering, copying_since) = {
@@ -171,11 +178,15 @@ impl Attempt<'_> {
             // To a successor every pack is a new copy, and it would read the whole mirror back.
             ledger.first_to_copy_unseen(old_horizon).filter(|_| old.ledger == ledger.id())
         };
+        let stays_unmarked = |row: &SnapshotRow| {
+            clock.keeps(clock.dated(row.forgotten)) && !listing.marks(row.record.digest())
+        };
+        let marks_all = is_certain && !old_snapshots.iter().any(stays_unmarked);
         let load = Load {
             packs,
             bits: bits_for(rules::entries_in(&holdings.index)),
             layers: holdings.index.clone(),
-            terms: Terms { sends: aim == Aim::Send, copying_since, unseen_since },
+            terms: Terms { sends: aim == Aim::Send, copying_since, unseen_since, marks_all },
         };
         let entries_in_use = workers.perform(&load).await?.into_iter().sum();
         drop(load);
@@ -235,7 +246,7 @@ impl Attempt<'_> {
             (progress.phase, progress.bytes_to_send) = (Phase::Sending, bytes_to_send)
         });
         let mut bytes_sent = 0;
-        let sent = timeout(LONGEST_SENDING, workers.perform(&SendChunks(view.position))).await;
+        let sent = timeout(LONGEST_SENDING, self.send(&mut workers, enlistment, view.position)).await;
         for (packs, chunks) in
             sent.map_err(|_| error!(Stale, "it lets go of the snapshots that have expired"))??
         {
@@ -318,6 +329,7 @@ impl Attempt<'_> {
         // Another cluster's notes have positions that this one may never reach.
         let overtaken = if owner == Owner::Relative { Position(u64::MAX) } else { remnant.position };
         garbage.extend(survey.revocations_up_to(overtaken));
+        garbage.extend(noted_erasures.into_iter().filter(|_| aim == Aim::Send && left_out == 0));
         self.sweep(garbage, &probes, number).await;
         if aim == Aim::Send {
             reserve::set_aside(site, &manifest).await;
@@ -483,6 +495,30 @@ impl Attempt<'_> {
         workers.perform(&GiveWay(true)).await?;
         let probes = [probe].into_iter().chain(outcomes.into_iter().filter_map(|(_, outcome)| outcome.ok()));
         Ok(probes.map(|id| Name::Object(Kind::Probe, id)).collect())
+    }
+
+    /// A node's way to the mirror may take a probe and no pack, as through a proxy with a limit.
+    async fn send(
+        &self,
+        workers: &mut Coordinator<Pushing>,
+        enlistment: &mut Enlistment,
+        position: Position,
+    ) -> Result<Vec<(Vec<PackRow>, u64)>> {
+        let culprit = std::sync::OnceLock::new();
+        let note = |node, report: Result<_>| report.inspect_err(|_| _ = culprit.set(node));
+        let sent = workers.perform_and(&SendChunks(position), note).await;
+        if let (Some(&node), Err(error)) = (culprit.get(), &sent)
+            && is_cut_off(error)
+        {
+            let mut failed = self.failed_senders.lock();
+            failed.push(node);
+            if failed.iter().filter(|&&it| it == node).count() >= MAX_FAILED_SENDINGS
+                && workers.roster().size() > 1
+            {
+                enlistment.barred.extend([(node, format!("it keeps failing to send: {error}"))]);
+            }
+        }
+        sent
     }
 
     /// Takes damaged objects out, and the packs of interrupted pushes in. The catalogue is written anew anyway.

@@ -90,7 +90,7 @@ fn compare(share: &Share<Pushing>, slice: &Slice) -> Result<Vec<Errand>> {
             offers.clear();
             offers.extend(std::iter::from_fn(|| offered.next_if(|entry| entry.chunk == chunk)));
             let is_offered = terms.sends && !offers.is_empty();
-            for &entry in offers.iter().copied().filter(|_| terms.sends) {
+            for &entry in offers.iter().copied().filter(|_| terms.sends && (is_marked || !terms.marks_all)) {
                 let is_lacking =
                     |is_from_host| rules::is_lacking(&Offer { entry, is_from_host }, held, is_marked);
                 let may_differ = || {

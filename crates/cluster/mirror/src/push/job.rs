@@ -70,6 +70,9 @@ pub struct Terms {
     pub copying_since: Option<WriterId>,
     /// From this writer on, a node's copy may be of an upload that no push has seen.
     pub unseen_since: Option<WriterId>,
+    /// Every snapshot that stays has been marked, so no other chunk is of use.
+    #[serde(default)]
+    pub marks_all: bool,
 }
 
 pub(super) struct Tally {

@@ -117,7 +117,7 @@ impl Listing {
         self.protected.insert(record.digest(), record.root);
     }
 
-    fn marks(&self, digest: SnapshotId) -> bool {
+    pub fn marks(&self, digest: SnapshotId) -> bool {
         self.rows.contains_key(&digest) || self.protected.contains_key(&digest)
     }
 

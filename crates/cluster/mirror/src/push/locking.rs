@@ -25,13 +25,14 @@ pub async fn renew(
         Err(error) if error.is(ErrorKind::Denied) => return Ok(None),
         lock => lock?,
     };
-    let Some(lock) = lock else { return forget_if_off(site, now).await.map(|()| None) };
+    let Some(lock) = lock else { return forget_if_off(site, manifest.number, now).await.map(|()| None) };
     let notes = site.list_all(Name::LOCKED).await?;
     let is_recent =
         |until: &Timestamp| (lock.period / 2..lock.period + CLOCK_SLACK).contains(&until.since(now));
-    let noted =
-        notes.iter().filter_map(|&note| if let Name::Locked(until) = note { Some(until) } else { None });
-    if let Some(until) = noted.filter(is_recent).max() {
+    // An older note may stay where the bucket forbids removal. It says nothing of what was written under another period.
+    if let Some(&Name::Locked(1.., until)) = notes.iter().max()
+        && is_recent(&until)
+    {
         return Ok(Some(until));
     }
     // S3 may keep only whole seconds.
@@ -49,7 +50,7 @@ pub async fn renew(
     if let Some(failure) = failures.take(MAX_FAILURES).collect::<Vec<_>>().await.into_iter().next() {
         return Err(failure);
     }
-    site.create(Name::Locked(until), Vec::new()).await?;
+    site.create(Name::Locked(manifest.number, until), Vec::new()).await?;
     // The bucket may forbid that.
     let _ = site.bucket.remove(notes.iter().map(Name::to_string).collect()).await;
     Ok(Some(until))
@@ -57,12 +58,15 @@ pub async fn renew(
 
 /// What is written while the bucket has no default retention isn't locked. So the notes go, and the next push that finds
 /// one locks everything.
-pub async fn forget_if_off(site: &Site, now: Timestamp) -> Result<()> {
+pub async fn forget_if_off(site: &Site, manifest: u32, now: Timestamp) -> Result<()> {
     let mut notes = site.list_all(Name::LOCKED).await?;
-    notes.retain(|note| matches!(note, &Name::Locked(until) if until > now));
+    notes.retain(|note| matches!(note, &Name::Locked(_, until) if until > now));
     if notes.is_empty() || site.patience.ask(None, || site.bucket.object_lock()).await?.is_some() {
         return Ok(());
     }
     let removal = site.bucket.remove(notes.iter().map(Name::to_string).collect()).await;
+    if removal.is_err() {
+        site.create(Name::Locked(manifest, Timestamp(0)), Vec::new()).await?;
+    }
     removal.context(|| "it has no default retention now, and the note that all is locked can't be removed")
 }

@@ -60,7 +60,8 @@ impl Pusher {
         let site =
             Site::open(&self.cluster.env, self.buckets.clone(), &request.address, access, false).await?;
         // Nothing may be written where a mirror should have been mounted.
-        if site.newest().await?.is_some() { try_writing(&site, 0).await.map(drop) } else { Ok(()) }
+        let may_write = site.newest().await?.is_some() || matches!(request.address, Address::S3 { .. });
+        if may_write { try_writing(&site, 0).await.map(drop) } else { Ok(()) }
     }
 
     pub(super) async fn push_for_leader(

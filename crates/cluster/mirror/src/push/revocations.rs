@@ -1,4 +1,4 @@
-//! Telling the mirrors of a revocation at once. A cluster that is filled from one would otherwise let the credential in.
+//! Telling the mirrors of a revocation or an erasure at once. A fill from one would otherwise take that back.
 //!
 //! A push may take days, so the word goes in a note of its own, which the next push removes.
 
@@ -16,6 +16,11 @@ use crate::{Access, Name, Site, SnapshotRow};
 pub(super) struct TellMirrors(pub Option<Access>);
 leader_rpc!(TellMirrors, "mirror.tell", Managers, Vec<Untold>);
 
+/// The same with the note of an erasure, which only the admin can open.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct TellOfErasure(pub Option<Access>, pub Vec<u8>);
+leader_rpc!(TellOfErasure, "mirror.tell_of_erasure", Admin, Vec<Untold>);
+
 #[derive(Serialize, Deserialize)]
 pub struct Untold {
     pub url: String,
@@ -24,14 +29,26 @@ pub struct Untold {
     pub reason: String,
 }
 
-/// Has the leader note in each mirror who has been revoked. Without `access` it uses its own keys.
-pub async fn tell_mirrors(ledger: &LedgerClient, access: Option<Access>) -> Result<Vec<Untold>> {
-    ledger.ask(TellMirrors(access)).await
+/// Has the leader note in each mirror an `erasure`, or else who has been revoked. Without `access` it uses its own keys.
+pub async fn tell_mirrors(
+    ledger: &LedgerClient,
+    access: Option<Access>,
+    erasure: Option<Vec<u8>>,
+) -> Result<Vec<Untold>> {
+    match erasure {
+        Some(note) => ledger.ask(TellOfErasure(access, note)).await,
+        None => ledger.ask(TellMirrors(access)).await,
+    }
 }
 
 impl Pusher {
     /// `name` is what the ledger knows the mirror by.
-    pub(super) async fn tell(&self, name: &str, lent: Option<Access>) -> Result<()> {
+    pub(super) async fn tell(
+        &self,
+        name: &str,
+        lent: Option<Access>,
+        erasure: Option<Vec<u8>>,
+    ) -> Result<()> {
         let address = name.split(namesakes::MARK).next().unwrap_or(name).parse()?;
         let lent = if name.contains(namesakes::MARK) {
             let fitting = lent.filter(|lent| namesakes::name_of(&address, lent) == name);
@@ -50,6 +67,10 @@ impl Pusher {
             Owner::Stranger => return Ok(()),
             owner => owner.refusal(&address, false).map_or(Ok(()), Err)?,
         }
+        if let Some(note) = erasure {
+            let position = self.replica.read().position();
+            return site.create(Name::Erasure(position), vec![note.into()]).await;
+        }
         let needs_rows = !self.replica.copy().unnoted_departures().is_empty();
         let rows = site.rows(if needs_rows { &manifest.snapshots } else { &[] }).try_concat().await?;
         let mut remnant = remnant_of(&self.replica.copy(), &rows);
@@ -63,6 +84,7 @@ pub(super) fn remnant_of(ledger: &Ledger, snapshots: &[SnapshotRow]) -> Remnant 
     let mut remnant =
         Remnant { tombstones: Default::default(), mirroring: Default::default(), ..ledger.remnant() };
     ledger.add_rules_by_series(&mut remnant);
+    ledger.add_locks_of_trash(&mut remnant);
     ledger.add_former_hosts(&mut remnant, snapshots.iter().map(|row| &row.record));
     let old = std::mem::take(&mut remnant.map);
     (remnant.map.ledger, remnant.map.settings, remnant.map.client_level) =

@@ -26,7 +26,7 @@ use super::{
     job::{Connect, Load, Pushing, ReadHeaders, WriteLayer},
     reach::is_cut_off,
     reserve,
-    revocations::{TellMirrors, Untold},
+    revocations::{TellMirrors, TellOfErasure, Untold},
     send::SendChunks,
 };
 use crate::{Access, Address, Buckets, Site};
@@ -116,6 +116,7 @@ impl Pusher {
         });
         pusher.runner.on_leader(router, &pusher, Self::serve);
         pusher.runner.on_leader(router, &pusher, Self::tell_mirrors);
+        pusher.runner.on_leader(router, &pusher, Self::tell_of_erasure);
         pusher.runner.on_leader(router, &pusher, Self::give_order);
         router.on(&pusher, Self::try_mirror);
         router.on(&pusher, Self::push_for_leader);
@@ -141,6 +142,14 @@ impl Pusher {
     }
 
     async fn tell_mirrors(self: Arc<Self>, peer: Principal, request: TellMirrors) -> Result<Vec<Untold>> {
+        self.tell_all(request.0.filter(|_| peer == Principal::Admin), None).await
+    }
+
+    async fn tell_of_erasure(self: Arc<Self>, _: Principal, request: TellOfErasure) -> Result<Vec<Untold>> {
+        self.tell_all(request.0, Some(request.1)).await
+    }
+
+    async fn tell_all(&self, lent: Option<Access>, erasure: Option<Vec<u8>>) -> Result<Vec<Untold>> {
         // A new leader may have yet to apply the revocation.
         self.cluster.ledger.refresh_map().await?;
         self.replica.reach(self.cluster.ledger.position()).await;
@@ -148,10 +157,9 @@ impl Pusher {
             let ledger = self.replica.read();
             (ledger.known_mirrors(), ledger.mirroring().url.clone())
         };
-        let lent = request.0.filter(|_| peer == Principal::Admin);
         let tell = async |url: String| {
             let is_watched = watched.as_ref() == Some(&url);
-            let told = timeout(TELLING_PATIENCE, self.tell(&url, lent.clone())).await;
+            let told = timeout(TELLING_PATIENCE, self.tell(&url, lent.clone(), erasure.clone())).await;
             let error = told.unwrap_or_else(|_| Err(error!(Unavailable, "it doesn't answer"))).err()?;
             Some(Untold { url, is_watched, reason: error.message })
         };
@@ -180,22 +188,24 @@ impl Pusher {
             // A date in the future says nothing, so it costs a whole interval.
             let wait = last.map_or(Duration::ZERO, |last| schedule.every.saturating_sub(now.since(last)));
             if !wait.is_zero() && last.is_some_and(|last| last <= now) {
-                let _ = timeout(wait.min(LONGEST_NAP), self.until_urgent()).await;
+                let _ = timeout(wait.min(LONGEST_NAP), self.until_urgent(Ledger::is_push_urgent)).await;
                 continue;
             }
             sleep(wait).await;
             let Ok(address) = schedule.url.parse() else { return std::future::pending().await };
             let options = Options::to(address);
+            let before = self.replica.read().position();
             if self.runner.run(|job| self.clone().push(options, job)).await.is_err() {
-                sleep(schedule.every.min(LONGEST_NAP)).await;
+                let news = self.until_urgent(|ledger| ledger.has_news_for_mirror(before));
+                let _ = timeout(schedule.every.min(LONGEST_NAP), news).await;
             }
             self.replica.reach(self.cluster.ledger.position()).await;
         }
     }
 
     /// It looks now and then, since to look at each commit would cost too much.
-    async fn until_urgent(&self) {
-        while !self.replica.read().is_push_urgent() {
+    async fn until_urgent(&self, is_urgent: impl Fn(&Ledger) -> bool) {
+        while !is_urgent(&self.replica.read()) {
             sleep(REVOCATION_POLL).await;
         }
     }
@@ -262,6 +272,7 @@ impl Pusher {
             progress,
             least_manifest,
             was_full: false,
+            failed_senders: Mutex::default(),
             needs_all_that_was_left: false.into(),
         };
         let (mut enlistment, mut failures, mut least_left) = (Enlistment::default(), 0, u64::MAX);

@@ -156,7 +156,9 @@ fn fill_at_the_third_level(rises: bool) {
             let (every, url) = (Duration::from_secs(86_400), URL.into());
             let schedule = MirrorSchedule { url, every, delay: None, bytes_per_second: None };
             cluster.admin.ledger.submit(Command::ScheduleMirror(Some(schedule))).await.unwrap();
-            assert!(cairn_mirror::push::tell_mirrors(&cluster.admin.ledger, None).await.unwrap().is_empty());
+            assert!(
+                cairn_mirror::push::tell_mirrors(&cluster.admin.ledger, None, None).await.unwrap().is_empty()
+            );
             assert!(push().await.is_err_and(|error| error.message.contains("a longer lock")));
 
             assert!(missed().await.is_empty());

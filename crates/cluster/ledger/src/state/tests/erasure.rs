@@ -114,3 +114,23 @@ fn a_successor_lists_the_revision_whichever_copy_it_is_made_from() {
         bench.purge();
     }
 }
+
+#[test]
+fn a_fill_keeps_a_lock_that_outlasts_the_policys() {
+    let (mut old, day) = (Bench::small(), Duration::from_hours(24));
+    let (_, id) = old.back_up(ALICE);
+    let record = old.0.snapshots.get(id).unwrap().record.clone();
+    old.admin(Command::SetLock(day * 14));
+    old.admin(Command::SetLock(Duration::ZERO));
+    old.0.age = old.0.age.after(day * 13);
+    old.admin(Command::Forget(vec![id]));
+    old.0.age = old.0.age.after(day * 2);
+    let mut remnant = old.0.remnant();
+    old.0.add_locks_of_trash(&mut remnant);
+    let mut new = Bench(Bench::small().0.awaiting_fill(remnant, old.0.last_writer).unwrap());
+    let (opened, forgotten) = (new.open(ADMIN, Role::Maintenance), Some(Timestamp(0)));
+    let row =
+        MirroredSnapshot { record, object: object(&opened, 0), bytes: 0, host: ALICE.host(), forgotten };
+    new.admin(Command::FillSnapshots { writer: opened.writer, snapshots: vec![row] });
+    assert_eq!(new.0.snapshots.trash[&id].locked_until, old.0.snapshots.trash[&id].locked_until);
+}

@@ -1,0 +1,11 @@
+# A failed push delayed an erasure
+
+Found by an independent test of the disks and the mirror, by a model.
+
+**How it showed.** The schedule did not push for up to ten minutes after an erasure.
+
+**Cause.** It slept after a failure.
+
+**Fix.** An erasure or revocation since the failed push ends that sleep.
+
+**Test.** Only the script that showed it, which now passes.

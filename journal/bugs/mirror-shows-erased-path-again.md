@@ -1,0 +1,11 @@
+# The mirror showed an erased path again
+
+Found by an independent test of the mirror, by a model.
+
+**How it showed.** A hold kept a former version for longer than the record that hid it.
+
+**Cause.** Each row expired by itself.
+
+**Fix.** The latest row of a snapshot stays, with its chunks, as long as any earlier one.
+
+**Test.** Only the script that showed it, which now passes.
