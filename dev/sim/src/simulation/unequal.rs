@@ -10,8 +10,6 @@ const MIB: u64 = 1 << 20;
 /// A run stores a few MiB, so it fills these or comes near.
 const SMALL: [u64; 3] = [MIB / 2, MIB, 4 * MIB];
 const LARGE: [u64; 3] = [48 * MIB, 128 * MIB, 1024 * MIB];
-/// A real node's reserve has room to rebuild any shard beside its bad copy. This one's has for those of the huge file.
-const LEAST_FOR_CROWDS: u64 = 16 * MIB;
 
 impl Scenario {
     /// Full redundancy must be able to return, so only the nodes that neither the code nor a rack needs are small.
@@ -22,8 +20,7 @@ impl Scenario {
 
     pub(super) fn capacity_bytes(&self, node: NodeId) -> Option<u64> {
         let dice = Dice::new(self.sizes?.wrapping_add(node.0.into()));
-        let least = if self.has_crowds { LEAST_FOR_CROWDS } else { 0 };
-        dice.pick(if self.is_small(node) { SMALL } else { LARGE }).max(Some(least))
+        dice.pick(if self.is_small(node) { SMALL } else { LARGE })
     }
 }
 
