@@ -172,7 +172,9 @@ pub async fn finish(run: &Run) -> bool {
                     "P1: with every node back, a recovery finds {promised:?} damaged"
                 );
                 run.count("recovery: stray snapshots forgotten");
-                run.cluster.reconnected().forget(damaged).await.expect("a recovered ledger forgets");
+                // The trash can't be emptied until the recovery has ended.
+                let admin = run.cluster.reconnected().admin.ledger;
+                admin.submit(Command::Forget(damaged)).await.expect("a recovered ledger forgets");
                 anew = false;
             }
             Err(error) => run.bear("a recovery", &error),
