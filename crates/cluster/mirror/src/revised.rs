@@ -5,7 +5,7 @@ use std::cell::OnceCell;
 
 use cairn_core::{ChunkId, SnapshotId, WriterId};
 use cairn_format::snapshot::SnapshotRecord;
-use cairn_ledger::{Snapshot, View};
+use cairn_ledger::{Ledger, Snapshot, View, Wholeness};
 use rustc_hash::FxHashMap;
 
 use crate::SnapshotRow;
@@ -32,6 +32,20 @@ pub fn keep_only_latest(rows: &mut Vec<SnapshotRow>) {
 pub fn count_snapshots(rows: &[SnapshotRow]) -> u64 {
     let latest = latest_in(rows);
     rows.iter().filter(|row| is_latest(row, &latest)).count() as u64
+}
+
+/// The cluster's version of this row's snapshot, if the row is a later one. Another cluster has then written it.
+pub fn hidden_by<'l>(row: &SnapshotRow, ledger: &'l Ledger) -> Option<&'l Snapshot> {
+    let revision = row.record.revision()?;
+    ledger.snapshots().get_kept(revision.of).filter(|own| own.record.revised_by() < Some(revision.writer))
+}
+
+/// Drops the revisions of a rehearsal that had taken the mirror. One stays while it may be the only copy that restores.
+pub fn drop_foreign(rows: &mut Vec<SnapshotRow>, ledger: &Ledger) {
+    rows.retain(|row| {
+        hidden_by(row, ledger).is_none_or(|own| ledger.snapshots().wholeness(own) != Wholeness::Whole)
+            || row.record.revised_by().is_some_and(|writer| ledger.lineage().has_inherited(writer))
+    });
 }
 
 /// What a push asks about revisions. Most pushes meet none, and never build these tables.

@@ -180,3 +180,19 @@ fn a_purge_that_mends_the_mirror_sends_no_erased_chunk() -> Result<()> {
     assert_eq!((site.count_in_mirror(&chunks)?, site.count_with_acme(&admin, &["--mirror", &url])?), (0, 0));
     Ok(())
 }
+
+#[test]
+fn a_rehearsals_erasure_goes_when_the_mirror_is_taken_back() -> Result<()> {
+    let mut site = Site::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url)) = (site.admin.clone(), in_folder(&site.cluster));
+    site.back_up()?;
+    push(&admin, &url, &[])?;
+    let filled = made_for(&url, &admin)?;
+    filled.admin().run(&["mirror", "fill", &url])?.ok()?;
+    site.start_erasing(filled.admin(), &["--yes"])?.wait()?.ok()?;
+    for (owner, with_acme) in [(filled.admin(), 0), (&admin, 1)] {
+        push(owner, &url, &["--take-over"])?;
+        assert_eq!(site.count_with_acme(&admin, &["--mirror", &url])?, with_acme);
+    }
+    push(&admin, &url, &["--purge", "--delay", "0s"]).map(drop)
+}

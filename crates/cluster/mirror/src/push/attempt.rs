@@ -154,6 +154,9 @@ impl Attempt<'_> {
                 delay: if is_recovering { Duration::MAX } else { delay.max(ledger.lock().in_force(age)) },
                 may_date: !is_recovering && (aim == Aim::Send || options.purge),
             };
+            if aim == Aim::Send {
+                crate::revised::drop_foreign(&mut old_snapshots, &ledger);
+            }
             let listing = Listing::of(&ledger, &view, &old_snapshots, clock, aim == Aim::Send)?;
             listing.renumber_hosts(&ledger, &mut old_snapshots);
             (age, delay, clock, listing, is_recovering, ledger.collection().map(|round| round.collector))

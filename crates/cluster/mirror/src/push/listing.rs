@@ -7,7 +7,10 @@ use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{Forgotten, Ledger, Snapshot, View, Wholeness};
 
 use super::rules::Clock;
-use crate::{SnapshotRow, revised::Revised};
+use crate::{
+    SnapshotRow,
+    revised::{Revised, hidden_by},
+};
 
 /// It goes by the digests of records, which are the snapshots' ids unless [an erasure](crate::revised) wrote them.
 #[derive(Default)]
@@ -106,7 +109,7 @@ impl Listing {
             };
             let hides_one =
                 with_new_version.contains(&row.record.id()) || earlier.iter().any(|row| stays(&listing, row));
-            if hides_one && !stays(&listing, latest) {
+            if hides_one && !stays(&listing, latest) && hidden_by(latest, ledger).is_none() {
                 listing.protect(&latest.record);
             }
         }
