@@ -257,6 +257,15 @@ fn a_stopped_guests_data_file_that_was_edited_is_saved() -> Result<()> {
 }
 
 #[test]
+fn a_read_only_removable_disk_is_saved() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    libvirt.define("g", &["sda.raw"])?;
+    libvirt.edit("/<address type='drive'/d; s|<target dev='sda'.*|<target dev='sda' bus='usb' removable='on'/><readonly/>|")?;
+    libvirt.rig.sh("virsh start g")?;
+    libvirt.rig.save("g", &["sda.raw"]).map(drop)
+}
+
+#[test]
 fn a_stopped_guest_with_a_long_chain_is_saved() -> Result<()> {
     let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
     libvirt.define("g", &DISKS[..1])?;

@@ -50,7 +50,8 @@ impl Direct {
 
 impl Machine for Direct {
     fn disks(&self, skipped: &[String]) -> Result<BTreeMap<String, Drive>> {
-        let wanted = drives(self)?.into_iter().filter(|drive| !skipped.contains(&drive.id));
+        let wanted =
+            drives(self)?.into_iter().filter(|drive| !drive.is_like_cd_rom() && !skipped.contains(&drive.id));
         Ok(wanted.map(|drive| (drive.id.clone(), drive)).collect())
     }
 

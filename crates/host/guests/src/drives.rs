@@ -27,7 +27,14 @@ pub struct Drive {
     pub node: Node,
 }
 
-/// Without CD-ROMs. No two have the same id.
+impl Drive {
+    /// Such a drive is saved only if the guest's definition calls it a disk.
+    pub fn is_like_cd_rom(&self) -> bool {
+        self.node.ro && self.is_removable
+    }
+}
+
+/// No two have the same id.
 pub fn drives(monitor: &dyn Monitor) -> Result<Vec<Drive>> {
     #[derive(Deserialize)]
     struct Listed {
@@ -45,9 +52,8 @@ pub fn drives(monitor: &dyn Monitor) -> Result<Vec<Drive>> {
         Some(Drive { id, device: qdev, has_own_id: !device.is_empty(), is_removable: removable, node })
     };
     let mut all = Vec::from_iter(query::<Vec<Listed>>(monitor, "query-block")?.into_iter().filter_map(drive));
-    all.retain(|drive| !(drive.node.ro && drive.is_removable));
     // QEMU keeps the ids of drives apart from those of devices, but not from the names of nodes.
-    all.sort_by_key(|drive| !drive.has_own_id);
+    all.sort_by_key(|drive| (drive.is_like_cd_rom(), !drive.has_own_id));
     let mut taken = BTreeSet::new();
     for Drive { id, node, .. } in &mut all {
         if !taken.insert(id.clone()) {

@@ -152,7 +152,9 @@ impl Machine for Domain {
 
     fn unreadable(&self) -> Result<Vec<Unreadable>> {
         let mut all = stores_without_drive(self)?;
-        let drives = drives(self)?.into_iter().filter(|it| !it.node.node_name.starts_with("libvirt-pflash"));
+        let drives = drives(self)?
+            .into_iter()
+            .filter(|it| !it.is_like_cd_rom() && !it.node.node_name.starts_with("libvirt-pflash"));
         all.extend(drives.map(|drive| Unreadable::beside_libvirts_disks(&drive.id)));
         all.retain(|store| !self.definition.disk_aliases.contains(&store.name));
         all.extend(self.definition.unreadable_nvram());
