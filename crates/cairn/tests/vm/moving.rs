@@ -48,3 +48,16 @@ fn a_stopped_guests_image_that_another_qemu_has_is_not_written_to() -> Result<()
     assert!(dropped.code != Some(0) && dropped.stderr.contains("may be using"), "{dropped:?}");
     Ok(())
 }
+
+#[test]
+fn a_stopped_guests_image_that_takes_no_bitmap_is_saved_rightly_after_it_goes_back() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    let (rig, disk) = (&libvirt.rig, &["vda.qcow2"]);
+    libvirt.define("g", disk)?;
+    rig.save("g", disk)?;
+    let _in_use = std::fs::File::open(rig.folder.join(disk[0]))?;
+    rig.sh("cp vda.qcow2 earlier; qemu-io -c 'write -P 1 1M 64k' vda.qcow2")?;
+    rig.save("g", disk)?;
+    rig.sh("cat earlier >vda.qcow2")?;
+    rig.save("g", disk).map(drop)
+}

@@ -130,7 +130,7 @@ impl Disk {
         let is_sound = |it: &Bitmap| it.name == *name && it.recording && !it.inconsistent && !it.busy;
         let marked_in_witness = self.node.bytes_marked_in(&witness::of(name));
         let has_all_marks = match witness {
-            Witness::None => true,
+            Witness::None => false,
             Witness::Empty => marked_in_witness.is_some(),
             Witness::MarksEnd => marked_in_witness > Some(0),
         };

@@ -177,8 +177,10 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
             disk = look()?;
             // A data file is made to be written without its image, which marks nothing.
             disk.old.take_if(|_| files.len() > 1);
-            // Where none was added the parent's bitmap goes on, which only marks too much.
-            if let Some(next) = added.or(disk.trusted().and(disk.old.clone())) {
+            // Where none was added the parent's bitmap goes on if it is empty. Otherwise one name would stand for two
+            // states, and an image that went back to a copy from between them would seem unchanged.
+            let empty = disk.trusted().filter(|name| disk.node.bytes_marked_in(name) == Some(0));
+            if let Some(next) = added.or(empty.and(disk.old.clone())) {
                 (disk.new.bitmap, disk.new.witness) = (next.bitmap, next.witness);
             }
             disk.new.stamp = files.iter().all(|path| path.is_file()).then(|| before.clone());
