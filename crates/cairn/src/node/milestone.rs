@@ -57,7 +57,7 @@ impl MilestoneFile {
     pub async fn follow(&self, env: &Env, node: &Node) -> Infallible {
         loop {
             let (file, milestone) = (self.clone(), node.milestone());
-            let position = milestone.position;
+            let position = fully_noted(&milestone);
             let _ = env.blocking(move || file.write(&milestone)).await;
             tokio::time::sleep(PAUSE).await;
             node.replica().until(|ledger| ledger.position() > position).await;
@@ -71,4 +71,18 @@ impl MilestoneFile {
         file.write_all_at(&bytes, 0)?;
         file.set_len(bytes.len() as u64)
     }
+}
+
+/// Raft learns of an applied entry a moment after the replica, and a milestone from that moment must be written again.
+fn fully_noted(milestone: &Milestone) -> cairn_core::Position {
+    milestone
+        .entry
+        .map_or(milestone.position, |(_, index)| milestone.position.min(cairn_core::Position(index)))
+}
+
+#[test]
+fn a_milestone_whose_entry_lags_does_not_cover_the_last_commit() {
+    let mut milestone = cairn_ledger::Ledger::default().milestone();
+    (milestone.position, milestone.entry) = (cairn_core::Position(7), Some((2, 6)));
+    assert_eq!(fully_noted(&milestone).0, 6);
 }

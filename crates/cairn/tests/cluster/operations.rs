@@ -21,7 +21,15 @@ use crate::{mistakes::expect_failure, text};
 
 /// On a loopback address from which nothing connects, so no other test's connection can take the port.
 pub fn free_address() -> Result<String> {
-    Ok(TcpListener::bind("127.0.0.2:0")?.local_addr()?.to_string())
+    // The kernel may offer a port again before the node that was given it has started.
+    static GIVEN: parking_lot::Mutex<std::collections::BTreeSet<u16>> =
+        parking_lot::Mutex::new(std::collections::BTreeSet::new());
+    loop {
+        let address = TcpListener::bind("127.0.0.2:0")?.local_addr()?;
+        if GIVEN.lock().insert(address.port()) {
+            return Ok(address.to_string());
+        }
+    }
 }
 
 fn mode(path: &Path) -> Result<u32> {
