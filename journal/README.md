@@ -194,6 +194,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [A changed name in a big folder](amendments.md)
 - [Changing a released ledger](levels.md)
 - [Stored structs with numbered fields](numbered-fields.md)
+- [Whether the fixes of 0.6.0 need a level](level-6.md)
 - [Upgrading from the first release](upgrade.md)
 - [Talking only to the release before](old-programs.md)
 
