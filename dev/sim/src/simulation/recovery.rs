@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::atomic::Ordering};
 
 use cairn_core::{ErrorKind, NodeId, SnapshotId};
-use cairn_ledger::{Command, LOST_LEDGER_HOLD};
+use cairn_ledger::{Command, LOST_LEDGER_HOLD, messages::GetStatus};
 use cairn_node::LEDGER_FOLDER;
 use tokio::time::sleep;
 
@@ -69,8 +69,8 @@ pub async fn lose_the_ledger(run: &Run) {
         if !away.is_empty() && !next_away.is_empty() {
             // It joins the copies of those that have returned, and leaves others behind with a ledger of their own.
             run.note("recovery: a second, with other nodes away");
-            // The first one's ledger may still have a single voter.
-            may_doubt = true;
+            let silent = voters.iter().filter(|voter| is_silent(voter) || next_away.contains(voter));
+            may_doubt = silent.count() > voters.len() / 2 || are_most_voters(run, next_away).await;
             next_away.iter().for_each(|&node| cluster.machine(node).process.lose_power());
             sleep(dice.up_to(SECOND * 3)).await;
             let outcome = cluster.recover(true).await;
@@ -92,6 +92,13 @@ pub async fn lose_the_ledger(run: &Run) {
     }
     run.is_recovering.store(false, Ordering::Relaxed);
     check_listing(run, &forgotten, true).await;
+}
+
+/// An earlier recovery's ledger has voters of its own, and at first only one.
+async fn are_most_voters(run: &Run, nodes: &[NodeId]) -> bool {
+    let admin = run.cluster.reconnected().admin.ledger;
+    let Ok(Ok(status)) = tokio::time::timeout(SECOND, admin.ask(GetStatus)).await else { return false };
+    status.voters.iter().filter(|voter| nodes.contains(voter)).count() > status.voters.len() / 2
 }
 
 /// A recovery waits for what snapshots need, and P1 judges that. What only a crashed backup stored can be sent again.
