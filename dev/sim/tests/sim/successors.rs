@@ -72,10 +72,12 @@ fn returning_nodes_bring_back_their_lock_holds_rules_revocations_and_groups() {
             stop(&cluster, &six);
             start(&cluster, &two).await;
             assert_eq!(cluster.recover(false).await, Ok(vec![]));
+            cluster.give_up_the_absent().await;
             saved.push((host.back_up(&Tree::of(24..32)).await.unwrap(), Tree::of(24..32)));
 
             start(&cluster, &six).await;
             assert_eq!(cluster.recover(true).await, Ok(vec![]));
+            assert!(cluster.ledger().recovery().is_none());
             for (snapshot, tree) in &saved {
                 host.restore(*snapshot, tree).await.unwrap();
             }
@@ -137,10 +139,14 @@ fn two_halves_that_were_each_recovered_keep_both_their_backups() {
                 stop(&cluster, &[1, 2, 3, 4, 5, 6]);
                 start(&cluster, &half).await;
                 assert_eq!(cluster.recover(true).await, Ok(vec![]));
+                if cluster.ledger().recovery().is_some() {
+                    cluster.give_up_the_absent().await;
+                }
                 saved.push((host.back_up(&tree).await.unwrap(), tree));
             }
             start(&cluster, &[1, 2, 3]).await;
             assert_eq!(cluster.recover(true).await, Ok(vec![]));
+            assert!(cluster.ledger().recovery().is_none());
             for (snapshot, tree) in &saved {
                 host.restore(*snapshot, tree).await.unwrap();
             }
