@@ -107,6 +107,7 @@ fn an_undo_that_was_never_committed_can_be_mended_after_a_recovery_has_found_it(
         assert_eq!(admin.run(&["gc", "--purge"])?.code, Some(3));
         Ok(index(&admin)?.is_disjoint(&chunks).then_some(()))
     })?;
+    assert_eq!(planted_chunks(&admin)?.len(), 0);
     admin.run(&["check", "--read-data"])?.ok()?;
     lose_ledger(&mut site.cluster, 0..3)?;
     await_plan(&admin, 0)?;

@@ -123,7 +123,8 @@ fn a_snapshot_that_a_crash_left_stays_noted_until_it_is_gone() -> Result<()> {
     host.write_jobs(&format!("[[job]]\nname = 'a'\npaths = ['$W/disk']\nsnapshot = true\n{hook}"))?;
     let mut run = host.start()?;
     run.kill().and_then(|()| run.wait())?;
-    host.sh("mkdir disk/moved; mv disk/cairn-snapshot-* disk/moved; umount disk")?;
+    host.sh("mkdir disk/moved; mv disk/cairn-snapshot-* disk/moved")?;
+    cairn_lab::harness::wait_for("the killed job's worker to let go", || Ok(host.sh("umount disk").ok()))?;
     host.run(&["--clean"], 1)?;
     host.sh("mount image disk")?;
     host.run(&["--clean"], 0)?;
