@@ -10,8 +10,6 @@ const SIZE: u64 = 20 << 20;
 
 fn start() -> Result<(LocalCluster, Qcow)> {
     let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_cairn"), ClusterSpec::nodes(1))?;
-    // See `journal/bugs/new-cluster-doubts-first-parent.md`.
-    std::thread::sleep(std::time::Duration::from_millis(1500));
     let image = Qcow::create(cluster.path("image"), &format!("qemu-img create -q -f qcow2 disk {SIZE}"))?;
     image.write(&[(0, 9 << 20)]).map(|()| (cluster, image))
 }

@@ -44,8 +44,6 @@ impl Rig {
             return Ok(None);
         }
         let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_cairn"), ClusterSpec::nodes(1))?;
-        // See `journal/bugs/new-cluster-doubts-first-parent.md`.
-        std::thread::sleep(std::time::Duration::from_millis(1500));
         let (host, folder) = (cluster.host("hypervisor")?, cluster.path("vm"));
         fs::create_dir(&folder)?;
         Ok(Some(Self { cluster, host, folder }))
