@@ -147,7 +147,7 @@ impl Worker<'_> {
                     .is_some_and(|old| old.status == *status && self.finds_all(keys, &old, offset, pieces));
                 draft.differs.fetch_or(!is_same, Relaxed);
             }
-            Course::Write if !self.tools.is_dry => {
+            Course::Write if self.tools.wants_content() => {
                 old.inspect(|old| _ = self.finds_all(keys, old, offset, pieces));
                 return true;
             }
@@ -203,7 +203,7 @@ impl Worker<'_> {
             return false;
         }
         self.rehearse(destination, old.as_ref(), change);
-        !self.tools.is_dry
+        self.tools.wants_content()
     }
 
     /// In a dry run, notes the change, or the failure that a restore would meet.
