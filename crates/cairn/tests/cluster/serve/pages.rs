@@ -31,6 +31,13 @@ fn a_customer_gets_a_deleted_folder_back_and_undoes_that() -> Result<()> {
     browser.press("Select two", " ")?;
     browser.press("Restore selected", ENTER)?;
     browser.see("How should it be restored")?;
+    // A second visit from the panel leaves this tab's forms valid.
+    let token = site.server.token(json!({ "person": "Ann", "account": "ann" }))?;
+    browser.in_another_tab(|| {
+        browser.open(&format!("{}/login", site.server.url))?;
+        browser.press("Token", &format!("{token}{ENTER}"))?;
+        browser.see("Restore points").map(drop)
+    })?;
     site.hold_next_restore()?;
     browser.press("Put the files back", ENTER)?;
     browser.see("Restore is under way")?;
