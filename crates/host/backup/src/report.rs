@@ -46,6 +46,8 @@ pub enum Flaw {
     BitmapMissedChange,
     /// It is a disk image, and is saved without this file that it needs.
     BackingFileLeftOut(PathBuf),
+    /// It is left out, and may have been on another of the backup's disks when the backup began.
+    CameAfterSnapshot,
     /// The snapshot of its volume couldn't be made, or broke while it was read.
     VolumeSnapshot(Error),
 }
@@ -81,6 +83,10 @@ impl fmt::Display for Flaw {
                 f,
                 "its backing file {file:?} isn't in the snapshot, and the image is useless without it; add that to the \
                  backup, or save the guest with `cairn vm backup`"
+            ),
+            Self::CameAfterSnapshot => f.write_str(
+                "it isn't saved: it came after its volume's snapshot was made, and may have been moved from a disk that \
+                 was read later; run the job again",
             ),
             Self::VolumeSnapshot(cause) => cause.fmt(f),
             Self::ChangedWhileRead => f.write_str("changed while it was read"),
