@@ -359,3 +359,31 @@ fn an_undo_point_is_kept_for_a_week_and_no_longer() -> Result<()> {
     assert_eq!(fs::read_to_string(site.home("ann/mail/1"))?, "live\n");
     Ok(())
 }
+
+#[test]
+fn no_group_or_mode_is_given_back_behind_the_undo_point() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(0, "cd home/ann; chgrp 33 . www mail/1; chmod 755 .")?;
+    site.back_up()?;
+    site.shell(
+        ANN,
+        &format!("cd home/ann; chmod 700 .; chgrp {ANN} www mail/1; echo private >www/index.html"),
+    )?;
+    let (before, task) = (site.state_of("")?, site.restore("1", "merge", "ann")?);
+    assert_eq!(
+        [word(&task["state"]), site.shell(0, "stat -c %g home/ann/{www,mail/1}")?],
+        ["done", "33\n33\n"]
+    );
+    assert_eq!([word(&site.undo(&task)?["state"]), site.state_of("")?], ["done", &before]);
+    Ok(())
+}
+
+#[test]
+fn an_undo_gives_no_other_group_the_rights_of_one_that_it_cannot_give() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.back_up()?;
+    site.shell(0, "cd home/ann/mail; echo password >1; chgrp 0 1; chmod 640 1")?;
+    assert_eq!(site.undo(&site.restore("1", "merge", "ann")?)?["state"], "incomplete");
+    assert_eq!(site.shell(0, "cd home/ann/mail; stat -c %a 1; cat 1")?, "600\npassword\n");
+    Ok(())
+}

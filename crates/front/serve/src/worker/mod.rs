@@ -22,9 +22,11 @@ use std::{
 
 use cairn_api::{
     Call, Topic,
+    diff::Difference,
     restore::{self, Request, Restored},
 };
 use cairn_core::{Context, ErrorKind, Result, ensure, error};
+use cairn_restore::read::Change;
 use nix::unistd::{Gid, Uid, setgroups, setresgid, setresuid};
 use parking_lot::Mutex;
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
@@ -128,7 +130,11 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
             return Err(unseen.error)
                 .context(|| "nothing was changed; try again, as the backup can't be read just now");
         }
-        let intents = undo::intents_of(changes.unwrap_or_default(), |path| plan.saved_at(path))?;
+        let mut changes = changes.unwrap_or_default();
+        let regrouped = foreign.iter().filter(|file| file.would_change(&giver));
+        changes
+            .extend(regrouped.map(|file| Difference { path: file.path.clone(), change: Change::Attributes }));
+        let intents = undo::intents_of(changes, |path| plan.saved_at(path))?;
         request.guard = Some(draft.save(&home, intents, &giver, follower)?);
         call.ledger()?.env().step("serve.saved").await;
     }

@@ -55,6 +55,7 @@ use cairn_format::tree::Kind;
 use cairn_source::patterns::Patterns;
 
 pub use self::{
+    attributes::for_another_group,
     detour::leads_elsewhere,
     disks::{Format, NewFile, restore_disks},
     folder::{draft_name, is_abandoned_draft},

@@ -8,7 +8,7 @@ use std::{
 
 use cairn_core::{Context, Result};
 use cairn_format::tree::{Entry, Kind, Time, Xattr};
-use cairn_restore::read::SnapshotPath;
+use cairn_restore::{read::SnapshotPath, restore::for_another_group};
 use cairn_source::inspect::{Status, link_target, open_file, xattrs_at};
 use rustix::{
     fs::{self, AtFlags, FileType, Gid, Mode, Timespec, Timestamps, XattrFlags},
@@ -202,6 +202,10 @@ impl Item {
         if !(self.is_folder() || has_group && self.is_own()) {
             mode -= Mode::SUID | Mode::SGID;
         }
+        let lacks_group = !has_group && !giver.can_give(self.owner);
+        if lacks_group {
+            mode = for_another_group(mode);
+        }
         if !self.file_type().is_symlink() {
             let path = format!("/proc/self/fd/{}", handle.as_raw_fd());
             fs::chmod(&path, Mode::from_raw_mode(fs::fstat(&handle)?.st_mode) | Mode::RUSR | Mode::WUSR)?;
@@ -213,8 +217,8 @@ impl Item {
             self.xattrs.iter().filter(|xattr| !is_acl(xattr)).try_for_each(set)?;
             fs::chmod(&path, mode)?;
             self.xattrs.iter().filter(|xattr| is_acl(xattr)).try_for_each(set)?;
-            // An ACL takes them away again.
-            if extra & !self.likeness.mode != 0 {
+            // An ACL brings its own mode.
+            if lacks_group || extra & !self.likeness.mode != 0 {
                 fs::chmod(&path, mode)?;
             }
         }

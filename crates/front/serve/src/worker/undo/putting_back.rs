@@ -397,7 +397,7 @@ impl Undo<'_> {
         ensure!(step.action != Action::Spare, Io, "{CHANGED}");
         let is_back = |before: &&Item| match before.is_folder() {
             true => matches!(step.action, Action::PutBack | Action::Rights),
-            false => now.likeness.is_file_like(before.likeness),
+            false => now.likeness.is_file_like(before.likeness.as_restored_to(now.likeness)),
         };
         let Some(Item { owner: owner @ [uid, gid], likeness, .. }) = before.filter(is_back) else {
             return Ok(());
