@@ -151,6 +151,7 @@ async fn push(cluster: &TestCluster) -> Result<cairn_mirror::push::Progress> {
         anew: false,
         take_over: false,
         is_namesake: false,
+        revising: None,
     };
     cairn_mirror::push::push(&cluster.admin.ledger, options, |_| {}).await
 }
@@ -198,6 +199,7 @@ fn a_wrong_clock_neither_hastens_an_expiry_nor_sticks() {
                 anew: false,
                 take_over: false,
                 is_namesake: false,
+                revising: None,
             };
             cairn_mirror::push::push(&cluster.admin.ledger, options, |_| {}).await.unwrap();
             let objects = bucket.0.lock().objects.clone();
@@ -237,6 +239,7 @@ fn a_full_disk_of_a_node_is_not_taken_for_a_full_mirror() {
             anew: false,
             take_over: false,
             is_namesake: false,
+            revising: None,
         };
         let push = || cairn_mirror::push::push(&cluster.admin.ledger, options.clone(), |_| {});
         cluster.enrol("web1").await.back_up(&Tree::of(0..8)).await.unwrap();

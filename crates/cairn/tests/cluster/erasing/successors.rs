@@ -130,9 +130,12 @@ fn two_erasures_between_two_pushes_can_be_undone_after_a_fill() -> Result<()> {
         site.back_up()?;
         push(&admin, &url, &[])?;
         let [acme, bob] = ["acme", "bob"].map(|home| format!("--path={}", site.homes.join(home).display()));
+        let (folder, away) = (site.cluster.path("mirror"), site.cluster.path("away"));
+        fs::rename(&folder, &away)?;
         for path in [&acme, &bob] {
-            admin.run(&["erase", "--host=web", "--yes", path])?.ok()?;
+            assert_eq!(admin.run(&["erase", "--host=web", "--yes", path])?.code, Some(3));
         }
+        fs::rename(&away, &folder)?;
         if is_purged {
             admin.run(&["gc", "--purge"])?.ok()?;
         }
@@ -152,20 +155,67 @@ fn two_erasures_between_two_pushes_can_be_undone_after_a_fill() -> Result<()> {
 }
 
 #[test]
-fn a_fill_repeats_an_erasure_that_no_push_followed_unless_it_was_undone() -> Result<()> {
+fn an_erasure_and_its_undoing_reach_readers_and_fills_of_the_mirror_without_a_push() -> Result<()> {
     let mut site = Site::start(ClusterSpec::nodes(1))?;
-    let (admin, (folder, url)) = (site.admin.clone(), in_folder(&site.cluster));
-    site.back_up()?;
-    push(&admin, &url, &[])?;
-    for (deed, with_acme) in [("--yes", 0), ("--undo", 1)] {
+    let (admin, (_, url)) = (site.admin.clone(), in_folder(&site.cluster));
+    let id = site.back_up()?;
+    push(&admin, &url, &["--delay", "0s"])?;
+    // The mirror may be a copy that was made once, so it hears of neither.
+    site.host.snapshot(&site.homes)?;
+    admin.run(&["forget", &id])?.ok()?;
+    for (deed, with_acme) in [("--yes", 0), ("--undo", 1), ("--yes", 0)] {
         site.erase(&[deed])?.ok()?;
+        assert_eq!(site.count_with_acme(&admin, &["--mirror", &url])?, with_acme);
+        let rows = admin.json(&["snapshots", "--mirror", &url])?;
+        assert!(rows.as_array().map(Vec::len) == Some(1) && rows[0]["forgotten"].is_null(), "{rows}");
         let filled = made_for(&url, &admin)?;
         filled.admin().run(&["mirror", "fill", &url])?.ok()?;
         assert_eq!(site.count_with_acme(filled.admin(), &[])?, with_acme);
     }
+    (0..2).try_for_each(|_| push(&admin, &url, &[]).map(drop))?;
+    admin.run(&["check", "--read-data", "--mirror", &url])?.ok().map(drop)
+}
+
+#[test]
+fn an_erasure_names_the_snapshots_with_its_paths_that_only_a_mirror_has() -> Result<()> {
+    let mut site = Site::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url)) = (site.admin.clone(), in_folder(&site.cluster));
+    let (_, with) = (site.back_up()?, site.back_up()?);
+    let without = site.host.snapshot(&site.homes.join("bob"))?;
     push(&admin, &url, &[])?;
-    assert_eq!(fs::read_dir(folder.join("erased"))?.count(), 0);
-    Ok(())
+    admin.run(&["forget", &with, &without])?.ok()?;
+    admin.run(&["gc", "--purge"])?.ok()?;
+    let erased = site.erase(&["--yes"])?;
+    let report: serde_json::Value = serde_json::from_str(&erased.stdout)?;
+    let named =
+        Vec::from_iter(report["unfinished"].as_array().into_iter().flatten().map(|it| it["id"].as_str()));
+    assert_eq!((erased.code, named), (Some(3), vec![Some(&*with)]));
+    push(&admin, &url, &["--delay", "0s"])?;
+    site.erase(&["--yes"])?.ok().map(drop)
+}
+
+#[test]
+fn an_erasure_is_complete_only_once_each_of_the_mirrors_at_one_address_is_told() -> Result<()> {
+    let mut site = Site::start(ClusterSpec::nodes(1))?;
+    let (admin, (folder, url)) = (site.admin.clone(), in_folder(&site.cluster));
+    site.back_up()?;
+    let [shelf, hand] = ["shelf", "hand"].map(|name| site.cluster.path(name));
+    push(&admin, &url, &[])?;
+    fs::rename(&folder, &shelf)?;
+    (0..3).try_for_each(|_| push(&admin, &url, &["--anew"]).map(drop))?;
+    let untold = site.erase(&["--yes"])?;
+    assert!(untold.code == Some(3) && untold.stderr.contains("?id="), "{untold:?}");
+    for (from, to) in [(&folder, &hand), (&shelf, &folder), (&hand, &shelf)] {
+        fs::rename(from, to)?;
+    }
+    site.erase(&["--yes"])?.ok()?;
+    assert_eq!(site.count_with_acme(&admin, &["--mirror", &url])?, 0);
+    push(&admin, &url, &[])?;
+    let untold = site.erase(&["--undo"])?;
+    assert_eq!(untold.code, Some(3));
+    let name = untold.stderr.split("mirror forget '").nth(1).and_then(|rest| rest.split('\'').next());
+    admin.run(&["mirror", "forget", name.unwrap()])?.ok()?;
+    site.erase(&["--yes"])?.ok().map(drop)
 }
 
 #[test]

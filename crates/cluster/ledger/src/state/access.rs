@@ -109,6 +109,8 @@ impl Command {
             | Self::Omit(_)
             | Self::Reindexed { .. }
             | Self::NotePush { .. }
+            | Self::KnowMirror { .. }
+            | Self::TakeOverMirror(_)
             | Self::NoteGarbage { .. }
             | Self::FillPacks { .. }
             | Self::Charge(_)

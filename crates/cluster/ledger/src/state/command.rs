@@ -384,6 +384,13 @@ pub enum Command {
         writer: WriterId,
         batch: Batch,
     },
+    /// From level 6. Sets what is remembered of a mirror, or forgets it.
+    KnowMirror {
+        name: String,
+        known: Option<super::KnownMirror>,
+    },
+    /// From level 6. This cluster is no rehearsal, and takes in what its original has told the mirror since the fill.
+    TakeOverMirror(Option<Box<super::Remnant>>),
 }
 
 impl Command {

@@ -73,8 +73,7 @@ impl Ledger {
             *known = position.max(*known);
         }
         for (url, theirs) in mirrors {
-            let own = self.known_mirrors.mirror_mut(url);
-            (own.manifest, own.delay) = (own.manifest.max(theirs.manifest), own.delay.max(theirs.delay));
+            self.known_mirrors.mirror_mut(url).include(theirs);
         }
         for (&id, &until) in undeleted_locks {
             self.keep_lock_of_listed(id, self.age.after(other.age.until(until)));

@@ -12,8 +12,8 @@ use cairn_core::{
 use roaring::RoaringBitmap;
 
 use super::{
-    Actor, Adoption, Command, Host, Inventory, Ledger, Lock, MirrorSchedule, NamedHold, Operator, Pushed,
-    Recovery, Remnant, Retention, Rules, Scope,
+    Actor, Adoption, Command, Host, Inventory, Ledger, Lineage, Lock, MirrorSchedule, NamedHold, Operator,
+    Pushed, Recovery, Remnant, Retention, Rules, Scope,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
@@ -32,6 +32,12 @@ pub struct Mirroring {
     /// From level 6, the mirror that the cluster was made for, until its first push to any.
     #[n(7)]
     pub to_take_over: Option<String>,
+    /// From level 6. It was made beside an original that still runs, and hasn't taken a mirror over.
+    #[n(8)]
+    pub is_rehearsal: bool,
+    /// From level 6, of the last erasure or undo.
+    #[n(9)]
+    pub last_revision: Position,
 }
 
 /// A script may push to a new place every night.
@@ -44,6 +50,19 @@ pub struct KnownMirror {
     pub manifest: u32,
     /// That of a schedule which has ended since the last push, and which the mirror may thus never have been told.
     pub delay: Option<Duration>,
+    /// From level 6.
+    #[n(3)]
+    pub id: Option<u64>,
+    /// From level 6. The mirror has every erasure and undo up to here.
+    #[n(4)]
+    pub position: Position,
+}
+
+impl KnownMirror {
+    pub(super) fn include(&mut self, other: &Self) {
+        (self.manifest, self.delay) = (self.manifest.max(other.manifest), self.delay.max(other.delay));
+        self.id = self.id.or(other.id);
+    }
 }
 
 /// What the next push to each mirror must know. Below level 4 this is empty.
@@ -71,7 +90,8 @@ impl KnownMirrors {
 impl Remnant {
     /// For the remnant that goes into this very manifest, which the ledger hears of only afterwards.
     pub fn note_manifest(&mut self, url: &str, manifest: u32) {
-        *self.known_mirrors.mirror_mut(url) = KnownMirror { manifest, delay: None };
+        let known = self.known_mirrors.mirror_mut(url);
+        (known.manifest, known.delay) = (manifest, None);
     }
 
     /// What this protects, and a ledger with these hosts, operators, lock and rules doesn't. `series` are those of its snapshots.
@@ -190,6 +210,9 @@ impl Ledger {
 
     pub fn known_mirror(&self, url: &str) -> KnownMirror {
         let known = self.known_mirrors.by_address.get(url).copied().unwrap_or_default();
+        if known.id.is_some() {
+            return known;
+        }
         // Below level 4 there is only this.
         let last = self.mirroring.last_push.as_ref().filter(|_| self.mirroring.url.as_deref() == Some(url));
         KnownMirror { manifest: last.map_or(known.manifest, |pushed| pushed.manifest), ..known }
@@ -197,8 +220,8 @@ impl Ledger {
 
     /// Call it before the ledger may turn to another mirror. The last push may be from before level 4.
     fn remember_mirror(&mut self) {
-        if let (Some(url), Some(pushed)) = (&self.mirroring.url, &self.mirroring.last_push) {
-            self.known_mirrors.mirror_mut(url).manifest = pushed.manifest;
+        if let (Some(url), Some(_)) = (&self.mirroring.url, &self.mirroring.last_push) {
+            self.known_mirrors.mirror_mut(url).manifest = self.known_mirror(url).manifest;
         }
     }
 
@@ -217,12 +240,47 @@ impl Ledger {
             && let Ok(pushed) = &outcome
         {
             self.remember_mirror();
-            *self.known_mirrors.mirror_mut(&url) = KnownMirror { manifest: pushed.manifest, delay: None };
+            let has_all = self.level() >= Level::SIXTH && pushed.left_out == 0;
+            let known = self.known_mirrors.mirror_mut(&url);
+            (known.manifest, known.delay) = (pushed.manifest, None);
+            known.position = if has_all { pushed.position } else { Position(0) };
         }
         self.mirroring.note_push(time, url, outcome);
         let pushed = self.mirroring.last_push.as_ref().map_or(self.position, |pushed| pushed.position);
         self.known_mirrors.undeleted =
             self.known_mirrors.undeleted.clone().into_iter().filter(|&(_, at)| at > pushed).collect();
+    }
+
+    pub(super) fn know_mirror(&mut self, name: String, known: Option<KnownMirror>) {
+        if let Some(known) = known {
+            *self.known_mirrors.mirror_mut(&name) = known;
+            return;
+        }
+        self.known_mirrors.by_address.remove(&name);
+        if self.mirroring.url == Some(name) && self.mirroring.schedule.is_none() {
+            self.mirroring.turn_to(None);
+        }
+    }
+
+    pub(super) fn note_revision(&mut self) {
+        if self.level() >= Level::SIXTH {
+            self.mirroring.last_revision = self.position;
+        }
+    }
+
+    /// A predecessor's word doesn't count, since a recovery may find revisions that it never knew.
+    pub fn mirror_has_all_revisions(&self, name: &str) -> bool {
+        let reached = self.known_mirror(name).position;
+        reached >= self.mirroring.last_revision.max(Position(1))
+            && Lineage::generation_at(reached) == Lineage::generation_at(self.position)
+    }
+
+    /// Whether this cluster is a rehearsal, and knows the mirror only from its original.
+    pub fn mirror_is_originals(&self, name: &str) -> bool {
+        let reached = self.known_mirror(name).position;
+        self.mirroring.is_rehearsal
+            && self.mirroring.url.as_deref() != Some(name)
+            && Lineage::generation_at(reached) < Lineage::generation_at(self.position)
     }
 
     /// A mirror's first push may be under way, and is such a job.
@@ -349,16 +407,27 @@ impl Ledger {
 
     /// For the first state of a cluster that awaits its fill.
     #[must_use]
-    pub fn made_for(mut self, url: String) -> Self {
+    pub fn made_for(mut self, url: String, is_rehearsal: bool) -> Self {
+        self.mirroring.is_rehearsal = is_rehearsal && self.level() >= Level::SIXTH;
         self.mirroring.to_take_over = (self.level() >= Level::SIXTH).then_some(url);
         self
     }
 
     /// The mirror may have been pushed to since this cluster was made for it.
     pub(super) fn inherit_from_mirror(&mut self, remnant: &Remnant) {
+        if self.mirroring.awaits_fill || self.recovery == Some(Recovery::AwaitingCheck) {
+            self.inherit_news(remnant);
+        }
+    }
+
+    pub(super) fn take_over_mirror(&mut self, remnant: Option<&Remnant>) {
+        self.mirroring.is_rehearsal = false;
+        remnant.into_iter().for_each(|remnant| self.inherit_news(remnant));
+    }
+
+    fn inherit_news(&mut self, remnant: &Remnant) {
         let is_news = self.inherited.get(&remnant.map.ledger).is_none_or(|&known| known < remnant.position);
-        let is_filling = self.mirroring.awaits_fill || self.recovery == Some(Recovery::AwaitingCheck);
-        if is_filling && self.lineage.predecessors.contains(&remnant.map.ledger) && is_news {
+        if self.lineage.predecessors.contains(&remnant.map.ledger) && is_news {
             self.inherit(remnant, &Inventory::default(), Timestamp::default());
             if self.level() >= Level::SIXTH {
                 remnant
@@ -366,6 +435,36 @@ impl Ledger {
                     .iter()
                     .filter(|host| host.is_removed)
                     .for_each(|host| self.inherit_removal(host));
+                self.inherit_later_settings(remnant);
+            }
+        }
+    }
+
+    /// No quota or time zone keeps more than another. So the mirror's count, but for those that were set in this cluster.
+    fn inherit_later_settings(&mut self, remnant: &Remnant) {
+        let deeds = || self.audit.trails.values().flat_map(|trail| &trail.events).map(|event| &event.command);
+        let (mut quotas, mut imports, mut scopes) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for deed in deeds() {
+            match deed {
+                Command::SetQuota { host, .. } => _ = quotas.insert(host),
+                Command::AllowImports { host, .. } => _ = imports.insert(host),
+                Command::SetRules { scope, .. } => _ = scopes.insert(scope),
+                _ => {}
+            }
+        }
+        for theirs in remnant.hosts.iter() {
+            let is_same = |own: &&mut Host| own.name == theirs.name && !own.is_removed;
+            let Some(own) = self.hosts.get_mut(theirs.id).filter(is_same) else { continue };
+            if !quotas.contains(&own.name) {
+                own.quota = theirs.quota;
+            }
+            if !imports.contains(&own.name) {
+                own.may_import = theirs.may_import;
+            }
+        }
+        for (scope, theirs) in remnant.keeping.rules.iter().filter(|(scope, _)| !scopes.contains(scope)) {
+            if let Some(own) = self.keeping.rules.get_mut(scope) {
+                own.time_zone.clone_from(&theirs.time_zone);
             }
         }
     }

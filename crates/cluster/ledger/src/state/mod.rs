@@ -369,6 +369,8 @@ impl Ledger {
             Command::FillSnapshots { writer, snapshots } => {
                 self.fill_snapshots(by, time, writer, snapshots)?
             }
+            Command::KnowMirror { name, known } => self.know_mirror(name, known),
+            Command::TakeOverMirror(remnant) => self.take_over_mirror(remnant.as_deref()),
             Command::Inherit(remnant) => self.inherit_from_mirror(&remnant),
             Command::ReadOn { nonce, snapshot } => {
                 let role = Role::Reader { snapshot: Some(snapshot) };

@@ -288,7 +288,10 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Comma
         51 => {
             let mut remnant = ledger.remnant();
             remnant.map.ledger = dice.pick(remnant.predecessors.iter().copied())?;
-            Command::Inherit(remnant.into())
+            match source {
+                SourceId(0) => Command::TakeOverMirror(Some(remnant.into())),
+                _ => Command::Inherit(remnant.into()),
+            }
         }
         // These let rounds end.
         52 | 53 => {
@@ -343,6 +346,10 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Comma
             valid_for: Some(period),
         }),
         21 => Command::RevokeOperator("ann".into()),
+        47 if source == SourceId(0) => {
+            let known = cairn_ledger::KnownMirror { id: Some(7), ..Default::default() };
+            Command::KnowMirror { name: url, known: dice.chance(0.5).then_some(known) }
+        }
         47 => {
             let every = std::time::Duration::from_secs(60);
             let schedule =

@@ -15,7 +15,7 @@ use cairn_core::{
     ensure, error,
 };
 use cairn_index::MAX_SEGMENT_ENTRIES;
-use cairn_ledger::{Command, Horizon, Host, Lease, Ledger, Pushed, Replica, Role, View};
+use cairn_ledger::{Command, Horizon, Host, KnownMirror, Lease, Ledger, Pushed, Replica, Role, View};
 use cairn_mark::{Coordinator, ENDLESS, Enlistment, GiveWay};
 use cairn_reader::Cluster;
 use cairn_upkeep::clock::agreed_time;
@@ -27,6 +27,7 @@ use tokio::{sync::watch, time::timeout};
 use super::{
     Options, Phase, Progress,
     compare::{Absorb, Compare, NEW, OLD, ReportNeeds},
+    identity,
     job::{Connect, Headers, Load, Pushing, ReadHeaders, Terms, WriteLayer},
     listing::Listing,
     locking,
@@ -59,6 +60,8 @@ pub enum Aim {
     Send,
     /// Only let go of what has expired, since the mirror is full.
     MakeRoom,
+    /// Only send the new versions of the snapshots that the mirror has.
+    Revise,
 }
 
 pub struct Attempt<'a> {
@@ -90,7 +93,7 @@ struct Holdings {
 
 impl Attempt<'_> {
     /// A coordinator that doesn't lead may lose its seat, and with it the catalog.
-    fn ledger(&self) -> Result<Ledger> {
+    pub(super) fn ledger(&self) -> Result<Ledger> {
         let ledger = self.replica.copy();
         ensure!(ledger.has_catalog(), Unavailable, "the node that led the push no longer votes");
         Ok(ledger)
@@ -107,7 +110,8 @@ impl Attempt<'_> {
             site.newest().await?.unwrap_or(Manifest { delay: DEFAULT_DELAY, ..Manifest::default() });
         self.enter(Phase::Surveying);
         let owner = Owner::of(site, &old, replica, self.founding).await?;
-        self.check_may_follow(&old, owner, &self.ledger()?)?;
+        let id = identity::read(site, &options.name(), &self.ledger()?).await?;
+        self.check_may_follow(&old, owner, id, &self.ledger()?)?;
         if owner == Owner::Relative {
             // A rehearsal may have tried out a purge.
             old.delay = old.delay.max(DEFAULT_DELAY);
@@ -123,8 +127,6 @@ impl Attempt<'_> {
         let mut uploaders = site.uploaders(&old).await?;
         let (url, number, mut survey) = (options.name(), old.number + 1, Survey::take(site).await?);
         survey.acquit(site, &old).await?;
-        // They are listed before the view is pinned, so that has their erasures.
-        let noted_erasures = site.list_all(Name::ERASURES).await?;
 
         let old_horizon = old_horizon.unwrap_or(Horizon { uploads: None, copies: old.last_writer });
         let horizon = if aim == Aim::Send { replica.read().horizon() } else { old_horizon };
@@ -135,6 +137,9 @@ impl Attempt<'_> {
         let _ = locking::forget_if_off(site, number, now).await;
         replica.reach(view.position).await;
         self.check_has_had_all(&old, &old_snapshots, &self.ledger()?)?;
+        if options.take_over {
+            self.take_over(owner, &old, &old_snapshots).await?;
+        }
         let (age, delay, clock, listing, is_recovering, copying_since) = {
             let ledger = self.ledger()?;
             let (age, is_recovering) = (ledger.age(), ledger.recovery().is_some());
@@ -148,24 +153,39 @@ impl Attempt<'_> {
             old_packs.iter_mut().flat_map(|row| &mut row.unneeded).for_each(redate);
             let delay =
                 options.delay.unwrap_or(old.delay.max(ledger.known_mirror(&url).delay.unwrap_or_default()));
+            let keeps_all = is_recovering || aim == Aim::Revise;
             let clock = Clock {
                 now,
                 // The cluster's lock binds its mirror too.
-                delay: if is_recovering { Duration::MAX } else { delay.max(ledger.lock().in_force(age)) },
+                delay: if keeps_all { Duration::MAX } else { delay.max(ledger.lock().in_force(age)) },
                 may_date: !is_recovering && (aim == Aim::Send || options.purge),
             };
-            if aim == Aim::Send {
+            if aim != Aim::MakeRoom {
                 crate::revised::drop_foreign(&mut old_snapshots, &ledger);
             }
-            let listing = Listing::of(&ledger, &view, &old_snapshots, clock, aim == Aim::Send)?;
+            let listing = Listing::of(&ledger, &view, &old_snapshots, clock, aim)?;
             listing.renumber_hosts(&ledger, &mut old_snapshots);
             (age, delay, clock, listing, is_recovering, ledger.collection().map(|round| round.collector))
         };
+        let mut revised = BTreeSet::new();
+        if let Some(revising) = &options.revising {
+            let (ledger, host) = (self.ledger()?, &revising.host);
+            let own = old_snapshots.iter().filter(|row| row.record.host == *host).map(|row| row.record.id());
+            let only_in_mirror = own.filter(|&id| ledger.snapshots().get_kept(id).is_none()).collect();
+            self.progress.send_modify(|it| {
+                (it.only_in_mirror, it.snapshots_left_out) = (only_in_mirror, listing.left_out)
+            });
+            revised = listing.with_new_records(&old_snapshots);
+        }
+        if aim == Aim::Revise && revised.is_empty() {
+            self.note_revised(old.number, view.position, listing.left_out).await?;
+            return lease.close().await.map(|()| false);
+        }
         let mut workers = enlistment.begin::<Pushing>(cluster, replica, lease.writer(), &view).await?;
         let probes = self.connect(&mut workers, enlistment, number).await?;
         let left = match aim {
             _ if has_lost_packs => survey.left_for(0, &old_packs),
-            Aim::Send => survey.left_for(number, &old_packs),
+            Aim::Send | Aim::Revise => survey.left_for(number, &old_packs),
             // To take them in would need room for their index, and to give them up makes some.
             Aim::MakeRoom => Vec::new(),
         };
@@ -189,7 +209,7 @@ impl Attempt<'_> {
             packs,
             bits: bits_for(rules::entries_in(&holdings.index)),
             layers: holdings.index.clone(),
-            terms: Terms { sends: aim == Aim::Send, copying_since, unseen_since, marks_all },
+            terms: Terms { sends: aim != Aim::MakeRoom, copying_since, unseen_since, marks_all },
         };
         let entries_in_use = workers.perform(&load).await?.into_iter().sum();
         drop(load);
@@ -235,9 +255,13 @@ impl Attempt<'_> {
             let judged = clock.pack(pack, needed_bytes, is_certain, options.purge && !self.was_full);
             lets_go |= judged.is_none_or(|judged| judged.unneeded.is_some() && pack.unneeded.is_none());
             // To have a pack replaced takes room before it frees any.
-            judged.map(
-                |judged| if self.was_full { PackRow { condition: pack.condition, ..judged } } else { judged },
-            )
+            judged.map(|judged| {
+                if self.was_full || aim == Aim::Revise {
+                    PackRow { condition: pack.condition, ..judged }
+                } else {
+                    judged
+                }
+            })
         };
         holdings.packs = holdings.packs.into_iter().zip(needs).filter_map(judge).collect();
         if aim == Aim::MakeRoom && !lets_go && !survey.has_dropped_packs(&old, &old_packs) {
@@ -264,7 +288,9 @@ impl Attempt<'_> {
         packs.sort_unstable_by_key(|pack| pack.id);
         unindexed.retain(|id| packs.binary_search_by_key(id, |pack| pack.id).is_ok());
         let merged = match aim {
-            Aim::Send => index.split_off(rules::layers_to_keep(&index, fresh_entries, entries_in_use)),
+            Aim::Send | Aim::Revise => {
+                index.split_off(rules::layers_to_keep(&index, fresh_entries, entries_in_use))
+            }
             Aim::MakeRoom => Vec::new(),
         };
         let bits = bits_for(rules::entries_in(&merged) + fresh_entries);
@@ -274,7 +300,17 @@ impl Attempt<'_> {
         index.retain(|layer| !layer.is_empty());
         cluster.env.step("mirror.indexed").await;
         let Listing { rows, new, protected, left_out } = listing;
-        let snapshots = clock.snapshots(old_snapshots, rows, |id| protected.contains_key(&id));
+        let mut snapshots = clock.snapshots(old_snapshots, rows, |id| protected.contains_key(&id));
+        if aim == Aim::Revise {
+            crate::revised::supersede(&mut snapshots, &revised, now);
+        }
+        if aim != Aim::MakeRoom {
+            identity::record(site, &url, id, &cluster.ledger, replica).await?;
+        }
+        if options.take_over {
+            // The owner may have left a note while this push was sending.
+            self.take_over(owner, &old, &[]).await?;
+        }
         let (mut remnant, last_writer) = {
             let ledger = self.ledger()?;
             ledger.add_uploaders(&mut uploaders);
@@ -311,6 +347,8 @@ impl Attempt<'_> {
         if aim == Aim::Send {
             let pushed = Pushed { manifest: number, began: now, position: view.position, left_out };
             cluster.ledger.submit(Command::NotePush { url, outcome: Ok(pushed) }).await?;
+        } else if aim == Aim::Revise {
+            self.note_revised(number, view.position, left_out).await?;
         }
         lease.close().await?;
 
@@ -332,14 +370,28 @@ impl Attempt<'_> {
         // Another cluster's notes have positions that this one may never reach.
         let overtaken = if owner == Owner::Relative { Position(u64::MAX) } else { remnant.position };
         garbage.extend(survey.revocations_up_to(overtaken));
-        garbage.extend(noted_erasures.into_iter().filter(|_| aim == Aim::Send && left_out == 0));
         self.sweep(garbage, &probes, number).await;
+        if aim == Aim::Revise {
+            return Ok(true);
+        }
         if aim == Aim::Send {
             reserve::set_aside(site, &manifest).await;
             self.renew_lock(&manifest, &packs).await;
             check_is_indexed(&unindexed)?;
         }
         self.check_is_readable(&packs).await.map(|()| true)
+    }
+
+    /// Tells the ledger that this manifest has the revisions up to `position`, unless some were left out.
+    async fn note_revised(&self, manifest: u32, position: Position, left_out: u64) -> Result<()> {
+        if self.replica.read().level() < Level::SIXTH {
+            return Ok(());
+        }
+        let name = self.options.name();
+        let known = self.replica.read().known_mirror(&name);
+        let position = if left_out == 0 { position } else { known.position };
+        let known = Some(KnownMirror { manifest, position, ..known });
+        self.cluster.ledger.submit(Command::KnowMirror { name, known }).await.map(drop)
     }
 
     /// The mirror is whole without it, and the next push tries again.
@@ -393,7 +445,7 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    fn check_may_follow(&self, old: &Manifest, owner: Owner, ledger: &Ledger) -> Result<()> {
+    fn check_may_follow(&self, old: &Manifest, owner: Owner, id: Option<u64>, ledger: &Ledger) -> Result<()> {
         let address = &self.site.address;
         ledger.check_not_adopting()?;
         ledger.check_fill_is_checked()?;
@@ -404,8 +456,10 @@ impl Attempt<'_> {
             "a mirror needs format level 3; see `cairn level`"
         );
         owner.refusal(address, self.options.take_over).map_or(Ok(()), Err)?;
+        // Another mirror may have had the address since this one's last push.
+        let own = id.map(|id| ledger.known_mirror(&identity::displaced(&self.options.name(), id)).manifest);
         ensure!(
-            old.number >= self.least_manifest,
+            old.number >= own.filter(|&it| it > 0 && !self.options.anew).unwrap_or(self.least_manifest),
             Invalid,
             "{address} lacks pushes that it once had, so it may not be mounted; to go on from what is there, run `cairn mirror push --anew`"
         );

@@ -1,5 +1,7 @@
 //! Erasing paths from all of a host's snapshots.
 
+mod mirrors;
+
 use std::time::Duration;
 
 use cairn_core::{Level, Result, SnapshotId, Timestamp, ensure, escape};
@@ -109,10 +111,11 @@ pub async fn erase(call: &Call, request: &Request) -> Result<Erased> {
     if !report.changed.is_empty() {
         warn_of_folder_credentials(call, &request.host).await?;
     }
-    let mut erased = reply(request, eraser.paths(), report);
-    if !request.dry_run {
-        erased.is_complete &= tell_mirrors(call, eraser.note(false).await?).await?;
-    }
+    let views = Vec::from_iter(report.views.iter().cloned());
+    let (mut erased, revised) =
+        (reply(request, eraser.paths(), report), mirrors::revise(call, request).await?);
+    erased.unfinished.extend(revised.what_stays(call, &eraser, &views).await);
+    erased.is_complete &= revised.are_all_told && erased.unfinished.is_empty();
     erased.pending =
         list(call, &request.host).await?.into_iter().find(|pending| pending.paths == erased.paths);
     Ok(erased)
@@ -120,58 +123,19 @@ pub async fn erase(call: &Call, request: &Request) -> Result<Erased> {
 
 pub async fn undo(call: &Call, request: &Request) -> Result<Erased> {
     let eraser = eraser(call, request).await?;
-    let note = eraser.note(true).await?.filter(|_| !request.dry_run);
     let mut undone = reply(request, eraser.paths(), eraser.undo(request.dry_run).await?);
-    undone.is_complete &= tell_mirrors(call, note).await?;
+    undone.is_complete &= mirrors::revise(call, request).await?.are_all_told;
     Ok(undone)
-}
-
-/// Says whether the mirror that `cairn status` shows has the note.
-async fn tell_mirrors(call: &Call, note: Option<Vec<u8>>) -> Result<bool> {
-    let Some(note) = note else { return Ok(true) };
-    let untold = crate::mirrors::tell(call, Some(note)).await?;
-    for mirror in &untold {
-        let (url, reason) = (escape(&mirror.url), escape(&mirror.reason));
-        call.warn(
-            Topic::Erasure,
-            format!("the mirror {url} wasn't told ({reason}). A fill from it takes this back, until it has had a push"),
-        );
-    }
-    Ok(!untold.iter().any(|mirror| mirror.is_watched))
-}
-
-/// Ends a fill with the erasures that came after the mirror's last push. Says whether each is complete.
-pub(crate) async fn repeat_noted(call: &Call, mirror: &cairn_mirror::Mirror) -> Result<bool> {
-    let (admin, notes) = (call.credential()?.admin()?.key, mirror.site.noted_erasures().await?);
-    let mut is_complete = true;
-    for (host, paths, report) in Box::pin(cairn_erase::repeat(&call.cluster()?, admin, &notes)).await? {
-        let (host, paths) = (escape(host), Vec::from_iter(paths.iter().map(ToString::to_string)).join(", "));
-        if let count @ 1.. = report.changed.len() {
-            call.note(
-                Topic::Erasure,
-                format!("erased {paths} from {count} snapshots of {host}, as the old cluster had"),
-            );
-        }
-        for (id, cause) in report.doubts {
-            call.warn(
-                Topic::Erasure,
-                format!("snapshot {id} may still hold some of {paths}: {}", escape(cause.message)),
-            );
-            is_complete = false;
-        }
-    }
-    Ok(is_complete)
 }
 
 /// Takes damaged snapshots back to a version that is whole. The request's paths don't count.
 pub async fn mend(call: &Call, request: &Request) -> Result<Erased> {
     let admin = call.credential()?.admin()?.key;
     call.ledger_of_level(Level::FIFTH).await?;
-    Ok(reply(
-        request,
-        &[],
-        cairn_erase::mend(call.cluster()?, admin, request.host.clone(), request.dry_run).await?,
-    ))
+    let report = cairn_erase::mend(call.cluster()?, admin, request.host.clone(), request.dry_run).await?;
+    let mut mended = reply(request, &[], report);
+    mended.is_complete &= mirrors::revise(call, request).await?.are_all_told;
+    Ok(mended)
 }
 
 /// Oldest first.
