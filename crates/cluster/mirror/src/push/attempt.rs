@@ -169,9 +169,7 @@ impl Attempt<'_> {
         };
         let mut revised = BTreeSet::new();
         if let Some(revising) = &options.revising {
-            let (ledger, host) = (self.ledger()?, &revising.host);
-            let own = old_snapshots.iter().filter(|row| row.record.host == *host).map(|row| row.record.id());
-            let only_in_mirror = own.filter(|&id| ledger.snapshots().get_kept(id).is_none()).collect();
+            let only_in_mirror = revising.only_in_mirror(&self.ledger()?, &old_snapshots);
             self.progress.send_modify(|it| {
                 (it.only_in_mirror, it.snapshots_left_out) = (only_in_mirror, listing.left_out)
             });
@@ -365,15 +363,17 @@ impl Attempt<'_> {
             progress.bytes_stored = stored.map(u64::from).sum();
             progress.held_back = held_back.map(Into::into);
         });
+        if aim == Aim::Revise {
+            // Several erasures may end while someone reads an earlier manifest.
+            self.sweep(Vec::new(), &probes, number).await;
+            return Ok(true);
+        }
         let mut garbage = survey.garbage([(&old, &old_packs), (&manifest, &packs)]);
         garbage.retain(|name| !matches!(name, Name::Unindexed(id) if unindexed.contains(id)));
         // Another cluster's notes have positions that this one may never reach.
         let overtaken = if owner == Owner::Relative { Position(u64::MAX) } else { remnant.position };
         garbage.extend(survey.revocations_up_to(overtaken));
         self.sweep(garbage, &probes, number).await;
-        if aim == Aim::Revise {
-            return Ok(true);
-        }
         if aim == Aim::Send {
             reserve::set_aside(site, &manifest).await;
             self.renew_lock(&manifest, &packs).await;

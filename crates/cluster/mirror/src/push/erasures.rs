@@ -3,14 +3,14 @@
 //! Each gets a push that sends only the new versions of the snapshots that it has. That adds and expires nothing, so a copy that
 //! was made once stays what it is. Readers and fills go by the manifest alone.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use cairn_core::{Principal, Result};
-use cairn_ledger::{LedgerClient, leader_rpc};
+use cairn_core::{Principal, Result, SnapshotId};
+use cairn_ledger::{Ledger, LedgerClient, leader_rpc};
 use serde::{Deserialize, Serialize};
 
-use super::{Options, Progress, Pusher, identity, push};
-use crate::Access;
+use super::{Options, Progress, Pusher, identity, push, revocations::remnant_of};
+use crate::{Access, SnapshotRow};
 
 /// Marks a push that only revises.
 #[derive(Clone, Serialize, Deserialize)]
@@ -18,7 +18,16 @@ pub struct Revising {
     /// What the ledger knows the mirror by.
     pub(super) name: String,
     /// [`Progress::only_in_mirror`] is of this host.
-    pub(super) host: String,
+    host: String,
+}
+
+impl Revising {
+    pub(super) fn only_in_mirror(&self, ledger: &Ledger, rows: &[SnapshotRow]) -> BTreeSet<SnapshotId> {
+        let hosts = remnant_of(ledger, rows);
+        let meant = hosts.host_meant(Principal::Admin, &self.host);
+        let own = rows.iter().filter(|row| meant == Some(hosts.owner_of(row.host, &row.record)));
+        own.map(|row| row.record.id()).filter(|&id| ledger.snapshots().get_kept(id).is_none()).collect()
+    }
 }
 
 /// Asks for the mirrors that have had a push, or are getting their first.
