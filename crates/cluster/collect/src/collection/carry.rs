@@ -20,7 +20,7 @@ use cairn_store::{ObjectWriter, Ranges, Scattered, Scrutiny};
 use futures::{StreamExt, future::join_all, stream};
 use serde::{Deserialize, Serialize};
 
-use super::{copies::Fate, job::Collection, moves::Move, wear};
+use super::{copies::Fate, job::Collection, moves::Move, remnants, wear};
 
 /// How many batches of about a pack's worth are being read at once.
 const READ_AHEAD: usize = 3;
@@ -116,7 +116,7 @@ struct Fetched {
 }
 
 async fn fetch(share: &Share<Collection>, reader: &ChunkReader, moves: Vec<Move>) -> Vec<Fetched> {
-    // A lost pack isn't read even if it could be: it may have been marked lost because its bytes are forged.
+    // A lost pack is read apart from the others, and only for what they lack.
     let sources = |step: &Move| match step.fate() {
         Fate::Keep => (Some(step.entry().place), None),
         Fate::DuplicateOf(other) => (Some(step.entry().place), Some(other)),
@@ -148,14 +148,21 @@ async fn fetch(share: &Share<Collection>, reader: &ChunkReader, moves: Vec<Move>
         let listed =
             if host.is_none() { origins(share, pack, tails.next().flatten()).await } else { BTreeMap::new() };
         let origin = |place: Place| host.or_else(|| listed.get(&place.offset).copied());
+        let last_copies = same_pack.iter().filter(|step| step.fate() == Fate::Irreplaceable);
+        let last_copies = last_copies.map(|step| step.entry().place).collect();
+        let mut remains = remnants::read(share, pack, last_copies).await.into_iter();
         for step in same_pack {
             let ((own, other), entry) = (sources(step), step.entry());
-            let (is_lost, origin) = (own.is_none(), origin(entry.place));
+            let (is_lost, mut origin) = (own.is_none(), origin(entry.place));
             let read = |own: Place| match host {
                 Some(_) => Some(compared.as_ref()?.get(own.range())),
                 None => bytes.next()?,
             };
-            let own = own.and_then(read).filter(|_| origin.is_some());
+            let mut own = own.and_then(read).filter(|_| origin.is_some());
+            if step.fate() == Fate::Irreplaceable {
+                own = remains.next().flatten();
+                origin.get_or_insert_with(|| remnants::origin(share, pack));
+            }
             let other = other.and_then(|place| Some((place, bytes.next()??)));
             fetched.push(Fetched {
                 entry,
