@@ -289,3 +289,15 @@ fn no_comparison_waits_for_a_node_that_hangs_and_is_marked_down() {
         });
     }
 }
+
+#[test]
+#[should_panic = "open bug wrong-parity-passes-until-scrubbed"]
+fn a_cluster_with_wrong_parity_is_not_healthy_even_before_the_scrub() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        let (_, pack) = miscode(cluster, &host, 4).await?;
+        sleep(Duration::from_secs(60)).await;
+        let is_truthful = !cluster.is_healthy().await || agrees(cluster, pack).await;
+        assert!(is_truthful, "open bug wrong-parity-passes-until-scrubbed");
+        Ok(())
+    });
+}

@@ -146,3 +146,11 @@ fn a_node_whose_free_space_is_mostly_its_reserve_has_no_room_for_wear() {
     };
     assert_eq!([(400, 750), (700, 750), (890, 998)].map(has_room), [true, false, true]);
 }
+
+#[test]
+#[should_panic = "open bug batch-fills-nearly-full-store"]
+fn a_batch_leaves_backups_some_of_their_last_room() {
+    let report =
+        NodeReport { used_bytes: 745, free_bytes: 255, usable_bytes: Some(750), ..NodeReport::default() };
+    assert!(room_on(&report) < 5, "open bug batch-fills-nearly-full-store");
+}

@@ -318,7 +318,9 @@ impl Disks {
         let room = |disk: &LoadedDisk| -> Room {
             let room = disk.room(capacity_bytes);
             let room = room.at_most(room.free_bytes.saturating_sub(disk.backlog.bytes()).min(allowed_bytes));
-            if patience.is_none() { room.for_repair() } else { room }
+            // A shard that replaces another gives that one's room back, so it may borrow from collection's.
+            let replaces = held.as_ref().is_some_and(|(holder, _)| std::ptr::eq(&**holder, disk));
+            if patience.is_none() && !replaces { room.for_repair() } else { room }
         };
         // A sound shard for another slot must be replaced where it lies, or `locate` might go on finding it.
         if let Some((disk, Held { rotten: false, .. })) = &held {

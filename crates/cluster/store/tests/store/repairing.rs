@@ -311,3 +311,27 @@ fn repair_leaves_room_for_collection() {
         cluster.store(&[200_000]).await;
     });
 }
+
+#[test]
+fn a_node_that_repair_has_filled_still_mends_its_rotten_shards() {
+    on_cluster(2, "1+1", Options::default(), async |cluster| {
+        let (packs, node) = (cluster.store(&Vec::from_iter(100_000..100_040)).await, NodeId(2));
+        cluster.node(node).drive.set_capacity(Some(3_000_000));
+        cluster.lose_shards(node);
+        sleep(SECOND * 20).await;
+        let complete = async || {
+            let counts = cluster.objects().count_shards(&packs, true).await.unwrap();
+            counts.iter().filter(|count| count.is_complete()).count()
+        };
+        let before = complete().await;
+        assert!(before < packs.len());
+        let (path, size) = cluster.shard_files(node).into_iter().max_by_key(|(_, size)| *size).unwrap();
+        // Together these shards are larger than collection's room.
+        for part in 1..9 {
+            cluster.node(node).drive.rot(&path, size * part / 9);
+            cluster.objects().count_shards(&packs, true).await.unwrap();
+            until("it is mended", async || complete().await >= before).await;
+        }
+        cluster.store(&[200_000]).await;
+    });
+}
