@@ -86,18 +86,6 @@ impl Electorate {
         rest.nodes.remove(&node).is_none() || !is_up(node) || rest.is_most(is_up)
     }
 
-    /// In a cluster with a witness, one of the sealed nodes that would make most together with those that may still run. While a
-    /// site is away that is the witness, whose seal lies on one disk, and is lost if its machine goes back to an image.
-    pub fn deciding_node(
-        &self,
-        may_run: impl Fn(NodeId) -> bool,
-        is_sealed: impl Fn(NodeId) -> bool,
-    ) -> Option<&NodeSpec> {
-        let has_witness = self.nodes.values().any(|spec| spec.is_witness);
-        let decides = |node| has_witness && is_sealed(node) && self.is_most(|it| it == node || may_run(it));
-        self.nodes.iter().find(|(node, _)| decides(**node)).map(|(_, spec)| spec)
-    }
-
     /// The next step towards [`Self::best_counting`], unless the nodes that are up would be too few after it.
     pub fn next_counting(&self, is_up: impl Fn(NodeId) -> bool) -> Option<Counting> {
         let best = Some(self.best_counting()).filter(|&best| best != self.counting)?;

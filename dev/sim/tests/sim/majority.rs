@@ -169,7 +169,7 @@ fn a_seal_outlasts_a_restart_and_a_stopped_recovery_goes_on_without_anew() {
         let nodes = voters_first(&cluster).await;
         stop(&cluster, &nodes[..4]);
         let mut step = world.stop_at("recovery.sealed");
-        let (_, recovery) = cluster.start_recovery_with(wish(false, &[]));
+        let (_, recovery) = cluster.start_recovery_with(wish(false, &nodes[..1]));
         tokio::select! {
             biased;
             process = step.reached() => process.crash(),
@@ -292,4 +292,27 @@ fn the_ledger_is_said_to_bear_only_losses_that_leave_most_of_the_nodes() {
         assert_eq!(cluster.recover_with(wish(false, &nodes[4..])).await, Ok(vec![]));
         assert_eq!(bears().await, Some(1));
     });
+}
+
+#[test]
+fn a_recovered_node_that_goes_back_to_an_old_disk_never_lets_two_ledgers_confirm() {
+    for cut_voters in [3, 2] {
+        World::run(1, async |world| {
+            let cluster = TestCluster::start(&world, copies(7)).await;
+            cluster.enrol("web").await;
+            let mut four = voters_first(&cluster).await;
+            let three = Vec::from_iter(four.drain(5 - cut_voters..8 - cut_voters));
+            let (moved, image) = (&four[..1], cluster.machine(four[0]).drive.image());
+            stop(&cluster, &three);
+            let recovery = cluster.recover_with(wish(true, &[])).await.map_err(|refusal| refusal.code);
+
+            stop(&cluster, &four);
+            cluster.machine(moved[0]).drive.roll_back(&image);
+            start(&cluster, &[&three, moved].concat()).await;
+            let confirms = hold(&admin_of(&cluster, "stranded", &three), "case").await.is_ok();
+            let expected =
+                if cut_voters == 3 { (Err(ErrorCode::TooFewNodes), true) } else { (Ok(vec![]), false) };
+            assert_eq!((recovery, confirms), expected);
+        });
+    }
 }

@@ -88,6 +88,15 @@ fn a_recovery_from_the_disks_alone_keeps_the_erasure_and_its_undoing() -> Result
 
 #[test]
 fn an_undo_that_was_never_committed_can_be_mended_after_a_recovery_has_found_it() -> Result<()> {
+    recover_after_a_killed_undo(false)
+}
+
+#[test]
+fn a_recovery_passes_over_an_undo_that_the_nodes_have_noted_as_abandoned() -> Result<()> {
+    recover_after_a_killed_undo(true)
+}
+
+fn recover_after_a_killed_undo(has_notes: bool) -> Result<()> {
     let mut site =
         Site::start(ClusterSpec { code: Some("2+1".into()), ..ClusterSpec::nodes(3) }.lease("4s"))?;
     let (admin, id) = (site.admin.clone(), site.back_up()?);
@@ -96,6 +105,8 @@ fn an_undo_that_was_never_committed_can_be_mended_after_a_recovery_has_found_it(
     site.cluster.hooks().arm("erase.records_stored")?;
     let undoing = site.start_erasing(&admin, &["--undo"])?;
     site.cluster.hooks().reached("erase.records_stored")?;
+    let notes = [0, 1, 2].map(|node| site.cluster.node_dir(node).join("data/hosts/roster"));
+    let earlier_note = wait_for("a note", || Ok(fs::read(&notes[0]).ok()))?;
     site.cluster.kill(2)?;
     drop(undoing);
     site.cluster.hooks().release("erase.records_stored")?;
@@ -109,13 +120,20 @@ fn an_undo_that_was_never_committed_can_be_mended_after_a_recovery_has_found_it(
     })?;
     assert_eq!(planted_chunks(&admin)?.len(), 0);
     admin.run(&["check", "--read-data"])?.ok()?;
+    wait_for("a later note", || Ok((fs::read(&notes[0])? != earlier_note).then_some(())))?;
+    if !has_notes {
+        (0..2).try_for_each(|node| site.cluster.kill(node))?;
+        notes[..2].iter().try_for_each(|note| fs::write(note, &earlier_note))?;
+    }
     lose_ledger(&mut site.cluster, 0..3)?;
     await_plan(&admin, 0)?;
-    let recovered = admin.run(&["recover", "--yes"])?;
-    assert!(recovered.code == Some(1) && (recovered.stdout + &recovered.stderr).contains(&id));
-    admin.wait_for_status("the damage", |status| status["damaged_snapshots"] == 1)?;
-    admin.run(&["erase", "--host", "web", "--mend"])?.ok()?;
-    admin.run(&["hold", "release", "lost-ledger"])?.ok()?;
+    if !has_notes {
+        let recovered = admin.run(&["recover", "--yes"])?;
+        assert!(recovered.code == Some(1) && (recovered.stdout + &recovered.stderr).contains(&id));
+        admin.wait_for_status("the damage", |status| status["damaged_snapshots"] == 1)?;
+        admin.run(&["erase", "--host", "web", "--mend"])?.ok()?;
+        admin.run(&["hold", "release", "lost-ledger"])?.ok()?;
+    }
     admin.run(&["recover", "--yes"])?.ok()?;
     expect_gone(&admin, &chunks)?;
     assert_eq!(site.count_with_acme(&admin, &[])?, 0);

@@ -38,6 +38,10 @@ impl Ledger {
         if self.level() >= Level::FOURTH {
             self.inherit_what_level_4_added(other);
         }
+        // The end of a log may close an erasure that went on under another leader.
+        if self.level() >= Level::SIXTH && inventory.undone.is_none() {
+            self.disowned.include(&other.disowned);
+        }
         // Rules are found by the jobs' names.
         for jobs in [&inventory.jobs, &other.hosts.jobs] {
             self.hosts.jobs.include(jobs, &hosts, self.age);

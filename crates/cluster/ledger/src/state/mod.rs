@@ -11,6 +11,7 @@ mod collection;
 mod command;
 mod decision;
 mod departure;
+mod disowned;
 mod doubts;
 mod electorate;
 mod enrollers;
@@ -84,6 +85,7 @@ pub use self::{
     collection::Collection,
     command::{Command, Proposal},
     decision::{Decision, Layout, SlotMove},
+    disowned::Disowned,
     electorate::{Counting, Electorate},
     enrolments::{Enrolment, NewHost},
     erasure::{ERASURE_SOURCE, RevisedSnapshot, Revisions},
@@ -193,6 +195,8 @@ pub struct Ledger {
     #[n(33)]
     #[serde(with = "cautious")]
     used_tickets: imbl::OrdMap<crate::changes::Ticket, (Principal, Outcome)>,
+    #[n(34)]
+    disowned: Disowned,
 }
 
 impl Ledger {
