@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cairn_core::NodeId;
 use serde::Serialize;
 
-use crate::{ClusterMap, Counting, Electorate, Layout, Node, NodeSpec, NodeState, messages::Status, policy};
+use crate::{ClusterMap, Counting, Electorate, Layout, Node, NodeState, messages::Status, policy};
 
 /// A site of up to this many nodes has no majority once one of them is down.
 const SMALL_SITE_NODES: usize = 2;
