@@ -81,6 +81,18 @@ fn a_bitmap_that_cannot_be_trusted_is_refused_where_nothing_else_can_be_read() -
 }
 
 #[test]
+fn only_the_marked_blocks_of_a_disk_of_over_4_gib_are_read() -> Result<()> {
+    let (cluster, mut image) = start()?;
+    let host = cluster.host("hypervisor")?;
+    image.sh("qemu-img resize -q disk 5G")?;
+    image.back_up(&host, Process::run)?.ok()?;
+    image.write(&[(9 << 29, 4096)])?;
+    let saved = image.back_up(&host, |command| Process::run(command.arg("--marked-only")))?.ok()?;
+    assert_eq!(saved.json()?["bytes_read"], 4096);
+    Ok(())
+}
+
+#[test]
 fn a_write_past_a_cut_in_its_cluster_is_saved_once_the_disk_has_grown_back() -> Result<()> {
     let (cluster, mut image) = start()?;
     let host = cluster.host("hypervisor")?;

@@ -124,6 +124,15 @@ impl Rig {
     }
 }
 
+/// Dropping it unmounts that folder.
+pub struct Mounted<'a>(pub &'a Rig, pub &'a str);
+
+impl Drop for Mounted<'_> {
+    fn drop(&mut self) {
+        let _ = self.0.sh(&format!("umount --lazy {}", self.1));
+    }
+}
+
 fn format_of(file: &str) -> &str {
     file.rsplit('.').next().unwrap_or_default()
 }

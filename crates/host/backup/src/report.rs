@@ -44,6 +44,8 @@ pub enum Flaw {
     ChangedUnseen,
     /// The disk is saved whole, but it had changed where its bitmap marked nothing.
     BitmapMissedChange,
+    /// It is a guest whose agent failed to freeze its file systems.
+    NotFrozen(Error),
     /// It is a disk image, and is saved without this file that it needs.
     BackingFileLeftOut(PathBuf),
     /// It is left out, and may have been on another of the backup's disks when the backup began.
@@ -78,6 +80,10 @@ impl fmt::Display for Flaw {
             Self::BitmapMissedChange => f.write_str(
                 "part of it changed without its bitmap showing that, so its earlier snapshots may hold old bytes. This one \
                  was read whole, and is right; find out what wrote to the image",
+            ),
+            Self::NotFrozen(cause) => write!(
+                f,
+                "it is saved as after a power cut, since it wasn't frozen: {cause}; mend its agent, or use --no-freeze"
             ),
             Self::BackingFileLeftOut(file) => write!(
                 f,

@@ -17,7 +17,7 @@ mod file_system;
 mod server_clock;
 mod settle;
 mod spot_check;
-pub(crate) mod volume;
+pub mod volume;
 mod zfs;
 
 use std::{
