@@ -261,3 +261,15 @@ fn a_host_whose_clock_lags_makes_its_spot_check() -> Result<()> {
     assert!((2..100).contains(&(disk["bytes_checked"].as_u64().unwrap() / 4096)), "{disk}");
     Ok(())
 }
+
+#[test]
+fn a_hosts_own_folder_does_not_hide_a_guest_of_its_name() -> Result<()> {
+    let (cluster, mut image) = start()?;
+    let (host, own, out) = (cluster.host("hypervisor")?, cluster.path("own"), cluster.path("out"));
+    let (snapshot, folder) =
+        (image.back_up(&host, Process::run)?.snapshot()?, SAVED_AS.rsplit_once('/').unwrap().0);
+    cairn_lab::fleet::write(&own.join("installer.raw"), b"the host's own")?;
+    host.run(&["backup", folder, "--read-from", &format!("{folder}={}", crate::text(&own))])?.ok()?;
+    assert_eq!(host.json(&["vm", "restore", &folder[1..], crate::text(&out)])?["snapshot"], snapshot);
+    Ok(())
+}
