@@ -32,11 +32,10 @@ impl Log {
     /// Loads the volumes into the catalog. None of them is appended to again, since its tail may be torn.
     pub fn open(
         env: Env,
-        disk: &dyn Disk,
+        folder: Arc<dyn Disk>,
         journals: Option<Journals>,
         catalog: Arc<Mutex<Catalog>>,
     ) -> Result<Self> {
-        let folder = disk.folder("volumes").map_err(from_io)?;
         let mut log = Self {
             env,
             roll: Roll::new(folder.clone())?,
