@@ -48,6 +48,14 @@ fn some_storms_see_the_level_rise() {
 }
 
 #[test]
+fn some_storms_see_packs_rewritten_and_patches_stacked() {
+    let worn = (0..).filter(|&seed| features_of(seed).contains(&"seeds with worn packs"));
+    let events = ["collect.worn_chosen", "backups with stacked patches"];
+    let mut tallies = worn.take(8).map(|seed| simulate(seed).1);
+    assert!(tallies.any(|tally| events.iter().all(|event| tally.contains_key(event))));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let first_with = |feature| (0..400).find(|&seed| features_of(seed).contains(&feature)).unwrap();
     let seeds = ["seeds with a lock", "seeds with sites", "seeds with journals"].map(first_with);
