@@ -27,6 +27,7 @@ mod recovery;
 mod regressions;
 mod reuse;
 mod salvage;
+mod seats;
 mod sites;
 mod slow;
 mod successors;
