@@ -17,14 +17,14 @@ fn a_new_leader_does_not_shrink_the_voters_around_its_dead_predecessor() {
             let (host, dead) = (cluster.enrol("web1").await, cluster.leader().unwrap());
             let away =
                 Vec::from_iter(cluster.machines().into_iter().rev().filter(|it| it.id != dead.id).take(2));
-            away.iter().for_each(|machine| machine.process.crash());
+            away.iter().for_each(|machine| machine.process.pause());
             let are_down = async || away.iter().all(|machine| !cluster.ledger().map().is_up(machine.id));
             cluster.until("both are marked down", are_down).await;
             sleep(Duration::from_secs(2)).await;
             dead.process.crash();
             sleep(patience).await;
 
-            away.iter().for_each(|machine| cluster.restart(machine.id));
+            away.iter().for_each(|machine| machine.process.resume());
             while cluster.leader().is_none() {
                 sleep(Duration::from_millis(5)).await;
             }
