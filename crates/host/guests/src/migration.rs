@@ -68,6 +68,8 @@ fn bar_by_job(monitor: &dyn Monitor) -> Result<()> {
     for name in ENDS {
         monitor.call("blockdev-add", json!({"driver": "null-co", "node-name": name}))?;
     }
+    // QEMU comes to the job only from a node above it.
+    monitor.call("blockdev-add", json!({"driver": "raw", "node-name": BAR, "file": ENDS[0]}))?;
     monitor
         .call("blockdev-backup", json!({"job-id": BAR, "device": ENDS[0], "target": ENDS[1], "sync": "none"}))
         .map(drop)
@@ -82,7 +84,8 @@ pub fn lift_bar(monitor: &dyn Monitor) -> Result<()> {
             let _ = monitor.call("job-cancel", json!({"id": BAR}));
         }
         // QEMU refuses this until the job has ended.
-        Ok(left.iter().all(|name| monitor.call("blockdev-del", json!({"node-name": name})).is_ok()))
+        left.retain(|name| monitor.call("blockdev-del", json!({"node-name": name})).is_err());
+        Ok(left.is_empty())
     })
 }
 
