@@ -2,7 +2,7 @@
 //!
 //! Three things keep a failure from passing unseen. Bash's own options end the script at a command that fails. An `ERR` trap
 //! leaves a [mark](Marks) for a failure in a subshell whose status bash drops, such as `$( )`. And [`hidden`] finds the
-//! text in which neither applies, so that the job can say that it doesn't know.
+//! text in which neither is sure to, so that the job can say that it doesn't know.
 //!
 //! # Rule 47: No failure of a job's command passes unseen
 //!
