@@ -23,6 +23,8 @@ pub struct NoteFile {
     names: (&'static str, &'static str),
     /// What the disks should have.
     latest: watch::Sender<Option<Arc<[u8]>>>,
+    /// [`Disks::life`] before the load.
+    first_life: u64,
 }
 
 impl NoteFile {
@@ -32,7 +34,14 @@ impl NoteFile {
         disks: Arc<Disks>,
         names: (&'static str, &'static str),
     ) -> Self {
-        Self { env: env.clone(), folder, disks, names, latest: watch::Sender::default() }
+        Self {
+            env: env.clone(),
+            folder,
+            first_life: disks.life(),
+            disks,
+            names,
+            latest: watch::Sender::default(),
+        }
     }
 
     /// The newest copy. One that can't be read is passed over, since every other node has the note too.
@@ -41,6 +50,30 @@ impl NoteFile {
         decode: impl Fn(&[u8]) -> Option<T>,
         age: impl Fn(&T) -> K,
     ) -> Option<T> {
+        let (note, bytes) = self.read(decode, age).await?;
+        self.latest.send_replace(Some(bytes.into()));
+        Some(note)
+    }
+
+    /// The `known` note, unless a disk that has entered service since the load has a newer one.
+    pub async fn or_newer<T, K: Ord>(
+        &self,
+        known: T,
+        decode: impl Fn(&[u8]) -> Option<T>,
+        age: impl Fn(&T) -> K,
+    ) -> T {
+        if self.disks.life() == self.first_life {
+            return known;
+        }
+        let found = self.read(decode, &age).await.map(|(note, _)| note);
+        found.filter(|found| age(found) > age(&known)).unwrap_or(known)
+    }
+
+    async fn read<T, K: Ord>(
+        &self,
+        decode: impl Fn(&[u8]) -> Option<T>,
+        age: impl Fn(&T) -> K,
+    ) -> Option<(T, Vec<u8>)> {
         let (own, (folder, file)) = (self.folder.clone(), self.names);
         let read = |disk: Arc<dyn Disk>| {
             timeout(DISK_PATIENCE, self.env.blocking(move || disk.folder(folder)?.read(file)))
@@ -48,10 +81,7 @@ impl NoteFile {
         let copies = join_all(self.disks.listed_folders().into_iter().map(read)).await;
         let own = self.env.blocking(move || own.read(file)).await;
         let all = copies.into_iter().flatten().chain([own]).flatten().flatten();
-        let (note, bytes) =
-            all.filter_map(|bytes| Some((decode(&bytes)?, bytes))).max_by_key(|(note, _)| age(note))?;
-        self.latest.send_replace(Some(bytes.into()));
-        Some(note)
+        all.filter_map(|bytes| Some((decode(&bytes)?, bytes))).max_by_key(|(note, _)| age(note))
     }
 
     /// The disks get it even if this fails.

@@ -316,3 +316,23 @@ fn a_recovered_node_that_goes_back_to_an_old_disk_never_lets_two_ledgers_confirm
         });
     }
 }
+
+#[test]
+#[should_panic = "open bug emptied-nodes-pass-for-most"]
+fn emptied_nodes_are_not_taken_for_most_though_the_credential_names_no_others() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, copies(7)).await;
+        let nodes = Vec::from_iter((1..=7).map(NodeId));
+        let (pair, others) = nodes.split_at(2);
+        world.net().partition(&[names(pair), vec!["rescuer.*".into()]].concat(), &names(others));
+        stop(&cluster, pair);
+        for machine in pair.iter().map(|&node| cluster.machine(node)) {
+            machine.disks.iter().chain([&machine.drive]).for_each(|disk| disk.wipe());
+        }
+        start(&cluster, pair).await;
+        let (admin, wish) = (admin_of(&cluster, "rescuer", pair), Wish::default());
+        let recovery =
+            cairn_recovery::take_over(admin.env(), admin.seeds(), &wish, Clone::clone, |_| Ok(())).await;
+        assert!(recovery.is_err(), "open bug emptied-nodes-pass-for-most");
+    });
+}

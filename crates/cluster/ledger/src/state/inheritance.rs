@@ -287,6 +287,13 @@ impl Ledger {
     }
 }
 
+impl super::Holds {
+    /// Whether these have the [`LOST_SNAPSHOTS_HOLD`]. A person's hold of that name holds something.
+    pub fn note_lost_snapshots(&self) -> bool {
+        self.0.get(LOST_SNAPSHOTS_HOLD).is_some_and(|hold| hold.hosts.is_empty() && hold.snapshots.is_empty())
+    }
+}
+
 impl Keeping {
     /// The rules that count in `scope`: its own, those under its job's `name`, or else the next wider one's.
     fn rules_in(&self, scope: Scope, name: Scope, policy: &Policy) -> Rules {

@@ -2,6 +2,7 @@
 //!
 //! A command that is refused changes nothing but the position and the age.
 
+mod absences;
 mod access;
 mod admission;
 mod age;
@@ -197,6 +198,8 @@ pub struct Ledger {
     used_tickets: imbl::OrdMap<crate::changes::Ticket, (Principal, Outcome)>,
     #[n(34)]
     disowned: Disowned,
+    #[n(35)]
+    down_since: BTreeMap<NodeId, Age>,
 }
 
 impl Ledger {

@@ -279,6 +279,7 @@ impl Ledger {
             single_voter_commits: _,
             used_tickets: _,
             declared_gone: _,
+            down_since: _,
             lacks_catalog: _,
         } = self;
         Remnant {
@@ -501,7 +502,7 @@ impl Ledger {
 
     /// Whether so many disks were lost before its recovery that a snapshot may have left no trace on the others.
     pub fn may_lack_snapshots(&self) -> bool {
-        self.lineage.may_lack_snapshots || self.holds().0.contains_key(super::LOST_SNAPSHOTS_HOLD)
+        self.lineage.may_lack_snapshots || self.holds().note_lost_snapshots()
     }
 
     /// Drops what holds only for the commits, packs and snapshots that one ledger has seen come.

@@ -281,14 +281,14 @@ impl Shelf {
             .map_err(from_io)
     }
 
-    /// Whether it may lack acknowledged shards, because it was loaded without a journal that it depended on.
-    pub fn misses_journal(&self) -> bool {
-        self.log.misses_journal()
+    /// Whether it may lack acknowledged shards, because it was loaded without a volume, or a journal that it depended on.
+    pub fn misses_file(&self) -> bool {
+        self.log.misses_file()
     }
 
     /// Call it once the node has all its shards again.
-    pub(crate) async fn stop_missing_journals(self: &Arc<Self>) -> Result<()> {
-        self.blocking(|shelf| shelf.log.stop_missing_journals()).await.map_err(from_io)
+    pub(crate) async fn stop_missing_files(self: &Arc<Self>) -> Result<()> {
+        self.blocking(|shelf| shelf.log.stop_missing_files()).await.map_err(from_io)
     }
 
     pub fn needs_compacting(&self) -> bool {

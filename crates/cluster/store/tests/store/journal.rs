@@ -334,7 +334,7 @@ fn a_disk_knows_when_it_lacks_its_journal_and_a_late_journal_is_not_dropped_unli
             }
             process.crash();
             let (process, shelf) = load(&if keeps_ssd { ssd.clone() } else { world.drive() }).await;
-            assert_eq!(shelf.misses_journal(), !has_rested && !keeps_ssd);
+            assert_eq!(shelf.misses_file(), !has_rested && !keeps_ssd);
             // The volume gets a table without this shard.
             shelf::remove(&shelf, &[3]).await.unwrap();
             process.crash();
@@ -379,7 +379,7 @@ fn a_journal_is_missed_if_it_was_emptied_but_not_if_one_of_its_shards_was_remove
             for name in journals.list().unwrap().iter().filter(|_| is_emptied) {
                 journals.replace(name, &[]).unwrap();
             }
-            assert_eq!(open(&world, &drives, Level::FIFTH).await.1.misses_journal(), is_emptied);
+            assert_eq!(open(&world, &drives, Level::FIFTH).await.1.misses_file(), is_emptied);
         });
     }
 }
