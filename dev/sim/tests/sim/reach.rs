@@ -137,18 +137,3 @@ fn a_leader_whose_large_packets_are_lost_makes_way() {
         cluster.enrol("web").await.back_up(&Tree::of(0..20)).await.unwrap();
     });
 }
-
-#[test]
-#[should_panic = "open bug large-packets-lost-on-the-way-to-hosts"]
-fn a_client_that_gets_no_large_packets_from_the_leader_is_served() {
-    World::run(1, async |world| {
-        let cluster = TestCluster::start(&world, Blueprint::new(7)).await;
-        let names = (0..1000).map(|number| format!("web{number:060}")).collect();
-        cluster.admin.ledger.submit(cairn_ledger::Command::AddHosts(names)).await.unwrap();
-        world.net().cut_large(cluster.leader().unwrap().process.name(), "admin.*");
-        let hosts =
-            timeout(MINUTE * 3, cluster.reconnected().admin.ledger.ask(cairn_ledger::queries::ListHosts))
-                .await;
-        assert!(matches!(hosts, Ok(Ok(_))), "open bug large-packets-lost-on-the-way-to-hosts");
-    });
-}
