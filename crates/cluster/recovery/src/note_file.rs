@@ -23,8 +23,6 @@ pub struct NoteFile {
     names: (&'static str, &'static str),
     /// What the disks should have.
     latest: watch::Sender<Option<Arc<[u8]>>>,
-    /// [`Disks::life`] before the load.
-    first_life: u64,
 }
 
 impl NoteFile {
@@ -34,14 +32,7 @@ impl NoteFile {
         disks: Arc<Disks>,
         names: (&'static str, &'static str),
     ) -> Self {
-        Self {
-            env: env.clone(),
-            folder,
-            first_life: disks.life(),
-            disks,
-            names,
-            latest: watch::Sender::default(),
-        }
+        Self { env: env.clone(), folder, disks, names, latest: watch::Sender::default() }
     }
 
     /// The newest copy. One that can't be read is passed over, since every other node has the note too.
@@ -62,7 +53,8 @@ impl NoteFile {
         decode: impl Fn(&[u8]) -> Option<T>,
         age: impl Fn(&T) -> K,
     ) -> T {
-        if self.disks.life() == self.first_life {
+        // Once the node follows a ledger, the disks get their copies from it.
+        if self.latest.receiver_count() > 0 {
             return known;
         }
         let found = self.read(decode, &age).await.map(|(note, _)| note);
