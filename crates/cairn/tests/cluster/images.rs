@@ -181,6 +181,20 @@ fn a_plain_backup_names_a_thin_image_whenever_its_backing_file_is_left_out() -> 
 }
 
 #[test]
+fn an_unchanged_image_that_the_parents_record_lacks_is_checked_too() -> Result<()> {
+    let (cluster, image) = start()?;
+    let host = cluster.host("hypervisor")?;
+    image.sh("mkdir all; qemu-img create -q -f qcow2 -o cluster_size=4k -F qcow2 -b $PWD/disk thin
+        for n in $(seq 200); do cp thin all/$(printf %0200d $n).qcow2; done")?;
+    let flawed = cairn_lab::harness::wait_for("a backup that reads nothing", || {
+        let report = host.start_backup(&image.folder.join("all"), &[])?.wait()?.json()?;
+        Ok((report["bytes_read"] == 0).then(|| report["flawed_files"].clone()))
+    })?;
+    assert_eq!(flawed, 200);
+    Ok(())
+}
+
+#[test]
 fn a_bitmap_counts_only_within_its_series_as_other_disks_may_have_one_of_that_name() -> Result<()> {
     let (cluster, mut image) = start()?;
     let host = cluster.host("hypervisor")?;

@@ -132,10 +132,17 @@ fn a_scratch_disk_that_loses_a_write_fails_the_backup() -> Result<()> {
 fn a_paused_guests_qemu_keeps_no_scratch_room() -> Result<()> {
     let Some(rig) = Rig::start()? else { return Ok(()) };
     rig.image("a.qcow2")?;
-    let _qemu = rig.boot("g", DISK, &["-S", "-pidfile", "pid"])?;
-    rig.save("g", DISK)?;
-    let blocks = rig.sh("find /proc/$(<pid)/fd -lname '*/scratch/*' -exec stat -Lc %b {} +")?;
-    assert!(blocks.lines().all(|count| count == "0"), "{blocks}");
+    let is_root = rustix::process::geteuid().is_root();
+    let options = ["-S", "-pidfile", "pid", "-runas", "nobody"];
+    let _qemu = rig.boot("g", DISK, &options[..if is_root { 5 } else { 3 }])?;
+    let blocks_kept = |access: &str| {
+        rig.sh(&format!("chmod {access} .."))?;
+        rig.save("g", DISK)?;
+        rig.sh("find /proc/$(<pid)/fd -lname '*/scratch/*' -exec stat -Lc %b {} +")
+    };
+    assert_eq!(blocks_kept("a+x")?, "");
+    // One that can't reach the file is handed it, and keeps the descriptor.
+    assert_eq!(blocks_kept("o-x")?, if is_root { "0\n" } else { "" });
     Ok(())
 }
 
