@@ -9,4 +9,6 @@
 **Fix.** The recipe saves the stream of `mariadb-backup`, which copies the tables' files. It costs a package and the bytes of the indexes. A restore needs the same version of MariaDB, and unpacks all databases to get one.
 The loss of a small database is no longer flagged, as it has no file of its own.
 
+A second independent test found that a restored table with a `DATA DIRECTORY` still linked to its live file. The steps now delete those links.
+
 **Test.** `databases::the_mariadb_recipe_gives_back_the_bytes_that_were_there`.

@@ -221,7 +221,9 @@ fn the_mariadb_recipe_gives_back_the_bytes_that_were_there() -> Result<()> {
         create view seen as select 'é' x, name from old;
         create trigger marks before insert on é for each row set new.ü = 'ß';
         create procedure header() select /* why */ 'To: é\r\nFrom: b';")?;
-    let state = "use shop; select hex(name), wide, code, far from old; select * from é; show create table é;
+    host.sh("install -d -o mysql far")?;
+    run(&format!("create table shop.far data directory '{}' select 3", text(&host.path("far"))))?;
+    let state = "use shop; select * from far; select hex(name), wide, code, far from old; select * from é; show create table é;
         select id, address, md5(body) from modern for system_time all; select * from numbers; select x from seen;
         select vote, cast(weight as double), ip, word from votes; select * from `two\nlines`.t; select * from café.t;
         select action_statement from information_schema.triggers where trigger_schema = 'shop'; show create procedure header;";

@@ -325,8 +325,10 @@ impl Search {
             (Some("eval"), Some(text)) => self.program(text, scope),
             (Some("trap"), quoted) => {
                 let text = quoted.or(arguments(command).find(|word| *word != "--")).unwrap_or_default();
+                let outer = self.kept_status.take();
                 self.kept_status = self.keeps_status(text);
                 self.program(text, Scope { is_in_trap: true, ..Scope::OUTERMOST });
+                self.kept_status = outer;
             }
             _ => {}
         }

@@ -154,7 +154,7 @@ fn a_trap_is_doubted_if_it_can_make_a_success_of_a_failure() {
         ("end() { exit 0; }\ntrap end EXIT", true),
         ("trap 'true; code=$?; exit $code' EXIT", true),
         ("trap 'code=$?; true; exit \"$code\"' EXIT", false),
-        ("end() { local code=$?; true; exit ${code}; }\ntrap end EXIT", false),
+        ("end() { local code=$?; trap - EXIT; exit ${code}; }\ntrap end EXIT", false),
         ("trap '(exit 0); exit' EXIT\ntrap 'exit 1' TERM\ntrap - INT\ntrap '' HUP", false),
     ] {
         let script = script(&format!("{trap}\nfalse && echo on"));
