@@ -250,3 +250,26 @@ fn a_forgotten_snapshot_stays_off_the_list_though_the_ledger_is_lost() {
         assert!(cluster.ledger().snapshots().get(snapshot).is_none(), "open bug recovery-lists-the-trash");
     });
 }
+
+#[test]
+#[should_panic = "open bug shortened-volume-hides-missing-snapshots"]
+fn a_recovery_doubts_its_list_if_a_volume_was_cut_short() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
+        let (drive, host) = (cluster.machine(NodeId(1)).drive, cluster.enrol("web").await);
+        host.back_up(&Tree::of(0..8)).await.unwrap();
+        let (image, files) = (drive.image(), drive.files());
+        let snapshot = host.back_up(&Tree::of(8..16)).await.unwrap();
+        lose_ledger(&cluster, &[1]);
+        for (path, _) in files.iter().filter(|(path, _)| path.ends_with(".volume")) {
+            drive.put_back(path, &image);
+        }
+        start(&cluster, &[1]).await;
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        let ledger = cluster.ledger();
+        assert!(
+            ledger.snapshots().get(snapshot).is_some() || ledger.may_lack_snapshots(),
+            "open bug shortened-volume-hides-missing-snapshots"
+        );
+    });
+}
