@@ -7,7 +7,7 @@
 **Cause.** The later looks searched only the snapshot, where it couldn't turn up. The same held between two volumes whose snapshots were made one after the other.
 
 **Fix.** If a folder of one device has changed since the first snapshot, or lies on a server, the backup lists the live folders of the other volumes at its end. It names each file that was born there between
-the snapshot and that change, has an mtime from before the snapshot, and is like no saved file in size and mtime. The job exits 3.
+the snapshot and that change, has an mtime from before the snapshot, and is like no saved file in name, size and mtime. The job exits 3. At first the name didn't count, and an independent test, by a model, hid a move behind another part of the same archive.
 
 | Option | Why not |
 |---|---|
@@ -18,6 +18,6 @@ the snapshot and that change, has an mtime from before the snapshot, and is like
 
 **Cost.** One more listing of the volume's folders in such a job, and a false exit 3 if `tar` or `rsync` brings old files meanwhile.
 
-**Still so.** A plain `cp` and `rm` leaves a file that looks like any new one.
+**Still so.** A plain `cp` and `rm` leaves a file that looks like any new one. A copy over an existing file is missed too, and so is a move into a subvolume that is younger than the snapshot.
 
 **Test.** `jobs::volumes::a_file_that_moves_from_a_live_disk_to_a_volume_after_its_snapshot_is_named`.

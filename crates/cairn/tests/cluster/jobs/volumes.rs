@@ -81,13 +81,13 @@ fn a_file_that_moves_from_a_live_disk_to_a_volume_after_its_snapshot_is_named() 
         "cd disk; mkdir live done junk; mount -t tmpfs tmpfs live; echo old >old; touch -d 2020-01-01 old",
     )?;
     let run = |script: &str, code| {
-        host.sh("echo upload >disk/live/upload; touch -d 2021-01-01 disk/live/upload")?;
+        host.sh("cd disk; echo one >live/upload; echo two >twin; touch -d 2021-01-01 live/upload twin")?;
         let job =
             "[[job]]\nname = 'volume'\npaths = ['$W/disk']\nsnapshot = true\noptions = ['--exclude=junk']";
         host.write_jobs(&format!("{job}\nafter_snapshot = 'cd $W/disk; {script}'"))?;
         host.run(&[], code)
     };
-    run("mv live/upload junk; echo new >done/new; cp -p old done/copy; mv old done", 0)?;
+    run("mv live/upload junk; echo new >done/new; cp -p old done; mv old done/renamed", 0)?;
     let report = run("mkdir done/today; mv live/upload done/today", 3)?[0]["backup"].to_string();
     assert!(report.contains("done/today/upload"), "{report}");
     Ok(())

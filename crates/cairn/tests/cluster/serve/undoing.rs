@@ -387,3 +387,18 @@ fn an_undo_gives_no_other_group_the_rights_of_one_that_it_cannot_give() -> Resul
     assert_eq!(site.shell(0, "cd home/ann/mail; stat -c %a 1; cat 1")?, "600\npassword\n");
     Ok(())
 }
+
+#[test]
+fn an_undo_gives_times_back_on_fuse() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.back_up()?;
+    site.shell(ANN, "cd home/ann/mail; echo live >1; touch -d @1000000000 1")?;
+    if site.shell(0, "bindfs home/ann/mail home/ann/mail").is_err() {
+        eprintln!("skipped: it takes FUSE and bindfs");
+        return Ok(());
+    }
+    let undo = site.restore("1", "merge", "ann/mail/1").and_then(|task| site.undo(&task));
+    let left = site.shell(0, "umount --lazy home/ann/mail; cd home/ann/mail; cat 1; stat -c %Y 1")?;
+    assert_eq!([word(&undo?["state"]), left], ["done", "live\n1000000000\n"]);
+    Ok(())
+}

@@ -1,7 +1,7 @@
 //! Finds the files that have moved to a volume after its snapshot was made, from a disk that hadn't been read yet.
 //!
 //! No look can meet such a file, and saving it would mix two instants of that volume. So it is named. `mv` between disks leaves a
-//! new inode with an old mtime, and the snapshot has no file of that size and mtime. See
+//! new inode with an old mtime, and the snapshot has no file of that name, size and mtime. See
 //! `journal/bugs/move-into-snapshotted-volume-is-lost.md`.
 
 use std::{
@@ -27,8 +27,8 @@ use crate::{folder::Folder, report::Flaw, stages::Stages};
 const MOST_ARRIVALS: usize = 100_000;
 const END_OF_TIME: Time = Time { seconds: i64::MAX, nanoseconds: 0 };
 
-/// By their sizes and mtimes.
-type Arrivals = BTreeMap<(u64, Time), PathBuf>;
+/// By their names, sizes and mtimes.
+type Arrivals = BTreeMap<(Vec<u8>, u64, Time), PathBuf>;
 
 #[derive(Default)]
 pub struct Crossings {
@@ -82,9 +82,11 @@ impl Crossings {
         while let Some(listing) =
             listings.last_mut().filter(|_| !arrivals.is_empty() && !stages.report.is_stopped())
         {
-            match listing.pop(&walked.trees).map(|entry| (entry.kind, entry.mtime)) {
-                Some((Kind::Directory(top), _)) => listings.push(OldListing::new(Some(top))),
-                Some((Kind::File(content), mtime)) => drop(arrivals.remove(&(content.size(), mtime))),
+            match listing.pop(&walked.trees).map(|entry| (entry.kind, entry.name, entry.mtime)) {
+                Some((Kind::Directory(top), ..)) => listings.push(OldListing::new(Some(top))),
+                Some((Kind::File(content), name, mtime)) => {
+                    drop(arrivals.remove(&(name, content.size(), mtime)))
+                }
                 Some(_) => {}
                 None => drop(listings.pop()),
             }
@@ -133,7 +135,7 @@ impl Search<'_> {
                     if arrivals.len() == MOST_ARRIVALS {
                         return self.stages.report.flaw(top, Flaw::KeptMoving);
                     }
-                    arrivals.insert((found.size, found.mtime()), within(&path));
+                    arrivals.insert((name.into(), found.size, found.mtime()), within(&path));
                 }
             }
         }
@@ -141,7 +143,7 @@ impl Search<'_> {
 
     fn may_have_crossed(&self, file: &Status, birth: impl FnOnce() -> Option<Time>) -> bool {
         file.file_type.is_file()
-            && self.before.had_left(file.mtime())
+            && (self.before.had_left(file.mtime()) || file.mtime() > file.stamp.ctime)
             && !self.before.had_left(file.stamp.ctime)
             && birth()
                 .is_none_or(|born| !self.before.had_left(born) && Moment::at(born).may_precede(self.until))

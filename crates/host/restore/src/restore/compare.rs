@@ -88,6 +88,10 @@ impl Worker<'_> {
     }
 
     fn spares(&self, old: Option<&Old>, destination: &Destination) -> bool {
+        // Its further names may need the content.
+        if self.tools.is_trial && destination.original.is_some() {
+            return false;
+        }
         let is_spared =
             old.is_some_and(|old| self.tools.overwrite.spares(&old.status, destination.entry.mtime));
         // It uses the name up, so that no file whose name the target takes for the same replaces it.

@@ -267,7 +267,8 @@ impl Item {
     pub fn give_time(&self, folder: BorrowedFd, name: &[u8]) -> io::Result<()> {
         let (tv_sec, nanoseconds) = self.likeness.mtime;
         let times = Timestamps {
-            last_access: Timespec { tv_sec: 0, tv_nsec: fs::UTIME_OMIT },
+            // Some FUSE programs ignore a call that sets only one of the two.
+            last_access: Timespec { tv_sec: 0, tv_nsec: fs::UTIME_NOW },
             last_modification: Timespec { tv_sec, tv_nsec: nanoseconds.into() },
         };
         Ok(fs::utimensat(folder, name, &times, AtFlags::SYMLINK_NOFOLLOW)?)
