@@ -225,6 +225,8 @@ struct Carrier {
     uncommitted: Batch,
     /// Whose bytes those packs hold.
     charges: Vec<(ObjectId, HostId, u32)>,
+    /// What has come out of lost packs, for which its hosts still pay. It is taken off their next charges.
+    paid_bytes: BTreeMap<HostId, u64>,
     entries: Vec<Entry>,
     report: Carried,
 }
@@ -242,6 +244,7 @@ impl Carrier {
             writes,
             uncommitted,
             charges,
+            paid_bytes: BTreeMap::new(),
             entries,
             report,
         }
@@ -253,6 +256,9 @@ impl Carrier {
                 self.rely_on(survivor.pack.id)
             }
             (Some(stored), _) => {
+                if is_lost {
+                    *self.paid_bytes.entry(origin).or_default() += stored.len() as u64;
+                }
                 let (pack, full_bytes) = match layer {
                     _ if is_tree(&stored) => (&mut self.trees[layer.min(1)], TARGET_BYTES),
                     0 => (&mut self.data[0], self.large_pack_bytes),
@@ -300,7 +306,12 @@ impl Carrier {
         self.report.copied_bytes += u64::from(stored.len);
         self.rely_on(stored.id);
         self.uncommitted.packs.push(stored);
-        self.charges.extend(pack.bytes_by_origin().into_iter().map(|(host, bytes)| (stored.id, host, bytes)));
+        for (host, bytes) in pack.bytes_by_origin() {
+            let paid_bytes = self.paid_bytes.entry(host).or_default();
+            let waived = u64::from(bytes).min(*paid_bytes);
+            *paid_bytes -= waived;
+            self.charges.push((stored.id, host, bytes - waived as u32));
+        }
         self.entries.extend(pack.entries(stored));
         if self.entries.len() >= CHECKPOINT_ENTRIES || self.uncommitted.packs.len() >= CHECKPOINT_PACKS {
             self.commit().await?;

@@ -53,7 +53,7 @@ async fn lose_a_quarter(cluster: &TestCluster, host: &Host) -> Result<(SnapshotI
 }
 
 #[test]
-fn a_round_copies_just_what_can_be_read_once_and_charges_its_host() {
+fn a_round_copies_just_what_can_be_read_once_and_does_not_charge_its_host_twice() {
     for was_repacked in [false, true] {
         scenario(Blueprint::new(6), async |cluster, host| {
             if was_repacked {
@@ -71,7 +71,7 @@ fn a_round_copies_just_what_can_be_read_once_and_charges_its_host() {
 
             cluster.collect().await?;
             assert_eq!(safe(cluster, &host).await?, left);
-            assert!(charged() >= before + 66_000 * left.len() as u64);
+            assert!((before..before + 66_000).contains(&charged()));
             assert!(cluster.collect().await?.bytes_copied < 66_000);
             assert!(cluster.ledger().packs().is_live(pack.id));
             destroy(cluster, pack, &[1]).await;
@@ -84,6 +84,21 @@ fn a_round_copies_just_what_can_be_read_once_and_charges_its_host() {
             host.restore(snapshot, &Tree::of(files())).await
         });
     }
+}
+
+#[test]
+#[should_panic = "open bug healed-remnants-count-towards-no-quota"]
+fn the_copies_count_towards_the_quota_once_the_lost_pack_has_gone() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        let (snapshot, _) = lose_a_quarter(cluster, &host).await?;
+        cluster.collect().await?;
+        host.back_up(&Tree::of(files())).await?;
+        until_damaged_are(cluster, &[]).await;
+        cluster.collect().await?;
+        let charged = cluster.ledger().charges().of(cluster.ledger().snapshots().get(snapshot).unwrap().host);
+        assert!(charged >= 15 * 66_000, "open bug healed-remnants-count-towards-no-quota");
+        Ok(())
+    });
 }
 
 #[test]
