@@ -276,9 +276,7 @@ fn a_run_that_overran_is_neither_the_latest_nor_the_parent() -> Result<()> {
     ];
     write(&rows, b"tuesday")?;
     let slow = Process::start(&mut host.command(&dump))?;
-    while !began.exists() {
-        std::thread::sleep(std::time::Duration::from_millis(10));
-    }
+    cairn_lab::harness::wait_for("the dump to begin", || Ok(began.exists().then_some(())))?;
     write(&rows, b"wednesday")?;
     let wednesday = host.run(&dump)?.ok()?.json()?["snapshot"].clone();
     fs::write(&began, b"")?;
@@ -305,9 +303,7 @@ fn a_run_that_was_overtaken_many_times_is_compared_with_the_next() -> Result<()>
     fs::remove_file(&began)?;
     write(&rows, &noise(1, 5000))?;
     let slow = Process::start(&mut host.command(&dump))?;
-    while !began.exists() {
-        std::thread::sleep(std::time::Duration::from_millis(10));
-    }
+    cairn_lab::harness::wait_for("the dump to begin", || Ok(began.exists().then_some(())))?;
     write(&rows, b"few")?;
     (0..4).try_for_each(|_| host.run(&dump)?.ok().map(drop))?;
     fs::write(&began, b"")?;
