@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterable
 
 from lib.case import W, put, sh
-from lib.nodes import NODE, down, healthy, list_disks, run, up
+from lib.nodes import NODE, down, healthy, list_disks, run, up, wait_until_listening
 
 
 def only(side: Iterable[str]) -> None:
@@ -46,3 +46,11 @@ def take_image(name: str) -> None:
 
 def go_back(name: str) -> None:
     sh(f"rm -r {name} && mv {name}.image {name}")
+
+
+def lose_ledger(name: str) -> None:
+    """Restarts a node without its data/. Its shards must lie on a disk of their own."""
+    down(name)
+    sh(f"rm -r {name}/data")
+    up(name)
+    wait_until_listening(name)

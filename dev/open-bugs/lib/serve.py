@@ -20,28 +20,30 @@ def serve(*options: str) -> Started:
     return server
 
 
-def api(method: str, path: str, body: object = None) -> tuple[int, Any]:
+def api(method: str, path: str, body: object = None, **headers: str) -> tuple[int, Any]:
     line = http.client.HTTPConnection("localhost")
     line.sock = socket.socket(socket.AF_UNIX)
     line.sock.connect(f"{W}/api")
-    headers = {"Content-Type": "application/json"}
-    line.request(method, f"/v1/{path}", None if body is None else json.dumps(body), headers)
+    headers["Content-Type"] = "application/json"
+    line.request(method, os.path.join("/v1", path), None if body is None else json.dumps(body), headers)
     reply = line.getresponse()
     data = reply.read()
     line.close()
     return reply.status, json.loads(data) if "json" in reply.getheader("Content-Type", "") else data
 
 
-def register(home: str) -> None:
-    status, said = api("PUT", "accounts/ann", {"uid": 2001, "gid": 2001, "folder": home, "since": "2020-01-01T00:00:00Z"})
+def register(home: str, account: str = "ann", uid: int = 2001) -> None:
+    status, said = api("PUT", f"accounts/{account}", {"uid": uid, "gid": uid, "folder": home, "since": "2020-01-01T00:00:00Z"})
     assert status == 200, said
 
 
-def begin(path: str, **body: object) -> str:
-    status, said = api("POST", f"{path}?account=ann", {"request_id": str(next(REQUESTS)), **body})
+def begin(path: str, account: str = "ann", **body: object) -> str:
+    status, said = api("POST", f"{path}?account={account}", {"request_id": str(next(REQUESTS)), **body})
     assert status == 202, said
     return str(said["id"])
 
 
-def end(task: str) -> Any:
-    return wait_for("the task", lambda: (said := api("GET", f"tasks/{task}?account=ann")[1])["state"] not in ("queued", "preparing", "restoring") and said, 200)
+def end(task: str, account: str = "ann") -> Any:
+    return wait_for(
+        "the task", lambda: (said := api("GET", f"tasks/{task}?account={account}")[1])["state"] not in ("queued", "preparing", "restoring") and said, 200
+    )
