@@ -48,7 +48,7 @@ impl fmt::Display for Place {
             Self::Negated => "as bash goes on after a command with `!`; write `if`",
             Self::Background => "as bash doesn't look at how a command in the background ends; run it in the foreground",
             Self::Substitution => "as bash drops the status of this `$( )`; write `x=$( )` on a line of its own",
-            Self::ExitInTrap => "as an `exit` in a trap replaces the script's status; leave it out, or write `exit 1`",
+            Self::ExitInTrap => "as an `exit` or `exec` in a trap replaces the script's status; leave it out, or write `exit 1`",
             Self::Arithmetic => "as bash goes on after an error in arithmetic once `shopt` has changed its syntax; use `(( ))`",
             Self::ProcessSubstitution => "as bash doesn't look at how `<( )` ends; use a pipeline or a variable",
             Self::RedirectedGroup => "as this bash goes on if it can't open the file of a loop or group; put that in `( )`, before its `<` or `>`",
@@ -134,7 +134,11 @@ struct Search {
 impl Search {
     fn note(&mut self, place: Place) {
         if !self.is_excused {
-            self.found.entry(self.line).or_insert(place);
+            let noted = self.found.entry(self.line).or_insert(place);
+            // Any other weighs more.
+            if *noted == Place::Substitution {
+                *noted = place;
+            }
         }
     }
 
@@ -333,6 +337,9 @@ impl Search {
             _ => {}
         }
         match name {
+            Some("exec") if scope.is_in_trap && arguments(command).next().is_some() => {
+                self.note(Place::ExitInTrap)
+            }
             Some("exit") if scope.is_in_trap => {
                 let is_kept =
                     |word: &str| Some(word.trim_matches(['$', '{', '}'])) == self.kept_status.as_deref();
@@ -361,13 +368,17 @@ impl Search {
         }
     }
 
-    /// The `NAME` of a trap's text that begins with `NAME=$?`, or that names a function which does.
+    /// The parameter to which a trap's text, or the function that it names, gives `$?` before anything changes that.
     fn keeps_status(&self, text: &str) -> Option<String> {
         let body =
             self.functions.get(text).and_then(|bodies| bodies.last()).map(|(_, body)| body.to_string());
         let mut words = body.as_deref().unwrap_or(text).split([' ', '\t', '\n', ';']);
-        let first = words.find(|word| !["", "{", "local"].contains(word))?;
-        first.replace('"', "").strip_suffix("=$?").map(Into::into)
+        let first = words.find(|word| !["", "{", "local", "-r", "-i"].contains(word))?;
+        match (first, words.next().map(|word| word.trim_matches('"'))) {
+            ("exit", Some("$?")) => Some("?".into()),
+            (_, Some("$?")) => Some("1".into()),
+            _ => first.replace('"', "").strip_suffix("=$?").map(Into::into),
+        }
     }
 
     fn redirect(&mut self, redirect: &IoRedirect, scope: Scope) {

@@ -6,7 +6,7 @@
 //!
 //! # Rule 47: No failure of a job's command passes unseen
 //!
-//! A failure either fails the job, or lies on a line that is reported and that marks the snapshot as flawed.
+//! A failure either fails the job, or lies on a line that is reported and that makes the run incomplete.
 
 mod hidden;
 #[cfg(test)]
@@ -80,6 +80,12 @@ impl Script {
             format!("line {line} of {} (`{quoted}`) could fail unseen, {place}", self.name)
         };
         found.into_iter().map(describe).collect()
+    }
+
+    /// Whether its only doubts, if any, are substitutions whose status bash drops.
+    pub(crate) fn doubts_only_substitutions(&self) -> bool {
+        self.is_plain
+            || hidden::find(&self.text, *BASH).values().all(|place| *place == hidden::Place::Substitution)
     }
 
     /// After an error in arithmetic, bash goes on with the next of its outermost commands, and no trap runs. So there should be

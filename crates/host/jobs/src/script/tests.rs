@@ -151,10 +151,13 @@ fn a_substitution_that_dies_fails_the_script_or_is_doubted() {
 fn a_trap_is_doubted_if_it_can_make_a_success_of_a_failure() {
     for (trap, hides) in [
         ("trap 'true; exit $?' EXIT", true),
+        ("trap 'exec true' EXIT", true),
+        ("trap 'exit $?' EXIT", false),
+        ("end() { true; exit $1; }\ntrap 'end $?' EXIT", false),
         ("end() { exit 0; }\ntrap end EXIT", true),
         ("trap 'true; code=$?; exit $code' EXIT", true),
         ("trap 'code=$?; true; exit \"$code\"' EXIT", false),
-        ("end() { local code=$?; trap - EXIT; exit ${code}; }\ntrap end EXIT", false),
+        ("end() { local -r code=$?; trap - EXIT; exit ${code}; }\ntrap end EXIT", false),
         ("trap '(exit 0); exit' EXIT\ntrap 'exit 1' TERM\ntrap - INT\ntrap '' HUP", false),
     ] {
         let script = script(&format!("{trap}\nfalse && echo on"));
