@@ -153,7 +153,10 @@ async fn seal(env: &Env, said: &Testimony) -> Result<()> {
     let Some(membership) = said.membership.as_ref().filter(|it| !it.is_sealed) else { return Ok(()) };
     let (node, ledger) = (said.endpoint(), membership.ledger);
     let sealed = match env.call(&node, &Seal { ledger, sender_level: cairn_core::Level::NEWEST }).await {
-        Err(error) if error.is(ErrorKind::Newer) => env.call(&node, &SealOfLevel5(ledger)).await,
+        // A node of 0.5.0 that has no ledger calls itself unavailable for any request that it doesn't know.
+        Err(error) if error.is(ErrorKind::Newer) || membership.memory.is_none() => {
+            env.call(&node, &SealOfLevel5(ledger)).await
+        }
         sealed => sealed,
     };
     match sealed {

@@ -120,7 +120,8 @@ fn recover_after_a_killed_undo(has_notes: bool) -> Result<()> {
     })?;
     assert_eq!(planted_chunks(&admin)?.len(), 0);
     admin.run(&["check", "--read-data"])?.ok()?;
-    wait_for("a later note", || Ok((fs::read(&notes[0])? != earlier_note).then_some(())))?;
+    site.cluster.host("marker")?;
+    wait_for("a later note", || Ok(fs::read(&notes[0])?.windows(6).any(|it| it == b"marker").then_some(())))?;
     if !has_notes {
         (0..2).try_for_each(|node| site.cluster.kill(node))?;
         notes[..2].iter().try_for_each(|note| fs::write(note, &earlier_note))?;
