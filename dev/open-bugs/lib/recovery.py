@@ -15,17 +15,12 @@ def only(side: Iterable[str]) -> None:
     sh("rm -rf cache-*")
     for name in side:
         up(name)
-    time.sleep(3)
+        wait_until_listening(name)
 
 
 def recover(*options: str) -> None:
     recovery = run("admin", "recover", "--yes", *options, limit=120)
     assert recovery.code in (0, 3), recovery.err
-
-
-def merge() -> None:
-    only(list(NODE))
-    recover("--anew")
 
 
 def give_disk(name: str, folder: str) -> None:
