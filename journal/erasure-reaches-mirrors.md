@@ -9,7 +9,7 @@
 **The choice.** `erase`, `--undo` and `--mend` exit 0 only once each known mirror's manifest has the cluster's version of every snapshot that both have. A push with `Aim::Revise` lists only those snapshots, dates only the versions that it replaces,
 and drops nothing. Readers and fills need nothing new, and the manifest's spare copies guard against rot.
 
-The ledger notes how far each mirror has come, so mirrors that can't be reached together are told one by one.
+The ledger notes how far each mirror has come, so mirrors that can't be reached together are told one by one. One that is away can't be searched, so each such run exits 3, and says whether it has been told.
 
 **Costs.** An erasure waits for a push that is under way, and then marks each mirror's snapshots once.
 

@@ -75,7 +75,7 @@ impl Origin {
             "this credential doesn't open the snapshots in {address}; use the admin's of the cluster that pushed them"
         );
         let remnant = mirror.site.latest_remnant(&manifest).await?;
-        let is_rehearsal = self.rehearsal || context.ledger()?.finds_leader().await;
+        let is_rehearsal = self.rehearsal || context.ledger()?.finds_leader(manifest.ledger).await;
         if is_rehearsal {
             output::note(
                 "the new cluster is a rehearsal until it takes the mirror over: a host uses it only if its credential names no other node",

@@ -100,6 +100,7 @@ impl Command {
             | Self::ScheduleMirror(_)
             | Self::NotePush { .. }
             | Self::KnowMirror { .. }
+            | Self::NoteRottenInMirror(_)
             | Self::Fill { .. }
             | Self::AddOperator(_)
             | Self::SetQuota { .. }

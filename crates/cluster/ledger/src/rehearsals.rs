@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -21,6 +21,8 @@ use crate::{Ledger, LedgerClient, messages::WhoLeads};
 
 /// Each dead address costs a filled cluster's clients up to this much.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a client that has never used a filled cluster waits for the original, which its maker may have missed.
+const ORIGINALS_GRACE: Duration = Duration::from_secs(30);
 /// How long the maker of a cluster looks for the original, which may be electing a leader.
 const MAKERS_PATIENCE: Duration = Duration::from_secs(10);
 /// A server's client outlasts a rehearsal, and a disaster too.
@@ -63,6 +65,8 @@ type Verdict = tokio::sync::Mutex<Option<(Instant, Result<()>)>>;
 #[derive(Default)]
 pub(crate) struct Rehearsals {
     verdicts: Mutex<BTreeMap<Arc<str>, Arc<Verdict>>>,
+    /// When the client began to wait for an original.
+    waiting_since: OnceLock<Instant>,
 }
 
 /// What is at an address that a filled cluster doesn't know.
@@ -70,8 +74,9 @@ pub(crate) struct Rehearsals {
 enum Sighting {
     /// One of its own nodes, under another address.
     Same,
-    /// Nothing, or no leader. A disaster leaves this, and so does a restart.
     Other,
+    /// A disaster leaves this, and so does a restart.
+    NoLeader,
     Original,
 }
 
@@ -108,28 +113,44 @@ impl Rehearsals {
             // A node of 0.5.0 doesn't know the question, and any other refusal meets the caller's own request too.
             Ok(None) | Err(_) => return Ok(None),
         };
-        let looks =
-            Vec::from_iter(filled.others.iter().map(|address| look_at(env, address.clone(), &filled, node)));
-        let least = if filled.is_rehearsal { Sighting::Other } else { Sighting::Original };
-        Ok(join_all(looks)
-            .await
-            .into_iter()
-            .max()
-            .filter(|(seen, _)| *seen >= least)
-            .map(|(_, address)| address))
+        let is_new =
+            ![filled.founding, filled.ledger].into_iter().any(|ledger| client.seen().has_used(ledger));
+        loop {
+            let looks = Vec::from_iter(
+                filled.others.iter().map(|address| look_at(env, address.clone(), &filled, node)),
+            );
+            match join_all(looks).await.into_iter().max() {
+                Some((Sighting::Original, address)) => return Ok(Some(address)),
+                Some((Sighting::Other | Sighting::NoLeader, address)) if filled.is_rehearsal => {
+                    return Ok(Some(address));
+                }
+                Some((Sighting::NoLeader, address)) if is_new => {
+                    if self.waiting_since.get_or_init(Instant::now).elapsed() >= ORIGINALS_GRACE {
+                        tracing::warn!(
+                            "turning to {}, whose cluster was filled from a mirror, since no other answers at {address}; \
+                             take the addresses of the cluster that isn't meant out of `nodes` in the credential",
+                            node.address
+                        );
+                        return Ok(None);
+                    }
+                }
+                _ => return Ok(None),
+            }
+            sleep(PATIENCE / 6).await;
+        }
     }
 }
 
 impl LedgerClient {
     /// Whether any node that it knows has a leader. A cluster that is made from the mirror is then a rehearsal.
-    pub async fn finds_leader(&self) -> bool {
+    pub async fn finds_leader(&self, mirrors_owner: LedgerId) -> bool {
         let ask = async |node: Endpoint| {
             while self.env().call(&node, &WhoLeads).await?.is_none() {
                 sleep(PATIENCE / 6).await;
             }
             let origin = self.env().call(&node, &WhichOrigin(Vec::new())).await.ok().flatten();
             cairn_core::ensure!(
-                origin.is_none_or(|it| !it.is_rehearsal),
+                origin.is_none_or(|it| !it.is_rehearsal || it.ledger == mirrors_owner),
                 Unavailable,
                 "it is a rehearsal itself"
             );
@@ -155,10 +176,10 @@ async fn look_at(env: &Env, address: Arc<str>, filled: &Origin, node: &Endpoint)
             Ok(Some(origin)) if origin.founding == filled.founding => Sighting::Same,
             Ok(Some(origin)) if !is_earlier(&origin) => Sighting::Other,
             _ if follows_stranger(env, &other, node).await == Some(true) => Sighting::Original,
-            _ => Sighting::Other,
+            _ => Sighting::NoLeader,
         }
     };
-    (timeout(PATIENCE, look).await.unwrap_or(Sighting::Other), other.address)
+    (timeout(PATIENCE, look).await.unwrap_or(Sighting::NoLeader), other.address)
 }
 
 /// Whether `other` has a leader that is no member of `node`'s cluster. It may itself be one, under another address.

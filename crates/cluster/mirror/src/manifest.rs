@@ -8,6 +8,7 @@
 //! A manifest is written only if its number is free. An object is removed only if it was written for a manifest that
 //! has been committed, and neither the newest manifest nor the one before names it. A listing only says where to look.
 //! No manifest names the mirror's id, the notes of revocations and of the object lock, or the reserve that lets a full mirror commit.
+//! Only a purge of a mirror that takes no write at all removes packs before a manifest has dropped them, once their delay is over.
 //!
 //! An object that can't be read counts as damaged only if it keeps failing while another can be read. A reader that
 //! misses a chunk searches the packs that the index is noted to lack.

@@ -40,11 +40,13 @@ pub fn hidden_by<'l>(row: &SnapshotRow, ledger: &'l Ledger) -> Option<&'l Snapsh
     ledger.snapshots().get_kept(revision.of).filter(|own| own.record.revised_by() < Some(revision.writer))
 }
 
-/// Drops the revisions of a rehearsal that had taken the mirror. One stays while it may be the only copy that restores.
-pub fn drop_foreign(rows: &mut Vec<SnapshotRow>, ledger: &Ledger) {
+/// Drops the revisions of a rehearsal that had taken the mirror, and those of the original if they are given up.
+/// One stays while it may be the only copy that restores.
+pub fn drop_foreign(rows: &mut Vec<SnapshotRow>, ledger: &Ledger, also_originals: bool) {
     rows.retain(|row| {
         hidden_by(row, ledger).is_none_or(|own| ledger.snapshots().wholeness(own) != Wholeness::Whole)
-            || row.record.revised_by().is_some_and(|writer| ledger.lineage().has_inherited(writer))
+            || !also_originals
+                && row.record.revised_by().is_some_and(|writer| ledger.lineage().has_inherited(writer))
     });
 }
 

@@ -227,7 +227,8 @@ fn an_erasure_is_complete_only_once_each_of_the_mirrors_at_one_address_is_told()
     for (from, to) in [(&folder, &hand), (&shelf, &folder), (&hand, &shelf)] {
         fs::rename(from, to)?;
     }
-    site.erase(&["--yes"])?.ok()?;
+    let told = site.erase(&["--yes"])?;
+    assert!(told.code == Some(3) && told.stderr.contains("has been told"), "{told:?}");
     assert_eq!(site.count_with_acme(&admin, &["--mirror", &url])?, 0);
     push(&admin, &url, &[])?;
     let untold = site.erase(&["--undo"])?;
@@ -265,4 +266,26 @@ fn a_rehearsals_erasure_goes_when_the_mirror_is_taken_back() -> Result<()> {
         assert_eq!(site.count_with_acme(&admin, &["--mirror", &url])?, with_acme);
     }
     push(&admin, &url, &["--purge", "--delay", "0s"]).map(drop)
+}
+
+#[test]
+fn a_take_over_drops_the_originals_later_erasure_only_when_told_to() -> Result<()> {
+    for has_own in [false, true] {
+        let mut site = Site::start(ClusterSpec::nodes(1))?;
+        let (admin, (_, url)) = (site.admin.clone(), in_folder(&site.cluster));
+        site.back_up()?;
+        push(&admin, &url, &[])?;
+        let filled = made_for(&url, &admin)?;
+        filled.admin().run(&["mirror", "fill", &url])?.ok()?;
+        site.erase(&["--yes"])?.ok()?;
+        site.host.snapshot(&site.homes.join("bob"))?;
+        push(&admin, &url, &[])?;
+        for deed in ["--yes", "--undo"].into_iter().filter(|_| has_own) {
+            site.start_erasing(filled.admin(), &[deed])?.wait()?.ok()?;
+        }
+        assert!(push(filled.admin(), &url, &["--take-over"]).unwrap_err().to_string().contains("an erasure"));
+        push(filled.admin(), &url, &["--take-over", "--anew"])?;
+        assert_eq!(site.count_with_acme(&admin, &["--mirror", &url])?, 1);
+    }
+    Ok(())
 }

@@ -55,7 +55,7 @@ fn a_host_uses_a_rehearsal_only_once_that_has_taken_the_mirror_over() -> Result<
 }
 
 #[test]
-fn a_host_uses_a_cluster_that_was_made_after_the_originals_loss_at_once() -> Result<()> {
+fn a_host_uses_a_cluster_that_was_made_after_the_originals_loss() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (host, files, (_, url)) = (cluster.host("web")?, source(&cluster, 1, 1)?, in_folder(&cluster));
     host.snapshot(&files)?;
@@ -64,7 +64,11 @@ fn a_host_uses_a_cluster_that_was_made_after_the_originals_loss_at_once() -> Res
     let filled = made_for(&url, cluster.admin())?;
     filled.admin().run(&["mirror", "fill", &url])?.ok()?;
     name_first(&host, &filled)?;
-    assert!(lists(&filled, &host.snapshot(&files)?)?);
+    for is_first in [true, false] {
+        let backup = host.start_backup(&files, &[])?.wait()?.ok()?;
+        assert_eq!(backup.stderr.contains("turning to"), is_first, "{backup:?}");
+        assert!(lists(&filled, backup.json()?["snapshot"].as_str().context("no id")?)?);
+    }
     Ok(())
 }
 
@@ -161,4 +165,24 @@ fn a_filled_cluster_gets_the_mirror_only_when_it_is_told_to_and_the_original_can
     assert!(is_refused(filled.admin())?);
     assert_eq!(listed(&host, &url)?, [snapshot]);
     admin.run(&["check", "--read-data", "--mirror", &url])?.ok().map(drop)
+}
+
+#[test]
+fn a_take_over_keeps_what_was_set_since_the_fill() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url)) = (cluster.admin(), in_folder(&cluster));
+    admin
+        .run(&["hold", "add", "lawsuit", &cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?])?
+        .ok()?;
+    admin.run(&["host", "set", "web", "--quota", "9MB"])?.ok()?;
+    let filled = filled_from(&cluster)?;
+    let run = |line: &str| anyhow::Ok(filled.admin().run(&Vec::from_iter(line.split(' ')))?.ok()?.stdout);
+    for line in ["host set web --quota none", "hold release lawsuit", "policy set --keep-daily 30"] {
+        run(line)?;
+    }
+    push(admin, &url, &[])?;
+    push(filled.admin(), &url, &["--take-over"])?;
+    assert!(!run("hold list")?.contains("lawsuit") && run("policy")?.contains("30 daily"));
+    assert!(filled.admin().json(&["host", "usage"])?[0]["quota_bytes"].is_null());
+    Ok(())
 }

@@ -110,6 +110,7 @@ impl Command {
             | Self::Reindexed { .. }
             | Self::NotePush { .. }
             | Self::KnowMirror { .. }
+            | Self::NoteRottenInMirror(_)
             | Self::TakeOverMirror(_)
             | Self::NoteGarbage { .. }
             | Self::FillPacks { .. }

@@ -389,8 +389,10 @@ pub enum Command {
         name: String,
         known: Option<super::KnownMirror>,
     },
-    /// From level 6. This cluster is no rehearsal, and takes in what its original has told the mirror since the fill.
+    /// From level 6. Takes in what the original has told the mirror since the fill. `None` follows the commit, and ends a rehearsal.
     TakeOverMirror(Option<Box<super::Remnant>>),
+    /// From level 6. A fill has found this pack of the mirror rotten, and may not leave a note there.
+    NoteRottenInMirror(ObjectId),
 }
 
 impl Command {

@@ -7,8 +7,10 @@ use std::{
 };
 
 use cairn_core::{
-    HostId, LedgerId, Level, Numbered, Position, Principal, Result, SnapshotId, Timestamp, WriterId, ensure,
+    HostId, LedgerId, Level, Numbered, ObjectId, Position, Principal, Result, SnapshotId, Timestamp,
+    WriterId, ensure,
 };
+use cairn_format::snapshot::SnapshotRecord;
 use roaring::RoaringBitmap;
 
 use super::{
@@ -38,10 +40,15 @@ pub struct Mirroring {
     /// From level 6, of the last erasure or undo.
     #[n(9)]
     pub last_revision: Position,
+    /// From level 6, the packs that the fill found rotten, and couldn't say so in the mirror.
+    #[n(10)]
+    pub rotten_packs: BTreeSet<ObjectId>,
 }
 
 /// A script may push to a new place every night.
 const MAX_KNOWN_MIRRORS: usize = 64;
+/// Every node keeps them, and `cairn status` fetches them.
+const MAX_ROTTEN_PACKS: usize = 10_000;
 
 /// What is remembered of a mirror, also while it isn't the scheduled one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Numbered)]
@@ -60,6 +67,9 @@ pub struct KnownMirror {
 
 impl KnownMirror {
     pub(super) fn include(&mut self, other: &Self) {
+        if self.id.zip(other.id).is_some_and(|(own, theirs)| own != theirs) {
+            return;
+        }
         (self.manifest, self.delay) = (self.manifest.max(other.manifest), self.delay.max(other.delay));
         self.id = self.id.or(other.id);
     }
@@ -169,6 +179,12 @@ pub struct MirrorLag {
 }
 
 impl Mirroring {
+    pub(super) fn note_rotten(&mut self, pack: ObjectId) {
+        if self.rotten_packs.len() < MAX_ROTTEN_PACKS {
+            self.rotten_packs.insert(pack);
+        }
+    }
+
     fn set_schedule(&mut self, schedule: Option<MirrorSchedule>) {
         self.turn_to(schedule.as_ref().map(|schedule| schedule.url.clone()));
         self.schedule = schedule;
@@ -347,7 +363,9 @@ impl Ledger {
     /// The addresses of the mirrors that have been pushed to, by this ledger or a predecessor.
     pub fn known_mirrors(&self) -> BTreeSet<String> {
         let urls = self.known_mirrors.by_address.keys().chain(&self.mirroring.url);
-        urls.filter(|url| self.known_mirror(url).manifest > 0).cloned().collect()
+        urls.filter(|url| self.known_mirror(url).manifest > 0 || self.known_mirror(url).id.is_some())
+            .cloned()
+            .collect()
     }
 
     /// Whether a credential has been revoked or a path erased since the last push. A fill from the mirror might undo that.
@@ -398,6 +416,9 @@ impl Ledger {
         // The fleet's other rules are in the remnant, and without these counts they would keep too little.
         let counts = Rules::default().with_counts_of(&old.settings.policy);
         remnant.map.settings.policy = counts.put_counts_in(remnant.map.settings.policy);
+        if old.settings.policy.grace() > remnant.map.settings.policy.grace() {
+            remnant.map.settings.policy.grace = old.settings.policy.grace;
+        }
         remnant.map.client_level = old.client_level.min(remnant.map.level);
         // A cluster that was filled as a drill mustn't take the mirror over by itself.
         remnant.mirroring = Mirroring { awaits_fill: true, ..Mirroring::default() };
@@ -421,13 +442,36 @@ impl Ledger {
     }
 
     pub(super) fn take_over_mirror(&mut self, remnant: Option<&Remnant>) {
-        self.mirroring.is_rehearsal = false;
-        remnant.into_iter().for_each(|remnant| self.inherit_news(remnant));
+        let Some(remnant) = remnant else {
+            self.mirroring.is_rehearsal = false;
+            return;
+        };
+        let (before, policy) = (self.keeping.clone(), self.settings().policy);
+        self.inherit_news(remnant);
+        // What the admin has decided in this cluster is the later word.
+        for event in self.audit.trails.values().flat_map(|trail| &trail.events) {
+            match &event.command {
+                Command::ReleaseHold(name) if !before.holds.0.contains_key(name) => {
+                    _ = self.keeping.holds.0.remove(name)
+                }
+                Command::SetDailyFloor(_) => self.keeping.daily_floor = before.daily_floor,
+                Command::SetRules { scope, .. } => {
+                    self.keeping.rules.remove(scope);
+                    self.keeping.rules.extend(before.rules.get(scope).map(|own| (*scope, own.clone())));
+                }
+                _ => {}
+            }
+            if matches!(event.command, Command::SetPolicy(_) | Command::SetRules { scope: Scope::Fleet, .. })
+            {
+                self.map.change_settings(|settings| settings.policy = policy);
+            }
+        }
     }
 
     fn inherit_news(&mut self, remnant: &Remnant) {
         let is_news = self.inherited.get(&remnant.map.ledger).is_none_or(|&known| known < remnant.position);
         if self.lineage.predecessors.contains(&remnant.map.ledger) && is_news {
+            let hosts_before = self.hosts.without_jobs();
             self.inherit(remnant, &Inventory::default(), Timestamp::default());
             if self.level() >= Level::SIXTH {
                 remnant
@@ -435,13 +479,13 @@ impl Ledger {
                     .iter()
                     .filter(|host| host.is_removed)
                     .for_each(|host| self.inherit_removal(host));
-                self.inherit_later_settings(remnant);
+                self.inherit_later_settings(remnant, &hosts_before);
             }
         }
     }
 
     /// No quota or time zone keeps more than another. So the mirror's count, but for those that were set in this cluster.
-    fn inherit_later_settings(&mut self, remnant: &Remnant) {
+    fn inherit_later_settings(&mut self, remnant: &Remnant, before: &super::Hosts) {
         let deeds = || self.audit.trails.values().flat_map(|trail| &trail.events).map(|event| &event.command);
         let (mut quotas, mut imports, mut scopes) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for deed in deeds() {
@@ -455,12 +499,9 @@ impl Ledger {
         for theirs in remnant.hosts.iter() {
             let is_same = |own: &&mut Host| own.name == theirs.name && !own.is_removed;
             let Some(own) = self.hosts.get_mut(theirs.id).filter(is_same) else { continue };
-            if !quotas.contains(&own.name) {
-                own.quota = theirs.quota;
-            }
-            if !imports.contains(&own.name) {
-                own.may_import = theirs.may_import;
-            }
+            let later = |is_set_here| before.get(theirs.id).filter(|_| is_set_here).unwrap_or(theirs);
+            own.quota = later(quotas.contains(&own.name)).quota;
+            own.may_import = later(imports.contains(&own.name)).may_import;
         }
         for (scope, theirs) in remnant.keeping.rules.iter().filter(|(scope, _)| !scopes.contains(scope)) {
             if let Some(own) = self.keeping.rules.get_mut(scope) {
@@ -485,6 +526,30 @@ impl Ledger {
             let kept = remnant.kept_locks.undeleted.entry(old.snapshot.lasting_id()).or_default();
             *kept = old.locked_until.max(*kept);
         }
+    }
+
+    /// Call it after [`Self::add_rules_by_series`]. A series without a listed snapshot comes without its name, so a copy of the
+    /// rules would hide later changes to the job's. It needs one only if one of the mirror's `records` lacks that name too.
+    pub fn drop_rules_of_empty_series<'r>(
+        &self,
+        remnant: &mut Remnant,
+        records: impl Iterator<Item = (HostId, &'r SnapshotRecord)>,
+    ) {
+        let is_empty = |scope: &Scope| match *scope {
+            Scope::Job(host, source) => self.snapshots.newest(host, source).is_none(),
+            _ => false,
+        };
+        let copies = remnant.keeping.rules.keys().copied().filter(|it| !self.keeping.rules.contains_key(it));
+        let mut needless = BTreeSet::from_iter(copies.filter(is_empty));
+        for (host, record) in records {
+            let scope = Scope::Job(host, record.source);
+            if needless.contains(&scope)
+                && record.public().ok().flatten().and_then(|it| it.job?.name).is_none()
+            {
+                needless.remove(&scope);
+            }
+        }
+        needless.iter().for_each(|scope| _ = remnant.keeping.rules.remove(scope));
     }
 
     pub fn check_not_awaiting_fill(&self) -> Result<()> {

@@ -378,6 +378,7 @@ impl Ledger {
             }
             Command::KnowMirror { name, known } => self.know_mirror(name, known),
             Command::TakeOverMirror(remnant) => self.take_over_mirror(remnant.as_deref()),
+            Command::NoteRottenInMirror(pack) => self.mirroring.note_rotten(pack),
             Command::Inherit(remnant) => self.inherit_from_mirror(&remnant),
             Command::ReadOn { nonce, snapshot } => {
                 let role = Role::Reader { snapshot: Some(snapshot) };

@@ -50,6 +50,10 @@ impl Seen {
         )
     }
 
+    pub fn has_used(&self, ledger: LedgerId) -> bool {
+        self.ledger == ledger && ledger != LedgerId::default() || self.replaced.contains(&ledger)
+    }
+
     pub fn has_later_map_than(&self, map: &ClusterMap) -> bool {
         map.ledger == self.ledger && map.version < self.map_version
             || self.is_successor_of(map.ledger, map.version)

@@ -356,6 +356,7 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Comma
                 cairn_ledger::MirrorSchedule { url, every, delay: None, bytes_per_second: Some(9) };
             Command::ScheduleMirror(dice.chance(0.5).then_some(schedule))
         }
+        48 if source == SourceId(0) => Command::NoteRottenInMirror(cairn_core::ObjectId(7)),
         48 => {
             let pushed = cairn_ledger::Pushed {
                 manifest: 1,

@@ -127,6 +127,7 @@ impl Attempt<'_> {
         let mut uploaders = site.uploaders(&old).await?;
         let (url, number, mut survey) = (options.name(), old.number + 1, Survey::take(site).await?);
         survey.acquit(site, &old).await?;
+        survey.rotten.clone_from(&replica.read().mirroring().rotten_packs);
 
         let old_horizon = old_horizon.unwrap_or(Horizon { uploads: None, copies: old.last_writer });
         let horizon = if aim == Aim::Send { replica.read().horizon() } else { old_horizon };
@@ -134,11 +135,12 @@ impl Attempt<'_> {
         let view = Arc::new(lease.pin(true).await?);
         let now = agreed_time(&cluster.ledger).await?;
         // This attempt may leave packs and never end. If it does end, it reports such a failure.
-        let _ = locking::forget_if_off(site, number, now).await;
+        let _ = locking::forget_if_shorter(site, number, now).await;
         replica.reach(view.position).await;
-        self.check_has_had_all(&old, &old_snapshots, &self.ledger()?)?;
         if options.take_over {
             self.take_over(owner, &old, &old_snapshots).await?;
+        } else {
+            self.check_has_had_all(&old, &old_snapshots, &self.ledger()?)?;
         }
         let (age, delay, clock, listing, is_recovering, copying_since) = {
             let ledger = self.ledger()?;
@@ -161,7 +163,11 @@ impl Attempt<'_> {
                 may_date: !is_recovering && (aim == Aim::Send || options.purge),
             };
             if aim != Aim::MakeRoom {
-                crate::revised::drop_foreign(&mut old_snapshots, &ledger);
+                crate::revised::drop_foreign(
+                    &mut old_snapshots,
+                    &ledger,
+                    options.anew && owner != Owner::ThisCluster,
+                );
             }
             let listing = Listing::of(&ledger, &view, &old_snapshots, clock, aim)?;
             listing.renumber_hosts(&ledger, &mut old_snapshots);
@@ -180,7 +186,20 @@ impl Attempt<'_> {
             return lease.close().await.map(|()| false);
         }
         let mut workers = enlistment.begin::<Pushing>(cluster, replica, lease.writer(), &view).await?;
-        let probes = self.connect(&mut workers, enlistment, number).await?;
+        let probes = match self.connect(&mut workers, enlistment, number).await {
+            Err(error) if Site::was_full(&error) && aim == Aim::MakeRoom && options.purge => {
+                // Any pack that has a date may be needed by a forgotten snapshot that is back, or protected.
+                let needs_dated =
+                    |row: &SnapshotRow| row.forgotten.is_some() && listing.marks(row.record.digest());
+                let keeps_all = old_snapshots.iter().any(needs_dated);
+                old_packs.retain(|pack| keeps_all || clock.keeps(pack.unneeded));
+                if !has_lost_packs && owner == Owner::ThisCluster {
+                    self.sweep(survey.dropped_packs(&old, &old_packs), &[], old.number).await;
+                }
+                return Err(error);
+            }
+            probes => probes?,
+        };
         let left = match aim {
             _ if has_lost_packs => survey.left_for(0, &old_packs),
             Aim::Send | Aim::Revise => survey.left_for(number, &old_packs),
@@ -262,7 +281,7 @@ impl Attempt<'_> {
             })
         };
         holdings.packs = holdings.packs.into_iter().zip(needs).filter_map(judge).collect();
-        if aim == Aim::MakeRoom && !lets_go && !survey.has_dropped_packs(&old, &old_packs) {
+        if aim == Aim::MakeRoom && !lets_go && survey.dropped_packs(&old, &old_packs).is_empty() {
             site.bucket.remove(probes.iter().map(Name::to_string).collect()).await?;
             return lease.close().await.map(|()| false);
         }
@@ -314,6 +333,8 @@ impl Attempt<'_> {
             ledger.add_uploaders(&mut uploaders);
             (remnant_of(&ledger, &snapshots), ledger.last_writer().max(old.last_writer))
         };
+        self.ledger()?
+            .drop_rules_of_empty_series(&mut remnant, snapshots.iter().map(|row| (row.host, &row.record)));
         remnant.horizon = Some(horizon);
         remnant.note_manifest(&url, number);
         // Hosts of 0.4.0 keep the clients' level down, but its fill would take these hosts' snapshots for damaged.
@@ -342,6 +363,9 @@ impl Attempt<'_> {
             "objects of this push have vanished from the mirror"
         );
         site.commit(&manifest).await?;
+        if options.take_over && replica.read().mirroring().is_rehearsal {
+            cluster.ledger.submit(Command::TakeOverMirror(None)).await?;
+        }
         if aim == Aim::Send {
             let pushed = Pushed { manifest: number, began: now, position: view.position, left_out };
             cluster.ledger.submit(Command::NotePush { url, outcome: Ok(pushed) }).await?;
@@ -397,7 +421,8 @@ impl Attempt<'_> {
     /// The mirror is whole without it, and the next push tries again.
     async fn renew_lock(&self, manifest: &Manifest, packs: &[PackRow]) {
         let renewing = async {
-            locking::renew(self.site, manifest, packs, agreed_time(&self.cluster.ledger).await?).await
+            let level = self.replica.read().level();
+            locking::renew(self.site, manifest, packs, agreed_time(&self.cluster.ledger).await?, level).await
         };
         match renewing.await {
             Ok(until) => self.progress.send_modify(|progress| progress.locked_until = until),
@@ -505,7 +530,12 @@ impl Attempt<'_> {
 
     /// A push takes a snapshot that isn't listed for one that was forgotten. But a successor may never have had it, nor
     /// a ledger that went back in time. A successor doesn't know what locks or holds a forgotten one, either.
-    fn check_has_had_all(&self, old: &Manifest, rows: &[SnapshotRow], ledger: &Ledger) -> Result<()> {
+    pub(super) fn check_has_had_all(
+        &self,
+        old: &Manifest,
+        rows: &[SnapshotRow],
+        ledger: &Ledger,
+    ) -> Result<()> {
         if self.options.anew {
             return Ok(());
         }

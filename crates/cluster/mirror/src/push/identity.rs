@@ -68,6 +68,7 @@ pub async fn record(
         Some(other) => {
             vec![(displaced(name, other), Some(known)), (name.into(), Some(own)), (former_name, None)]
         }
+        None if own.manifest > 0 => vec![(name.into(), Some(own)), (former_name, None)],
         None => vec![(name.into(), Some(KnownMirror { id: Some(id), ..known }))],
     };
     for (name, known) in steps {

@@ -98,7 +98,18 @@ impl Attempt<'_> {
             let is_inherited = |row: &&SnapshotRow| {
                 row.record.revised_by().is_some_and(|it| ledger.lineage().has_inherited(it))
             };
-            let erased = rows.iter().filter(is_inherited).find_map(|row| Some(hidden_by(row, &ledger)?.id));
+            // No node can tell whether an erasure of this cluster's own had the same paths.
+            let is_unknown = |row: &&SnapshotRow| {
+                let kept = |id| ledger.snapshots().get_kept(id);
+                let may_be_news = || theirs.as_ref().is_some_and(|it| ledger.remnant().may_learn_from(it));
+                hidden_by(row, &ledger).is_some()
+                    || row.forgotten.is_none()
+                        && kept(row.record.id()).is_some_and(|own| own.record != row.record)
+                        && kept(row.record.former_id()).is_none()
+                        && owner == Owner::Original
+                        && may_be_news()
+            };
+            let erased = rows.iter().filter(is_inherited).find(is_unknown).map(|row| row.record.id());
             // A cluster that takes its mirror back from a rehearsal owes that nothing.
             let is_heir = |it: &cairn_ledger::Remnant| {
                 self.founding.is_none_or(|first| it.predecessors.contains(&first))
@@ -107,19 +118,20 @@ impl Attempt<'_> {
         };
         let inherits = owner == Owner::Original && level >= Level::SIXTH;
         if owner != Owner::ThisCluster && !options.anew {
-            let mut lacked = Vec::from_iter(erased.map(|id| format!("an erasure from snapshot {id}")));
+            let mut lacked = Vec::from_iter(erased.map(|id| format!("an erasure or undo in snapshot {id}")));
             if let Some(theirs) = news.as_ref().filter(|_| !inherits) {
                 lacked.extend(fill::protections_lacked(cluster, site, old, theirs).await?);
             }
             ensure!(
                 lacked.is_empty(),
                 Invalid,
-                "the mirror has {}, and this cluster doesn't; repeat that here first, or give it up with --anew",
+                "the mirror has {}, and this cluster doesn't; repeat here what should stay, and give the rest up with --anew",
                 lacked.join(", ")
             );
         }
+        self.check_has_had_all(old, rows, &self.ledger()?)?;
         let legacy = news.filter(|_| inherits).map(Box::new);
-        if legacy.is_some() || replica.read().mirroring().is_rehearsal {
+        if legacy.is_some() {
             cluster.ledger.submit(Command::TakeOverMirror(legacy)).await?;
             replica.reach(cluster.ledger.position()).await;
         }

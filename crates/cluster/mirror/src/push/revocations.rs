@@ -34,7 +34,14 @@ impl Pusher {
     pub(super) async fn tell(&self, name: &str, lent: Option<Access>) -> Result<()> {
         let (site, _) = self.open_known(name, lent).await?;
         let lacks_pushes = || error!(NotFound, "it has no manifest, so it may not be mounted");
-        let manifest = site.newest().await?.ok_or_else(lacks_pushes)?;
+        let Some(manifest) = site.newest().await? else {
+            // Its first push may have failed just before the commit.
+            return if self.replica.read().known_mirror(name).manifest == 0 {
+                Ok(())
+            } else {
+                Err(lacks_pushes())
+            };
+        };
         match Owner::of(&site, &manifest, &self.replica, self.founding).await? {
             // No fill from it knows this cluster's credentials.
             Owner::Stranger => return Ok(()),

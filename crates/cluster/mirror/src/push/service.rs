@@ -300,7 +300,10 @@ impl Pusher {
             let Progress { phase, bytes_to_send, .. } = *progress.borrow();
             let is_full = Site::was_full(&error);
             if is_full && !std::mem::replace(&mut attempt.was_full, true) {
-                make_room(&attempt, &mut enlistment).await;
+                match aim {
+                    Aim::Revise => reserve::release(&site).await?,
+                    _ => make_room(&attempt, &mut enlistment).await,
+                }
                 continue;
             }
             let has_advanced = phase == Phase::Sending && bytes_to_send < least_left;

@@ -18,6 +18,8 @@ pub struct Survey {
     listed: [Vec<(ObjectId, u32)>; 4],
     suspects: BTreeSet<Name>,
     acquitted: BTreeSet<Name>,
+    /// The packs that were reported to the ledger instead.
+    pub rotten: BTreeSet<ObjectId>,
     revocations: Vec<Position>,
 }
 
@@ -34,7 +36,13 @@ impl Survey {
             listed[kind as usize].sort_unstable();
         }
         let suspects = site.list(Name::SUSPECTS).map_ok(|(name, _)| name).try_collect().await?;
-        Ok(Self { listed, suspects, acquitted: BTreeSet::new(), revocations: site.revocations().await? })
+        Ok(Self {
+            listed,
+            suspects,
+            acquitted: BTreeSet::new(),
+            rotten: BTreeSet::new(),
+            revocations: site.revocations().await?,
+        })
     }
 
     /// The notes that a manifest whose remnant has this position makes needless.
@@ -70,7 +78,8 @@ impl Survey {
         let mut doubtful = Vec::new();
         for (kind, id, len) in manifest.objects().chain(packs.map(|pack| (Kind::Pack, pack.id, pack.len))) {
             let note = Name::Suspect(kind, id);
-            let is_suspect = self.suspects.contains(&note) && !self.acquitted.contains(&note);
+            let is_suspect = self.suspects.contains(&note) && !self.acquitted.contains(&note)
+                || kind == Kind::Pack && self.rotten.contains(&id);
             if is_suspect || self.listed[kind as usize].binary_search(&(id, len)).is_err() {
                 doubtful.push((Name::Object(kind, id), len, is_suspect));
             }
@@ -98,9 +107,10 @@ impl Survey {
         left
     }
 
-    /// Whether the next sweep would remove a pack.
-    pub fn has_dropped_packs(&self, manifest: &Manifest, packs: &[PackRow]) -> bool {
-        self.garbage([(manifest, packs); 2]).iter().any(|name| matches!(name, Name::Object(Kind::Pack, _)))
+    /// The packs that the next sweep would remove.
+    pub fn dropped_packs(&self, manifest: &Manifest, packs: &[PackRow]) -> Vec<Name> {
+        let garbage = self.garbage([(manifest, packs); 2]).into_iter();
+        garbage.filter(|name| matches!(name, Name::Object(Kind::Pack, _))).collect()
     }
 
     /// What may go once `new` is committed. A later manifest names only what this one does, and what was written for a

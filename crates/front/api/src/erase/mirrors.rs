@@ -62,8 +62,9 @@ pub(super) async fn revise(call: &Call, request: &Request) -> Result<Revised> {
                 }
                 revised.only_in_mirror.push((mirror.name.clone(), done.only_in_mirror));
             }
-            // Mirrors that can't be reached at the same time are told one by one.
-            Err(_) if mirror.has_all_revisions => {}
+            Err(_) if mirror.has_all_revisions => warn(format!(
+                "the mirror {name} has been told, but can't be reached now, so the snapshots that only it has weren't searched"
+            )),
             Err(_) if mirror.is_originals => call.warn(
                 Topic::Erasure,
                 format!(

@@ -79,7 +79,20 @@ pub async fn erase(call: &Call, request: &Request) -> Result<Erased> {
             format!("waiting for {count} running backups of {host}, to erase from those too"),
         )
     };
-    let report = eraser.erase(request.dry_run, on_wait).await?;
+    let report = match eraser.erase(request.dry_run, on_wait).await {
+        Err(error) if error.code == cairn_core::ErrorCode::NoSuchPath => {
+            for Unfinished { id, reason } in
+                mirrors::revise(call, request).await?.what_stays(call, &eraser, &[]).await
+            {
+                call.warn(
+                    Topic::Erasure,
+                    format!("snapshot {id} may still hold some of it: {}", escape(reason)),
+                );
+            }
+            return Err(error);
+        }
+        report => report?,
+    };
     for (path, target) in &report.pointers {
         if !SnapshotPath::parse(target).is_ok_and(|to| eraser.paths().iter().any(|path| path.contains(&to))) {
             let target = escape(target);
