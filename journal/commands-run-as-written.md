@@ -39,7 +39,7 @@ The mark's file is in memory, and arrives as standard input so that bash picks a
 The same held for all 39,366 triples, which was run once: 4,990 weren't named, and each of those failed.
 
 After an error in arithmetic, such as `$((08 + 1))`, bash drops the outermost command and goes on to the next, with neither `-e` nor the trap. So the text is put between braces, which makes it one command.
-A subshell that ends at such an error, or is killed, runs no trap either. So every substitution whose status is dropped [is named](bugs/substitution-among-arguments-hides-failure.md).
+A subshell that ends at such an error, or is killed, runs no trap either. Only naming every substitution would cover that, so the manual states it as a limit.
 
 The parser overflowed its stack on 2,000 nested groups, and its time doubles with each nested `case`. A script that is over 14 deep is named as a whole.
 

@@ -107,7 +107,7 @@ impl fmt::Display for Notice {
             Self::SavedByEarlierTry { job } => write!(f, "{job}: an earlier try saved it"),
             Self::Doubt { job, line } => write!(
                 f,
-                "{job}: {}. Its runs count as incomplete until you mend that, or set `plain_bash = true`",
+                "{job}: {}. Its snapshots count as incomplete until you mend that, or set `plain_bash = true`",
                 escape(line)
             ),
             Self::Flaw { path, problem } => write!(f, "{}: {}", escape_path(path), escape(problem)),

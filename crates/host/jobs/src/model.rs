@@ -138,7 +138,7 @@ impl Job {
         }
     }
 
-    /// The lines of its commands in which a failure could hide. Each makes its runs incomplete.
+    /// The lines of its commands in which a failure could hide. Each makes its snapshots incomplete.
     pub fn doubts(&self) -> Vec<String> {
         self.scripts().flat_map(Script::doubts).collect()
     }

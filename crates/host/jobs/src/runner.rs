@@ -157,12 +157,7 @@ impl Run<'_> {
     /// Also returns what failed after the backup.
     async fn save_and_undo(&mut self, state_dir: &Path, stop: &Stop) -> (Result<Report>, Vec<Error>) {
         let doubts = self.job.doubts();
-        // Many hooks have a `$(date)`. If that flawed every snapshot, expiry couldn't tell those with torn files from the rest.
-        let is_flaw =
-            self.job.files().is_none() || !self.job.scripts().all(Script::doubts_only_substitutions);
-        self.doubt =
-            doubts.first().filter(|_| is_flaw).map(|line| format!("may lack something, since {line}"));
-        let is_sure = doubts.is_empty();
+        self.doubt = doubts.first().map(|line| format!("may lack something, since {line}"));
         doubts.into_iter().for_each(|line| self.tell(Notice::Doubt { job: self.job.label().into(), line }));
         let mut snapshots = Snapshots::new(state_dir);
         let (saved, unnoted) = match self.prepare(&mut snapshots, stop).await {
@@ -172,7 +167,6 @@ impl Run<'_> {
             }
             Err(cause) => (Err(cause.clone()), Some(cause)),
         };
-        let saved = saved.map(|report| Report { is_complete: report.is_complete && is_sure, ..report });
         self.leash.end_command().await;
         self.place = None;
         let mut failures = snapshots.remove();

@@ -30,15 +30,6 @@ fn a_line_that_could_hide_a_failure_is_named_and_flaws_the_snapshot_unless_the_j
 }
 
 #[test]
-fn a_substitution_in_a_hook_is_named_but_leaves_expiry_able_to_tell_torn_files() -> Result<()> {
-    let host = Host::new()?;
-    host.write_jobs(&job("a", "paths = ['$W/jobs.toml']\nbefore = 'echo $(date)'"))?;
-    host.run(&["--check"], 3)?;
-    assert_eq!(host.run(&[], 3)?[0]["backup"]["flawed_files"], 0);
-    Ok(())
-}
-
-#[test]
 fn a_list_of_commands_runs_in_order_until_one_fails() -> Result<()> {
     let host = Host::new()?;
     let jobs = [

@@ -30,13 +30,15 @@ pub enum Place {
     Tested,
     Negated,
     Background,
-    /// The trap doesn't run if the subshell is killed, or ends with `exit`, `exec` or an error of bash's own.
-    Substitution,
-    ProcessSubstitution,
-    /// It may replace the status of a script that has failed.
+    /// An `exit` or an `exec` ends its subshell without running the trap.
+    DroppedExit,
+    TrapReplaced,
     ExitInTrap,
     Arithmetic,
     Unparsed,
+    /// Nor does the trap run if it is killed, or ends with an error of bash's own.
+    ProcessSubstitution,
+    FileSubstitution,
     RedirectedGroup,
 }
 
@@ -47,10 +49,12 @@ impl fmt::Display for Place {
             Self::Tested => "as bash sees only the last status of what `if`, `while` or `||` tests; run it before the test",
             Self::Negated => "as bash goes on after a command with `!`; write `if`",
             Self::Background => "as bash doesn't look at how a command in the background ends; run it in the foreground",
-            Self::Substitution => "as bash drops the status of this `$( )`; write `x=$( )` on a line of its own",
-            Self::ExitInTrap => "as an `exit` or `exec` in a trap replaces the script's status; leave it out, or write `exit 1`",
+            Self::DroppedExit => "as bash drops the status of this substitution; assign it to a variable first",
+            Self::TrapReplaced => "as the script has an ERR trap of its own, or `set +E`; use an EXIT trap",
+            Self::ExitInTrap => "as the `exit` at the end of this trap replaces the script's status; leave it out",
             Self::Arithmetic => "as bash goes on after an error in arithmetic once `shopt` has changed its syntax; use `(( ))`",
             Self::ProcessSubstitution => "as bash doesn't look at how `<( )` ends; use a pipeline or a variable",
+            Self::FileSubstitution => "as this bash goes on if `$(<FILE)` fails; write `$(cat FILE)`",
             Self::RedirectedGroup => "as this bash goes on if it can't open the file of a loop or group; put that in `( )`, before its `<` or `>`",
             Self::Unparsed => "as Cairn can't follow its syntax; put it in a file, and run that",
         })
@@ -64,12 +68,12 @@ struct Scope {
     unguarded: Option<Place>,
     /// Whether this command's status is tested, or is passed on to something that is checked.
     status_is_seen: bool,
-    /// Whether an `exit` here ends the script from a trap.
-    is_in_trap: bool,
+    /// The same for the status of the shell or subshell that it runs in.
+    exit_is_seen: bool,
 }
 
 impl Scope {
-    const OUTERMOST: Self = Self { unguarded: None, status_is_seen: true, is_in_trap: false };
+    const OUTERMOST: Self = Self { unguarded: None, status_is_seen: true, exit_is_seen: true };
 
     fn sees_failure(self) -> bool {
         self.unguarded.is_none() || self.status_is_seen
@@ -84,7 +88,7 @@ impl Scope {
     }
 
     fn subshell(self, is_seen: bool) -> Self {
-        Self { status_is_seen: is_seen, is_in_trap: false, ..self }
+        Self { status_is_seen: is_seen, exit_is_seen: is_seen, ..self }
     }
 }
 
@@ -98,6 +102,9 @@ pub fn find(text: &str, bash: Version) -> BTreeMap<usize, Place> {
     for _ in 0..2 {
         search = Search { functions: search.functions, line: 1, bash, ..Search::default() };
         search.program(text, Scope::OUTERMOST);
+    }
+    if let (true, Some(line)) = (search.replaces_trap, search.relies_on_trap) {
+        search.found.entry(line).or_insert(Place::TrapReplaced);
     }
     if changes_syntax(text) {
         let has_arithmetic = |(_, line): &(usize, &str)| line.contains("$((");
@@ -127,18 +134,15 @@ struct Search {
     line: usize,
     /// The lines that precede the text at hand. The text of a substitution is parsed apart.
     lines_before: usize,
-    /// The variable in which the trap at hand has first kept the script's status.
-    kept_status: Option<String>,
+    replaces_trap: bool,
+    /// The first line with a substitution whose failure only the trap would see.
+    relies_on_trap: Option<usize>,
 }
 
 impl Search {
     fn note(&mut self, place: Place) {
         if !self.is_excused {
-            let noted = self.found.entry(self.line).or_insert(place);
-            // Any other weighs more.
-            if *noted == Place::Substitution {
-                *noted = place;
-            }
+            self.found.entry(self.line).or_insert(place);
         }
     }
 
@@ -313,6 +317,7 @@ impl Search {
         let prefix = command.prefix.iter().flat_map(|prefix| &prefix.0);
         let items = Vec::from_iter(prefix.chain(command.suffix.iter().flat_map(|suffix| &suffix.0)));
         let name = command.word_or_name.as_ref().map(|word| &*word.value);
+        let has_word = |wanted: &str| arguments(command).any(|word| word.eq_ignore_ascii_case(wanted));
         self.is_excused &= sets_errexit(command) != Some(true);
         let is_redirected = items.iter().any(|item| matches!(item, Item::IoRedirect(_)));
         if is_redirected || name.is_some_and(|name| !INFALLIBLE.contains(&name)) {
@@ -327,26 +332,20 @@ impl Search {
         });
         match (name, first) {
             (Some("eval"), Some(text)) => self.program(text, scope),
-            (Some("trap"), quoted) => {
-                let text = quoted.or(arguments(command).find(|word| *word != "--")).unwrap_or_default();
-                let outer = self.kept_status.take();
-                self.kept_status = self.keeps_status(text);
-                self.program(text, Scope { is_in_trap: true, ..Scope::OUTERMOST });
-                self.kept_status = outer;
-            }
+            (Some("trap"), Some(text)) => self.program(text, Scope::OUTERMOST),
             _ => {}
         }
+        if name == Some("trap")
+            && (has_word("EXIT") || has_word("0"))
+            && first.or(arguments(command).next()).is_some_and(|text| self.replaces_status(text))
+        {
+            self.note(Place::ExitInTrap);
+        }
         match name {
-            Some("exec") if scope.is_in_trap && arguments(command).next().is_some() => {
-                self.note(Place::ExitInTrap)
-            }
-            Some("exit") if scope.is_in_trap => {
-                let is_kept =
-                    |word: &str| Some(word.trim_matches(['$', '{', '}'])) == self.kept_status.as_deref();
-                if arguments(command).any(|word| !matches!(word.parse::<u8>(), Ok(1..)) && !is_kept(word)) {
-                    self.note(Place::ExitInTrap);
-                }
-            }
+            Some("exit") if has_word("0") => {}
+            Some("exit" | "exec") if !scope.exit_is_seen => self.note(Place::DroppedExit),
+            Some("trap") if has_word("ERR") => self.replaces_trap = true,
+            Some("set") if sets_option(command, 'E', "errtrace") == Some(false) => self.replaces_trap = true,
             // Such a name may turn out to be that of any function.
             Some(name) if name == "eval" || name.contains(['$', '`', '"', '\'', '\\']) => {
                 Vec::from_iter(self.functions.keys().cloned()).iter().for_each(|name| self.call(name, scope));
@@ -368,17 +367,14 @@ impl Search {
         }
     }
 
-    /// The parameter to which a trap's text, or the function that it names, gives `$?` before anything changes that.
-    fn keeps_status(&self, text: &str) -> Option<String> {
+    /// Whether a trap's text, or the function that it names, has one `exit`, at its end, which can't give the script's status.
+    fn replaces_status(&self, text: &str) -> bool {
         let body =
             self.functions.get(text).and_then(|bodies| bodies.last()).map(|(_, body)| body.to_string());
-        let mut words = body.as_deref().unwrap_or(text).split([' ', '\t', '\n', ';']);
-        let first = words.find(|word| !["", "{", "local", "-r", "-i"].contains(word))?;
-        match (first, words.next().map(|word| word.trim_matches('"'))) {
-            ("exit", Some("$?")) => Some("?".into()),
-            (_, Some("$?")) => Some("1".into()),
-            _ => first.replace('"', "").strip_suffix("=$?").map(Into::into),
-        }
+        let words = body.as_deref().unwrap_or(text).split([' ', '\t', '\n', ';', '"', '{', '}']);
+        let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
+        let exit = words.iter().position(|word| *word == "exit");
+        exit.is_some_and(|at| matches!((at, &words[at + 1..]), (_, ["0"]) | (1.., ["$?"])))
     }
 
     fn redirect(&mut self, redirect: &IoRedirect, scope: Scope) {
@@ -405,6 +401,7 @@ impl Search {
             ProcessSubstitutionKind::Read => Place::ProcessSubstitution,
             ProcessSubstitutionKind::Write => Place::Background,
         });
+        self.relies_on_trap.get_or_insert(self.line);
         self.list(list, scope.subshell(false));
     }
 
@@ -422,14 +419,8 @@ impl Search {
 
     /// For text in which quotes are plain characters.
     fn quoted_text(&mut self, text: &str, scope: Scope) {
-        self.expansion(text, scope, &mut false);
-    }
-
-    /// The same inside a word. Only the word's last substitution `gives_status`.
-    fn expansion(&mut self, text: &str, scope: Scope, gives_status: &mut bool) {
         if has_substitution(text) {
-            let pieces = word::parse_heredoc(text, &ParserOptions::default()).ok();
-            self.substitutions(pieces, text, scope, std::mem::take(gives_status));
+            self.substitutions(word::parse_heredoc(text, &ParserOptions::default()).ok(), text, scope, false);
         }
     }
 
@@ -449,14 +440,17 @@ impl Search {
                 }
                 WordPiece::CommandSubstitution(inner) | WordPiece::BackquotedCommandSubstitution(inner) => {
                     if !is_seen {
-                        self.note(Place::Substitution);
+                        self.relies_on_trap.get_or_insert(self.line);
+                        if inner.trim_start().starts_with('<') && self.bash < (5, 2) {
+                            self.note(Place::FileSubstitution);
+                        }
                     }
                     self.program(&inner, scope.subshell(std::mem::take(&mut is_seen)));
                 }
-                WordPiece::ArithmeticExpression(inner) => self.expansion(&inner.value, scope, &mut is_seen),
+                WordPiece::ArithmeticExpression(inner) => self.quoted_text(&inner.value, scope),
                 // Without its `$`, what is left of `${name:-$(command)}` is plain text around the substitution.
                 WordPiece::ParameterExpansion(_) => match text.get(start_index + 1..end_index) {
-                    Some(inner) => self.expansion(inner, scope, &mut is_seen),
+                    Some(inner) => self.quoted_text(inner, scope),
                     None => self.note(Place::Unparsed),
                 },
                 _ => {}

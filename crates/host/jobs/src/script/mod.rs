@@ -2,11 +2,11 @@
 //!
 //! Three things keep a failure from passing unseen. Bash's own options end the script at a command that fails. An `ERR` trap
 //! leaves a [mark](Marks) for a failure in a subshell whose status bash drops, such as `$( )`. And [`hidden`] finds the
-//! text in which neither is sure to, so that the job can say that it doesn't know.
+//! text in which neither applies, so that the job can say that it doesn't know.
 //!
 //! # Rule 47: No failure of a job's command passes unseen
 //!
-//! A failure either fails the job, or lies on a line that is reported and that makes the run incomplete.
+//! A failure either fails the job, or lies on a line that is reported and that marks the snapshot as flawed.
 
 mod hidden;
 #[cfg(test)]
@@ -80,12 +80,6 @@ impl Script {
             format!("line {line} of {} (`{quoted}`) could fail unseen, {place}", self.name)
         };
         found.into_iter().map(describe).collect()
-    }
-
-    /// Whether its only doubts, if any, are substitutions whose status bash drops.
-    pub(crate) fn doubts_only_substitutions(&self) -> bool {
-        self.is_plain
-            || hidden::find(&self.text, *BASH).values().all(|place| *place == hidden::Place::Substitution)
     }
 
     /// After an error in arithmetic, bash goes on with the next of its outermost commands, and no trap runs. So there should be
