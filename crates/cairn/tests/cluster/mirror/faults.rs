@@ -352,6 +352,7 @@ fn what_a_failed_push_sent_under_a_shorter_retention_is_locked_by_the_next() -> 
     cluster.hooks().release("mirror.sent")?;
     *s3.front.lock_days.lock() = Some(30);
     cluster.restart(0)?;
+    admin.wait_healthy()?;
     let until = push(&admin, URL, &[])?["locked_until"].as_str().unwrap().to_owned();
     let locks = s3.front.locks.lock();
     let locked = locks.iter().filter(|(key, end)| key.contains("/packs/") && **end >= until);
