@@ -6,6 +6,6 @@
 
 **Cause.** No later run was compared with that snapshot, so it passes for an overtaken one, and the comparison knows of no acceptance since.
 
-**Open.** It errs towards keeping snapshots, where the bug before it lost them, so that fix stays. No fix was tried. The tester suggests dropping such a loss if the snapshot's own parent is a forebear, and had as much.
+**Open.** It errs towards keeping snapshots, where the bug before it lost them, so that fix stays. No fix was tried. One way may be to drop such a loss if the snapshot's own parent is a forebear, and had as much.
 
 **Test.** The expected failure `dev/open-bugs/cases/undelete-revives-accepted-loss`.
