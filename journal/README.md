@@ -172,6 +172,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [Rewriting worn packs](worn-packs.md)
 - [How long garbage stays, and how long uploads are spared](erasure-and-grace.md)
 - [Erasing one customer from a host's snapshots](erasing-a-customer.md)
+- [How an erasure reaches the mirrors](erasure-reaches-mirrors.md)
 
 ## Disasters
 

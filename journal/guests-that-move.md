@@ -20,7 +20,7 @@ The freeze comes before the hold, and needed something else.
 | Start a job between two empty nodes, which fails a migration as the hold does | The migration fails only at its end, after all memory was sent |
 | **Open an empty `vpc` image** | Chosen. QEMU refuses at once to migrate or to save the memory, and refuses the image during a migration, so there is no window |
 
-The guest never sees the image, and its node's name says who is in the way. If it can't be opened, as under `-only-migratable`, the guest isn't frozen, and the backup says so.
+The guest never sees the image, and its node's name says who is in the way. If it can't be opened, as under `-only-migratable`, the job between two empty nodes takes its place.
 Under libvirt the file is put in the guest's private folder, where its socket also lies. That wasn't tried under AppArmor or SELinux.
 
 ## A stopped guest

@@ -76,9 +76,8 @@ A revocation still applies on a minority, and exits 3. It can only shut someone 
 
 ## What is left
 
-- An old image of a sealed node has no seal. It and the unsealed nodes may be most of the old ledger, if the recovery had a bare majority and
-  no node of the successor reaches them. That takes a lost ledger, an old disk and a cut at once. A cluster with a witness
-  [refuses such a recovery](bugs/old-witness-revives-replaced-ledger.md).
+- An old image of a sealed node has no seal. A recovery [bears one of those](bugs/old-image-lets-replaced-ledger-confirm.md). Two and the
+  unsealed nodes may be most of the old ledger, if no node of the successor reaches them.
 - If every node that answers has lost `data/ledger/`, the members are inferred from the nodes' numbers and the widths of the groups, which
   can be too few.
 

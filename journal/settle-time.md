@@ -45,8 +45,8 @@ A file that changes in every interval costs nothing more, since it is read anywa
 If a recent file had to prove by a second reading that it held still, every database in use would be read twice. It needn't. An unmoved ctime shows that no write *began* during
 the reading, so what was saved is what a power cut at the opening could have left. A second reading can't show more: it also agrees with the first while a write is stalled halfway.
 
-It does catch a long direct write that is landing, so it is kept where that is likely and cheap: for what was read within 30 s of the ctime, of a file that isn't all cached, on a disk that counted a write
-meanwhile, and that differs from the last snapshot. So at most 30 s of a file's reading is repeated. A write that lands later than that, in mid-read, isn't named, and the next backup reads the file again.
+It does catch a long direct write that is landing, so it is kept where that is likely and cheap: for what was read within the settle time of the ctime, of a file that isn't all cached, on a disk that counted a write
+meanwhile, and that differs from the last snapshot. So at most five minutes of a file's reading are repeated. At first that was 30 s, which left a write that landed later, in mid-read, unnamed.
 
 Tried through an overlay, with the writer throttled and the backup reading the upper layer: a write of 16 MiB at 2 MiB/s was named as torn, one of 4 KiB that waited 5 s wasn't, and the next backup saved both.
 

@@ -55,7 +55,7 @@ The changes weren't run one by one. The second run had the first four, and the t
 
 - **The largest hypervisor.** It saves 196 guests, two at a time, and each takes 0.9 s in a crowd. The servers are done after 12 to 19 s. Up to half a second of each backup is the wait for most nodes to acknowledge its commit (rule 43), which is next to be cut.
 - **The leader's four cores,** of which it used 2.6 to 2.9 at the peak. Its profile is flat. With a rack away it was deposed three times. Twice it resigned because one overloaded node seemed to reach only other voters: with eight nodes silent anyway, that check is always armed.
-- **Collection.** Its first round had not ended after 19 minutes and seven elections, though it went on from its bookmarks. Its marks took 9.3 GB on one node. All 3 billion entries name one pack, which may explain that.
+- **Collection.** Its first round had not ended after 19 minutes and seven elections, though it went on from its bookmarks. Its marks took 9.3 GB on one node. All 3 billion entries name one pack, which [explains the size](#would-the-round-of-collection-have-ended).
 - **Listings from outside.** Beside the mass restore, `status` took 0.8-1.3 s, `host list` 2.0-2.3 and `job list` 3.1-3.8. Enrolling one more host takes 30 ms.
 - A voter that was killed didn't serve within 39 s of its restart.
 
@@ -77,3 +77,22 @@ The overload that they answer needs thousands of clients. So the question is whe
 
 At commit `edcc0e4d`, the first backups took 118 s, the update 102 s, and the update with a rack cut off 237 s. Every backup restored equal. The same node led before and after the rack's window, and the 39 logs that were fetched show no election in it.
 Yet that window was no shorter, and the others were longer than in the third run: the median guest took 1.06 s. The machines were new ones, so this doesn't show that asking costs time, but it shows no gain.
+
+## Would the round of collection have ended?
+
+Once the leader stayed, yes. That follows from the code and from one small node, and the large run wasn't repeated.
+
+The filler's entries all name one pack, and no snapshot needs them. So that pack looks almost dead, and is a victim. A plan keeps 56 bytes for each unmarked entry of a victim, in case the second mark reaches it.
+The round thus met the worst case, a store in which every chunk has just died. One node with the same filler gave these figures, once each, on a busy machine:
+
+| Entries | Choosing alone (`--dry-run`) | The whole round | Working files |
+|---|---|---|---|
+| 4 million | 0.7 s | 2.0 s | 193 MiB |
+| 16 million | 2.1 s | 5.2 s | 833 MiB |
+| 32 million | 3.7 s | 11.5 s | 1,697 MiB |
+
+Each round ended, and retired that pack. Time and space are linear. Each of the 40 nodes had 75 million entries, which is 4.2 GB. A bookmark is a second copy, so that accounts for most of the 9.3 GB.
+
+At this rate the work is half a minute for each node. Beside backups a worker works a tenth of the time, and in one lane. Each election also made every worker load its gigabytes, and save them again after its first slice of work.
+Those two are the likely causes of the 19 minutes, but their shares weren't measured. A round never goes back behind its bookmark, and in calm it works three times as long as it saves.
+If faults come faster than one load and two saves, with that work between them, each attempt gains only a slice, and the round crawls until they stop.

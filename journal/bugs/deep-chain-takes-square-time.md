@@ -12,4 +12,5 @@ tree 4 s.
 
 **Test.** Only the script, since nothing but the time differs.
 
-Depth still costs collection about 6 ms a level. That wasn't looked into.
+Depth still costs collection about 6 ms a level. A mark goes down one level in each wave, and a wave is two calls to every worker, a lookup and a read.
+A tree's id is known only once its parent has been read, so no number of workers shortens a chain. The time is linear, and all chains share the waves, so only the deepest counts: three minutes for 30,000 levels.

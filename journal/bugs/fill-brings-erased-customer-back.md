@@ -6,6 +6,7 @@ Found by an independent test of the known bugs, by a model.
 
 **Cause.** The mirror learned of an erasure only by a push.
 
-**Fix.** An erasure and its undo leave a note in each mirror, and a fill repeats what the notes leave in force. Pushing at once would have been simpler, but a push can take days. `erase` now waits up to 30 s for a mirror, and exits 3 if the watched one cannot be told.
+**Fix.** An erasure and its undo [push their revisions](../erasure-reaches-mirrors.md) to each mirror, and exit 3 if one cannot be told. A whole push can take days, so the first fix left a note for a fill to repeat.
+Readers of the mirror then [still saw the paths](mirror-shows-erased-paths-until-push.md).
 
-**Test.** `a_fill_repeats_an_erasure_that_no_push_followed_unless_it_was_undone`.
+**Test.** `an_erasure_and_its_undoing_reach_readers_and_fills_of_the_mirror_without_a_push`.

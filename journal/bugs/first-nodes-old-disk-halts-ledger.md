@@ -30,6 +30,6 @@ grown cluster refuse it, so it takes a host or an admin that hasn't. To keep the
 ledger halts, and `cairn recover` joins the two. It also halts if the image has repacked data, is from below level 4, or is from over 1,024 deeds before the
 third node joined. Those are cautious, and lose nothing.
 
-**Cost.** What the admin changed on an image without writers meanwhile is lost. The ledger's state grows by up to 10 KB.
+**Cost.** What the admin changed on an image without writers meanwhile [was lost](change-on-old-image-is-lost.md). The ledger's state grows by up to 10 KB.
 
 **Test.** `successors::an_image_of_the_first_node_from_before_the_others_joined_gives_way_to_them`, and `outgrown` in the simulation.

@@ -15,4 +15,5 @@ next time.
 `host/backup/src/tests/trusting.rs`.
 
 The first version always waited, which cost a backup of one small file 2 s. **Still so.** A ctime from the server's
-future but the host's past, as after the server's clock was set back, makes the bound too high.
+future but the host's past, as after the server's clock was set back, makes the bound too high. Spot checks now cover trusted shares, and find
+such a write within 28 days (`a_write_that_a_trusted_share_hides_is_saved_and_named_within_28_days`).

@@ -14,7 +14,7 @@ Two other ways failed. With only `--default-character-set=binary`, every `UUID`,
 10.11, and a `latin1` `ENUM` with an umlaut came back empty. Dumping definitions and rows in separate sessions was built next, and a second
 independent test broke it: a table that was created in between made the dump unloadable, and sequences fell behind their rows.
 
-An `ENUM` label that the server itself prints with `?` is still lost, and UTF-16 text whose bytes spell an IP address would be marked
-wrongly.
+An `ENUM` label that the server itself prints with `?` was still lost, and UTF-16 text whose bytes spell an IP address was marked
+wrongly. So the recipe [now uses `mariadb-backup`](mariadb-dump-is-not-exact.md).
 
 **Test.** `databases::the_mariadb_recipe_gives_back_the_bytes_that_were_there`.

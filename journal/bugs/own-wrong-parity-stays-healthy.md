@@ -12,3 +12,6 @@
 scrub, wrong parity is as unseen as rot.
 
 **Test.** `parity::the_scrub_mends_wrong_parity_in_a_pack_that_no_other_host_reuses`.
+
+**What is left.** Since 0.5.0 a host checks the parity in the very buffers that it sends, after their checksums are made. So wrong parity now takes an older host, one that lies, or a processor that errs twice alike.
+Only reading every pack back at its commit would show that sooner, which doubles the work of the disks and the network. The expected failure is `a_cluster_with_wrong_parity_is_not_healthy_even_before_the_scrub`.

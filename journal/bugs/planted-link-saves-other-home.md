@@ -15,4 +15,5 @@ Root keeps its cache in `/var/cache/cairn`, with a warning, if another user can 
 **Test.** `root_trusts_only_what_no_other_user_can_have_made` in `host/source/src/guarded.rs`, and
 `another_users_symlink_or_label_is_not_believed_and_an_exact_path_is_not_followed` in `host/backup/src/tests/privacy.rs`.
 
-The links are checked and then opened. So if root's own link leads into a user's folder, that user has a moment to swap a name there.
+At first the links were checked and then opened. So if root's own link led into a user's folder, that user had a moment to swap a name there. Now they are checked again after the opening, from
+one open folder to the next, and that way must end at the very file that was opened (`a_link_that_a_user_plants_behind_roots_after_its_check_is_not_followed`).

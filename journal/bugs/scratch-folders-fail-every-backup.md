@@ -1,6 +1,6 @@
 # Short-lived folders made every backup exit 3
 
-Scripts: `scratch-folders-fail-every-backup`. Found by an independent test of the walk, by a model.
+Found by an independent test of the walk, by a model.
 
 **How it showed.** A program made a folder every 20 ms and removed it 100 ms later. Eight of eight backups said that files kept being renamed.
 
@@ -16,3 +16,5 @@ The independent test's guess, that only a closed write clears a new name, wasn't
 
 **The rest.** On [a marked volume](../marked-volumes.md) a folder is watched from its birth, which ends this (`guarding::scratch_folders_that_come_and_go_in_every_look_are_no_flaw`). inotify can't watch a folder before it
 has been found, so there a file may pass through one unseen, and the doubt must be named. The script `scratch-folders-fail-every-backup` shows that, in a user namespace.
+
+Its script rested on a race, and missed the bug in six tries of six on a busy machine. It was removed, and what is left needs a test that forces the trigger.

@@ -15,4 +15,10 @@ same disks in both cases. Asking for all five would stop every backup whenever o
 **Test.** `regressions::two_voters_that_return_with_old_disks_together_lose_no_commit_unnoticed` in the simulation
 demands the halt.
 
-Open. The script of this name shows it.
+Open. `two-old-voters-drop-confirmed-backup` shows it. Three more ways were weighed, and none closes it:
+
+| Way | Why not |
+|---|---|
+| The log counts each voter's starts, so that an old disk shows itself | The witnesses that are left were down, and know only the starts before that. An image of a running machine has the present count anyway |
+| A voter that has stopped cleanly needs fewer witnesses | An image has that mark too |
+| A backup needs four of five voters | Backups would fail while two nodes are down, which is promised to work |

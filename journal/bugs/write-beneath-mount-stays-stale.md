@@ -15,7 +15,7 @@ rest checks all of it, and names a miss. The lists of 0.3.0 are passed over.
 
 **Cost.** One whole reading each time that a large file comes to rest. **Still so.** With the service, which is off by
 default, a file that changes every night can hide such a write from up to 27 backups. A write beneath a file that has no
-ordinary write is found by a [spot check](../spot-checks.md), within 28 days of hourly backups or 224 of nightly ones
+ordinary write is found by a [spot check](../spot-checks.md), within 28 days
 (`a_raw_write_to_a_file_at_rest_is_saved_and_named_within_28_days`). Btrfs is left as it was, since its checksums refuse such bytes.
 
 Open, for a file that changes every night, and no fix is possible while ranges go unread. Take two nights that differ only in a write to the image from

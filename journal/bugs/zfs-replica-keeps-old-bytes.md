@@ -7,6 +7,6 @@
 **Cause.** That snapshot had the new ctime with the old bytes, and the next had the new bytes under the same ctime.
 
 **Fix.** No stamp counts on a dataset with `readonly=on`, so each backup reads all of it, unless it has `--trust-timestamps`. Spot checks now cover ZFS too.
-They alone bound the same fault after `zfs rollback`, or a receive into a writable dataset. No count of those was found that a backup could read: the dataset keeps its ids, and only the pool's history tells of them.
+The same fault after `zfs rollback`, or a receive into a writable dataset, has [its own fix](zfs-rollback-keeps-other-bytes.md).
 
 **Test.** `what_changes_without_a_timestamp_is_read_again`, in `crates/cairn/tests/guest/zfs.rs`.

@@ -99,13 +99,15 @@ pub struct Running {
     output: NamedTempFile,
     log: NamedTempFile,
     stopped_with: Option<i32>,
+    is_backup: bool,
 }
 
 impl Running {
     pub fn start(command: &mut Command) -> Result<Self> {
         let (output, log) = (NamedTempFile::new()?, NamedTempFile::new()?);
         let process = Process::start(command.stdout(output.reopen()?).stderr(log.reopen()?))?;
-        Ok(Self { process, output, log, stopped_with: None })
+        let is_backup = command.get_args().any(|word| word == "backup" || word == "run");
+        Ok(Self { process, output, log, stopped_with: None, is_backup })
     }
 
     pub fn stop_with(&mut self, signal: Signal) -> Result<()> {
@@ -137,7 +139,9 @@ impl Running {
         let ending = match (status.code(), &output) {
             (Some(0), Ok(_)) => Ending::Succeeded,
             // A listing warns while half of the nodes are away. It must be whole all the same.
-            (Some(3), Ok(_)) if log.contains("half of the nodes or more don't answer") => Ending::Succeeded,
+            (Some(3), Ok(_)) if !self.is_backup && log.contains("half of the nodes or more don't answer") => {
+                Ending::Succeeded
+            }
             (Some(3), Ok(_)) if !message.is_empty() => Ending::Flawed,
             (Some(0), Err(error)) => Ending::Broke(format!("its output isn't as documented: {error}")),
             (Some(1), _) if self.stopped_with.is_some() && message.contains("interrupted") => Ending::Killed,

@@ -1,4 +1,4 @@
-//! The check before a release: each form of the load, the drills, and a planted loss that must be noticed.
+//! The check before a release: each form of the load, the drills, the simulation, and a planted loss that must be noticed.
 
 use std::{
     collections::BTreeMap,
@@ -9,7 +9,7 @@ use std::{
     time::Instant,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use crate::{load::each_at_once, local::Fault};
 
@@ -21,10 +21,13 @@ pub struct Options {
     /// The binary of the release before
     #[arg(long)]
     earlier: String,
+    /// The simulation, built from the same commit
+    #[arg(long, default_value = "target/sim/cairn-sim")]
+    simulation: PathBuf,
     /// A new folder for each part's report, and for the cluster and the records of each that fails
     #[arg(long)]
     dir: PathBuf,
-    /// How long each of the five loads runs. The check fails if that is too short to meet each claim and each fault
+    /// How long each of the six loads runs. The check fails if that is too short to meet each claim and each fault
     #[arg(long, default_value = "10m")]
     duration: String,
     /// Runs all parts at once, and not one after another
@@ -40,16 +43,22 @@ struct Report {
 
 pub fn run(options: &Options) -> Result<bool> {
     let Options { earlier, dir, duration, .. } = options;
+    ensure!(
+        options.simulation.exists(),
+        "there is no {:?}; run `cargo build --profile sim -p cairn-sim`",
+        options.simulation
+    );
     fs::create_dir(dir).with_context(|| format!("can't make {dir:?}; name a new folder"))?;
     let load = ["local", "--full", "--duration", duration];
     let parts = [
         ("upgrade", [&load[..], &["--earlier", earlier]].concat()),
-        // A stream's backup fails if its host is cut off for a whole lease.
-        ("machines", [&load[..], &["--machines", "--lease=15s"]].concat()),
+        ("machines", [&load[..], &["--machines"]].concat()),
         ("slicers", [&load[..], &["--act-large", "--nodes=12"]].concat()),
         // Relays take more than 48 nodes.
         ("relays", [&load[..], &["--act-large", "--nodes=51", "--disks=1", "--hosts=6"]].concat()),
         ("sites", [&load[..], &["--sites"]].concat()),
+        // The files in which a stopped backup should carry on are too young for that here.
+        ("settling", vec!["local", "--duration", duration, "--default-settle-time", "--short"]),
         ("drills", vec!["drills", "--earlier", earlier]),
         ("planted-loss", vec!["local", "--plant-loss", "--short", "--hosts=1", "--duration=1s"]),
     ];
@@ -63,9 +72,20 @@ pub fn run(options: &Options) -> Result<bool> {
     totals.iter().for_each(|(what, amount)| println!("{amount:>12}  {what}"));
     let unmet = unmet_faults(&totals);
     unmet.iter().for_each(|fault| println!("NEVER TESTED: the fault {fault:?}"));
-    let passed = unmet.is_empty() && reports.iter().all(|report| report.is_good);
+    let passed = simulate(options)? && unmet.is_empty() && reports.iter().all(|report| report.is_good);
     println!("{}", if passed { "PASSED" } else { "FAILED" });
     Ok(passed)
+}
+
+/// Only the simulation draws the lock, failing syncs beneath journals, rewriting and recoveries beside backups.
+fn simulate(options: &Options) -> Result<bool> {
+    let path = options.dir.join("simulation.txt");
+    let (file, threads) = (File::create(&path)?, std::thread::available_parallelism()?.to_string());
+    let mut command = Command::new(&options.simulation);
+    command.args(["--count", "20000", "--threads", &threads]).stdout(file.try_clone()?).stderr(file);
+    let is_good = command.status()?.success();
+    println!("simulation: {}; see {path:?}", if is_good { "as it should be" } else { "FAILED" });
+    Ok(is_good)
 }
 
 /// Each is a process of its own, since a run has one S3 server and may leave the machine's network.

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from typing import Any, TextIO
 
 from lib.case import Ended, Started, W, attempt, call, finish, put, sh, wait_for
-from lib.nodes import argv
+from lib.nodes import argv, must
 
 # The options that give a guest the monitor for `watch`.
 WATCHED = "-qmp", f"unix:{W}/watch,server=on,wait=off"
@@ -126,6 +126,15 @@ def watch() -> Callable[[str], None]:
 
 def begin_saving(name: str, *options: str) -> Started:
     return Started(argv("h", "--json", "vm", "backup", name, "--scratch", f"{W}/scratch", *options))
+
+
+def join_pool(*members: str) -> None:
+    for name in members:
+        must("admin", "host", "add", "pool", "--member", name, "--out", f"{name}.toml")
+
+
+def begin_saving_on(member: str, *options: str) -> Started:
+    return Started(argv(member, "--json", "vm", "backup", "g", "--job", "guests", "--machine", member, "--scratch", f"{W}/scratch-{member}", *options))
 
 
 def save_guest(name: str, *options: str) -> Ended:

@@ -4,7 +4,7 @@ import glob
 import os
 
 from lib.case import Ended, W, wait_for
-from lib.nodes import NODE, down, must, new_address, point_at, run, up
+from lib.nodes import NODE, down, must, new_address, point_at, run, up, wait_until_listening
 
 MIRROR = f"file://{W}/mirror"
 
@@ -14,6 +14,7 @@ def start_from_mirror(name: str, mirror: str = MIRROR) -> str:
     address = new_address()
     must("admin", "init", name, "--address", address, "--nodes", 1, "--dir", name, "--out", "new.toml", "--mirror", mirror)
     up(name)
+    wait_until_listening(name)
     return address
 
 

@@ -11,7 +11,7 @@ import tempfile
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from lib.case import Ended, Started, W, call, finish, put, until
+from lib.case import Ended, Started, W, call, finish, put, until, wait_for
 
 BIN = os.environ["CAIRN_BIN"]
 NODE: dict[str, subprocess.Popen[bytes]] = {}
@@ -45,6 +45,10 @@ def new_address(ip: str = "127.0.0.1") -> str:
 
 def up(name: str, under: Sequence[str] = ()) -> None:
     NODE[name] = subprocess.Popen([*under, BIN, "node", "--dir", f"{W}/{name}"], stderr=open(f"{W}/{name}.log", "a"))
+
+
+def wait_until_listening(name: str) -> None:
+    wait_for(f"the port of {name}", lambda: f"pid={NODE[name].pid}," in call("ss", "-ltnp"))
 
 
 def down(name: str) -> None:

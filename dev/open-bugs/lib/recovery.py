@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterable
 
 from lib.case import W, put, sh
-from lib.nodes import NODE, down, healthy, list_disks, run, up
+from lib.nodes import NODE, down, healthy, list_disks, run, up, wait_until_listening
 
 
 def only(side: Iterable[str]) -> None:
@@ -15,17 +15,12 @@ def only(side: Iterable[str]) -> None:
     sh("rm -rf cache-*")
     for name in side:
         up(name)
-    time.sleep(3)
+        wait_until_listening(name)
 
 
 def recover(*options: str) -> None:
     recovery = run("admin", "recover", "--yes", *options, limit=120)
     assert recovery.code in (0, 3), recovery.err
-
-
-def merge() -> None:
-    only(list(NODE))
-    recover("--anew")
 
 
 def give_disk(name: str, folder: str) -> None:
@@ -46,3 +41,11 @@ def take_image(name: str) -> None:
 
 def go_back(name: str) -> None:
     sh(f"rm -r {name} && mv {name}.image {name}")
+
+
+def lose_ledger(name: str) -> None:
+    """Restarts a node without its data/. Its shards must lie on a disk of their own."""
+    down(name)
+    sh(f"rm -r {name}/data")
+    up(name)
+    wait_until_listening(name)

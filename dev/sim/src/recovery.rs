@@ -1,7 +1,7 @@
 //! `cairn recover`, as an admin's process in the simulated world.
 
 use cairn_client::{ChunkReader, Cluster};
-use cairn_core::{Principal, Result, SnapshotId};
+use cairn_core::{ErrorCode, Principal, Result, SnapshotId};
 use cairn_ledger::{Command, LOST_LEDGER_HOLD, Lease, Role, Snapshot};
 use cairn_recovery::{Plan, Step, Wish, adopt, take_over};
 use cairn_world::Process;
@@ -15,10 +15,12 @@ impl TestCluster {
         &self,
         anew: bool,
     ) -> (Process, impl Future<Output = Result<Vec<SnapshotId>>> + use<>) {
-        self.start_recovery_with(Wish { anew, gone: self.gone_for_recovery() })
+        let off = self.machines().into_iter().filter(|it| it.process.is_crashed());
+        let gone = off.map(|it| format!("node{}", it.id)).collect();
+        self.start_recovery_or_else(Wish { anew, gone: self.gone_for_recovery() }, Wish { anew, gone })
     }
 
-    /// It names none while most of the nodes run.
+    /// While most of the nodes run, it names none until it is asked to.
     fn gone_for_recovery(&self) -> Vec<String> {
         let (off, on): (Vec<_>, Vec<_>) = self.machines().into_iter().partition(|it| it.process.is_crashed());
         Vec::from_iter(off.iter().filter(|_| off.len() >= on.len()).map(|it| format!("node{}", it.id)))
@@ -28,12 +30,25 @@ impl TestCluster {
         &self,
         wish: Wish,
     ) -> (Process, impl Future<Output = Result<Vec<SnapshotId>>> + use<>) {
+        self.start_recovery_or_else(wish.clone(), wish)
+    }
+
+    /// The `second` wish follows if too few nodes answer for the first.
+    fn start_recovery_or_else(
+        &self,
+        wish: Wish,
+        second: Wish,
+    ) -> (Process, impl Future<Output = Result<Vec<SnapshotId>>> + use<>) {
         let process = self.world.start(&format!("rescuer.{:x}", self.world.dice().roll()), Principal::Admin);
         let (env, seeds) = (process.env(), self.seeds());
         let outcome = async move {
-            let Some(cluster) = take_over(&env, seeds, &wish, Clone::clone, |_| Ok(())).await? else {
-                return Ok(Vec::new());
+            let taken = match take_over(&env, seeds.clone(), &wish, Clone::clone, |_| Ok(())).await {
+                Err(refusal) if refusal.code == ErrorCode::TooFewNodes && second.gone != wish.gone => {
+                    take_over(&env, seeds, &second, Clone::clone, |_| Ok(())).await
+                }
+                taken => taken,
             };
+            let Some(cluster) = taken? else { return Ok(Vec::new()) };
             adopt(&cluster, |record| Some(record.open(&keys_for(record)).ok()?.bytes), drop).await?;
             let mut damaged = Vec::new();
             for (snapshot, _) in cluster.ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await? {
@@ -50,14 +65,11 @@ impl TestCluster {
     }
 
     pub async fn recover(&self, anew: bool) -> Result<Vec<SnapshotId>> {
-        self.recover_with(Wish { anew, gone: self.gone_for_recovery() }).await
+        run_to_end(self.start_recovery(anew)).await
     }
 
     pub async fn recover_with(&self, wish: Wish) -> Result<Vec<SnapshotId>> {
-        let (process, outcome) = self.start_recovery_with(wish);
-        let outcome = outcome.await;
-        process.crash();
-        outcome
+        run_to_end(self.start_recovery_with(wish)).await
     }
 
     /// Ends a recovery that waits for nodes which are away, as an admin would who gives them up.
@@ -92,6 +104,12 @@ impl TestCluster {
         cluster.admin = Cluster::connect(process.env(), self.seeds());
         cluster
     }
+}
+
+async fn run_to_end<T>((process, outcome): (Process, impl Future<Output = T>)) -> T {
+    let outcome = outcome.await;
+    process.crash();
+    outcome
 }
 
 /// Stands in for `cairn check`, which needs real files.

@@ -1,6 +1,6 @@
 //! Synthetic sources.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use cairn_format::{
@@ -19,8 +19,8 @@ impl Tree {
     pub const HUGE_FILE: u64 = Self::FIRST_TINY_FILE - 1;
     /// Files from this number on hold a few bytes, so that thousands of them cost little.
     pub const FIRST_TINY_FILE: u64 = 1 << 40;
-    /// Files from this number up to the private ones are patches. They need level 2.
-    const FIRST_PATCHED_FILE: u64 = 1 << 50;
+    /// These files are patches. They need level 2.
+    const PATCHED_FILES: Range<u64> = 1 << 50..Self::FIRST_PRIVATE_FILE;
     /// Files from this number on are tiny too, and private to their host. They need level 2.
     pub const FIRST_PRIVATE_FILE: u64 = 1 << 60;
 
@@ -52,28 +52,40 @@ impl Tree {
 
     /// The number of a later version of an ordinary file, which is stored as a patch against that.
     pub fn patched(base: u64, version: u8) -> u64 {
-        Self::FIRST_PATCHED_FILE + (base << 8) + u64::from(version)
+        Self::PATCHED_FILES.start + (base << 8) + u64::from(version)
     }
 
-    /// The base and the content of a patched file, whose first byte is its version.
-    pub(crate) fn unpatched(keys: &HostKeys, number: u64) -> Option<(Chunk, Bytes)> {
-        let within =
-            number.checked_sub(Self::FIRST_PATCHED_FILE).filter(|_| number < Self::FIRST_PRIVATE_FILE)?;
-        let base = Self::file(keys, within >> 8);
-        let content = [&[within as u8], &base.content[..]].concat();
-        Some((base, content.into()))
+    /// Whether that file's patch builds on the patch of the version before, as well as on the ordinary file.
+    pub fn is_stacked(number: u64) -> bool {
+        Self::PATCHED_FILES.contains(&number) && number % 8 > 3
+    }
+
+    /// The bases and the content of a patched file, which is its version and then all of each base.
+    pub(crate) fn unpatched(keys: &HostKeys, number: u64) -> Option<(Vec<Chunk>, Bytes)> {
+        if !Self::PATCHED_FILES.contains(&number) {
+            return None;
+        }
+        let mut bases = vec![Self::file(keys, (number - Self::PATCHED_FILES.start) >> 8)];
+        if Self::is_stacked(number) {
+            let (earlier_bases, earlier) = Self::unpatched(keys, number - 1)?;
+            bases.push(script(keys, &earlier_bases, &earlier));
+        }
+        let mut content = vec![number as u8];
+        bases.iter().for_each(|base| content.extend_from_slice(&base.content));
+        Some((bases, content.into()))
     }
 
     /// The chunk that a folder lists for a file, and then those below it.
     pub fn chunks_of(keys: &HostKeys, number: u64) -> Vec<Chunk> {
-        let Some((base, content)) = Self::unpatched(keys, number) else {
+        let Some((bases, content)) = Self::unpatched(keys, number) else {
             return vec![Self::file(keys, number)];
         };
-        let (whole, len) = (Sharing::Fleet.name(keys, &content), content.len());
-        let matches = [Match { range: 1..len, base: 0, from: 0 }];
-        let script =
-            Chunk::data(keys, encode_patch((&whole, &content), &[(base.reference, len - 1)], &matches));
-        let patch = Patch { content: whole.id, bases: vec![base.reference], history: History::default() };
+        let (script, len) = (script(keys, &bases, &content), content.len());
+        let patch = Patch {
+            content: Sharing::Fleet.name(keys, &content).id,
+            bases: bases.iter().map(|base| base.reference).collect(),
+            history: History::default(),
+        };
         let region = Region {
             len: len as u64,
             chunk: Some(script.reference),
@@ -83,7 +95,8 @@ impl Tree {
         let (mut builder, mut chunks) = (FileBuilder::default(), Vec::new());
         builder.push(keys, region, &mut chunks);
         builder.finish(keys, &mut chunks);
-        chunks.extend([script, base]);
+        chunks.push(script);
+        chunks.extend(bases);
         chunks
     }
 
@@ -95,6 +108,17 @@ impl Tree {
         };
         self.0.iter().map(folder).collect()
     }
+}
+
+/// The patch for `content`, which is one byte and then all of each base.
+fn script(keys: &HostKeys, bases: &[Chunk], content: &[u8]) -> Chunk {
+    let (mut matches, mut start) = (Vec::new(), 1);
+    for (base, chunk) in bases.iter().enumerate() {
+        matches.push(Match { range: start..start + chunk.content.len(), base, from: 0 });
+        start += chunk.content.len();
+    }
+    let bases = Vec::from_iter(bases.iter().map(|base| (base.reference, base.content.len())));
+    Chunk::data(keys, encode_patch((&Sharing::Fleet.name(keys, content), content), &bases, &matches))
 }
 
 pub(crate) fn parent_of<'a>(keys: &HostKeys, children: impl Iterator<Item = &'a Chunk>) -> Chunk {

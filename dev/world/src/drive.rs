@@ -81,6 +81,7 @@ struct State {
     failing_syncs: usize,
     syncs_lack_space: bool,
     failing_folder_syncs: usize,
+    refuses_folders: bool,
     failing_reads: usize,
     /// What failed reads give in place of `EIO`.
     read_errno: Option<i32>,
@@ -289,6 +290,11 @@ impl Drive {
         self.state.lock().failing_folder_syncs = count;
     }
 
+    /// Makes [`Disk::folder`] fail, as the sync in it does on a real disk that fails all syncs.
+    pub fn set_refusing_folders(&self, refuses: bool) {
+        self.state.lock().refuses_folders = refuses;
+    }
+
     /// Makes the next `count` reads of open files fail with `EIO`.
     pub fn fail_reads(&self, count: usize) {
         self.state.lock().failing_reads = count;
@@ -491,6 +497,13 @@ impl Disk for OpenFolder {
     }
 
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
+        if self.handle.drive.state.lock().refuses_folders {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
+        self.existing_folder(name)
+    }
+
+    fn existing_folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
         Ok(Arc::new(Self { handle: self.handle.clone(), path: format!("{}{name}/", self.path) }))
     }
 

@@ -32,6 +32,8 @@ pub trait Disk: Send + Sync {
     fn sync_dir(&self) -> io::Result<()>;
     /// A folder inside this one, created durably if it isn't there.
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>>;
+    /// The same without any write or sync, so its name may not be durable.
+    fn existing_folder(&self, name: &str) -> io::Result<Arc<dyn Disk>>;
     fn space(&self) -> io::Result<Space>;
     /// Where the file system that holds this folder is mounted.
     fn mount_point(&self) -> io::Result<String>;

@@ -209,6 +209,12 @@ impl Disk for OsDisk {
         Ok(Self::named(path))
     }
 
+    fn existing_folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
+        let path = self.0.join(name);
+        naming(&path, fs::read_dir(&path))?;
+        Ok(Self::named(path))
+    }
+
     fn space(&self) -> io::Result<Space> {
         let stat = rustix::fs::statvfs(&self.0)?;
         Ok(Space {

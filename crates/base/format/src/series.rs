@@ -73,9 +73,29 @@ pub struct Comparison {
     /// may hold different things.
     #[n(4)]
     pub feeder: Option<u64>,
-    /// The times of peaks that parts are now far below, though not yet lost. Expiry spares the first snapshot from each on.
+    /// The times of peaks from which parts are declining, though not yet lost. Expiry spares the first snapshot from each on.
     #[n(5)]
     pub declines: Vec<Timestamp>,
+    /// The writers of the listed snapshots that were [`bypassed`], and that it or a forebear has been compared with since.
+    #[n(6)]
+    pub also_with: Vec<WriterId>,
+}
+
+/// The backups that a later one took no account of, as happens when runs overlap. Give a series' backups by their writers in rising
+/// order, each with its [`Comparison::with`]. It returns the place of each such backup, and of a later one that shows it.
+pub fn bypassed(backups: &[(WriterId, Option<WriterId>)]) -> Vec<[usize; 2]> {
+    let (mut found, mut oldest_parent, mut parentless) = (Vec::new(), None, None);
+    for (at, &(writer, with)) in backups.iter().enumerate().rev() {
+        let Some(with) = with else { continue };
+        let mut witness = oldest_parent.filter(|&(parent, _)| parent < writer).map(|(_, later)| later);
+        if with == WriterId(0) {
+            witness = witness.or(parentless.replace(at));
+        } else {
+            oldest_parent = oldest_parent.into_iter().chain([(with, at)]).min();
+        }
+        found.extend(witness.map(|later| [at, later]));
+    }
+    found
 }
 
 /// What nodes may read of a snapshot's job. Unlike the ledger's entry for the job, it lasts as long as the snapshot.

@@ -55,6 +55,18 @@ pub struct Peak {
     pub time: Timestamp,
     /// What this snapshot has.
     pub left: Totals,
+    /// From level 6, once the part has taken a step down.
+    #[n(5)]
+    pub descent: Option<Descent>,
+}
+
+/// How a part has come down from its [`Peak`]. Each step is a snapshot that had markedly less than that of the step before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Numbered)]
+pub struct Descent {
+    pub steps: u32,
+    /// These two are of the last step.
+    pub low: Totals,
+    pub time: Timestamp,
 }
 
 /// What the walk met within the named paths. The paths are absolute.

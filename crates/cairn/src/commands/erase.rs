@@ -81,10 +81,8 @@ fn text(erased: &Erased, is_undo: bool) -> String {
         text += &format!("\nthe second view {} goes with it", output::escape(view));
     }
     if let Some(pending) = &erased.pending {
-        text += &format!(
-            "\n`cairn erase --undo` brings it back, until a collection after {}; a mirror follows from its next push",
-            kept_for(pending)
-        );
+        text +=
+            &format!("\n`cairn erase --undo` brings it back, until a collection after {}", kept_for(pending));
     }
     for unfinished in &erased.unfinished {
         let state = if is_undo { "stays without it" } else { "may still hold some of it" };

@@ -127,8 +127,17 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         }
         Action::List => {
             let hosts = hosts::list(context).await?;
-            let headings =
-                ["HOST", "VERSION", "LAST BACKUP", "CHANGED", "NEW", "COMPRESSED", "METADATA", "NOTE"];
+            let headings = [
+                "HOST",
+                "VERSION",
+                "LAST BACKUP",
+                "UPLOADED",
+                "CHANGED",
+                "NEW",
+                "INCOMPRESSIBLE",
+                "METADATA",
+                "NOTE",
+            ];
             context.print(&hosts, || output::table(headings, hosts.iter().map(row)))?
         }
         Action::Stop { name } => running::stop(context, name).await?,
@@ -174,7 +183,7 @@ fn print_enrolled(context: &Context, enrolled: &Enrolled) -> Result<Exit> {
     Ok(Exit::complete_if(enrolled.is_complete))
 }
 
-fn row(host: &Listed) -> [String; 8] {
+fn row(host: &Listed) -> [String; 9] {
     let state = if host.revoked { "revoked".into() } else { describe(&host.trouble) };
     let state =
         if host.group == 0 { state } else { format!("group {} {state}", host.group).trim_end().into() };
@@ -184,9 +193,9 @@ fn row(host: &Listed) -> [String; 8] {
     let version = host.version.clone().unwrap_or("-".into());
     let last = host.last_success.map_or("never".into(), units::local_time);
     let Uploaded { changed_files, new_files, compressed_files, metadata } = host.uploaded;
-    let [changed, new, compressed, metadata] =
-        [changed_files, new_files, compressed_files, metadata].map(units::bytes);
-    [host.name.clone(), version, last, changed, new, compressed, metadata, state]
+    let [all, changed, new, compressed, metadata] =
+        [host.uploaded.sum(), changed_files, new_files, compressed_files, metadata].map(units::bytes);
+    [host.name.clone(), version, last, all, changed, new, compressed, metadata, state]
 }
 
 /// Without a terminal, the warning has to do.

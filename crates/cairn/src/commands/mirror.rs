@@ -44,6 +44,11 @@ pub enum Args {
         #[arg(long, conflicts_with_all = ["url", "every", "terms"])]
         off: bool,
     },
+    /// Stop telling a mirror that no longer exists of erasures and revocations. It deletes nothing
+    Forget {
+        /// Its URL, as the warning gave it
+        name: String,
+    },
     /// Copy a mirror into a cluster that was made with `cairn init --mirror`
     Fill {
         #[arg(value_parser = mirrors::AddressParser)]
@@ -81,6 +86,11 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
                 Some(schedule) => format!("pushing {schedule}; see `cairn status`"),
                 None => "no mirror is scheduled".into(),
             })?;
+            Ok(Exit::Complete)
+        }
+        Args::Forget { name } => {
+            let reply = mirroring::forget(context, &name).await?;
+            context.print(&reply, || format!("forgot the mirror {}", output::escape(&reply.forgotten)))?;
             Ok(Exit::Complete)
         }
         Args::Fill { url, check } => fill(context, &url, &check).await,
@@ -158,5 +168,5 @@ async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result
         "Backups, restores and pushes work, but nothing is deleted yet. Mend or forget what is damaged, and run `cairn mirror fill` again."
     };
     context.print(&filled, || format!("{}\n{verdict}", check::text(report)))?;
-    check::exit(report).map(|_| Exit::complete_if(filled.ok && filled.has_erased))
+    check::exit(report).map(|_| Exit::complete_if(filled.ok))
 }

@@ -58,7 +58,8 @@ pub async fn run(
     } else {
         "Backups and restores work, but nothing is deleted yet. Bring missing nodes back, or mend or forget what is \
          damaged, and run `cairn recover --yes` again. If a node was slow or lacked a disk the first time, add --anew. \
-         If an erasure or its undo was killed, try `cairn erase --host NAME --mend` before you forget anything."
+         If an erasure or its undo was killed, try `cairn erase --host NAME --mend` before you forget anything. \
+         If a fill from a mirror was under way, run that again first, since it brings what is missing."
     };
     context.print(&recovered, || format!("{}\n{verdict}", check::text(&new.check)))?;
     check::exit(&new.check).map(|_| Exit::complete_if(!new.may_lack_snapshots))

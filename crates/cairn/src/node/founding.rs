@@ -44,11 +44,15 @@ pub struct Origin {
     /// Take over the keys and hosts of this mirror's cluster, for `cairn mirror fill`. Give the old admin's --config
     #[arg(long, value_name = "URL", value_parser = mirrors::AddressParser, conflicts_with = "chunk_size")]
     pub mirror: Option<cairn_mirror::Address>,
+    /// Keep the old cluster's hosts out of the new one until it takes the mirror over [default: if the old cluster answers]
+    #[arg(long, requires = "mirror")]
+    rehearsal: bool,
 }
 
 /// What a new cluster takes over from the one that a mirror was made of.
 pub struct Predecessor {
     url: String,
+    is_rehearsal: bool,
     admin: Credential,
     remnant: Remnant,
     last_writer: WriterId,
@@ -71,7 +75,19 @@ impl Origin {
             "this credential doesn't open the snapshots in {address}; use the admin's of the cluster that pushed them"
         );
         let remnant = mirror.site.latest_remnant(&manifest).await?;
-        Ok(Some(Predecessor { url: address.to_string(), admin, remnant, last_writer: manifest.last_writer }))
+        let is_rehearsal = self.rehearsal || context.ledger()?.finds_leader(manifest.ledger).await;
+        if is_rehearsal {
+            output::note(
+                "the new cluster is a rehearsal until it takes the mirror over: a host uses it only if its credential names no other node",
+            );
+        }
+        Ok(Some(Predecessor {
+            url: address.to_string(),
+            is_rehearsal,
+            admin,
+            remnant,
+            last_writer: manifest.last_writer,
+        }))
     }
 }
 
@@ -126,7 +142,7 @@ pub fn found(
     let founding = if predecessor.is_some() { genesis.id().0 } else { 0 };
     let (genesis, credential) = match predecessor {
         Some(old) => (
-            genesis.awaiting_fill(old.remnant, old.last_writer)?.made_for(old.url),
+            genesis.awaiting_fill(old.remnant, old.last_writer)?.made_for(old.url, old.is_rehearsal),
             old.admin.moved_to(seeds.clone()),
         ),
         None => (genesis, Credential::generate(seeds.clone())),

@@ -12,6 +12,7 @@ use serde_json::Value;
 use crate::{
     manual::{Page, shell},
     operations::free_address,
+    recovery::await_plan,
     text,
 };
 
@@ -121,6 +122,7 @@ fn a_lost_ledger_and_a_lost_cluster_are_rebuilt_as_the_guides_say() -> Result<()
     cluster.kill(0)?;
     fs::remove_dir_all(cluster.node_dir(0).join("data/ledger"))?;
     cluster.restart(0)?;
+    await_plan(cluster.admin(), 0)?;
     let recovery = Page::read("docs/troubleshooting/lost-ledger.md").section("## Rebuilding the ledger");
     assert!(follow(&recovery, desk)?.contains("no problems found\nRecovered."));
 

@@ -220,5 +220,8 @@ fn the_report_and_the_list_of_hosts_say_where_the_bytes_went() -> Result<()> {
     assert!(metadata > 0 && (0..5000).contains(&(sent - changed - new - compressed - metadata)), "{report}");
     assert!((1..20_000).contains(&received), "{report}");
     assert_eq!(cluster.admin().json(&["host", "list"])?[0]["uploaded"], report["uploaded"]);
+    let table = cluster.admin().run(&["host", "list"])?.ok()?.stdout;
+    let total = format!("{:.1} KiB", (changed + new + compressed + metadata) as f64 / 1024.0);
+    assert!(table.contains("INCOMPRESSIBLE") && table.contains(&total), "{table}");
     Ok(())
 }

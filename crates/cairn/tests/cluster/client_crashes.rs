@@ -42,10 +42,18 @@ fn a_client_killed_at_any_durable_step_loses_no_stored_pack() -> Result<()> {
         let before = indexed(cluster.admin())?;
         cluster.hooks().arm(&hook)?;
         // Only a backup that outlasts its interval makes a checkpoint.
-        let options: &[&str] =
-            if step == "checkpointed" { &["--checkpoint-interval=1s", "--limit-upload=400000"] } else { &[] };
+        let options: &[&str] = match step {
+            "checkpointed" => &["--checkpoint-interval=1s", "--limit-upload=400000"],
+            _ => &["--log-level=debug"],
+        };
         let backup = cluster.host(step)?.start_backup(&path, options)?;
         cluster.hooks().reached(&hook)?;
+        if step == "pack_stored" {
+            // The trees and the data have a pack each, and the hook holds whichever is stored first.
+            wait_for("both packs", || {
+                Ok((backup.stderr()?.matches("pack stored").count() >= 2).then_some(()))
+            })?;
+        }
         drop(backup);
         cluster.admin().wait_settled()?;
 

@@ -123,5 +123,7 @@ fn a_watcher_may_read_the_reasons_of_later_hosts_and_no_snapshot() -> Result<()>
     assert_eq!(failed(&noc)?, failed(admin)?);
     assert_eq!(decrypted_by(&noc)?, [""; 0]);
     noc.run(&["policy", "set", "--host", "a", "--job", "homes", "--keep-last", "9"])?.ok()?;
+    let plan = noc.json(&["forget", "--host", "a", "--job", "homes", "--keep-last", "1", "--dry-run"])?;
+    assert_eq!(plan["kept"].as_array().map(Vec::len), Some(1));
     Ok(())
 }

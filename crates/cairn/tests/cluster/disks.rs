@@ -27,6 +27,10 @@ fn a_running_node_gains_loses_and_replaces_disks() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(3))?;
     let (host, early) = (cluster.host("host")?, source(&cluster, 0, 2)?);
     let first = host.snapshot(&early)?;
+    // A node that was too slow for the backup gets its copy by repair.
+    cluster.admin().wait_for_status("the first node has its copy", |status| {
+        status["nodes"][0]["disks"][0]["used_bytes"].as_u64() >= Some(2 << 20)
+    })?;
     let (file, disks) = (cluster.node_dir(0).join("node.toml"), ["a", "b"].map(|name| cluster.path(name)));
     disks.iter().try_for_each(fs::create_dir)?;
     fs::write(&file, format!("disks = {disks:?}\n{}", fs::read_to_string(&file)?))?;

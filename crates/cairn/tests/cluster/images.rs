@@ -10,8 +10,6 @@ const SIZE: u64 = 20 << 20;
 
 fn start() -> Result<(LocalCluster, Qcow)> {
     let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_cairn"), ClusterSpec::nodes(1))?;
-    // See `journal/bugs/new-cluster-doubts-first-parent.md`.
-    std::thread::sleep(std::time::Duration::from_millis(1500));
     let image = Qcow::create(cluster.path("image"), &format!("qemu-img create -q -f qcow2 disk {SIZE}"))?;
     image.write(&[(0, 9 << 20)]).map(|()| (cluster, image))
 }
@@ -79,6 +77,18 @@ fn a_bitmap_that_cannot_be_trusted_is_refused_where_nothing_else_can_be_read() -
     image.sh("qemu-img resize -q disk +1M")?;
     let refused = image.back_up(&host, marked_only)?;
     assert!(refused.code != Some(0) && (refused.stdout + &refused.stderr).contains("its size has changed"));
+    Ok(())
+}
+
+#[test]
+fn only_the_marked_blocks_of_a_disk_of_over_4_gib_are_read() -> Result<()> {
+    let (cluster, mut image) = start()?;
+    let host = cluster.host("hypervisor")?;
+    image.sh("qemu-img resize -q disk 5G")?;
+    image.back_up(&host, Process::run)?.ok()?;
+    image.write(&[(9 << 29, 4096)])?;
+    let saved = image.back_up(&host, |command| Process::run(command.arg("--marked-only")))?.ok()?;
+    assert_eq!(saved.json()?["bytes_read"], 4096);
     Ok(())
 }
 
@@ -171,6 +181,20 @@ fn a_plain_backup_names_a_thin_image_whenever_its_backing_file_is_left_out() -> 
 }
 
 #[test]
+fn an_unchanged_image_that_the_parents_record_lacks_is_checked_too() -> Result<()> {
+    let (cluster, image) = start()?;
+    let host = cluster.host("hypervisor")?;
+    image.sh("mkdir all; qemu-img create -q -f qcow2 -o cluster_size=4k -F qcow2 -b $PWD/disk thin
+        for n in $(seq 200); do cp thin all/$(printf %0200d $n).qcow2; done")?;
+    let flawed = cairn_lab::harness::wait_for("a backup that reads nothing", || {
+        let report = host.start_backup(&image.folder.join("all"), &[])?.wait()?.json()?;
+        Ok((report["bytes_read"] == 0).then(|| report["flawed_files"].clone()))
+    })?;
+    assert_eq!(flawed, 200);
+    Ok(())
+}
+
+#[test]
 fn a_bitmap_counts_only_within_its_series_as_other_disks_may_have_one_of_that_name() -> Result<()> {
     let (cluster, mut image) = start()?;
     let host = cluster.host("hypervisor")?;
@@ -249,5 +273,17 @@ fn a_host_whose_clock_lags_makes_its_spot_check() -> Result<()> {
     })?;
     // One block is read to see that the disk hasn't shrunk.
     assert!((2..100).contains(&(disk["bytes_checked"].as_u64().unwrap() / 4096)), "{disk}");
+    Ok(())
+}
+
+#[test]
+fn a_hosts_own_folder_does_not_hide_a_guest_of_its_name() -> Result<()> {
+    let (cluster, mut image) = start()?;
+    let (host, own, out) = (cluster.host("hypervisor")?, cluster.path("own"), cluster.path("out"));
+    let (snapshot, folder) =
+        (image.back_up(&host, Process::run)?.snapshot()?, SAVED_AS.rsplit_once('/').unwrap().0);
+    cairn_lab::fleet::write(&own.join("installer.raw"), b"the host's own")?;
+    host.run(&["backup", folder, "--read-from", &format!("{folder}={}", crate::text(&own))])?.ok()?;
+    assert_eq!(host.json(&["vm", "restore", &folder[1..], crate::text(&out)])?["snapshot"], snapshot);
     Ok(())
 }

@@ -1,7 +1,6 @@
 //! Nodes are added, drained and replaced, and return with old or empty disks, while backups go on (P6).
 
 use std::{
-    net::TcpListener,
     sync::atomic::{AtomicBool, Ordering},
     thread,
 };
@@ -44,7 +43,7 @@ fn under_load<T>(
 
 fn add_node(cluster: &LocalCluster, name: &str) -> Result<Process> {
     let (admin, dir) = (cluster.admin(), cluster.path(name));
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
+    let address = crate::operations::free_address()?;
     let invitation = admin.json(&["node", "invite", name, "--address", &address])?;
     let token = invitation["token"].as_str().context("no token")?;
     Process::run(admin.command(&["node", "join", token, "--dir"]).arg(&dir))?.ok()?;
@@ -209,8 +208,7 @@ fn a_clone_of_a_running_node_refuses_to_start() -> Result<()> {
     cluster.restart(2)?;
     let admin = cluster.admin();
     admin.wait_for_status("the original", |status| status["healthy"] == true)?;
-    let (settings, address) =
-        (clone.join("node.toml"), TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string());
+    let (settings, address) = (clone.join("node.toml"), crate::operations::free_address()?);
     let old = before.as_str().context("no address")?;
     write(&settings, std::fs::read_to_string(&settings)?.replacen(old, &address, 1).as_bytes())?;
     let ended = Process::run(admin.command(&["node", "--dir"]).arg(&clone))?;

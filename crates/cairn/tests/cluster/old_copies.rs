@@ -7,7 +7,7 @@ use cairn_lab::harness::{ClusterSpec, LocalCluster, Process, wait_for};
 
 use crate::{
     client_crashes::source,
-    recovery::{MILESTONE_LAG, await_plan, expect_refusal},
+    recovery::{await_milestones, await_plan, expect_refusal},
     text,
 };
 
@@ -34,7 +34,7 @@ fn an_election_does_not_hide_one_lost_commit() -> Result<()> {
     cluster.save_disk(0)?;
     cluster.thaw(0);
     admin.run(&["hold", "add", "case", "--host", "web"])?.ok()?;
-    std::thread::sleep(MILESTONE_LAG);
+    await_milestones(&cluster)?;
     cluster.kill_all()?;
     cluster.roll_back(0)?;
     cluster.restart(0)?;

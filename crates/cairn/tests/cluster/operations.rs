@@ -125,7 +125,7 @@ fn a_cluster_grows_from_one_node_and_outlives_all_its_first_nodes() -> Result<()
     {
         assert_eq!(mode(&file)?, 0o600, "{file:?}");
     }
-    expect_failure(site.admin.run(&["node", "drain", "a"])?, &["add a node first"]);
+    expect_failure(site.admin.run(&["node", "drain", "a"])?, &["the shards of a under", "add a node first"]);
 
     let [d, _e, _f] = [site.add("d")?, site.add("e")?, site.add("f")?];
     site.settle(&["a", "b", "c", "d", "e", "f"])?;

@@ -1,8 +1,9 @@
 //! `cairn recover`, after the ledger's majority is gone for good.
 
-use std::{fs, time::Duration};
+use std::fs;
 
 use anyhow::Result;
+use cairn_core::envelope::{self, Envelope};
 use cairn_lab::{
     fleet::write,
     harness::{Client, ClusterSpec, LocalCluster, Process, wait_for},
@@ -10,8 +11,23 @@ use cairn_lab::{
 
 use crate::{client_crashes::source, text};
 
-/// Ample for nodes to note how far the ledger has come, which they do five times a second.
-pub const MILESTONE_LAG: Duration = Duration::from_secs(2);
+/// Waits until every node has noted, beside its `data/`, how far the ledger has come.
+pub fn await_milestones(cluster: &LocalCluster) -> Result<()> {
+    const MILESTONE: Envelope = Envelope { name: "ledger milestone", magic: *b"CRNM", version: 2 };
+    let position = tokio::runtime::Runtime::new()?.block_on(async {
+        let admin = cluster.admin();
+        let connection =
+            cairn_api::Connection::new(Some(admin.config.clone()), Some(cluster.path("asking")), |_| {});
+        connection.cluster()?.ledger.ask(cairn_ledger::queries::GetPosition).await
+    })?;
+    let covers_it = |node| {
+        let bytes = fs::read(cluster.node_dir(node).join("milestone")).ok()?;
+        let (noted, entry): (cairn_ledger::Milestone, Option<(u64, u64)>) =
+            envelope::decode(MILESTONE.open_versioned(&bytes).ok()?.1, MILESTONE.name).ok()?;
+        (noted.position >= position && entry?.1 >= position.0).then_some(())
+    };
+    (0..cluster.node_count()).try_for_each(|node| wait_for("a node's milestone", || Ok(covers_it(node))))
+}
 
 /// Restarts the nodes without their copies of the ledger.
 pub fn lose_ledger(cluster: &mut LocalCluster, nodes: impl Iterator<Item = usize> + Clone) -> Result<()> {
@@ -259,7 +275,7 @@ fn when_every_disk_goes_back_the_cluster_halts_until_it_is_recovered() -> Result
         (0..nodes).try_for_each(|node| cluster.save_disk(node))?;
         cluster.reopen()?;
         host.snapshot(&late)?;
-        std::thread::sleep(MILESTONE_LAG);
+        await_milestones(&cluster)?;
 
         cluster.kill_all()?;
         for node in 0..nodes {
@@ -289,7 +305,7 @@ fn a_disk_from_before_a_recovery_does_not_bring_its_ledger_back() -> Result<()> 
     cluster.reopen()?;
     host.snapshot(&path)?;
     admin.run(&["recover", "--anew", "--yes"])?.ok()?;
-    std::thread::sleep(MILESTONE_LAG);
+    await_milestones(&cluster)?;
 
     cluster.kill_all()?;
     cluster.roll_back(0)?;

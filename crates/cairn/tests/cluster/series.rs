@@ -276,9 +276,7 @@ fn a_run_that_overran_is_neither_the_latest_nor_the_parent() -> Result<()> {
     ];
     write(&rows, b"tuesday")?;
     let slow = Process::start(&mut host.command(&dump))?;
-    while !began.exists() {
-        std::thread::sleep(std::time::Duration::from_millis(10));
-    }
+    cairn_lab::harness::wait_for("the dump to begin", || Ok(began.exists().then_some(())))?;
     write(&rows, b"wednesday")?;
     let wednesday = host.run(&dump)?.ok()?.json()?["snapshot"].clone();
     fs::write(&began, b"")?;
@@ -288,6 +286,31 @@ fn a_run_that_overran_is_neither_the_latest_nor_the_parent() -> Result<()> {
     write(&rows, b"")?;
     let told = host.run(&dump)?.ok()?.stderr;
     assert!(told.contains(wednesday.as_str().expect("an id")), "{told}");
+    Ok(())
+}
+
+#[test]
+fn a_run_that_was_overtaken_many_times_is_compared_with_the_next() -> Result<()> {
+    let (cluster, host) = one_host()?;
+    let (rows, began) = (cluster.path("rows"), cluster.path("began"));
+    // A run that can make the pipe ends only once that has been written to.
+    let script = r#"cat "$0"; if mkfifo "$1" 2>/dev/null; then cat "$1"; fi"#;
+    let command = ["--stdin-from-command", "--", "sh", "-c", script, text(&rows), text(&began)];
+    let dump = [&["backup", "--json", "--job", "db"], &command[..]].concat();
+    write(&rows, b"few")?;
+    write(&began, b"")?;
+    host.run(&dump)?.ok()?;
+    fs::remove_file(&began)?;
+    write(&rows, &noise(1, 5000))?;
+    let slow = Process::start(&mut host.command(&dump))?;
+    cairn_lab::harness::wait_for("the dump to begin", || Ok(began.exists().then_some(())))?;
+    write(&rows, b"few")?;
+    (0..4).try_for_each(|_| host.run(&dump)?.ok().map(drop))?;
+    fs::write(&began, b"")?;
+    let slow = slow.wait()?.ok()?.json()?["snapshot"].clone();
+    assert!(keep_last(&cluster, "1")?.contains(&slow));
+    let told = host.run(&dump)?.ok()?.stderr;
+    assert!(told.contains(slow.as_str().expect("an id")), "{told}");
     Ok(())
 }
 

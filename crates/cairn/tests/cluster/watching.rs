@@ -100,7 +100,9 @@ fn a_run_keeps_where_its_time_went_and_why_it_read() -> Result<()> {
     let run = back_up(&[text(&source), "--force"])?;
     assert_eq!([&run["opened"]["forced"]["files"], &run["opened"]["new"]["files"]], [2, 0]);
     assert!(host.run(&["job", "show", "sites"])?.ok()?.stdout.contains("2 forced"));
-    waited(&back_up(&["--stdin-from-command", "--", "sh", "-c", "sleep 1; echo rows"])?, "disk");
+    // No pipe holds that much, so the backup is reading by the time of the pause.
+    let pausing = "head -c 4M /dev/zero; sleep 1; echo rows";
+    waited(&back_up(&["--stdin-from-command", "--", "sh", "-c", pausing])?, "disk");
     Ok(())
 }
 

@@ -244,10 +244,8 @@ int ioctl(int file, unsigned long request, struct dm_ioctl *about) {
 }
 "#;
 
-/// This is an expected failure: see `journal/bugs/killed-lvcreate-blocks-thin-pool.md`.
 #[test]
-#[ignore = "it takes minutes"]
-fn a_thin_snapshot_is_removed_only_by_hand_if_lvcreate_is_killed_as_it_tells_the_pool() -> Result<()> {
+fn a_thin_snapshot_is_removed_if_lvcreate_is_killed_as_it_tells_the_pool() -> Result<()> {
     let Some(host) = host_with_group()? else { return Ok(()) };
     std::fs::write(host.share().join("killer.c"), KILLER)?;
     let mut compiler = std::process::Command::new("cc");
@@ -264,14 +262,13 @@ fn a_thin_snapshot_is_removed_only_by_hand_if_lvcreate_is_killed_as_it_tells_the
         host.sh("cp /share/killer.so /opt; chmod +x /opt/killed/*; ! PATH=/opt/killed:$PATH cairn run 2>&1")?;
     assert!(said.contains("SIGKILL"), "{said}");
     assert_eq!(host.sh("dmsetup info -c --noheadings -o suspended | sort -u")?, "Active", "{said}");
-    assert!(said.contains("Manual intervention") && !left_over(&host)?.is_empty(), "it is mended: {said}");
-    // These are the manual's commands.
-    host.sh("N=$(lvs --noheadings -o transaction_id vg/pool)
-        dmsetup message vg-pool-tpool 0 set_transaction_id $((N - 1)) $N
-        cairn run --clean")?;
-    assert_eq!(left_over(&host)?, "");
+    assert_eq!(left_over(&host)?, "", "{said}");
     host.sh("echo later >/data/file")?;
     host.run_jobs(0)?;
     assert_eq!(host.saved("/data/file")?, "later\n");
-    Ok(())
+
+    // LVM reports the same if the pool already has a device with the snapshot's number. That one must stay.
+    host.sh("dmsetup message vg-pool-tpool 0 create_thin 3; lvcreate --virtualsize 4m --thin vg/pool --name other")?;
+    assert!(host.sh("! cairn run 2>&1")?.contains("Manual intervention"));
+    host.sh("dmsetup message vg-pool-tpool 0 delete 3").map(drop)
 }

@@ -32,6 +32,15 @@ fn what_changes_without_a_timestamp_is_read_again(host: &Host) -> Result<()> {
         date -s '+2 hours'; cairn backup /tank/replica
         zfs send -i @1 tank/live@2 | zfs receive tank/replica; cairn backup /tank/replica")?;
     assert!(host.saved("/tank/replica/table")?.starts_with("AAA"));
+    host.sh("zfs send tank/live@1 | zfs receive tank/writable; cairn backup /tank/writable /tank/live
+        zfs send -i @1 tank/live@2 | zfs receive -F tank/writable
+        zfs rollback -r tank/live@1; zfs unmount tank/live; zfs mount tank/live
+        cairn backup /tank/writable /tank/live")?;
+    assert!(host.saved("/tank/writable/table")?.starts_with("AAA"));
+    host.sh("cairn dump latest /tank/live/table | cmp - /tank/live/table")?;
+    let idle: serde_json::Value =
+        serde_json::from_str(&host.sh("cairn backup --json /tank/writable /tank/live")?)?;
+    assert_eq!(idle["bytes_read"], 0);
 
     let flags = host
         .sh("cairn backup -q /tank/live; chattr +d /tank/live /tank/live/table; cairn backup -q /tank/live

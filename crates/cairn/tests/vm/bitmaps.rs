@@ -186,8 +186,19 @@ fn a_disk_that_others_can_write_to_is_not_judged_by_its_bitmap() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn a_shared_disk_is_read_twice_though_this_guest_only_reads_it() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    rig.image("a.raw")?;
+    let options =
+        "-drive file=a.raw,format=raw,id=a,if=none,readonly=on -device virtio-blk-pci,drive=a,share-rw=on";
+    let _qemu = rig.boot("g", &[], &Vec::from_iter(options.split(' ')))?;
+    assert_eq!(rig.back_up("g", &[])?["disks"][0]["bytes_checked"], 8 * MIB);
+    Ok(())
+}
+
 /// It shows `base.raw`, and is detached once its last user has closed it.
-fn loop_device(rig: &Rig) -> Result<Option<(String, std::fs::File)>> {
+pub fn loop_device(rig: &Rig) -> Result<Option<(String, std::fs::File)>> {
     let Ok(device) = rig.sh("head -c 8M /dev/urandom >base.raw; /sbin/losetup --find --show base.raw") else {
         eprintln!("skipped: it takes a loop device");
         return Ok(None);

@@ -93,11 +93,17 @@ fn a_writing_guest_is_saved_with_every_synced_file_and_is_always_thawed() -> Res
         keeps_writing()?;
     }
 
-    machine.sh("touch /run/refuse")?;
-    let refused = Process::run(&mut rig.command("backup", "g", &[]))?.ok()?;
-    assert!(refused.json()?["frozen"] == false && refused.stderr.contains("power cut"), "{refused:?}");
-    machine.sh("rm /run/refuse; for top in /one /two /; do fsfreeze --freeze $top; done")?;
-    assert_eq!(rig.back_up("g", &[])?["frozen"], false);
+    for trouble in
+        ["touch /run/refuse", "rm /run/refuse; for top in /one /two /; do fsfreeze --freeze $top; done"]
+    {
+        machine.sh(trouble)?;
+        let ended = Process::run(&mut rig.command("backup", "g", &[]))?;
+        let (report, is_flawed) = (ended.json()?, ended.code == Some(3));
+        assert!(
+            is_flawed && report["frozen"] == false && report["flaws"].to_string().contains("power cut"),
+            "{ended:?}"
+        );
+    }
     machine.sh("for top in / /one /two; do fsfreeze --unfreeze $top; done")?;
 
     for kills_keeper in [false, true] {

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::{
     bitmaps::saved_guest,
-    rig::{HELD, KIB, Qemu, Rig, has, keeper_of, kill_keeper},
+    rig::{HELD, KIB, Mounted, Qemu, Rig, has, keeper_of, kill_keeper},
 };
 
 const DISK: &[&str] = &["a.qcow2"];
@@ -76,14 +76,6 @@ fn another_programs_nbd_server_is_left_running() -> Result<()> {
     qemu.call("nbd-server-stop", json!({})).map(drop)
 }
 
-struct Mounted<'a>(&'a Rig);
-
-impl Drop for Mounted<'_> {
-    fn drop(&mut self) {
-        let _ = self.0.sh("umount --lazy scratch");
-    }
-}
-
 #[test]
 fn a_full_scratch_disk_fails_the_backup_and_not_the_guests_writes() -> Result<()> {
     let Some(rig) = Rig::start()? else { return Ok(()) };
@@ -91,7 +83,7 @@ fn a_full_scratch_disk_fails_the_backup_and_not_the_guests_writes() -> Result<()
         eprintln!("skipped: it takes the right to mount");
         return Ok(());
     }
-    let (_mounted, qemu) = (Mounted(&rig), saved_guest(&rig)?);
+    let (_mounted, qemu) = (Mounted(&rig, "scratch"), saved_guest(&rig)?);
     let backup = rig.back_up_until("g", HELD)?;
     // The guest writes before the keeper can have seen that the disk is full.
     let keeper = keeper_of(&backup)?;
@@ -117,7 +109,8 @@ fn a_scratch_disk_that_loses_a_write_fails_the_backup() -> Result<()> {
         return Ok(());
     }
     // A sparse file stands for a thin volume, and is mounted over its own pool.
-    let (_mounted, pool) = ([Mounted(&rig), Mounted(&rig)], rig.folder.join("scratch/others"));
+    let (_mounted, pool) =
+        ([Mounted(&rig, "scratch"), Mounted(&rig, "scratch")], rig.folder.join("scratch/others"));
     let mut others = std::fs::File::create(pool)?;
     rig.sh(
         "truncate -s 300M scratch/thin; /sbin/mkfs.xfs -q scratch/thin; mount -o loop scratch/thin scratch",
@@ -139,10 +132,17 @@ fn a_scratch_disk_that_loses_a_write_fails_the_backup() -> Result<()> {
 fn a_paused_guests_qemu_keeps_no_scratch_room() -> Result<()> {
     let Some(rig) = Rig::start()? else { return Ok(()) };
     rig.image("a.qcow2")?;
-    let _qemu = rig.boot("g", DISK, &["-S", "-pidfile", "pid"])?;
-    rig.save("g", DISK)?;
-    let blocks = rig.sh("find /proc/$(<pid)/fd -lname '*/scratch/*' -exec stat -Lc %b {} +")?;
-    assert!(blocks.lines().all(|count| count == "0"), "{blocks}");
+    let is_root = rustix::process::geteuid().is_root();
+    let options = ["-S", "-pidfile", "pid", "-runas", "nobody"];
+    let _qemu = rig.boot("g", DISK, &options[..if is_root { 5 } else { 3 }])?;
+    let blocks_kept = |access: &str| {
+        rig.sh(&format!("chmod {access} .."))?;
+        rig.save("g", DISK)?;
+        rig.sh("find /proc/$(<pid)/fd -lname '*/scratch/*' -exec stat -Lc %b {} +")
+    };
+    assert_eq!(blocks_kept("a+x")?, "");
+    // One that can't reach the file is handed it, and keeps the descriptor.
+    assert_eq!(blocks_kept("o-x")?, if is_root { "0\n" } else { "" });
     Ok(())
 }
 
@@ -220,7 +220,7 @@ fn no_copy_is_begun_that_the_scratch_disk_has_no_room_for() -> Result<()> {
         eprintln!("skipped: it takes the right to mount");
         return Ok(());
     }
-    let _mounted = Mounted(&rig);
+    let _mounted = Mounted(&rig, "scratch");
     rig.sh("head -c 64M /dev/urandom >a.raw")?;
     let qemu = boot_with_io_thread(&rig, "file=a.raw,format=raw")?;
     // QEMU logs each piece of a copy that it fails to write.

@@ -125,6 +125,22 @@ fn guests_that_share_a_uuid_have_a_series_each_even_when_one_is_away() -> Result
 }
 
 #[test]
+fn a_clone_that_is_never_seen_beside_its_original_stays_out_of_that_ones_series() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let save = |name: &str, options: &[&str]| {
+        let image = format!("{name}.qcow2");
+        rig.image(&image)?;
+        let _qemu = rig.boot(name, &[&image], &["-uuid", "11111111-2222-3333-4444-555555555555"])?;
+        Process::run(rig.command("backup", name, options).arg("--job=guests"))
+    };
+    save("shop", &[])?.ok()?;
+    let refused = save("copy", &[])?;
+    assert!(refused.code != Some(0) && refused.stderr.contains("has the UUID of"), "{refused:?}");
+    save("shop", &[])?.ok()?;
+    save("copy", &["--force"])?.ok().map(drop)
+}
+
+#[test]
 fn a_date_finds_the_guest_that_has_the_name_now() -> Result<()> {
     let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
     let (rig, save) = (&libvirt.rig, |name: &str| {

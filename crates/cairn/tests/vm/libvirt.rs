@@ -5,7 +5,7 @@ use std::{fs, process::Command};
 use anyhow::Result;
 use cairn_lab::harness::{Process, wait_for};
 
-use crate::rig::{HELD, KIB, MIB, Rig, has, kill_keeper};
+use crate::rig::{HELD, KIB, MIB, Mounted, Rig, has, kill_keeper};
 
 /// Dropping it ends the daemon and its guests.
 pub struct Libvirt {
@@ -257,6 +257,73 @@ fn a_stopped_guests_data_file_that_was_edited_is_saved() -> Result<()> {
 }
 
 #[test]
+fn a_data_file_that_was_edited_between_two_runs_of_its_guest_is_saved() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    let (rig, disk) = (&libvirt.rig, &DISKS[..1]);
+    libvirt.define("g", disk)?;
+    rig.sh("qemu-img convert -O qcow2 -o data_file=$PWD/data,data_file_raw=on seed vda.qcow2
+        chmod a+rw data; virsh start g")?;
+    rig.back_up("g", &[])?;
+    assert_eq!(rig.save("g", disk)?, 0);
+    rig.sh("virsh destroy --graceful g; echo patch | dd of=data conv=notrunc; virsh start g")?;
+    rig.save("g", disk).map(drop)
+}
+
+#[test]
+fn a_paused_guest_whose_memory_was_written_to_a_file_is_saved_without_a_write() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    let rig = &libvirt.rig;
+    libvirt.define("g", DISKS)?;
+    rig.sh("virsh start g")?;
+    rig.back_up("g", &[])?;
+    libvirt.write(1, "20M")?;
+    rig.sh("virsh suspend g
+        virsh snapshot-create-as g --memspec $PWD/memory --diskspec vda,snapshot=no --diskspec hda,snapshot=no
+        cp vda.qcow2 before")?;
+    rig.save("g", DISKS)?;
+    let backup = rig.back_up_until("g", HELD)?;
+    rig.sh("cmp before vda.qcow2; virsh resume g")?;
+    rig.expect_failure(backup, "was started")?;
+    libvirt.write(2, "2M")?;
+    rig.save("g", DISKS).map(drop)
+}
+
+#[test]
+fn a_stopped_guests_device_is_read_twice_and_past_this_machines_cache() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    let rig = &libvirt.rig;
+    let Some((device, _open)) = crate::bitmaps::loop_device(rig)? else { return Ok(()) };
+    libvirt.define("g", &["vda.raw"])?;
+    // The write beneath the device stands for another machine's.
+    rig.sh(&format!(
+        "ln -sf {device} vda.raw; cat vda.raw >/dev/null; echo patch | dd of=base.raw conv=notrunc"
+    ))?;
+    let report = rig.back_up("g", &[])?;
+    assert_eq!(report["disks"][0]["bytes_checked"], 8 * MIB);
+    rig.restore(&report)?;
+    rig.sh("cmp base.raw restored/g/vda.raw").map(drop)
+}
+
+#[test]
+fn a_stopped_guests_stamp_counts_only_on_the_mount_where_it_was_taken() -> Result<()> {
+    let (true, Some(libvirt)) = (has("mkfs.ext4 debugfs")?, Libvirt::start()?) else { return Ok(()) };
+    let (rig, disk) = (&libvirt.rig, &["vda.raw"]);
+    if rig.sh("/sbin/mkfs.ext4 -q -b 4096 volume 100M; mount --mkdir -o loop volume images").is_err() {
+        eprintln!("skipped: it takes the right to mount");
+        return Ok(());
+    }
+    let _mounted = Mounted(rig, "images");
+    libvirt.define("g", disk)?;
+    rig.sh("mv vda.raw images; ln -s images/vda.raw")?;
+    rig.back_up("g", &[])?;
+    // A crash can leave this: other bytes under the same times.
+    rig.sh("/sbin/fsfreeze -f images; cp volume crashed; /sbin/fsfreeze -u images; umount --lazy images
+        echo patch | dd of=crashed bs=4096 seek=$(/sbin/debugfs -R 'bmap vda.raw 0' volume) conv=notrunc
+        mount -o loop crashed images; grep -q ^patch vda.raw")?;
+    rig.save("g", disk).map(drop)
+}
+
+#[test]
 fn a_read_only_removable_disk_is_saved() -> Result<()> {
     let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
     libvirt.define("g", &["sda.raw"])?;
@@ -300,25 +367,69 @@ fn a_hold_that_libvirt_has_forgotten_is_released() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn a_copy_that_a_moved_guest_has_left_behind_is_refused() -> Result<()> {
-    let Some(mut libvirt) = Libvirt::start()? else { return Ok(()) };
-    libvirt.define("g", &["vda.qcow2"])?;
+/// Its host is a member of a pool, and has the stopped guest `g`.
+fn member_with(images: &[&str]) -> Result<Option<Libvirt>> {
+    let Some(mut libvirt) = Libvirt::start()? else { return Ok(None) };
+    libvirt.define("g", images)?;
     let rig = &mut libvirt.rig;
     rig.host.config = rig.cluster.path("member");
     let words = ["host", "add", "pool", "--member", "one", "--out"];
     Process::run(rig.cluster.admin().command(&words).arg(&rig.host.config))?.ok()?;
+    Ok(Some(libvirt))
+}
+
+fn expect_old_copy_refused(rig: &Rig) -> Result<()> {
+    let refused = Process::run(&mut rig.command("backup", "g", &["--machine=old"]))?;
+    assert!(refused.code != Some(0) && refused.stderr.contains("undefine it here"), "{refused:?}");
+    Ok(())
+}
+
+#[test]
+fn a_copy_that_a_moved_guest_has_left_behind_is_refused() -> Result<()> {
+    let Some(libvirt) = member_with(DISKS)? else { return Ok(()) };
+    let rig = &libvirt.rig;
     rig.sh("cp -p vda.qcow2 moved; qemu-io -c 'write -P 2 0 1M' moved; touch -d '-1 hour' vda.qcow2")?;
     rig.back_up("g", &["--machine=old"])?;
     rig.sh("mv vda.qcow2 left; mv moved vda.qcow2")?;
     rig.back_up("g", &["--machine=new"])?;
-    rig.sh("mv left vda.qcow2")?;
-    for _ in 0..2 {
-        let refused = Process::run(&mut rig.command("backup", "g", &["--machine=old"]))?;
-        assert!(
-            refused.code != Some(0) && format!("{refused:?}").contains("undefine it here"),
-            "{refused:?}"
-        );
-    }
+    // The other disk lies on shared storage, and so is never older.
+    rig.sh("mv left vda.qcow2; touch hda.raw")?;
+    (0..2).try_for_each(|_| expect_old_copy_refused(rig))?;
     rig.back_up("g", &["--machine=old", "--force"]).map(drop)
+}
+
+#[test]
+fn a_copy_is_refused_if_the_guest_has_moved_to_or_from_a_device() -> Result<()> {
+    let Some(libvirt) = member_with(&["vda.raw"])? else { return Ok(()) };
+    let rig = &libvirt.rig;
+    let Some((device, _open)) = crate::bitmaps::loop_device(rig)? else { return Ok(()) };
+    for (old, new) in [(&*device, "seed"), ("seed", &device)] {
+        rig.sh(&format!("ln -sf {new} vda.raw"))?;
+        rig.back_up("g", &["--machine=new", "--force"])?;
+        rig.sh(&format!("ln -sf {old} vda.raw"))?;
+        expect_old_copy_refused(rig)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_copy_whose_backup_has_overlapped_the_real_one_is_refused_from_then_on() -> Result<()> {
+    let Some(libvirt) = member_with(&["vda.raw"])? else { return Ok(()) };
+    let rig = &libvirt.rig;
+    rig.sh("touch -d '-1 hour' vda.raw; mv vda.raw left; ln -s left vda.raw")?;
+    rig.back_up("g", &["--machine=old"])?;
+    let _moved = rig.boot(
+        "moved",
+        &[],
+        &["-uuid", rig.sh("virsh domuuid g")?.trim(), "-drive", "file=seed,format=raw,id=vda,if=virtio"],
+    )?;
+    rig.cluster.hooks().arm(HELD)?;
+    let mut real =
+        rig.host.command(&["vm", "backup", "g", "--machine=new", "--qmp=moved.qmp", "--scratch=other"]);
+    let real = Process::start(real.current_dir(&rig.folder))?;
+    rig.cluster.hooks().reached(HELD)?;
+    Process::run(rig.command("backup", "g", &["--machine=old"]).env_remove("CAIRN_STEP_HOOKS"))?;
+    rig.cluster.hooks().release(HELD)?;
+    real.wait()?.ok()?;
+    expect_old_copy_refused(rig)
 }

@@ -44,8 +44,6 @@ impl Rig {
             return Ok(None);
         }
         let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_cairn"), ClusterSpec::nodes(1))?;
-        // See `journal/bugs/new-cluster-doubts-first-parent.md`.
-        std::thread::sleep(std::time::Duration::from_millis(1500));
         let (host, folder) = (cluster.host("hypervisor")?, cluster.path("vm"));
         fs::create_dir(&folder)?;
         Ok(Some(Self { cluster, host, folder }))
@@ -123,6 +121,15 @@ impl Rig {
     pub fn save(&self, name: &str, images: &[&str]) -> Result<u64> {
         let report = self.back_up(name, &[])?;
         self.expect_saved(&report, name, images).map(|()| bytes_read(&report))
+    }
+}
+
+/// Dropping it unmounts that folder.
+pub struct Mounted<'a>(pub &'a Rig, pub &'a str);
+
+impl Drop for Mounted<'_> {
+    fn drop(&mut self) {
+        let _ = self.0.sh(&format!("umount --lazy {}", self.1));
     }
 }
 

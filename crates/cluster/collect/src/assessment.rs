@@ -12,7 +12,11 @@
 mod blame;
 mod lost;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use cairn_core::{Level, Result, SnapshotId};
 use cairn_ledger::{Command, Lease, Ledger, PackSet, Packs, Replica, Role, View};
@@ -40,15 +44,17 @@ pub(crate) async fn keep_assessing(
     replica: &Replica,
     assessing: &Mutex<()>,
     lost_chunks: &LostChunks,
+    copied_bytes: &AtomicU64,
 ) {
     let has_new_loss = |ledger: &Ledger| ledger.snapshots().assessed_loss() < ledger.snapshots().last_loss();
-    // Damage heals when a backup stores a missing chunk, or a lost pack is found and in the index again.
+    // Damage heals when a backup or collection stores a missing chunk, or a lost pack is found and in the index again.
     let means_of_healing = |ledger: &Ledger| {
         let snapshots = ledger.snapshots();
         let is_damaged = !snapshots.damaged().is_empty();
         is_damaged.then(|| {
             (
                 away(ledger.packs()).len(),
+                copied_bytes.load(Relaxed),
                 ledger.hosts().iter().map(|host| host.last_success).collect::<Vec<_>>(),
             )
         })

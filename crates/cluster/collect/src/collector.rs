@@ -1,6 +1,12 @@
 //! A node's part in collection. Every node marks and copies; the leader coordinates.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use cairn_core::{ErrorKind, NodeId, Principal, Result, error};
 use cairn_env::{Access, Backoff, Disk, Router};
@@ -34,6 +40,8 @@ const SHORTEST_WAIT_FOR_NODES: Duration = Duration::from_secs(60);
 const RESUME_DELAY: Duration = Duration::from_secs(5);
 /// The same for a round that has a bookmark. Leaders may be changing often, and a late caller loses little.
 const BOOKMARK_DELAY: Duration = Duration::from_secs(1);
+/// Packs that stay lost for this long get a round. Disks that were only unplugged may be back sooner.
+const LASTING_LOSS: Duration = Duration::from_secs(30 * 60);
 
 /// Every job first finishes a round that was interrupted.
 #[derive(Clone, Copy, PartialEq)]
@@ -75,6 +83,8 @@ pub struct Collector {
     /// Held during each assessment, which pins the snapshots that were listed when it began.
     assessing: tokio::sync::Mutex<()>,
     lost_chunks: LostChunks,
+    /// By all the jobs that this node has led. Copies out of lost packs may heal snapshots.
+    copied_bytes: AtomicU64,
 }
 
 impl Collector {
@@ -98,9 +108,18 @@ impl Collector {
         Worker::<Inspection>::start(cluster.clone(), replica.clone(), scratch.clone(), steps, router).await?;
         let worker =
             Worker::start(cluster.clone(), replica.clone(), scratch, collection::steps(), router).await?;
-        let (turn, assessing, endings, lost_chunks) = Default::default();
-        let collector =
-            Arc::new(Self { cluster, replica, worker, runner, turn, assessing, endings, lost_chunks });
+        let (turn, assessing, endings, lost_chunks, copied_bytes) = Default::default();
+        let collector = Arc::new(Self {
+            cluster,
+            replica,
+            worker,
+            runner,
+            turn,
+            assessing,
+            endings,
+            lost_chunks,
+            copied_bytes,
+        });
         collector.runner.on_leader(router, &collector, Self::serve);
         collector.runner.on_leader(router, &collector, Self::inspect);
         collector.runner.on_leader(router, &collector, Self::tell_lost_chunks);
@@ -116,6 +135,7 @@ impl Collector {
             let duties = async {
                 tokio::join!(
                     self.resume(),
+                    self.collect_after_losses(),
                     schedule::follow(&self.cluster.ledger, &self.replica, || self
                         .collect_unasked(Goal::OwnRound)),
                     recoding::keep_recoding(
@@ -128,7 +148,8 @@ impl Collector {
                         &self.cluster,
                         &self.replica,
                         &self.assessing,
-                        &self.lost_chunks
+                        &self.lost_chunks,
+                        &self.copied_bytes
                     )
                 )
             };
@@ -183,7 +204,12 @@ impl Collector {
     }
 
     fn job(self: &Arc<Self>, request: Collect, goal: Goal) -> Task<Job> {
-        self.runner.start(request.ticket, |job| self.clone().run(request, goal, job))
+        let collector = self.clone();
+        self.runner.start(request.ticket, |job: Arc<Job>| async move {
+            let outcome = collector.clone().run(request, goal, job.clone()).await;
+            collector.copied_bytes.fetch_add(job.figures.borrow().bytes_copied, Relaxed);
+            outcome
+        })
     }
 
     async fn run(self: Arc<Self>, request: Collect, goal: Goal, job: Arc<Job>) -> Result<()> {
@@ -273,6 +299,23 @@ impl Collector {
         let request = Collect { ticket: self.cluster.env.random(), options: Options::default() };
         let job = self.job(request, goal);
         job.outcome().await.ok().map(|()| *job.progress.figures.borrow())
+    }
+
+    /// A round copies what is left of lost packs, and that mustn't wait for a schedule or an admin.
+    async fn collect_after_losses(self: &Arc<Self>) {
+        let harmful_loss = |ledger: &Ledger| {
+            let has_harmed = !ledger.packs().lost().is_empty() && !ledger.snapshots().damaged().is_empty();
+            (has_harmed && ledger.recovery().is_none()).then(|| ledger.snapshots().last_loss())
+        };
+        let mut dealt_with = None;
+        loop {
+            self.replica.until(|ledger| harmful_loss(ledger) > dealt_with).await;
+            let has_ended = self.replica.until(|ledger| harmful_loss(ledger).is_none());
+            if timeout(LASTING_LOSS, has_ended).await.is_err() {
+                dealt_with = harmful_loss(&self.replica.read());
+                self.collect_unasked(Goal::OwnRound).await;
+            }
+        }
     }
 
     /// Takes over a round that an earlier leader left with a bookmark, or with packs condemned.

@@ -157,7 +157,7 @@ pub struct LedgerService {
     /// This node has been given a new ledger.
     has_successor: watch::Sender<bool>,
     /// Until when an outgrown voter refuses the calls of nodes that it doesn't know.
-    awaits_deeds: Mutex<Option<Instant>>,
+    awaits_deeds: Mutex<Option<outgrown::Deeds>>,
     is_any_gone: OnceLock<vouching::IsAnyGone>,
     /// Where a history of its own ended that this node has given up.
     pub given_up: Option<(LedgerId, cairn_core::Position)>,

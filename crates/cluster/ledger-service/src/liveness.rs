@@ -42,6 +42,8 @@ pub struct Liveness {
     pub activities: BTreeMap<WriterId, Activity>,
     /// The writers that have yet to be told that others wait for their claims.
     pub contended: BTreeSet<WriterId>,
+    /// The closed writers whose salvage a backup has waited for in vain. It may take until a dead node returns.
+    pub stuck_salvages: BTreeSet<WriterId>,
     pub queue: Queue,
     pub judge: Judge,
 }
@@ -118,6 +120,7 @@ impl Liveness {
     /// The open writers whose leases have run out. A writer's first lease begins when this first sees it.
     pub fn expired(&mut self, ledger: &Ledger) -> Vec<WriterId> {
         self.deadlines.retain(|&writer, _| ledger.writer(writer).is_some());
+        self.stuck_salvages.retain(|&writer| ledger.writer(writer).is_some());
         self.contended.retain(|&writer| ledger.writer(writer).is_some());
         self.activities.retain(|&writer, _| ledger.writer(writer).is_some());
         for writer in ledger.running_backups().filter(|writer| ledger.is_stopped(writer.id)) {

@@ -30,6 +30,14 @@ pub(crate) struct ShowDeeds {
 }
 rpc!(ShowDeeds, "ledger.show_deeds", Nodes, ());
 
+/// The other nodes' deeds, to an image that they have called.
+#[derive(Clone, Copy)]
+pub(crate) enum Deeds {
+    AwaitedUntil(Instant),
+    /// Something would be lost with the image.
+    ShowGain,
+}
+
 /// A damaged note is passed over, which at worst halts the ledger.
 pub(crate) fn read_given_up(disk: &dyn Disk) -> Result<Option<(LedgerId, Position)>> {
     Ok(crate::unreadable::read_note(disk, GIVEN_UP_FILE)?.and_then(|note| GIVEN_UP.decode(&note).ok()))
@@ -41,12 +49,15 @@ impl LedgerService {
         if !self.is_outgrown_by(peer) {
             return Ok(());
         }
-        if !self.give_way_if(|own| own.is_blank().then(Range::default)) {
-            let has_deeds = self.replica.read().single_voter_commits().next().is_some();
-            let end = *self.awaits_deeds.lock().get_or_insert(Instant::now() + PATIENCE);
-            if !has_deeds || method == ShowDeeds::METHOD || Instant::now() >= end {
-                return Ok(());
-            }
+        let has_deeds = self.replica.read().single_voter_commits().next().is_some();
+        let awaited = *self.awaits_deeds.lock().get_or_insert(Deeds::AwaitedUntil(Instant::now() + PATIENCE));
+        let goes_on = match awaited {
+            Deeds::AwaitedUntil(end) if has_deeds && Instant::now() < end => method == ShowDeeds::METHOD,
+            Deeds::AwaitedUntil(_) => !self.give_way_if(|own| own.is_blank().then(Range::default)),
+            Deeds::ShowGain => true,
+        };
+        if goes_on {
+            return Ok(());
         }
         Err(error!(Unavailable, "node {} has a disk from before the cluster grew", self.settings.node))
     }
@@ -55,7 +66,10 @@ impl LedgerService {
         let is_covered =
             |own: &Ledger| own.writers_to_give_up(&theirs.deeds).filter(|_| own.id() == theirs.ledger);
         if self.is_outgrown_by(peer) && !self.give_way_if(is_covered) {
-            *self.awaits_deeds.lock() = Some(Instant::now());
+            let are_comparable =
+                self.replica.read().single_voter_commits().any(|own| theirs.deeds.contains(&own));
+            *self.awaits_deeds.lock() =
+                Some(if are_comparable { Deeds::ShowGain } else { Deeds::AwaitedUntil(Instant::now()) });
         }
         Ok(())
     }

@@ -318,6 +318,7 @@ impl LedgerService {
         let notice = {
             let ledger = self.replica.read();
             writers.retain(|&id| ledger.writer(id).is_some_and(|writer| writer.owner == peer));
+            writers.retain(|id| !self.liveness.lock().stuck_salvages.contains(id));
             let notice = ledger.settings().heartbeat_interval() * 2;
             writers.iter().for_each(|&writer| self.liveness.lock().doubt(writer, notice));
             notice
@@ -334,7 +335,10 @@ impl LedgerService {
                 break;
             }
         }
-        Ok(self.replica.read().position())
+        let ledger = self.replica.read();
+        writers.retain(|&id| ledger.writer(id).is_some_and(|writer| writer.closed.is_some()));
+        self.liveness.lock().stuck_salvages.extend(writers);
+        Ok(ledger.position())
     }
 
     async fn report(self: Arc<Self>, peer: Principal, Report(report): Report) -> Result<()> {

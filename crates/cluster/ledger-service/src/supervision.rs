@@ -269,7 +269,15 @@ impl LedgerService {
 
     fn seat_voters(&self) {
         let voters = self.status().voters;
-        let wanted = self.wanted_voters(self.replica.read().map(), &voters.current);
+        let wanted = {
+            let ledger = self.replica.read();
+            let (wanted, liveness) =
+                (self.wanted_voters(ledger.map(), &voters.current), self.liveness.lock());
+            // A new leader's map still calls its dead predecessor up. Among three voters, that one would be needed (rule 20).
+            let is_unheard =
+                |&node: &NodeId| ledger.map().is_up(node) && liveness.last_report(node).is_none();
+            if wanted.keys().any(is_unheard) { Members::new() } else { wanted }
+        };
         self.raft.want_voters(wanted);
     }
 }

@@ -37,6 +37,7 @@ impl Command {
             | Self::AddHold { .. }
             | Self::Undelete(_) => &[Protects, ChangesWhatIsKept],
             Self::Revise(_) | Self::RemoveHost(_) => &[Protects, ChangesWhatIsKept, LeadsToDeletion],
+            Self::TakeOverMirror(_) => &[Protects, ChangesWhatIsKept],
             Self::ReleaseHold(_) => &[ChangesWhatIsKept],
             Self::Forget(_) => &[ChangesWhatIsKept, LeadsToDeletion],
             Self::RevokeHost(_) | Self::RevokeHostMember { .. } | Self::RevokeOperator(_) => &[Protects],
@@ -98,6 +99,8 @@ impl Command {
             | Self::SetSlow { .. }
             | Self::ScheduleMirror(_)
             | Self::NotePush { .. }
+            | Self::KnowMirror { .. }
+            | Self::NoteRottenInMirror(_)
             | Self::Fill { .. }
             | Self::AddOperator(_)
             | Self::SetQuota { .. }

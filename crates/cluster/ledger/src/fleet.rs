@@ -176,7 +176,7 @@ impl Query for ListJobs {
 }
 
 /// What a backup needs of one of its host's series, oldest first: the newest snapshot, and before it the newest in
-/// which nothing was emptied, and the last ones that it may not have seen.
+/// which nothing was emptied, and the last ones that it may not have seen. If any was bypassed, two more show that.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetSeries(pub SourceId);
 leader_rpc!(GetSeries, "ledger.series", Writers, Vec<Snapshot>);
@@ -200,6 +200,11 @@ impl Query for GetSeries {
         );
         unseen.sort_by_key(|snapshot| std::cmp::Reverse(snapshot.committed));
         unseen.truncate(MOST_OVERLAPPING_RUNS);
+        let backups = &series[series.partition_point(|snapshot| snapshot.record.is_import())..];
+        let link =
+            |it: &&Snapshot| (it.record.writer, it.public().comparison.map(|comparison| comparison.with));
+        let bypassed = cairn_format::series::bypassed(&Vec::from_iter(backups.iter().map(link)));
+        unseen.extend(bypassed.first().into_iter().flatten().map(|&at| &backups[at]));
         let mut found: Vec<_> =
             full.into_iter().chain(unseen).chain(series.last()).copied().cloned().collect();
         found.sort_by_cached_key(|snapshot| snapshot.record.precedence());

@@ -2,6 +2,7 @@
 //!
 //! Both accept the same credentials, and a credential may still name the address of a machine that has since been lent to the
 //! rehearsal. So before a client first asks a filled cluster for anything, it looks for the original at its other addresses.
+//! A cluster that is recorded as a rehearsal it passes over even if the original doesn't answer.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,7 +12,7 @@ use std::{
 
 use cairn_core::{ErrorCode, ErrorKind, LedgerId, Result, error};
 use cairn_env::{Endpoint, Env, rpc};
-use futures::future::join_all;
+use futures::future::{join_all, select_ok};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -20,8 +21,10 @@ use crate::{Ledger, LedgerClient, messages::WhoLeads};
 
 /// Each dead address costs a filled cluster's clients up to this much.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// How long a client that has never used a filled cluster waits for the original, which may only be restarting.
+/// How long a client that has never used a filled cluster waits for the original, which its maker may have missed.
 const ORIGINALS_GRACE: Duration = Duration::from_secs(30);
+/// How long the maker of a cluster looks for the original, which may be electing a leader.
+const MAKERS_PATIENCE: Duration = Duration::from_secs(10);
 /// A server's client outlasts a rehearsal, and a disaster too.
 const VERDICT_LIFE: Duration = Duration::from_secs(600);
 
@@ -37,6 +40,7 @@ pub struct Origin {
     ledger: LedgerId,
     predecessors: BTreeSet<LedgerId>,
     others: Vec<Arc<str>>,
+    is_rehearsal: bool,
 }
 
 impl WhichOrigin {
@@ -50,6 +54,7 @@ impl WhichOrigin {
                 ledger: ledger.id(),
                 predecessors: ledger.lineage().predecessors.clone(),
                 others,
+                is_rehearsal: ledger.mirroring().is_rehearsal,
             }
         })
     }
@@ -67,6 +72,8 @@ pub(crate) struct Rehearsals {
 /// What is at an address that a filled cluster doesn't know.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Sighting {
+    /// One of its own nodes, under another address.
+    Same,
     Other,
     /// A disaster leaves this, and so does a restart.
     NoLeader,
@@ -84,8 +91,8 @@ impl Rehearsals {
         let verdict = self.find_original(client, node).await?.map_or(Ok(()), |original| {
             let refusal = error!(
                 Unavailable,
-                "{} is passed over, since its cluster was filled from the mirror of one that still runs at {original}; stop \
-                 the nodes of the cluster that isn't meant, or take them out of `nodes` in the credential",
+                "{} is passed over, since its cluster is a rehearsal beside the one at {original}; if it has replaced that, \
+                 stop the old nodes and run `cairn mirror push --take-over`, or name only the new ones in the credential's `nodes`",
                 node.address
             );
             tracing::warn!("{refusal}");
@@ -114,6 +121,9 @@ impl Rehearsals {
             );
             match join_all(looks).await.into_iter().max() {
                 Some((Sighting::Original, address)) => return Ok(Some(address)),
+                Some((Sighting::Other | Sighting::NoLeader, address)) if filled.is_rehearsal => {
+                    return Ok(Some(address));
+                }
                 Some((Sighting::NoLeader, address)) if is_new => {
                     if self.waiting_since.get_or_init(Instant::now).elapsed() >= ORIGINALS_GRACE {
                         tracing::warn!(
@@ -131,6 +141,31 @@ impl Rehearsals {
     }
 }
 
+impl LedgerClient {
+    /// Whether any node that it knows has a leader. A cluster that is made from the mirror is then a rehearsal.
+    pub async fn finds_leader(&self, mirrors_owner: LedgerId) -> bool {
+        let ask = async |node: Endpoint| {
+            while self.env().call(&node, &WhoLeads).await?.is_none() {
+                sleep(PATIENCE / 6).await;
+            }
+            let origin = self.env().call(&node, &WhichOrigin(Vec::new())).await.ok().flatten();
+            cairn_core::ensure!(
+                origin.is_none_or(|it| !it.is_rehearsal || it.ledger == mirrors_owner),
+                Unavailable,
+                "it is a rehearsal itself"
+            );
+            Result::<_>::Ok(())
+        };
+        let members = self
+            .known_map()
+            .into_iter()
+            .flat_map(|map| Vec::from_iter(map.members().map(|it| it.endpoint())));
+        let asking = Vec::from_iter(self.seeds().into_iter().chain(members).map(|node| Box::pin(ask(node))));
+        !asking.is_empty()
+            && timeout(MAKERS_PATIENCE, select_ok(asking)).await.is_ok_and(|found| found.is_ok())
+    }
+}
+
 /// `node` is one of the `filled` cluster's.
 async fn look_at(env: &Env, address: Arc<str>, filled: &Origin, node: &Endpoint) -> (Sighting, Arc<str>) {
     let other = Endpoint { address, node: None };
@@ -138,6 +173,7 @@ async fn look_at(env: &Env, address: Arc<str>, filled: &Origin, node: &Endpoint)
         let is_earlier =
             |it: &Origin| it.founding != filled.founding && filled.predecessors.contains(&it.founding);
         match env.call(&other, &WhichOrigin(Vec::new())).await {
+            Ok(Some(origin)) if origin.founding == filled.founding => Sighting::Same,
             Ok(Some(origin)) if !is_earlier(&origin) => Sighting::Other,
             _ if follows_stranger(env, &other, node).await == Some(true) => Sighting::Original,
             _ => Sighting::NoLeader,

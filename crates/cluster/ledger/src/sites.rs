@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cairn_core::NodeId;
 use serde::Serialize;
 
-use crate::{ClusterMap, Counting, Electorate, Layout, Node, NodeSpec, NodeState, messages::Status, policy};
+use crate::{ClusterMap, Counting, Electorate, Layout, Node, NodeState, messages::Status, policy};
 
 /// A site of up to this many nodes has no majority once one of them is down.
 const SMALL_SITE_NODES: usize = 2;
@@ -84,18 +84,6 @@ impl Electorate {
     pub fn can_spare(&self, node: NodeId, is_up: impl Fn(NodeId) -> bool) -> bool {
         let mut rest = self.clone();
         rest.nodes.remove(&node).is_none() || !is_up(node) || rest.is_most(is_up)
-    }
-
-    /// In a cluster with a witness, one of the sealed nodes that would make most together with those that may still run. While a
-    /// site is away that is the witness, whose seal lies on one disk, and is lost if its machine goes back to an image.
-    pub fn deciding_node(
-        &self,
-        may_run: impl Fn(NodeId) -> bool,
-        is_sealed: impl Fn(NodeId) -> bool,
-    ) -> Option<&NodeSpec> {
-        let has_witness = self.nodes.values().any(|spec| spec.is_witness);
-        let decides = |node| has_witness && is_sealed(node) && self.is_most(|it| it == node || may_run(it));
-        self.nodes.iter().find(|(node, _)| decides(**node)).map(|(_, spec)| spec)
     }
 
     /// The next step towards [`Self::best_counting`], unless the nodes that are up would be too few after it.

@@ -7,7 +7,8 @@
 //!
 //! A manifest is written only if its number is free. An object is removed only if it was written for a manifest that
 //! has been committed, and neither the newest manifest nor the one before names it. A listing only says where to look.
-//! No manifest names the notes of revocations, of erasures and of the object lock, or the reserve that lets a full mirror commit.
+//! No manifest names the mirror's id, the notes of revocations and of the object lock, or the reserve that lets a full mirror commit.
+//! Only a purge of a mirror that takes no write at all removes packs before a manifest has dropped them, once their delay is over.
 //!
 //! An object that can't be read counts as damaged only if it keeps failing while another can be read. A reader that
 //! misses a chunk searches the packs that the index is noted to lack.
@@ -360,18 +361,6 @@ impl Site {
             Vec::from_iter(self.list_all(Name::REVOCATIONS).await?.into_iter().filter_map(position));
         positions.sort_unstable();
         Ok(positions)
-    }
-
-    /// The notes of the erasures that the newest manifest may lack, oldest first.
-    pub async fn noted_erasures(&self) -> Result<Vec<Bytes>> {
-        let (mut names, mut notes) = (self.list_all(Name::ERASURES).await?, Vec::new());
-        names.sort_unstable();
-        for name in names {
-            let Some(len) = self.len(name).await? else { continue };
-            let advice = || format!("{name} tells of an erasure; to go on without it, move it away");
-            notes.push(self.read(name, len).await.context(advice)?);
-        }
-        Ok(notes)
     }
 
     /// The manifest's remnant, or a later one that a revocation has left.

@@ -43,8 +43,8 @@ pub enum Name {
     Unindexed(ObjectId),
     /// The ledger's remnant at this position, which has a revocation that the last push lacks.
     Revocation(Position),
-    /// An erasure, or its undoing, that the last push lacks.
-    Erasure(Position),
+    /// Tells this mirror from others at the same address. It is empty, so it can't rot.
+    Id(u64),
     /// It only takes up room, which a full mirror needs to free itself.
     Reserve(u32),
     /// The push of this manifest has had the bucket lock all that the mirror needed until this time. 0.5.0 gave no number.
@@ -63,7 +63,7 @@ impl Name {
     pub const MANIFESTS: &str = "manifests";
     pub const SUSPECTS: &str = "suspects";
     pub const REVOCATIONS: &str = "revoked";
-    pub const ERASURES: &str = "erased";
+    pub const ID: &str = "id";
     pub const RESERVE: &str = "reserve";
     pub const LOCKED: &str = "locked";
 
@@ -72,7 +72,7 @@ impl Name {
         match self {
             Self::Manifest { number, .. } => number,
             Self::Object(_, id) | Self::Suspect(_, id) | Self::Unindexed(id) => written_for(id),
-            Self::Revocation(_) | Self::Erasure(_) | Self::Reserve(_) | Self::Locked(..) => 0,
+            Self::Revocation(_) | Self::Id(_) | Self::Reserve(_) | Self::Locked(..) => 0,
         }
     }
 
@@ -91,7 +91,7 @@ impl Name {
                 (of, digits) => Self::Suspect(kind(of)?, id(digits)?),
             },
             Self::REVOCATIONS => Self::Revocation(Position(id(last)?.0)),
-            Self::ERASURES => Self::Erasure(Position(id(last)?.0)),
+            Self::ID => Self::Id(id(last)?.0),
             Self::RESERVE => Self::Reserve(last.parse().ok()?),
             Self::LOCKED => {
                 let (until, number) = last.split_once('-').unwrap_or((last, "0"));
@@ -117,7 +117,7 @@ impl fmt::Display for Name {
             Self::Suspect(kind, ObjectId(id)) => write!(f, "{}/{}-{id:016x}", Self::SUSPECTS, kind.folder()),
             Self::Unindexed(ObjectId(id)) => write!(f, "{}/unindexed-{id:016x}", Self::SUSPECTS),
             Self::Revocation(Position(position)) => write!(f, "{}/{position:016x}", Self::REVOCATIONS),
-            Self::Erasure(Position(position)) => write!(f, "{}/{position:016x}", Self::ERASURES),
+            Self::Id(id) => write!(f, "{}/{id:016x}", Self::ID),
             Self::Reserve(number) => write!(f, "{}/{number}", Self::RESERVE),
             Self::Locked(0, Timestamp(until)) => write!(f, "{}/{until}", Self::LOCKED),
             Self::Locked(number, Timestamp(until)) => write!(f, "{}/{until}-{number}", Self::LOCKED),
@@ -131,7 +131,7 @@ proptest::proptest! {
     fn only_a_names_own_spelling_is_taken_for_it(number in 0..=LAST_MANIFEST, random: u64, kind in 0..4usize, is_copy: bool) {
         let (kind, id) = (Kind::ALL[kind], new_id(number, random));
         assert_eq!(written_for(id), number);
-        for name in [Name::Manifest { number, is_copy }, Name::Object(kind, id), Name::Suspect(kind, id), Name::Unindexed(id), Name::Revocation(Position(random)), Name::Reserve(number), Name::Locked(number, Timestamp(random)), Name::Erasure(Position(random))] {
+        for name in [Name::Manifest { number, is_copy }, Name::Object(kind, id), Name::Suspect(kind, id), Name::Unindexed(id), Name::Revocation(Position(random)), Name::Reserve(number), Name::Locked(number, Timestamp(random)), Name::Id(random)] {
             assert_eq!(Name::parse(&name.to_string()), Some(name));
             assert_eq!(Name::parse(&format!("{name}#1")), None);
             assert_eq!(Name::parse(&name.to_string().replacen('/', "/x/", 1)), None);

@@ -1,9 +1,9 @@
 //! Snapshots from which a path was erased have several records under one id. Each record has a row of its own. The earlier
 //! ones count as forgotten, and so wait out the delay, the lock and the holds (rule 38), but readers see only the latest.
 
-use std::cell::OnceCell;
+use std::{cell::OnceCell, collections::BTreeSet};
 
-use cairn_core::{ChunkId, SnapshotId, WriterId};
+use cairn_core::{ChunkId, SnapshotId, Timestamp, WriterId};
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{Ledger, Snapshot, View, Wholeness};
 use rustc_hash::FxHashMap;
@@ -40,12 +40,25 @@ pub fn hidden_by<'l>(row: &SnapshotRow, ledger: &'l Ledger) -> Option<&'l Snapsh
     ledger.snapshots().get_kept(revision.of).filter(|own| own.record.revised_by() < Some(revision.writer))
 }
 
-/// Drops the revisions of a rehearsal that had taken the mirror. One stays while it may be the only copy that restores.
-pub fn drop_foreign(rows: &mut Vec<SnapshotRow>, ledger: &Ledger) {
+/// Drops the revisions of a rehearsal that had taken the mirror, and those of the original if they are given up.
+/// One stays while it may be the only copy that restores.
+pub fn drop_foreign(rows: &mut Vec<SnapshotRow>, ledger: &Ledger, also_originals: bool) {
     rows.retain(|row| {
         hidden_by(row, ledger).is_none_or(|own| ledger.snapshots().wholeness(own) != Wholeness::Whole)
-            || row.record.revised_by().is_some_and(|writer| ledger.lineage().has_inherited(writer))
+            || !also_originals
+                && row.record.revised_by().is_some_and(|writer| ledger.lineage().has_inherited(writer))
     });
+}
+
+/// For a push that dates nothing else. Each of these snapshots stays listed if it was, in its latest version alone.
+pub fn supersede(rows: &mut [SnapshotRow], ids: &BTreeSet<SnapshotId>, now: Timestamp) {
+    let latest = latest_in(rows);
+    let listed =
+        BTreeSet::from_iter(rows.iter().filter(|row| row.forgotten.is_none()).map(|row| row.record.id()));
+    for row in rows.iter_mut().filter(|row| ids.contains(&row.record.id())) {
+        let is_listed = is_latest(row, &latest) && listed.contains(&row.record.id());
+        row.forgotten = row.forgotten.or(Some(now)).filter(|_| !is_listed);
+    }
 }
 
 /// What a push asks about revisions. Most pushes meet none, and never build these tables.

@@ -141,7 +141,7 @@ pub async fn may_lack_snapshots(cluster: &Cluster) -> Result<bool> {
 
 async fn has_doubting_hold(Cluster { ledger, .. }: &Cluster) -> Result<bool> {
     Ok(ledger.map().await?.level >= Level::THIRD
-        && ledger.ask(GetRetention).await?.holds.0.contains_key(LOST_SNAPSHOTS_HOLD))
+        && ledger.ask(GetRetention).await?.holds.note_lost_snapshots())
 }
 
 /// The next packs and snapshot records that have shards enough, and where the ones after them start.

@@ -47,8 +47,9 @@ impl ForgottenNote {
         Arc::new(Self { file, saved: Mutex::new(saved.unwrap_or_default()) })
     }
 
-    pub(super) fn saved(&self) -> Forgotten {
-        self.saved.lock().clone()
+    pub(super) async fn newest(&self) -> Forgotten {
+        let saved = self.saved.lock().clone();
+        self.file.or_newer(saved, |bytes| NOTE.decode(bytes).ok(), |note| note.position).await
     }
 
     /// Start it once the replica has caught up.

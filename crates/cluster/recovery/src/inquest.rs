@@ -236,8 +236,9 @@ impl Witness {
             }
             tokio::task::yield_now().await;
         }
+        let Some((forgotten, roster)) = self.forgotten.get().zip(self.roster.get()) else { return Ok(None) };
+        let (forgotten, roster) = (forgotten.newest().await, roster.newest().await);
         let (with_tail, milestone) = (self.service.remnant_with_tail(), self.service.earlier_milestone());
-        let forgotten = self.forgotten.get().map(|note| note.saved()).unwrap_or_default();
         let ledger = self.service.last_known();
         let remnant = ledger.is_initialised().then(|| ledger.remnant());
         Ok(Some(Testimony {
@@ -245,7 +246,7 @@ impl Witness {
             node: self.replica.node(),
             spec: self.spec.clone(),
             remnant,
-            roster: self.roster.get().and_then(|note| note.beyond(&ledger)),
+            roster: roster.beyond(&ledger),
             holdings,
             with_tail,
             milestone,

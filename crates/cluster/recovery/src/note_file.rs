@@ -41,6 +41,31 @@ impl NoteFile {
         decode: impl Fn(&[u8]) -> Option<T>,
         age: impl Fn(&T) -> K,
     ) -> Option<T> {
+        let (note, bytes) = self.read(decode, age).await?;
+        self.latest.send_replace(Some(bytes.into()));
+        Some(note)
+    }
+
+    /// The `known` note, unless a disk that has entered service since the load has a newer one.
+    pub async fn or_newer<T, K: Ord>(
+        &self,
+        known: T,
+        decode: impl Fn(&[u8]) -> Option<T>,
+        age: impl Fn(&T) -> K,
+    ) -> T {
+        // Once the node follows a ledger, the disks get their copies from it.
+        if self.latest.receiver_count() > 0 {
+            return known;
+        }
+        let found = self.read(decode, &age).await.map(|(note, _)| note);
+        found.filter(|found| age(found) > age(&known)).unwrap_or(known)
+    }
+
+    async fn read<T, K: Ord>(
+        &self,
+        decode: impl Fn(&[u8]) -> Option<T>,
+        age: impl Fn(&T) -> K,
+    ) -> Option<(T, Vec<u8>)> {
         let (own, (folder, file)) = (self.folder.clone(), self.names);
         let read = |disk: Arc<dyn Disk>| {
             timeout(DISK_PATIENCE, self.env.blocking(move || disk.folder(folder)?.read(file)))
@@ -48,10 +73,7 @@ impl NoteFile {
         let copies = join_all(self.disks.listed_folders().into_iter().map(read)).await;
         let own = self.env.blocking(move || own.read(file)).await;
         let all = copies.into_iter().flatten().chain([own]).flatten().flatten();
-        let (note, bytes) =
-            all.filter_map(|bytes| Some((decode(&bytes)?, bytes))).max_by_key(|(note, _)| age(note))?;
-        self.latest.send_replace(Some(bytes.into()));
-        Some(note)
+        all.filter_map(|bytes| Some((decode(&bytes)?, bytes))).max_by_key(|(note, _)| age(note))
     }
 
     /// The disks get it even if this fails.

@@ -3,34 +3,62 @@
 use std::collections::BTreeSet;
 
 use cairn_core::{Level, NodeId};
-use cairn_ledger::{Ledger, successors::Memory};
+use cairn_ledger::{
+    Ledger, Remnant,
+    successors::{Memory, WholeLog},
+};
 
 use super::Inquest;
 
 impl Inquest {
     /// Whether the nodes that are away, or that may have forgotten something, were too few to confirm a commit among themselves.
     pub(super) fn has_heard_of_every_commit(&self) -> bool {
-        let copies = self.testimonies.values().flat_map(|said| &said.remnant);
-        let Some(newest) = copies.max_by_key(|copy| copy.position) else { return false };
-        let membership = |node| self.testimonies.get(&node)?.membership.as_ref();
-        let memory =
-            |node| membership(node).filter(|it| it.ledger == Some(newest.map.ledger))?.memory.as_ref();
-        let memories = || self.testimonies.keys().filter_map(|&node| memory(node));
-        let may_hide = |node, remembers: fn(&Memory) -> bool| {
-            let never_joined = membership(node)
-                .and_then(|it| it.ledger)
-                .is_some_and(|own| newest.predecessors.contains(&own));
-            !never_joined && !memory(node).is_some_and(remembers)
-        };
-        let could_commit = |voters: &BTreeSet<NodeId>| {
-            voters.iter().filter(|&&node| may_hide(node, |it| it.log.is_some())).count() > voters.len() / 2
-        };
-        let best_log = memories().flat_map(|it| &it.log).max_by_key(|log| log.end);
         // Rule 43.
-        let electorate = self.electorate().filter(|_| newest.map.level >= Level::FIFTH);
-        memories().any(|it| it.has_halt)
-            || best_log.is_some_and(|log| !log.voters.iter().any(could_commit))
-            || electorate.is_some_and(|all| !all.is_most(|node| may_hide(node, |it| it.has_caught_up)))
+        let electorate =
+            self.electorate().filter(|_| self.newest().is_some_and(|it| it.map.level >= Level::FIFTH));
+        self.memories().any(|it| it.has_halt)
+            || self.has_logs_of_most_voters()
+            || electorate.is_some_and(|all| !all.is_most(|node| self.may_hide(node, |it| it.has_caught_up)))
+    }
+
+    /// Whether the nodes that `may_run` could keep the old ledger a leader. A voter that returns with an old disk can't help them to
+    /// one, since it counts only once most voters have answered it (rule 20).
+    pub(super) fn may_elect_leader(&self, may_run: &BTreeSet<NodeId>) -> bool {
+        let has_sole_voter = |log: &WholeLog| !may_run.is_empty() && log.voters.contains(may_run);
+        !self.has_logs_of_most_voters() && (may_run.len() > 1 || self.best_log().is_some_and(has_sole_voter))
+    }
+
+    fn has_logs_of_most_voters(&self) -> bool {
+        let could_commit = |voters: &BTreeSet<NodeId>| {
+            voters.iter().filter(|&&node| self.may_hide(node, |it| it.log.is_some())).count()
+                > voters.len() / 2
+        };
+        self.best_log().is_some_and(|log| !log.voters.iter().any(could_commit))
+    }
+
+    fn may_hide(&self, node: NodeId, remembers: fn(&Memory) -> bool) -> bool {
+        let own = self.testimonies.get(&node).and_then(|said| said.membership.as_ref()?.ledger);
+        let never_joined =
+            own.zip(self.newest()).is_some_and(|(own, newest)| newest.predecessors.contains(&own));
+        !never_joined && !self.memory(node).is_some_and(remembers)
+    }
+
+    fn newest(&self) -> Option<&Remnant> {
+        self.testimonies.values().flat_map(|said| &said.remnant).max_by_key(|copy| copy.position)
+    }
+
+    /// Of the newest ledger.
+    fn memory(&self, node: NodeId) -> Option<&Memory> {
+        let (ledger, own) = (self.newest()?.map.ledger, self.testimonies.get(&node)?.membership.as_ref()?);
+        own.memory.as_ref().filter(|_| own.ledger == Some(ledger))
+    }
+
+    fn memories(&self) -> impl Iterator<Item = &Memory> {
+        self.testimonies.keys().filter_map(|&node| self.memory(node))
+    }
+
+    fn best_log(&self) -> Option<&WholeLog> {
+        self.memories().flat_map(|it| &it.log).max_by_key(|log| log.end)
     }
 
     /// Whether the nodes that have kept all their shards must have a copy of each confirmed snapshot's record.

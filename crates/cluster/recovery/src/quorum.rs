@@ -44,7 +44,7 @@ impl Inquest {
 
     /// Refuses unless most of the nodes answer, leaving out those that are `gone`, which the admin called by these `names`. That must
     /// hold of the old ledger, which could otherwise go on, and of its successor, which could otherwise confirm nothing. It must also
-    /// hold of the seeds, since the nodes that answer may have empty disks, or old ones from before the cluster grew. With a witness,
+    /// hold of the seeds, since the nodes that answer may have empty disks, or old ones from before the cluster grew. And
     /// the old ledger must stay stopped even if one node loses its seal.
     pub(super) fn check_most_answer(
         &self,
@@ -66,11 +66,7 @@ impl Inquest {
                 short.nodes.keys().filter(|&&node| answers(node)).count(),
                 short.nodes.len(),
             )
-        } else if let Some(node) = self
-            .electorate()
-            .unwrap_or(&new)
-            .deciding_node(|node| !answers(node) && !gone.contains(&node), answers)
-        {
+        } else if let Some(node) = self.deciding_node(self.electorate().unwrap_or(&new), gone) {
             format!(
                 "if {} went back to an old disk, it and the nodes that don't answer could confirm backups that the new \
                  ledger would lack",
@@ -87,6 +83,17 @@ impl Inquest {
              reach the nodes that answer, add --gone {}",
             Vec::from_iter(to_name).join(",")
         ))
+    }
+
+    /// A node whose seal alone would stop the old ledger. That lies on one disk, and is lost if the machine goes back to an image.
+    fn deciding_node<'a>(&self, old: &'a Electorate, gone: &BTreeSet<NodeId>) -> Option<&'a NodeSpec> {
+        let answers = |node: &NodeId| self.testimonies.contains_key(node);
+        let may_run =
+            BTreeSet::from_iter(old.nodes.keys().filter(|it| !answers(it) && !gone.contains(it)).copied());
+        let may_lead = old.nodes.values().any(|spec| spec.is_witness) || self.may_elect_leader(&may_run);
+        let decides =
+            |node| may_lead && answers(&node) && old.is_most(|it| it == node || may_run.contains(&it));
+        old.nodes.iter().find(|(node, _)| decides(**node)).map(|(_, spec)| spec)
     }
 
     /// Adds a node, called by its address, for each silent seed that no node knows and that isn't among the `gone`. Those may be the
@@ -146,7 +153,10 @@ async fn seal(env: &Env, said: &Testimony) -> Result<()> {
     let Some(membership) = said.membership.as_ref().filter(|it| !it.is_sealed) else { return Ok(()) };
     let (node, ledger) = (said.endpoint(), membership.ledger);
     let sealed = match env.call(&node, &Seal { ledger, sender_level: cairn_core::Level::NEWEST }).await {
-        Err(error) if error.is(ErrorKind::Newer) => env.call(&node, &SealOfLevel5(ledger)).await,
+        // A node of 0.5.0 that has no ledger calls itself unavailable for any request that it doesn't know.
+        Err(error) if error.is(ErrorKind::Newer) || membership.memory.is_none() => {
+            env.call(&node, &SealOfLevel5(ledger)).await
+        }
         sealed => sealed,
     };
     match sealed {

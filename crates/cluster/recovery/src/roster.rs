@@ -42,11 +42,21 @@ impl Roster {
             .map(|(id, spec, _)| Endpoint { address: spec.address.clone(), node: Some(*id) })
     }
 
+    /// `None` if the node's own copy of the ledger says as much.
+    pub fn beyond(self, ledger: &Ledger) -> Option<Self> {
+        let is_known = ledger.has_catalog() && self.says_as_much_as(ledger);
+        (self.ledger != LedgerId(0) && !is_known).then_some(self)
+    }
+
     fn says_as_much_as(&self, ledger: &Ledger) -> bool {
         self.ledger == ledger.id()
             && self.hosts.has_enrolments_of(ledger.hosts())
             && self.protections.as_ref().is_some_and(|noted| !noted.differ_from(&ledger.protections()))
     }
+}
+
+fn decode(bytes: &[u8]) -> Option<Roster> {
+    numbered::decode(&NOTE.decode::<Vec<u8>>(bytes).ok()?, NOTE.name).ok()
 }
 
 pub struct RosterNote {
@@ -57,16 +67,13 @@ pub struct RosterNote {
 impl RosterNote {
     pub async fn load(env: &Env, folder: Arc<dyn Disk>, disks: Arc<Disks>) -> Arc<Self> {
         let file = NoteFile::new(env, folder, disks, ("hosts", FILE));
-        let decode = |bytes: &[u8]| numbered::decode(&NOTE.decode::<Vec<u8>>(bytes).ok()?, NOTE.name).ok();
         let saved = file.load(decode, |note: &Roster| note.position).await;
         Arc::new(Self { file, saved: Mutex::new(saved.unwrap_or_default()) })
     }
 
-    /// `None` if the node's own copy of the ledger says as much.
-    pub(super) fn beyond(&self, ledger: &Ledger) -> Option<Roster> {
-        let saved = self.saved.lock();
-        let is_known = ledger.has_catalog() && saved.says_as_much_as(ledger);
-        (saved.ledger != LedgerId(0) && !is_known).then(|| saved.clone())
+    pub(super) async fn newest(&self) -> Roster {
+        let saved = self.saved.lock().clone();
+        self.file.or_newer(saved, decode, |note| note.position).await
     }
 
     /// Start it once the replica has caught up.

@@ -3,7 +3,9 @@
 use std::{collections::HashMap, time::Duration};
 
 use cairn_core::{HostId, OperatorRole, Result, Timestamp, escape};
-use cairn_ledger::{Actor, ClusterMap, Command, Event, Role, queries::ListHosts, team::GetAudit};
+use cairn_ledger::{
+    Actor, ClusterMap, Command, Event, MirrorSchedule, Policy, Role, queries::ListHosts, team::GetAudit,
+};
 use cairn_units as units;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -177,7 +179,10 @@ fn describe(event: &Event, map: &ClusterMap) -> (String, Vec<String>) {
         Command::AddOperator(spec) => ("operator add", vec![spec.name.clone(), spec.role.name().into()]),
         Command::RevokeOperator(name) => ("operator revoke", vec![name.clone()]),
         Command::SetLock(period) => ("policy set", vec![format!("--lock {}", units::period(*period))]),
-        Command::SetPolicy(policy) => ("policy set", vec![format!("{policy:?}")]),
+        Command::SetPolicy(policy) => ("policy set", options_of_policy(policy)),
+        Command::ScheduleMirror(schedule) => {
+            ("mirror schedule", schedule.as_ref().map_or(vec!["--off".into()], options_of_schedule))
+        }
         Command::SetCode(code) => ("code set", vec![code.to_string()]),
         Command::InviteNode(spec) => ("node invite", vec![spec.name.clone(), spec.address.to_string()]),
         Command::Drain(id) => ("node drain", node(id)),
@@ -194,4 +199,60 @@ fn describe(event: &Event, map: &ClusterMap) -> (String, Vec<String>) {
         other => ("change", vec![format!("{other:?}")]),
     };
     (action.into(), details)
+}
+
+/// The record has the whole policy, and not which part was changed.
+fn options_of_policy(policy: &Policy) -> Vec<String> {
+    let Policy {
+        keep_last,
+        keep_daily,
+        keep_weekly,
+        keep_monthly,
+        collect_every,
+        grace: _,
+        max_backups,
+        collect_at,
+    } = *policy;
+    let count = |count: u32| (count > 0).then(|| count.to_string());
+    options([
+        ("keep-last", count(keep_last)),
+        ("keep-daily", count(keep_daily)),
+        ("keep-weekly", count(keep_weekly)),
+        ("keep-monthly", count(keep_monthly)),
+        ("collect-every", collect_every.map(units::period)),
+        ("collect-at", collect_at.map(cairn_upkeep::hours::describe)),
+        ("grace", Some(units::period(policy.grace()))),
+        ("max-backups", count(max_backups)),
+    ])
+}
+
+fn options_of_schedule(
+    MirrorSchedule { url, every, delay, bytes_per_second }: &MirrorSchedule,
+) -> Vec<String> {
+    let options = options([
+        ("every", Some(units::period(*every))),
+        ("delay", delay.map(units::period)),
+        ("limit-upload", bytes_per_second.map(units::bytes)),
+    ]);
+    [vec![url.clone()], options].concat()
+}
+
+fn options(values: impl IntoIterator<Item = (&'static str, Option<String>)>) -> Vec<String> {
+    values.into_iter().filter_map(|(name, value)| Some(format!("--{name} {}", value?))).collect()
+}
+
+#[test]
+fn a_policy_and_a_schedule_are_described_by_their_options() {
+    let every = Duration::from_hours(6);
+    let policy = Policy { keep_last: 3, grace: Some(every), ..Policy::default() };
+    let schedule = MirrorSchedule { url: "s3://far".into(), every, delay: None, bytes_per_second: None };
+    for (command, expected) in [
+        (Command::SetPolicy(policy), "policy set --keep-last 3 --grace 6h"),
+        (Command::ScheduleMirror(Some(schedule)), "mirror schedule s3://far --every 6h"),
+        (Command::ScheduleMirror(None), "mirror schedule --off"),
+    ] {
+        let event = Event { position: Default::default(), time: Timestamp(0), command, snapshots: None };
+        let (action, details) = describe(&event, &ClusterMap::default());
+        assert_eq!(format!("{action} {}", details.join(" ")), expected);
+    }
 }

@@ -132,12 +132,18 @@ async fn by_rules(selection: &Selection, call: &Call, ledger: &LedgerClient) -> 
             Denied,
             "paths are encrypted, and this credential has no key to them; use --job with an id from `cairn job list`"
         );
+        let by_label =
+            match selection.job.as_ref().filter(|_| !credential.has_keys() && credential.reads_notes()) {
+                Some(job) => crate::jobs::series_listed_as(call, selection.host.clone(), job).await?,
+                None => Default::default(),
+            };
         verdicts.retain(|Verdict { snapshot, .. }| {
             if !credential.has_keys() {
-                return selection
-                    .job
-                    .as_ref()
-                    .is_some_and(|job| is_called(job, None, snapshot.record.source));
+                return by_label.contains(&(snapshot.host, snapshot.record.source))
+                    || selection
+                        .job
+                        .as_ref()
+                        .is_some_and(|job| is_called(job, None, snapshot.record.source));
             }
             let opened =
                 credential.keys_for(&snapshot.record).and_then(|keys| snapshot.record.open_all(&keys));

@@ -68,9 +68,6 @@ pub struct Scheduled {
 pub struct Filled {
     /// The fill has ended. Otherwise nothing is deleted until it has been run again.
     pub ok: bool,
-    /// False if an erasure that came after the last push couldn't be repeated in full.
-    #[serde(skip)]
-    pub has_erased: bool,
     /// The mirror's protections that the cluster lacks, in words.
     pub missed: BTreeSet<String>,
     pub over_quota: Vec<String>,
@@ -154,6 +151,33 @@ pub async fn schedule(
     Ok(Scheduled { schedule: schedule.map(Into::into) })
 }
 
+#[derive(Serialize)]
+pub struct Forgotten {
+    pub forgotten: String,
+}
+
+/// Stops telling a mirror that no longer exists of erasures and revocations.
+pub async fn forget(call: &Call, name: &str) -> Result<Forgotten> {
+    call.credential()?.admin()?;
+    let ledger = call.ledger_of_level(Level::SIXTH).await?;
+    let name = name.parse::<Address>().map_or_else(|_| name.into(), |address| address.to_string());
+    let known = Vec::from_iter(ledger.ask(push::ListMirrors).await?.into_iter().map(|mirror| mirror.name));
+    ensure!(!known.is_empty(), NotFound, "the cluster knows no mirror");
+    ensure!(
+        known.contains(&name),
+        NotFound,
+        "the cluster knows only these mirrors: {}",
+        escape(known.join(", "))
+    );
+    ensure!(
+        ledger.ask(GetMirroring).await?.0.schedule.is_none_or(|schedule| schedule.url != name),
+        Invalid,
+        "that mirror has a schedule; end it first with `cairn mirror schedule --off`"
+    );
+    ledger.submit(Command::KnowMirror { name: name.clone(), known: None }).await?;
+    Ok(Forgotten { forgotten: name })
+}
+
 /// Copies a mirror into a cluster that was made for that, and then checks all of it. `read_share` is as for a check,
 /// and like a check it blocks.
 pub async fn fill(call: &Call, address: &Address, read_share: f64) -> Result<Filled> {
@@ -218,23 +242,12 @@ async fn fill_and_check(
              with `cairn host set {host} --quota`, until collection has freed what it no longer needs"
         ));
     }
-    let mut has_erased = true;
     if report.ok || report.has_damage {
         cairn_mirror::note_checked(cluster).await?;
-        has_erased = crate::erase::repeat_noted(call, mirror).await?;
     }
     let ok = report.ok && missed.is_empty();
     if ok {
         cluster.ledger.submit(Command::EndRecovery).await?;
     }
-    Ok(Filled {
-        ok,
-        has_erased,
-        missed,
-        over_quota,
-        forgotten,
-        bytes_copied: bytes,
-        damaged_packs,
-        check: report,
-    })
+    Ok(Filled { ok, missed, over_quota, forgotten, bytes_copied: bytes, damaged_packs, check: report })
 }

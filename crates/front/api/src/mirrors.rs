@@ -123,11 +123,16 @@ pub(crate) async fn pass_on_revocation(call: &Call) -> bool {
     })
 }
 
-/// Leaves the note of an `erasure` in each mirror, or else one of who has been revoked.
-pub(crate) async fn tell(call: &Call, erasure: Option<Vec<u8>>) -> Result<Vec<Untold>> {
+/// This process's keys to S3, if it is the admin's.
+pub(crate) fn keys_to_lend(call: &Call) -> Option<cairn_mirror::Access> {
+    call.credential().ok()?.admin().ok()?;
+    RealBuckets.own_access().ok()?
+}
+
+/// Leaves a note in each mirror of who has been revoked.
+async fn tell(call: &Call) -> Result<Vec<Untold>> {
     let ledger = call.ledger()?;
-    let lent = call.credential()?.admin().ok().and_then(|_| RealBuckets.own_access().ok()?);
-    match tell_mirrors(&ledger, lent, erasure).await {
+    match tell_mirrors(&ledger, keys_to_lend(call)).await {
         Ok(untold) => Ok(untold),
         // The cluster may have no mirror.
         Err(cause) => {
@@ -147,7 +152,7 @@ async fn tell_of_revocation(call: &Call) -> Result<bool> {
              again once `cairn recover` has ended",
         );
     }
-    let untold = tell(call, None).await?;
+    let untold = tell(call).await?;
     for Untold { url, reason, .. } in &untold {
         call.warn(Topic::RevocationMayBeLost, format!("the mirror {} wasn't told ({}). A cluster that is filled from it would let the credential in, until \
              the admin runs `cairn mirror push`",

@@ -35,6 +35,8 @@ pub enum Purpose<'a> {
     /// No paths means all of it.
     Browse(&'a [SnapshotPath]),
     Restore(&'a [SnapshotPath]),
+    /// The folder of a guest.
+    Guest(&'a SnapshotPath),
     /// To compare it with a snapshot of this series.
     Compare(SourceId),
 }
@@ -67,6 +69,7 @@ impl Which {
         let mut wanted = Wanted { job: self.job.as_deref(), at: self.at, ..Wanted::default() };
         match purpose {
             Purpose::Browse(paths) | Purpose::Restore(paths) => wanted.paths = paths,
+            Purpose::Guest(folder) => (wanted.paths, wanted.is_guest) = (std::slice::from_ref(folder), true),
             Purpose::Compare(series) => wanted.series = self.job.is_none().then_some(series),
         }
         let Latest { chosen, is_older, others, rivals, fuller } = match mirror {
@@ -162,6 +165,7 @@ impl Which {
         };
         match purpose {
             Purpose::Browse(paths) | Purpose::Restore(paths) => warn_of_flaws(call, &pinned, paths),
+            Purpose::Guest(folder) => warn_of_flaws(call, &pinned, std::slice::from_ref(folder)),
             Purpose::Compare(_) => warn_of_flaws(call, &pinned, &[]),
         }
         Ok(pinned)

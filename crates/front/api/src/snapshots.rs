@@ -62,6 +62,9 @@ pub struct Listed {
     /// It lacks much of what an earlier one had.
     #[serde(skip)]
     pub has_lost_data: bool,
+    /// The credential has its key.
+    #[serde(skip)]
+    pub can_open: bool,
 }
 
 /// Oldest first.
@@ -92,6 +95,7 @@ pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
     for (forgotten, snapshot, wholeness) in all.into_iter().rev() {
         let keys = call.credential()?.keys_for(&snapshot.record);
         let opened = keys.ok().map(|keys| snapshot.record.open_all(&keys));
+        let can_open = opened.is_some();
         let is_unreadable = opened.as_ref().is_some_and(Result::is_err);
         let (details, private) = opened.and_then(Result::ok).unzip();
         let (Private { job, .. }, source) = (private.flatten().unwrap_or_default(), snapshot.record.source);
@@ -117,6 +121,7 @@ pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
                 damaged: is_unreadable || wholeness == Wholeness::Damaged,
                 imported: snapshot.record.is_import(),
                 forgotten,
+                can_open,
                 has_lost_data: snapshot.public().emptied_paths > 0,
             });
         }

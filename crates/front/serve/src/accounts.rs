@@ -12,9 +12,10 @@ use std::{
 use cairn_core::{Context, Result, ensure, error, escape_path};
 use cairn_credentials::credential::random_secret;
 use cairn_restore::read::SnapshotPath;
-use cairn_source::inspect::magic_number;
+use cairn_source::{inspect::magic_number, trust::FileSystem};
 use cairn_sys::fanotify::{Handle, VolumeId};
 use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::oneshot,
@@ -68,7 +69,8 @@ struct Seen {
     user_name: Option<String>,
     inode: u64,
     created: Option<SystemTime>,
-    /// For want of that, as on NFS: the kernel's handle, which no later folder with this inode has.
+    /// For want of that, as on NFS: the kernel's handle, which no later folder with this inode has. Clones share both, so Btrfs has
+    /// it too, and ZFS has its dataset's id.
     handle: Option<String>,
 }
 
@@ -92,7 +94,15 @@ impl Seen {
             Some(hex::encode(Handle::at(VolumeId::of(opened).ok()?, opened, name).ok()?.bytes))
         };
         let created = found.created().ok();
-        Ok(Self { user_name, inode: found.ino(), created, handle: created.is_none().then(handle).flatten() })
+        let pinned = rustix::fs::open(&path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
+            .map_err(std::io::Error::from)?;
+        let handle = match FileSystem::of(pinned.as_fd()) {
+            FileSystem::Zfs if created.is_some() => {
+                rustix::fs::fstatvfs(&pinned).ok().map(|it| it.f_fsid.to_string())
+            }
+            kind => (created.is_none() || kind == FileSystem::Local("btrfs")).then(handle).flatten(),
+        };
+        Ok(Self { user_name, inode: found.ino(), created, handle })
     }
 }
 

@@ -124,6 +124,11 @@ impl Caller {
         Ok(Self { server: server.clone(), grant, secret, account, _places: Arc::new(places) })
     }
 
+    /// See [`Account::tenure`].
+    pub fn tenure(&self) -> Option<&str> {
+        self.account.as_ref().map(|account| &*account.tenure)
+    }
+
     /// The server's credential, for those who may use all of it.
     pub fn fleet(&self) -> Result<&Call> {
         ensure!(

@@ -48,6 +48,8 @@ pub struct Settings {
 /// What all requests share.
 struct Shared {
     call: Call,
+    /// A hash of the credential, which outlasts a restart.
+    secret: String,
     settings: Settings,
     accounts: Accounts,
     tokens: Tokens,
@@ -80,7 +82,7 @@ impl Server {
     /// It needs no node, so that it can say what is wrong while the cluster is down.
     pub async fn open(call: Call, settings: Settings) -> Result<Self> {
         listening::check(settings.listen, settings.tls.is_some())?;
-        call.credential()?;
+        let secret = text::digest(&call.credential()?.render());
         let state = &settings.state_dir;
         let (accounts, tokens) = (Accounts::open(state)?, Tokens::open(state)?);
         let lock = File::create(state.join("lock"))?;
@@ -96,6 +98,7 @@ impl Server {
         let (tasks, listeners) = (Tasks::open(state, settings.undo)?, Listeners::open(&settings).await?);
         let shared = Arc::new(Shared {
             call,
+            secret,
             settings,
             accounts,
             tokens,

@@ -222,8 +222,9 @@ impl passes::Source for Reading<'_> {
         let is_import = self.request.job.is_import;
         let has_patches = base_cache_bytes != Some(0) && source.as_images().is_none();
         let parent_source = pinned.map(|parent| cached_as(parent.record.source, parent.record.is_import()));
+        let follows_erasure = pinned.is_some_and(|parent| parent.record.revision().is_some());
         // Counting the totals brings the parent's listings into the cache, even if nothing is taken from them.
-        let must_clean = reread || (parent.is_some() && days.is_cleaning_due());
+        let must_clean = reread || (parent.is_some() && (follows_erasure || days.is_cleaning_due()));
         let pass = move || -> Result<_> {
             let _reading = observer.counters().gauges.for_source.join();
             let cache = FileCache::of(&folder, source_id).ok();

@@ -44,8 +44,12 @@ pub enum Flaw {
     ChangedUnseen,
     /// The disk is saved whole, but it had changed where its bitmap marked nothing.
     BitmapMissedChange,
+    /// It is a guest whose agent failed to freeze its file systems.
+    NotFrozen(Error),
     /// It is a disk image, and is saved without this file that it needs.
     BackingFileLeftOut(PathBuf),
+    /// It is left out, and may have been on another of the backup's disks when the backup began.
+    CameAfterSnapshot,
     /// The snapshot of its volume couldn't be made, or broke while it was read.
     VolumeSnapshot(Error),
 }
@@ -77,10 +81,18 @@ impl fmt::Display for Flaw {
                 "part of it changed without its bitmap showing that, so its earlier snapshots may hold old bytes. This one \
                  was read whole, and is right; find out what wrote to the image",
             ),
+            Self::NotFrozen(cause) => write!(
+                f,
+                "it is saved as after a power cut, since it wasn't frozen: {cause}; mend its agent, or use --no-freeze"
+            ),
             Self::BackingFileLeftOut(file) => write!(
                 f,
                 "its backing file {file:?} isn't in the snapshot, and the image is useless without it; add that to the \
                  backup, or save the guest with `cairn vm backup`"
+            ),
+            Self::CameAfterSnapshot => f.write_str(
+                "it isn't saved: it came after its volume's snapshot was made, and may have been moved from a disk that \
+                 was read later; run the job again",
             ),
             Self::VolumeSnapshot(cause) => cause.fmt(f),
             Self::ChangedWhileRead => f.write_str("changed while it was read"),

@@ -28,10 +28,14 @@ pub struct Report {
 
 impl Report {
     pub fn is_clean(&self) -> bool {
-        self.index_error.is_none()
+        self.has_seen_all() && !self.has_damage()
+    }
+
+    /// Whether silent nodes have kept nothing from it.
+    pub(crate) fn has_seen_all(&self) -> bool {
+        self.index_error.as_ref().is_none_or(|error| !error.is(ErrorKind::Unavailable))
             && self.unchecked_packs == 0
             && self.unchecked_snapshots.is_empty()
-            && !self.has_damage()
     }
 
     /// Whether something is wrong that the return of silent nodes wouldn't mend.

@@ -3,18 +3,20 @@
 //! Packs and series each fall in one of [`PARTS`] parts, and a check covers a row of those. The nodes first inspect its
 //! packs, step by step. The snapshots follow, step by step, and by then it is known which packs they needn't examine.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use cairn_client::Cluster;
 use cairn_collect::{Inspect, Inspected, PARTS};
-use cairn_core::{Context, ErrorKind, LedgerId, Result, envelope::Envelope};
+use cairn_core::{Context, Epoch, ErrorKind, LedgerId, Result, Timestamp, envelope::Envelope};
 use cairn_env::Disk;
-use cairn_ledger::messages::GetStatus;
+use cairn_ledger::{messages::GetStatus, queries::GetLosses};
 use serde::{Deserialize, Serialize};
 
 use super::{ATTEMPTS, Options, Report, check_scope, scope::Scope};
 
-const PROGRESS: Envelope = Envelope { name: "progress of a check", magic: *b"CRCK", version: 1 };
+const PROGRESS: Envelope = Envelope { name: "progress of a check", magic: *b"CRCK", version: 2 };
+/// A check that was left for longer says too little of the store as it is, and starts over.
+const LONGEST_BREAK: Duration = Duration::from_secs(14 * 24 * 3600);
 
 pub struct Plan {
     /// How much of the store to cover, from 0 to 1. Each such share begins where the last one ended.
@@ -44,6 +46,8 @@ impl Plan {
 #[derive(Serialize, Deserialize)]
 struct Progress {
     ledger: LedgerId,
+    /// When it began. Any later loss may have hit what it has passed.
+    last_loss: Epoch,
     first_part: u32,
     /// The packs of the parts before the first of these are done, and the snapshots of those before the second.
     next_parts: [u32; 2],
@@ -52,9 +56,10 @@ struct Progress {
 }
 
 impl Progress {
-    fn new(ledger: LedgerId, first_part: u32) -> Self {
+    fn new(ledger: LedgerId, last_loss: Epoch, first_part: u32) -> Self {
         Self {
             ledger,
+            last_loss,
             first_part,
             next_parts: [first_part; 2],
             inspected: Inspected::default(),
@@ -68,16 +73,21 @@ pub async fn check_in_steps(cluster: &Cluster, options: Options<'_>, plan: Plan)
     let (ledger, name) = (cluster.ledger.map().await?.ledger, plan.file_name(&options));
     let save = |progress: &Progress| {
         plan.folder
-            .replace(&name, &PROGRESS.encode(progress))
+            .replace(&name, &PROGRESS.encode(&(cluster.env.wall_clock(), progress)))
             .context(|| "can't note how far the check has come")
     };
     let forget = || plan.folder.read(&name)?.map_or(Ok(()), |_| plan.folder.remove(&name));
     if plan.share >= 1.0 && !plan.resumes {
         forget()?;
     }
-    let saved = plan.folder.read(&name)?.and_then(|bytes| PROGRESS.decode::<Progress>(&bytes).ok());
-    let saved = saved.filter(|saved| saved.ledger == ledger);
-    let mut progress = saved.unwrap_or_else(|| Progress::new(ledger, 0));
+    let saved =
+        plan.folder.read(&name)?.and_then(|bytes| PROGRESS.decode::<(Timestamp, Progress)>(&bytes).ok());
+    let last_loss = cluster.ledger.ask(GetLosses { parent: None }).await?.last_loss;
+    let is_recent = |time| cluster.env.wall_clock().since(time) <= LONGEST_BREAK;
+    let mut progress = match saved.filter(|(_, saved)| saved.ledger == ledger) {
+        Some((time, saved)) if saved.last_loss == last_loss && is_recent(time) => saved,
+        outdated => Progress::new(ledger, last_loss, outdated.map_or(0, |(_, saved)| saved.first_part)),
+    };
     let end = PARTS.min(progress.first_part + (plan.share * f64::from(PARTS)).ceil() as u32);
     let packs = if options.is_admin { cluster.ledger.ask(GetStatus).await?.summary.packs } else { 0 };
     let parts_a_step = (u64::from(PARTS) * plan.packs_a_step / packs.max(1)).clamp(1, PARTS.into()) as u32;
@@ -85,12 +95,13 @@ pub async fn check_in_steps(cluster: &Cluster, options: Options<'_>, plan: Plan)
 
     let mut is_inspected = packs > plan.few_packs;
     while is_inspected && let Some(parts) = step_from(progress.next_parts[0]) {
-        match inspect(cluster, parts.clone()).await? {
-            Some(inspected) => progress.inspected.add(inspected),
-            None => is_inspected = false,
-        }
+        let Some(inspected) = inspect(cluster, parts.clone()).await? else {
+            is_inspected = false;
+            break;
+        };
+        progress.inspected.add(inspected);
         progress.next_parts[0] = parts.end;
-        if is_inspected && progress.inspected.suspects.is_empty() {
+        if progress.inspected.suspects.is_empty() {
             save(&progress)?;
         }
         cluster.env.step("check.inspected").await;
@@ -117,8 +128,8 @@ pub async fn check_in_steps(cluster: &Cluster, options: Options<'_>, plan: Plan)
         report.degraded_packs += progress.inspected.degraded_packs;
     }
     // Damage stays until somebody acts, and mustn't keep the rest of the store from its turn. Silence passes.
-    if plan.share < 1.0 && (report.is_clean() || report.has_damage()) {
-        save(&Progress::new(ledger, end % PARTS))?;
+    if plan.share < 1.0 && report.has_seen_all() {
+        save(&Progress::new(ledger, last_loss, end % PARTS))?;
     } else if plan.share >= 1.0 {
         forget()?;
     }

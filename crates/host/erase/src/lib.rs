@@ -6,8 +6,8 @@
 
 mod history;
 mod layers;
+mod mirrored;
 mod namesakes;
-mod notes;
 mod output;
 mod record;
 mod rewrite;
@@ -29,10 +29,7 @@ use cairn_ledger::{Lease, Role, queries::GetPosition, versions::ListOpenBackups}
 use cairn_restore::read::SnapshotPath;
 use tokio::time::sleep;
 
-pub use self::{
-    notes::repeat,
-    undo::{Pending, mend, pending},
-};
+pub use self::undo::{Pending, mend, pending};
 use self::{output::Output, rewrite::Rewriter, survey::Survey, versions::Version};
 
 /// A host that still saves the paths, and never rests, would otherwise keep an erasure going for ever.
@@ -48,8 +45,6 @@ pub struct Eraser {
     host: String,
     /// In order. None lies inside another.
     paths: Vec<SnapshotPath>,
-    /// The snapshots that may change, if not all.
-    only: Option<BTreeSet<SnapshotId>>,
 }
 
 #[derive(Default)]
@@ -118,7 +113,7 @@ impl Eraser {
             Invalid,
             "/ can't be erased; to erase all of a host's snapshots, use `cairn host remove`"
         );
-        Ok(Self { cluster, admin, host, paths: versions::outermost(paths), only: None })
+        Ok(Self { cluster, admin, host, paths: versions::outermost(paths) })
     }
 
     pub fn paths(&self) -> &[SnapshotPath] {
@@ -140,7 +135,7 @@ impl Eraser {
                     Ok(has_changed) => break has_changed,
                 }
             };
-            if dry_run || self.only.is_some() || waits > 0 && !has_changed {
+            if dry_run || waits > 0 && !has_changed {
                 break;
             }
             if waits == MOST_WAITS {
@@ -192,7 +187,7 @@ impl Eraser {
         let mut survey = Survey::take(&reader, &versions, &self.paths).await?;
         survey.erased.extend(&progress.erased);
         progress.erased.clone_from(&survey.erased);
-        if is_first && self.only.is_none() {
+        if is_first {
             self.check_each_is_known(&versions, &survey)?;
         }
         progress.report.pointers.extend(survey.pointers.iter().cloned());

@@ -59,8 +59,7 @@ pub async fn pending(cluster: &Cluster, admin: &Key, host: &str) -> Result<Vec<P
 /// A recovery can't tell whether a revision that it finds on a disk was ever committed. If it wasn't, its chunks may have been
 /// collected, and the record that it displaced is the only way to the snapshot's files.
 pub async fn mend(cluster: Cluster, admin: Key, host: String, dry_run: bool) -> Result<Report> {
-    let (eraser, mut progress) =
-        (Eraser { cluster, admin, host, paths: Vec::new(), only: None }, Progress::default());
+    let (eraser, mut progress) = (Eraser { cluster, admin, host, paths: Vec::new() }, Progress::default());
     let (versions, _) = versions::list(&eraser.cluster.ledger, &admin, &eraser.host).await?;
     let mut goals = BTreeMap::new();
     for damaged in versions.iter().filter(|it| !it.is_former() && it.kept.wholeness == Wholeness::Damaged) {

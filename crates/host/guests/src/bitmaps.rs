@@ -12,6 +12,7 @@ use crate::{
     image::Image,
     monitor::Monitor,
     open_files::Qemu,
+    origin::Origin,
     tools::random,
     witness::{self, Witness},
 };
@@ -55,9 +56,9 @@ pub struct Note {
     /// A digest of the image file's timestamps, if the guest was stopped.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stamp: Option<String>,
-    /// The mtime of the image's file, and the member of the host that had it, if the guest may move.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub written: Option<(std::time::Duration, String)>,
+    /// The notes of 0.5.0 have none.
+    #[serde(default)]
+    pub origin: Option<Origin>,
 }
 
 /// Who may write to a disk.
@@ -112,12 +113,14 @@ impl Disk {
         let loses_data_at_cut =
             node.image.format == "qcow2" || qemu.find(&node.image.path()).is_some_and(|path| path.is_file());
         let witness = if loses_data_at_cut { Witness::Empty } else { Witness::MarksEnd };
-        let written = order.member.clone().and_then(|member| {
-            let file = qemu.find(&node.image.path())?.metadata().ok().filter(|found| found.is_file())?;
-            Some((file.modified().ok()?.duration_since(std::time::UNIX_EPOCH).ok()?, member))
-        });
-        let new = Note { bitmap: prefix_of(order) + &random(), witness, chain, stamp: None, written };
+        let origin = Some(Origin::of(&node, order, qemu));
+        let new = Note { bitmap: prefix_of(order) + &random(), witness, chain, stamp: None, origin };
         Self { file_name, node, old, new, is_staged: false, has_other_writers: writers == Writers::Several }
+    }
+
+    /// Its entry among the guest's [`Origins`](crate::origin::Origins).
+    pub fn origin(&self) -> Option<(String, Origin)> {
+        Some((self.file_name.clone(), self.new.origin.clone()?))
     }
 
     pub fn granularity(&self) -> u64 {

@@ -5,7 +5,10 @@
 use std::{
     collections::BTreeMap,
     fs::File,
-    os::fd::{AsFd, BorrowedFd},
+    os::{
+        fd::{AsFd, BorrowedFd},
+        unix::fs::MetadataExt,
+    },
     path::Path,
     time::Duration,
 };
@@ -31,6 +34,10 @@ pub struct Direct(pub Line);
 impl Monitor for Direct {
     fn call_with(&self, command: &str, arguments: Value, file: Option<BorrowedFd>) -> Result<Value> {
         self.0.call_with(command, arguments, file)
+    }
+
+    fn user(&self) -> Option<u32> {
+        Some(std::fs::metadata(format!("/proc/{}", self.process().ok()?)).ok()?.uid())
     }
 }
 

@@ -139,22 +139,17 @@ impl Drive {
 
     /// It fails if the guest's writes pass QEMU's block layer by, since those are neither marked nor held back.
     pub fn writers(&self, monitor: &dyn Monitor, name: &str) -> Result<Writers> {
-        if self.node.ro {
-            return Ok(Writers::NotTheGuest);
-        }
+        let unless_shared = if self.node.ro { Writers::NotTheGuest } else { Writers::AllMark };
         if self.node.image.format == "qcow2" || self.device.is_empty() {
-            return Ok(Writers::AllMark);
+            return Ok(unless_shared);
         }
         let get = |property| monitor.call("qom-get", json!({"path": self.device, "property": property}));
         ensure!(
-            !matches!(get("type")?.as_str(), Some("scsi-block" | "scsi-generic")),
+            self.node.ro || !matches!(get("type")?.as_str(), Some("scsi-block" | "scsi-generic")),
             Invalid,
             "QEMU can't hold {name}, which is a SCSI device that it passes through; leave it out with --skip-disk"
         );
-        Ok(if get("share-rw").is_ok_and(|is_shared| is_shared == false) {
-            Writers::AllMark
-        } else {
-            Writers::Several
-        })
+        let is_shared = get("share-rw").map_or(!self.node.ro, |is_shared| is_shared != false);
+        Ok(if is_shared { Writers::Several } else { unless_shared })
     }
 }

@@ -47,8 +47,11 @@ impl Image {
         std::iter::once(path.clone()).chain(others.filter(|other| *other != path)).collect()
     }
 
+    /// A data file is made to be written without its image, which marks nothing. So there a bitmap must end with its QEMU.
     pub fn can_keep_bitmaps(&self) -> bool {
-        self.format == "qcow2" && self.format_specific["data"]["compat"] != "0.10"
+        let details = &self.format_specific["data"];
+        // QEMU gives this field for every data file, even one that the header doesn't name.
+        self.format == "qcow2" && details["compat"] != "0.10" && details["data-file-raw"].is_null()
     }
 
     /// What lies beneath it, if it is only a filter.

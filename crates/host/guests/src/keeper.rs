@@ -51,6 +51,9 @@ pub struct Order {
     pub member: Option<String>,
     /// What the parent snapshot has noted of each disk, by the name of its file.
     pub notes: BTreeMap<String, String>,
+    /// The same of each snapshot whose backup overlapped the parent's.
+    #[serde(default)]
+    pub notes_beside_parent: Vec<BTreeMap<String, String>>,
     pub skipped_disks: Vec<String>,
     pub freezes: bool,
     /// A dry run neither freezes the guest nor changes its bitmaps.
@@ -252,7 +255,9 @@ fn find_and_clear(guest: &Guest, scratch: &Scratch) -> Result<Found> {
             line => Found::Running(Box::new(Direct(line?))),
         },
         Address::Libvirt { uri } => match Domain::open(Virsh::new(uri), guest.identity()) {
-            Ok(domain) if domain.definition.is_running => Found::Running(Box::new(domain)),
+            Ok(domain) if domain.definition.is_running && !domain.has_let_go()? => {
+                Found::Running(Box::new(domain))
+            }
             Ok(domain) => Found::Stopped(domain.into()),
             Err(cause) if Virsh::new(uri).guests()?.iter().any(|it| it.uuid == guest.uuid) => {
                 return Err(cause);
@@ -262,6 +267,7 @@ fn find_and_clear(guest: &Guest, scratch: &Scratch) -> Result<Found> {
     };
     match &found {
         Found::Running(machine) => running::clear(&**machine, scratch)?,
+        Found::Stopped(domain) if domain.definition.is_running => running::clear(&**domain, scratch)?,
         Found::Stopped(domain) if agent::may_be_frozen(scratch) && domain.has_saved_memory()? => {}
         Found::Stopped(_) | Found::Gone(_) => agent::forget_freeze(scratch),
     }

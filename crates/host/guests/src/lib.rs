@@ -24,6 +24,7 @@ mod libvirt;
 mod migration;
 mod monitor;
 mod open_files;
+mod origin;
 mod relay;
 mod running;
 mod scratch;

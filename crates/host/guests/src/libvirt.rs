@@ -60,6 +60,18 @@ impl Domain {
         Ok(self.virsh.run(&["list", "--all", "--with-managed-save", "--uuid"])?.contains(&self.uuid))
     }
 
+    /// Whether QEMU has closed the images of a paused guest that is still this machine's. It does so once it has written the
+    /// memory to a file, just as after a migration, and opens them again only when the guest resumes.
+    pub fn has_let_go(&self) -> Result<bool> {
+        if query::<Value>(self, "query-status")?["status"] != "postmigrate" {
+            return Ok(false);
+        }
+        // libvirt ends the QEMU of a guest that it has moved. Until then it has a job, or gives one of these reasons.
+        let is_idle = self.job()?.is_some_and(|job| job.contains("None"));
+        let state = self.run("domstate", &["--reason"])?;
+        Ok(is_idle && !["migrating", "post-copy", "unknown"].iter().any(|reason| state.contains(reason)))
+    }
+
     /// The guest's private folder, which is the one place where AppArmor and SELinux let QEMU make a socket.
     fn private_folder(&self) -> Result<PathBuf> {
         let key = self.call("qom-get", json!({"path": "/objects/masterKey0", "property": "file"}))?;

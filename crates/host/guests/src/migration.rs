@@ -9,7 +9,7 @@ use cairn_core::{Context, Result, ensure};
 use serde_json::{Value, json};
 
 use crate::{
-    monitor::{Monitor, query},
+    monitor::{Monitor, node_names, query, wait_until},
     running::Machine,
     scratch::Scratch,
     tools,
@@ -17,6 +17,8 @@ use crate::{
 
 /// QEMU names this node when it refuses a migration.
 const BAR: &str = "cairn-backup-has-frozen-it";
+/// The two ends of the job that stands in for that node, and has its name.
+const ENDS: [&str; 2] = ["cairn-bar-source", "cairn-bar-target"];
 
 /// Fails unless this QEMU has the guest, and isn't handing it over. Only a hold or a [`bar`] keeps that so.
 pub fn ensure_settled(monitor: &dyn Monitor) -> Result<()> {
@@ -29,7 +31,7 @@ pub fn ensure_settled(monitor: &dyn Monitor) -> Result<()> {
             run["status"].as_str().unwrap_or_default()
         ),
         Io,
-        "the guest is migrating, or has migrated from this QEMU; back it up where it runs, once it runs"
+        "the guest is migrating, or has migrated from this QEMU; back it up where it runs. If its memory was only written to a file, resume it first"
     );
     Ok(())
 }
@@ -52,18 +54,39 @@ pub fn bar(machine: &dyn Machine, scratch: &Scratch) -> Result<()> {
         let (path, mut create) = (scratch.path().join(BAR), Command::new("qemu-img"));
         create.args(["create", "-q", "-f", "vpc"]).arg(&path).arg("0");
         tools::run(create)?;
-        machine.add_small_node(
-            File::open(path)?,
-            json!({"driver": "vpc", "node-name": BAR, "read-only": true}),
-        )?;
+        let node = json!({"driver": "vpc", "node-name": BAR, "read-only": true});
+        machine.add_small_node(File::open(path)?, node).or_else(|_| bar_by_job(machine))?;
         ensure_settled(machine)
     };
     raise().context(|| "can't keep it from migrating while it is frozen")
 }
 
-/// QEMU refuses this if there is none.
-pub fn lift_bar(monitor: &dyn Monitor) {
-    let _ = monitor.call("blockdev-del", json!({"node-name": BAR}));
+/// For a QEMU that opens no such image, as under `-only-migratable`. A migration can then begin. But like the hold, any job
+/// that may write fails it before the guest is handed over.
+fn bar_by_job(monitor: &dyn Monitor) -> Result<()> {
+    ensure_settled(monitor)?;
+    for name in ENDS {
+        monitor.call("blockdev-add", json!({"driver": "null-co", "node-name": name}))?;
+    }
+    // QEMU comes to the job only from a node above it.
+    monitor.call("blockdev-add", json!({"driver": "raw", "node-name": BAR, "file": ENDS[0]}))?;
+    monitor
+        .call("blockdev-backup", json!({"job-id": BAR, "device": ENDS[0], "target": ENDS[1], "sync": "none"}))
+        .map(drop)
+}
+
+/// Removes whatever there is of a [`bar`].
+pub fn lift_bar(monitor: &dyn Monitor) -> Result<()> {
+    wait_until("QEMU to let the guest migrate again", || {
+        let mut left = node_names(monitor)?;
+        left.retain(|name| name == BAR || ENDS.contains(&&**name));
+        if left.iter().any(|name| name != BAR) {
+            let _ = monitor.call("job-cancel", json!({"id": BAR}));
+        }
+        // QEMU refuses this until the job has ended.
+        left.retain(|name| monitor.call("blockdev-del", json!({"node-name": name})).is_err());
+        Ok(left.is_empty())
+    })
 }
 
 #[test]
@@ -79,4 +102,31 @@ fn only_a_qemu_that_has_its_guest_and_keeps_it_is_settled() {
     ] {
         assert!(!is_settled(migration, run_state), "{migration}, {run_state}");
     }
+}
+
+#[test]
+fn a_guest_that_must_stay_migratable_is_kept_from_leaving_too() -> Result<()> {
+    use std::os::fd::AsFd;
+
+    use crate::{Address, Guest, direct::Direct, monitor::Line};
+
+    let folder = tempfile::tempdir()?;
+    let scratch = Scratch::lock(folder.path(), &Guest::new("g".into(), Address::Libvirt { uri: None }))?;
+    let mut qemu = Command::new("qemu-system-x86_64");
+    qemu.args("-nodefaults -display none -m 32 -only-migratable -mon m,mode=control".split(' '));
+    qemu.args(["-chardev", "socket,id=m,fd=0,server=on,wait=on"]);
+    let started = cairn_sys::launcher::spawn(qemu, [Some(scratch.listen("m")?.as_fd()), None, None]);
+    let Ok(_qemu) = started.map(tools::Daemon) else {
+        eprintln!("skipped: it takes QEMU");
+        return Ok(());
+    };
+    let machine = Direct(Line::to_monitor(&scratch.socket("m"))?);
+    bar(&machine, &scratch)?;
+    machine.call("migrate", json!({"uri": "exec:cat >/dev/null"}))?;
+    for (command, status) in [("query-migrate", "failed"), ("query-status", "running")] {
+        wait_until(status, || Ok(query::<Value>(&machine, command)?["status"] == status))?;
+    }
+    lift_bar(&machine)?;
+    assert_eq!((node_names(&machine)?, query::<Value>(&machine, "query-jobs")?), (vec![], json!([])));
+    Ok(())
 }

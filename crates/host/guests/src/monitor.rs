@@ -1,10 +1,11 @@
 //! Commands in JSON, as QEMU's monitor and a guest's agent both take them.
 
 use std::{
+    fs,
     io::{self, BufRead, BufReader, Read, Write},
     os::{
-        fd::{AsFd, BorrowedFd},
-        unix::net::UnixStream,
+        fd::{AsFd, AsRawFd, BorrowedFd},
+        unix::{fs::fchown, net::UnixStream},
     },
     path::Path,
     time::{Duration, Instant},
@@ -31,17 +32,35 @@ pub trait Monitor: Sync {
     fn call(&self, command: &str, arguments: Value) -> Result<Value> {
         self.call_with(command, arguments, None)
     }
+
+    /// The user that QEMU runs as, unless that is unknown or libvirt decides what QEMU may open.
+    fn user(&self) -> Option<u32> {
+        None
+    }
 }
 
 /// Adds a node whose scratch `file` QEMU is handed, and so needn't be allowed to open.
+///
+/// But QEMU closes no such descriptor while its guest is paused. So it is then first asked to open the file by itself.
 pub fn add_node_on(monitor: &dyn Monitor, file: BorrowedFd, mut node: Value) -> Result<()> {
+    // Nothing in it is of use after a crash, so the guest's flushes needn't wait for it.
+    node["cache"] = json!({"no-flush": true});
+    let mut add = |path: &str| {
+        node["file"] = json!({"driver": "file", "filename": path, "locking": "off"});
+        monitor.call("blockdev-add", node.clone())
+    };
+    if let Some(user) = monitor.user()
+        && query::<Value>(monitor, "query-status")?["running"] == false
+        && let Ok(path) =
+            fchown(file, Some(user), None).and(fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())))
+        && add(&path.to_string_lossy()).is_ok()
+    {
+        return Ok(());
+    }
     // libvirt counts its own sets up from zero.
     let set = 1 << 30 | getrandom::u32().expect("the kernel gives random numbers") >> 2;
     monitor.call_with("add-fd", json!({"fdset-id": set}), Some(file))?;
-    node["file"] = json!({"driver": "file", "filename": format!("/dev/fdset/{set}"), "locking": "off"});
-    // Nothing in it is of use after a crash, so the guest's flushes needn't wait for it.
-    node["cache"] = json!({"no-flush": true});
-    let added = monitor.call("blockdev-add", node);
+    let added = add(&format!("/dev/fdset/{set}"));
     added.and(monitor.call("remove-fd", json!({"fdset-id": set}))).map(drop)
 }
 

@@ -20,7 +20,7 @@ use crate::{
     migration,
     monitor::{Monitor, query},
     open_files::Qemu,
-    relay,
+    origin, relay,
     scratch::Scratch,
     staging::Stage,
     stores::Unreadable,
@@ -79,9 +79,9 @@ pub struct Listed {
 /// Tries to thaw the guest, and releases its disks, if a backup has left it otherwise.
 pub fn clear(machine: &dyn Machine, scratch: &Scratch) -> Result<()> {
     let _ = agent::thaw(machine, scratch);
-    migration::lift_bar(machine);
+    let lifted = migration::lift_bar(machine);
     witness::clear(machine);
-    machine.release(scratch)
+    machine.release(scratch).and(lifted)
 }
 
 /// The caller must [`clear`] the guest before this, and after it.
@@ -96,6 +96,7 @@ pub fn keep(machine: &dyn Machine, order: &Order, scratch: &Scratch, backup: &mu
     };
     let disks = drives.into_iter().map(disk).collect::<Result<Vec<_>>>()?;
     ensure!(!disks.is_empty(), Invalid, "the guest has no disk");
+    origin::check_is_same_guest(order, &disks.iter().filter_map(Disk::origin).collect())?;
     let was_read = show(machine, &disks, order, scratch, backup);
     if was_read != Ok(true) {
         remove_bitmaps(machine, &disks, order, |disk| {
@@ -144,7 +145,7 @@ fn show(
     let Held { socket, views } = held.inspect_err(|_| _ = agent::thaw(machine, scratch))?;
     watching_room(machine, disks, &views, scratch, || {
         let thawed = agent::thaw(machine, scratch);
-        migration::lift_bar(machine);
+        migration::lift_bar(machine)?;
         // No migration can end while the hold stands, but one may have ended just before.
         migration::ensure_settled(machine)?;
         remove_bitmaps(machine, disks, order, |disk| disk.useless(order));

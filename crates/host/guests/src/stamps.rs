@@ -1,13 +1,16 @@
 //! Tells whether an image has been written to, where no bitmap would.
 
 use std::{
-    fs::{self, Metadata},
-    os::unix::fs::{FileTypeExt, MetadataExt},
+    fs::{self, File, Metadata},
+    os::{
+        fd::AsFd,
+        unix::fs::{FileTypeExt, MetadataExt},
+    },
     path::Path,
 };
 
 use cairn_core::{Context, Result};
-use cairn_source::device::counts_writes;
+use cairn_source::{device::counts_writes, trust::volume};
 
 use crate::tools::digest;
 
@@ -18,7 +21,9 @@ pub fn of_image(path: &Path) -> Result<String> {
         return of_device(&found);
     }
     let times = (found.mtime(), found.mtime_nsec(), found.ctime(), found.ctime_nsec());
-    Ok(digest(&(found.ino(), found.len(), times)))
+    // A crash can keep an overwrite and lose its times (rule 28).
+    let volume = volume::of(File::open(path).context(|| format!("can't open {path:?}"))?.as_fd());
+    Ok(digest(&(volume.map(|it| it.life), found.ino(), found.len(), times)))
 }
 
 /// The same for an image that a guest only reads. libvirt changes such a file's owner, and each hypervisor may have its own

@@ -1,4 +1,4 @@
-//! The backup of a guest that libvirt has shut off. A storage daemon of Cairn's own exports its disks.
+//! The backup of a guest that libvirt has shut off, or that [has let go of its disks](Domain::has_let_go). A storage daemon of Cairn's own exports its disks.
 //!
 //! The daemon locks no image, so the guest can start meanwhile. That fails the backup.
 
@@ -7,7 +7,6 @@ use std::{
     os::fd::AsFd,
     path::{Path, PathBuf},
     process::Command,
-    time::Duration,
 };
 
 use cairn_core::{Context, Result, ensure, error};
@@ -16,12 +15,13 @@ use serde_json::{Value, json};
 
 use crate::{
     Moment, Order,
-    bitmaps::{Disk, Node, Note, Writers},
+    bitmaps::{Disk, Node, Writers},
     definition::{DefinedDisk, Layer, Place},
     keeper::Backup,
     libvirt::Domain,
     monitor::{Line, Monitor, query},
     open_files::{self, Qemu},
+    origin,
     running::Machine,
     scratch::Scratch,
     stamps,
@@ -35,7 +35,8 @@ const FORMATS_WITH_BACKING: [&str; 4] = ["qcow", "qcow2", "qed", "vmdk"];
 
 fn start_daemon(scratch: &Scratch) -> Result<(Daemon, Line)> {
     let (mut command, errors) = (Command::new("qemu-storage-daemon"), tools::capture()?);
-    command.args(["--chardev", "socket,id=monitor,fd=0,server=on,wait=off", "--monitor", "monitor"]);
+    // Unless it waits, its main thread may accept the client while another is taking the monitor over, and then lose a command.
+    command.args(["--chardev", "socket,id=monitor,fd=0,server=on,wait=on", "--monitor", "monitor"]);
     command.args(["--nbd-server", "addr.type=fd,addr.str=1"]);
     let daemon = {
         let (monitor, server) = (scratch.listen(MONITOR)?, scratch.listen(SERVER)?);
@@ -65,7 +66,11 @@ fn describe(domain: &Domain, layers: &[Layer], is_chain_ended: bool) -> Result<V
         }
     };
     let is_file = fs::metadata(&path).context(|| format!("can't find {path:?}"))?.is_file();
-    let file = json!({"driver": if is_file { "file" } else { "host_device" }, "filename": path});
+    let file = match is_file {
+        true => json!({"driver": "file", "filename": path}),
+        // This machine's cache wouldn't show what another has written.
+        false => json!({"driver": "host_device", "filename": path, "cache": {"direct": true}}),
+    };
     let mut node = json!({"driver": layers[0].format, "file": file, "read-only": true, "force-share": true});
     if layers.len() > 1 {
         node["backing"] = describe(domain, &layers[1..], is_chain_ended)?;
@@ -110,22 +115,6 @@ fn change_bitmap(node: &Node, options: &[&str], name: &str) -> Result<()> {
     Ok(())
 }
 
-/// Refuses a copy that was left behind when the guest moved to another member. `written` is the latest mtime of its images.
-fn check_is_current(order: &Order, written: Option<(Duration, String)>) -> Result<()> {
-    let saved =
-        order.notes.values().filter_map(|note| serde_json::from_str::<Note>(note).ok()?.written).max();
-    let Some(((own, here), (latest, there))) = written.zip(saved) else { return Ok(()) };
-    // A copy that keeps the time may round it.
-    let is_same = own.as_millis() == latest.as_millis() || own == Duration::from_secs(latest.as_secs());
-    ensure!(
-        here == there || own > latest || is_same,
-        Invalid,
-        "its images here are older than those that the machine {there:?} has saved; if it has moved there, undefine it here. \
-         If this is the copy to keep, back it up once with --force"
-    );
-    Ok(())
-}
-
 /// Adds the disk's new bitmap, if that is needed and safe. Returns whether it has.
 fn add_bitmap(disk: &Disk, order: &Order) -> bool {
     let Disk { node, new, .. } = disk;
@@ -147,14 +136,14 @@ fn stamp_of(files: &[PathBuf]) -> Result<String> {
 
 pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Backup) -> Result<()> {
     let (daemon, line) = start_daemon(scratch)?;
-    let (mut exports, mut stamps, mut written) = (Vec::new(), Vec::new(), None);
+    let (mut exports, mut stamps, mut origins) = (Vec::new(), Vec::new(), origin::Origins::new());
     for defined in domain.definition.disks.iter().filter(|disk| !order.skipped_disks.contains(&disk.target)) {
         let look = || -> Result<Disk> {
             let (node, qemu) = (open(domain, &line, defined)?, Qemu::with_id(daemon.0.id().into()));
             Ok(Disk::new(&defined.target, node, Writers::AllMark, order, &qemu))
         };
         let mut disk = look()?;
-        written = written.max(disk.new.written.clone());
+        origins.extend(disk.origin());
         let files = disk.node.image.files();
         ensure!(
             files.len() == 1 || !defined.is_chain_ended,
@@ -166,24 +155,24 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
         let mut before = stamp_of(&files)?;
         // An image that is untouched since the parent isn't written to, and goes on with the parent's bitmap.
         if let Some(old) = disk.old.clone().filter(|old| old.stamp.as_ref() == Some(&before)) {
-            disk.new = old;
+            (disk.new.bitmap, disk.new.witness, disk.new.stamp) = (old.bitmap, old.witness, old.stamp);
             exports.push(disk.export(&line, &disk.node.node_name, Some(&[]))?);
         } else {
             // The daemon would go on looking for the list of bitmaps where it was.
             line.call("blockdev-del", json!({"node-name": disk.node.node_name}))?;
-            let added = add_bitmap(&disk, order).then_some(disk.new);
+            let added = (!domain.definition.is_running && add_bitmap(&disk, order)).then_some(disk.new);
             // The daemon must read the image's tables and bitmaps after the stamp is taken.
             before = stamp_of(&files)?;
             disk = look()?;
-            // A data file is made to be written without its image, which marks nothing.
-            disk.old.take_if(|_| files.len() > 1);
+            // A device's stamp counts no other machine's writes.
+            disk.has_other_writers = !files.iter().all(|path| path.is_file());
             // Where none was added the parent's bitmap goes on if it is empty. Otherwise one name would stand for two
             // states, and an image that went back to a copy from between them would seem unchanged.
             let empty = disk.trusted().filter(|name| disk.node.bytes_marked_in(name) == Some(0));
             if let Some(next) = added.or(empty.and(disk.old.clone())) {
                 (disk.new.bitmap, disk.new.witness) = (next.bitmap, next.witness);
             }
-            disk.new.stamp = files.iter().all(|path| path.is_file()).then(|| before.clone());
+            disk.new.stamp = (!disk.has_other_writers).then(|| before.clone());
             let changes = disk.trusted();
             exports.push(disk.export(
                 &line,
@@ -194,12 +183,14 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
         stamps.push((files, before));
     }
     ensure!(!exports.is_empty(), Invalid, "the guest has no disk");
-    check_is_current(order, written)?;
+    origin::check_is_same_guest(order, &origins)?;
+    origin::check_is_current(order, &origins)?;
     let others = domain.definition.other_stores.iter().cloned().chain(domain.definition.unreadable_nvram());
     let (files, unreadable) = (domain.files()?, order.without_skipped(others.collect()));
     let moment = Moment { socket: scratch.socket(SERVER), exports, files, unreadable, frozen: Ok(false) };
     if backup.read(&moment, |_, _| unreachable!("none of these disks is staged"))? {
-        ensure!(!domain.definition_now()?.is_running, Io, "the guest was started during its backup");
+        let is_at_rest = !domain.definition_now()?.is_running || domain.has_let_go()?;
+        ensure!(is_at_rest, Io, "the guest was started during its backup");
         for (files, before) in stamps {
             ensure!(stamp_of(&files)? == before, Io, "{:?} changed while it was read", files[0]);
         }
@@ -211,6 +202,11 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
 
 /// Returns how many there were.
 pub fn drop_bitmaps(domain: &Domain, scratch: &Scratch) -> Result<usize> {
+    ensure!(
+        !domain.definition.is_running,
+        Invalid,
+        "QEMU has closed the paused guest's images; resume it first"
+    );
     let ((_daemon, line), mut count) = (start_daemon(scratch)?, 0);
     for defined in &domain.definition.disks {
         let node = open(domain, &line, defined)?;

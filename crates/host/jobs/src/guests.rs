@@ -86,11 +86,6 @@ impl Disks for GuestsDisks {
         let keeper = Keeper::start(Order { notes: notes.clone(), ..self.order.clone() }, &self.cache_dir)?;
         let moment = self.keeper.lock().insert(keeper).moment()?;
         *self.was_frozen.lock() = moment.frozen == Ok(true);
-        if let Err(cause) = moment.frozen {
-            let name = &self.order.guest.name;
-            let message = format!("{name} is saved as after a power cut, since it wasn't frozen: {cause}");
-            self.listener.hear(Notice::Trouble(Error { message, ..cause }));
-        }
         futures::executor::block_on(self.env.step("guest.held"));
         let disk = |Export { file_name, name, bitmap, note, cluster_bytes, is_staged, may_change }| Disk {
             name: file_name,
@@ -105,6 +100,7 @@ impl Disks for GuestsDisks {
             disks: moment.exports.into_iter().map(disk).collect(),
             files: Vec::from_iter(moment.files),
             unreadable: moment.unreadable.into_iter().map(|store| (store.name, store.kind)).collect(),
+            failed_freeze: moment.frozen.err(),
         })
     }
 
@@ -148,15 +144,24 @@ impl Runner<'_> {
             }
         };
         let job = of(&guest);
-        let series = identity::first_series_id(&Run::new(self, &job))?.0;
+        let mut run = Run::new(self, &job);
+        let (series, member) = (identity::first_series_id(&run)?.0, identity::member(&run)?);
+        let notes_beside_parent = match member {
+            None => Vec::new(),
+            Some(_) => tokio::select! {
+                notes = identity::notes_beside_parent(&run) => notes?,
+                cause = &mut stop => return Err(cause),
+            },
+        };
         let order = Order {
             guest,
             scratch: std::path::absolute(
                 holding.scratch.clone().unwrap_or_else(|| cairn_guests::default_scratch(&cache_dir)),
             )?,
             series,
-            member: identity::member(&Run::new(self, &job))?,
+            member,
             notes: BTreeMap::new(),
+            notes_beside_parent,
             skipped_disks: holding.skipped_disks.clone(),
             freezes: holding.freezes,
             is_dry_run: job.options.dry_run,
@@ -164,7 +169,6 @@ impl Runner<'_> {
         let (listener, (keeper, was_frozen)) = (self.listener.clone(), Default::default());
         let disks =
             Arc::new(GuestsDisks { order, cache_dir, env: env.clone(), listener, keeper, was_frozen });
-        let mut run = Run::new(self, &job);
         let saved = run.save(Source::images(&run.paths()[0], disks.clone())?, stop).await;
         env.blocking(move || {
             // The keeper knows better than the reader why an export has failed.

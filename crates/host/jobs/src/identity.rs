@@ -1,6 +1,7 @@
 //! Which series a run belongs to, and what the cluster hears of the run outside its passes.
 
 use std::{
+    collections::BTreeMap,
     ffi::OsStr,
     os::unix::ffi::{OsStrExt, OsStringExt},
     path::Path,
@@ -19,7 +20,7 @@ use cairn_format::{
     keys::{HostKeys, Keyring},
     series::Doubt,
 };
-use cairn_ledger::LedgerClient;
+use cairn_ledger::{LedgerClient, fleet::GetSeries};
 use parking_lot::Mutex;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
@@ -219,6 +220,17 @@ pub fn member(run: &Run<'_>) -> Result<Option<String>> {
     let keys = run.runner.keys()?;
     let job = as_given(run, run.runner.connection.ledger()?.env(), &keys)?;
     Ok(job.follows_guest.then_some(job.machine))
+}
+
+/// The notes on the disks of each snapshot that the series' newest never saw, as their backups overlapped.
+pub async fn notes_beside_parent(run: &Run<'_>) -> Result<Vec<BTreeMap<String, String>>> {
+    let (keys, ledger) = (run.runner.keys()?, run.runner.connection.ledger()?);
+    let series = as_given(run, ledger.env(), &keys)?.find_series(&ledger, &keys).await?;
+    let mut recent = ledger.ask(GetSeries(series.source)).await?;
+    let last_seen = recent.pop().and_then(|newest| Some(newest.public().comparison?.with));
+    let unseen = recent.iter().filter(|it| Some(it.record.writer) > last_seen);
+    let disks = unseen.filter_map(|it| Some(it.record.open_all(&keys).ok()?.1?.disks));
+    Ok(disks.map(|disks| disks.into_iter().map(|disk| (disk.name, disk.note)).collect()).collect())
 }
 
 /// The job as far as it can be told without a look at the disk.

@@ -90,7 +90,17 @@ pub(crate) struct Claim {
 }
 
 fn read_last_runs(state_dir: &Path) -> BTreeMap<String, LastRun> {
-    serde_json::from_slice(&fs::read(state_dir.join(FILE_NAME)).unwrap_or_default()).unwrap_or_default()
+    let mut files = spare_file(state_dir).into_iter().chain([state_dir.join(FILE_NAME)]);
+    files.find_map(|path| serde_json::from_slice(&fs::read(path).ok()?).ok()).unwrap_or_default()
+}
+
+/// It lies in memory, and exists only while the state's own file can't be written.
+fn spare_file(state_dir: &Path) -> Option<PathBuf> {
+    let is_root = rustix::process::geteuid().is_root();
+    let folder = if is_root { "/run".into() } else { PathBuf::from(std::env::var_os("XDG_RUNTIME_DIR")?) };
+    let state =
+        std::path::absolute(state_dir).ok()?.to_string_lossy().replace('%', "%25").replace('/', "%2F");
+    Some(folder.join(format!("cairn-{state}-{FILE_NAME}")))
 }
 
 impl Timetable {
@@ -178,12 +188,18 @@ impl Timetable {
         // If the folder can't be made, the write says why.
         let _ = DirBuilder::new().recursive(true).mode(0o700).create(&self.state_dir);
         let path = self.state_dir.join(FILE_NAME);
-        if let Err(cause) = settings_file::write_private(&path, &text) {
-            // A full disk has no room for a new file, and a run that isn't noted would be repeated at every tick.
-            let old = fs::File::options().write(true).open(&path);
-            let _ =
-                old.and_then(|old| old.write_all_at(text.as_bytes(), 0).and(old.set_len(text.len() as u64)));
+        // A full disk has no room for a new file, and a run that isn't noted would be repeated at every tick.
+        let written = settings_file::write_private(&path, &text).or_else(|cause| {
             listener.hear(Notice::Trouble(cause));
+            let old = fs::File::options().write(true).open(&path)?;
+            old.write_all_at(text.as_bytes(), 0)?;
+            old.set_len(text.len() as u64)
+        });
+        // Btrfs and ZFS need room even to overwrite one.
+        match (spare_file(&self.state_dir), written) {
+            (Some(spare), Ok(())) => _ = fs::remove_file(spare),
+            (Some(spare), Err(_)) => _ = settings_file::write_private(&spare, &text),
+            (None, _) => {}
         }
     }
 }

@@ -1,15 +1,24 @@
 //! Root may read and write anything, so it must not go wherever another user points it.
 
 use std::{
-    ffi::OsString,
-    fs::{self, Metadata},
-    io::{self, ErrorKind},
-    os::unix::fs::MetadataExt,
+    ffi::{OsStr, OsString},
+    fs::{self, File, Metadata},
+    io,
+    os::{
+        fd::{AsFd, BorrowedFd},
+        unix::{ffi::OsStrExt, fs::MetadataExt},
+    },
     path::{Path, PathBuf},
     sync::LazyLock,
 };
 
-use rustix::{fs::Mode, io::Errno, process::geteuid};
+use rustix::{
+    fs::{CWD, Mode, OFlags, PROC_SUPER_MAGIC},
+    io::Errno,
+    process::geteuid,
+};
+
+use crate::inspect::{self, Status};
 
 /// The kernel's limit too.
 const MOST_LINKS: usize = 40;
@@ -21,6 +30,15 @@ pub fn check_links(path: &Path) -> io::Result<()> {
     resolve(path, |_, _| Ok(())).map(drop)
 }
 
+/// The same for a path that has been opened. It also fails unless the way that it has checked ends at that very file, since a
+/// symlink may have been there only for the moment of the opening.
+pub fn check_opened(path: &Path, opened: &Status) -> io::Result<()> {
+    let last = resolve(path, |_, _| Ok(()))?;
+    let is_it =
+        !geteuid().is_root() || last.is_some_and(|found| (found.dev(), found.ino()) == opened.identity());
+    is_it.then_some(()).ok_or_else(|| io::Error::other("it was replaced while its symlink was followed"))
+}
+
 /// Fails if another user can put anything in the folder `path`, or can put another in its place. It needn't exist.
 pub fn check_folder(path: &Path) -> io::Result<()> {
     let refusal = |folder: &Path| io::Error::other(format!("another user can write to {folder:?}"));
@@ -29,40 +47,57 @@ pub fn check_folder(path: &Path) -> io::Result<()> {
 }
 
 /// Calls `pass` for each folder on the way. `None` if `path` leads nowhere, or if the caller isn't root, and so has no
-/// rights to lend.
+/// rights to lend. Each step starts from the open folder before it, so no rename can change the way behind it.
 fn resolve(path: &Path, pass: impl Fn(&Path, &Metadata) -> io::Result<()>) -> io::Result<Option<Metadata>> {
     if !geteuid().is_root() {
         return Ok(None);
     }
     let backwards = |path: &Path| Vec::from_iter(path.iter().rev().map(OsString::from));
     let (mut ahead, mut reached, mut links) = (backwards(&std::path::absolute(path)?), PathBuf::new(), 0);
+    let open = |folder: BorrowedFd, name: &OsStr, flags| {
+        inspect::open(folder, name.as_bytes(), flags | OFlags::PATH).map(File::from)
+    };
+    let mut here = open(CWD, "/".as_ref(), OFlags::empty())?;
     while let Some(name) = ahead.pop() {
+        // Only asking for a folder wakes an automounter.
+        let kind = if ahead.is_empty() { OFlags::empty() } else { OFlags::DIRECTORY };
+        let step = match open(here.as_fd(), &name, OFlags::NOFOLLOW | kind) {
+            Err(Errno::NOTDIR) => open(here.as_fd(), &name, OFlags::NOFOLLOW),
+            step => step,
+        };
+        let mut next = match step {
+            Err(Errno::NOENT | Errno::NOTDIR) => return Ok(None),
+            step => step?,
+        };
+        let mut found = next.metadata()?;
+        if found.is_symlink() {
+            if !is_roots(&found) || !is_guarded(&here.metadata()?) {
+                return Err(io::Error::other(format!(
+                    "{:?} is a symlink that another user can have put there; name the path that it leads to",
+                    reached.join(name)
+                )));
+            } else if links == MOST_LINKS {
+                return Err(Errno::LOOP.into());
+            }
+            links += 1;
+            if inspect::magic_number(here.as_fd()) != Some(PROC_SUPER_MAGIC as u32) {
+                ahead
+                    .extend(backwards(OsStr::from_bytes(&inspect::link_target(next.as_fd(), b"")?).as_ref()));
+                continue;
+            }
+            // These may lead to what has no path, such as a pipe.
+            next = open(here.as_fd(), &name, OFlags::empty())?;
+            found = next.metadata()?;
+        }
         if name == ".." {
             reached.pop();
-            continue;
-        }
-        let next = reached.join(name);
-        let found = match next.symlink_metadata() {
-            Err(cause) if matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
-                return Ok(None);
-            }
-            found => found?,
-        };
-        if !found.is_symlink() {
-            found.is_dir().then(|| pass(&next, &found)).transpose()?;
-            reached = next;
-        } else if !is_roots(&found) || !is_guarded(&reached.metadata()?) {
-            return Err(io::Error::other(format!(
-                "{next:?} is a symlink that another user can have put there; name the path that it leads to"
-            )));
-        } else if links == MOST_LINKS {
-            return Err(Errno::LOOP.into());
         } else {
-            ahead.extend(backwards(&fs::read_link(next)?));
-            links += 1;
+            reached.push(name);
         }
+        found.is_dir().then(|| pass(&reached, &found)).transpose()?;
+        here = next;
     }
-    reached.metadata().map(Some)
+    here.metadata().map(Some)
 }
 
 fn is_roots(found: &Metadata) -> bool {

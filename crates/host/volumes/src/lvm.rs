@@ -67,11 +67,16 @@ struct Listed {
     origin: String,
     origin_uuid: String,
     lv_attr: String,
+    pool_lv: String,
+    thin_id: String,
+    /// Of a thin volume, the one that it was made in.
+    transaction_id: String,
 }
 
 impl Listed {
     const FIELDS: &str = "--options=vg_name,vg_uuid,lv_name,lv_uuid,lv_layout,lv_permissions,lv_device_open,\
-                          lv_suspended,lv_inactive_table,lv_dm_path,origin,origin_uuid,lv_attr";
+                          lv_suspended,lv_inactive_table,lv_dm_path,origin,origin_uuid,lv_attr,\
+                          pool_lv,thin_id,transaction_id";
 
     /// `selection` is in the language of lvmreport(7).
     fn select(selection: &str) -> Result<Vec<Self>> {
@@ -229,7 +234,11 @@ impl Volume {
             }
         }
         tools::unmount_elsewhere(folder);
-        change(&["lvremove", "--yes", &snapshot.full_name()])?;
+        let remove = || change(&["lvremove", "--yes", &snapshot.full_name()]);
+        remove().or_else(|cause| match finish_creation(&snapshot).context(|| cause.message.clone())? {
+            true => remove(),
+            false => Err(cause),
+        })?;
         unrefreshed.iter().try_for_each(refresh)
     }
 
@@ -276,6 +285,19 @@ impl Volume {
 /// A snapshot's name is random, so it is found also if its group has been renamed.
 fn find(name: &str) -> Result<Option<Listed>> {
     Ok(Listed::select(&format!("lv_name='{name}'"))?.pop())
+}
+
+/// LVM tells a pool to make a thin snapshot, and then to end that transaction. If it is killed between the two, each later
+/// change of the pool repeats the first message, which the kernel refuses. Returns whether that was so, and is mended.
+fn finish_creation(snapshot: &Listed) -> Result<bool> {
+    let (Ok(id), Ok(transaction)) = (snapshot.thin_id.parse(), snapshot.transaction_id.parse::<u64>()) else {
+        return Ok(false);
+    };
+    let pool =
+        Listed::select(&format!("vg_uuid='{}' && lv_name='{}'", snapshot.vg_uuid, snapshot.pool_lv))?.pop();
+    let pool = pool.filter(|pool| pool.transaction_id.parse() == Ok(transaction + 1));
+    let device = pool.and_then(|pool| fs::metadata(format!("{}-tpool", pool.lv_dm_path)).ok());
+    device.map_or(Ok(false), |found| mapper::end_transaction(Device::of(found.rdev()), id, transaction))
 }
 
 /// A killed `lvremove` may leave the layer that stores a thick snapshot's changes suspended. LVM no longer counts it as

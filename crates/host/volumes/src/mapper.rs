@@ -157,6 +157,36 @@ pub fn give_up(snapshot: Device) -> Result<()> {
     Thin::parse(snapshot, &snapshot.dmsetup("table", &[])?).map_or(Ok(()), |thin| thin.give_up())
 }
 
+/// Ends the `transaction` in which the pool has made its device `id`, if that is still open. Returns whether it was.
+///
+/// A pool that had a device of that number before is left alone, since it is another volume's.
+pub fn end_transaction(pool: Device, id: u64, transaction: u64) -> Result<bool> {
+    let fourth = |line: String| line.split_whitespace().nth(3).unwrap_or_default().to_owned();
+    if fourth(pool.status()?) != transaction.to_string() {
+        return Ok(false);
+    }
+    let metadata = Device::parse(&fourth(pool.dmsetup("table", &[])?))
+        .and_then(|Device { major, minor }| cairn_source::device::name(rustix::fs::makedev(major, minor)))
+        .ok_or_else(|| error!(Io, "can't find the metadata of the thin pool {pool}"))?;
+    let tell = |message: &str| pool.dmsetup("message", &["0", message]);
+    tell("reserve_metadata_snap")?;
+    let listed = run(&[
+        "thin_ls",
+        "--metadata-snap",
+        "--no-headers",
+        "--format",
+        "DEV,TRANSACTION",
+        &format!("/dev/{metadata}"),
+    ]);
+    tell("release_metadata_snap")?;
+    let is_ours =
+        listed?.lines().any(|line| line.split_whitespace().map(str::parse).eq([Ok(id), Ok(transaction)]));
+    if is_ours {
+        tell(&format!("set_transaction_id {transaction} {}", transaction + 1))?;
+    }
+    Ok(is_ours)
+}
+
 struct Thin {
     device: Device,
     sectors: u64,

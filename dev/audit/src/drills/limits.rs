@@ -35,8 +35,11 @@ pub fn minority(cairn: &Path, dir: &Path) -> Result<()> {
     scene.cluster.nodes[3..].iter_mut().try_for_each(Node::start)?;
     // This ends when the ledger's silence has been waited out, and by then every node has started.
     scene.cluster.await_health(Duration::ZERO)?;
-    // Its check fails, since the old snapshots need the absent nodes.
-    scene.cluster.start(&["recover", "--yes"])?.finish::<IgnoredAny>()?;
+    // A bare majority must name a node as gone. Its check fails, since the old snapshots need the absent nodes.
+    scene
+        .cluster
+        .start(&["recover", "--yes", "--gone", &scene.cluster.nodes[0].name])?
+        .finish::<IgnoredAny>()?;
     scene.night()?;
 
     scene.cluster.nodes[..3].iter_mut().try_for_each(Node::start)?;

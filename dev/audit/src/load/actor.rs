@@ -280,8 +280,13 @@ esac"#;
             format!("name = 'web1'\nkeys.host = {{ fleet = '{0}', own = '{0}' }}", "0".repeat(64)),
         )
         .unwrap();
-        let places =
-            Places { cairn: at("cairn"), records: at("records"), work: at("work"), caches: at("caches") };
+        let places = Places {
+            cairn: at("cairn"),
+            records: at("records"),
+            work: at("work"),
+            caches: at("caches"),
+            default_settle_time: false,
+        };
         let actor = Actor::new(&places, &at("host"), None).unwrap();
         let back_up = || {
             while !at("asked").exists() {

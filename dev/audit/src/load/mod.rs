@@ -46,14 +46,20 @@ pub struct Places {
     /// Where the hosts keep their caches, which may lose power
     #[arg(long)]
     pub caches: PathBuf,
+    /// Leaves the hosts' settle time at its five minutes, in place of a second
+    #[arg(long)]
+    pub default_settle_time: bool,
 }
 
 impl Places {
     pub fn command(&self, credential: &Path, cache: &Path) -> Command {
         let mut command = Command::new(&self.cairn);
         command.arg("--json").arg("--config").arg(credential).arg("--cache-dir").arg(cache);
-        // By default no file of so short a run would be old enough to be skipped, or for a backup to carry on in it.
-        command.env("CAIRN_SETTLE_SECONDS", "1");
+        // By default no file of a short run would be old enough to be skipped, or for a backup to carry on in it.
+        match self.default_settle_time {
+            true => command.env_remove("CAIRN_SETTLE_SECONDS"),
+            false => command.env("CAIRN_SETTLE_SECONDS", "1"),
+        };
         command
     }
 

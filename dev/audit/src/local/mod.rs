@@ -75,6 +75,9 @@ pub struct Options {
     /// Has the nodes split the index, and leave the catalog to the voters, as they do in a large store
     #[arg(long)]
     act_large: bool,
+    /// Leaves the hosts' settle time at its five minutes, in place of a second
+    #[arg(long)]
+    default_settle_time: bool,
     /// Begins with this binary of the release before, and upgrades under load before the --duration starts
     #[arg(long)]
     earlier: Option<PathBuf>,
@@ -109,6 +112,7 @@ fn play(options: &Options) -> Result<bool> {
         records: dir.join("records"),
         work: dir.join("work"),
         caches: dir.join("caches"),
+        default_settle_time: options.default_settle_time,
     };
     // These hosts are the last to be upgraded. The others have the binary under test from the start.
     let late = Places { cairn: dir.join("cairn"), ..places.clone() };

@@ -66,6 +66,13 @@ impl Process {
         signal(self.pid, which);
     }
 
+    /// What it has written to standard error so far.
+    pub fn stderr(&self) -> Result<String> {
+        let mut bytes = vec![0; self.output[1].metadata()?.len() as usize];
+        std::os::unix::fs::FileExt::read_exact_at(&self.output[1], &mut bytes, 0)?;
+        Ok(String::from_utf8_lossy(&bytes).into_owned())
+    }
+
     pub fn wait(mut self) -> Result<Finished> {
         let ended = self.child.take().expect("only this takes the child").wait4()?;
         let elapsed = self.began.elapsed();

@@ -32,8 +32,9 @@ impl Qemu {
             "-m",
             "32",
         ]);
-        for socket in [format!("{name}.qmp"), format!("{name}.test")] {
-            command.arg("-qmp").arg(format!("unix:{socket},server=on,wait=off"));
+        // A monitor that doesn't wait can lose the first command of a client that comes as it starts.
+        for (ending, waits) in [("qmp", "off"), ("test", "on")] {
+            command.arg("-qmp").arg(format!("unix:{name}.{ending},server=on,wait={waits}"));
         }
         for file in images {
             let (id, format) = file.rsplit_once('.').context("an image's name ends with its format")?;

@@ -52,7 +52,7 @@ impl Judge {
 
     pub fn see(&self, ledger: &Ledger) {
         let mut known = self.known.lock();
-        if ledger.position() > known.ledger.position() {
+        if ledger.has_catalog() && ledger.position() > known.ledger.position() {
             let since = |node| known.down_since.get(&node).copied().unwrap_or_else(Instant::now);
             let down = ledger.map().nodes.iter().filter(|node| !node.up);
             known.down_since = down.map(|node| (node.id, since(node.id))).collect();

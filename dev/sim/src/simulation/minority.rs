@@ -54,7 +54,14 @@ pub async fn cut_off(run: &Run) {
     let must_hold_all = is_replaced && !most.iter().any(has_catalog);
     if is_replaced {
         recovery::note_packs_out_of_reach(run, few.iter().copied().collect()).await;
-        let outcome = cluster.recover_with(Wish { anew: true, gone: Vec::new() }).await;
+        let mut outcome = cluster.recover_with(Wish { anew: true, gone: Vec::new() }).await;
+        // One old disk would then give the few a majority. Without one, they stay powerless even if the admin's word is false.
+        if most.len() == few.len() + 1
+            && few.len() > voters / 2
+            && outcome.as_ref().is_err_and(|refusal| refusal.code == ErrorCode::TooFewNodes)
+        {
+            outcome = cluster.recover_with(Wish { anew: true, gone: names(&few[..1]) }).await;
+        }
         assert!(!matches!(&outcome, Err(error) if error.code == ErrorCode::TooFewNodes), "{outcome:?}");
         run.note("recovery: beside a minority that runs");
     }

@@ -20,6 +20,7 @@ mod rising;
 mod sites;
 mod unequal;
 mod watch;
+mod wear;
 mod workload;
 mod wrong_parity;
 
@@ -94,6 +95,8 @@ struct Scenario {
     /// Whether hosts also have thousands of tiny files and a huge one, which take other paths through the
     /// index and the store.
     has_crowds: bool,
+    /// Whether the store begins with packs that are worth rewriting.
+    is_worn: bool,
     /// Whether hosts put snapshots with old dates between their backups, into the same series.
     has_imports: bool,
     /// Whether the level rises during the storm.
@@ -164,6 +167,7 @@ impl Scenario {
             has_disaster,
             has_crowds: dice.chance(0.06),
             range_bits: (seed % 5 == 2 || seed % 5 == 4).then_some(3 + (seed / 5 % 5) as u8),
+            is_worn: collects && seed % 17 == 5,
             has_imports: seed % 4 == 1,
             begins_at_level_4,
             // Level 4 can store neither.
@@ -186,6 +190,7 @@ impl Scenario {
             ("seeds with a lock", matches!(self.guard, Some(Guard::Lock(_)))),
             ("seeds with sites", self.sites.is_some()),
             ("seeds with journals", self.disks > 0),
+            ("seeds with worn packs", self.is_worn),
         ];
         features.into_iter().filter_map(|(feature, is_drawn)| is_drawn.then_some(feature))
     }
@@ -335,6 +340,7 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
             cluster.admin.ledger.submit(allow).await.expect("the cluster is healthy");
         }
         let vault = OptionFuture::from(scenario.guard.map(|guard| Vault::fill(&cluster, guard))).await;
+        let scattered = OptionFuture::from(scenario.is_worn.then(|| wear::scatter(&hosts))).await;
         if let Some(keep_last) = scenario.keep_last {
             let (collect_every, grace) = (Some(Duration::from_secs(7)), Some(Duration::ZERO));
             let policy = Policy { keep_last, collect_every, grace, ..Policy::default() };
@@ -355,7 +361,7 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
             storm_ends: Instant::now() + scenario.storm_time,
             notes: Arc::new(Notes {
                 clients: Mutex::default(),
-                backups: Mutex::default(),
+                backups: Mutex::new(Vec::from_iter(scattered)),
                 destroyed: Mutex::default(),
                 is_ruined: false.into(),
                 has_wrong_clock: false.into(),

@@ -9,7 +9,7 @@ use cairn_world::Process;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Run, going_back::keep_going_back, guarding::keep_forgetting};
+use super::{Run, going_back::keep_going_back, guarding::keep_forgetting, wear};
 use crate::{Backup, Tree, cluster::PATIENCE};
 
 /// Few enough that hosts keep meeting each other's files, and files that were just collected.
@@ -87,6 +87,9 @@ impl Run {
         let outcome = self.expose(self.hosts[host].start_backup(backup)).await;
         if let Some(Ok(snapshot)) = outcome {
             self.backups.lock()[index].snapshot = Some(snapshot);
+            if tree.0.iter().flatten().any(|&file| Tree::is_stacked(file)) {
+                self.count("backups with stacked patches");
+            }
             self.judge_backup(began, host, &tree, snapshot).await;
         }
         outcome
@@ -147,6 +150,9 @@ pub async fn keep_backing_up(run: &Run, host: usize, goes_on: impl Fn() -> bool)
         let version = run.backups.lock().len() as u8;
         if !version.is_multiple_of(3) {
             tree.0.iter_mut().take(1).flatten().for_each(|file| *file = Tree::patched(*file, version));
+        }
+        if run.scenario.is_worn && host == wear::HOST {
+            tree.0.push(wear::files().collect());
         }
         if run.scenario.has_crowds && dice.chance(0.3) {
             let first = Tree::FIRST_TINY_FILE + dice.below(3 * CROWD_FILES) as u64;

@@ -359,3 +359,18 @@ fn under_a_lock_a_restore_goes_on_whichever_two_nodes_are_down() {
         assert!(world.net().calls().contains_key("index.search"), "an index server always answered");
     });
 }
+
+#[test]
+#[should_panic = "open bug rejected-pack-keeps-locked-cluster-unhealthy"]
+fn a_rejected_pack_that_no_snapshot_needs_leaves_a_locked_cluster_healthy() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        let pack = plant(cluster, &host, &[sealed(&host, 8)]).await?;
+        submit(cluster, Command::SetLock(LOCK * 100)).await;
+        submit(cluster, Command::Reject(vec![pack])).await;
+        sleep(Duration::from_secs(20)).await;
+        purge(cluster).await;
+        sleep(Duration::from_secs(20)).await;
+        assert!(cluster.is_healthy().await, "open bug rejected-pack-keeps-locked-cluster-unhealthy");
+        Ok(())
+    });
+}

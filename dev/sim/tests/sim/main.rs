@@ -27,6 +27,7 @@ mod recovery;
 mod regressions;
 mod reuse;
 mod salvage;
+mod seats;
 mod sites;
 mod slow;
 mod successors;
@@ -45,6 +46,14 @@ fn the_first_seeds_keep_every_promise() {
 #[test]
 fn some_storms_see_the_level_rise() {
     assert!([3, 10, 17].into_iter().any(|seed| simulate(seed).1.contains_key("the level was raised")));
+}
+
+#[test]
+fn some_storms_see_packs_rewritten_and_patches_stacked() {
+    let worn = (0..).filter(|&seed| features_of(seed).contains(&"seeds with worn packs"));
+    let events = ["collect.worn_chosen", "backups with stacked patches"];
+    let mut tallies = worn.take(8).map(|seed| simulate(seed).1);
+    assert!(tallies.any(|tally| events.iter().all(|event| tally.contains_key(event))));
 }
 
 #[test]

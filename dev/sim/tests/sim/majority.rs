@@ -169,7 +169,7 @@ fn a_seal_outlasts_a_restart_and_a_stopped_recovery_goes_on_without_anew() {
         let nodes = voters_first(&cluster).await;
         stop(&cluster, &nodes[..4]);
         let mut step = world.stop_at("recovery.sealed");
-        let (_, recovery) = cluster.start_recovery_with(wish(false, &[]));
+        let (_, recovery) = cluster.start_recovery_with(wish(false, &nodes[..1]));
         tokio::select! {
             biased;
             process = step.reached() => process.crash(),
@@ -291,5 +291,66 @@ fn the_ledger_is_said_to_bear_only_losses_that_leave_most_of_the_nodes() {
         assert_eq!(bears().await, None);
         assert_eq!(cluster.recover_with(wish(false, &nodes[4..])).await, Ok(vec![]));
         assert_eq!(bears().await, Some(1));
+    });
+}
+
+#[test]
+fn a_recovered_node_that_goes_back_to_an_old_disk_never_lets_two_ledgers_confirm() {
+    for cut_voters in [3, 2] {
+        World::run(1, async |world| {
+            let cluster = TestCluster::start(&world, copies(7)).await;
+            cluster.enrol("web").await;
+            let mut four = voters_first(&cluster).await;
+            let three = Vec::from_iter(four.drain(5 - cut_voters..8 - cut_voters));
+            let (moved, image) = (&four[..1], cluster.machine(four[0]).drive.image());
+            stop(&cluster, &three);
+            let recovery = cluster.recover_with(wish(true, &[])).await.map_err(|refusal| refusal.code);
+
+            stop(&cluster, &four);
+            cluster.machine(moved[0]).drive.roll_back(&image);
+            start(&cluster, &[&three, moved].concat()).await;
+            let confirms = hold(&admin_of(&cluster, "stranded", &three), "case").await.is_ok();
+            let expected =
+                if cut_voters == 3 { (Err(ErrorCode::TooFewNodes), true) } else { (Ok(vec![]), false) };
+            assert_eq!((recovery, confirms), expected);
+        });
+    }
+}
+
+#[test]
+#[should_panic = "open bug emptied-nodes-pass-for-most"]
+fn emptied_nodes_are_not_taken_for_most_though_the_credential_names_no_others() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, copies(7)).await;
+        let nodes = Vec::from_iter((1..=7).map(NodeId));
+        let (pair, others) = nodes.split_at(2);
+        world.net().partition(&[names(pair), vec!["rescuer.*".into()]].concat(), &names(others));
+        stop(&cluster, pair);
+        for machine in pair.iter().map(|&node| cluster.machine(node)) {
+            machine.disks.iter().chain([&machine.drive]).for_each(|disk| disk.wipe());
+        }
+        start(&cluster, pair).await;
+        let (admin, wish) = (admin_of(&cluster, "rescuer", pair), Wish::default());
+        let recovery =
+            cairn_recovery::take_over(admin.env(), admin.seeds(), &wish, Clone::clone, |_| Ok(())).await;
+        assert!(recovery.is_err(), "open bug emptied-nodes-pass-for-most");
+    });
+}
+
+#[test]
+#[should_panic = "open bug old-majority-confirms-below-level-5"]
+fn at_level_4_a_majority_that_missed_a_recovery_confirms_nothing() {
+    World::run(1, async |world| {
+        let (level, mut blueprint) = (cairn_core::Level::FOURTH, copies(9));
+        blueprint.configure = std::sync::Arc::new(move |config| config.ledger.newest_level = level);
+        let cluster = TestCluster::start_from(|ledger| ledger.founded_at(level), &world, blueprint);
+        cluster.until_healthy().await;
+        cluster.enrol("web").await;
+        let nodes = voters_first(&cluster).await;
+        let (three, six) = nodes.split_at(3);
+        world.net().partition(&names(three), &[names(six), vec!["rescuer.*".into()]].concat());
+        assert_eq!(cluster.recover_with(wish(true, &[])).await, Ok(vec![]));
+        let change = hold(&admin_of(&cluster, "stranded", three), "case").await;
+        assert!(change.is_err(), "open bug old-majority-confirms-below-level-5");
     });
 }

@@ -36,6 +36,8 @@ struct State {
     dice: Option<Dice>,
     /// What the next listing of packs fails with.
     next_listing: Option<Error>,
+    /// Objects that have gone, and that listings still show.
+    ghosts: Objects,
     pack_bytes_read: usize,
 }
 
@@ -99,15 +101,16 @@ impl Bucket for Memory {
     /// A listing may be of any earlier moment, and lack anything.
     fn list(&self, folder: &str) -> BoxStream<'static, Result<(String, u64)>> {
         let folder = folder.to_owned();
-        let listing = self.request(0.002, move |State { objects, moments, dice, next_listing, .. }| {
-            next_listing.take_if(|_| folder == "packs").map_or(Ok(()), Err)?;
-            let lying = dice.as_ref().filter(|dice| dice.chance(0.2));
-            let objects = lying.and_then(|dice| dice.pick(moments.iter())).unwrap_or(objects);
-            let is_shown =
-                |name: &str| name.starts_with(&folder) && lying.is_none_or(|dice| dice.chance(0.7));
-            let shown = objects.iter().filter(|(name, _)| is_shown(name));
-            Ok(Vec::from_iter(shown.map(|(name, object)| Ok((name.clone(), object.len() as u64)))))
-        });
+        let listing =
+            self.request(0.002, move |State { objects, moments, dice, next_listing, ghosts, .. }| {
+                next_listing.take_if(|_| folder == "packs").map_or(Ok(()), Err)?;
+                let lying = dice.as_ref().filter(|dice| dice.chance(0.2));
+                let objects = lying.and_then(|dice| dice.pick(moments.iter())).unwrap_or(objects);
+                let is_shown =
+                    |name: &str| name.starts_with(&folder) && lying.is_none_or(|dice| dice.chance(0.7));
+                let shown = objects.iter().chain(&*ghosts).filter(|(name, _)| is_shown(name));
+                Ok(Vec::from_iter(shown.map(|(name, object)| Ok((name.clone(), object.len() as u64)))))
+            });
         listing
             .map(|listing| stream::iter(listing.unwrap_or_else(|error| vec![Err(error)])))
             .flatten_stream()
@@ -151,6 +154,7 @@ async fn push(cluster: &TestCluster) -> Result<cairn_mirror::push::Progress> {
         anew: false,
         take_over: false,
         is_namesake: false,
+        revising: None,
     };
     cairn_mirror::push::push(&cluster.admin.ledger, options, |_| {}).await
 }
@@ -198,6 +202,7 @@ fn a_wrong_clock_neither_hastens_an_expiry_nor_sticks() {
                 anew: false,
                 take_over: false,
                 is_namesake: false,
+                revising: None,
             };
             cairn_mirror::push::push(&cluster.admin.ledger, options, |_| {}).await.unwrap();
             let objects = bucket.0.lock().objects.clone();
@@ -219,6 +224,27 @@ fn a_wrong_clock_neither_hastens_an_expiry_nor_sticks() {
     });
 }
 
+/// The purge of a bucket that takes no write removes such packs while the manifest still names them.
+#[test]
+fn an_unneeded_pack_is_not_relied_on_again_by_the_word_of_a_listing() {
+    World::run(1, async |world| {
+        let bucket = Memory::default();
+        let cluster = TestCluster::start(&world, blueprint_with(&bucket, 1)).await;
+        let host = cluster.enrol("web1").await;
+        let old = host.back_up(&Tree::of(0..8)).await.unwrap();
+        push(&cluster).await.unwrap();
+        cluster.forget(vec![old]).await.unwrap();
+        push(&cluster).await.unwrap();
+        let packs = bucket.0.lock().objects.extract_if(.., |name, _| name.starts_with("packs")).collect();
+        bucket.0.lock().ghosts = packs;
+
+        let new = host.back_up(&Tree::of(0..8)).await.unwrap();
+        push(&cluster).await.unwrap();
+        let objects = bucket.0.lock().objects.clone();
+        assert!(read_all(&cluster, &host.keys, objects).await.unwrap().contains(&new));
+    });
+}
+
 #[test]
 fn a_full_disk_of_a_node_is_not_taken_for_a_full_mirror() {
     World::run(1, async |world| {
@@ -237,6 +263,7 @@ fn a_full_disk_of_a_node_is_not_taken_for_a_full_mirror() {
             anew: false,
             take_over: false,
             is_namesake: false,
+            revising: None,
         };
         let push = || cairn_mirror::push::push(&cluster.admin.ledger, options.clone(), |_| {});
         cluster.enrol("web1").await.back_up(&Tree::of(0..8)).await.unwrap();

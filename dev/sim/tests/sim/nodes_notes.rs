@@ -174,3 +174,102 @@ fn a_recovery_asks_the_node_that_has_a_dead_members_address() {
         assert!(inquest.endpoints().iter().any(|node| node.node == Some(NodeId(5))));
     });
 }
+
+#[test]
+fn a_persons_hold_is_not_taken_for_the_doubt_that_has_its_name() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
+        let snapshots = vec![cluster.enrol("web").await.back_up(&Tree::of(0..8)).await.unwrap()];
+        submit(&cluster, Command::AddHold { name: LOST_SNAPSHOTS_HOLD.into(), host: None, snapshots }).await;
+        assert_eq!(cluster.recover(true).await, Ok(vec![]));
+        let ledger = cluster.ledger();
+        assert!(ledger.holds().0.contains_key(LOST_SNAPSHOTS_HOLD) && !ledger.may_lack_snapshots());
+    });
+}
+
+#[test]
+fn a_disk_that_is_mounted_late_is_given_the_notes_and_asked_for_them() {
+    for is_late_for_the_change in [true, false] {
+        World::run(1, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint { disks: 1, ..Blueprint::new(1) }).await;
+            let (machine, host) = (cluster.machine(NodeId(1)), cluster.enrol("web").await);
+            host.back_up(&Tree::of(0..8)).await.unwrap();
+            let mount = async |is_mounted| {
+                machine.disks[0].set_mounted(is_mounted);
+                sleep(SECOND * 120).await;
+            };
+            mount(!is_late_for_the_change).await;
+            submit(&cluster, Command::SetLock(SECOND * 86_400)).await;
+            sleep(SECOND * 2).await;
+            mount(true).await;
+            stop(&cluster, &[1]);
+            machine.drive.wipe();
+            mount(is_late_for_the_change).await;
+            start(&cluster, &[1]).await;
+            sleep(SECOND * 120).await;
+            mount(true).await;
+            assert_eq!(cluster.recover(false).await, Ok(vec![]));
+            assert_eq!(cluster.ledger().lock().period, SECOND * 86_400, "{is_late_for_the_change}");
+        });
+    }
+}
+
+#[test]
+fn a_recovery_doubts_its_list_if_one_of_a_disks_volumes_has_vanished() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint { disks: 1, ..Blueprint::new(1) }).await;
+        let (disk, host) = (cluster.machine(NodeId(1)).disks[0].clone(), cluster.enrol("web").await);
+        // Each start begins a volume.
+        for files in [0..8, 8..16] {
+            host.back_up(&Tree::of(files)).await.unwrap();
+            stop(&cluster, &[1]);
+            start(&cluster, &[1]).await;
+        }
+        lose_ledger(&cluster, &[1]);
+        let volumes = disk.files().into_iter().map(|(path, _)| path).filter(|path| path.ends_with(".volume"));
+        disk.lose_file(&volumes.max().unwrap());
+        for _ in 0..2 {
+            start(&cluster, &[1]).await;
+            assert!(cluster.plan_recovery(|plan| plan.shards > 0 && plan.may_lack_snapshots).await);
+            stop(&cluster, &[1]);
+        }
+    });
+}
+
+#[test]
+#[should_panic = "open bug recovery-lists-the-trash"]
+fn a_forgotten_snapshot_stays_off_the_list_though_the_ledger_is_lost() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
+        let snapshot = cluster.enrol("web").await.back_up(&Tree::of(0..8)).await.unwrap();
+        submit(&cluster, Command::Forget(vec![snapshot])).await;
+        sleep(SECOND * 5).await;
+        lose_ledger(&cluster, &[1]);
+        start(&cluster, &[1]).await;
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        assert!(cluster.ledger().snapshots().get(snapshot).is_none(), "open bug recovery-lists-the-trash");
+    });
+}
+
+#[test]
+#[should_panic = "open bug shortened-volume-hides-missing-snapshots"]
+fn a_recovery_doubts_its_list_if_a_volume_was_cut_short() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
+        let (drive, host) = (cluster.machine(NodeId(1)).drive, cluster.enrol("web").await);
+        host.back_up(&Tree::of(0..8)).await.unwrap();
+        let (image, files) = (drive.image(), drive.files());
+        let snapshot = host.back_up(&Tree::of(8..16)).await.unwrap();
+        lose_ledger(&cluster, &[1]);
+        for (path, _) in files.iter().filter(|(path, _)| path.ends_with(".volume")) {
+            drive.put_back(path, &image);
+        }
+        start(&cluster, &[1]).await;
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        let ledger = cluster.ledger();
+        assert!(
+            ledger.snapshots().get(snapshot).is_some() || ledger.may_lack_snapshots(),
+            "open bug shortened-volume-hides-missing-snapshots"
+        );
+    });
+}

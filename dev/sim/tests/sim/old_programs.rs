@@ -193,3 +193,67 @@ fn the_release_before_is_shown_no_snapshot_that_it_would_call_damaged() {
         list_as_0_4_0(&waiting.ledger).await
     });
 }
+
+#[test]
+fn a_node_of_the_release_before_is_sealed_though_it_has_no_ledger() {
+    use cairn_ledger::successors::{Membership, Seal, SealOfLevel5};
+
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Examine;
+    cairn_env::rpc!(Examine, "recovery.examine", Admin, Option<EmptyNode>);
+
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct EmptyNode {
+        node: cairn_core::NodeId,
+        spec: cairn_ledger::NodeSpec,
+        remnant: Option<u8>,
+        holdings: std::collections::BTreeMap<u8, u8>,
+        with_tail: Option<u8>,
+        milestone: Option<u8>,
+        forgotten: Forgotten,
+        membership: Option<Membership>,
+    }
+
+    #[derive(Default, serde::Serialize, serde::Deserialize)]
+    struct Forgotten {
+        position: cairn_core::Position,
+        tombstones: cairn_ledger::Tombstones,
+        ledger: cairn_core::LedgerId,
+    }
+
+    World::run(1, async |world| {
+        let node = cairn_core::NodeId(1);
+        let old = world.start("old", cairn_core::Principal::Node(node));
+        let state = std::sync::Arc::new((old.endpoint().address, std::sync::OnceLock::new()));
+        let mut router = cairn_env::Router::default();
+        router.on(&state, move |state, _, Examine| async move {
+            let (address, is_sealed) = (state.0.clone(), state.1.get().is_some());
+            let spec = cairn_ledger::NodeSpec {
+                name: "old".into(),
+                address,
+                domain: "old".into(),
+                is_witness: false,
+            };
+            let membership = Some(Membership { ledger: None, is_sealed, electorate: None, memory: None });
+            let (remnant, holdings, with_tail, milestone, forgotten) = Default::default();
+            Ok(Some(EmptyNode { node, spec, remnant, holdings, with_tail, milestone, forgotten, membership }))
+        });
+        router.on(&state, |_, _, _: Seal| async { Err(cairn_core::error!(Unavailable, "it has no ledger")) });
+        router.on(&state, |state, _, _: SealOfLevel5| async move {
+            state.1.get_or_init(|| ());
+            Ok(())
+        });
+        old.serve(std::sync::Arc::new(router));
+
+        let (env, mut sealed) =
+            (world.start("admin", cairn_core::Principal::Admin).env(), world.stop_at("recovery.planned"));
+        let wish = cairn_recovery::Wish { anew: true, gone: Vec::new() };
+        tokio::select! {
+            biased;
+            _ = sealed.reached() => assert!(state.1.get().is_some()),
+            outcome = cairn_recovery::take_over(&env, vec![old.endpoint()], &wish, Clone::clone, |_| Ok(())) => {
+                panic!("{:?}", outcome.err())
+            }
+        }
+    });
+}

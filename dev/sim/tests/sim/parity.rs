@@ -269,6 +269,26 @@ fn the_scrub_mends_wrong_parity_in_a_pack_that_no_other_host_reuses() {
 }
 
 #[test]
+fn no_survey_waits_for_a_node_that_is_marked_down() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        host.back_up(&Tree::of(FILES)).await?;
+        let pack = places(cluster, Tree::file(&host.keys, 8).id()).await?[0].pack;
+        // Its heartbeats keep the map current.
+        let _lease =
+            cairn_ledger::Lease::open(&cluster.admin.ledger, cairn_ledger::Role::Maintenance).await?;
+        let mut stop = cluster.world.stop_at("store.verifying");
+        let objects = cluster.admin.objects.clone();
+        let survey = cluster.admin.env.spawn(async move { objects.count_shards(&[pack], true).await });
+        let stuck = stop.reached().await;
+        let machine = cluster.machines().into_iter().find(|it| it.process.name() == stuck.name()).unwrap();
+        machine.drive.hang_until(tokio::time::Instant::now() + Duration::from_secs(3600));
+        let counts = tokio::time::timeout(Duration::from_secs(120), survey).await.expect("it ends")?;
+        assert_eq!((counts[0].sound, counts[0].silent), (5, 1));
+        Ok(())
+    });
+}
+
+#[test]
 fn no_comparison_waits_for_a_node_that_hangs_and_is_marked_down() {
     // It is the node that is asked to compare, or one whose copy that node reads.
     for slot in 0..3 {
@@ -288,4 +308,16 @@ fn no_comparison_waits_for_a_node_that_hangs_and_is_marked_down() {
             Ok(())
         });
     }
+}
+
+#[test]
+#[should_panic = "open bug wrong-parity-passes-until-scrubbed"]
+fn a_cluster_with_wrong_parity_is_not_healthy_even_before_the_scrub() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        let (_, pack) = miscode(cluster, &host, 4).await?;
+        sleep(Duration::from_secs(60)).await;
+        let is_truthful = !cluster.is_healthy().await || agrees(cluster, pack).await;
+        assert!(is_truthful, "open bug wrong-parity-passes-until-scrubbed");
+        Ok(())
+    });
 }

@@ -386,7 +386,8 @@ fn a_recovery_with_every_voter_behind_a_cut_holds_everything_also_after_the_merg
         };
         world.net().partition(&side(true), &[side(false), vec!["rescuer.*".into()]].concat());
         // It replaces the ledger, but can end only if the shards happen to lie on its side.
-        if let Err(refusal) = cluster.recover(true).await {
+        let wish = cairn_recovery::Wish { anew: true, gone: side(true)[..1].to_vec() };
+        if let Err(refusal) = cluster.recover_with(wish).await {
             assert!(refusal.message.contains("whose records weren't found"), "{refusal:?}");
         }
 

@@ -247,6 +247,13 @@ fn one_dead_node_keeps_no_readable_pack_out_of_the_index_after_all_have_restarte
         cluster.until("both packs are live", async || cluster.ledger().packs().count() == 2).await;
         assert!(!cluster.ledger().is_settled(casualty.writer));
         casualty.assert_indexed(cluster).await;
+        // Only one of the job's next runs waits in vain for the salvage to end.
+        let (_process, connection) = cluster.enrol("web").await.connect();
+        for must_wait in [true, false] {
+            let began = tokio::time::Instant::now();
+            connection.ledger.ask(cairn_ledger::messages::Supersede(vec![casualty.writer])).await.unwrap();
+            assert_eq!(began.elapsed() >= Duration::from_secs(5), must_wait);
+        }
         cluster.restart(dead);
         cluster
             .until("the writer is settled", async || {

@@ -476,3 +476,50 @@ fn after_the_loss_of_a_site_whose_seats_have_nowhere_to_go_each_voter_may_restar
         cluster.until_healthy().await;
     });
 }
+
+#[test]
+fn the_last_node_of_a_returning_site_gets_the_whole_wait() {
+    World::run(1, async |world| {
+        let cluster = start(&world, &[4, 4], "3+3").await;
+        cluster.enrol("web").await.back_up(&Tree::of(0..16)).await.unwrap();
+        let mut west = nodes_of(&cluster, "dc2");
+        west.sort_by_key(|&node| slots_on(&cluster, &[node]));
+        stop(&cluster, &west);
+        sleep(MINUTE).await;
+        west[..3].iter().for_each(|&node| cluster.restart(node));
+        sleep(SECOND * 15).await;
+        assert!(slots_on(&cluster, &west[3..]) > 0);
+        cluster.until("it is given up", async || slots_on(&cluster, &west[3..]) == 0).await;
+    });
+}
+
+#[test]
+#[should_panic = "open bug restart-just-after-site-loss-stops-cluster"]
+fn a_voter_may_restart_just_after_the_loss_of_a_site() {
+    World::run(1, async |world| {
+        let cluster = start(&world, &[3, 3], "3+3").await;
+        let (host, restarted) = (cluster.enrol("web").await, witness(&cluster));
+        stop(&cluster, &[nodes_of(&cluster, "dc2"), vec![restarted]].concat());
+        cluster.restart(restarted);
+        let backup = timeout(MINUTE * 2, host.back_up(&Tree::of(0..4))).await;
+        assert!(matches!(backup, Ok(Ok(_))), "open bug restart-just-after-site-loss-stops-cluster");
+    });
+}
+
+#[test]
+#[should_panic = "open bug site-borne-without-all-paths"]
+fn a_site_cannot_be_lost_while_a_node_of_the_other_has_no_path_to_its_neighbours() {
+    World::run(1, async |world| {
+        let cluster = start(&world, &[3, 3], "3+3").await;
+        let leads_in_first = nodes_of(&cluster, "dc1").contains(&cluster.leader().unwrap().id);
+        let (near, far) = if leads_in_first { ("dc1", "dc2") } else { ("dc2", "dc1") };
+        let (all_voters, far) = (status(&cluster).await.voters, nodes_of(&cluster, far));
+        let (voters, others): (Vec<_>, Vec<_>) = far.iter().partition(|node| all_voters.contains(node));
+        world.net().partition(&names(&voters), &names(&others));
+        assert_ne!(
+            status(&cluster).await.loss_of_site(near),
+            SiteLoss::Borne,
+            "open bug site-borne-without-all-paths"
+        );
+    });
+}

@@ -34,6 +34,8 @@ pub const ALIGNMENT_BYTES: u32 = 4096;
 const READS_IN_FLIGHT: usize = 64;
 /// Longer reads are split, so that the server's disk works on some while others are sent.
 const READ_BYTES: u32 = 512 << 10;
+/// The most that one request maps. Its length has 32 bits.
+const STATUS_BYTES: u64 = 1 << 30;
 /// The parts of one reply to a read. It allows one for each sector.
 const MAX_PARTS: usize = 2048;
 /// QEMU drops a client whose handshake takes ten seconds, as that of a paused process does. A server that refuses is quicker than this.
@@ -114,7 +116,7 @@ impl Client {
     }
 
     /// Calls `visit` with a context's number, a range and its flags. For each context that the server has, the ranges
-    /// come in order and cover `range` exactly. That is shorter than 4 GiB.
+    /// come in order and cover `range` exactly.
     pub fn block_status(
         &mut self,
         range: Range<u64>,
@@ -125,8 +127,12 @@ impl Client {
         let mut reached = Vec::from_iter(reached);
         self.wire.renew_patience();
         while let Some(start) = reached.iter().copied().min().filter(|&start| start < range.end) {
-            self.ask_status(start..range.end, &mut reached, &mut visit)
-                .context(|| format!("can't map the blocks of {}", self.address))?;
+            self.ask_status(
+                start..range.end.min(start.saturating_add(STATUS_BYTES)),
+                &mut reached,
+                &mut visit,
+            )
+            .context(|| format!("can't map the blocks of {}", self.address))?;
         }
         Ok(())
     }

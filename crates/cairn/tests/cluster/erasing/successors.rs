@@ -88,6 +88,15 @@ fn a_recovery_from_the_disks_alone_keeps_the_erasure_and_its_undoing() -> Result
 
 #[test]
 fn an_undo_that_was_never_committed_can_be_mended_after_a_recovery_has_found_it() -> Result<()> {
+    recover_after_a_killed_undo(false)
+}
+
+#[test]
+fn a_recovery_passes_over_an_undo_that_the_nodes_have_noted_as_abandoned() -> Result<()> {
+    recover_after_a_killed_undo(true)
+}
+
+fn recover_after_a_killed_undo(has_notes: bool) -> Result<()> {
     let mut site =
         Site::start(ClusterSpec { code: Some("2+1".into()), ..ClusterSpec::nodes(3) }.lease("4s"))?;
     let (admin, id) = (site.admin.clone(), site.back_up()?);
@@ -96,6 +105,8 @@ fn an_undo_that_was_never_committed_can_be_mended_after_a_recovery_has_found_it(
     site.cluster.hooks().arm("erase.records_stored")?;
     let undoing = site.start_erasing(&admin, &["--undo"])?;
     site.cluster.hooks().reached("erase.records_stored")?;
+    let notes = [0, 1, 2].map(|node| site.cluster.node_dir(node).join("data/hosts/roster"));
+    let earlier_note = wait_for("a note", || Ok(fs::read(&notes[0]).ok()))?;
     site.cluster.kill(2)?;
     drop(undoing);
     site.cluster.hooks().release("erase.records_stored")?;
@@ -109,13 +120,21 @@ fn an_undo_that_was_never_committed_can_be_mended_after_a_recovery_has_found_it(
     })?;
     assert_eq!(planted_chunks(&admin)?.len(), 0);
     admin.run(&["check", "--read-data"])?.ok()?;
+    site.cluster.host("marker")?;
+    wait_for("a later note", || Ok(fs::read(&notes[0])?.windows(6).any(|it| it == b"marker").then_some(())))?;
+    if !has_notes {
+        (0..2).try_for_each(|node| site.cluster.kill(node))?;
+        notes[..2].iter().try_for_each(|note| fs::write(note, &earlier_note))?;
+    }
     lose_ledger(&mut site.cluster, 0..3)?;
     await_plan(&admin, 0)?;
-    let recovered = admin.run(&["recover", "--yes"])?;
-    assert!(recovered.code == Some(1) && (recovered.stdout + &recovered.stderr).contains(&id));
-    admin.wait_for_status("the damage", |status| status["damaged_snapshots"] == 1)?;
-    admin.run(&["erase", "--host", "web", "--mend"])?.ok()?;
-    admin.run(&["hold", "release", "lost-ledger"])?.ok()?;
+    if !has_notes {
+        let recovered = admin.run(&["recover", "--yes"])?;
+        assert!(recovered.code == Some(1) && (recovered.stdout + &recovered.stderr).contains(&id));
+        admin.wait_for_status("the damage", |status| status["damaged_snapshots"] == 1)?;
+        admin.run(&["erase", "--host", "web", "--mend"])?.ok()?;
+        admin.run(&["hold", "release", "lost-ledger"])?.ok()?;
+    }
     admin.run(&["recover", "--yes"])?.ok()?;
     expect_gone(&admin, &chunks)?;
     assert_eq!(site.count_with_acme(&admin, &[])?, 0);
@@ -130,9 +149,12 @@ fn two_erasures_between_two_pushes_can_be_undone_after_a_fill() -> Result<()> {
         site.back_up()?;
         push(&admin, &url, &[])?;
         let [acme, bob] = ["acme", "bob"].map(|home| format!("--path={}", site.homes.join(home).display()));
+        let (folder, away) = (site.cluster.path("mirror"), site.cluster.path("away"));
+        fs::rename(&folder, &away)?;
         for path in [&acme, &bob] {
-            admin.run(&["erase", "--host=web", "--yes", path])?.ok()?;
+            assert_eq!(admin.run(&["erase", "--host=web", "--yes", path])?.code, Some(3));
         }
+        fs::rename(&away, &folder)?;
         if is_purged {
             admin.run(&["gc", "--purge"])?.ok()?;
         }
@@ -152,20 +174,68 @@ fn two_erasures_between_two_pushes_can_be_undone_after_a_fill() -> Result<()> {
 }
 
 #[test]
-fn a_fill_repeats_an_erasure_that_no_push_followed_unless_it_was_undone() -> Result<()> {
+fn an_erasure_and_its_undoing_reach_readers_and_fills_of_the_mirror_without_a_push() -> Result<()> {
     let mut site = Site::start(ClusterSpec::nodes(1))?;
-    let (admin, (folder, url)) = (site.admin.clone(), in_folder(&site.cluster));
-    site.back_up()?;
-    push(&admin, &url, &[])?;
-    for (deed, with_acme) in [("--yes", 0), ("--undo", 1)] {
+    let (admin, (_, url)) = (site.admin.clone(), in_folder(&site.cluster));
+    let id = site.back_up()?;
+    push(&admin, &url, &["--delay", "0s"])?;
+    // The mirror may be a copy that was made once, so it hears of neither.
+    site.host.snapshot(&site.homes)?;
+    admin.run(&["forget", &id])?.ok()?;
+    for (deed, with_acme) in [("--yes", 0), ("--undo", 1), ("--yes", 0)] {
         site.erase(&[deed])?.ok()?;
+        assert_eq!(site.count_with_acme(&admin, &["--mirror", &url])?, with_acme);
+        let rows = admin.json(&["snapshots", "--mirror", &url])?;
+        assert!(rows.as_array().map(Vec::len) == Some(1) && rows[0]["forgotten"].is_null(), "{rows}");
         let filled = made_for(&url, &admin)?;
         filled.admin().run(&["mirror", "fill", &url])?.ok()?;
         assert_eq!(site.count_with_acme(filled.admin(), &[])?, with_acme);
     }
+    (0..2).try_for_each(|_| push(&admin, &url, &[]).map(drop))?;
+    admin.run(&["check", "--read-data", "--mirror", &url])?.ok().map(drop)
+}
+
+#[test]
+fn an_erasure_names_the_snapshots_with_its_paths_that_only_a_mirror_has() -> Result<()> {
+    let mut site = Site::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url)) = (site.admin.clone(), in_folder(&site.cluster));
+    let (_, with) = (site.back_up()?, site.back_up()?);
+    let without = site.host.snapshot(&site.homes.join("bob"))?;
     push(&admin, &url, &[])?;
-    assert_eq!(fs::read_dir(folder.join("erased"))?.count(), 0);
-    Ok(())
+    admin.run(&["forget", &with, &without])?.ok()?;
+    admin.run(&["gc", "--purge"])?.ok()?;
+    let erased = site.erase(&["--yes"])?;
+    let report: serde_json::Value = serde_json::from_str(&erased.stdout)?;
+    let named =
+        Vec::from_iter(report["unfinished"].as_array().into_iter().flatten().map(|it| it["id"].as_str()));
+    assert_eq!((erased.code, named), (Some(3), vec![Some(&*with)]));
+    push(&admin, &url, &["--delay", "0s"])?;
+    site.erase(&["--yes"])?.ok().map(drop)
+}
+
+#[test]
+fn an_erasure_is_complete_only_once_each_of_the_mirrors_at_one_address_is_told() -> Result<()> {
+    let mut site = Site::start(ClusterSpec::nodes(1))?;
+    let (admin, (folder, url)) = (site.admin.clone(), in_folder(&site.cluster));
+    site.back_up()?;
+    let [shelf, hand] = ["shelf", "hand"].map(|name| site.cluster.path(name));
+    push(&admin, &url, &[])?;
+    fs::rename(&folder, &shelf)?;
+    (0..3).try_for_each(|_| push(&admin, &url, &["--anew"]).map(drop))?;
+    let untold = site.erase(&["--yes"])?;
+    assert!(untold.code == Some(3) && untold.stderr.contains("?id="), "{untold:?}");
+    for (from, to) in [(&folder, &hand), (&shelf, &folder), (&hand, &shelf)] {
+        fs::rename(from, to)?;
+    }
+    let told = site.erase(&["--yes"])?;
+    assert!(told.code == Some(3) && told.stderr.contains("has been told"), "{told:?}");
+    assert_eq!(site.count_with_acme(&admin, &["--mirror", &url])?, 0);
+    push(&admin, &url, &[])?;
+    let untold = site.erase(&["--undo"])?;
+    assert_eq!(untold.code, Some(3));
+    let name = untold.stderr.split("mirror forget '").nth(1).and_then(|rest| rest.split('\'').next());
+    admin.run(&["mirror", "forget", name.unwrap()])?.ok()?;
+    site.erase(&["--yes"])?.ok().map(drop)
 }
 
 #[test]
@@ -196,4 +266,26 @@ fn a_rehearsals_erasure_goes_when_the_mirror_is_taken_back() -> Result<()> {
         assert_eq!(site.count_with_acme(&admin, &["--mirror", &url])?, with_acme);
     }
     push(&admin, &url, &["--purge", "--delay", "0s"]).map(drop)
+}
+
+#[test]
+fn a_take_over_drops_the_originals_later_erasure_only_when_told_to() -> Result<()> {
+    for has_own in [false, true] {
+        let mut site = Site::start(ClusterSpec::nodes(1))?;
+        let (admin, (_, url)) = (site.admin.clone(), in_folder(&site.cluster));
+        site.back_up()?;
+        push(&admin, &url, &[])?;
+        let filled = made_for(&url, &admin)?;
+        filled.admin().run(&["mirror", "fill", &url])?.ok()?;
+        site.erase(&["--yes"])?.ok()?;
+        site.host.snapshot(&site.homes.join("bob"))?;
+        push(&admin, &url, &[])?;
+        for deed in ["--yes", "--undo"].into_iter().filter(|_| has_own) {
+            site.start_erasing(filled.admin(), &[deed])?.wait()?.ok()?;
+        }
+        assert!(push(filled.admin(), &url, &["--take-over"]).unwrap_err().to_string().contains("an erasure"));
+        push(filled.admin(), &url, &["--take-over", "--anew"])?;
+        assert_eq!(site.count_with_acme(&admin, &["--mirror", &url])?, 1);
+    }
+    Ok(())
 }

@@ -23,7 +23,8 @@ struct Database {
     serve: &'static str,
     /// It reads SQL, in the database that follows it if there is one.
     client: &'static str,
-    dump: &'static str,
+    /// Starts a new server with `shop` from a snapshot of the recipe's, as the guide says.
+    restore: fn(&Host, &str) -> Result<Server>,
 }
 
 const POSTGRES: Database = Database {
@@ -33,17 +34,30 @@ const POSTGRES: Database = Database {
     serve: "exec setpriv --reuid postgres --regid postgres --init-groups \
         $(ls /usr/lib/postgresql/*/bin/postgres | tail -1) -D $D -k $PGHOST -h ''",
     client: "runuser -u postgres -- psql -XAtq -F ' ' -v ON_ERROR_STOP=1",
-    dump: "/postgres/shop.sql",
+    restore: |host, snapshot| {
+        let server = POSTGRES.create(host, "$W/fresh")?;
+        host.cairn(&["restore", snapshot, text(&host.path("dumps"))])?;
+        let guide = include_str!("../../../../../docs/run.md");
+        let load = guide.split_once("/postgres/shop.sql | ").unwrap().1.split_once('`').unwrap().0;
+        host.sh(&format!("{load} <dumps/postgres/shop.sql")).map(|_| server)
+    },
 };
 
 const MARIADB: Database = Database {
     heading: "### MariaDB",
-    programs: "mkfs.btrfs mariadbd mariadb-dump",
+    programs: "mkfs.btrfs mariadbd mariadb-backup",
     create: "mariadb-install-db --no-defaults --user=mysql --datadir=$D --innodb-log-file-size=16M --skip-test-db --tmpdir=$W/sockets",
     serve: "exec mariadbd --no-defaults --user=mysql --datadir=$D --innodb-log-file-size=16M --skip-networking \
         --socket=$W/sockets/mariadb --tmpdir=$W/sockets",
     client: "mariadb -NB",
-    dump: "/mariadb/shop.sql",
+    restore: |host, snapshot| {
+        host.cairn(&["restore", snapshot, text(&host.path("dumps"))])?;
+        let guide = Page::read("docs/run.md")
+            .replace("/var/lib/mysql-restored", "$W/fresh")
+            .replace("cairn dump SNAPSHOT ", "cat dumps");
+        host.sh(guide.block_with("mbstream"))?;
+        MARIADB.start(host, "$W/fresh")
+    },
 };
 
 /// The file of jobs under a heading of the guide to databases.
@@ -84,16 +98,13 @@ impl Database {
         Ok(counts[0])
     }
 
-    /// Saves `shop`, drops it, and loads it again, all as the guide says.
-    fn save_and_load(&self, host: &Host) -> Result<()> {
+    /// Replaces the server with one that is restored from its backup, all as the guide says.
+    fn save_and_load(&self, host: &Host, server: Server) -> Result<Server> {
         host.write_jobs(&recipe(self.heading))?;
         let outcomes = host.run(&[], 0)?;
         let snapshot = outcomes.as_array().unwrap().last().unwrap()["backup"]["snapshot"].as_str().unwrap();
-        host.sh(&format!("echo 'drop database shop' | {}", self.client))?;
-        host.cairn(&["restore", snapshot, text(&host.path("restored"))])?;
-        let guide = include_str!("../../../../../docs/run.md");
-        let load = guide.split_once(&format!("{} | ", self.dump)).unwrap().1.split_once('`').unwrap().0;
-        host.sh(&format!("{load} <restored{}", self.dump)).map(drop)
+        drop(server);
+        (self.restore)(host, snapshot)
     }
 
     fn survives(&self) -> Result<()> {
@@ -140,9 +151,7 @@ impl Database {
         assert!(self.transactions(&host)? >= volume.1);
         drop(server);
 
-        let _server = self.create(&host, "$W/fresh")?;
-        std::fs::write(host.path("shop.sql"), host.cairn(&["dump", &dumped.0, self.dump])?)?;
-        host.sh(&format!("{client} <shop.sql"))?;
+        let _server = (self.restore)(&host, &dumped.0)?;
         assert!(self.transactions(&host)? >= dumped.1);
         Ok(())
     }
@@ -187,25 +196,10 @@ fn the_postgresql_recipe_saves_or_names_every_database() -> Result<()> {
 }
 
 #[test]
-fn the_mariadb_recipe_saves_every_database_with_its_history() -> Result<()> {
-    let Some(host) = Host::as_root_with(MARIADB.programs)? else { return Ok(()) };
-    host.sh("mkdir -m 777 sockets; printf '[client]\\nsocket=%s\\n' $W/sockets/mariadb >.my.cnf")?;
-    let _server = MARIADB.create(&host, "$W/data")?;
-    let sql = "set names utf8mb4; create database `two\nlines`; create database café; use café;
-        create table prices (x int) with system versioning; insert into prices values (4711); update prices set x = 2;";
-    std::fs::write(host.path("setup.sql"), sql)?;
-    host.sh("mariadb <setup.sql; echo default-character-set=latin1 >>.my.cnf")?;
-    host.write_jobs(&recipe(MARIADB.heading))?;
-    host.run(&[], 0)?;
-    assert!(host.cairn(&["dump", "latest", "/mariadb/café.sql"])?.contains("(4711,"));
-    host.cairn(&["dump", "latest", "/mariadb/two\nlines.sql"]).map(drop)
-}
-
-#[test]
 fn the_mariadb_recipe_gives_back_the_bytes_that_were_there() -> Result<()> {
     let Some(host) = Host::as_root_with(MARIADB.programs)? else { return Ok(()) };
     host.sh("mkdir -m 777 sockets; printf '[client]\\nsocket=%s\\n' $W/sockets/mariadb >.my.cnf")?;
-    let _server = MARIADB.create(&host, "$W/data")?;
+    let server = MARIADB.create(&host, "$W/data")?;
     let run = |sql: &str| {
         std::fs::write(host.path("input.sql"), sql)?;
         host.sh("mariadb --default-character-set=utf8mb4 --binary-mode --comments -NB <input.sql")
@@ -220,14 +214,21 @@ fn the_mariadb_recipe_gives_back_the_bytes_that_were_there() -> Result<()> {
         insert into modern values (uuid(), '::ffff:1.2.3.4', ',''::1'''), (uuid(), '2001:db8:1:2:3:4:5:0', repeat('x', 26000000));
         delete from modern limit 1;
         create sequence numbers nocache; create table orders (id int default nextval(numbers)); insert into orders values ();
+        create table votes (vote enum('👍', '👎'), weight float, ip inet6, word text charset utf16) collate utf8mb4_bin;
+        insert into votes values ('👍', 1.2345678, '2001:db8::1', '戺戺'), ('👎', 16777215, null, '');
+        create database `two\nlines`; create table `two\nlines`.t engine myisam select 1;
+        create database café; create table café.t engine aria select 2;
         create view seen as select 'é' x, name from old;
         create trigger marks before insert on é for each row set new.ü = 'ß';
         create procedure header() select /* why */ 'To: é\r\nFrom: b';")?;
-    let state = "use shop; select hex(name), wide, code, far from old; select * from é; show create table é;
+    host.sh("install -d -o mysql far")?;
+    run(&format!("create table shop.far data directory '{}' select 3", text(&host.path("far"))))?;
+    let state = "use shop; select * from far; select hex(name), wide, code, far from old; select * from é; show create table é;
         select id, address, md5(body) from modern for system_time all; select * from numbers; select x from seen;
+        select vote, cast(weight as double), ip, word from votes; select * from `two\nlines`.t; select * from café.t;
         select action_statement from information_schema.triggers where trigger_schema = 'shop'; show create procedure header;";
     let before = run(state)?;
-    MARIADB.save_and_load(&host)?;
+    let _server = MARIADB.save_and_load(&host, server)?;
     assert_eq!(run(state)?, before);
     Ok(())
 }
@@ -236,11 +237,11 @@ fn the_mariadb_recipe_gives_back_the_bytes_that_were_there() -> Result<()> {
 fn the_postgresql_recipe_loads_a_database_that_is_read_only() -> Result<()> {
     let Some(host) = Host::as_root_with(POSTGRES.programs)? else { return Ok(()) };
     host.sh("mkdir -m 777 sockets")?;
-    let _server = POSTGRES.create(&host, "$W/data")?;
+    let server = POSTGRES.create(&host, "$W/data")?;
     let run = |sql: &str, database: &str| host.sh(&format!("echo '{sql}' | {} {database}", POSTGRES.client));
     run("create database shop", "")?;
     run("create table t as select 42; alter database shop set default_transaction_read_only = on", "shop")?;
-    POSTGRES.save_and_load(&host)?;
+    let _server = POSTGRES.save_and_load(&host, server)?;
     assert_eq!(run("table t", "shop")?.trim(), "42");
     Ok(())
 }

@@ -71,7 +71,7 @@ fn no_rename_or_symlink_redirects_what_is_read_or_removed() -> Result<()> {
         snapshot = true
         after_snapshot = '''
             cd $W/disk; mv ann/mine ann/renamed
-            for made in $(find . -maxdepth 3 -name 'cairn-snapshot-*' -prune); do
+            found=$(find . -maxdepth 3 -name 'cairn-snapshot-*' -prune); for made in $found; do
                 mv $made $made.old; ln -s $W/disk/bob $made
             done
             ln -s $W/disk/bob ann/mine'''"#;
@@ -110,7 +110,8 @@ fn a_subvolume_that_the_users_own_snapshot_lacks_is_named() -> Result<()> {
 fn a_subvolume_whose_snapshot_is_removed_meanwhile_is_named() -> Result<()> {
     let Some(host) = btrfs_host()? else { return Ok(()) };
     host.sh("btrfs subvolume create disk/zoe; echo x >disk/zoe/letter")?;
-    let hook = "after_snapshot = 'btrfs subvolume delete $(dirname $W/disk/cairn-snapshot-*/*/letter)'";
+    let hook =
+        "after_snapshot = 'top=$(dirname $W/disk/cairn-snapshot-*/*/letter); btrfs subvolume delete $top'";
     host.write_jobs(&format!("[[job]]\nname = 'a'\npaths = ['$W/disk']\nsnapshot = true\n{hook}"))?;
     assert!(host.run(&[], 3)?[0]["backup"]["flaws"][0]["path"].as_str().unwrap().ends_with("/zoe"));
     Ok(())

@@ -105,3 +105,17 @@ fn a_run_is_noted_on_a_full_disk() -> Result<()> {
     assert!(!is_idle()? && (is_idle()? || is_idle()?));
     Ok(())
 }
+
+#[test]
+fn a_run_is_noted_in_memory_until_its_state_can_be_written_at_all() -> Result<()> {
+    let Some(host) = Host::as_root_with("mount")? else { return Ok(()) };
+    host.sh("mkdir state; mount -t tmpfs -o size=16k x state; ! cat /dev/zero >state/log")?;
+    let is_idle = |name: &str| {
+        host.write_jobs(&format!("[[job]]\nname = '{name}'\npaths = ['$W/jobs.toml']\nevery = '14d'"))?;
+        anyhow::Ok(results(&host.run(&["--due"], 0)?).is_empty())
+    };
+    assert!(!is_idle("first")? && (is_idle("first")? || is_idle("first")?));
+    host.sh("rm state/log")?;
+    assert!(!is_idle("second")? && (is_idle("second")? || is_idle("second")?));
+    host.sh("grep first state/timetable-1.json").map(drop)
+}

@@ -72,3 +72,23 @@ fn a_snapshot_of_btrfs_is_saved_as_its_origin_and_removed_even_after_a_crash() -
     assert!(host.run(&[], 1)?[0]["reason"].to_string().contains("none of LVM, Btrfs and ZFS"));
     Ok(())
 }
+
+#[test]
+fn a_file_that_moves_from_a_live_disk_to_a_volume_after_its_snapshot_is_named() -> Result<()> {
+    let Some(host) = Host::as_root_with("mkfs.btrfs")? else { return Ok(()) };
+    host.mount("btrfs")?;
+    host.sh(
+        "cd disk; mkdir live done junk; mount -t tmpfs tmpfs live; echo old >old; touch -d 2020-01-01 old",
+    )?;
+    let run = |script: &str, code| {
+        host.sh("cd disk; echo one >live/upload; echo two >twin; touch -d 2021-01-01 live/upload twin")?;
+        let job =
+            "[[job]]\nname = 'volume'\npaths = ['$W/disk']\nsnapshot = true\noptions = ['--exclude=junk']";
+        host.write_jobs(&format!("{job}\nafter_snapshot = 'cd $W/disk; {script}'"))?;
+        host.run(&[], code)
+    };
+    run("mv live/upload junk; echo new >done/new; cp -p old done; mv old done/renamed", 0)?;
+    let report = run("mkdir done/today; mv live/upload done/today", 3)?[0]["backup"].to_string();
+    assert!(report.contains("done/today/upload"), "{report}");
+    Ok(())
+}

@@ -334,3 +334,49 @@ fn neither_an_old_note_nor_a_gateways_404_passes_for_a_lock() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn what_a_failed_push_sent_under_a_shorter_retention_is_locked_by_the_next() -> Result<()> {
+    let s3 = S3::start()?;
+    let mut cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
+    let admin = cluster.admin().clone();
+    *s3.front.lock_days.lock() = Some(30);
+    push(&admin, URL, &[])?;
+    *s3.front.lock_days.lock() = Some(1);
+    cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    cluster.hooks().arm("mirror.sent")?;
+    let pushing = Process::start(&mut admin.command(&["mirror", "push", URL]))?;
+    cluster.hooks().reached("mirror.sent")?;
+    drop(pushing);
+    cluster.kill(0)?;
+    cluster.hooks().release("mirror.sent")?;
+    *s3.front.lock_days.lock() = Some(30);
+    cluster.restart(0)?;
+    admin.wait_healthy()?;
+    let until = push(&admin, URL, &[])?["locked_until"].as_str().unwrap().to_owned();
+    let locks = s3.front.locks.lock();
+    let locked = locks.iter().filter(|(key, end)| key.contains("/packs/") && **end >= until);
+    assert_eq!(locked.count(), files_in(&s3.folder().join("packs")).len());
+    Ok(())
+}
+
+#[test]
+fn a_purge_frees_a_bucket_that_has_overshot_its_quota_unless_the_snapshot_is_back() -> Result<()> {
+    let s3 = S3::start()?;
+    let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
+    let (admin, host) = (cluster.admin(), cluster.host("web")?);
+    let old = host.snapshot(&source(&cluster, 1, 4)?)?;
+    push(admin, URL, &[])?;
+    admin.run(&["forget", &old])?.ok()?;
+    push(admin, URL, &[])?;
+    let new = host.snapshot(&source(&cluster, 2, 1)?)?;
+    *s3.front.quirk.lock() = Some(Quirk::HasHardQuota(3 << 20));
+    let purge = || push(admin, URL, &["--purge", "--delay", "0s"]);
+    admin.run(&["undelete", &old])?.ok()?;
+    assert!(purge().is_err());
+    admin.run(&["check", "--read-data", "--mirror", URL])?.ok()?;
+    admin.run(&["forget", &old])?.ok()?;
+    assert!(purge().unwrap_err().to_string().contains("a purge needs room"));
+    assert_eq!(listed(admin, URL)?, [new]);
+    admin.run(&["check", "--read-data", "--mirror", URL])?.ok().map(drop)
+}

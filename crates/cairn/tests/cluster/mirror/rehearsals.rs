@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use cairn_lab::harness::{Client, ClusterSpec, LocalCluster, wait_for};
 
 use super::{in_folder, listed, push, successors::made_for};
-use crate::client_crashes::source;
+use crate::{client_crashes::source, text};
 
 fn filled_from(cluster: &LocalCluster) -> Result<LocalCluster> {
     let (_, url) = in_folder(cluster);
@@ -28,7 +28,7 @@ fn lists(cluster: &LocalCluster, snapshot: &str) -> Result<bool> {
 }
 
 #[test]
-fn a_host_uses_a_filled_cluster_only_once_the_original_is_lost() -> Result<()> {
+fn a_host_uses_a_rehearsal_only_once_that_has_taken_the_mirror_over() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (host, files) = (cluster.host("web")?, source(&cluster, 1, 1)?);
     host.snapshot(&files)?;
@@ -39,11 +39,79 @@ fn a_host_uses_a_filled_cluster_only_once_the_original_is_lost() -> Result<()> {
     let plan = cluster.admin().run(&["recover", "--anew"])?;
     assert!(plan.stdout.contains("last listed 2 snapshots"), "{plan:?}");
     cluster.kill(0)?;
+    // It warns that it passes over the rehearsal, and would go on waiting for the original.
+    let log = cluster.path("refusal");
+    let mut backup = host.command(&["backup", text(&files)]).stderr(fs::File::create(&log)?).spawn()?;
+    let is_passed_over = wait_for("the host's verdict", || {
+        let has_ended = backup.try_wait()?.is_some();
+        let is_passed_over = fs::read_to_string(&log)?.contains("is a rehearsal");
+        Ok((has_ended || is_passed_over).then_some(is_passed_over))
+    });
+    backup.kill()?;
+    assert!(is_passed_over? && !backup.wait()?.success());
+    push(filled.admin(), &in_folder(&cluster).1, &["--take-over"])?;
+    assert!(lists(&filled, &host.snapshot(&files)?)?);
+    Ok(())
+}
+
+#[test]
+fn a_host_uses_a_cluster_that_was_made_after_the_originals_loss() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (host, files, (_, url)) = (cluster.host("web")?, source(&cluster, 1, 1)?, in_folder(&cluster));
+    host.snapshot(&files)?;
+    push(cluster.admin(), &url, &[])?;
+    cluster.kill(0)?;
+    let filled = made_for(&url, cluster.admin())?;
+    filled.admin().run(&["mirror", "fill", &url])?.ok()?;
+    name_first(&host, &filled)?;
     for is_first in [true, false] {
         let backup = host.start_backup(&files, &[])?.wait()?.ok()?;
         assert_eq!(backup.stderr.contains("turning to"), is_first, "{backup:?}");
         assert!(lists(&filled, backup.json()?["snapshot"].as_str().context("no id")?)?);
     }
+    Ok(())
+}
+
+#[test]
+fn a_take_over_keeps_the_revocations_that_came_after_the_fill() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (hosts, (_, url)) = ([cluster.host("pushed")?, cluster.host("noted")?], in_folder(&cluster));
+    let (first, second) = (filled_from(&cluster)?, filled_from(&cluster)?);
+    cluster.admin().run(&["host", "revoke", "pushed"])?.ok()?;
+    push(cluster.admin(), &url, &[])?;
+    cluster.admin().run(&["host", "revoke", "noted"])?.ok()?;
+    push(first.admin(), &url, &["--take-over"])?;
+    for host in hosts {
+        let refusal = host.run(&["snapshots", "--mirror", &url])?;
+        assert!(refusal.stderr.contains("was revoked"), "{refusal:?}");
+    }
+    let refusal = second.admin().run(&["mirror", "push", &url, "--take-over"])?;
+    assert!(refusal.code == Some(1) && refusal.stderr.contains("revocation of host noted"), "{refusal:?}");
+    Ok(())
+}
+
+#[test]
+fn a_fill_has_the_quotas_and_the_time_zone_of_the_last_push() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url), _) =
+        (cluster.admin(), in_folder(&cluster), [cluster.host("a")?, cluster.host("b")?]);
+    let set = |quota, zone| {
+        ["a", "b"]
+            .iter()
+            .try_for_each(|host| admin.run(&["host", "set", host, "--quota", quota])?.ok().map(drop))?;
+        admin.run(&["policy", "set", "--time-zone", zone])?.ok()?;
+        push(admin, &url, &[])
+    };
+    set("1000MB", "Asia/Tokyo")?;
+    let filled = made_for(&url, admin)?;
+    set("2000MB", "Europe/Paris")?;
+    filled.admin().run(&["host", "set", "b", "--quota", "3000MB"])?.ok()?;
+    filled.admin().run(&["mirror", "fill", &url])?.ok()?;
+    let usage = filled.admin().json(&["host", "usage"])?;
+    let mut quotas = [0, 1].map(|at| usage[at]["quota_bytes"].as_u64());
+    quotas.sort_unstable();
+    assert_eq!(quotas, [Some(2_000_000_000), Some(3_000_000_000)]);
+    assert!(filled.admin().run(&["policy"])?.ok()?.stdout.contains("Europe/Paris"));
     Ok(())
 }
 
@@ -97,4 +165,24 @@ fn a_filled_cluster_gets_the_mirror_only_when_it_is_told_to_and_the_original_can
     assert!(is_refused(filled.admin())?);
     assert_eq!(listed(&host, &url)?, [snapshot]);
     admin.run(&["check", "--read-data", "--mirror", &url])?.ok().map(drop)
+}
+
+#[test]
+fn a_take_over_keeps_what_was_set_since_the_fill() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url)) = (cluster.admin(), in_folder(&cluster));
+    admin
+        .run(&["hold", "add", "lawsuit", &cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?])?
+        .ok()?;
+    admin.run(&["host", "set", "web", "--quota", "9MB"])?.ok()?;
+    let filled = filled_from(&cluster)?;
+    let run = |line: &str| anyhow::Ok(filled.admin().run(&Vec::from_iter(line.split(' ')))?.ok()?.stdout);
+    for line in ["host set web --quota none", "hold release lawsuit", "policy set --keep-daily 30"] {
+        run(line)?;
+    }
+    push(admin, &url, &[])?;
+    push(filled.admin(), &url, &["--take-over"])?;
+    assert!(!run("hold list")?.contains("lawsuit") && run("policy")?.contains("30 daily"));
+    assert!(filled.admin().json(&["host", "usage"])?[0]["quota_bytes"].is_null());
+    Ok(())
 }

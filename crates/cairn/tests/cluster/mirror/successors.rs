@@ -448,6 +448,7 @@ fn a_ledger_that_is_lost_during_a_fill_loses_neither_the_new_backups_nor_the_fil
 
     let recovery = new.admin().run(&["recover", "--yes"])?;
     assert!(recovery.code == Some(1) && recovery.stdout.contains(&old), "{recovery:?}");
+    assert!(recovery.stdout.contains("If a fill from a mirror"), "{recovery:?}");
     new.admin().run(&["mirror", "fill", &url])?.ok()?;
     new.admin().run(&["gc", "--purge"])?.ok()?;
     web.expect_restores(&old, &files)?;
@@ -511,4 +512,87 @@ fn a_host_that_is_removed_just_before_the_fill_leaves_no_keys_to_its_names_next_
     push(new.admin(), &url, &["--take-over"])?;
     assert!(listed(&next, &url)?.is_empty());
     Ok(())
+}
+
+#[test]
+fn a_push_learns_of_the_rotten_packs_of_a_fill_that_could_not_write_to_the_mirror() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (folder, url)) = (cluster.admin(), in_folder(&cluster));
+    cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    push(admin, &url, &[])?;
+    let packs = files_in(&folder.join("packs"));
+    for pack in &packs {
+        let mut bytes = fs::read(pack)?;
+        bytes[0] ^= 1;
+        fs::remove_file(pack).and_then(|()| fs::write(pack, bytes))?;
+    }
+    // Unlike a mode, this stops root too, and it lists as empty.
+    fs::remove_dir(folder.join("suspects"))?;
+    std::os::unix::fs::symlink("nowhere/at/all", folder.join("suspects"))?;
+    let new = made_for(&url, admin)?;
+    assert_eq!(new.admin().run(&["mirror", "fill", &url])?.code, Some(1));
+    fs::remove_file(folder.join("suspects"))?;
+    assert_eq!(push(new.admin(), &url, &["--take-over"])?["objects_mended"], packs.len());
+    Ok(())
+}
+
+#[test]
+fn the_fleets_rules_expire_nothing_of_a_removed_host_that_a_fill_lists_again() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host, (_, url), files) =
+        (cluster.admin(), cluster.host("web")?, in_folder(&cluster), source(&cluster, 1, 1)?);
+    (0..3).try_for_each(|_| host.snapshot(&files).map(drop))?;
+    admin.run(&["policy", "set", "--host", "web", "--keep-last", "100"])?.ok()?;
+    admin.run(&["policy", "set", "--keep-last", "1", "--daily-floor", "0"])?.ok()?;
+    push(admin, &url, &[])?;
+    admin.run(&["host", "remove", "web", "--yes"])?.ok()?;
+    let new = made_for(&url, admin)?;
+    new.admin().run(&["mirror", "fill", &url])?.ok()?;
+    new.admin().run(&["forget", "--policy"])?.ok()?;
+    assert_eq!(new.admin().json(&["snapshots"])?.as_array().map(Vec::len), Some(3));
+    Ok(())
+}
+
+#[test]
+fn after_a_fill_a_jobs_rules_reach_its_series_that_had_no_snapshot() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host, (_, url), files) =
+        (cluster.admin(), cluster.host("web")?, in_folder(&cluster), source(&cluster, 1, 1)?);
+    let save =
+        |host: &Client, tag| host.start_backup(&files, &["--job", "db", "--tag", tag])?.wait()?.ok()?.json();
+    let keep = |admin: &Client, count| {
+        admin.run(&["policy", "set", "--host", "web", "--job", "db", "--keep-last", count])?.ok()
+    };
+    let (_, only) = (save(&host, "shop")?, save(&host, "books")?);
+    admin.run(&["policy", "set", "--daily-floor", "0"])?.ok()?;
+    keep(admin, "1")?;
+    admin.run(&["forget", only["snapshot"].as_str().unwrap()])?.ok()?;
+    push(admin, &url, &[])?;
+    let new = made_for(&url, admin)?;
+    new.admin().run(&["mirror", "fill", &url])?.ok()?;
+    let host = new.admin().add_host("web")?;
+    save(&host, "shop")?;
+    keep(new.admin(), "10")?;
+    (0..3).try_for_each(|_| save(&host, "books").map(drop))?;
+    assert_eq!(new.admin().json(&["forget", "--policy"])?["forgotten"], serde_json::json!([]));
+    Ok(())
+}
+
+/// A known issue: the backups that are made during a fill have no second copy until it has ended.
+#[test]
+#[should_panic(expected = "the cluster is being filled")]
+fn a_backup_that_is_made_during_a_fill_can_be_pushed() {
+    let attempt = || {
+        let cluster = crate::start(ClusterSpec::nodes(1))?;
+        let (_, url) = in_folder(&cluster);
+        push(cluster.admin(), &url, &[])?;
+        let new = made_for(&url, cluster.admin())?;
+        new.hooks().arm("mirror.fill_advanced")?;
+        let _fill = Process::start(&mut new.admin().command(&["mirror", "fill", &url]))?;
+        new.hooks().reached("mirror.fill_advanced")?;
+        let saved = new.host("web")?.snapshot(&source(&cluster, 1, 1)?);
+        anyhow::ensure!(saved.is_ok(), "the backup has failed");
+        push(new.admin(), &format!("{url}-new"), &[])
+    };
+    attempt().unwrap();
 }

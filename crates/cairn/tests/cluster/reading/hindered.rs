@@ -101,3 +101,18 @@ fn root_mounts_on_the_folder_that_it_has_checked_and_not_on_its_name() -> Result
         umount point; wait $!; grep 'mount(.*"/proc/self/fd/' ../trace"#,
     )
 }
+
+#[test]
+fn nothing_is_deleted_for_a_snapshot_that_cannot_give_a_file_back() -> Result<()> {
+    script(
+        r#"put site/page; head -c 4M /dev/urandom >site/thesis; ln site/thesis site/twin
+        id=$(cairn --json backup site | jq -r .snapshot)
+        dd if=/dev/zero of=$(find ../cluster -name '*.volume' -size +3M) bs=1M seek=2 count=1 conv=notrunc,fsync
+        roll_back() { cairn restore $id $W --strip-prefix $W --delete "$@"; }
+        put site/stranger; roll_back; [ ! -e site/stranger ]
+        rm site/thesis; put site/thesis; mv site/twin site/final; fails roll_back --overwrite never; [ -e site/final ]
+        rm site/thesis; echo defaced >site/page; fails roll_back 2>../said
+        [ -e site/final ]; grep site/page site/page; grep 'nothing is deleted' ../said
+        roll_back --exclude thesis --exclude twin; [ "$(ls -A site)" = page ]"#,
+    )
+}

@@ -312,8 +312,10 @@ fn an_evicted_restore_pins_its_snapshot_again() -> Result<()> {
     let scene = Scene::on(ClusterSpec::nodes(1).lease("2s"))?;
     restore_across_collection(&scene, |restore, id| {
         scene.cluster.hooks().arm("reader.pinned_again")?;
+        let evictions = || scene.cluster.log().matches("evicting a silent writer").count();
+        let before = evictions();
         restore.signal(Signal::STOP);
-        std::thread::sleep(std::time::Duration::from_secs(6));
+        cairn_lab::harness::wait_for("the eviction", || Ok((evictions() > before).then_some(())))?;
         restore.signal(Signal::CONT);
         scene.cluster.hooks().reached("reader.pinned_again")?;
         scene.cluster.admin().run(&["forget", id])?.ok().map(drop)

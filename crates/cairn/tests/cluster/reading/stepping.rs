@@ -157,3 +157,16 @@ async fn a_check_that_came_to_its_end_is_not_resumed() -> Result<()> {
     assert_eq!(std::fs::read_dir(store.local.path("notes"))?.count(), 0);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_check_that_was_interrupted_before_a_loss_starts_over() -> Result<()> {
+    let store = Store::new()?;
+    store.keys_left.set(HOSTS - 1);
+    assert!(store.check(Some(1.0), 0.0, false).await.is_err());
+    store.keys_left.set(u64::MAX);
+    let lease = Lease::open(&store.admin.ledger, Role::Reader { snapshot: None }).await?;
+    let packs = lease.pin(false).await?.packs.iter().map(|(pack, _)| pack).collect();
+    store.admin.ledger.submit(Command::Reject(packs)).await?;
+    assert_eq!(store.check(Some(1.0), 0.0, true).await?.damaged_snapshots.len() as u64, HOSTS);
+    Ok(())
+}

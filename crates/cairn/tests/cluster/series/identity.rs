@@ -117,8 +117,11 @@ fn a_running_backups_parent_does_not_expire() -> Result<()> {
     let kept = keep_last(&cluster, "1")?;
     fs::write(&began, b"")?;
     running.wait()?.ok()?;
-    assert_eq!(kept, [parent, newest.clone()]);
-    assert_eq!(keep_last(&cluster, "1")?, [newest]);
+    assert_eq!(kept, [parent.clone(), newest.clone()]);
+    // The run that overlapped waits to be compared with the next.
+    assert!(matches!(&keep_last(&cluster, "1")?[..], [slow, last] if *slow != parent && *last == newest));
+    let next = back_up(&host, 0, &dump)?;
+    assert_eq!(keep_last(&cluster, "1")?, [next]);
     Ok(())
 }
 

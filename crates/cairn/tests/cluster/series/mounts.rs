@@ -171,7 +171,9 @@ fn a_snapshot_that_is_read_in_place_of_a_path_and_is_unmounted_meanwhile_is_name
         assert_eq!((run.code, run.stderr.contains("home: ")), (Some(code), code == 3), "{}", run.stderr);
     }
     // By the pipe's turn the walk has found the mount in its place, so only the table shows that it has gone.
-    let later = "mkfifo pipe; (exec > pipe; sleep 1; umount -l mnt; echo rows) >/dev/null 2>&1 &";
+    // No pipe holds 4 MiB, so `head` ends only once that turn has come.
+    let later =
+        "mkfifo pipe; (exec > pipe; head -c 4M /dev/zero; umount -l mnt; echo rows) >/dev/null 2>&1 &";
     let args = ["--job", "piped", "home", "pipe", "--read-from", "home=mnt"];
     let run = rig.run(&format!("{MOUNT_DISK}; {later} {PLAIN}"), &args)?;
     assert!(run.code == Some(3) && run.stderr.contains("home: "), "{}", run.stderr);

@@ -244,3 +244,24 @@ fn a_job_that_began_before_a_home_changed_hands_stays_closed() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_home_that_is_cloned_anew_from_the_same_skeleton_closes_its_account() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    if site.shell(0, "truncate -s 200M image; mkfs.btrfs -q image; mount -o loop image home").is_err() {
+        eprintln!("skipped: it takes loop devices and Btrfs");
+        return Ok(());
+    }
+    let run = || -> Result<_> {
+        let clone = "btrfs subvolume snapshot home/skeleton home/ann";
+        site.shell(0, &format!("btrfs subvolume create home/skeleton; {clone}"))?;
+        site.register("ann", ANN, LONG_AGO)?.json()?;
+        let before = site.server.get(As::User(ANN), "/v1/points")?.status;
+        site.shell(0, &format!("btrfs subvolume delete home/ann; {clone}"))?;
+        Ok([before, site.server.get(As::User(ANN), "/v1/points")?.status])
+    };
+    let statuses = run();
+    site.shell(0, "umount --lazy home")?;
+    assert_eq!(statuses?, [200, 403]);
+    Ok(())
+}

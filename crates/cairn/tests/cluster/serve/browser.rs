@@ -15,24 +15,35 @@ pub struct Browser {
     _profile: TempDir,
 }
 
+/// Also returns its port. ChromeDriver has the kernel choose one on `::1`, and exits if another program has the same on
+/// `127.0.0.1`. Nobody can reserve both for it, so it is then started again.
+fn start_driver(log: &std::path::Path) -> Result<(Running, String)> {
+    let start = || -> Result<_> {
+        let (mut command, output) = (Command::new("chromedriver"), fs::File::create(log)?);
+        command.arg("--port=0").stdout(output.try_clone()?).stderr(output);
+        Ok(Running(command.spawn().context("install chromium-driver")?))
+    };
+    let mut driver = start()?;
+    let port = wait_for("ChromeDriver's port", || {
+        let (status, said) = (driver.0.try_wait()?, fs::read_to_string(log)?);
+        if let Some(status) = status {
+            ensure!(said.contains("port not available"), "ChromeDriver has ended ({status}): {said}");
+            driver = start()?;
+            return Ok(None);
+        }
+        Ok(said
+            .split_once("successfully on port ")
+            .and_then(|(_, rest)| Some(rest.split_once('.')?.0.to_owned())))
+    })?;
+    Ok((driver, port))
+}
+
 impl Browser {
     pub fn start() -> Result<Self> {
-        let (profile, mut command) = (tempfile::tempdir()?, Command::new("chromedriver"));
-        let log = profile.path().join("driver.log");
-        let driver = Running(
-            command
-                .arg("--port=0")
-                .stdout(fs::File::create(&log)?)
-                .spawn()
-                .context("install chromium-driver")?,
-        );
-        let port = wait_for("ChromeDriver's port", || {
-            let said = fs::read_to_string(&log)?;
-            Ok(said
-                .split_once("successfully on port ")
-                .and_then(|(_, rest)| Some(rest.split_once('.')?.0.to_owned())))
-        })?;
-        let flags = "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking \
+        let profile = tempfile::tempdir()?;
+        let (driver, port) = start_driver(&profile.path().join("driver.log"))?;
+        // With a pipe, the browser itself needs no port.
+        let flags = "--headless --remote-debugging-pipe --disable-gpu --disable-quic --no-first-run --disable-background-networking \
             --disable-component-update --disable-sync --no-proxy-server --hide-scrollbars --disable-dev-shm-usage";
         let mut args = Vec::from_iter(flags.split_whitespace().map(String::from));
         args.push("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1".into());
@@ -66,6 +77,14 @@ impl Browser {
 
     pub fn open(&self, url: &str) -> Result<()> {
         self.post("/url", json!({ "url": url })).map(drop)
+    }
+
+    pub fn in_another_tab(&self, visit: impl FnOnce() -> Result<()>) -> Result<()> {
+        let (first, second) = (self.get("/window")?, self.post("/window/new", json!({ "type": "tab" }))?);
+        self.post("/window", json!({ "handle": second["handle"] }))?;
+        visit()?;
+        self.ask("DELETE", "/window", &Value::Null)?;
+        self.post("/window", json!({ "handle": first })).map(drop)
     }
 
     pub fn go_back(&self) -> Result<()> {

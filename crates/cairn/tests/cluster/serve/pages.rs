@@ -31,6 +31,13 @@ fn a_customer_gets_a_deleted_folder_back_and_undoes_that() -> Result<()> {
     browser.press("Select two", " ")?;
     browser.press("Restore selected", ENTER)?;
     browser.see("How should it be restored")?;
+    // A second visit from the panel leaves this tab's forms valid.
+    let token = site.server.token(json!({ "person": "Ann", "account": "ann" }))?;
+    browser.in_another_tab(|| {
+        browser.open(&format!("{}/login", site.server.url))?;
+        browser.press("Token", &format!("{token}{ENTER}"))?;
+        browser.see("Restore points").map(drop)
+    })?;
     site.hold_next_restore()?;
     browser.press("Put the files back", ENTER)?;
     browser.see("Restore is under way")?;
@@ -138,5 +145,33 @@ fn a_customers_choices_outlast_the_next_page_and_going_back() -> Result<()> {
     browser.go_back()?;
     browser.see("You have begun this restore already")?;
     assert!(browser.source()?.contains(r#"value="beside" checked"#));
+    Ok(())
+}
+
+#[test]
+fn support_sees_the_mirrors_lag_and_gets_links_only_to_what_it_can_open() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, data, file) = (cluster.admin(), cluster.path("data"), cluster.path("support"));
+    let web = cluster.host("web1")?;
+    cairn_lab::fleet::write(&data.join("file"), b"content")?;
+    web.snapshot(&data)?;
+    admin.run(&["mirror", "push", &format!("file://{}", text(&cluster.path("mirror")))])?.ok()?;
+    web.snapshot(&data)?;
+    let browser = Browser::start()?;
+    for (group, can_open) in [("0", true), ("1", false)] {
+        let (name, file) = (format!("sam{group}"), file.with_extension(group));
+        admin
+            .run(&["operator", "add", &name, "--role", "support", "--group", group, "--out", text(&file)])?
+            .ok()?;
+        let support = Client::new(env!("CARGO_BIN_EXE_cairn").as_ref(), &file, &cluster.path(""));
+        let server = Server::start(&support, cluster.path(&name), &[])?;
+        browser.open(&server.url)?;
+        browser.press("Token", &format!("{}{ENTER}", server.staff_token(&["Sam"])?))?;
+        assert!(browser.see("Failed and late jobs")?.contains("Lacks 1 snapshot"));
+        browser.open(&format!("{}/hosts/web1", server.url))?;
+        browser.see("newest snapshot")?;
+        let page = browser.source()?;
+        assert_eq!([page.contains("/snapshots/"), page.contains("/search")], [can_open; 2]);
+    }
     Ok(())
 }

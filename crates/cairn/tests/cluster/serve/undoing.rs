@@ -281,10 +281,124 @@ fn an_undo_knows_the_modes_that_tasks_leave() -> Result<()> {
     let script = "cd home/ann; rm -f www/index.html; mkdir new; echo live | tee www/index.html new/f mail/1
         setfacl -m u:33:rx new; chmod 555 new";
     site.shell(ANN, script)?;
-    let (before, task) = (site.state_of("ann")?, site.restore("1", "replace", "ann")?);
-    // As a killed undo leaves it.
+    site.hold_next_restore()?;
+    let (before, task) = (site.state_of("ann")?, site.ask_restore("1", "replace", "ann")?.json()?);
+    site.shell(0, &format!("kill -KILL {}", site.cluster.hooks().reached(MIDWAY)?))?;
+    let task = site.server.ended(&task)?;
+    // As an earlier kill leaves it.
     site.shell(ANN, "chmod 755 home/ann/mail")?;
     let undo = site.undo(&task)?;
     assert_eq!([word(&undo["state"]), site.state_of("ann")?], ["done", &before], "{undo}");
+    Ok(())
+}
+
+#[test]
+fn an_undo_point_outlasts_an_error_in_reading_it() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.back_up()?;
+    site.shell(ANN, "echo thesis >home/ann/mail/1")?;
+    site.hold_next_restore()?;
+    let (before, task) = (site.state_of("ann")?, site.ask_restore("1", "merge", "ann")?.json()?);
+    site.cluster.hooks().reached(MIDWAY)?;
+    let list = format!("state/undo/{}.list", word(&task["id"]));
+    site.shell(0, &format!("mv {list} list; ln -s . {list}"))?;
+    site.cluster.hooks().release(MIDWAY)?;
+    let task = site.server.ended(&task)?;
+    site.shell(0, &format!("mv -T list {list}"))?;
+    assert_eq!([word(&site.undo(&task)?["state"]), site.state_of("ann")?], ["done", &before]);
+    Ok(())
+}
+
+#[test]
+fn a_file_that_its_owner_cannot_read_gets_into_the_undo_point() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(ANN, "chmod 0 home/ann/mail/1")?;
+    site.back_up()?;
+    site.shell(ANN, "cd home/ann/mail; rm -f 1; echo later >1; setfattr -n user.a -v 1 1; chmod 200 1")?;
+    let (before, task) = (site.state_of("ann")?, site.restore("1", "merge", "ann")?);
+    let (restored, undo) = (site.state_of("ann")?, site.undo(&task)?);
+    assert_eq!([word(&undo["state"]), site.state_of("ann")?], ["done", &before], "{undo}");
+    assert_eq!([word(&site.undo(&undo)?["state"]), site.state_of("ann")?], ["done", &restored]);
+    Ok(())
+}
+
+#[test]
+fn an_undo_leaves_a_folder_writable_that_was_made_so_later() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(ANN, "chmod 555 home/ann/{mail,www}")?;
+    site.back_up()?;
+    site.shell(ANN, "cd home/ann; echo live | tee mail/1 www/index.html; touch www")?;
+    let task = site.restore("1", "merge", "ann")?;
+    site.shell(ANN, "chmod u+w home/ann/{mail,www}")?;
+    assert_eq!(site.undo(&task)?["state"], "done");
+    assert_eq!(site.shell(ANN, "cd home/ann; stat -c %a mail www; cat mail/1")?, "755\n755\nlive\n");
+    Ok(())
+}
+
+#[test]
+fn an_undo_point_is_kept_for_a_week_and_no_longer() -> Result<()> {
+    let Some(mut site) = Site::start(&[])? else { return Ok(()) };
+    site.back_up()?;
+    site.shell(ANN, "cd home/ann; echo live | tee mail/1 www/index.html")?;
+    let tasks = [site.restore("1", "merge", "ann/www")?, site.restore("2", "merge", "ann/mail")?];
+    site.server.process.0.kill().and_then(|()| site.server.process.0.wait())?;
+    for (task, hours) in tasks.iter().zip([7 * 24 + 1, 7 * 24 - 1]) {
+        let used = jiff::Timestamp::now() - jiff::SignedDuration::from_hours(hours);
+        let file = format!("state/tasks/{}.json", word(&task["id"]));
+        site.shell(0, &format!(r#"jq '.record.used = "{used:.0}"' {file} >aged; cat aged >{file}"#))?;
+    }
+    site.server = Server::start(&site.web, site.folder.path().into(), &[])?;
+    // The end of any task brings on a sweep.
+    site.restore("3", "missing", "ann")?;
+    let old = word(&tasks[0]["id"]);
+    wait_for("the expiry", || {
+        Ok((!site.shell(0, "ls state/undo state/tasks")?.contains(&old)).then_some(()))
+    })?;
+    assert!(site.undo(&tasks[0]).is_err_and(|error| error.to_string().contains("no such task")));
+    assert_eq!(site.undo(&tasks[1])?["state"], "done");
+    assert_eq!(fs::read_to_string(site.home("ann/mail/1"))?, "live\n");
+    Ok(())
+}
+
+#[test]
+fn no_group_or_mode_is_given_back_behind_the_undo_point() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(0, "cd home/ann; chgrp 33 . www mail/1; chmod 755 .")?;
+    site.back_up()?;
+    site.shell(
+        ANN,
+        &format!("cd home/ann; chmod 700 .; chgrp {ANN} www mail/1; echo private >www/index.html"),
+    )?;
+    let (before, task) = (site.state_of("")?, site.restore("1", "merge", "ann")?);
+    assert_eq!(
+        [word(&task["state"]), site.shell(0, "stat -c %g home/ann/{www,mail/1}")?],
+        ["done", "33\n33\n"]
+    );
+    assert_eq!([word(&site.undo(&task)?["state"]), site.state_of("")?], ["done", &before]);
+    Ok(())
+}
+
+#[test]
+fn an_undo_gives_no_other_group_the_rights_of_one_that_it_cannot_give() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.back_up()?;
+    site.shell(0, "cd home/ann/mail; echo password >1; chgrp 0 1; chmod 640 1")?;
+    assert_eq!(site.undo(&site.restore("1", "merge", "ann")?)?["state"], "incomplete");
+    assert_eq!(site.shell(0, "cd home/ann/mail; stat -c %a 1; cat 1")?, "600\npassword\n");
+    Ok(())
+}
+
+#[test]
+fn an_undo_gives_times_back_on_fuse() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.back_up()?;
+    site.shell(ANN, "cd home/ann/mail; echo live >1; touch -d @1000000000 1")?;
+    if site.shell(0, "bindfs home/ann/mail home/ann/mail").is_err() {
+        eprintln!("skipped: it takes FUSE and bindfs");
+        return Ok(());
+    }
+    let undo = site.restore("1", "merge", "ann/mail/1").and_then(|task| site.undo(&task));
+    let left = site.shell(0, "umount --lazy home/ann/mail; cd home/ann/mail; cat 1; stat -c %Y 1")?;
+    assert_eq!([word(&undo?["state"]), left], ["done", "live\n1000000000\n"]);
     Ok(())
 }

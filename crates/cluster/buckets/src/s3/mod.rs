@@ -16,7 +16,8 @@ use futures::{
     stream::{self, BoxStream},
 };
 use object_store::{
-    BackoffConfig, ClientOptions, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig, RetryError,
+    BackoffConfig, ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
+    RetryError,
     aws::{AmazonS3, AmazonS3Builder, Checksum},
     list::{PaginatedListOptions, PaginatedListStore},
     path::{self, Path},
@@ -237,6 +238,11 @@ fn got_no_answer(error: &object_store::Error) -> bool {
     causes(error).filter_map(|cause| cause.downcast_ref::<RetryError>()).any(|error| error.status().is_none())
 }
 
+/// A gateway that has no way to the server says 404 too, but gives none of S3's codes.
+fn says_object_is_gone(error: &object_store::Error) -> bool {
+    causes(error).any(|cause| element(&cause.to_string(), "Code").is_some_and(|code| code != "NoSuchBucket"))
+}
+
 /// The only way for the library's errors to come out.
 #[derive(Clone)]
 struct Errors {
@@ -247,7 +253,7 @@ impl Errors {
     fn convert(&self, cause: object_store::Error) -> Error {
         use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
         let kind = match cause {
-            NotFound { .. } => ErrorKind::NotFound,
+            NotFound { .. } if says_object_is_gone(&cause) => ErrorKind::NotFound,
             PermissionDenied { .. } | Unauthenticated { .. } => ErrorKind::Denied,
             _ => ErrorKind::Unavailable,
         };
@@ -345,10 +351,18 @@ impl Bucket for S3 {
 
     fn len(&self, name: String) -> BoxFuture<'_, Result<Option<u64>>> {
         Box::pin(async move {
-            match self.store.head(&name.into()).await {
-                Ok(found) => Ok(Some(found.size)),
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                Err(cause) => Err(self.errors.convert(cause)),
+            let path = name.into();
+            let found = match self.store.head(&path).await {
+                // Only the answer to a read has a body, which shows whose word it is.
+                Err(object_store::Error::NotFound { .. }) => {
+                    let first_byte = GetOptions { range: Some((0..1).into()), ..GetOptions::default() };
+                    self.store.get_opts(&path, first_byte).await.map(|read| read.meta)
+                }
+                found => found,
+            };
+            match found.map_err(|cause| self.errors.convert(cause)) {
+                Err(error) if error.is(ErrorKind::NotFound) => Ok(None),
+                found => Ok(Some(found?.size)),
             }
         })
     }
@@ -493,6 +507,40 @@ mod tests {
         tokio::select! {
             written = futures::future::join3(pack(), pack(), pack()) => panic!("{written:?}"),
             () = serving => assert!(*bucket.slowest_write.lock() >= Duration::from_secs(160)),
+        }
+    }
+
+    #[tokio::test]
+    async fn only_the_servers_own_word_shows_that_an_object_is_gone() {
+        use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+        for (body, is_gone) in
+            [("<Error><Code>NoSuchKey</Code></Error>", true), ("<html>no route</html>", false)]
+        {
+            let (server, bucket) = silent_server(1).await;
+            let serving = async {
+                loop {
+                    let (mut connection, method) = next_request(&server).await;
+                    let mut head = BufReader::new(&mut connection).lines();
+                    while head.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
+                    let (len, body) = (body.len(), if &method == b"HEAD" { "" } else { body });
+                    let reply = format!(
+                        "HTTP/1.1 404 Not Found\r\nconnection: close\r\ncontent-length: {len}\r\n\r\n{body}"
+                    );
+                    connection.write_all(reply.as_bytes()).await.unwrap();
+                }
+            };
+            let asking = async {
+                let read = bucket.read("pack".into(), 0..1).await.unwrap_err().is(ErrorKind::NotFound);
+                [
+                    read,
+                    bucket.len("pack".into()).await == Ok(None),
+                    bucket.remove(vec!["pack".into()]).await.is_ok(),
+                ]
+            };
+            tokio::select! {
+                verdicts = asking => assert_eq!(verdicts, [is_gone; 3]),
+                () = serving => {}
+            }
         }
     }
 

@@ -50,6 +50,7 @@ impl Round<'_> {
         let series = self.cluster.env.compute(series).await;
         let victims = victims::next_batch(&mut self.notes.victims, room_bytes, status.map.level, &series);
         self.notes.batch = Batch { victims, ..Batch::default() };
+        self.skip_remnants_unless_they_fit(&status, is_cramped);
         self.coordinator.perform(&BeginBatch).await?;
         Ok(self.begin_plan(Scope::AllMarks))
     }
@@ -90,7 +91,7 @@ impl Round<'_> {
         let (ledger, broken) = (replica.read().clone(), &self.attempt.broken);
         let mut needed = self.notes.batch.ids();
         needed.retain(|&pack| broken.may_need(&ledger, &self.view, pack));
-        self.spare(|victim| needed.contains(&victim.pack.id));
+        self.spare(|victim| needed.contains(&victim.pack.id) && !victim.is_remnant());
         let batch = &mut self.notes.batch;
         let has_marks = std::mem::take(&mut batch.has_new_marks) || scope == Scope::AllMarks;
         if batch.victims.is_empty() || !has_marks {
@@ -107,7 +108,8 @@ impl Round<'_> {
         let View { packs, last_loss, .. } = &*self.view.clone();
         let has_lost_more = *last_loss > self.notes.chosen_after_loss;
         let may_be_back = |pack| has_lost_more || !packs.lost().contains(&pack);
-        self.spare(|&Candidate { pack, condition, .. }| match condition {
+        self.spare(|victim @ &Candidate { pack, condition, .. }| match condition {
+            Condition::Lost if victim.is_remnant() => false,
             Condition::Needless => may_be_back(pack.id),
             Condition::Lost => may_be_back(pack.id) || packs.is_omitted(pack.id),
             // One that was lost meanwhile isn't read, and its return would end the distrust of the copies that replace it.
@@ -133,7 +135,9 @@ impl Round<'_> {
         join.segments.retain(|segment| !batch.joined.contains(&segment.object.id));
         let victims = batch.victims.iter().map(|victim| victim.pack.id).collect();
         let portions = share_out(&batch.victims, self.coordinator.roster().size());
-        let rest = self.coordinator.perform(&Plan { join, victims, portions, scope }).await?.concat();
+        let remnants = batch.victims.iter().filter(|it| it.is_remnant()).map(|it| it.pack.id).collect();
+        let plan = Plan { join, victims, portions, scope, remnants };
+        let rest = self.coordinator.perform(&plan).await?.concat();
         self.has_unsaved_work = true;
         if !rest.is_empty() {
             return Ok(Stage::Plan(scope, rest));
@@ -156,6 +160,7 @@ impl Round<'_> {
         if has_more {
             return Ok(Stage::Carry(scope));
         }
+        self.notes.batch.victims.retain(|victim| !victim.is_remnant());
         self.cluster
             .env
             .step(if scope == Scope::AllMarks { "collect.copied" } else { "collect.rescued" })

@@ -20,7 +20,7 @@ use cairn_store::{ObjectWriter, Ranges, Scattered, Scrutiny};
 use futures::{StreamExt, future::join_all, stream};
 use serde::{Deserialize, Serialize};
 
-use super::{copies::Fate, job::Collection, moves::Move, wear};
+use super::{copies::Fate, job::Collection, moves::Move, remnants, wear};
 
 /// How many batches of about a pack's worth are being read at once.
 const READ_AHEAD: usize = 3;
@@ -116,7 +116,7 @@ struct Fetched {
 }
 
 async fn fetch(share: &Share<Collection>, reader: &ChunkReader, moves: Vec<Move>) -> Vec<Fetched> {
-    // A lost pack isn't read even if it could be: it may have been marked lost because its bytes are forged.
+    // A lost pack is read apart from the others, and only for what they lack.
     let sources = |step: &Move| match step.fate() {
         Fate::Keep => (Some(step.entry().place), None),
         Fate::DuplicateOf(other) => (Some(step.entry().place), Some(other)),
@@ -148,14 +148,21 @@ async fn fetch(share: &Share<Collection>, reader: &ChunkReader, moves: Vec<Move>
         let listed =
             if host.is_none() { origins(share, pack, tails.next().flatten()).await } else { BTreeMap::new() };
         let origin = |place: Place| host.or_else(|| listed.get(&place.offset).copied());
+        let last_copies = same_pack.iter().filter(|step| step.fate() == Fate::Irreplaceable);
+        let last_copies = last_copies.map(|step| step.entry().place).collect();
+        let mut remains = remnants::read(share, pack, last_copies).await.into_iter();
         for step in same_pack {
             let ((own, other), entry) = (sources(step), step.entry());
-            let (is_lost, origin) = (own.is_none(), origin(entry.place));
+            let (is_lost, mut origin) = (own.is_none(), origin(entry.place));
             let read = |own: Place| match host {
                 Some(_) => Some(compared.as_ref()?.get(own.range())),
                 None => bytes.next()?,
             };
-            let own = own.and_then(read).filter(|_| origin.is_some());
+            let mut own = own.and_then(read).filter(|_| origin.is_some());
+            if step.fate() == Fate::Irreplaceable {
+                own = remains.next().flatten();
+                origin.get_or_insert_with(|| remnants::origin(share, pack));
+            }
             let other = other.and_then(|place| Some((place, bytes.next()??)));
             fetched.push(Fetched {
                 entry,
@@ -218,6 +225,8 @@ struct Carrier {
     uncommitted: Batch,
     /// Whose bytes those packs hold.
     charges: Vec<(ObjectId, HostId, u32)>,
+    /// What has come out of lost packs, for which its hosts still pay. It is taken off their next charges.
+    paid_bytes: BTreeMap<HostId, u64>,
     entries: Vec<Entry>,
     report: Carried,
 }
@@ -235,6 +244,7 @@ impl Carrier {
             writes,
             uncommitted,
             charges,
+            paid_bytes: BTreeMap::new(),
             entries,
             report,
         }
@@ -246,6 +256,9 @@ impl Carrier {
                 self.rely_on(survivor.pack.id)
             }
             (Some(stored), _) => {
+                if is_lost {
+                    *self.paid_bytes.entry(origin).or_default() += stored.len() as u64;
+                }
                 let (pack, full_bytes) = match layer {
                     _ if is_tree(&stored) => (&mut self.trees[layer.min(1)], TARGET_BYTES),
                     0 => (&mut self.data[0], self.large_pack_bytes),
@@ -293,7 +306,12 @@ impl Carrier {
         self.report.copied_bytes += u64::from(stored.len);
         self.rely_on(stored.id);
         self.uncommitted.packs.push(stored);
-        self.charges.extend(pack.bytes_by_origin().into_iter().map(|(host, bytes)| (stored.id, host, bytes)));
+        for (host, bytes) in pack.bytes_by_origin() {
+            let paid_bytes = self.paid_bytes.entry(host).or_default();
+            let waived = u64::from(bytes).min(*paid_bytes);
+            *paid_bytes -= waived;
+            self.charges.push((stored.id, host, bytes - waived as u32));
+        }
         self.entries.extend(pack.entries(stored));
         if self.entries.len() >= CHECKPOINT_ENTRIES || self.uncommitted.packs.len() >= CHECKPOINT_PACKS {
             self.commit().await?;

@@ -64,7 +64,8 @@ impl Round<'_> {
 
     async fn choose(&mut self) -> Result<Vec<Candidate>> {
         let nominate = &self.notes.nominate;
-        let nominees = self.coordinator.perform(nominate).await?;
+        let mut nominees = self.coordinator.perform(nominate).await?;
+        let mut remnants = Vec::from_iter(nominees.iter_mut().flat_map(|part| part.remnants.drain(..)));
         let bytes_live = nominees.iter().map(|part| part.live_bytes).sum();
         let mut packs_deferred = nominees.iter().map(|part| part.deferred).sum();
         let (target, status) = (nominate.target, self.cluster.ledger.ask(GetStatus).await?);
@@ -75,6 +76,7 @@ impl Round<'_> {
             chosen.worn.clear();
         }
         let is_for_space = self.attempt.options.grace.is_some();
+        let worn: PackSet = chosen.worn.iter().map(|pack| pack.pack.id).collect();
         let mut victims = unpushed::keep_apart(chosen, nominate.first_unpushed, is_for_space);
         victims::spare_unless_wider(&mut victims, room::data_shards(&status));
         let chosen: PackSet = victims.iter().map(|victim| victim.pack.id).collect();
@@ -101,6 +103,14 @@ impl Round<'_> {
             (progress.bytes_live, progress.packs_chosen) =
                 (bytes_live, progress.packs_retired + victims.len() as u64);
         });
+        if victims.iter().any(|victim| worn.contains(&victim.pack.id)) {
+            self.cluster.env.step("collect.worn_chosen").await;
+        }
+        // One that the assessment has found needless is a victim already.
+        let is_needless = |victim: &&Candidate| victim.condition == victims::Condition::Needless;
+        let needless: PackSet = victims.iter().filter(is_needless).map(|victim| victim.pack.id).collect();
+        remnants.retain(|remnant| !needless.contains(&remnant.pack.id));
+        victims.extend(remnants);
         Ok(victims)
     }
 }

@@ -19,7 +19,7 @@ pub enum Fate {
     DuplicateOf(Place),
     /// It lies in a lost pack, and may go once the other has been read.
     ReplacedBy(Place),
-    /// It lies in a lost pack, and there is no other.
+    /// It lies in a lost pack, and so does any other. It is carried forward if it can be read.
     Irreplaceable,
 }
 

@@ -51,6 +51,7 @@ mod nominate;
 mod notes;
 mod plan;
 mod progress;
+mod remnants;
 mod room;
 mod round;
 mod tally;

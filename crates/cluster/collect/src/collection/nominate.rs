@@ -53,12 +53,15 @@ impl Nominate {
 
     fn candidate(&self, ledger: &Ledger, usage: &Usage) -> Option<Candidate> {
         let writer = usage.pack.writer();
-        let written = ledger.packs().of_writer(writer)?;
         // No backup can reuse a pack that is withdrawn, so it has no use for grace.
         let has_lost_grace = ledger.level() >= Level::FOURTH && ledger.packs().is_withdrawn(usage.pack);
-        if writer >= self.collector || (self.spared.contains(&writer) && !has_lost_grace) {
-            return None;
-        }
+        let is_spared = writer >= self.collector || (self.spared.contains(&writer) && !has_lost_grace);
+        self.describe(ledger, usage).filter(|_| !is_spared)
+    }
+
+    fn describe(&self, ledger: &Ledger, usage: &Usage) -> Option<Candidate> {
+        let writer = usage.pack.writer();
+        let written = ledger.packs().of_writer(writer)?;
         let pack = ObjectRef { id: usage.pack, group: ledger.packs().group_of(usage.pack)?, len: usage.len };
         let group = ledger.map().group(pack.group)?;
         let code = group.code();
@@ -115,6 +118,9 @@ impl Step<Collection> for Nominate {
             let mut nominees = Nominees::new(candidates, live_bytes, self.target);
             let unsettled = tallied().filter(|usage| self.settling.contains(&usage.pack.writer()));
             nominees.deferred += unsettled.filter(|usage| self.is_due(&ledger, usage)).count() as u64;
+            let lost = ledger.packs().lost().iter().filter(|&&pack| !ledger.stays_lost(pack));
+            let lost = lost.filter_map(|pack| self.describe(&ledger, usage.get(pack)?));
+            nominees.remnants = lost.filter(Candidate::is_remnant).collect();
             Ok((nominees, news))
         };
         let (nominees, news) = share.compute(nominate).await?;

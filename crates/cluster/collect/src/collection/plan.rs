@@ -8,13 +8,13 @@
 use std::sync::Arc;
 
 use cairn_core::{Entry, ObjectId, Result};
-use cairn_ledger::PackList;
+use cairn_ledger::{PackList, PackSet};
 use cairn_mark::{FlatEntry, Join, PackTable, Parcel, Share, Slice, Step, Stretch};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    copies::{Standing, fates},
+    copies::{Fate, Standing, fates},
     job::Collection,
     moves::Move,
     progress::Phase,
@@ -60,6 +60,9 @@ pub struct Plan {
     /// For each worker after the first, the rank of the first victim that it empties.
     pub portions: Vec<u32>,
     pub scope: Scope,
+    /// Those of the victims that stay. Only what no sound pack has leaves them.
+    #[serde(default)]
+    pub remnants: PackSet,
 }
 
 impl Step<Collection> for Plan {
@@ -67,7 +70,7 @@ impl Step<Collection> for Plan {
     type Report = Vec<Stretch>;
 
     async fn run(self, share: Arc<Share<Collection>>) -> Result<Vec<Stretch>> {
-        let Self { join, victims, portions, scope } = self;
+        let Self { join, victims, portions, scope, remnants } = self;
         let prepare = move |share: &Share<Collection>| {
             share.new_marks.write().sort();
             Ok(Victims::new(&victims, &share.table()))
@@ -96,7 +99,9 @@ impl Step<Collection> for Plan {
                     continue;
                 };
                 for (entry, fate) in fates(copies, standing) {
-                    if let Some(&rank) = victims.ranks.get(&entry.place.pack.id) {
+                    if let Some(&rank) = victims.ranks.get(&entry.place.pack.id)
+                        && (fate == Fate::Irreplaceable || !remnants.contains(&entry.place.pack.id))
+                    {
                         let worker = portions.partition_point(|&first| first <= rank);
                         parcels[worker].job.moves.push(Move::new(rank, entry, fate, layer));
                     }

@@ -37,6 +37,14 @@ pub fn suffices_for_wear(status: &Status) -> bool {
     status.reports.values().filter(|report| report.failure().is_none()).all(has_room_for_two_batches)
 }
 
+/// The same for the copies of remnants, which can't wait for every node to have room.
+pub fn suffices_for_remnants(status: &Status, target: Code) -> bool {
+    let nodes = status.map.storage_nodes().filter_map(|node| status.reports.get(&node.id));
+    let reports = Vec::from_iter(nodes.filter(|report| report.failure().is_none()));
+    reports.iter().filter(|report| has_room_for_two_batches(report)).count()
+        >= target.width().min(reports.len())
+}
+
 fn has_room_for_two_batches(report: &NodeReport) -> bool {
     let filled_bytes = report.used_bytes.saturating_add(report.free_bytes / ROOM_DIVISOR * 2);
     report.usable_bytes.is_none_or(|usable_bytes| filled_bytes <= usable_bytes)
@@ -137,4 +145,12 @@ fn a_node_whose_free_space_is_mostly_its_reserve_has_no_room_for_wear() {
         })
     };
     assert_eq!([(400, 750), (700, 750), (890, 998)].map(has_room), [true, false, true]);
+}
+
+#[test]
+#[should_panic = "open bug batch-fills-nearly-full-store"]
+fn a_batch_leaves_backups_some_of_their_last_room() {
+    let report =
+        NodeReport { used_bytes: 745, free_bytes: 255, usable_bytes: Some(750), ..NodeReport::default() };
+    assert!(room_on(&report) < 5, "open bug batch-fills-nearly-full-store");
 }

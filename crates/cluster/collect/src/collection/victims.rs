@@ -52,6 +52,11 @@ pub struct Candidate {
 }
 
 impl Candidate {
+    /// See [`super::remnants`].
+    pub fn is_remnant(&self) -> bool {
+        self.condition == Condition::Lost && self.live_bytes > 0
+    }
+
     fn stored_bytes(&self) -> u64 {
         on_disk(self.pack.len.into(), self.code)
     }
@@ -86,6 +91,8 @@ pub struct Nominees {
     unlisted_waste_bytes: u64,
     /// How many packs are due, and not among these.
     pub deferred: u64,
+    #[serde(default)]
+    pub remnants: Vec<Candidate>,
 }
 
 impl Nominees {
@@ -103,7 +110,8 @@ impl Nominees {
         packs.sort_by_cached_key(|pack| (pack.live_bytes > 0, !pack.is_due, pack.rank(target)));
         let unlisted = packs.drain(packs.len().min(MAX_NOMINEES)..);
         let unlisted_waste_bytes = unlisted.map(|pack| pack.waste_bytes(target)).sum();
-        Self { deferred: due - count_due(&packs), packs, worn, live_bytes, unlisted_waste_bytes }
+        let deferred = due - count_due(&packs);
+        Self { deferred, packs, worn, live_bytes, unlisted_waste_bytes, remnants: Vec::new() }
     }
 }
 

@@ -178,7 +178,8 @@ fn check_width(map: &ClusterMap, id: NodeId, moves: &[SlotMove]) -> Result<()> {
     ensure!(
         remaining >= code.width() && moves.len() == held().count(),
         Invalid,
-        "no other node is up and free to take the shards of node {id} under code {code}; add a node first"
+        "no other node is up and free to take the shards of {} under code {code}; add a node first",
+        map.node(id).map_or("that node", |node| &node.spec.name)
     );
     Ok(())
 }

@@ -109,6 +109,9 @@ impl Command {
             | Self::Omit(_)
             | Self::Reindexed { .. }
             | Self::NotePush { .. }
+            | Self::KnowMirror { .. }
+            | Self::NoteRottenInMirror(_)
+            | Self::TakeOverMirror(_)
             | Self::NoteGarbage { .. }
             | Self::FillPacks { .. }
             | Self::Charge(_)

@@ -384,6 +384,15 @@ pub enum Command {
         writer: WriterId,
         batch: Batch,
     },
+    /// From level 6. Sets what is remembered of a mirror, or forgets it.
+    KnowMirror {
+        name: String,
+        known: Option<super::KnownMirror>,
+    },
+    /// From level 6. Takes in what the original has told the mirror since the fill. `None` follows the commit, and ends a rehearsal.
+    TakeOverMirror(Option<Box<super::Remnant>>),
+    /// From level 6. A fill has found this pack of the mirror rotten, and may not leave a note there.
+    NoteRottenInMirror(ObjectId),
 }
 
 impl Command {

@@ -156,7 +156,7 @@ impl Ledger {
         full: bool,
         decision: Option<&Decision>,
     ) -> Result<()> {
-        self.map.set_health(id, up, full)?;
+        self.note_health(id, up, full)?;
         if up {
             self.map.take_back(id, self.position)?;
         }

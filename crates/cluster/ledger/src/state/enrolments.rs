@@ -308,7 +308,7 @@ impl Ledger {
 
     fn enrol_host(&mut self, NewHost { name, key, rotate, note_key }: NewHost) -> Host {
         let known = self.hosts.named(&name).filter(|host| !host.is_removed);
-        let is_new = known.is_none();
+        let (is_new, was_revoked) = (known.is_none(), known.is_some_and(|host| host.revoked));
         // A revoked credential may be in the wrong hands, so its key must open nothing that is yet to come.
         let gets_key = known.is_some_and(|host| {
             (rotate || host.revoked) && host.enrolment.keys().all(|own| own != Some(key))
@@ -318,6 +318,9 @@ impl Ledger {
         }
         self.free_names(std::slice::from_ref(&name));
         let id = self.hosts.enrol(name).0;
+        if was_revoked && self.level() >= Level::SIXTH {
+            self.hosts.jobs.excuse_silence(id, self.age);
+        }
         let host = self.hosts.get_mut(id).expect("it was just enrolled");
         if is_new {
             host.enrolment.id = Some(key);

@@ -105,6 +105,7 @@ impl Ledger {
             // The mirror lacks it, as it may lack an undeleted one.
             self.note_undeleted(id);
         }
+        self.note_revision();
         let hosts = ids.iter().filter_map(|&id| Some(self.snapshots.get_kept(id)?.host));
         BTreeSet::from_iter(hosts).into_iter().for_each(|host| self.widen_bound_of_host(host, &relied_on));
         if is_last {

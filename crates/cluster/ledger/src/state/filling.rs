@@ -8,7 +8,7 @@ use cairn_core::{
 };
 use cairn_format::snapshot::SnapshotRecord;
 
-use super::{Forgotten, Ledger, Recovery, Snapshot};
+use super::{Forgotten, Ledger, Recovery, Scope, Snapshot};
 
 /// A row of a mirror, and where the fill has stored its record.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
@@ -94,6 +94,11 @@ impl Ledger {
         if forgotten.is_none() {
             self.hosts.note_success(host, &snapshot.record);
             self.recall_snapshot(&snapshot);
+        }
+        // A removal after the last push has dropped the host's own rules, and the fleet's never applied to this snapshot.
+        let is_removed = self.hosts.get(host).is_some_and(|host| host.is_removed);
+        if is_removed && forgotten.is_none() && self.level() >= Level::SIXTH {
+            self.keeping.rules.entry(Scope::Host(host)).or_default();
         }
         self.snapshots.list(snapshot);
         if let Some(time) = forgotten

@@ -41,6 +41,8 @@ rows::rows!(Ledger {
         30 known_mirrors: OneRow,
         31 kept_locks: Rows,
         32 single_voter_commits: Rows,
+        34 disowned: Rows,
+        35 down_since: Rows,
     }
     catalog { 25 audit: Rows, 33 used_tickets: Rows }
     unstored { lacks_catalog }

@@ -38,6 +38,10 @@ impl Ledger {
         if self.level() >= Level::FOURTH {
             self.inherit_what_level_4_added(other);
         }
+        // The end of a log may close an erasure that went on under another leader.
+        if self.level() >= Level::SIXTH && inventory.undone.is_none() {
+            self.disowned.include(&other.disowned);
+        }
         // Rules are found by the jobs' names.
         for jobs in [&inventory.jobs, &other.hosts.jobs] {
             self.hosts.jobs.include(jobs, &hosts, self.age);
@@ -73,8 +77,7 @@ impl Ledger {
             *known = position.max(*known);
         }
         for (url, theirs) in mirrors {
-            let own = self.known_mirrors.mirror_mut(url);
-            (own.manifest, own.delay) = (own.manifest.max(theirs.manifest), own.delay.max(theirs.delay));
+            self.known_mirrors.mirror_mut(url).include(theirs);
         }
         for (&id, &until) in undeleted_locks {
             self.keep_lock_of_listed(id, self.age.after(other.age.until(until)));
@@ -281,6 +284,13 @@ impl Ledger {
              {way_out}, and run this command again"
         );
         Ok(())
+    }
+}
+
+impl super::Holds {
+    /// Whether these have the [`LOST_SNAPSHOTS_HOLD`]. A person's hold of that name holds something.
+    pub fn note_lost_snapshots(&self) -> bool {
+        self.0.get(LOST_SNAPSHOTS_HOLD).is_some_and(|hold| hold.hosts.is_empty() && hold.snapshots.is_empty())
     }
 }
 

@@ -166,6 +166,14 @@ impl Jobs {
         self.0.get(&host).into_iter().flat_map(|jobs| jobs.iter()).map(|(&source, job)| (source, job))
     }
 
+    /// For a host that has been unable to run its jobs until `now`.
+    pub(super) fn excuse_silence(&mut self, host: HostId, now: super::Age) {
+        let known = self.of_host(host).filter(|(_, job)| !job.runs.is_empty() || job.last_tried.0 > 0);
+        for source in Vec::from_iter(known.map(|(source, _)| source)) {
+            self.entry(host, source).last_tried = now;
+        }
+    }
+
     pub(super) fn drop_of(&mut self, host: HostId) {
         self.0.remove(&host);
     }

@@ -101,6 +101,8 @@ pub(super) struct StoredRemnant {
     last_removed_node: u32,
     #[serde(default)]
     horizon: Option<Horizon>,
+    #[n(15)]
+    disowned: super::Disowned,
 }
 
 impl From<Remnant> for StoredRemnant {
@@ -125,6 +127,7 @@ impl From<Remnant> for StoredRemnant {
             last_writer: remnant.last_writer,
             last_removed_node: remnant.last_removed_node,
             horizon: remnant.horizon,
+            disowned: remnant.disowned,
         }
     }
 }
@@ -150,6 +153,7 @@ impl From<StoredRemnant> for Remnant {
             last_writer: stored.last_writer,
             last_removed_node: stored.last_removed_node,
             horizon: stored.horizon,
+            disowned: stored.disowned,
         }
     }
 }

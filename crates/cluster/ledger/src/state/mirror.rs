@@ -7,13 +7,15 @@ use std::{
 };
 
 use cairn_core::{
-    HostId, LedgerId, Level, Numbered, Position, Principal, Result, SnapshotId, Timestamp, WriterId, ensure,
+    HostId, LedgerId, Level, Numbered, ObjectId, Position, Principal, Result, SnapshotId, Timestamp,
+    WriterId, ensure,
 };
+use cairn_format::snapshot::SnapshotRecord;
 use roaring::RoaringBitmap;
 
 use super::{
-    Actor, Adoption, Command, Host, Inventory, Ledger, Lock, MirrorSchedule, NamedHold, Operator, Pushed,
-    Recovery, Remnant, Retention, Rules, Scope,
+    Actor, Adoption, Command, Host, Inventory, Ledger, Lineage, Lock, MirrorSchedule, NamedHold, Operator,
+    Pushed, Recovery, Remnant, Retention, Rules, Scope,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
@@ -32,10 +34,21 @@ pub struct Mirroring {
     /// From level 6, the mirror that the cluster was made for, until its first push to any.
     #[n(7)]
     pub to_take_over: Option<String>,
+    /// From level 6. It was made beside an original that still runs, and hasn't taken a mirror over.
+    #[n(8)]
+    pub is_rehearsal: bool,
+    /// From level 6, of the last erasure or undo.
+    #[n(9)]
+    pub last_revision: Position,
+    /// From level 6, the packs that the fill found rotten, and couldn't say so in the mirror.
+    #[n(10)]
+    pub rotten_packs: BTreeSet<ObjectId>,
 }
 
 /// A script may push to a new place every night.
 const MAX_KNOWN_MIRRORS: usize = 64;
+/// Every node keeps them, and `cairn status` fetches them.
+const MAX_ROTTEN_PACKS: usize = 10_000;
 
 /// What is remembered of a mirror, also while it isn't the scheduled one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Numbered)]
@@ -44,6 +57,22 @@ pub struct KnownMirror {
     pub manifest: u32,
     /// That of a schedule which has ended since the last push, and which the mirror may thus never have been told.
     pub delay: Option<Duration>,
+    /// From level 6.
+    #[n(3)]
+    pub id: Option<u64>,
+    /// From level 6. The mirror has every erasure and undo up to here.
+    #[n(4)]
+    pub position: Position,
+}
+
+impl KnownMirror {
+    pub(super) fn include(&mut self, other: &Self) {
+        if self.id.zip(other.id).is_some_and(|(own, theirs)| own != theirs) {
+            return;
+        }
+        (self.manifest, self.delay) = (self.manifest.max(other.manifest), self.delay.max(other.delay));
+        self.id = self.id.or(other.id);
+    }
 }
 
 /// What the next push to each mirror must know. Below level 4 this is empty.
@@ -71,7 +100,8 @@ impl KnownMirrors {
 impl Remnant {
     /// For the remnant that goes into this very manifest, which the ledger hears of only afterwards.
     pub fn note_manifest(&mut self, url: &str, manifest: u32) {
-        *self.known_mirrors.mirror_mut(url) = KnownMirror { manifest, delay: None };
+        let known = self.known_mirrors.mirror_mut(url);
+        (known.manifest, known.delay) = (manifest, None);
     }
 
     /// What this protects, and a ledger with these hosts, operators, lock and rules doesn't. `series` are those of its snapshots.
@@ -149,6 +179,12 @@ pub struct MirrorLag {
 }
 
 impl Mirroring {
+    pub(super) fn note_rotten(&mut self, pack: ObjectId) {
+        if self.rotten_packs.len() < MAX_ROTTEN_PACKS {
+            self.rotten_packs.insert(pack);
+        }
+    }
+
     fn set_schedule(&mut self, schedule: Option<MirrorSchedule>) {
         self.turn_to(schedule.as_ref().map(|schedule| schedule.url.clone()));
         self.schedule = schedule;
@@ -190,6 +226,9 @@ impl Ledger {
 
     pub fn known_mirror(&self, url: &str) -> KnownMirror {
         let known = self.known_mirrors.by_address.get(url).copied().unwrap_or_default();
+        if known.id.is_some() {
+            return known;
+        }
         // Below level 4 there is only this.
         let last = self.mirroring.last_push.as_ref().filter(|_| self.mirroring.url.as_deref() == Some(url));
         KnownMirror { manifest: last.map_or(known.manifest, |pushed| pushed.manifest), ..known }
@@ -197,8 +236,8 @@ impl Ledger {
 
     /// Call it before the ledger may turn to another mirror. The last push may be from before level 4.
     fn remember_mirror(&mut self) {
-        if let (Some(url), Some(pushed)) = (&self.mirroring.url, &self.mirroring.last_push) {
-            self.known_mirrors.mirror_mut(url).manifest = pushed.manifest;
+        if let (Some(url), Some(_)) = (&self.mirroring.url, &self.mirroring.last_push) {
+            self.known_mirrors.mirror_mut(url).manifest = self.known_mirror(url).manifest;
         }
     }
 
@@ -217,12 +256,47 @@ impl Ledger {
             && let Ok(pushed) = &outcome
         {
             self.remember_mirror();
-            *self.known_mirrors.mirror_mut(&url) = KnownMirror { manifest: pushed.manifest, delay: None };
+            let has_all = self.level() >= Level::SIXTH && pushed.left_out == 0;
+            let known = self.known_mirrors.mirror_mut(&url);
+            (known.manifest, known.delay) = (pushed.manifest, None);
+            known.position = if has_all { pushed.position } else { Position(0) };
         }
         self.mirroring.note_push(time, url, outcome);
         let pushed = self.mirroring.last_push.as_ref().map_or(self.position, |pushed| pushed.position);
         self.known_mirrors.undeleted =
             self.known_mirrors.undeleted.clone().into_iter().filter(|&(_, at)| at > pushed).collect();
+    }
+
+    pub(super) fn know_mirror(&mut self, name: String, known: Option<KnownMirror>) {
+        if let Some(known) = known {
+            *self.known_mirrors.mirror_mut(&name) = known;
+            return;
+        }
+        self.known_mirrors.by_address.remove(&name);
+        if self.mirroring.url == Some(name) && self.mirroring.schedule.is_none() {
+            self.mirroring.turn_to(None);
+        }
+    }
+
+    pub(super) fn note_revision(&mut self) {
+        if self.level() >= Level::SIXTH {
+            self.mirroring.last_revision = self.position;
+        }
+    }
+
+    /// A predecessor's word doesn't count, since a recovery may find revisions that it never knew.
+    pub fn mirror_has_all_revisions(&self, name: &str) -> bool {
+        let reached = self.known_mirror(name).position;
+        reached >= self.mirroring.last_revision.max(Position(1))
+            && Lineage::generation_at(reached) == Lineage::generation_at(self.position)
+    }
+
+    /// Whether this cluster is a rehearsal, and knows the mirror only from its original.
+    pub fn mirror_is_originals(&self, name: &str) -> bool {
+        let reached = self.known_mirror(name).position;
+        self.mirroring.is_rehearsal
+            && self.mirroring.url.as_deref() != Some(name)
+            && Lineage::generation_at(reached) < Lineage::generation_at(self.position)
     }
 
     /// A mirror's first push may be under way, and is such a job.
@@ -289,7 +363,9 @@ impl Ledger {
     /// The addresses of the mirrors that have been pushed to, by this ledger or a predecessor.
     pub fn known_mirrors(&self) -> BTreeSet<String> {
         let urls = self.known_mirrors.by_address.keys().chain(&self.mirroring.url);
-        urls.filter(|url| self.known_mirror(url).manifest > 0).cloned().collect()
+        urls.filter(|url| self.known_mirror(url).manifest > 0 || self.known_mirror(url).id.is_some())
+            .cloned()
+            .collect()
     }
 
     /// Whether a credential has been revoked or a path erased since the last push. A fill from the mirror might undo that.
@@ -340,6 +416,9 @@ impl Ledger {
         // The fleet's other rules are in the remnant, and without these counts they would keep too little.
         let counts = Rules::default().with_counts_of(&old.settings.policy);
         remnant.map.settings.policy = counts.put_counts_in(remnant.map.settings.policy);
+        if old.settings.policy.grace() > remnant.map.settings.policy.grace() {
+            remnant.map.settings.policy.grace = old.settings.policy.grace;
+        }
         remnant.map.client_level = old.client_level.min(remnant.map.level);
         // A cluster that was filled as a drill mustn't take the mirror over by itself.
         remnant.mirroring = Mirroring { awaits_fill: true, ..Mirroring::default() };
@@ -349,16 +428,50 @@ impl Ledger {
 
     /// For the first state of a cluster that awaits its fill.
     #[must_use]
-    pub fn made_for(mut self, url: String) -> Self {
+    pub fn made_for(mut self, url: String, is_rehearsal: bool) -> Self {
+        self.mirroring.is_rehearsal = is_rehearsal && self.level() >= Level::SIXTH;
         self.mirroring.to_take_over = (self.level() >= Level::SIXTH).then_some(url);
         self
     }
 
     /// The mirror may have been pushed to since this cluster was made for it.
     pub(super) fn inherit_from_mirror(&mut self, remnant: &Remnant) {
+        if self.mirroring.awaits_fill || self.recovery == Some(Recovery::AwaitingCheck) {
+            self.inherit_news(remnant);
+        }
+    }
+
+    pub(super) fn take_over_mirror(&mut self, remnant: Option<&Remnant>) {
+        let Some(remnant) = remnant else {
+            self.mirroring.is_rehearsal = false;
+            return;
+        };
+        let (before, policy) = (self.keeping.clone(), self.settings().policy);
+        self.inherit_news(remnant);
+        // What the admin has decided in this cluster is the later word.
+        for event in self.audit.trails.values().flat_map(|trail| &trail.events) {
+            match &event.command {
+                Command::ReleaseHold(name) if !before.holds.0.contains_key(name) => {
+                    _ = self.keeping.holds.0.remove(name)
+                }
+                Command::SetDailyFloor(_) => self.keeping.daily_floor = before.daily_floor,
+                Command::SetRules { scope, .. } => {
+                    self.keeping.rules.remove(scope);
+                    self.keeping.rules.extend(before.rules.get(scope).map(|own| (*scope, own.clone())));
+                }
+                _ => {}
+            }
+            if matches!(event.command, Command::SetPolicy(_) | Command::SetRules { scope: Scope::Fleet, .. })
+            {
+                self.map.change_settings(|settings| settings.policy = policy);
+            }
+        }
+    }
+
+    fn inherit_news(&mut self, remnant: &Remnant) {
         let is_news = self.inherited.get(&remnant.map.ledger).is_none_or(|&known| known < remnant.position);
-        let is_filling = self.mirroring.awaits_fill || self.recovery == Some(Recovery::AwaitingCheck);
-        if is_filling && self.lineage.predecessors.contains(&remnant.map.ledger) && is_news {
+        if self.lineage.predecessors.contains(&remnant.map.ledger) && is_news {
+            let hosts_before = self.hosts.without_jobs();
             self.inherit(remnant, &Inventory::default(), Timestamp::default());
             if self.level() >= Level::SIXTH {
                 remnant
@@ -366,6 +479,33 @@ impl Ledger {
                     .iter()
                     .filter(|host| host.is_removed)
                     .for_each(|host| self.inherit_removal(host));
+                self.inherit_later_settings(remnant, &hosts_before);
+            }
+        }
+    }
+
+    /// No quota or time zone keeps more than another. So the mirror's count, but for those that were set in this cluster.
+    fn inherit_later_settings(&mut self, remnant: &Remnant, before: &super::Hosts) {
+        let deeds = || self.audit.trails.values().flat_map(|trail| &trail.events).map(|event| &event.command);
+        let (mut quotas, mut imports, mut scopes) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for deed in deeds() {
+            match deed {
+                Command::SetQuota { host, .. } => _ = quotas.insert(host),
+                Command::AllowImports { host, .. } => _ = imports.insert(host),
+                Command::SetRules { scope, .. } => _ = scopes.insert(scope),
+                _ => {}
+            }
+        }
+        for theirs in remnant.hosts.iter() {
+            let is_same = |own: &&mut Host| own.name == theirs.name && !own.is_removed;
+            let Some(own) = self.hosts.get_mut(theirs.id).filter(is_same) else { continue };
+            let later = |is_set_here| before.get(theirs.id).filter(|_| is_set_here).unwrap_or(theirs);
+            own.quota = later(quotas.contains(&own.name)).quota;
+            own.may_import = later(imports.contains(&own.name)).may_import;
+        }
+        for (scope, theirs) in remnant.keeping.rules.iter().filter(|(scope, _)| !scopes.contains(scope)) {
+            if let Some(own) = self.keeping.rules.get_mut(scope) {
+                own.time_zone.clone_from(&theirs.time_zone);
             }
         }
     }
@@ -386,6 +526,30 @@ impl Ledger {
             let kept = remnant.kept_locks.undeleted.entry(old.snapshot.lasting_id()).or_default();
             *kept = old.locked_until.max(*kept);
         }
+    }
+
+    /// Call it after [`Self::add_rules_by_series`]. A series without a listed snapshot comes without its name, so a copy of the
+    /// rules would hide later changes to the job's. It needs one only if one of the mirror's `records` lacks that name too.
+    pub fn drop_rules_of_empty_series<'r>(
+        &self,
+        remnant: &mut Remnant,
+        records: impl Iterator<Item = (HostId, &'r SnapshotRecord)>,
+    ) {
+        let is_empty = |scope: &Scope| match *scope {
+            Scope::Job(host, source) => self.snapshots.newest(host, source).is_none(),
+            _ => false,
+        };
+        let copies = remnant.keeping.rules.keys().copied().filter(|it| !self.keeping.rules.contains_key(it));
+        let mut needless = BTreeSet::from_iter(copies.filter(is_empty));
+        for (host, record) in records {
+            let scope = Scope::Job(host, record.source);
+            if needless.contains(&scope)
+                && record.public().ok().flatten().and_then(|it| it.job?.name).is_none()
+            {
+                needless.remove(&scope);
+            }
+        }
+        needless.iter().for_each(|scope| _ = remnant.keeping.rules.remove(scope));
     }
 
     pub fn check_not_awaiting_fill(&self) -> Result<()> {

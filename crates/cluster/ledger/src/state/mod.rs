@@ -2,6 +2,7 @@
 //!
 //! A command that is refused changes nothing but the position and the age.
 
+mod absences;
 mod access;
 mod admission;
 mod age;
@@ -11,6 +12,7 @@ mod collection;
 mod command;
 mod decision;
 mod departure;
+mod disowned;
 mod doubts;
 mod electorate;
 mod enrollers;
@@ -84,6 +86,7 @@ pub use self::{
     collection::Collection,
     command::{Command, Proposal},
     decision::{Decision, Layout, SlotMove},
+    disowned::Disowned,
     electorate::{Counting, Electorate},
     enrolments::{Enrolment, NewHost},
     erasure::{ERASURE_SOURCE, RevisedSnapshot, Revisions},
@@ -193,6 +196,10 @@ pub struct Ledger {
     #[n(33)]
     #[serde(with = "cautious")]
     used_tickets: imbl::OrdMap<crate::changes::Ticket, (Principal, Outcome)>,
+    #[n(34)]
+    disowned: Disowned,
+    #[n(35)]
+    down_since: BTreeMap<NodeId, Age>,
 }
 
 impl Ledger {
@@ -369,6 +376,9 @@ impl Ledger {
             Command::FillSnapshots { writer, snapshots } => {
                 self.fill_snapshots(by, time, writer, snapshots)?
             }
+            Command::KnowMirror { name, known } => self.know_mirror(name, known),
+            Command::TakeOverMirror(remnant) => self.take_over_mirror(remnant.as_deref()),
+            Command::NoteRottenInMirror(pack) => self.mirroring.note_rotten(pack),
             Command::Inherit(remnant) => self.inherit_from_mirror(&remnant),
             Command::ReadOn { nonce, snapshot } => {
                 let role = Role::Reader { snapshot: Some(snapshot) };

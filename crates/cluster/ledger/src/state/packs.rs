@@ -159,8 +159,14 @@ impl Packs {
         self.awaited.get(&pack.writer()).is_some_and(|awaited| awaited.contains(pack.sequence()))
     }
 
+    pub(super) fn awaits_finished_backup(&self, writer: WriterId) -> bool {
+        self.awaited.get(&writer).is_some_and(|packs| !packs.is_empty())
+            && self.of_writer(writer).is_some_and(|packs| packs.attempted.is_none())
+    }
+
     /// Makes a pack of an earlier ledger live, and lost again if that ledger had rejected it.
-    pub(super) fn adopt(&mut self, pack: ObjectRef) {
+    pub(super) fn adopt(&mut self, pack: ObjectRef, is_disowned: bool) {
+        self.rejected.extend(is_disowned.then_some(pack.id));
         self.commit(pack, None);
         self.awaited.get_mut(&pack.id.writer()).map(|awaited| awaited.remove(pack.id.sequence()));
         if self.rejected.contains(&pack.id) {

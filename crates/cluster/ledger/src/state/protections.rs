@@ -3,8 +3,8 @@
 use cairn_core::{Level, NodeId, Numbered};
 
 use super::{
-    Age, Keeping, KnownMirrors, LOST_LEDGER_HOLD, Ledger, Lock, Mirroring, Node, NodeSpec, NodeState,
-    Operators, Policy, Remnant, Settings,
+    Age, Disowned, Keeping, KeptLocks, KnownMirrors, LOST_LEDGER_HOLD, Ledger, Lock, Mirroring, Node,
+    NodeSpec, NodeState, Operators, Policy, Remnant, Settings,
 };
 
 /// A clone shares all that is large.
@@ -19,6 +19,10 @@ pub struct Protections {
     /// From level 6.
     #[n(6)]
     pub setup: Option<Setup>,
+    #[n(7)]
+    kept_locks: KeptLocks,
+    #[n(8)]
+    disowned: Disowned,
 }
 
 /// What else the admin has decided, and no disk of shards would show.
@@ -58,7 +62,9 @@ impl Ledger {
             },
             known_mirrors: KnownMirrors { undeleted: Default::default(), ..self.known_mirrors.clone() },
         });
-        Protections { age: self.age, lock, operators, keeping, policy: self.settings().policy, setup }
+        let (policy, kept_locks, disowned) =
+            (self.settings().policy, self.kept_locks.clone(), self.disowned.clone());
+        Protections { age: self.age, lock, operators, keeping, policy, setup, kept_locks, disowned }
     }
 }
 
@@ -66,8 +72,12 @@ impl Remnant {
     /// For those of a later state of the same ledger.
     pub fn replace_protections(
         &mut self,
-        Protections { age, lock, operators, keeping, policy, setup }: Protections,
+        Protections { age, lock, operators, keeping, policy, setup, kept_locks, disowned }: Protections,
     ) {
+        // A note of 0.5.0 has neither of these.
+        self.kept_locks.undeleted.extend(kept_locks.undeleted);
+        self.kept_locks.rejections.extend(kept_locks.rejections);
+        self.disowned.include(&disowned);
         (self.age, self.lock, self.operators) = (self.age.max(age), lock, operators);
         (self.keeping, self.map.settings.policy) = (keeping, policy);
         if let Some(Setup { nodes, settings, client_level, mirroring, known_mirrors }) = setup {

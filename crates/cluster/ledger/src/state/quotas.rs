@@ -57,6 +57,12 @@ impl Charges {
         total.saturating_sub(copied)
     }
 
+    /// The hosts that are charged for some of this pack. Only the catalog knows of any.
+    pub fn hosts_of(&self, pack: ObjectId) -> Vec<HostId> {
+        let shares = self.shares.get(&pack.writer()).into_iter().flatten();
+        shares.filter(|share| share.packs.contains(pack.sequence())).map(|share| share.host).collect()
+    }
+
     pub fn fill_allowance_of(&self, host: HostId) -> u64 {
         self.fill_allowances.get(&host).copied().unwrap_or(0)
     }

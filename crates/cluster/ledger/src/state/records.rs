@@ -1,6 +1,6 @@
 //! The names of the snapshots' records that nodes must keep. This is all that the placement has of snapshots.
 
-use cairn_core::{GroupId, ObjectId, ObjectRef, SnapshotId};
+use cairn_core::{GroupId, ObjectId, ObjectRef, SnapshotId, WriterId};
 use imbl::{OrdSet, ordset::DiffItem};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -32,6 +32,12 @@ impl KeptRecords {
     pub fn snapshot_of(&self, record: ObjectId) -> Option<SnapshotId> {
         let &(id, _, snapshot) = self.entries.get_next(&bare(record))?;
         (id == record && !self.disowned.contains(&id)).then_some(snapshot)
+    }
+
+    /// The last record that this writer has stored, of those that are kept.
+    pub(super) fn last_of(&self, writer: WriterId) -> Option<ObjectId> {
+        let all = bare(ObjectId::new(writer, 0))..bare(ObjectId::new(WriterId(writer.0 + 1), 0));
+        self.entries.range(all).next_back().map(|&(id, ..)| id)
     }
 
     /// Those that are no longer kept `later`, in order. It looks only at what has changed.

@@ -110,6 +110,7 @@ pub struct Remnant {
     pub last_removed_node: u32,
     /// Only in a mirror.
     pub horizon: Option<super::Horizon>,
+    pub disowned: super::Disowned,
 }
 
 /// The part of a lost ledger's state that is too large to fetch from every node.
@@ -256,6 +257,7 @@ impl Ledger {
             known_mirrors,
             inherited,
             last_writer,
+            disowned,
             // The inventory has these.
             charges: _,
             audit: _,
@@ -277,6 +279,7 @@ impl Ledger {
             single_voter_commits: _,
             used_tickets: _,
             declared_gone: _,
+            down_since: _,
             lacks_catalog: _,
         } = self;
         Remnant {
@@ -300,6 +303,7 @@ impl Ledger {
                 .rfind(|node| node.state == NodeState::Removed)
                 .map_or(0, |node| node.id.0),
             horizon: None,
+            disowned: disowned.clone(),
         }
     }
 
@@ -417,6 +421,7 @@ impl Ledger {
             last_writer: _,
             last_removed_node: _,
             horizon: _,
+            disowned,
         } = remnant;
         map.settings.check()?;
         // Half a generation of slack, for the writers that left nothing on the disks.
@@ -478,6 +483,9 @@ impl Ledger {
         } else {
             ledger.hosts.former_hosts.clear();
         }
+        if ledger.level() >= Level::SIXTH {
+            ledger.disowned = disowned;
+        }
         Ok(ledger)
     }
 
@@ -494,7 +502,7 @@ impl Ledger {
 
     /// Whether so many disks were lost before its recovery that a snapshot may have left no trace on the others.
     pub fn may_lack_snapshots(&self) -> bool {
-        self.lineage.may_lack_snapshots || self.holds().0.contains_key(super::LOST_SNAPSHOTS_HOLD)
+        self.lineage.may_lack_snapshots || self.holds().note_lost_snapshots()
     }
 
     /// Drops what holds only for the commits, packs and snapshots that one ledger has seen come.
@@ -571,16 +579,16 @@ impl Ledger {
             "only objects of an earlier ledger can be adopted"
         );
         let is_fourth = self.level() >= Level::FOURTH;
-        let mut new_packs = Vec::new();
+        // The old ledger's charges are kept, so what it didn't charge for stays free.
+        let is_new =
+            |pack: &ObjectRef| !is_fourth || !self.packs.is_awaited(pack.id) && !self.was_freed(pack.id);
+        let new_packs = Vec::from_iter(packs.iter().copied().filter(is_new));
         for pack in packs {
             self.attribute(&pack, WriterPacks::UNKNOWN_HOST);
-            // The old ledger's charges are kept, so what it didn't charge for stays free.
-            let is_new = !is_fourth || !self.packs.is_awaited(pack.id);
-            self.packs.adopt(pack);
+            self.packs.adopt(pack, self.disowned.has_pack(pack.id));
             if is_fourth {
                 self.packs.begin_grace(pack.id.writer(), time);
             }
-            new_packs.extend(is_new.then_some(pack));
         }
         self.charge_adopted(&new_packs);
         self.commit(writer, own);
@@ -588,7 +596,9 @@ impl Ledger {
         for (record, object, bytes) in
             snapshots.into_iter().filter(|(record, ..)| !forgotten.contains(&record.id()))
         {
-            if !self.include_version(time, record.clone(), object, bytes) {
+            if !self.disowned.has_record(object.id)
+                && !self.include_version(time, record.clone(), object, bytes)
+            {
                 self.adopt_snapshot(record, object, bytes);
             }
         }
@@ -601,6 +611,16 @@ impl Ledger {
             self.extend_lost_ledger_hold(time);
         }
         Ok(())
+    }
+
+    /// For a pack that isn't awaited: whether the old ledger saw its backup end, and did without it. It is adopted all the same, since
+    /// another ledger's snapshots may need it.
+    fn was_freed(&self, pack: ObjectId) -> bool {
+        let snapshot = self.records().last_of(pack.writer()).and_then(|it| self.records().snapshot_of(it));
+        self.level() >= Level::SIXTH
+            && self.packs.awaits_finished_backup(pack.writer())
+            // An earlier recovery may have missed the pack.
+            && !snapshot.is_some_and(|id| self.snapshots.is_distrusted(id))
     }
 
     fn charge_adopted(&mut self, packs: &[ObjectRef]) {

@@ -78,6 +78,7 @@ impl Ledger {
             self.kept_locks.rejections.extend(packs.iter().map(|&pack| (pack, rejection)));
         }
         self.packs.reject(&packs);
+        self.disown_packs(&packs);
     }
 
     /// Takes in what a lock keeps in another ledger, whose age is `other_age`.

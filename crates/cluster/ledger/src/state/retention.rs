@@ -206,12 +206,15 @@ impl Ledger {
             let confirmed = self.hosts.jobs.of_host(host).filter(|(_, job)| job.is_confirmed);
             retention.confirmed.extend(confirmed.map(|(source, _)| (host, source)));
             retention.own.extend(stored.get(&Scope::Host(host)).map(|own| (Scope::Host(host), own.clone())));
+            // Its runs can't be noted, and to revoke a host is the way to keep its backups.
+            let is_shut_out = self.hosts.get(host).is_some_and(|host| host.revoked);
             for series in &all {
                 let scope = Scope::Job(host, series.source);
                 let own = self.rules_of(host, series, retention.rules_for(Scope::Host(host)));
                 retention.own.extend(own.map(|own| (scope, own)));
                 let end_after = retention.rules_for(scope).end_after;
                 if !end_after.is_zero()
+                    && !is_shut_out
                     && last_stray.is_none_or(|tried| self.age >= tried.after(end_after))
                     && series.has_stopped(&all, end_after, self.age)
                 {

@@ -151,6 +151,7 @@ impl Command {
             Self::AddHostMember { .. } | Self::RevokeHostMember { .. } => Level::FIFTH,
             Self::KeepSalvaged { .. } => Level::SIXTH,
             Self::EnrolHosts(_) | Self::FillSnapshots { .. } => Level::FIFTH,
+            Self::KnowMirror { .. } | Self::TakeOverMirror(_) | Self::NoteRottenInMirror(_) => Level::SIXTH,
             Self::SetCounting(_) => Level::FIFTH,
             Self::NoteAccess { .. } | Self::Revise(_) => Level::FIFTH,
             Self::AddOperator(spec) if spec.role.host_group().is_some() => Level::FIFTH,

@@ -8,6 +8,7 @@ mod group_use;
 mod halves;
 mod history;
 mod jobs;
+mod notes;
 mod views;
 
 use cairn_core::{

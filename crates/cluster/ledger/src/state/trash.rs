@@ -54,7 +54,8 @@ pub struct Lock {
 /// What the lock keeps besides the trash. Below level 4 this is empty.
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct KeptLocks {
-    /// Until when each undeleted snapshot was locked. Forgetting it again mustn't cut that short.
+    /// Until when each undeleted snapshot was locked. Forgetting it again mustn't cut that short. From level 6 it also has the locks in
+    /// the trash that outlast the present period, since a recovery without a ledger lists the trash again.
     #[serde(with = "super::cautious")]
     pub(super) undeleted: OrdMap<SnapshotId, Age>,
     /// The packs that the admin rejected under a lock, until they are retired.
@@ -144,6 +145,9 @@ impl Ledger {
 
     pub(super) fn put_in_trash(&mut self, forgotten: Forgotten) {
         self.last_unlocking = self.last_unlocking.max(forgotten.locked_until);
+        if self.level() >= Level::SIXTH && forgotten.locked_until > self.age.after(self.lock.period) {
+            self.keep_lock_of_listed(forgotten.snapshot.lasting_id(), forgotten.locked_until);
+        }
         self.snapshots.trash.insert(forgotten.snapshot.id, forgotten);
     }
 
@@ -186,6 +190,11 @@ impl Ledger {
     pub(super) fn discard(&mut self, grace: Duration) {
         let due: Vec<_> = self.discardable(grace).collect();
         self.drop_snapshots(&due);
+        if self.level() >= Level::SIXTH {
+            for (id, _) in self.kept_locks.undeleted.clone().iter().filter(|(_, until)| **until <= self.age) {
+                self.kept_locks.undeleted.remove(id);
+            }
+        }
     }
 
     /// A longer lock also covers what was forgotten before it.

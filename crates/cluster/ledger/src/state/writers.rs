@@ -436,6 +436,9 @@ impl Ledger {
         {
             host.last_failure = Some(time);
         }
+        if writer.series().is_some_and(|(host, source)| self.is_erasure(host, source)) {
+            self.disown_uncommitted_revisions(id);
+        }
         self.note_closed(id, time);
         self.release();
         Ok(())

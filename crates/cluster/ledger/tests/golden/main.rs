@@ -288,7 +288,10 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Comma
         51 => {
             let mut remnant = ledger.remnant();
             remnant.map.ledger = dice.pick(remnant.predecessors.iter().copied())?;
-            Command::Inherit(remnant.into())
+            match source {
+                SourceId(0) => Command::TakeOverMirror(Some(remnant.into())),
+                _ => Command::Inherit(remnant.into()),
+            }
         }
         // These let rounds end.
         52 | 53 => {
@@ -343,12 +346,17 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Comma
             valid_for: Some(period),
         }),
         21 => Command::RevokeOperator("ann".into()),
+        47 if source == SourceId(0) => {
+            let known = cairn_ledger::KnownMirror { id: Some(7), ..Default::default() };
+            Command::KnowMirror { name: url, known: dice.chance(0.5).then_some(known) }
+        }
         47 => {
             let every = std::time::Duration::from_secs(60);
             let schedule =
                 cairn_ledger::MirrorSchedule { url, every, delay: None, bytes_per_second: Some(9) };
             Command::ScheduleMirror(dice.chance(0.5).then_some(schedule))
         }
+        48 if source == SourceId(0) => Command::NoteRottenInMirror(cairn_core::ObjectId(7)),
         48 => {
             let pushed = cairn_ledger::Pushed {
                 manifest: 1,

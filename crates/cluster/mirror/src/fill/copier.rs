@@ -125,7 +125,10 @@ async fn copy_pack(copier: Arc<Copier>, output: ObjectWriter, row: PackRow) -> R
     if read.as_ref().is_err_and(|error| error.is(ErrorKind::Corrupt))
         && let Err(error) = site.suspect(Kind::Pack, row.id).await
     {
-        tracing::warn!(%error, "can't report a damaged pack; run `cairn check --mirror --read-data` before the next push");
+        if cluster.ledger.map().await?.level >= Level::SIXTH {
+            cluster.ledger.submit(Command::NoteRottenInMirror(row.id)).await?;
+        }
+        tracing::warn!(%error, "can't note a damaged pack in the mirror; `cairn check --mirror --read-data` does that");
     }
     let Some((mut listed, body)) =
         unless_damaged(read.and_then(|body| Ok((decode_header(row.object(), &body)?, body))))?

@@ -15,7 +15,7 @@ use cairn_core::{
     ensure, error,
 };
 use cairn_index::MAX_SEGMENT_ENTRIES;
-use cairn_ledger::{Command, Horizon, Host, Lease, Ledger, Pushed, Replica, Role, View};
+use cairn_ledger::{Command, Horizon, Host, KnownMirror, Lease, Ledger, Pushed, Replica, Role, View};
 use cairn_mark::{Coordinator, ENDLESS, Enlistment, GiveWay};
 use cairn_reader::Cluster;
 use cairn_upkeep::clock::agreed_time;
@@ -27,6 +27,7 @@ use tokio::{sync::watch, time::timeout};
 use super::{
     Options, Phase, Progress,
     compare::{Absorb, Compare, NEW, OLD, ReportNeeds},
+    identity,
     job::{Connect, Headers, Load, Pushing, ReadHeaders, Terms, WriteLayer},
     listing::Listing,
     locking,
@@ -59,6 +60,8 @@ pub enum Aim {
     Send,
     /// Only let go of what has expired, since the mirror is full.
     MakeRoom,
+    /// Only send the new versions of the snapshots that the mirror has.
+    Revise,
 }
 
 pub struct Attempt<'a> {
@@ -90,7 +93,7 @@ struct Holdings {
 
 impl Attempt<'_> {
     /// A coordinator that doesn't lead may lose its seat, and with it the catalog.
-    fn ledger(&self) -> Result<Ledger> {
+    pub(super) fn ledger(&self) -> Result<Ledger> {
         let ledger = self.replica.copy();
         ensure!(ledger.has_catalog(), Unavailable, "the node that led the push no longer votes");
         Ok(ledger)
@@ -107,7 +110,8 @@ impl Attempt<'_> {
             site.newest().await?.unwrap_or(Manifest { delay: DEFAULT_DELAY, ..Manifest::default() });
         self.enter(Phase::Surveying);
         let owner = Owner::of(site, &old, replica, self.founding).await?;
-        self.check_may_follow(&old, owner, &self.ledger()?)?;
+        let id = identity::read(site, &options.name(), &self.ledger()?).await?;
+        self.check_may_follow(&old, owner, id, &self.ledger()?)?;
         if owner == Owner::Relative {
             // A rehearsal may have tried out a purge.
             old.delay = old.delay.max(DEFAULT_DELAY);
@@ -123,8 +127,7 @@ impl Attempt<'_> {
         let mut uploaders = site.uploaders(&old).await?;
         let (url, number, mut survey) = (options.name(), old.number + 1, Survey::take(site).await?);
         survey.acquit(site, &old).await?;
-        // They are listed before the view is pinned, so that has their erasures.
-        let noted_erasures = site.list_all(Name::ERASURES).await?;
+        survey.rotten.clone_from(&replica.read().mirroring().rotten_packs);
 
         let old_horizon = old_horizon.unwrap_or(Horizon { uploads: None, copies: old.last_writer });
         let horizon = if aim == Aim::Send { replica.read().horizon() } else { old_horizon };
@@ -132,9 +135,13 @@ impl Attempt<'_> {
         let view = Arc::new(lease.pin(true).await?);
         let now = agreed_time(&cluster.ledger).await?;
         // This attempt may leave packs and never end. If it does end, it reports such a failure.
-        let _ = locking::forget_if_off(site, number, now).await;
+        let _ = locking::forget_if_shorter(site, number, now).await;
         replica.reach(view.position).await;
-        self.check_has_had_all(&old, &old_snapshots, &self.ledger()?)?;
+        if options.take_over {
+            self.take_over(owner, &old, &old_snapshots).await?;
+        } else {
+            self.check_has_had_all(&old, &old_snapshots, &self.ledger()?)?;
+        }
         let (age, delay, clock, listing, is_recovering, copying_since) = {
             let ledger = self.ledger()?;
             let (age, is_recovering) = (ledger.age(), ledger.recovery().is_some());
@@ -148,24 +155,54 @@ impl Attempt<'_> {
             old_packs.iter_mut().flat_map(|row| &mut row.unneeded).for_each(redate);
             let delay =
                 options.delay.unwrap_or(old.delay.max(ledger.known_mirror(&url).delay.unwrap_or_default()));
+            let keeps_all = is_recovering || aim == Aim::Revise;
             let clock = Clock {
                 now,
                 // The cluster's lock binds its mirror too.
-                delay: if is_recovering { Duration::MAX } else { delay.max(ledger.lock().in_force(age)) },
+                delay: if keeps_all { Duration::MAX } else { delay.max(ledger.lock().in_force(age)) },
                 may_date: !is_recovering && (aim == Aim::Send || options.purge),
             };
-            if aim == Aim::Send {
-                crate::revised::drop_foreign(&mut old_snapshots, &ledger);
+            if aim != Aim::MakeRoom {
+                crate::revised::drop_foreign(
+                    &mut old_snapshots,
+                    &ledger,
+                    options.anew && owner != Owner::ThisCluster,
+                );
             }
-            let listing = Listing::of(&ledger, &view, &old_snapshots, clock, aim == Aim::Send)?;
+            let listing = Listing::of(&ledger, &view, &old_snapshots, clock, aim)?;
             listing.renumber_hosts(&ledger, &mut old_snapshots);
             (age, delay, clock, listing, is_recovering, ledger.collection().map(|round| round.collector))
         };
+        let mut revised = BTreeSet::new();
+        if let Some(revising) = &options.revising {
+            let only_in_mirror = revising.only_in_mirror(&self.ledger()?, &old_snapshots);
+            self.progress.send_modify(|it| {
+                (it.only_in_mirror, it.snapshots_left_out) = (only_in_mirror, listing.left_out)
+            });
+            revised = listing.with_new_records(&old_snapshots);
+        }
+        if aim == Aim::Revise && revised.is_empty() {
+            self.note_revised(old.number, view.position, listing.left_out).await?;
+            return lease.close().await.map(|()| false);
+        }
         let mut workers = enlistment.begin::<Pushing>(cluster, replica, lease.writer(), &view).await?;
-        let probes = self.connect(&mut workers, enlistment, number).await?;
+        let probes = match self.connect(&mut workers, enlistment, number).await {
+            Err(error) if Site::was_full(&error) && aim == Aim::MakeRoom && options.purge => {
+                // Any pack that has a date may be needed by a forgotten snapshot that is back, or protected.
+                let needs_dated =
+                    |row: &SnapshotRow| row.forgotten.is_some() && listing.marks(row.record.digest());
+                let keeps_all = old_snapshots.iter().any(needs_dated);
+                old_packs.retain(|pack| keeps_all || clock.keeps(pack.unneeded));
+                if !has_lost_packs && owner == Owner::ThisCluster {
+                    self.sweep(survey.dropped_packs(&old, &old_packs), &[], old.number).await;
+                }
+                return Err(error);
+            }
+            probes => probes?,
+        };
         let left = match aim {
             _ if has_lost_packs => survey.left_for(0, &old_packs),
-            Aim::Send => survey.left_for(number, &old_packs),
+            Aim::Send | Aim::Revise => survey.left_for(number, &old_packs),
             // To take them in would need room for their index, and to give them up makes some.
             Aim::MakeRoom => Vec::new(),
         };
@@ -189,7 +226,7 @@ impl Attempt<'_> {
             packs,
             bits: bits_for(rules::entries_in(&holdings.index)),
             layers: holdings.index.clone(),
-            terms: Terms { sends: aim == Aim::Send, copying_since, unseen_since, marks_all },
+            terms: Terms { sends: aim != Aim::MakeRoom, copying_since, unseen_since, marks_all },
         };
         let entries_in_use = workers.perform(&load).await?.into_iter().sum();
         drop(load);
@@ -235,12 +272,16 @@ impl Attempt<'_> {
             let judged = clock.pack(pack, needed_bytes, is_certain, options.purge && !self.was_full);
             lets_go |= judged.is_none_or(|judged| judged.unneeded.is_some() && pack.unneeded.is_none());
             // To have a pack replaced takes room before it frees any.
-            judged.map(
-                |judged| if self.was_full { PackRow { condition: pack.condition, ..judged } } else { judged },
-            )
+            judged.map(|judged| {
+                if self.was_full || aim == Aim::Revise {
+                    PackRow { condition: pack.condition, ..judged }
+                } else {
+                    judged
+                }
+            })
         };
         holdings.packs = holdings.packs.into_iter().zip(needs).filter_map(judge).collect();
-        if aim == Aim::MakeRoom && !lets_go && !survey.has_dropped_packs(&old, &old_packs) {
+        if aim == Aim::MakeRoom && !lets_go && survey.dropped_packs(&old, &old_packs).is_empty() {
             site.bucket.remove(probes.iter().map(Name::to_string).collect()).await?;
             return lease.close().await.map(|()| false);
         }
@@ -264,7 +305,9 @@ impl Attempt<'_> {
         packs.sort_unstable_by_key(|pack| pack.id);
         unindexed.retain(|id| packs.binary_search_by_key(id, |pack| pack.id).is_ok());
         let merged = match aim {
-            Aim::Send => index.split_off(rules::layers_to_keep(&index, fresh_entries, entries_in_use)),
+            Aim::Send | Aim::Revise => {
+                index.split_off(rules::layers_to_keep(&index, fresh_entries, entries_in_use))
+            }
             Aim::MakeRoom => Vec::new(),
         };
         let bits = bits_for(rules::entries_in(&merged) + fresh_entries);
@@ -274,12 +317,24 @@ impl Attempt<'_> {
         index.retain(|layer| !layer.is_empty());
         cluster.env.step("mirror.indexed").await;
         let Listing { rows, new, protected, left_out } = listing;
-        let snapshots = clock.snapshots(old_snapshots, rows, |id| protected.contains_key(&id));
+        let mut snapshots = clock.snapshots(old_snapshots, rows, |id| protected.contains_key(&id));
+        if aim == Aim::Revise {
+            crate::revised::supersede(&mut snapshots, &revised, now);
+        }
+        if aim != Aim::MakeRoom {
+            identity::record(site, &url, id, &cluster.ledger, replica).await?;
+        }
+        if options.take_over {
+            // The owner may have left a note while this push was sending.
+            self.take_over(owner, &old, &[]).await?;
+        }
         let (mut remnant, last_writer) = {
             let ledger = self.ledger()?;
             ledger.add_uploaders(&mut uploaders);
             (remnant_of(&ledger, &snapshots), ledger.last_writer().max(old.last_writer))
         };
+        self.ledger()?
+            .drop_rules_of_empty_series(&mut remnant, snapshots.iter().map(|row| (row.host, &row.record)));
         remnant.horizon = Some(horizon);
         remnant.note_manifest(&url, number);
         // Hosts of 0.4.0 keep the clients' level down, but its fill would take these hosts' snapshots for damaged.
@@ -308,9 +363,14 @@ impl Attempt<'_> {
             "objects of this push have vanished from the mirror"
         );
         site.commit(&manifest).await?;
+        if options.take_over && replica.read().mirroring().is_rehearsal {
+            cluster.ledger.submit(Command::TakeOverMirror(None)).await?;
+        }
         if aim == Aim::Send {
             let pushed = Pushed { manifest: number, began: now, position: view.position, left_out };
             cluster.ledger.submit(Command::NotePush { url, outcome: Ok(pushed) }).await?;
+        } else if aim == Aim::Revise {
+            self.note_revised(number, view.position, left_out).await?;
         }
         lease.close().await?;
 
@@ -327,12 +387,16 @@ impl Attempt<'_> {
             progress.bytes_stored = stored.map(u64::from).sum();
             progress.held_back = held_back.map(Into::into);
         });
+        if aim == Aim::Revise {
+            // Several erasures may end while someone reads an earlier manifest.
+            self.sweep(Vec::new(), &probes, number).await;
+            return Ok(true);
+        }
         let mut garbage = survey.garbage([(&old, &old_packs), (&manifest, &packs)]);
         garbage.retain(|name| !matches!(name, Name::Unindexed(id) if unindexed.contains(id)));
         // Another cluster's notes have positions that this one may never reach.
         let overtaken = if owner == Owner::Relative { Position(u64::MAX) } else { remnant.position };
         garbage.extend(survey.revocations_up_to(overtaken));
-        garbage.extend(noted_erasures.into_iter().filter(|_| aim == Aim::Send && left_out == 0));
         self.sweep(garbage, &probes, number).await;
         if aim == Aim::Send {
             reserve::set_aside(site, &manifest).await;
@@ -342,10 +406,23 @@ impl Attempt<'_> {
         self.check_is_readable(&packs).await.map(|()| true)
     }
 
+    /// Tells the ledger that this manifest has the revisions up to `position`, unless some were left out.
+    async fn note_revised(&self, manifest: u32, position: Position, left_out: u64) -> Result<()> {
+        if self.replica.read().level() < Level::SIXTH {
+            return Ok(());
+        }
+        let name = self.options.name();
+        let known = self.replica.read().known_mirror(&name);
+        let position = if left_out == 0 { position } else { known.position };
+        let known = Some(KnownMirror { manifest, position, ..known });
+        self.cluster.ledger.submit(Command::KnowMirror { name, known }).await.map(drop)
+    }
+
     /// The mirror is whole without it, and the next push tries again.
     async fn renew_lock(&self, manifest: &Manifest, packs: &[PackRow]) {
         let renewing = async {
-            locking::renew(self.site, manifest, packs, agreed_time(&self.cluster.ledger).await?).await
+            let level = self.replica.read().level();
+            locking::renew(self.site, manifest, packs, agreed_time(&self.cluster.ledger).await?, level).await
         };
         match renewing.await {
             Ok(until) => self.progress.send_modify(|progress| progress.locked_until = until),
@@ -393,7 +470,7 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    fn check_may_follow(&self, old: &Manifest, owner: Owner, ledger: &Ledger) -> Result<()> {
+    fn check_may_follow(&self, old: &Manifest, owner: Owner, id: Option<u64>, ledger: &Ledger) -> Result<()> {
         let address = &self.site.address;
         ledger.check_not_adopting()?;
         ledger.check_fill_is_checked()?;
@@ -404,8 +481,10 @@ impl Attempt<'_> {
             "a mirror needs format level 3; see `cairn level`"
         );
         owner.refusal(address, self.options.take_over).map_or(Ok(()), Err)?;
+        // Another mirror may have had the address since this one's last push.
+        let own = id.map(|id| ledger.known_mirror(&identity::displaced(&self.options.name(), id)).manifest);
         ensure!(
-            old.number >= self.least_manifest,
+            old.number >= own.filter(|&it| it > 0 && !self.options.anew).unwrap_or(self.least_manifest),
             Invalid,
             "{address} lacks pushes that it once had, so it may not be mounted; to go on from what is there, run `cairn mirror push --anew`"
         );
@@ -451,7 +530,12 @@ impl Attempt<'_> {
 
     /// A push takes a snapshot that isn't listed for one that was forgotten. But a successor may never have had it, nor
     /// a ledger that went back in time. A successor doesn't know what locks or holds a forgotten one, either.
-    fn check_has_had_all(&self, old: &Manifest, rows: &[SnapshotRow], ledger: &Ledger) -> Result<()> {
+    pub(super) fn check_has_had_all(
+        &self,
+        old: &Manifest,
+        rows: &[SnapshotRow],
+        ledger: &Ledger,
+    ) -> Result<()> {
         if self.options.anew {
             return Ok(());
         }

@@ -1,8 +1,8 @@
 //! Asking the cluster for a push.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use cairn_core::{Result, Timestamp};
+use cairn_core::{Result, SnapshotId, Timestamp};
 use cairn_ledger::{LedgerClient, leader_rpc};
 use serde::{Deserialize, Serialize};
 
@@ -27,17 +27,22 @@ pub struct Options {
     /// Only the leader sets this, if `access` leads to another place than its own keys do.
     #[serde(default)]
     pub is_namesake: bool,
+    #[serde(default)]
+    pub revising: Option<super::erasures::Revising>,
 }
 
 impl Options {
     /// A plain push, with the leader's keys.
     pub fn to(address: Address) -> Self {
         let (access, delay, bytes_per_second, purge, anew, take_over, is_namesake) = Default::default();
-        Self { address, access, delay, bytes_per_second, purge, anew, take_over, is_namesake }
+        Self { address, access, delay, bytes_per_second, purge, anew, take_over, is_namesake, revising: None }
     }
 
     /// What the ledger knows the mirror by.
     pub(super) fn name(&self) -> String {
+        if let Some(revising) = &self.revising {
+            return revising.name.clone();
+        }
         match self.access.as_ref().filter(|_| self.is_namesake) {
             Some(access) => super::namesakes::name_of(&self.address, access),
             None => self.address.to_string(),
@@ -87,6 +92,9 @@ pub struct Progress {
     /// Why that lock couldn't be renewed.
     #[serde(default)]
     pub refused_lock: Option<String>,
+    /// After a push that only revises, the host's snapshots that the cluster no longer has, and so can't revise.
+    #[serde(default)]
+    pub only_in_mirror: BTreeSet<SnapshotId>,
 }
 
 /// Starts a push, or asks after the one that has this ticket.

@@ -6,7 +6,7 @@ use cairn_core::{ChunkId, Result, SnapshotId, Timestamp, ensure};
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{Forgotten, Ledger, Snapshot, View, Wholeness};
 
-use super::rules::Clock;
+use super::{attempt::Aim, rules::Clock};
 use crate::{
     SnapshotRow,
     revised::{Revised, hidden_by},
@@ -27,20 +27,14 @@ pub struct Listing {
 
 impl Listing {
     /// It is `Stale` if an erasure has overtaken the view.
-    pub fn of(
-        ledger: &Ledger,
-        view: &View,
-        rows: &[SnapshotRow],
-        clock: Clock,
-        takes_new: bool,
-    ) -> Result<Self> {
+    pub fn of(ledger: &Ledger, view: &View, rows: &[SnapshotRow], clock: Clock, aim: Aim) -> Result<Self> {
         let revised = Revised::of(view, rows);
         let old: BTreeMap<_, _> = rows.iter().map(|row| (row.record.digest(), row.forgotten)).collect();
         // Says whether the mirror will have it.
         let add = |listing: &mut Self, snapshot: &Snapshot, date| {
             let (record, digest) = (&snapshot.record, snapshot.record.digest());
             if !old.contains_key(&digest) {
-                if takes_new && ledger.snapshots().wholeness(snapshot) == Wholeness::Whole {
+                if aim != Aim::MakeRoom && ledger.snapshots().wholeness(snapshot) == Wholeness::Whole {
                     ensure!(
                         revised.is_in_view(snapshot),
                         Stale,
@@ -58,6 +52,9 @@ impl Listing {
         let is_due = |row: &SnapshotRow| !clock.keeps(clock.dated(row.forgotten));
         let mut listing = Self::default();
         for snapshot in view.roots.iter().filter_map(|(id, _)| ledger.snapshots().get(*id)) {
+            if aim == Aim::Revise && revised.versions_of(snapshot.id).is_empty() {
+                continue;
+            }
             if !add(&mut listing, snapshot, None)? {
                 listing.left_out += 1;
                 // Any record that the mirror has may be the only one that restores.
@@ -114,6 +111,12 @@ impl Listing {
             }
         }
         Ok(listing)
+    }
+
+    /// The snapshots of which it has a record that these rows lack.
+    pub fn with_new_records(&self, old: &[SnapshotRow]) -> BTreeSet<SnapshotId> {
+        let old = BTreeSet::from_iter(old.iter().map(|row| row.record.digest()));
+        self.rows.iter().filter(|(digest, _)| !old.contains(digest)).map(|(_, row)| row.record.id()).collect()
     }
 
     fn protect(&mut self, record: &SnapshotRecord) {

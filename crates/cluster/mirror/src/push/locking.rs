@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cairn_core::{Context, ErrorKind, Result, Timestamp};
+use cairn_core::{Context, ErrorKind, Level, Result, Timestamp};
 use futures::{StreamExt, stream};
 
 use crate::{Manifest, Name, PackRow, Site};
@@ -20,24 +20,27 @@ pub async fn renew(
     manifest: &Manifest,
     packs: &[PackRow],
     now: Timestamp,
+    level: Level,
 ) -> Result<Option<Timestamp>> {
     let lock = match site.patience.ask(None, || site.bucket.object_lock()).await {
         Err(error) if error.is(ErrorKind::Denied) => return Ok(None),
         lock => lock?,
     };
-    let Some(lock) = lock else { return forget_if_off(site, manifest.number, now).await.map(|()| None) };
+    let Some(lock) = lock else { return forget_if_shorter(site, manifest.number, now).await.map(|()| None) };
     let notes = site.list_all(Name::LOCKED).await?;
     let is_recent =
         |until: &Timestamp| (lock.period / 2..lock.period + CLOCK_SLACK).contains(&until.since(now));
     // An older note may stay where the bucket forbids removal. It says nothing of what was written under another period.
     if let Some(&Name::Locked(1.., until)) = notes.iter().max()
         && is_recent(&until)
+        && level >= Level::SIXTH
     {
         return Ok(Some(until));
     }
     // S3 may keep only whole seconds.
     let until = Timestamp((now.0 / 1000 + lock.period.as_secs()) * 1000);
-    let lists = manifest.objects().map(|(kind, id, _)| Name::Object(kind, id));
+    let ids = site.list_all(Name::ID).await?;
+    let lists = manifest.objects().map(|(kind, id, _)| Name::Object(kind, id)).chain(ids);
     let names =
         Vec::from_iter(lists.chain(Manifest::names(manifest.number)).chain(packs.iter().map(PackRow::name)));
     let extend = |name: Name| async move {
@@ -50,18 +53,22 @@ pub async fn renew(
     if let Some(failure) = failures.take(MAX_FAILURES).collect::<Vec<_>>().await.into_iter().next() {
         return Err(failure);
     }
-    site.create(Name::Locked(manifest.number, until), Vec::new()).await?;
+    // Below level 6 a leader of 0.5.0 may push next, under another period, and would leave a numbered note standing.
+    let note = Name::Locked(if level >= Level::SIXTH { manifest.number } else { 0 }, until);
+    site.create(note, Vec::new()).await?;
     // The bucket may forbid that.
-    let _ = site.bucket.remove(notes.iter().map(Name::to_string).collect()).await;
+    let _ = site.bucket.remove(notes.iter().filter(|&&old| old != note).map(Name::to_string).collect()).await;
     Ok(Some(until))
 }
 
-/// What is written while the bucket has no default retention isn't locked. So the notes go, and the next push that finds
-/// one locks everything.
-pub async fn forget_if_off(site: &Site, manifest: u32, now: Timestamp) -> Result<()> {
+/// What is written while the bucket's default retention is off, or shorter, isn't locked for as long as the notes say. So they
+/// go, and the next push that finds a retention locks everything.
+pub async fn forget_if_shorter(site: &Site, manifest: u32, now: Timestamp) -> Result<()> {
     let mut notes = site.list_all(Name::LOCKED).await?;
     notes.retain(|note| matches!(note, &Name::Locked(_, until) if until > now));
-    if notes.is_empty() || site.patience.ask(None, || site.bucket.object_lock()).await?.is_some() {
+    let Some(&Name::Locked(_, until)) = notes.iter().max() else { return Ok(()) };
+    let lock = site.patience.ask(None, || site.bucket.object_lock()).await?;
+    if lock.is_some_and(|lock| until.since(now) < lock.period + CLOCK_SLACK) {
         return Ok(());
     }
     let removal = site.bucket.remove(notes.iter().map(Name::to_string).collect()).await;

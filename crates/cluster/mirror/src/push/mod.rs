@@ -13,6 +13,8 @@
 mod attempt;
 mod caller;
 mod compare;
+mod erasures;
+mod identity;
 mod job;
 mod listing;
 mod locking;
@@ -28,6 +30,8 @@ mod survey;
 
 pub use self::{
     caller::{Options, Phase, Progress, push},
+    erasures::{ListMirrors, Listed, revise},
+    identity::address_in,
     revocations::{Untold, tell_mirrors},
     rules::DEFAULT_DELAY,
     service::Pusher,

@@ -1,10 +1,11 @@
 //! Whose a mirror is. It belongs to the cluster that pushed last, through all of that cluster's recoveries. A cluster that was
 //! filled is another one, and may be a rehearsal beside the original, so it gets the mirror only when the admin says so.
 
-use cairn_core::{Error, LedgerId, Result, error};
-use cairn_ledger::Replica;
+use cairn_core::{Error, LedgerId, Level, Result, ensure, error};
+use cairn_ledger::{Command, Replica};
 
-use crate::{Address, Manifest, Site, manifest::is_damage};
+use super::attempt::Attempt;
+use crate::{Address, Manifest, Site, SnapshotRow, fill, manifest::is_damage, revised::hidden_by};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Owner {
@@ -71,5 +72,69 @@ impl Owner {
             Invalid,
             "the mirror belongs to {whose}; if {condition} run `cairn mirror push {address} --take-over`"
         ))
+    }
+}
+
+impl Attempt<'_> {
+    /// A push replaces the owner's only record of whom it has revoked, and of what it has protected and erased since this
+    /// cluster's fill. So that is taken in first. What can't be, only `--anew` gives up.
+    pub(super) async fn take_over(&self, owner: Owner, old: &Manifest, rows: &[SnapshotRow]) -> Result<()> {
+        let Self { cluster, replica, site, options, .. } = *self;
+        let theirs = match owner {
+            Owner::ThisCluster | Owner::Stranger => None,
+            Owner::Original | Owner::Relative => match fill::legacy(cluster, site, old).await {
+                Err(error) if is_damage(&error) && (options.anew || self.founding.is_none()) => None,
+                Err(error) if is_damage(&error) => {
+                    return Err(error!(
+                        Corrupt,
+                        "{error}; to give up what the mirror knows of revocations, add --anew"
+                    ));
+                }
+                theirs => Some(theirs?),
+            },
+        };
+        let (news, level, erased) = {
+            let ledger = self.ledger()?;
+            let is_inherited = |row: &&SnapshotRow| {
+                row.record.revised_by().is_some_and(|it| ledger.lineage().has_inherited(it))
+            };
+            // No node can tell whether an erasure of this cluster's own had the same paths.
+            let is_unknown = |row: &&SnapshotRow| {
+                let kept = |id| ledger.snapshots().get_kept(id);
+                let may_be_news = || theirs.as_ref().is_some_and(|it| ledger.remnant().may_learn_from(it));
+                hidden_by(row, &ledger).is_some()
+                    || row.forgotten.is_none()
+                        && kept(row.record.id()).is_some_and(|own| own.record != row.record)
+                        && kept(row.record.former_id()).is_none()
+                        && owner == Owner::Original
+                        && may_be_news()
+            };
+            let erased = rows.iter().filter(is_inherited).find(is_unknown).map(|row| row.record.id());
+            // A cluster that takes its mirror back from a rehearsal owes that nothing.
+            let is_heir = |it: &cairn_ledger::Remnant| {
+                self.founding.is_none_or(|first| it.predecessors.contains(&first))
+            };
+            (theirs.filter(|it| !is_heir(it) && ledger.remnant().may_learn_from(it)), ledger.level(), erased)
+        };
+        let inherits = owner == Owner::Original && level >= Level::SIXTH;
+        if owner != Owner::ThisCluster && !options.anew {
+            let mut lacked = Vec::from_iter(erased.map(|id| format!("an erasure or undo in snapshot {id}")));
+            if let Some(theirs) = news.as_ref().filter(|_| !inherits) {
+                lacked.extend(fill::protections_lacked(cluster, site, old, theirs).await?);
+            }
+            ensure!(
+                lacked.is_empty(),
+                Invalid,
+                "the mirror has {}, and this cluster doesn't; repeat here what should stay, and give the rest up with --anew",
+                lacked.join(", ")
+            );
+        }
+        self.check_has_had_all(old, rows, &self.ledger()?)?;
+        let legacy = news.filter(|_| inherits).map(Box::new);
+        if legacy.is_some() {
+            cluster.ledger.submit(Command::TakeOverMirror(legacy)).await?;
+            replica.reach(cluster.ledger.position()).await;
+        }
+        Ok(())
     }
 }

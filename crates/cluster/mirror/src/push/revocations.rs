@@ -1,4 +1,4 @@
-//! Telling the mirrors of a revocation or an erasure at once. A fill from one would otherwise take that back.
+//! Telling the mirrors of a revocation at once. A fill from one would otherwise take that back.
 //!
 //! A push may take days, so the word goes in a note of its own, which the next push removes.
 
@@ -8,18 +8,13 @@ use cairn_ledger::{Ledger, LedgerClient, Remnant, leader_rpc};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 
-use super::{Pusher, namesakes, ownership::Owner};
-use crate::{Access, Name, Site, SnapshotRow};
+use super::{Pusher, ownership::Owner};
+use crate::{Access, Name, SnapshotRow};
 
 /// Only the admin may lend keys.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct TellMirrors(pub Option<Access>);
 leader_rpc!(TellMirrors, "mirror.tell", Managers, Vec<Untold>);
-
-/// The same with the note of an erasure, which only the admin can open.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct TellOfErasure(pub Option<Access>, pub Vec<u8>);
-leader_rpc!(TellOfErasure, "mirror.tell_of_erasure", Admin, Vec<Untold>);
 
 #[derive(Serialize, Deserialize)]
 pub struct Untold {
@@ -29,47 +24,28 @@ pub struct Untold {
     pub reason: String,
 }
 
-/// Has the leader note in each mirror an `erasure`, or else who has been revoked. Without `access` it uses its own keys.
-pub async fn tell_mirrors(
-    ledger: &LedgerClient,
-    access: Option<Access>,
-    erasure: Option<Vec<u8>>,
-) -> Result<Vec<Untold>> {
-    match erasure {
-        Some(note) => ledger.ask(TellOfErasure(access, note)).await,
-        None => ledger.ask(TellMirrors(access)).await,
-    }
+/// Has the leader note in each mirror who has been revoked. Without `access` it uses its own keys.
+pub async fn tell_mirrors(ledger: &LedgerClient, access: Option<Access>) -> Result<Vec<Untold>> {
+    ledger.ask(TellMirrors(access)).await
 }
 
 impl Pusher {
     /// `name` is what the ledger knows the mirror by.
-    pub(super) async fn tell(
-        &self,
-        name: &str,
-        lent: Option<Access>,
-        erasure: Option<Vec<u8>>,
-    ) -> Result<()> {
-        let address = name.split(namesakes::MARK).next().unwrap_or(name).parse()?;
-        let lent = if name.contains(namesakes::MARK) {
-            let fitting = lent.filter(|lent| namesakes::name_of(&address, lent) == name);
-            Some(fitting.ok_or_else(|| error!(Denied, "the admin must lend the keys to that server"))?)
-        } else if self.is_namesake(&address, lent.as_ref()).await {
-            None
-        } else {
-            lent
-        };
-        let access = self.access_to(&address, lent)?;
-        let site = Site::open(&self.cluster.env, self.buckets.clone(), &address, access, false).await?;
+    pub(super) async fn tell(&self, name: &str, lent: Option<Access>) -> Result<()> {
+        let (site, _) = self.open_known(name, lent).await?;
         let lacks_pushes = || error!(NotFound, "it has no manifest, so it may not be mounted");
-        let manifest = site.newest().await?.ok_or_else(lacks_pushes)?;
+        let Some(manifest) = site.newest().await? else {
+            // Its first push may have failed just before the commit.
+            return if self.replica.read().known_mirror(name).manifest == 0 {
+                Ok(())
+            } else {
+                Err(lacks_pushes())
+            };
+        };
         match Owner::of(&site, &manifest, &self.replica, self.founding).await? {
             // No fill from it knows this cluster's credentials.
             Owner::Stranger => return Ok(()),
-            owner => owner.refusal(&address, false).map_or(Ok(()), Err)?,
-        }
-        if let Some(note) = erasure {
-            let position = self.replica.read().position();
-            return site.create(Name::Erasure(position), vec![note.into()]).await;
+            owner => owner.refusal(&site.address, false).map_or(Ok(()), Err)?,
         }
         let needs_rows = !self.replica.copy().unnoted_departures().is_empty();
         let rows = site.rows(if needs_rows { &manifest.snapshots } else { &[] }).try_concat().await?;

@@ -181,7 +181,16 @@ async fn add_sources(share: &Share<Pushing>, chunks: &[(Entry, Bytes)]) -> Vec<(
     } else {
         Vec::new()
     };
+    // Without the header, only the charges say whose the chunks are.
+    let charged = if is_copy && header.is_empty() {
+        share.replica.read().charges().hosts_of(pack.id)
+    } else {
+        Vec::new()
+    };
     let origin = |entry: &Entry| {
+        if let [host] = charged[..] {
+            return source_for(host);
+        }
         let at = header.binary_search_by_key(&entry.place.offset, |listed| listed.entry.place.offset).ok()?;
         source_for(header[at].origin)
     };

@@ -23,10 +23,11 @@ use super::{
     attempt::{Aim, Attempt},
     caller::Push,
     compare::{Absorb, Compare, ReportNeeds},
+    identity,
     job::{Connect, Load, Pushing, ReadHeaders, WriteLayer},
     reach::is_cut_off,
     reserve,
-    revocations::{TellMirrors, TellOfErasure, Untold},
+    revocations::{TellMirrors, Untold},
     send::SendChunks,
 };
 use crate::{Access, Address, Buckets, Site};
@@ -116,7 +117,7 @@ impl Pusher {
         });
         pusher.runner.on_leader(router, &pusher, Self::serve);
         pusher.runner.on_leader(router, &pusher, Self::tell_mirrors);
-        pusher.runner.on_leader(router, &pusher, Self::tell_of_erasure);
+        pusher.runner.on_leader(router, &pusher, Self::list_mirrors);
         pusher.runner.on_leader(router, &pusher, Self::give_order);
         router.on(&pusher, Self::try_mirror);
         router.on(&pusher, Self::push_for_leader);
@@ -141,25 +142,28 @@ impl Pusher {
         report(self.runner.start(ticket, |job| self.clone().push(options, job))).await
     }
 
-    async fn tell_mirrors(self: Arc<Self>, peer: Principal, request: TellMirrors) -> Result<Vec<Untold>> {
-        self.tell_all(request.0.filter(|_| peer == Principal::Admin), None).await
-    }
-
-    async fn tell_of_erasure(self: Arc<Self>, _: Principal, request: TellOfErasure) -> Result<Vec<Untold>> {
-        self.tell_all(request.0, Some(request.1)).await
-    }
-
-    async fn tell_all(&self, lent: Option<Access>, erasure: Option<Vec<u8>>) -> Result<Vec<Untold>> {
-        // A new leader may have yet to apply the revocation.
+    /// A new leader may have yet to apply what its caller has just committed.
+    pub(super) async fn catch_up(&self) -> Result<()> {
         self.cluster.ledger.refresh_map().await?;
         self.replica.reach(self.cluster.ledger.position()).await;
+        Ok(())
+    }
+
+    pub(super) fn pushes_under_way(&self) -> Vec<String> {
+        let turns = self.turns.lock();
+        turns.iter().filter(|(_, turn)| turn.try_lock().is_err()).map(|(name, _)| name.clone()).collect()
+    }
+
+    async fn tell_mirrors(self: Arc<Self>, peer: Principal, request: TellMirrors) -> Result<Vec<Untold>> {
+        let lent = request.0.filter(|_| peer == Principal::Admin);
+        self.catch_up().await?;
         let (urls, watched) = {
             let ledger = self.replica.read();
             (ledger.known_mirrors(), ledger.mirroring().url.clone())
         };
         let tell = async |url: String| {
             let is_watched = watched.as_ref() == Some(&url);
-            let told = timeout(TELLING_PATIENCE, self.tell(&url, lent.clone(), erasure.clone())).await;
+            let told = timeout(TELLING_PATIENCE, self.tell(&url, lent.clone())).await;
             let error = told.unwrap_or_else(|_| Err(error!(Unavailable, "it doesn't answer"))).err()?;
             Some(Untold { url, is_watched, reason: error.message })
         };
@@ -211,12 +215,20 @@ impl Pusher {
     }
 
     async fn push(self: Arc<Self>, mut options: Options, job: Arc<Job>) -> Result<()> {
-        options.is_namesake = self.is_namesake(&options.address, options.access.as_ref()).await;
+        options.is_namesake =
+            options.revising.is_none() && self.is_namesake(&options.address, options.access.as_ref()).await;
         let (url, progress) = (job.url.get_or_init(|| options.name()).clone(), &job.figures);
-        let turn = self.turns.lock().entry(url.clone()).or_default().clone();
+        let turn = self.turns.lock().entry(identity::plain(&url).into()).or_default().clone();
         let _turn = turn.lock().await;
         self.replica.reach(self.cluster.ledger.position()).await;
         let known = self.replica.read().known_mirror(&url);
+        if options.revising.is_some() {
+            // The first push that it waited for has failed.
+            if known.manifest == 0 && known.id.is_none() {
+                return Ok(());
+            }
+            options.access = self.open_known(&url, options.access.take()).await?.1;
+        }
         if let Some(schedule) = self.replica.read().mirroring().schedule.as_ref().filter(|it| it.url == url) {
             options.delay = options.delay.or(schedule.delay);
             options.bytes_per_second = options.bytes_per_second.or(schedule.bytes_per_second);
@@ -224,12 +236,16 @@ impl Pusher {
         let least_manifest = if options.anew { 0 } else { known.manifest };
         let mut outcome = self.persist(options.clone(), least_manifest, progress).await;
         if outcome.as_ref().is_err_and(is_cut_off) {
-            outcome = self.delegate(options, least_manifest, progress).await.unwrap_or(outcome);
+            outcome = self.delegate(options.clone(), least_manifest, progress).await.unwrap_or(outcome);
         }
         match &outcome {
             Ok(()) => {
                 let Progress { manifest, snapshots, bytes_sent, .. } = *progress.borrow();
                 tracing::info!(url, manifest, snapshots, bytes_sent, "pushed to the mirror");
+            }
+            // Only a whole push would clear the failure.
+            Err(error) if options.revising.is_some() => {
+                tracing::warn!(url, %error, "can't revise the mirror")
             }
             Err(error) => {
                 tracing::error!(url, %error, "the push to the mirror failed");
@@ -254,7 +270,7 @@ impl Pusher {
             buckets.clone(),
             &options.address,
             options.access.clone(),
-            least_manifest == 0,
+            least_manifest == 0 && options.revising.is_none(),
         );
         let site = match site.await {
             Err(error) if error.is(ErrorKind::NotFound) => {
@@ -276,15 +292,18 @@ impl Pusher {
             needs_all_that_was_left: false.into(),
         };
         let (mut enlistment, mut failures, mut least_left) = (Enlistment::default(), 0, u64::MAX);
-        let mut backoff = BACKOFF;
+        let (mut backoff, aim) = (BACKOFF, if options.revising.is_some() { Aim::Revise } else { Aim::Send });
         loop {
             progress.send_replace(Progress::default());
             site.patience.start_anew();
-            let Err(error) = attempt.run(&mut enlistment, Aim::Send).await else { return Ok(()) };
+            let Err(error) = attempt.run(&mut enlistment, aim).await else { return Ok(()) };
             let Progress { phase, bytes_to_send, .. } = *progress.borrow();
             let is_full = Site::was_full(&error);
             if is_full && !std::mem::replace(&mut attempt.was_full, true) {
-                make_room(&attempt, &mut enlistment).await;
+                match aim {
+                    Aim::Revise => reserve::release(&site).await?,
+                    _ => make_room(&attempt, &mut enlistment).await,
+                }
                 continue;
             }
             let has_advanced = phase == Phase::Sending && bytes_to_send < least_left;

@@ -18,6 +18,8 @@ pub struct Survey {
     listed: [Vec<(ObjectId, u32)>; 4],
     suspects: BTreeSet<Name>,
     acquitted: BTreeSet<Name>,
+    /// The packs that were reported to the ledger instead.
+    pub rotten: BTreeSet<ObjectId>,
     revocations: Vec<Position>,
 }
 
@@ -34,7 +36,13 @@ impl Survey {
             listed[kind as usize].sort_unstable();
         }
         let suspects = site.list(Name::SUSPECTS).map_ok(|(name, _)| name).try_collect().await?;
-        Ok(Self { listed, suspects, acquitted: BTreeSet::new(), revocations: site.revocations().await? })
+        Ok(Self {
+            listed,
+            suspects,
+            acquitted: BTreeSet::new(),
+            rotten: BTreeSet::new(),
+            revocations: site.revocations().await?,
+        })
     }
 
     /// The notes that a manifest whose remnant has this position makes needless.
@@ -67,11 +75,17 @@ impl Survey {
         packs: &[PackRow],
     ) -> Result<BTreeSet<Name>> {
         let packs = packs.iter().filter(|pack| pack.condition != Condition::Damaged);
+        // The purge of a bucket that takes no write removes these without a commit, and a listing may lag.
+        let unneeded = BTreeSet::from_iter(packs.clone().filter(|it| it.unneeded.is_some()).map(|it| it.id));
         let mut doubtful = Vec::new();
         for (kind, id, len) in manifest.objects().chain(packs.map(|pack| (Kind::Pack, pack.id, pack.len))) {
             let note = Name::Suspect(kind, id);
-            let is_suspect = self.suspects.contains(&note) && !self.acquitted.contains(&note);
-            if is_suspect || self.listed[kind as usize].binary_search(&(id, len)).is_err() {
+            let is_suspect = self.suspects.contains(&note) && !self.acquitted.contains(&note)
+                || kind == Kind::Pack && self.rotten.contains(&id);
+            if is_suspect
+                || kind == Kind::Pack && unneeded.contains(&id)
+                || self.listed[kind as usize].binary_search(&(id, len)).is_err()
+            {
                 doubtful.push((Name::Object(kind, id), len, is_suspect));
             }
         }
@@ -98,9 +112,10 @@ impl Survey {
         left
     }
 
-    /// Whether the next sweep would remove a pack.
-    pub fn has_dropped_packs(&self, manifest: &Manifest, packs: &[PackRow]) -> bool {
-        self.garbage([(manifest, packs); 2]).iter().any(|name| matches!(name, Name::Object(Kind::Pack, _)))
+    /// The packs that the next sweep would remove.
+    pub fn dropped_packs(&self, manifest: &Manifest, packs: &[PackRow]) -> Vec<Name> {
+        let garbage = self.garbage([(manifest, packs); 2]).into_iter();
+        garbage.filter(|name| matches!(name, Name::Object(Kind::Pack, _))).collect()
     }
 
     /// What may go once `new` is committed. A later manifest names only what this one does, and what was written for a

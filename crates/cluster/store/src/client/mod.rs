@@ -13,6 +13,7 @@ mod nearness;
 mod objects;
 mod parity;
 mod reads;
+mod remains;
 mod route;
 mod scattered;
 mod seal;

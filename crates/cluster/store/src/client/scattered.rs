@@ -20,7 +20,7 @@ impl FromIterator<(u32, Bytes)> for Scattered {
 
 impl Scattered {
     /// `bytes` are those of `ranges`, back to back.
-    fn of(ranges: &Ranges, mut bytes: Bytes) -> Self {
+    pub(super) fn of(ranges: &Ranges, mut bytes: Bytes) -> Self {
         Self(ranges.iter().map(|range| (range.start, bytes.split_to(range.len()))).collect())
     }
 

@@ -7,7 +7,7 @@ use cairn_core::{
 };
 use cairn_ledger::{ClusterMap, Group, Node, NodeCondition, PackCondition, Replica, waits::Purpose};
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use super::{Objects, objects::endpoint};
 use crate::{
@@ -157,11 +157,16 @@ impl Objects {
                 return Ok((node, BTreeMap::new()));
             }
             let (to, survey) = (endpoint(map, node)?, Survey { objects, verify, is_final: false });
-            let held = match self.survey_patience {
-                Some(patience) => timeout(patience, self.env.call(&to, &survey))
-                    .await
-                    .unwrap_or_else(|_| Err(error!(Unavailable, "node {node} doesn't answer")))?,
-                None => self.env.call(&to, &survey).await?,
+            let given_up = async {
+                match self.survey_patience {
+                    Some(patience) => sleep(patience).await,
+                    None => self.ledger.until_down(node).await,
+                }
+            };
+            let held = tokio::select! {
+                biased;
+                held = self.env.call(&to, &survey) => held?,
+                () = given_up => return Err(error!(Unavailable, "node {node} doesn't answer")),
             };
             Ok((node, held.into_iter().flatten().map(|held| (held.header.object.id, held)).collect()))
         };

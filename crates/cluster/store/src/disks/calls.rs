@@ -77,6 +77,10 @@ impl Disk for Watched<dyn Disk> {
         self.call(|folder| folder.folder(name)).map(|folder| self.1.watch(folder))
     }
 
+    fn existing_folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
+        self.call(|folder| folder.existing_folder(name)).map(|folder| self.1.watch(folder))
+    }
+
     pass_on! {
         rename(from: &str, to: &str) -> io::Result<()>;
         remove(name: &str) -> io::Result<()>;

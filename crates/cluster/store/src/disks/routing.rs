@@ -307,18 +307,24 @@ impl Disks {
         let mut disks: Vec<_> = working(stores(&self.entries.read())).cloned().collect();
         ensure!(!disks.is_empty(), Unavailable, "its disk has failed");
         let mut run_bytes = self.placing.lock();
-        let (capacity_bytes, allowed_bytes) = self.capacity();
+        let (capacity_bytes, _) = self.capacity();
         if *run_bytes == 0 {
             // All nodes take the same bytes. With equal runs they would change disks in step, and all that is needed to rebuild
             // a disk would lie on one disk of each.
             let longest = begin_run(&disks, capacity_bytes);
             *run_bytes = longest - affinity(disks[0].id, header.object.id) % longest.max(1);
         }
-        let allowed_bytes = allowed_bytes.saturating_sub(disks.iter().map(|disk| disk.backlog.bytes()).sum());
+        let taken_bytes = self.used_bytes() + disks.iter().map(|disk| disk.backlog.bytes()).sum::<u64>();
         let room = |disk: &LoadedDisk| -> Room {
+            // A rebuilt shard that replaces another gives that one's room back. So it may borrow from collection's, and pass
+            // the node's capacity by its own size.
+            let replaces =
+                patience.is_none() && held.as_ref().is_some_and(|(holder, _)| std::ptr::eq(&**holder, disk));
+            let allowed_bytes =
+                capacity_bytes.saturating_add(if replaces { bytes } else { 0 }).saturating_sub(taken_bytes);
             let room = disk.room(capacity_bytes);
             let room = room.at_most(room.free_bytes.saturating_sub(disk.backlog.bytes()).min(allowed_bytes));
-            if patience.is_none() { room.for_repair() } else { room }
+            if patience.is_none() && !replaces { room.for_repair() } else { room }
         };
         // A sound shard for another slot must be replaced where it lies, or `locate` might go on finding it.
         if let Some((disk, Held { rotten: false, .. })) = &held {
@@ -359,8 +365,11 @@ impl Disks {
     /// The most that the node may store, and how much of that is left.
     pub(super) fn capacity(&self) -> (u64, u64) {
         let capacity_bytes = self.options.capacity_bytes.unwrap_or(u64::MAX);
-        let used_bytes = working(self.entries.read().iter()).map(|disk| disk.shelf.used_bytes()).sum();
-        (capacity_bytes, capacity_bytes.saturating_sub(used_bytes))
+        (capacity_bytes, capacity_bytes.saturating_sub(self.used_bytes()))
+    }
+
+    fn used_bytes(&self) -> u64 {
+        working(self.entries.read().iter()).map(|disk| disk.shelf.used_bytes()).sum()
     }
 
     /// Removes every copy of these objects, on all disks at once, as [`LoadedDisk::remove`] does.
@@ -376,9 +385,15 @@ impl Disks {
         outcomes.into_iter().try_fold(false, |has_worked, outcome| Ok(outcome? || has_worked))
     }
 
-    /// Fails if a disk has kept the space of removed shards for want of room.
+    /// Fails if [`Self::remove`] passes over a disk, or one has kept the space of removed shards for want of room.
     pub(crate) fn check_tidied(&self) -> Result<()> {
         let entries = self.entries.read();
+        if let Some(Entry { path, .. }) = entries.iter().find(|entry| entry.condition != Condition::Working) {
+            return Err(error!(
+                Unavailable,
+                "its disk {path} is out of service, and keeps what it has until it is back or replaced"
+            ));
+        }
         let is_stuck = |entry: &&Entry| entry.disk.iter().any(|disk| disk.is_too_full_to_tidy.load(Relaxed));
         entries.iter().find(is_stuck).map_or(Ok(()), |Entry { path, .. }| {
             Err(error!(Full, "{path} is too full to give all the space back; remove some other file from it"))

@@ -34,14 +34,14 @@ impl Disks {
         let is_here = |id: &DiskId| loaded.iter().any(|disk| disk.id == Some(*id));
         // Earlier releases wrote no note.
         self.noted_siblings().map_or(self.have_shards(), |noted| noted.iter().all(is_here))
-            && loaded.iter().all(|disk| !disk.shelf.misses_journal() && disk.shelf.unread_count() == 0)
+            && loaded.iter().all(|disk| !disk.shelf.misses_file() && disk.shelf.unread_count() == 0)
     }
 
     /// Brings a working disk's notes of what the node may have lost up to date.
     pub(super) async fn note_losses_on(&self, disk: &LoadedDisk) -> Result<()> {
         let is_whole = self.has_all_shards();
-        if is_whole && disk.shelf.misses_journal() {
-            disk.shelf.stop_missing_journals().await?;
+        if is_whole && disk.shelf.misses_file() {
+            disk.shelf.stop_missing_files().await?;
         }
         let mut ids = match self.noted_siblings() {
             _ if is_whole => BTreeSet::new(),

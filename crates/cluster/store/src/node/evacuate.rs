@@ -36,7 +36,8 @@ impl Store {
         }
     }
 
-    /// Every node keeps count, so that a change of leader doesn't start the wait again.
+    /// Every node keeps count, so that a change of leader doesn't start the wait again. The ledger's count also outlasts restarts,
+    /// but lacks the nodes that went down below level 6 or before a recovery.
     pub(super) async fn evacuate(self: Arc<Self>) {
         let mut times_down: BTreeMap<NodeId, u32> = BTreeMap::new();
         loop {
@@ -53,10 +54,20 @@ impl Store {
                     .filter(|node| !node.up && !away.contains(node.spec.rack()) && has_slot(node.id));
                 down.map(|node| (node.id, times_down.get(&node.id).map_or(0, |times| times + 1))).collect()
             };
-            // Slots that have nowhere to go are tried again, in case a node has been added.
-            for (&node, _) in
-                times_down.iter().filter(|(_, times)| **times >= LOOKS && self.replica.is_leader())
+            let (time_down, patience) =
+                (|node| self.replica.read().time_down(node), self.options.evacuate_after);
+            if self.replica.is_leader()
+                && times_down.keys().filter_map(|&node| time_down(node)).any(|time| time < patience)
             {
+                // Only commits advance the ledger's age, and this one does nothing else.
+                let _ = self.ledger.submit(Command::MarkFound(Vec::new())).await;
+            }
+            // Slots that have nowhere to go are tried again, in case a node has been added.
+            for (&node, _) in times_down.iter().filter(|&(&node, &times)| {
+                (times >= LOOKS || time_down(node) >= Some(patience))
+                    && self.replica.is_leader()
+                    && !self.replica.read().map().is_up(node)
+            }) {
                 match self.ledger.submit(Command::Evacuate(node)).await {
                     Ok(_) => {
                         tracing::warn!(%node, "a node stays down, so its shards are rebuilt on any that are free")

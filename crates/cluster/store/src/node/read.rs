@@ -127,6 +127,7 @@ impl Store {
         self.admit(peer)?;
         ensure!(request.objects.len() <= MAX_BATCH, Invalid, "too many objects in one survey");
         if request.verify {
+            self.env.step("store.verifying").await;
             let found = request.objects.iter().filter_map(|&id| self.disks.locate(id));
             // An async closure here has made rustc 1.95 panic in incremental builds.
             let verifications = by_disk(found).into_iter().map(|(disk, shards)| async move {

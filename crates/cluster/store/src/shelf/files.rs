@@ -14,9 +14,15 @@ pub const FOLDERS: usize = 16;
 pub struct Files(Vec<Arc<dyn Disk>>);
 
 impl Files {
-    pub fn open(disk: &dyn Disk) -> io::Result<Self> {
-        let parent = disk.folder("shards")?;
-        (0..FOLDERS).map(|number| parent.folder(&format!("{number:x}"))).collect::<io::Result<_>>().map(Self)
+    pub fn open(
+        disk: &dyn Disk,
+        enter: impl Fn(&dyn Disk, &str) -> io::Result<Arc<dyn Disk>>,
+    ) -> io::Result<Self> {
+        let parent = enter(disk, "shards")?;
+        (0..FOLDERS)
+            .map(|number| enter(&*parent, &format!("{number:x}")))
+            .collect::<io::Result<_>>()
+            .map(Self)
     }
 
     /// The shards in one folder, and whether their names are known to be durable.

@@ -64,13 +64,21 @@ impl Shelf {
         let (log_env, log_catalog, folder) = (env.clone(), catalog.clone(), disk.clone());
         let open = move || {
             let journals = home.map_or(Ok(None), |home| Journals::open_if_usable(&*home)).map_err(from_io)?;
-            Result::<_>::Ok((
-                Arc::new(Files::open(&*disk).map_err(from_io)?),
-                Log::open(log_env, &*disk, journals, log_catalog)?,
-            ))
+            let load_failure = OnceLock::new();
+            // A disk that fails its syncs can still be read.
+            let enter = |parent: &dyn Disk, name: &str| match parent.folder(name) {
+                Err(error) if !cairn_env::is_shortage(&error) => {
+                    let Ok(folder) = parent.existing_folder(name) else { return Err(error) };
+                    load_failure.get_or_init(|| from_io(error));
+                    Ok(folder)
+                }
+                folder => folder,
+            };
+            let files = Arc::new(Files::open(&*disk, enter).map_err(from_io)?);
+            let log = Log::open(log_env, enter(&*disk, "volumes").map_err(from_io)?, journals, log_catalog)?;
+            Result::<_>::Ok((files, log, load_failure))
         };
-        let (files, log) = env.blocking(open).await?;
-        let (queue, load_failure) = Default::default();
+        let ((files, log, load_failure), queue) = (env.blocking(open).await?, Mutex::default());
         let shelf = Arc::new(Self { env: env.clone(), folder, catalog, files, log, queue, load_failure });
         let load = |number| shelf.blocking(move |shelf| shelf.load_files(number));
         let mut loads = stream::iter(0..FOLDERS).map(load).buffered(FOLDERS_AT_ONCE);
@@ -91,7 +99,7 @@ impl Shelf {
         Ok(())
     }
 
-    /// Set if the shelf lists files that it couldn't make durable. They can be read, but mustn't be counted on.
+    /// Set if the shelf has files or folders that it couldn't make durable. They can be read, but mustn't be counted on.
     pub fn load_failure(&self) -> Option<&Error> {
         self.load_failure.get()
     }
@@ -273,14 +281,14 @@ impl Shelf {
             .map_err(from_io)
     }
 
-    /// Whether it may lack acknowledged shards, because it was loaded without a journal that it depended on.
-    pub fn misses_journal(&self) -> bool {
-        self.log.misses_journal()
+    /// Whether it may lack acknowledged shards, because it was loaded without a volume, or a journal that it depended on.
+    pub fn misses_file(&self) -> bool {
+        self.log.misses_file()
     }
 
     /// Call it once the node has all its shards again.
-    pub(crate) async fn stop_missing_journals(self: &Arc<Self>) -> Result<()> {
-        self.blocking(|shelf| shelf.log.stop_missing_journals()).await.map_err(from_io)
+    pub(crate) async fn stop_missing_files(self: &Arc<Self>) -> Result<()> {
+        self.blocking(|shelf| shelf.log.stop_missing_files()).await.map_err(from_io)
     }
 
     pub fn needs_compacting(&self) -> bool {

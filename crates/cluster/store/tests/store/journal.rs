@@ -237,6 +237,38 @@ fn a_disk_whose_sync_has_failed_does_not_stand_in_for_its_own_journal() {
 }
 
 #[test]
+fn a_disk_that_fails_all_syncs_is_loaded_again_and_gives_its_shards_to_the_other() {
+    with_journalled_pack(async |cluster, [disk, other], pack| {
+        sleep(LATER * 5).await;
+        assert!(!has_journal(&cluster.node(NodeId(1)).drive));
+        other.mend();
+        disk.fail_syncs(usize::MAX);
+        disk.set_refusing_folders(true);
+        cluster.restart(NodeId(1));
+        cluster.lose_shards(NodeId(2));
+        cluster.until_complete(&[pack]).await;
+        disk.die();
+        cluster.assert_readable(&[pack]).await;
+    });
+}
+
+#[test]
+fn no_sweep_is_confirmed_while_a_disk_that_is_out_of_service_may_keep_shards() {
+    with_journalled_pack(async |cluster, [disk, other], _| {
+        let node = cluster.map().await.node(NodeId(1)).unwrap().endpoint();
+        let sweep = cairn_store::messages::AwaitSweep(cluster.status().await.summary.position);
+        let swept = async || cluster.admin.env().call(&node, &sweep).await;
+        other.mend();
+        disk.set_read_only(true);
+        let is_named =
+            async || swept().await.is_err_and(|error| error.message.contains("disk 0 is out of service"));
+        until("the disk is named", is_named).await;
+        disk.set_read_only(false);
+        until("it is confirmed again", async || swept().await.is_ok()).await;
+    });
+}
+
+#[test]
 fn a_shard_that_only_a_journal_has_is_never_called_absent() {
     // The first leaves the node only its SSD for the shard, and the others not even that.
     let troubles: [fn(&Drive); 3] = [
@@ -302,7 +334,7 @@ fn a_disk_knows_when_it_lacks_its_journal_and_a_late_journal_is_not_dropped_unli
             }
             process.crash();
             let (process, shelf) = load(&if keeps_ssd { ssd.clone() } else { world.drive() }).await;
-            assert_eq!(shelf.misses_journal(), !has_rested && !keeps_ssd);
+            assert_eq!(shelf.misses_file(), !has_rested && !keeps_ssd);
             // The volume gets a table without this shard.
             shelf::remove(&shelf, &[3]).await.unwrap();
             process.crash();
@@ -347,7 +379,7 @@ fn a_journal_is_missed_if_it_was_emptied_but_not_if_one_of_its_shards_was_remove
             for name in journals.list().unwrap().iter().filter(|_| is_emptied) {
                 journals.replace(name, &[]).unwrap();
             }
-            assert_eq!(open(&world, &drives, Level::FIFTH).await.1.misses_journal(), is_emptied);
+            assert_eq!(open(&world, &drives, Level::FIFTH).await.1.misses_file(), is_emptied);
         });
     }
 }

@@ -311,3 +311,59 @@ fn repair_leaves_room_for_collection() {
         cluster.store(&[200_000]).await;
     });
 }
+
+#[test]
+fn a_node_that_repair_has_filled_still_mends_its_rotten_shards() {
+    on_cluster(2, "1+1", Options::default(), async |cluster| {
+        let (packs, node) = (cluster.store(&Vec::from_iter(100_000..100_040)).await, NodeId(2));
+        cluster.node(node).drive.set_capacity(Some(3_000_000));
+        cluster.lose_shards(node);
+        sleep(SECOND * 20).await;
+        let complete = async || {
+            let counts = cluster.objects().count_shards(&packs, true).await.unwrap();
+            counts.iter().filter(|count| count.is_complete()).count()
+        };
+        let before = complete().await;
+        assert!(before < packs.len());
+        let (path, size) = cluster.shard_files(node).into_iter().max_by_key(|(_, size)| *size).unwrap();
+        // Together these shards are larger than collection's room.
+        for part in 1..9 {
+            cluster.node(node).drive.rot(&path, size * part / 9);
+            cluster.objects().count_shards(&packs, true).await.unwrap();
+            until("it is mended", async || complete().await >= before).await;
+        }
+        cluster.store(&[200_000]).await;
+    });
+}
+
+#[test]
+fn a_damaged_shard_is_mended_though_the_nodes_capacity_has_no_room_for_a_second() {
+    for is_cut_short in [false, true] {
+        on_cluster(
+            2,
+            "1+1",
+            Options { capacity_bytes: Some(4 << 20), ..Options::default() },
+            async |cluster| {
+                let (packs, node) = (cluster.store(&[2_200_000]).await, NodeId(2));
+                for _ in 0..3 {
+                    let (path, size) = cluster
+                        .shard_files(node)
+                        .into_iter()
+                        .max_by_key(|(path, size)| (*size > 2_000_000, path.clone()))
+                        .unwrap();
+                    if is_cut_short {
+                        cluster.node(node).process.crash();
+                        let (folders, name) = path.rsplit_once('/').unwrap();
+                        let folder = cluster.node(node).drive.mount().folder(folders).unwrap();
+                        folder.open(name).unwrap().set_size(size - 100_000).unwrap();
+                        cluster.restart(node);
+                    } else {
+                        cluster.node(node).drive.rot(&path, size - 100_000);
+                    }
+                    assert!(!cluster.objects().count_shards(&packs, true).await.unwrap()[0].is_complete());
+                    cluster.until_complete(&packs).await;
+                }
+            },
+        );
+    }
+}

@@ -223,7 +223,7 @@ fn a_shard_that_a_start_cannot_sync_is_served_but_counts_only_once_it_is_durable
             let (process, shelf) = open(&world, &drive).await;
             let victim = process.clone();
             // It dies between the write and the sync.
-            drive.after_changes(3, move || victim.crash());
+            drive.after_changes(4, move || victim.crash());
             assert!(process.run(async move { put(&shelf, 5000).await }).await.is_none());
             for _ in 0..2 {
                 fault(&drive, usize::MAX);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use cairn_core::{SnapshotId, Timestamp};
-use cairn_format::series::STEEP_FALL;
+use cairn_format::series::{STEEP_FALL, bypassed};
 use cairn_ledger::Rules;
 
 use super::rules::{self, Dated, Reason};
@@ -72,6 +72,18 @@ fn keep_among(policy: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Sna
         }
     }
     kept
+}
+
+/// The backups that were bypassed and that no later run has been compared with yet, and those that tell the host so.
+pub fn awaiting_comparison(history: &[Dated]) -> Vec<SnapshotId> {
+    let backups = Vec::from_iter(history.iter().filter(|snapshot| !snapshot.is_import()));
+    let Some(Dated { minds_bypassed: true, comparison: Some(newest), .. }) = backups.last() else {
+        return Vec::new();
+    };
+    let link = |it: &&Dated| (it.writer, it.comparison.as_ref().map(|comparison| comparison.with));
+    let mut pairs = bypassed(&Vec::from_iter(backups.iter().map(link)));
+    pairs.retain(|&[at, _]| !newest.also_with.contains(&backups[at].writer));
+    pairs.into_iter().flatten().map(|at| backups[at].id).collect()
 }
 
 #[cfg(test)]

@@ -99,15 +99,26 @@ pub fn plan(
         let mut history = history.to_vec();
         sort_by_age(&mut history, |(snapshot, _)| &snapshot.record);
         let dated = history.iter().map(|(snapshot, wholeness)| {
-            let Public { is_flawed, emptied_paths, comparison, expires_nothing: doubt, .. } =
+            let Public { is_flawed, emptied_paths, comparison, expires_nothing: doubt, job, .. } =
                 snapshot.public();
             // A record of level 1 doesn't say what it lacks, but its size shows.
             let emptied_paths =
                 emptied_paths.max(u32::from(snapshot.record.version() == 1 && snapshot.bytes == 0));
             let (id, time, is_damaged) =
                 (snapshot.id, snapshot.record.time, *wholeness == Wholeness::Damaged);
-            let (writer, bytes) = (snapshot.record.writer, snapshot.bytes);
-            Dated { id, writer, time, is_damaged, is_flawed, emptied_paths, bytes, comparison, doubt }
+            let (writer, bytes, minds_bypassed) = (snapshot.record.writer, snapshot.bytes, job.is_some());
+            Dated {
+                id,
+                writer,
+                time,
+                is_damaged,
+                is_flawed,
+                emptied_paths,
+                bytes,
+                comparison,
+                minds_bypassed,
+                doubt,
+            }
         });
         let dated = Vec::from_iter(dated);
         let (host, source) = history_of(&history[0].0);

@@ -40,6 +40,8 @@ pub struct Dated {
     pub bytes: u64,
     /// `None` below level 3.
     pub comparison: Option<Comparison>,
+    /// Whether its host compares a backup with those that were bypassed, as from level 6.
+    pub minds_bypassed: bool,
     /// Why it expires nothing.
     pub doubt: Option<Doubt>,
 }
@@ -97,8 +99,10 @@ pub enum Reason {
     Unproven,
     /// It is the first of one of the last days.
     Floor,
-    /// It is the fullest that is left of something that has halved since.
+    /// It is the fullest that is left of something that has declined since.
     Peak,
+    /// Its run overlapped another, and no later one has been compared with both.
+    Overlap,
 }
 
 impl Reason {
@@ -154,7 +158,8 @@ impl fmt::Display for Reason {
             Self::Mixed => "its job has held dumps that may differ",
             Self::Unproven => "the later ones expire nothing",
             Self::Floor => "first of its day",
-            Self::Peak => "it has twice as much of something as the last one",
+            Self::Peak => "it has the most of something that is shrinking",
+            Self::Overlap => "its run overlapped another, and none has followed",
             Self::Daily => "daily",
             Self::Weekly => "weekly",
             Self::Monthly => "monthly",

@@ -23,6 +23,7 @@ pub fn keep(
     let mut spare = |id, reason| {
         kept.entry(id).or_insert_with(|| vec![reason]);
     };
+    holds::awaiting_comparison(history).into_iter().for_each(|id| spare(id, Reason::Overlap));
     let mut backups = Vec::from_iter(history.iter().filter(|snapshot| !snapshot.is_import()));
     backups.sort_by_key(|snapshot| snapshot.writer);
     let feeder = |snapshot: &Dated| snapshot.comparison.as_ref()?.feeder;

@@ -149,3 +149,17 @@ fn called(mut jobs: Vec<Found>, wanted: &str) -> Result<Vec<Found>> {
     ensure!(!jobs.is_empty(), NoSuchJob, "there is no job {wanted:?}; see `cairn job list`");
     Ok(jobs)
 }
+
+/// The series that `cairn job list` shows under this name, of one host or of all.
+pub(crate) async fn series_listed_as(
+    call: &Call,
+    host: Option<String>,
+    name: &str,
+) -> Result<std::collections::BTreeSet<(cairn_core::HostId, cairn_core::SourceId)>> {
+    let jobs = found::fetch(call, host, LAST_RUN_ONLY).await?;
+    Ok(jobs
+        .iter()
+        .filter(|job| job.is_called(name))
+        .map(|job| (job.listed.host, job.listed.source))
+        .collect())
+}

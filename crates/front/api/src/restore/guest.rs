@@ -54,7 +54,7 @@ pub async fn restore(call: &Call, request: &Request, watcher: impl Watcher) -> R
     let followed = super::namesakes::follow(call, &request.which, &request.guest).await?;
     let request = &followed
         .map_or_else(|| request.clone(), |(which, guest)| Request { which, guest, ..request.clone() });
-    let mut pinned = request.which.open(call, Purpose::Browse(std::slice::from_ref(&request.guest))).await?;
+    let mut pinned = request.which.open(call, Purpose::Guest(&request.guest)).await?;
     pinned.tree.spool_to(call.cache_dir()).await;
     let restored = restore_pinned(request, &pinned, watcher).await;
     pinned.release().await;

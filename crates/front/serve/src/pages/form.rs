@@ -24,8 +24,9 @@ pub struct Posted {
     fields: Vec<(String, String)>,
 }
 
+/// It is the same for all tokens with one grant, since each visit from a panel brings a new one, and all tabs share the cookie.
 fn proof_of(caller: &Caller) -> String {
-    digest(&("form", &caller.secret))
+    digest(&("form", &caller.server.secret, &caller.grant, caller.tenure()))
 }
 
 pub fn proof(caller: &Caller) -> Html {

@@ -137,7 +137,10 @@ pub async fn show(
     let snapshots =
         snapshots::list(call, &snapshots::Request { host, job: job.clone(), latest, ..Default::default() })
             .await?;
-    let snapshots = snapshot_table(&scope, &snapshots, credential.has_keys());
+    let is_in_other_group = |group| all.iter().any(|host| host.name == name && host.group != group);
+    let can_search = snapshots.iter().any(|snapshot| snapshot.can_open)
+        || credential.has_keys() && !credential.group().is_some_and(is_in_other_group);
+    let snapshots = snapshot_table(&scope, &snapshots);
     if let (Some(_), Some(job)) = (job, jobs.first()) {
         let content = html! {
             p { (job_badges(job)) "On " a href=(host_link(&name)) { (name) } " " span.quiet { (job.paths) } }
@@ -177,7 +180,7 @@ pub async fn show(
         (table(["Job", "State", "Last run", "Size", "Reason"], rows, "This host has not run a backup yet."))
         h2 { "Each job's newest snapshot" }
         (snapshots)
-        @if credential.has_keys() { (search_form(&scope, Some(&name), "")) }
+        @if can_search { (search_form(&scope, Some(&name), "")) }
     };
     Ok(page(Some(&caller), &format!("Host {name}"), Reload::Never, content))
 }
@@ -198,11 +201,11 @@ fn run_table(job: &Job) -> Html {
     table(["Ended", "Result", "Took", "Uploaded", "Reason"], rows, "No run is recorded.")
 }
 
-fn snapshot_table(scope: &Scope, snapshots: &[snapshots::Listed], can_open: bool) -> Html {
+fn snapshot_table(scope: &Scope, snapshots: &[snapshots::Listed]) -> Html {
     let rows = snapshots.iter().rev().take(ROWS_SHOWN).map(|snapshot| {
         let (id, time) = (snapshot.id.to_string(), moment(snapshot.time));
         [
-            html! { @if can_open { a href=(folder_link(scope, &id, &scope.top())) { (time) } } @else { (time) } },
+            html! { @if snapshot.can_open { a href=(folder_link(scope, &id, &scope.top())) { (time) } } @else { (time) } },
             text(&snapshot.job),
             badges([(snapshot.damaged, "bad", "damaged"), (snapshot.incomplete, "warn", "incomplete")]),
             text(bytes(snapshot.bytes)),

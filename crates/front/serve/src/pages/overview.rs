@@ -136,7 +136,15 @@ fn summary(health: &Health) -> Html {
             div { dt { "Snapshots" } dd { (health.snapshots) } }
             div { dt { "Backups running" } dd { (health.open_backups) } }
             div { dt { "Backups waiting" } dd { (health.waiting_backups) } }
+            @if let Some(mirror) = &health.mirror { div { dt { "Mirror" } dd {
+                @if mirror.snapshots_behind == 0 { (badge("good", "Up to date")) }
+                @else { (badge("warn", &format!("Lacks {}", count(mirror.snapshots_behind, "snapshot")))) }
+            } } }
         }
+        @if let Some(mirror) = &health.mirror { p.quiet {
+            "Last push to the mirror: " (mirror.last_push.map_or("never".into(), moment)) "."
+            @if let Some(since) = mirror.behind_since { " The first snapshot that it lacks is of " (moment(since)) "." }
+        } }
         @for node in health.nodes.iter().filter(|node| node.state == "down") {
             p.note.bad { "Node " (node.name) " is down. Start it, or drain it if it is gone for good." }
         }

@@ -125,6 +125,17 @@ impl Tasks {
         failed
     }
 
+    /// See [`Order::follows_failure`](crate::worker::Order::follows_failure).
+    fn has_failed_since(all: &HashMap<String, Stored>, id: &str) -> bool {
+        let Some(first) = all.get(id) else { return false };
+        let since = all
+            .values()
+            .filter(|other| other.tenure == first.tenure && other.task.created >= first.task.created);
+        since
+            .map(|other| &other.task.progress)
+            .any(|it| it.has_written && matches!(it.state, State::Failed | State::Cancelled))
+    }
+
     /// Newest first.
     pub fn list(&self, customer: &Customer) -> Vec<Task> {
         let all = self.all.lock();
@@ -177,7 +188,7 @@ impl Tasks {
             let has_failed = matches!(stored.task.progress.state, State::Failed | State::Cancelled);
             stored.failed = (has_failed && stored.task.undoes.is_none()).then(Time::now);
             let point = self.undo_point(id);
-            stored.task.can_undo = point.is_whole();
+            stored.task.can_undo = point.may_be_whole();
             let tidied = if stored.task.can_undo { Ok(()) } else { point.remove() };
             let spent = stored.task.undoes.clone().filter(|_| stored.task.progress.state == State::Done);
             let noted =

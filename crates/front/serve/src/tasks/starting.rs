@@ -166,6 +166,7 @@ impl Scope {
             save_to: saves_undo.then(|| tasks.undo_point(&task.id)),
             max_undo_bytes: 0,
             put_back: task.undoes.as_deref().map(|id| tasks.undo_point(id)),
+            follows_failure: task.undoes.as_ref().is_some_and(|id| Tasks::has_failed_since(&all, id)),
             failed: match task.mode {
                 Mode::Missing => tasks.failed_restores(&all, &customer.account.tenure),
                 Mode::Beside | Mode::Merge | Mode::Replace => Vec::new(),

@@ -22,9 +22,11 @@ use std::{
 
 use cairn_api::{
     Call, Topic,
+    diff::Difference,
     restore::{self, Request, Restored},
 };
 use cairn_core::{Context, ErrorKind, Result, ensure, error};
+use cairn_restore::read::Change;
 use nix::unistd::{Gid, Uid, setgroups, setresgid, setresuid};
 use parking_lot::Mutex;
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
@@ -53,6 +55,8 @@ pub(crate) struct Order {
     pub max_undo_bytes: u64,
     /// Set for an undo.
     pub put_back: Option<UndoPoint>,
+    /// The task to undo, or one since, has stopped partway, and may have left folders open to their owner.
+    pub follows_failure: bool,
     /// For a restore of missing files, the undo points of the account's restores that have failed, by the time of their end.
     pub failed: Vec<(Time, UndoPoint)>,
 }
@@ -101,7 +105,7 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
     let (owner, home) = (&order.account.owner, &order.account.owner.folder.0);
     if let Some(saved) = saved {
         let giver = become_customer(owner, saved.owners())?;
-        return saved.put_back(&Home::open(home)?.into(), draft, &giver, follower);
+        return saved.put_back(&Home::open(home)?.into(), draft, order.follows_failure, &giver, follower);
     }
     let mut plan = follower.unless_cancelled(Duration::ZERO, Plan::make(call, owner, &order.task)).await?;
     let (mode, mut foreign) = (order.task.mode, std::mem::take(&mut plan.foreign));
@@ -126,8 +130,12 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
             return Err(unseen.error)
                 .context(|| "nothing was changed; try again, as the backup can't be read just now");
         }
-        let intents = undo::intents_of(changes.unwrap_or_default(), |path| plan.saved_at(path))?;
-        request.guard = Some(draft.save(&home, intents, follower)?);
+        let mut changes = changes.unwrap_or_default();
+        let regrouped = foreign.iter().filter(|file| file.would_change(&giver));
+        changes
+            .extend(regrouped.map(|file| Difference { path: file.path.clone(), change: Change::Attributes }));
+        let intents = undo::intents_of(changes, |path| plan.saved_at(path))?;
+        request.guard = Some(draft.save(&home, intents, &giver, follower)?);
         call.ledger()?.env().step("serve.saved").await;
     }
     follower.begin_writing()?;

@@ -33,7 +33,8 @@ impl Foreign {
         // A symlink's owner grants nothing, so only its group is given back.
         let matters = entry.uid == owner.uid || !matches!(entry.kind, Kind::Symlink(_));
         let path = (is_foreign && matters).then(|| folder.join(&entry.name))?;
-        owner.folder.0.contains(&path).then(|| Self {
+        // A restore leaves the home itself as it is.
+        owner.folder.0.contains(folder).then(|| Self {
             is_asked_for: asked.iter().any(|asked| asked.contains(&path)),
             path,
             owner: [entry.uid, entry.gid],
@@ -49,6 +50,13 @@ impl Foreign {
             Mode::Merge | Mode::Replace if self.is_asked_for => true,
             Mode::Merge | Mode::Replace | Mode::Missing => local(&self.path).symlink_metadata().is_err(),
         }
+    }
+
+    /// Whether [`Self::give_back`] would change what is there now, even if the restore didn't.
+    pub fn would_change(&self, giver: &GroupGiver) -> bool {
+        let differs =
+            |found: std::fs::Metadata| (found.gid(), found.mode() & 0o7777) != (self.owner[1], self.mode);
+        giver.can_give(self.owner) && local(&self.path).symlink_metadata().is_ok_and(differs)
     }
 
     /// For a file that a restore was to make, which failed at the time `ended`. If it has changed since, its owner may have
@@ -71,7 +79,7 @@ impl Foreign {
     pub fn give_back(&self, home: &Home, giver: &GroupGiver) -> Option<String> {
         let (look, [uid, gid], mode) = (|| local(&self.path).symlink_metadata().ok(), self.owner, self.mode);
         // The restore may have left the file as it was.
-        let is_restored = self.mtime.is_none_or(|mtime| look().is_some_and(|found| found.mtime() == mtime));
+        let is_restored = look().is_some_and(|found| self.mtime == (!found.is_dir()).then(|| found.mtime()));
         if giver.can_give(self.owner)
             && is_restored
             && let Ok(file) = home.handle(&self.path)

@@ -48,7 +48,7 @@ impl Disks for Export {
             // An export of the marked blocks alone is a view of one moment.
             may_change: !self.is_marked_only,
         };
-        Ok(Moment { disks: vec![disk], files: Vec::new(), unreadable: Vec::new() })
+        Ok(Moment { disks: vec![disk], files: Vec::new(), unreadable: Vec::new(), failed_freeze: None })
     }
 
     /// The second reading shows whether it held still.

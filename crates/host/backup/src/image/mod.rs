@@ -27,7 +27,7 @@ use std::{
     sync::Arc,
 };
 
-use cairn_core::{Context, Level, Result, ensure};
+use cairn_core::{Context, Error, Level, Result, ensure};
 use cairn_format::{
     snapshot::{Details, Private, SavedDisk},
     tree::{Extent, Kind},
@@ -72,6 +72,8 @@ pub struct Moment {
     pub files: Vec<(String, Vec<u8>)>,
     /// The name of each store that can't be read, and what it is. Each is a flaw.
     pub unreadable: Vec<(String, String)>,
+    /// Why the guest's agent didn't freeze its file systems. That is a flaw too.
+    pub failed_freeze: Option<Error>,
 }
 
 pub struct Disk {
@@ -176,13 +178,18 @@ impl Images {
                 stages.report.flaw(&folder.join(name), Flaw::ChangedWhileRead);
             }
             entries.insert(name, image.into());
-            saved.push((SavedDisk { name: name.clone(), note: note.clone() }, report));
+            // No bitmap need mark the blocks that were read wrongly.
+            let note = if report.is_torn { String::new() } else { note.clone() };
+            saved.push((SavedDisk { name: name.clone(), note }, report));
         }
         self.disks.confirm()?;
         for (name, kind) in &moment.unreadable {
             let reason =
                 format!("it is {kind}; save it from inside the guest, and leave it out with --skip-disk");
             stages.report.flaw(&folder.join(name), Flaw::Unreadable(std::io::Error::other(reason)));
+        }
+        if let Some(cause) = &moment.failed_freeze {
+            stages.report.flaw(folder, Flaw::NotFrozen(cause.clone()));
         }
         let mut outbox = stages.outboxes.open();
         for (name, bytes) in &moment.files {

@@ -37,7 +37,11 @@ impl Pipes {
         let file = File::from(
             socket.map_or_else(|| inspect::open_file(directory.as_fd(), &name, follows_symlink), Ok)?,
         );
-        let identity = Status::of(file.as_fd())?.identity();
+        let status = Status::of(file.as_fd())?;
+        if follows_symlink {
+            cairn_source::guarded::check_opened(&folder.path_of(&name), &status)?;
+        }
+        let identity = status.identity();
         let mut begun = self.0.lock();
         if begun.contains(&identity) {
             return Err(io::Error::other("a pipe can't be read twice; run the backup again"));

@@ -62,7 +62,7 @@ impl Reader<'_> {
         stripes: &[Range<u64>],
     ) -> io::Result<bool> {
         let has_stamp = |file: &dyn AsFd| {
-            Status::of(file.as_fd())
+            Status::fresh_of(file.as_fd())
                 .is_ok_and(|now| now.device == status.device && now.is_unchanged_since(status))
         };
         if !has_stamp(&file) {

@@ -6,10 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_core::{Level, Result, SnapshotId, SourceId};
+use cairn_core::{Level, Result, SnapshotId, SourceId, WriterId};
 use cairn_format::{
     keys::{HostKeys, Keyring},
-    series::{Doubt, Loss},
+    series::{Doubt, Loss, bypassed},
 };
 use cairn_ledger::{
     LedgerClient,
@@ -45,7 +45,10 @@ impl Job {
                 .collect();
             let parent = past.iter().max_by_key(|past| past.surroundings.last_forced);
             if [past.last(), parent].iter().all(|past| past.is_some_and(|it| self.repeats(keys, level, it))) {
-                return Ok(self.choose(keys, level, &past));
+                let series = self.choose(keys, level, &past);
+                if series.bypassed.is_empty() {
+                    return Ok(series);
+                }
             }
         }
         let mut series =
@@ -86,13 +89,14 @@ impl Job {
     }
 
     /// Whether `last` settles the choice by itself. An import needs the whole series to find its place, and a loss needs it to
-    /// see whether the held snapshot has been forgotten.
+    /// see whether the held snapshot has been forgotten. The same goes for a snapshot that was bypassed.
     fn repeats(&self, keys: &HostKeys, level: Level, last: &Past) -> bool {
         !self.is_import
             && last.private.recipe == self.recipe_at(keys, level)
             && self.is_like(keys, last)
             && last.details.paths == self.paths
             && last.private.contents.losses.is_empty()
+            && last.also_with.is_empty()
             && last.doubt != Some(Doubt::Mixed)
     }
 
@@ -129,9 +133,12 @@ impl Job {
         let unnamed = BTreeSet::from_iter(unnamed);
         let held_for_unnamed = past.iter().filter(|past| unnamed.contains(&past.id)).cloned().collect();
         let forgotten = losses.map(|loss| loss.hold.snapshot).filter(|id| !listed.contains(id)).collect();
+        let compares = level >= Level::SIXTH && !self.is_import;
+        let bypassed = own.zip(parent.as_ref()).filter(|_| compares).map(bypassed_in).unwrap_or_default();
         Series {
             source,
             parent,
+            bypassed,
             nearest,
             last_run,
             level,
@@ -246,6 +253,15 @@ impl Job {
         let machine = if self.follows_guest { "" } else { &self.machine };
         SourceId(hash(keys, "series 5", &(machine, &self.name, self.recipe(keys), paths)))
     }
+}
+
+/// Those that a run with this parent will bypass count too.
+fn bypassed_in((history, parent): (&History, &Past)) -> Vec<Past> {
+    let backups =
+        Vec::from_iter(history.iter().copied().filter(|Past { precedence: (is_backup, ..), .. }| *is_backup));
+    let links = backups.iter().map(|past| (past.writer, past.with));
+    let links = Vec::from_iter(links.chain([(WriterId(u64::MAX), Some(parent.writer))]));
+    bypassed(&links).into_iter().map(|[at, _]| backups[at].clone()).collect()
 }
 
 async fn is_confirmed(ledger: &LedgerClient, source: SourceId) -> Result<bool> {

@@ -52,7 +52,8 @@ impl Job {
         losses.retain(|loss| !is_accepted(&loss.path) && !is_made_up(loss));
         peaks.retain(|peak| !is_accepted(&peak.path) && !given_up.contains(&peak.path));
         let is_sixth = series.level >= Level::SIXTH;
-        let declines = if is_sixth { declines(&peaks, time) } else { Vec::new() };
+        peaks.iter_mut().for_each(|peak| peak.descent = peak.descent.filter(|_| is_sixth));
+        let declines = declines(&peaks, time);
         peaks.truncate(fitting(peaks.iter().map(|peak| peak.path.len()), PEAKS_BYTES));
         let mut covers = Vec::from_iter(covers);
         covers.truncate(fitting(covers.iter().map(|cover| cover.point.len()), COVERS_BYTES));
@@ -83,6 +84,7 @@ impl Job {
                 is_import: self.is_import,
                 feeder: None,
                 declines,
+                also_with: survey.before.iter().flat_map(|_| &series.bypassed).map(|it| it.writer).collect(),
             }),
             expires_nothing: series.doubt(self).filter(|_| series.level >= Level::FIFTH),
             owner: keys.owner,

@@ -11,13 +11,10 @@ use cairn_core::{SnapshotId, Timestamp};
 use cairn_format::{
     series::{FEW_FILES, Hold, Loss, Part, Totals},
     snapshot::Details,
-    surroundings::{Cover, Peak},
+    surroundings::{Cover, Descent, Peak},
 };
 
-use super::{
-    Past, Survey, as_path,
-    survey::{Surveyed, is_within},
-};
+use super::{Past, Survey, as_path, survey::is_within};
 
 /// A smaller output of a command may well halve from night to night.
 const LARGE_DUMP_BYTES: u64 = 64 << 10;
@@ -25,8 +22,12 @@ const LARGE_DUMP_BYTES: u64 = 64 << 10;
 /// Amounts that differ by less than one part in this many are as good as each other.
 const NEAR: u64 = 16;
 
-/// A part that has halved is no loss, and nobody is asked to accept it. So what is kept for it is limited.
-const LONGEST_DECLINE: Duration = Duration::from_secs(90 * 86_400);
+/// A step down takes at least one part in this many of the peak.
+const STEP: u64 = 32;
+/// A part declines once it has halved, or taken this many steps. Fewer are someone tidying up.
+const STEPS_OF_A_DECLINE: u32 = 3;
+/// A decline is no loss, and nobody is asked to accept it. So it ends this long after its last step.
+const LONGEST_PAUSE: Duration = Duration::from_secs(90 * 86_400);
 const MOST_DECLINES: usize = 8;
 
 /// A part's bytes and its files each have their peak.
@@ -86,6 +87,7 @@ impl Survey {
         let Some(before) = &self.before else { return Judgement::default() };
         let (judge, hold) = (Judge::new(self, before), Hold { snapshot: before.id, since: now });
         let mut losses = before.private.contents.losses.clone();
+        losses.extend(self.bypassed.iter().flat_map(|past| possible_losses(past, now)));
         losses.retain_mut(|loss| match &self.folder_of_disks {
             _ if loss.had == Loss::UNNAMED => true,
             // Release 0.5.0 judged a guest as a whole, by the sizes of its disks.
@@ -152,19 +154,8 @@ impl Survey {
             || self.is_stream && had.bytes >= LARGE_DUMP_BYTES && has.bytes.saturating_mul(2) < had.bytes
     }
 
-    /// What couldn't be counted is nothing, which errs towards a loss.
     fn own_totals(&self) -> BTreeMap<&Path, [Totals; 2]> {
-        let totals = |part: &Surveyed| part.totals.map(Option::unwrap_or_default);
-        let mut own: BTreeMap<&Path, [Totals; 2]> = BTreeMap::new();
-        for (path, part) in &self.parts {
-            if let Some(above) = path.ancestors().find(|above| own.contains_key(above)) {
-                own.entry(above).and_modify(|sums| {
-                    *sums =
-                        [0, 1].map(|night| combine(sums[night], totals(part)[night], u64::saturating_sub));
-                });
-            }
-            own.insert(path, totals(part));
-        }
+        let mut own = own_shares(self.parts.iter().map(|(path, part)| (&**path, part.totals)).collect());
         // What a lasting part had is missed whatever covers it now. Records below level 3 don't say which were lasting.
         let lacks_parts = self.before.as_ref().is_none_or(|before| before.private.contents.parts.is_empty());
         for (own, part) in own.values_mut().zip(self.parts.values()) {
@@ -273,7 +264,9 @@ impl<'a> Judge<'a> {
             let Some((most, time)) = highest.filter(|&(most, _)| measure.of(has) < measure.of(most)) else {
                 continue;
             };
-            let peak = Peak { path: path.clone(), most, time, left: has };
+            let so_far = earlier.iter().find(|peak| peak.time == time).and_then(|peak| peak.descent);
+            let descent = descend(so_far, most, has, hold.since);
+            let peak = Peak { path: path.clone(), most, time, left: has, descent };
             if !judgement.peaks.iter().rev().take_while(|it| it.path == *path).any(|it| *it == peak) {
                 judgement.peaks.push(peak);
             }
@@ -297,6 +290,32 @@ impl<'a> Judge<'a> {
     }
 }
 
+/// A loss for each lasting part of a snapshot, as if nothing were left of it.
+fn possible_losses(past: &Past, now: Timestamp) -> Vec<Loss> {
+    let parts = &past.private.contents.parts;
+    let own = own_shares(parts.iter().map(|part| (as_path(&part.path), [part.totals])).collect());
+    let hold = Hold { snapshot: past.id, since: now };
+    let loss = |part: &Part| Loss { had: own[as_path(&part.path)][0], ..unnamed(as_path(&part.path), hold) };
+    parts.iter().filter(|part| !part.is_passing).map(loss).filter(|loss| loss.had.files > 0).collect()
+}
+
+/// Takes from the totals of each part those of the parts below it. What couldn't be counted is nothing, which errs towards a loss.
+fn own_shares<const NIGHTS: usize>(
+    parts: BTreeMap<&Path, [Option<Totals>; NIGHTS]>,
+) -> BTreeMap<&Path, [Totals; NIGHTS]> {
+    let mut own: BTreeMap<&Path, [Totals; NIGHTS]> = BTreeMap::new();
+    for (path, totals) in parts {
+        let totals = totals.map(Option::unwrap_or_default);
+        if let Some(above) = path.ancestors().find(|above| own.contains_key(above)) {
+            own.entry(above).and_modify(|sums| {
+                *sums = std::array::from_fn(|night| combine(sums[night], totals[night], u64::saturating_sub));
+            });
+        }
+        own.insert(path, totals);
+    }
+    own
+}
+
 /// The peak of a part that `had` so much in the snapshot which recorded `peak`. That is less than was left if some of it counts
 /// as a part of its own now, and the rest has then fallen in the same proportion.
 fn most_beside(peak: &Peak, had: Totals) -> Totals {
@@ -313,7 +332,15 @@ pub(super) fn summed_up(losses: &[Loss]) -> Loss {
     unnamed(as_path(&losses[0].path).ancestors().find(has_all).unwrap_or(Path::new("/")), losses[0].hold)
 }
 
-/// The times of the deepest of the `peaks` that have recently been halved. By the time that such a fall is a loss, the rules
+/// The descent from `most` of a part that `has` so much `now`.
+fn descend(so_far: Option<Descent>, most: Totals, has: Totals, now: Timestamp) -> Option<Descent> {
+    let (steps, low) = so_far.map_or((0, most), |descent| (descent.steps, descent.low));
+    let fall = combine(low, has, u64::saturating_sub);
+    let is_step = fall.bytes > most.bytes / STEP || most.files >= FEW_FILES && fall.files > most.files / STEP;
+    is_step.then(|| Descent { steps: steps + 1, low: combine(low, has, u64::min), time: now }).or(so_far)
+}
+
+/// The times of the deepest of the `peaks` from which parts decline. By the time that such a fall is a loss, the rules
 /// might have expired all that had much more.
 pub(super) fn declines(peaks: &[Peak], now: Timestamp) -> Vec<Timestamp> {
     let is_halved = |Peak { most, left, .. }: &&Peak| {
@@ -321,11 +348,13 @@ pub(super) fn declines(peaks: &[Peak], now: Timestamp) -> Vec<Timestamp> {
             || most.files >= FEW_FILES && left.files.saturating_mul(2) < most.files
     };
     let peaks = peaks.iter().filter(|peak| !peak.left.has_fallen_from(peak.most));
-    let (times, mut seen) = (peaks.filter(is_halved).map(|peak| peak.time), BTreeSet::new());
-    times
-        .filter(|&time| now.since(time) <= LONGEST_DECLINE && seen.insert(time))
-        .take(MOST_DECLINES)
-        .collect()
+    let is_declining = |peak: &&Peak| {
+        peak.descent.is_some_and(|Descent { steps, time, .. }| {
+            (steps >= STEPS_OF_A_DECLINE || is_halved(peak)) && now.since(time) < LONGEST_PAUSE
+        })
+    };
+    let (times, mut seen) = (peaks.filter(is_declining).map(|peak| peak.time), BTreeSet::new());
+    times.filter(|&time| seen.insert(time)).take(MOST_DECLINES).collect()
 }
 
 fn unnamed(path: &Path, hold: Hold) -> Loss {

@@ -99,6 +99,9 @@ pub struct Past {
     doubt: Option<Doubt>,
     /// See [`cairn_format::series::Comparison::feeder`].
     feeder: Option<u64>,
+    /// See [`cairn_format::series::Comparison`] for these two.
+    with: Option<WriterId>,
+    also_with: Vec<WriterId>,
     details: Details,
     private: Private,
     surroundings: Surroundings,
@@ -118,6 +121,8 @@ pub struct Series {
     forgotten: Vec<SnapshotId>,
     /// The snapshots that are held for losses which the parent had no room to name.
     held_for_unnamed: Vec<Past>,
+    /// Those of its snapshots that are no forebears of this run, or weren't of an earlier one.
+    bypassed: Vec<Past>,
     /// The series which shows that the job is [mixed](Doubt::Mixed). Confirming that one settles it.
     mixed: Option<SourceId>,
     /// It was made for this one run.
@@ -251,10 +256,15 @@ impl Series {
             Past::open(own, keys).or_else(|| self.parent.clone().filter(|it| it.id == own.id))
         };
         let mut before = own.and_then(open);
-        if let (Some(before), Some(_), [folder]) = (&mut before, &job.guest, &job.paths[..]) {
-            before.move_to(folder);
+        let is_due = |past: &&Past| {
+            before.as_ref().is_some_and(|it| it.id != past.id && !it.also_with.contains(&past.writer))
+        };
+        let mut bypassed = Vec::from_iter(self.bypassed.iter().filter(is_due).cloned());
+        if let (Some(_), [folder]) = (&job.guest, &job.paths[..]) {
+            before.iter_mut().chain(&mut bypassed).for_each(|past| past.move_to(folder));
         }
         let mut survey = Survey::new(&job.paths, layout, before);
+        bypassed.into_iter().for_each(|past| survey.compare_with(past));
         survey.is_stream = job.is_stream;
         survey
     }
@@ -291,7 +301,9 @@ impl Past {
             is_of_level_1,
             hides_losses,
             doubt: public.expires_nothing,
-            feeder: public.comparison.and_then(|comparison| comparison.feeder),
+            feeder: public.comparison.as_ref().and_then(|comparison| comparison.feeder),
+            with: public.comparison.as_ref().map(|comparison| comparison.with),
+            also_with: public.comparison.map(|comparison| comparison.also_with).unwrap_or_default(),
             surroundings: private.surroundings.clone().unwrap_or_default(),
             details,
             private,

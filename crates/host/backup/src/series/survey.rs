@@ -57,6 +57,8 @@ pub struct Survey {
     /// The lasting mounts that the walk was to enter, and that were away at their turn. They may be back by now.
     missed: Vec<PathBuf>,
     pub(super) before: Option<Past>,
+    /// The snapshots that it is compared with besides, by what their records say.
+    pub(super) bypassed: Vec<Past>,
     pub(super) layout: Layout,
     pub(super) is_stream: bool,
     pub(super) folder_of_disks: Option<PathBuf>,
@@ -130,6 +132,14 @@ impl Survey {
             survey.parts.entry(place).or_default();
         }
         Self { before, layout, ..survey }
+    }
+
+    /// Has the parts of a snapshot that isn't among the parent's forebears counted and judged too.
+    pub(super) fn compare_with(&mut self, past: Past) {
+        for part in past.private.contents.parts.iter().filter(|part| !part.is_passing) {
+            self.parts.entry(as_path(&part.path).into()).or_default();
+        }
+        self.bypassed.push(past);
     }
 
     /// Where `path` is saved tonight, if it lay in a named path that has become a symlink, is one no longer, or leads

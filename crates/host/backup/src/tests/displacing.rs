@@ -462,3 +462,22 @@ fn a_named_file_that_is_rotated_to_another_named_path_is_saved() {
         assert!(saved_marks(&host).contains(&"log.now".into()), "{step}");
     }
 }
+
+#[test]
+fn a_named_file_on_a_share_that_is_rotated_to_another_named_path_is_saved() {
+    for has_real_numbers in [false, true] {
+        let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
+        let top = served.path().to_owned();
+        change_by(&top, "mkdir kept now; printf old | tee kept/log >kept/other; printf log.now >now/log");
+        let server = share::Server { has_real_numbers, ..share::Server::of(&top, Duration::ZERO) };
+        let Some(_mounted) = server.mount(host.source.path()) else { return };
+        let mut scripts = [":", "mv now/log kept/log; echo next >now/log"].into_iter();
+        host.on_open = Some(Box::new(move || scripts.next().into_iter().for_each(|it| change_by(&top, it))));
+        host.walks_in_order = true;
+        assert_eq!(
+            host.back_up_only(&["kept/log", "kept/other", "now/log"], Filter::default()).flaws,
+            [""; 0]
+        );
+        assert!(saved_marks(&host).contains(&"log.now".into()));
+    }
+}

@@ -90,10 +90,18 @@ fn a_file_is_read_once_for_all_its_names_unless_it_changes_in_between() {
     let mut outcome = host.back_up();
     // Two threads may come to a large file's names at once.
     outcome.read.retain(|name| !name.starts_with("large"));
-    assert_eq!(outcome.read, ["rewritten0", "rewritten1-trigger", "rewritten2", "small0"]);
+    // The recheck reads the first two names again, unless the third's reading came late enough to serve them.
+    let rewritten = outcome
+        .read
+        .extract_if(.., |name| name.starts_with("rewritten") && !name.ends_with("trigger"))
+        .count();
+    assert!(
+        (2..=4).contains(&rewritten) && outcome.read == ["rewritten1-trigger", "small0"],
+        "{:?}",
+        outcome.read
+    );
     assert_eq!(outcome.totals, (10, 3 * (10_000 + (600 << 10))));
-    let contents = ["rewritten1", "rewritten2"].map(|name| host.content(&host.entry(&host.path(name))));
-    assert_eq!(contents, [noise(1, 5000), noise(2, 5000)]);
+    host.assert_saved();
     host.back_up();
     host.assert_saved();
 }
@@ -115,4 +123,35 @@ fn a_links_digest_is_the_same_whether_zeros_are_read_or_are_holes() {
     let digest = |name| host.entry(&host.path(name)).hard_link.unwrap().digest.unwrap();
     assert_eq!([digest("partly"), digest("full")], [digest("sparse"); 2]);
     assert_ne!(digest("shifted"), digest("sparse"));
+}
+
+/// The file grows as another is opened, which lies between its names, and which changes too.
+fn assert_stays_one_file(mut changes: u32) {
+    let mut host = Host::new();
+    ["first", "middle"].iter().for_each(|name| host.write(name, "old"));
+    fs::hard_link(host.path("first"), host.path("second")).unwrap();
+    let (top, opened) = (host.path(""), host.last_opened.clone());
+    host.on_open = Some(Box::new(move || match opened.lock().as_str() {
+        "middle" if changes > 0 => {
+            changes -= 1;
+            change_by(&top, "echo more >>first");
+        }
+        "second" => change_by(&top, "echo more >>middle"),
+        _ => {}
+    }));
+    assert_eq!(host.back_up().flaws, [""; 0]);
+    let [first, second] = ["first", "second"].map(|name| host.entry(&host.path(name)));
+    assert!(are_joined(&first, &second), "restored as two files");
+}
+
+#[test]
+fn a_file_that_changes_once_between_its_names_stays_one_file() {
+    assert_stays_one_file(1);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "restored as two files")]
+fn a_file_that_changes_between_its_names_in_the_recheck_too_stays_one_file() {
+    assert_stays_one_file(2);
 }

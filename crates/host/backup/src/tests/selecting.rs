@@ -171,3 +171,23 @@ fn a_folder_that_was_once_only_on_the_way_is_saved_with_its_flags() {
     host.back_up();
     assert_eq!(host.entry(&host.path("db")).flags() & 0x40, 0x40);
 }
+
+#[test]
+fn a_link_that_a_user_plants_behind_roots_after_its_check_is_not_followed() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can make other users' files");
+    }
+    for (own, foreign) in [("site", "../bob"), ("site/dump", "../../bob/dump")] {
+        let mut host = Host::new();
+        ["ann/site/dump", "bob/dump"].iter().for_each(|name| host.write(name, noise(1, 2 << 20)));
+        let top = host.path("");
+        change_by(&top, &format!("chown -R 2001 ann; ln -s ann/{own} link; touch trigger"));
+        // A small file is read after its neighbours were seen, and before folders and large files are opened.
+        let mut swap =
+            Some(format!("mv ann/{own} ann/away; ln -s {foreign} ann/{own}; chown -h 2001 ann/{own}"));
+        host.on_open = Some(Box::new(move || swap.take().into_iter().for_each(|it| change_by(&top, &it))));
+        let flaws = host.back_up_only(&["link", "trigger"], Filter::default()).flaws;
+        assert_eq!(host.saved_names(), ["trigger"]);
+        assert!(flaws.len() == 1 && flaws[0].contains("another user"), "{flaws:?}");
+    }
+}

@@ -57,7 +57,7 @@ fn only_a_file_that_has_just_changed_and_is_not_cached_is_checked_for_a_direct_w
     };
     assert_eq!(assurance(0), (false, true, false));
     fadvise(&file, 0, None, Advice::DontNeed).unwrap();
-    assert_eq!([0, 60, 600].map(assurance), [(true, true, false), (false, true, false), (false, true, true)]);
+    assert_eq!([0, 60, 600].map(assurance), [(true, true, false), (true, true, false), (false, true, true)]);
 }
 
 #[test]

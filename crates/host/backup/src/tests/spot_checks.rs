@@ -14,10 +14,10 @@ fn write_beneath(rig: &Rig, name: &str, block: u64) {
         ));
 }
 
-/// The checks of 28 days.
+/// The checks of 28 nights.
 fn cycle() -> impl Iterator<Item = SpotCheck> {
-    let time = |turn: u64| Timestamp((125_000 + turn) * 4 * 3_600_000);
-    (0..28 * 6).map(move |turn| SpotCheck::between(time(turn), time(turn + 1)))
+    let time = |turn: u64| Timestamp((20_833 + turn) * 24 * 3_600_000);
+    (0..28).map(move |turn| SpotCheck::between(time(turn), time(turn + 1)))
 }
 
 #[test]
@@ -64,4 +64,25 @@ fn swap_files_and_quota_files_raise_no_alarm() {
         rig.host.trust = Some(Trust::new(Vec::new(), &rig.host.uptime).checking(check));
         assert_eq!(rig.host.back_up().flaws, [""; 0]);
     }
+}
+
+/// As when a server whose clock was set back gives two writes one time.
+#[test]
+fn a_write_that_a_trusted_share_hides_is_saved_and_named_within_28_days() {
+    let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
+    let write = |text| {
+        change_by(served.path(), &format!("printf {text} >file; touch -d '2020-01-01 0:0:0.123456789' file"))
+    };
+    write("old");
+    let server = share::Server { has_ctimes: false, ..share::Server::of(served.path(), Duration::ZERO) };
+    let Some(_mounted) = server.mount(host.source.path()) else { return };
+    let device = host.path("").metadata().unwrap().dev();
+    let mut night = |check| {
+        host.trust = Some(Trust::new(vec![device], &host.uptime).checking(check));
+        host.back_up().flaws
+    };
+    night(SpotCheck::default());
+    write("new");
+    assert_eq!(cycle().flat_map(night).count(), 1);
+    assert_eq!(host.content(&host.entry(&host.path("file"))), b"new");
 }

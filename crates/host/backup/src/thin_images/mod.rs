@@ -27,6 +27,8 @@ use crate::{
 
 /// Every node keeps a snapshot's record in memory. Any further images are judged only when they are read.
 const MOST_RECORD_BYTES: usize = 32 << 10;
+/// The header of a file with such a name is read even if the file is unchanged, since the parent's record may lack it.
+const ENDINGS: [&[u8]; 4] = [b".qcow2", b".qcow", b".qed", b".vmdk"];
 
 #[derive(Default)]
 pub struct ThinImages {
@@ -55,14 +57,18 @@ impl ThinImages {
     }
 
     /// For a file that is unchanged, and so may be one of the parent's images in a folder that has moved. Its header is read
-    /// if it has the name of one. Returns `false` if that fails.
+    /// if it has the name of one, or one of the [`ENDINGS`]. Returns `false` if that fails.
     pub fn follow(
         &self,
         name: &[u8],
         path: impl Fn() -> PathBuf,
         open: impl FnOnce() -> Option<File>,
     ) -> bool {
-        if self.inherited_names.get().is_none_or(|names| !names.contains(name)) || self.has(&path) {
+        let is_known = self
+            .inherited_names
+            .get()
+            .is_some_and(|names| names.contains(name) || ENDINGS.iter().any(|it| name.ends_with(it)));
+        if !is_known || self.has(&path) {
             return true;
         }
         open().is_some_and(|file| {

@@ -64,8 +64,9 @@ impl<'a> Worker<'_, 'a> {
                 && let Sight::Seen(seen) = self.see(site, name, hint)
                 && old.differs_from(&seen.status)
             {
+                let cannot_tell = || folder.ground().has_foreign_clock() && !numbers_by_file(site.directory);
                 if seen.standing.is_named()
-                    && !old.is(folder, site.directory, &seen.status, self.moves.pass_start)
+                    && (!old.is(folder, site.directory, &seen.status, self.moves.pass_start) || cannot_tell())
                 {
                     self.moves.note_named_file_replaced();
                 }

@@ -27,7 +27,7 @@ use super::{
 };
 use crate::{access, folder::Folder, report::LeftOut};
 use cairn_source::{
-    filter::is_part_of_mirror, inspect::Status, mounts::lie_in_one_mount, patterns::Progress,
+    filter::is_part_of_mirror, guarded, inspect::Status, mounts::lie_in_one_mount, patterns::Progress,
     spindle::Spindle,
 };
 
@@ -99,6 +99,9 @@ impl<'a> Worker<'_, 'a> {
                     _ => (Page::default(), false),
                 })
             })?;
+        if standing.follows_symlink && standing.stand_in().is_none() && above.is_some() {
+            guarded::check_opened(&folder.path(), &folder.status)?;
+        }
         let below = above.map(|above| above.ground()).unwrap_or_default();
         let ground = self.stages.trust.folder(&below, name, folder.descriptor()?.as_fd(), &folder.status);
         folder.ground.get_or_init(|| ground);
@@ -143,6 +146,7 @@ impl<'a> Worker<'_, 'a> {
             self.moves.note_disturbed(&folder);
         }
         if is_listed {
+            self.moves.crossings.note_listed(self.stages, &folder, standing);
             let held_still = changes_show && folder.status.stamp == before.stamp;
             if has_changed || !held_still {
                 self.moves.note_listed(&folder, held_still, names.is_last());

@@ -17,6 +17,7 @@ use rustix::io::Errno;
 use super::{
     found::Found,
     job::{BigFile, Job, Sections, Slot},
+    looks::Look,
     moment::{Birth, Moment},
     worker::Worker,
 };
@@ -70,6 +71,15 @@ impl<'a> Worker<'_, 'a> {
         }
         if self.moves.may_have_moved(status.stamp.ctime) {
             self.moves.set_file_home(folder, &entry.name, status);
+            let is_local_link =
+                status.has_other_names && status.file_type.is_file() && !folder.ground().has_foreign_clock();
+            if is_local_link
+                && self.moves.look == Look::First
+                && !Moment::now().is_far_before(status.stamp.ctime)
+            {
+                // Another of its names may have been saved before this change. The recheck reads that again.
+                self.moves.note_disturbed(folder);
+            }
         }
         if folder.ground().has_foreign_clock() {
             self.moves.twins.note_saved(folder, &entry.name, status);

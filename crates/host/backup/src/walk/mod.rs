@@ -8,6 +8,7 @@
 
 mod again;
 mod assembly;
+mod crossings;
 mod departures;
 mod directory;
 mod files;
@@ -140,7 +141,9 @@ pub fn walk<'a>(stages: &'a Stages<'a>, scope: &'a Scope<'a>, cores: usize) -> R
     unsettled.dedup();
     unsettled.iter().for_each(|path| stages.report.flaw(path, Flaw::KeptMoving));
     walk.old_trees.begin_later_look();
-    Ok(Walked { root, held_still: look == Look::First, dumps: Vec::new(), trees: walk.old_trees })
+    let walked = Walked { root, held_still: look == Look::First, dumps: Vec::new(), trees: walk.old_trees };
+    walk.moves.crossings.name_missing(stages, scope, &walked);
+    Ok(walked)
 }
 
 /// A doubt must be named even if it has no place.

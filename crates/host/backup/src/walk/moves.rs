@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::{
+    crossings::Crossings,
     departures::{Allowance, Departures, Visit},
     identity::{Border, Identity, Saved},
     itinerary::Itinerary,
@@ -59,6 +60,7 @@ pub struct Moves {
     /// The start of the pass, or of its last recheck. A file that is younger may be passed over.
     pub new_since: Moment,
     pub twins: Twins,
+    pub crossings: Crossings,
     look_start: Moment,
     /// A local folder has disturbed a look, so sweeps will follow, and the still folders are watched too.
     watches_all: AtomicBool,
@@ -142,6 +144,7 @@ impl Moves {
             pass_start: now,
             new_since: now,
             twins: Twins::default(),
+            crossings: Crossings::default(),
             look_start: now,
             watches_all: false.into(),
             hasher,

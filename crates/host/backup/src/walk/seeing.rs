@@ -18,10 +18,8 @@ impl<'a> Worker<'_, 'a> {
     pub fn see(&self, site: &Site<'_, 'a>, name: &[u8], hint: Hint) -> Sight<'a> {
         let _subject = self.attend(site.folder, name);
         let sight = self.scope.see(site, name, hint).and_then(|sight| {
-            // A server's folder is compared with itself by the next look anyway.
             if let Sight::Seen(Seen { status, standing }) = &sight
                 && standing.stand_in().is_none()
-                && !site.folder.ground().has_foreign_clock()
                 && self.may_have_replaced_another(site, name, hint, status)?
             {
                 self.moves.note_disturbed(site.folder);
@@ -44,6 +42,12 @@ impl<'a> Worker<'_, 'a> {
         hint: Hint,
         status: &Status,
     ) -> io::Result<bool> {
+        if site.folder.ground().has_foreign_clock() {
+            // The next look compares a listed folder with itself. For a named file, no time of the server's tells.
+            return Ok(!site.standing.is_wanted
+                && self.moves.look == Look::First
+                && status.file_type.is_file());
+        }
         let (listed, is_fresh) = (site.folder.status.stamp, self.moves.may_have_moved(status.stamp.ctime));
         if !site.standing.is_wanted {
             // No listing tells what a named file was when the pass began.

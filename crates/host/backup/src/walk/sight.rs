@@ -30,7 +30,7 @@ const BTRFS_MAGIC: u32 = 0x9123_683e;
 pub const SUBVOLUME_INODES: [u64; 2] = [256, 2];
 /// The name and the inode of the folder in which ZFS shows a dataset's snapshots, also over NFS. Each is mounted only once
 /// it is opened, so the table of mounts can't keep a backup out.
-const ZFS_SNAPSHOTS: (&[u8], u64) = (b".zfs", (1 << 48) - 1);
+pub const ZFS_SNAPSHOTS: (&[u8], u64) = (b".zfs", (1 << 48) - 1);
 
 /// The folder whose names are being examined.
 pub struct Site<'s, 'a> {

@@ -33,6 +33,7 @@ pub enum Place {
     /// An `exit` or an `exec` ends its subshell without running the trap.
     DroppedExit,
     TrapReplaced,
+    ExitInTrap,
     Arithmetic,
     Unparsed,
     /// Nor does the trap run if it is killed, or ends with an error of bash's own.
@@ -50,6 +51,7 @@ impl fmt::Display for Place {
             Self::Background => "as bash doesn't look at how a command in the background ends; run it in the foreground",
             Self::DroppedExit => "as bash drops the status of this substitution; assign it to a variable first",
             Self::TrapReplaced => "as the script has an ERR trap of its own, or `set +E`; use an EXIT trap",
+            Self::ExitInTrap => "as the `exit` at the end of this trap replaces the script's status; leave it out",
             Self::Arithmetic => "as bash goes on after an error in arithmetic once `shopt` has changed its syntax; use `(( ))`",
             Self::ProcessSubstitution => "as bash doesn't look at how `<( )` ends; use a pipeline or a variable",
             Self::FileSubstitution => "as this bash goes on if `$(<FILE)` fails; write `$(cat FILE)`",
@@ -333,6 +335,12 @@ impl Search {
             (Some("trap"), Some(text)) => self.program(text, Scope::OUTERMOST),
             _ => {}
         }
+        if name == Some("trap")
+            && (has_word("EXIT") || has_word("0"))
+            && first.or(arguments(command).next()).is_some_and(|text| self.replaces_status(text))
+        {
+            self.note(Place::ExitInTrap);
+        }
         match name {
             Some("exit") if has_word("0") => {}
             Some("exit" | "exec") if !scope.exit_is_seen => self.note(Place::DroppedExit),
@@ -357,6 +365,16 @@ impl Search {
                 Item::ProcessSubstitution(kind, group) => self.process(kind, &group.list, scope),
             }
         }
+    }
+
+    /// Whether a trap's text, or the function that it names, has one `exit`, at its end, which can't give the script's status.
+    fn replaces_status(&self, text: &str) -> bool {
+        let body =
+            self.functions.get(text).and_then(|bodies| bodies.last()).map(|(_, body)| body.to_string());
+        let words = body.as_deref().unwrap_or(text).split([' ', '\t', '\n', ';', '"', '{', '}']);
+        let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
+        let exit = words.iter().position(|word| *word == "exit");
+        exit.is_some_and(|at| matches!((at, &words[at + 1..]), (_, ["0"]) | (1.., ["$?"])))
     }
 
     fn redirect(&mut self, redirect: &IoRedirect, scope: Scope) {

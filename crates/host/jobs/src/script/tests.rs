@@ -180,3 +180,18 @@ fn what_an_older_bash_passes_over_is_doubted_there() {
     }
     assert!(*super::BASH >= (4, 4));
 }
+
+#[test]
+fn a_trap_is_doubted_if_it_makes_a_success_of_a_failure() {
+    for (trap, hides) in [
+        ("trap 'true; exit $?' INT TERM EXIT", true),
+        ("end() { exit 0; }\ntrap end EXIT", true),
+        ("trap 'exit $?' EXIT ERR", false),
+        ("end() { true; exit $1; }\ntrap 'end $?' EXIT", false),
+        ("end() { local -r code=$?; trap - EXIT; exit $code; }\ntrap end EXIT", false),
+        ("trap 'true; exit' EXIT\ntrap 'exit 0' TERM", false),
+    ] {
+        let script = script(&format!("{trap}\nfalse && echo on"));
+        assert_eq!((run(&script).is_some(), !script.doubts().is_empty()), (hides, hides), "{trap}");
+    }
+}

@@ -27,6 +27,8 @@ const PATHS_AT_ONCE: usize = 16;
 #[derive(Default)]
 pub struct Wanted<'a> {
     pub paths: &'a [SnapshotPath],
+    /// The path is a guest's folder, so a folder of the host's own with that name is only the second choice.
+    pub is_guest: bool,
     pub job: Option<&'a str>,
     pub series: Option<SourceId>,
     /// Only a snapshot whose backup began at or before this time.
@@ -70,6 +72,8 @@ pub struct Latest {
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 struct Fit {
     has_files: bool,
+    /// See [`Wanted::is_guest`].
+    is_right_kind: bool,
     covers: bool,
 }
 
@@ -200,8 +204,9 @@ impl Wanted<'_> {
         for candidate in candidates().flatten() {
             let paths = Vec::from_iter(self.paths.iter().map(|path| candidate.behind(path)));
             let covers = paths.iter().all(|path| candidate.covers(path));
+            let is_right_kind = !(self.is_guest && candidate.is_of_files());
             let is_better = |fit| best.as_ref().is_none_or(|(best, _)| fit > *best);
-            if !is_better(Fit { has_files: true, covers })
+            if !is_better(Fit { has_files: true, is_right_kind, covers })
                 || self.paths.iter().chain(&paths).any(|path| candidate.has_emptied(path))
             {
                 continue;
@@ -225,12 +230,13 @@ impl Wanted<'_> {
             };
             let fit = Fit {
                 has_files: held.is_empty() || held.iter().any(Held::has_files),
+                is_right_kind,
                 // A folder of dumps says nothing of the host's folder of that name.
                 covers: covers && !(candidate.is_stream && held.contains(&Held::FullFolder)),
             };
             if !held.contains(&Held::Nothing) && is_better(fit) {
                 best = Some((fit, candidate));
-                if fit.has_files && fit.covers {
+                if fit.has_files && fit.is_right_kind && fit.covers {
                     break;
                 }
             }
@@ -311,6 +317,11 @@ impl Candidate {
     /// Whether its backup was given this path, or a folder above it, perhaps through a symlink.
     pub fn covers(&self, path: &SnapshotPath) -> bool {
         self.given().any(|given| given.contains(path))
+    }
+
+    /// Only a walk of the host's folders records what it left out.
+    fn is_of_files(&self) -> bool {
+        self.surroundings.omissions.is_some() || self.surroundings.coverage.is_some()
     }
 
     /// Whether it [covers](Self::covers) the path, or was given something below it.

@@ -213,7 +213,7 @@ impl Restorer {
 }
 
 /// The rights of the group that something should have aren't meant for the one that it has.
-fn for_another_group(permissions: Mode) -> Mode {
+pub fn for_another_group(permissions: Mode) -> Mode {
     permissions - Mode::from_raw_mode((!permissions.bits() & 7) << 3)
 }
 

@@ -88,6 +88,10 @@ impl Worker<'_> {
     }
 
     fn spares(&self, old: Option<&Old>, destination: &Destination) -> bool {
+        // Its further names may need the content.
+        if self.tools.is_trial && destination.original.is_some() {
+            return false;
+        }
         let is_spared =
             old.is_some_and(|old| self.tools.overwrite.spares(&old.status, destination.entry.mtime));
         // It uses the name up, so that no file whose name the target takes for the same replaces it.
@@ -147,7 +151,7 @@ impl Worker<'_> {
                     .is_some_and(|old| old.status == *status && self.finds_all(keys, &old, offset, pieces));
                 draft.differs.fetch_or(!is_same, Relaxed);
             }
-            Course::Write if !self.tools.is_dry => {
+            Course::Write if self.tools.wants_content() => {
                 old.inspect(|old| _ = self.finds_all(keys, old, offset, pieces));
                 return true;
             }
@@ -203,7 +207,7 @@ impl Worker<'_> {
             return false;
         }
         self.rehearse(destination, old.as_ref(), change);
-        !self.tools.is_dry
+        self.tools.wants_content()
     }
 
     /// In a dry run, notes the change, or the failure that a restore would meet.

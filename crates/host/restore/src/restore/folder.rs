@@ -11,7 +11,7 @@ use cairn_core::escape;
 use cairn_format::{acl::DEFAULT_ACL, flags::LOCKING};
 use cairn_source::inspect::{Status, flags_of};
 use rustix::{
-    fs::{self, AtFlags, FileType, Mode, OFlags, RenameFlags},
+    fs::{self, AtFlags, FileType, Mode, OFlags},
     io::Errno,
     process::{Pid, geteuid},
 };
@@ -20,6 +20,7 @@ use super::{
     abandoned::has_ended,
     attributes::nfs4_acl_of,
     detour,
+    displace::{self, Outcome},
     durable::FileSystem,
     flags,
     names::{self, Claim, Names},
@@ -31,8 +32,6 @@ use crate::read::Role;
 
 /// The restore's process id and a number follow.
 const DRAFT_PREFIX: &str = ".cairn-draft-";
-/// Leaves room for a suffix within the 255 bytes that a name may have.
-const KEPT_NAME_BYTES: usize = 200;
 pub const FOLDER_IN_THE_WAY: &str = "a folder that isn't empty is in the way";
 const NAME_IS_TAKEN: &str = "the target takes this name for another one, or it was made meanwhile";
 
@@ -250,17 +249,21 @@ impl Folder {
 
     /// Fails with `EEXIST` if `to` is taken.
     fn rename_to_free(&self, from: &[u8], to: &[u8]) -> rustix::io::Result<()> {
-        match fs::renameat_with(self, from, self, to, RenameFlags::NOREPLACE) {
-            // NFS and most FUSE file systems lack the flag. The lock keeps our own threads apart.
-            Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {
-                let _turn = self.entered().names.lock();
-                match fs::statat(self, to, AtFlags::SYMLINK_NOFOLLOW) {
-                    Err(Errno::NOENT) => fs::renameat(self, from, self, to),
-                    found => found.and(Err(Errno::EXIST)),
-                }
-            }
-            renamed => renamed,
-        }
+        // The lock keeps our own threads apart.
+        displace::rename_to_free(self.as_fd(), from, to, || self.entered().names.lock())
+    }
+
+    /// Removes a file that was `seen` so, and says whether it has. The outer error means that nothing was changed.
+    pub fn remove_unless_changed(
+        &self,
+        name: &[u8],
+        seen: Option<Status>,
+    ) -> rustix::io::Result<io::Result<bool>> {
+        let draft = draft_name(self.target.unique_number());
+        Ok(match displace::remove(self.as_fd(), &draft, name, &|now| displace::differs(seen, now))? {
+            Outcome::Stranded => Err(displace::rescue(self.as_fd(), &draft, name)),
+            outcome => Ok(outcome == Outcome::Done),
+        })
     }
 
     /// Replaces a file or an empty folder.
@@ -270,13 +273,15 @@ impl Folder {
             Err(Errno::ISDIR) => fs::unlinkat(self, to, AtFlags::REMOVEDIR).and_then(|()| rename()),
             renamed => renamed,
         };
-        match renamed {
-            Err(Errno::PERM) => {
-                Err(io::Error::other("it may not be replaced; if it is locked, run `chattr -ia` on it"))
-            }
-            Err(Errno::NOTEMPTY) => Err(io::Error::other(FOLDER_IN_THE_WAY)),
-            renamed => Ok(renamed?),
-        }
+        renamed.map_err(explain_refusal)
+    }
+}
+
+fn explain_refusal(errno: Errno) -> io::Error {
+    match errno {
+        Errno::PERM => io::Error::other("it may not be replaced; if it is locked, run `chattr -ia` on it"),
+        Errno::NOTEMPTY => io::Error::other(FOLDER_IN_THE_WAY),
+        errno => errno.into(),
     }
 }
 
@@ -336,47 +341,26 @@ impl DraftName {
         Ok(true)
     }
 
-    /// Linux has no conditional rename. So this swaps the two names, judges the file that it really displaced, and swaps
-    /// them back if that was saved a moment ago.
     fn replace_unless_kept(
         mut self,
         folder: &Folder,
         name: &[u8],
         keeps: &dyn Fn(&Status) -> bool,
     ) -> io::Result<bool> {
-        let draft = self.name();
-        let swap = || fs::renameat_with(folder, &draft[..], folder, name, RenameFlags::EXCHANGE);
-        let look = || Status::at(folder.as_fd(), &draft, false);
-        let identity = |found: Status| (found.stamp.inode, found.size, found.mtime());
-        let ours = identity(look()?);
-        if swap().is_err() {
-            // NFS and most FUSE file systems can't swap. Any other cause recurs here.
-            folder.rename_over(&draft, name)?;
-            self.is_published = true;
-            return Ok(true);
-        }
+        let (draft, spare) = (self.name(), draft_name(self.target.unique_number()));
         // Whatever has the draft's name is removed when this is dropped.
-        if look().is_ok_and(|displaced| !displaced.file_type.is_dir() && !keeps(&displaced)) {
-            return Ok(true);
+        match displace::replace(folder.as_fd(), [&draft, &spare], name, keeps).map_err(explain_refusal)? {
+            Outcome::Stranded => {
+                self.is_published = true;
+                Err(displace::rescue(folder.as_fd(), &draft, name))
+            }
+            outcome => Ok(outcome == Outcome::Done),
         }
-        if swap().is_ok() && look().map(identity) == Ok(ours) {
-            return Ok(false);
-        }
-        let kept = self.publish_beside(folder, name, ".twin")?;
-        Err(io::Error::other(format!(
-            "it was saved while it was being replaced; one version is kept as {kept}"
-        )))
     }
 
     /// Gives the draft a new name that begins like `name`, and returns that.
     pub fn publish_beside(mut self, folder: &Folder, name: &[u8], suffix: &str) -> io::Result<String> {
-        let mut end = name.len().min(KEPT_NAME_BYTES);
-        // Some targets refuse a name that ends in half a character.
-        while end > 0 && name.get(end).is_some_and(|byte| byte & 0xc0 == 0x80) {
-            end -= 1;
-        }
-        let kept =
-            [&name[..end], format!("{suffix}-{:016x}", self.target.unique_number()).as_bytes()].concat();
+        let kept = displace::name_beside(name, suffix, self.target.unique_number());
         folder.rename_to_free(&self.name(), checked(&kept)?)?;
         self.is_published = true;
         Ok(escape(&kept).to_string())

@@ -13,6 +13,7 @@ mod clashes;
 mod compare;
 pub(crate) mod detour;
 mod disks;
+pub mod displace;
 mod draft;
 mod durable;
 mod filling;
@@ -54,6 +55,7 @@ use cairn_format::tree::Kind;
 use cairn_source::patterns::Patterns;
 
 pub use self::{
+    attributes::for_another_group,
     detour::leads_elsewhere,
     disks::{Format, NewFile, restore_disks},
     folder::{draft_name, is_abandoned_draft},
@@ -159,13 +161,17 @@ pub async fn restore(
     };
     let steps = selection.apply(walk(Depth::Content).await?);
     let cannot = || format!("can't restore into {target:?}");
-    let opened = match is_dry {
-        true => Target::find(target),
-        false => Target::open(target, tree.env.random(), request.syncs.then(|| Arc::new(Kernel) as _)),
+    let open = |progress, is_dry| {
+        let opened = match is_dry {
+            true => Target::find(target),
+            false => Target::open(target, tree.env.random(), request.syncs.then(|| Arc::new(Kernel) as _)),
+        };
+        let tools = Tools::new(opened.context(cannot)?, progress, overwrite, is_dry);
+        tools.target.refuses_links.store(request.refuses_links, Relaxed);
+        tools.target.writable_ways.get_or_init(|| writable_ways.clone());
+        Ok::<_, cairn_core::Error>(tools)
     };
-    let tools = Tools::new(opened.context(cannot)?, progress, overwrite, is_dry);
-    tools.target.refuses_links.store(request.refuses_links, Relaxed);
-    tools.target.writable_ways.get_or_init(|| writable_ways);
+    let tools = open(progress, is_dry)?;
     let removes_folders = request.delete_except.is_some() && overwrite.changes_folders();
     let tools = Arc::new(Tools { guard: request.guard, removes_folders, ..tools });
     // Deleting goes first: it makes room, and can't take a restored file for a stranger where the target respells names.
@@ -193,8 +199,38 @@ pub async fn restore(
             moved::spare_in_new_places(&twins, &mut saved, &mut unsaved);
         }
         unsaved.paths.extend(hollow().chain(merged));
-        let pruner = Pruner::new(tools.clone(), selection.clone(), scope(), saved, unsaved)?;
-        pruner.run(&tree.env, all.apply(walk(Depth::Entries).await?), &mut report).await?;
+        let (unsaved, mut damage) = (Arc::new(unsaved), None);
+        let pruner = |tools: &Arc<Tools>| {
+            Pruner::new(tools.clone(), selection.clone(), scope(), saved.clone(), unsaved.clone())
+        };
+        // What would go may be the last copy of a damaged file, under a later name.
+        if !is_dry && !tools.target.is_new {
+            let trial = Arc::new(Tools { is_trial: true, ..open(tools.progress.aside().into(), true)? });
+            // Each notice is a deletion, or a problem that may hide one.
+            let mut may_delete = false;
+            pruner(&trial)?
+                .run(&tree.env, all.apply(walk(Depth::Entries).await?), |_| may_delete = true)
+                .await?;
+            if may_delete {
+                let (root, store) =
+                    (Place::root_at(prefix), Store { tree: tree.clone(), scratch: request.scratch.clone() });
+                let pool = Pool::new(store, trial, &root, top.as_ref()).context(cannot)?;
+                let steps = selection.apply(walk(Depth::Content).await?);
+                damage = pool.find_damage(Planner::new(root, top.clone(), scope()), steps).await?;
+            }
+        }
+        match damage {
+            Some(Problem { path, mut error }) => {
+                error.message = format!(
+                    "nothing is deleted, as this can't be read and the target may have it under another name; \
+                     exclude it to delete all the same: {error}"
+                );
+                report(Notice::Problem(Problem { path, error }));
+            }
+            None => {
+                pruner(&tools)?.run(&tree.env, all.apply(walk(Depth::Entries).await?), &mut report).await?
+            }
+        }
     }
     let root = Place::root_at(&selection.prefix);
     let pool = Pool::new(Store { tree: tree.clone(), scratch: request.scratch }, tools, &root, top.as_ref())

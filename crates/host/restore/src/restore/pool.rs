@@ -19,8 +19,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use super::{
     draft::Draft,
     place::Place,
-    plan::{Batch, Closing, Destination, Link, Planner},
-    progress::Notice,
+    plan::{Batch, Closing, Destination, Link, Piece, Planner, Write},
+    progress::{Notice, Problem},
     room::{Room, Taken},
     rounds::Rounds,
     source::{Batches, Source, Steps},
@@ -153,6 +153,43 @@ impl<S: Source> Pool<S> {
             self.finish(rehearse, &mut report).await?;
         }
         Ok(())
+    }
+
+    /// Fetches and verifies all that the target lacks, and writes nothing. Returns the first thing that can't be read.
+    pub async fn find_damage(self: Arc<Self>, planner: Planner, steps: Steps) -> Result<Option<Problem>> {
+        let fetched = self.source.fetch(self.compare(plan(planner, steps.map_ok(Work::Step)), false));
+        let judge = |(batch, stored)| {
+            let pool = self.clone();
+            self.source
+                .env()
+                .blocking(move || pool.tools.progress.ensure_wanted().map(|()| pool.damage_in(batch, stored)))
+        };
+        let mut verdicts = fetched.map_ok(judge).try_buffered(self.threads);
+        while let Some(verdict) = verdicts.try_next().await? {
+            if verdict.is_some() {
+                return Ok(verdict);
+            }
+        }
+        Ok(None)
+    }
+
+    fn damage_in(&self, batch: Batch, stored: Vec<Result<Bytes>>) -> Option<Problem> {
+        let mut opened =
+            batch.chunks.into_iter().zip(stored).map(|(chunk, stored)| self.source.open(chunk, &stored?));
+        for write in &batch.writes {
+            let (Write::Whole(_, pieces) | Write::Part(_, _, pieces)) = write;
+            let damage = pieces.iter().find_map(|piece| match piece {
+                Piece::Lost(_, error) => Some(error.clone()),
+                _ => piece.region()?.bytes(self.source.keys(), &mut opened).err(),
+            });
+            if let Some(error) = damage {
+                return Some(Problem { path: write.destination().path(), error });
+            }
+        }
+        batch.closings.into_iter().find_map(|closing| match closing {
+            Closing::LostEntries(folder, error) => Some(Problem { path: folder.path(), error }),
+            Closing::Folder(..) => None,
+        })
     }
 
     /// Enters each batch's folders, and then takes out of it what the target has already.

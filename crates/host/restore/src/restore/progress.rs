@@ -28,6 +28,11 @@ impl Progress {
         self.is_interrupted.send_replace(true);
     }
 
+    /// For a pass that counts towards nothing, and is interrupted with this one.
+    pub(super) fn aside(&self) -> Self {
+        Self { is_interrupted: self.is_interrupted.clone(), ..Self::default() }
+    }
+
     pub(super) async fn until_interrupted(&self) {
         let _ = self.is_interrupted.subscribe().wait_for(|&is_interrupted| is_interrupted).await;
     }

@@ -9,7 +9,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use cairn_core::{Context, ErrorKind, Result, error};
+use cairn_core::{Context, ErrorKind, Result, ensure, error};
 use cairn_env::Env;
 use cairn_format::tree::{Content, Entry, Kind};
 use cairn_source::mounts::Table;
@@ -32,7 +32,7 @@ use super::{
     stores::{is_sign_of_store, is_store},
     twins::is_within,
     unsaved::Unsaved,
-    write::{Tools, Worker},
+    write::{CHANGED_MEANWHILE, Tools, Worker},
 };
 use crate::read::{Change, Role, Scope, SnapshotPath, Step};
 
@@ -49,7 +49,7 @@ pub struct Pruner {
     /// The same, among the patterns of the backup.
     in_backup: Position,
     caseless: Caseless,
-    unsaved: Unsaved,
+    unsaved: Arc<Unsaved>,
     scope: Scope,
     backed_up: Arc<Selection>,
     /// Of this machine, as it is now.
@@ -104,7 +104,7 @@ impl Pruner {
         selection: Arc<Selection>,
         scope: Scope,
         backed_up: Arc<Selection>,
-        unsaved: Unsaved,
+        unsaved: Arc<Unsaved>,
     ) -> Result<Self> {
         let position = Position::at(selection.clone(), &selection.prefix);
         let caseless = Caseless::new(&selection, &backed_up, &unsaved)?;
@@ -276,7 +276,7 @@ impl Pruner {
     /// Lists a folder's names, those of folders with a slash at their end. What spares a folder is looked for in each
     /// one on the way, whether or not that was asked for.
     fn begin(&mut self, worker: &mut Worker, place: Arc<Place>, found: Result<Option<Folder>>) -> Result<()> {
-        let (path, Unsaved { paths: lacked, filter, .. }) = (&self.position.folder, &self.unsaved);
+        let (path, Unsaved { paths: lacked, filter, .. }) = (&self.position.folder, &*self.unsaved);
         let (live, above) = (found.as_ref().ok().and_then(Option::as_ref), self.open.last());
         let is_mount = live.is_some_and(|folder| self.is_mount_point(folder));
         let is_in_gap = self.is_in_gap();
@@ -446,19 +446,25 @@ impl Pruner {
 
     fn remove(&mut self, worker: &mut Worker, name: &[u8], flags: AtFlags, stays: bool) -> Result<()> {
         let (open, path) = (self.open.last_mut().expect("a folder is open"), self.position.folder.join(name));
-        let unlink = |folder: Arc<Folder>| match fs::unlinkat(&*folder, name, flags) {
-            Err(Errno::ACCESS) if !folder.place.is_above() => {
-                folder.while_unlocked(|| fs::unlinkat(&*folder, name, flags))
+        let unlink = |folder: Arc<Folder>| {
+            let seen = self.tools.look_before_guard(&folder, name).filter(|_| flags.is_empty());
+            self.tools.ask_guard(|| path.clone())?;
+            let mut is_gone = Ok(true);
+            let mut attempt = || match seen {
+                Some(seen) => folder.remove_unless_changed(name, seen).map(|outcome| is_gone = outcome),
+                None => fs::unlinkat(&*folder, name, flags),
+            };
+            match attempt() {
+                Err(Errno::ACCESS) if !folder.place.is_above() => folder.while_unlocked(attempt),
+                Err(Errno::NOENT) => Ok(()),
+                removed => removed,
             }
-            Err(Errno::NOENT) => Ok(()),
-            removed => removed,
+            .map_err(io::Error::from)?;
+            ensure!(is_gone?, Io, "{CHANGED_MEANWHILE}");
+            Ok(())
         };
-        let removed = match stays || self.tools.is_dry {
-            true => Ok(()),
-            false => (self.tools.ask_guard(|| path.clone()))
-                .and_then(|()| worker.folder(&open.place))
-                .and_then(|folder| Ok(unlink(folder).map_err(std::io::Error::from)?)),
-        };
+        let removed =
+            if stays || self.tools.is_dry { Ok(()) } else { worker.folder(&open.place).and_then(unlink) };
         if stays || removed.is_err() {
             open.keeps_some = true;
         } else {

@@ -20,6 +20,7 @@ use rustix::fs::{self, AtFlags, FileType, Mode};
 
 use super::{
     attributes::Restorer,
+    displace::differs,
     draft::{Draft, Ready},
     filling::Filling,
     flags,
@@ -34,6 +35,8 @@ use super::{
 };
 use crate::read::{Change, Difference, SnapshotPath};
 
+pub const CHANGED_MEANWHILE: &str = "left as it is, since it has just changed";
+
 type WidenedKey = (usize, (u64, u64));
 
 /// What the threads of a restore share.
@@ -44,6 +47,8 @@ pub struct Tools {
     pub overwrite: Overwrite,
     pub guard: Option<Guard>,
     pub is_dry: bool,
+    /// It is a dry run that fetches what a restore would. See [`super::pool::Pool::find_damage`].
+    pub is_trial: bool,
     /// Whether `--delete` takes away the folders that stand where files belong.
     pub removes_folders: bool,
     /// The new folders that are more open than they were saved until they are closed, by depth and identity, with their modes.
@@ -64,11 +69,21 @@ impl Tools {
             overwrite,
             guard: None,
             is_dry,
+            is_trial: false,
             removes_folders,
             widened,
             kept_inodes,
             to_lock,
         }
+    }
+
+    pub fn wants_content(&self) -> bool {
+        !self.is_dry || self.is_trial
+    }
+
+    /// If there is a guard, what has this name now. The guard's answer holds only while the file stays so.
+    pub fn look_before_guard(&self, folder: &Folder, name: &[u8]) -> Option<Option<Status>> {
+        self.guard.as_ref().map(|_| Status::fresh_at(folder.as_fd(), name, false).ok())
     }
 
     pub fn ask_guard(&self, path: impl FnOnce() -> SnapshotPath) -> Result<()> {
@@ -385,9 +400,14 @@ impl<'a> Worker<'a> {
     /// The file that has the name now may be another than the one that was compared, or may have been missed then.
     fn publish_one(&mut self, draft: DraftName, name: &[u8], mtime: Time) -> Result<bool> {
         let (folder, Tools { overwrite, progress, .. }) = (self.folder(&draft.place)?, self.tools);
+        let seen = self.tools.look_before_guard(&folder, name);
         self.tools.ask_guard(|| draft.place.path().join(name))?;
-        let spares = |old: &Status| overwrite.spares(old, mtime);
-        let is_published = draft.publish(&folder, name, overwrite.may_spare().then_some(&spares))?;
+        let has_changed =
+            |old: &Status| !old.file_type.is_dir() && seen.is_some_and(|seen| differs(seen, old));
+        let keeps = |old: &Status| overwrite.spares(old, mtime) || has_changed(old);
+        let is_published =
+            draft.publish(&folder, name, (overwrite.may_spare() || seen.is_some()).then_some(&keeps))?;
+        ensure!(is_published || overwrite.may_spare(), Io, "{CHANGED_MEANWHILE}");
         if is_published { &progress.files } else { &progress.skipped }.fetch_add(1, Relaxed);
         Ok(is_published)
     }

@@ -89,6 +89,18 @@ impl Rules {
     }
 }
 
+/// In a file, far more likely a comment or a space for the eye was meant. The exception would then keep nothing.
+fn refuse_loose_exception(line: &str) -> Result<()> {
+    let is_loose =
+        line.strip_prefix('!').is_some_and(|rest| rest.starts_with([' ', '\t']) || rest.contains(" #"));
+    cairn_core::ensure!(
+        !is_loose,
+        Invalid,
+        "the space or comment in {line:?} would be part of the name; remove it, or put a backslash before the space or #"
+    );
+    Ok(())
+}
+
 impl Patterns {
     /// The patterns in `files`, and then `patterns`. The last that matches a path decides.
     pub fn new(patterns: &[String], files: &[impl AsRef<Path>]) -> Result<Option<Self>> {
@@ -103,7 +115,9 @@ impl Patterns {
                 // Files that were joined with `cat` have a byte order mark at the start of each.
                 let line = line.trim_start_matches('\u{feff}').trim_start();
                 if !line.is_empty() && !line.starts_with('#') {
-                    builder.add(line).context(|| format!("{file:?}, line {number}"))?;
+                    refuse_loose_exception(line)
+                        .and_then(|()| builder.add(line))
+                        .context(|| format!("{file:?}, line {number}"))?;
                 }
             }
         }

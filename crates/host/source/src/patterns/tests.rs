@@ -110,3 +110,16 @@ fn patterns_without_case_match_the_small_letters_of_what_they_matched() {
         assert!(!excludes(&caseless, path, false), "{path}");
     }
 }
+
+#[test]
+fn an_exception_in_a_file_is_refused_if_a_space_or_a_comment_would_be_part_of_its_name() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let is_taken = |line: &str| {
+        std::fs::write(&file, line).unwrap();
+        Patterns::new(&[], &[file.path()]).is_ok()
+    };
+    assert_eq!(
+        ["!shop.db #needed", "! mail.db", r"!track \#1", r"!\ a"].map(is_taken),
+        [false, false, true, true]
+    );
+}

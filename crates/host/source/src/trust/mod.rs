@@ -17,7 +17,8 @@ mod file_system;
 mod server_clock;
 mod settle;
 mod spot_check;
-pub(crate) mod volume;
+pub mod volume;
+mod zfs;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -129,6 +130,7 @@ pub struct Trust {
     unchecked: Mutex<BTreeSet<u64>>,
     settle_time: SettleTime,
     spot_check: SpotCheck,
+    zfs_swaps: Mutex<zfs::Swaps>,
     server_clocks: ServerClocks,
     /// As the folders show them. Anyone can set those times on some shares, so no file's stamp rests on them.
     folder_clocks: ServerClocks,
@@ -161,17 +163,11 @@ impl Trust {
         Self { spot_check, ..self }
     }
 
-    /// What is to be read of a file whose stamp is unchanged. A share's stamps count only on the user's word.
+    /// What is to be read of a file whose stamp is unchanged.
     pub fn stripes_to_check(&self, status: &Status, stripe_bytes: u64) -> Vec<Range<u64>> {
-        let due =
-            self.spot_check.stripes(status.stamp.inode / INODES_CHECKED_TOGETHER, status.size, stripe_bytes);
-        due.filter(|_| {
-            matches!(
-                self.kind_of(status.device),
-                FileSystem::Local(_) | FileSystem::Overlay | FileSystem::Zfs
-            )
-        })
-        .collect()
+        self.spot_check
+            .stripes(status.stamp.inode / INODES_CHECKED_TOGETHER, status.size, stripe_bytes)
+            .collect()
     }
 
     /// Like [`Assurance::has_own_pages`], for a device that the pass has met.
@@ -226,7 +222,15 @@ impl Trust {
             return known;
         }
         let file = self.origins.get(&device).map_or(file, |origin| origin.folder.as_fd());
-        let (kind, volume) = (FileSystem::of(file), volume::of(file).unwrap_or_default());
+        let kind = FileSystem::of(file);
+        let last_swap = || self.zfs_swaps.lock().last_on(Status::of(file).ok()?.device);
+        let since_swap = |volume: Volume| match (kind == FileSystem::Zfs).then(last_swap).flatten() {
+            Some(swap) => {
+                Volume { mount: volume::hash((volume.mount, swap)), life: volume::hash((volume.life, swap)) }
+            }
+            None => volume,
+        };
+        let volume = volume::of(file).map(since_swap).unwrap_or_default();
         let is_vouched_for = self.vouched_for.contains(&device) && kind != FileSystem::Generated;
         *self.devices.write().entry(device).or_insert(Known { kind, is_vouched_for, volume })
     }
@@ -316,6 +320,11 @@ impl Trust {
     /// The volume of which this device is a snapshot that Cairn made.
     pub fn origin(&self, device: u64) -> Option<&Origin> {
         self.origins.get(&device)
+    }
+
+    /// From just before Cairn made the first of the volumes' snapshots, if it made any.
+    pub fn before_snapshots(&self) -> Option<Clock> {
+        self.origins.values().next().map(|origin| origin.clock)
     }
 
     pub fn is_vouched_for(&self, device: u64) -> bool {

@@ -88,3 +88,14 @@ impl ServerClocks {
         true
     }
 }
+
+/// A known issue: the server's clock has been set back by a day since it stamped another file.
+#[test]
+#[should_panic(expected = "a second write may get this ctime")]
+fn a_tick_is_not_over_just_because_an_older_file_has_a_later_time() {
+    let (clocks, mut status) = (ServerClocks::default(), Status::at(rustix::fs::CWD, b"/", false).unwrap());
+    clocks.note(&status);
+    status.stamp.ctime.seconds -= 86_400;
+    clocks.note(&status);
+    assert!(!clocks.has_left(&status), "a second write may get this ctime");
+}

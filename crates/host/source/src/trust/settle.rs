@@ -21,8 +21,6 @@ use crate::{inspect::Status, page_cache};
 
 /// Direct writes come in multiples of this.
 const SECTOR_BYTES: u64 = 512;
-/// A file that changed within this time is checked for a direct write that lands while it is read.
-const DIRECT_WRITE_TIME: Duration = Duration::from_secs(30);
 
 /// The longest that a write may take from setting a file's ctime to changing its bytes.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -59,7 +57,7 @@ impl SettleTime {
     /// the cache, so a file that is cached isn't checked.
     pub(super) fn direct_write_deadline(self, file: &File, status: &Status, now: &Clock) -> Option<Instant> {
         let Status { size, allocated_bytes, stamp, .. } = *status;
-        let rest = now.rest_of(DIRECT_WRITE_TIME.min(self.0), stamp.ctime);
+        let rest = now.rest_of(self.0, stamp.ctime);
         // Some of the allocated blocks may hold the file's map of extents.
         let is_cached =
             || page_cache::bytes_seen_by_cache(file, size) >= size.min(allocated_bytes / 512 * 511);

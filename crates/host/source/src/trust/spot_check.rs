@@ -9,10 +9,8 @@ use std::ops::Range;
 use cairn_core::Timestamp;
 
 const HOUR_MILLISECONDS: u64 = 3_600_000;
-const SHORTEST_CYCLE: u64 = 28 * 24 * HOUR_MILLISECONDS;
-/// The longest gap between two backups for which the cycle is the shortest. Each doubling of the gap doubles the cycle,
-/// so a backup checks at most a 134th of the pieces. What is due in a longer cycle is due in every shorter one.
-const LONGEST_GAP: u64 = 5 * HOUR_MILLISECONDS;
+/// Every piece is due once in this time, however often the job runs.
+const CYCLE_MILLISECONDS: u64 = 28 * 24 * HOUR_MILLISECONDS;
 /// Larger files get longer stripes, which bounds the time that choosing takes.
 const MOST_STRIPES: u64 = 4096;
 
@@ -22,15 +20,12 @@ pub struct SpotCheck {
     /// These are in milliseconds.
     since: u64,
     gap: u64,
-    cycle: u64,
 }
 
 impl SpotCheck {
     /// `parent` is when the last backup began. If the clock has been set back since, nothing is due.
     pub fn between(parent: Timestamp, now: Timestamp) -> Self {
-        let gap = now.0.saturating_sub(parent.0);
-        let cycle = SHORTEST_CYCLE.saturating_mul(gap.div_ceil(LONGEST_GAP).next_power_of_two());
-        Self { since: parent.0, gap, cycle }
+        Self { since: parent.0, gap: now.0.saturating_sub(parent.0) }
     }
 
     /// The stripes that are due, of something with `size` bytes. `subject` must be the same in every backup.
@@ -43,7 +38,7 @@ impl SpotCheck {
 
     fn is_due(&self, moment: u64) -> bool {
         // With its top bit set, the moment lies after any date.
-        self.gap > 0 && (moment | 1 << 63).wrapping_sub(self.since) % self.cycle < self.gap
+        self.gap > 0 && (moment | 1 << 63).wrapping_sub(self.since) % CYCLE_MILLISECONDS < self.gap
     }
 }
 
@@ -56,15 +51,15 @@ fn scatter(number: u64) -> u64 {
 }
 
 #[test]
-fn every_stripe_is_checked_within_its_cycle_and_no_backup_checks_many() {
-    for (most_hours, days) in [(1, 28), (5, 28), (24, 224), (40, 224)] {
+fn every_stripe_is_checked_within_28_days_and_each_backup_checks_only_its_share() {
+    for most_hours in [1, 5, 24, 40, 7 * 24, 60 * 24] {
         let start = 1_800_000_000_000;
         let (mut now, mut checks) = (start, [0; 4096]);
-        while now < start + days * 24 * HOUR_MILLISECONDS {
+        while now < start + 28 * 24 * HOUR_MILLISECONDS {
             let gap = 1 + scatter(now) % (most_hours * HOUR_MILLISECONDS);
             let check = SpotCheck::between(Timestamp(now), Timestamp(now + gap));
             let due = check.stripes(7, 4096, 1).inspect(|stripe| checks[stripe.start as usize] += 1).count();
-            assert!(due < 4096 / 64, "{due} stripes after {gap} ms");
+            assert!((due as u64) < 30 + 5000 * gap / CYCLE_MILLISECONDS, "{due} stripes after {gap} ms");
             now += gap;
         }
         assert!(!checks.contains(&0), "with gaps of up to {most_hours} hours");

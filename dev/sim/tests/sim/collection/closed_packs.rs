@@ -1,9 +1,9 @@
 //! Packs of trees, which show the shapes of folders, and so are closed to other hosts.
 
 use cairn_client::ChunkReader;
-use cairn_core::{ChunkId, Entry, ErrorKind, Place, Result};
+use cairn_core::{ChunkId, Entry, ErrorKind, Level, Place, Result};
 use cairn_ledger::queries::GetPosition;
-use cairn_sim::{Blueprint, Host, TestCluster, Tree};
+use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
 
 use super::{leave_garbage, places, places_of_file, scenario, start_collection};
 
@@ -72,4 +72,25 @@ fn a_tree_that_is_read_by_name_comes_back_despite_a_wrong_shard() {
             Ok(())
         });
     }
+}
+
+#[test]
+#[should_panic = "open bug old-trees-stay-open"]
+fn a_tree_from_below_level_5_is_closed_once_the_level_has_risen() {
+    World::run(1, async |world| {
+        let (upgrade, build) = tokio::sync::watch::channel(Level::FOURTH);
+        let configure = move |config: &mut cairn_node::Config| config.ledger.newest_level = *build.borrow();
+        let blueprint = Blueprint { configure: std::sync::Arc::new(configure), ..Blueprint::new(1) };
+        let cluster = TestCluster::start_at(Level::FOURTH, &world, blueprint).await;
+        let (owner, other, tree) = (cluster.enrol("web").await, cluster.enrol("other").await, Tree::of(0..4));
+        owner.back_up(&tree).await.unwrap();
+        upgrade.send_replace(Level::NEWEST);
+        cluster.restart(cairn_core::NodeId(1));
+        cluster.until("the level rises", async || cluster.ledger().map().client_level == Level::NEWEST).await;
+        cluster.collect().await.unwrap();
+        let place = places(&cluster, tree.folders(&owner.keys)[0].0.id()).await.unwrap()[0];
+        let (_process, connection) = other.connect();
+        let read = connection.objects.read(place.pack, place.range()).await;
+        assert!(read.is_err(), "open bug old-trees-stay-open");
+    });
 }

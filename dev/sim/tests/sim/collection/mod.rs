@@ -10,6 +10,7 @@ mod lifetimes;
 mod pace;
 mod patches;
 mod races;
+mod remnants;
 mod resumption;
 mod ssd;
 mod upkeep;

@@ -135,3 +135,22 @@ fn a_slot_goes_back_if_the_node_that_it_was_moving_to_dies() {
         host.restore(snapshot, &tree).await.unwrap();
     });
 }
+
+#[test]
+fn restarts_of_the_others_do_not_put_off_the_rebuilding_of_a_dead_node() {
+    each_seed(1, async |world| {
+        let cluster = TestCluster::start(&world, nine_in_three_racks()).await;
+        cluster.enrol("web1").await.back_up(&Tree::of(0..20)).await.unwrap();
+        let holders = || Vec::from_iter(cluster.ledger().map().groups.iter().flat_map(|group| group.nodes()));
+        let dead = holders()[0];
+        switch_off(&cluster, &[dead]).await;
+        sleep(ms(40_000)).await;
+        assert!(holders().contains(&dead));
+        for node in (1..=9).map(NodeId).filter(|&node| node != dead) {
+            cluster.machine(node).process.lose_power();
+            cluster.restart(node);
+        }
+        sleep(ms(45_000)).await;
+        assert!(!holders().contains(&dead));
+    });
+}

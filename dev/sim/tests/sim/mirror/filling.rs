@@ -66,6 +66,7 @@ fn a_mirror_of_hosts_with_own_keys_stops_an_older_fill_and_fills_no_cluster_that
                 anew: false,
                 take_over: false,
                 is_namesake: false,
+                revising: None,
             };
             cairn_mirror::push::push(ledger, options, |_| {}).await.unwrap();
             open(&cluster).await.unwrap()
@@ -110,6 +111,7 @@ fn fill_at_the_third_level(rises: bool) {
             anew: false,
             take_over: false,
             is_namesake: false,
+            revising: None,
         };
         let push = || cairn_mirror::push::push(&cluster.admin.ledger, options.clone(), |_| {});
         cluster.enrol("web1").await.back_up(&Tree::of(0..8)).await.unwrap();
@@ -143,6 +145,7 @@ fn fill_at_the_third_level(rises: bool) {
             anew: false,
             take_over: false,
             is_namesake: false,
+            revising: None,
         };
         let push = || cairn_mirror::push::push(&cluster.admin.ledger, options.clone(), |_| {});
         assert!(push().await.is_err_and(|error| error.message.contains("a longer lock")));
@@ -156,9 +159,7 @@ fn fill_at_the_third_level(rises: bool) {
             let (every, url) = (Duration::from_secs(86_400), URL.into());
             let schedule = MirrorSchedule { url, every, delay: None, bytes_per_second: None };
             cluster.admin.ledger.submit(Command::ScheduleMirror(Some(schedule))).await.unwrap();
-            assert!(
-                cairn_mirror::push::tell_mirrors(&cluster.admin.ledger, None, None).await.unwrap().is_empty()
-            );
+            assert!(cairn_mirror::push::tell_mirrors(&cluster.admin.ledger, None).await.unwrap().is_empty());
             assert!(push().await.is_err_and(|error| error.message.contains("a longer lock")));
 
             assert!(missed().await.is_empty());

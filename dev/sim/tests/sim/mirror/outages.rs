@@ -173,6 +173,7 @@ fn options() -> Options {
         anew: false,
         take_over: false,
         is_namesake: false,
+        revising: None,
     }
 }
 

@@ -31,6 +31,7 @@ fn worn_packs_are_not_read_back_whatever_else_their_round_could_retire() {
                 anew: false,
                 take_over: false,
                 is_namesake: false,
+                revising: None,
             };
             let push = async || cairn_mirror::push::push(ledger, options.clone(), |_| {}).await.unwrap();
             let tree = |hour: u64| Tree::of((0..=hour).flat_map(|file| [file * 16, file * 16 + 8]));

@@ -14,7 +14,7 @@ use super::*;
 const ADMIN: Principal = Principal::Admin;
 const KEY: Key = Key([1; 32]);
 
-fn revision_of(record: &SnapshotRecord, of: SnapshotId, writer: WriterId) -> SnapshotRecord {
+pub(super) fn revision_of(record: &SnapshotRecord, of: SnapshotId, writer: WriterId) -> SnapshotRecord {
     let keys = HostKeys::derive(&KEY, &record.host);
     let root = ChunkRef::of_data(&keys, &writer.0.to_le_bytes());
     let details = Details { root, paths: Vec::new(), tags: Vec::new(), files: 0, bytes: 0, flawed_files: 0 };
@@ -30,7 +30,7 @@ fn revision_of(record: &SnapshotRecord, of: SnapshotId, writer: WriterId) -> Sna
 
 impl Bench {
     /// Opens an erasure's writer, and returns the command that would end it.
-    fn prepare_revision(&mut self, id: SnapshotId, made_from: SnapshotId) -> Command {
+    pub(super) fn prepare_revision(&mut self, id: SnapshotId, made_from: SnapshotId) -> Command {
         let opened = self.open(ADMIN, Role::Backup { source: ERASURE_SOURCE });
         let (old, writer) = (&self.0.snapshots.get_kept(id).unwrap().record, opened.writer);
         let (record, object) = (revision_of(old, id, writer), object(&opened, 0));
@@ -41,7 +41,7 @@ impl Bench {
         )
     }
 
-    fn purge(&mut self) {
+    pub(super) fn purge(&mut self) {
         self.run(ADMIN, Command::Discard { grace: Duration::ZERO }).unwrap();
     }
 }

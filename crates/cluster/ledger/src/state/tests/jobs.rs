@@ -418,6 +418,23 @@ fn a_series_has_not_stopped_because_its_host_was_removed_and_taken_back() {
 }
 
 #[test]
+fn a_series_has_not_stopped_while_its_host_is_revoked_nor_just_afterwards() {
+    let mut bench = ending_after_100_seconds();
+    save_named(&mut bench, 1, Some(1));
+    let name = bench.0.hosts.name_of(HOST).to_owned();
+    let silent_after = |bench: &mut Bench, seconds| {
+        bench.0.age = bench.0.age.after(Duration::from_secs(seconds));
+        bench.0.retention().silent.len()
+    };
+    bench.run(Principal::Admin, Command::RevokeHost(name.clone())).unwrap();
+    assert_eq!(silent_after(&mut bench, 1000), 0);
+    let key = cairn_format::keys::KeyId::new([7; 16]);
+    let host = crate::NewHost { name, key, rotate: false, note_key: None };
+    bench.run(Principal::Admin, Command::EnrolHosts(vec![host])).unwrap();
+    assert_eq!([99, 1].map(|seconds| silent_after(&mut bench, seconds)), [0, 1]);
+}
+
+#[test]
 fn a_jobs_rules_outlast_the_catalog() {
     for subject in [None, Some(1)] {
         let mut bench = ending_after_100_seconds();

@@ -1,6 +1,6 @@
 //! Finding a disk's volumes and their shards at a start. Every call blocks.
 
-use std::{io, ops::Range, sync::Arc};
+use std::{collections::BTreeSet, io, ops::Range, sync::Arc};
 
 use cairn_core::{Context, ObjectId, Result};
 use cairn_env::{Disk, Env, File, is_shortage};
@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use super::{
     BATCH_BYTES, Journal, Journals, Log, Roll,
     journal::{flag_name, remove_flag},
+    roll::{TAG, tag_name},
 };
 use crate::{
     ShardHeader,
@@ -32,11 +33,10 @@ impl Log {
     /// Loads the volumes into the catalog. None of them is appended to again, since its tail may be torn.
     pub fn open(
         env: Env,
-        disk: &dyn Disk,
+        folder: Arc<dyn Disk>,
         journals: Option<Journals>,
         catalog: Arc<Mutex<Catalog>>,
     ) -> Result<Self> {
-        let folder = disk.folder("volumes").map_err(from_io)?;
         let mut log = Self {
             env,
             roll: Roll::new(folder.clone())?,
@@ -78,6 +78,10 @@ impl Log {
             }
         }
         log.unmet_flags = flags.into();
+        let wanted = BTreeSet::from_iter(volumes.iter().map(|&name| tag_name(name)));
+        let tags = BTreeSet::from_iter(files.iter().filter(|file| file.ends_with(TAG)).cloned());
+        wanted.difference(&tags).for_each(|tag| drop(log.folder.open_or_create(tag)));
+        log.unmet_flags.get_mut().extend(&tags - &wanted);
         let is_orphan = |file: &str| {
             file.strip_suffix(".table")
                 .is_some_and(|stem| files.binary_search(&format!("{stem}.volume")).is_err())
@@ -107,13 +111,13 @@ impl Log {
         Ok(replayed)
     }
 
-    /// Whether a volume depended on a journal whose shards the load didn't get.
-    pub fn misses_journal(&self) -> bool {
+    /// Whether a volume has vanished, or depended on a journal whose shards the load didn't get.
+    pub fn misses_file(&self) -> bool {
         !self.unmet_flags.lock().is_empty()
     }
 
     /// Call it once the node has all its shards again.
-    pub fn stop_missing_journals(&self) -> io::Result<()> {
+    pub fn stop_missing_files(&self) -> io::Result<()> {
         self.check_disk()?;
         let flags = self.unmet_flags.lock().clone();
         flags.iter().try_for_each(|flag| remove_flag(&*self.folder, flag))?;

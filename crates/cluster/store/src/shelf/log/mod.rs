@@ -79,7 +79,8 @@ pub struct Log {
     holes_free_space: bool,
     /// Where the reads of the start failed, in the order in which they are to be tried again.
     failed_reads: Mutex<VecDeque<(VolumeName, Range<u64>)>>,
-    /// The files that say that a volume depends on a journal, where the start didn't get that journal's shards.
+    /// The files that say that a volume depends on a journal, where the start didn't get that journal's shards, and the tags of
+    /// volumes that have vanished.
     unmet_flags: Mutex<Vec<String>>,
     /// Taken before `catalog`, and held across a sync.
     head: Mutex<Head>,
@@ -347,6 +348,8 @@ impl Log {
         let file = self.folder.open_or_create(&name.file())?;
         self.catalog.lock().extend_volume(name, 0);
         self.folder.sync_dir().inspect_err(|_| self.catalog.lock().outdate_table(name))?;
+        // If this fails, the next start tries again.
+        let _ = self.folder.open_or_create(&roll::tag_name(name));
         Ok(Open { name, file: Some(file), len: 0, records: 0, is_long: false, is_unsettled: false })
     }
 

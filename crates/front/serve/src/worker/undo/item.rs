@@ -3,13 +3,13 @@
 use std::{
     io,
     ops::Range,
-    os::fd::{AsFd, AsRawFd, BorrowedFd},
+    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
 };
 
 use cairn_core::{Context, Result};
 use cairn_format::tree::{Entry, Kind, Time, Xattr};
-use cairn_restore::read::SnapshotPath;
-use cairn_source::inspect::{Status, link_target, xattrs_at};
+use cairn_restore::{read::SnapshotPath, restore::for_another_group};
+use cairn_source::inspect::{Status, link_target, open_file, xattrs_at};
 use rustix::{
     fs::{self, AtFlags, FileType, Gid, Mode, Timespec, Timestamps, XattrFlags},
     io::Errno,
@@ -166,6 +166,28 @@ impl Item {
         (self.identity.1, self.likeness.size, self.likeness.mtime)
     }
 
+    /// Whether a file has this kind, size and time.
+    pub fn is_as(&self, file: &Status) -> bool {
+        (file.file_type, pair(file.mtime())) == (self.file_type(), self.likeness.mtime)
+            && (!file.file_type.is_file() || file.size == self.likeness.size)
+    }
+
+    /// Opens a plain file. One that its owner can't read is readable for a moment, in which this also learns its xattrs.
+    pub fn open(&mut self, home: &Home, path: &SnapshotPath, giver: &GroupGiver) -> io::Result<OwnedFd> {
+        let ((folder, name), mode) = (home.place_of(path)?, self.likeness.mode);
+        let open = || open_file(folder.as_fd(), name, false);
+        match open() {
+            Err(Errno::ACCESS) if self.is_own() && mode & 0o400 == 0 => {}
+            opened => return Ok(opened?),
+        }
+        self.set_mode(home, path, mode | 0o400, giver)?;
+        let (opened, readable) = (open(), Self::at(folder.as_fd(), name));
+        self.set_mode(home, path, mode, giver)?;
+        self.set_xattrs(readable?.xattrs);
+        self.ctime = Self::at(folder.as_fd(), name)?.ctime;
+        Ok(opened?)
+    }
+
     /// Gives `name`, which this user owns, the xattrs, group, mode and ACLs of this item, and the mode's `extra` bits.
     pub fn give_rights(
         &self,
@@ -180,6 +202,10 @@ impl Item {
         if !(self.is_folder() || has_group && self.is_own()) {
             mode -= Mode::SUID | Mode::SGID;
         }
+        let lacks_group = !has_group && !giver.can_give(self.owner);
+        if lacks_group {
+            mode = for_another_group(mode);
+        }
         if !self.file_type().is_symlink() {
             let path = format!("/proc/self/fd/{}", handle.as_raw_fd());
             fs::chmod(&path, Mode::from_raw_mode(fs::fstat(&handle)?.st_mode) | Mode::RUSR | Mode::WUSR)?;
@@ -191,15 +217,15 @@ impl Item {
             self.xattrs.iter().filter(|xattr| !is_acl(xattr)).try_for_each(set)?;
             fs::chmod(&path, mode)?;
             self.xattrs.iter().filter(|xattr| is_acl(xattr)).try_for_each(set)?;
-            // An ACL takes them away again.
-            if extra & !self.likeness.mode != 0 {
+            // An ACL brings its own mode.
+            if lacks_group || extra & !self.likeness.mode != 0 {
                 fs::chmod(&path, mode)?;
             }
         }
         if giver.can_give(self.owner) { giver.give(handle, gid, mode.as_raw_mode()) } else { Ok(()) }
     }
 
-    /// For a folder of this user's that is this item still. It changes nothing else.
+    /// For a file or folder of this user's that is this item still. It changes nothing else.
     pub fn set_mode(
         &self,
         home: &Home,
@@ -215,10 +241,16 @@ impl Item {
     }
 
     /// Takes from the folder as it is `now` the group, and each bit of the mode, that isn't as a task has `left` it.
-    pub fn keep_later_changes(&mut self, left: Likeness, now: &Self, giver: &GroupGiver) {
+    pub fn keep_later_changes(
+        &mut self,
+        left: Likeness,
+        now: &Self,
+        giver: &GroupGiver,
+        follows_failure: bool,
+    ) {
         let mut later = now.likeness.mode ^ left.mode;
         // A task that was killed may have left it open to its owner, and without a set-gid bit that only the giver can set.
-        if now.likeness.mode & 0o700 == 0o700 {
+        if follows_failure && now.likeness.mode & 0o700 == 0o700 {
             later &= !0o700;
         }
         if giver.can_give(now.owner) {
@@ -235,7 +267,8 @@ impl Item {
     pub fn give_time(&self, folder: BorrowedFd, name: &[u8]) -> io::Result<()> {
         let (tv_sec, nanoseconds) = self.likeness.mtime;
         let times = Timestamps {
-            last_access: Timespec { tv_sec: 0, tv_nsec: fs::UTIME_OMIT },
+            // Some FUSE programs ignore a call that sets only one of the two.
+            last_access: Timespec { tv_sec: 0, tv_nsec: fs::UTIME_NOW },
             last_modification: Timespec { tv_sec, tv_nsec: nanoseconds.into() },
         };
         Ok(fs::utimensat(folder, name, &times, AtFlags::SYMLINK_NOFOLLOW)?)

@@ -70,9 +70,13 @@ impl UndoPoint {
         self.files(ENDINGS).into_iter().chain(self.files(former::ENDINGS))
     }
 
-    pub fn is_whole(&self) -> bool {
-        fs::read(&self.files(ENDINGS)[0]).is_ok_and(|list| LIST.open(&list).is_ok())
-            || fs::read(&self.files(former::ENDINGS)[0]).is_ok_and(|list| list.ends_with(former::END))
+    /// Only a list that is missing or cut short shows that it isn't. One that can't be read just now may be read later.
+    pub fn may_be_whole(&self) -> bool {
+        let judge = |endings, is_whole: fn(Vec<u8>) -> bool| {
+            fs::read(&self.files(endings)[0]).map_or_else(|error| error.kind() != NotFound, is_whole)
+        };
+        judge(ENDINGS, |list| LIST.open(&list).is_ok())
+            || judge(former::ENDINGS, |list| list.ends_with(former::END))
     }
 
     pub fn bytes(&self) -> u64 {
@@ -87,7 +91,8 @@ impl UndoPoint {
     }
 
     pub(super) fn create(&self, max_bytes: u64) -> Result<Draft> {
-        let [list, data] = self.files(ENDINGS).map(File::create);
+        // A request is run again if its task's record couldn't be read, and must then leave that task's point.
+        let [list, data] = self.files(ENDINGS).map(File::create_new);
         File::open(self.0.with_file_name(""))?.sync_all()?;
         Ok(Draft::new(list?, data?, max_bytes))
     }

@@ -15,9 +15,16 @@ use std::{
 use cairn_core::{Context, ErrorKind, Result, ensure, error};
 use cairn_restore::{
     read::SnapshotPath,
-    restore::{draft_name, is_abandoned_draft},
+    restore::{
+        displace::{self, Outcome},
+        draft_name, is_abandoned_draft,
+    },
 };
-use rustix::fs::{self, AtFlags, FileType, Mode, OFlags};
+use cairn_source::inspect::Status;
+use rustix::{
+    fs::{self, AtFlags, FileType, Mode, OFlags},
+    io::Errno,
+};
 
 use super::{Draft, Intent, Item, Record, Saved};
 use crate::{
@@ -53,6 +60,7 @@ struct Undo<'a> {
     home: &'a Home,
     giver: &'a GroupGiver,
     follower: &'a Follower,
+    follows_failure: bool,
     /// A present name of each saved file that had several, by its identity.
     names: HashMap<(u64, u64), (SnapshotPath, Item)>,
     /// Something on each file system that has changed.
@@ -60,6 +68,11 @@ struct Undo<'a> {
 }
 
 impl Step<'_> {
+    /// Whether that file is no longer as the undo found it.
+    fn is_later_work(&self, file: &Status) -> bool {
+        self.found.as_ref().is_none_or(|found| !found.is_as(file))
+    }
+
     /// Whether it is a folder that must be opened to its owner for the undo.
     fn is_opened(&self) -> bool {
         let needed = if self.action == Action::Nothing { 0o100 } else { 0o700 };
@@ -110,7 +123,7 @@ impl Record {
 
 impl Saved {
     /// Unlocks the folders that can't be looked into, and takes in what has been done to each since the task.
-    fn meet_folders(&mut self, home: &Home, giver: &GroupGiver) {
+    fn meet_folders(&mut self, home: &Home, giver: &GroupGiver, follows_failure: bool) {
         for (path, Record { before, intent }) in &mut self.records {
             // What fails here fails again for its step, and is named then.
             let Some(now) = Item::find(home, path).ok().flatten().filter(Item::is_folder) else { continue };
@@ -128,7 +141,7 @@ impl Saved {
                 && before.is_folder()
                 && left.is_folder
             {
-                before.keep_later_changes(*left, &now, giver);
+                before.keep_later_changes(*left, &now, giver, follows_failure);
             }
         }
     }
@@ -152,20 +165,21 @@ impl Saved {
         Ok(steps)
     }
 
-    /// `draft` is the undo's own point.
+    /// `draft` is the undo's own point. See [`Order::follows_failure`](crate::worker::Order::follows_failure).
     pub(in crate::worker) fn put_back(
         mut self,
         home: &Arc<Home>,
         draft: Option<Draft>,
+        follows_failure: bool,
         giver: &GroupGiver,
         follower: &Follower,
     ) -> Result<()> {
-        self.meet_folders(home, giver);
+        self.meet_folders(home, giver, follows_failure);
         let prepared = self.steps(home, follower).and_then(|steps| {
             let intent = |step: &Step| step.before.map_or(Intent::Remove, |it| Intent::Leave(it.likeness));
             let due = steps.iter().filter(|step| matches!(step.action, Action::PutBack | Action::Rights));
             let intents = due.map(|step| (step.path.clone(), intent(step)));
-            draft.map(|draft| draft.save(home, intents.collect(), follower)).transpose()?;
+            draft.map(|draft| draft.save(home, intents.collect(), giver, follower)).transpose()?;
             Ok((other_names(home, &steps, follower)?, steps))
         });
         let unlocked = std::mem::take(&mut *home.unlocked.lock());
@@ -174,7 +188,8 @@ impl Saved {
         }
         let (names, steps) = prepared?;
         follower.begin_writing()?;
-        let mut undo = Undo { data: &self.data, home, giver, follower, names, devices: HashMap::new() };
+        let mut undo =
+            Undo { data: &self.data, home, giver, follower, follows_failure, names, devices: HashMap::new() };
         let outcome = (undo.each(steps.iter(), Undo::open_folder))
             .and_then(|()| undo.each(steps.iter().rev(), Undo::clear))
             .and_then(|()| undo.each(steps.iter(), Undo::make));
@@ -266,14 +281,17 @@ impl Undo<'_> {
         if found.is_folder() || step.before.is_none_or(Item::is_folder) {
             self.follower.ensure_wanted()?;
             self.ensure_is_unchanged(step)?;
-            let (folder, name) = self.place_of(step.path)?;
-            match fs::unlinkat(
-                folder,
-                name,
-                if found.is_folder() { AtFlags::REMOVEDIR } else { AtFlags::empty() },
-            ) {
-                Err(rustix::io::Errno::NOTEMPTY) => return Err(error!(Io, "kept, as it holds later work")),
-                removed => removed.map_err(io::Error::from).context(|| "not removed")?,
+            let ((folder, name), draft) = (self.place_of(step.path)?, draft_name(0));
+            let removed = match found.is_folder() {
+                true => fs::unlinkat(&folder, name, AtFlags::REMOVEDIR).map(|()| Outcome::Done),
+                false => displace::remove(folder.as_fd(), &draft, name, &|now| step.is_later_work(now)),
+            };
+            match removed {
+                Ok(Outcome::Done) => {}
+                Ok(Outcome::Kept) => return Err(error!(Io, "{CHANGED}")),
+                Ok(Outcome::Stranded) => return Err(displace::rescue(folder.as_fd(), &draft, name).into()),
+                Err(Errno::NOTEMPTY) => return Err(error!(Io, "kept, as it holds later work")),
+                Err(errno) => return Err(io::Error::from(errno)).context(|| "not removed"),
             }
             self.follower.progress.lock().deleted += 1;
         }
@@ -291,14 +309,22 @@ impl Undo<'_> {
         let draft = &draft_name(0)[..];
         let made = self.draft(folder.as_fd(), draft, before).map_err(Into::into).and_then(|adorned| {
             self.ensure_is_unchanged(step)?;
-            fs::renameat(&folder, draft, &folder, name).map_err(io::Error::from)?;
-            Result::<_>::Ok(adorned)
+            let outcome = match displace::rename_to_free(folder.as_fd(), draft, name, || ()) {
+                Err(Errno::EXIST) => {
+                    displace::replace(folder.as_fd(), [draft, &draft_name(1)], name, &|now| {
+                        step.is_later_work(now)
+                    })
+                }
+                renamed => renamed.map(|()| Outcome::Done),
+            };
+            Result::<_>::Ok((outcome.map_err(io::Error::from)?, adorned))
         });
-        // A rename also leaves it if both names are of one file.
-        if made.is_err() || before.has_other_names {
-            let _ = fs::unlinkat(&folder, draft, AtFlags::empty());
+        if matches!(made, Ok((Outcome::Stranded, _))) {
+            return Err(displace::rescue(folder.as_fd(), draft, name).into());
         }
-        let adorned = made?;
+        let _ = fs::unlinkat(&folder, draft, AtFlags::empty());
+        let (outcome, adorned) = made?;
+        ensure!(outcome == Outcome::Done, Io, "{CHANGED}");
         if before.has_other_names {
             self.names.extend(
                 Item::find(self.home, step.path)?.map(|it| (before.identity, (step.path.clone(), it))),
@@ -359,6 +385,7 @@ impl Undo<'_> {
             } else if let Some(mode) =
                 before.map(|it| it.likeness.mode).filter(|&mode| mode != now.likeness.mode)
                 && step.action == Action::Time
+                && self.follows_failure
                 && now.likeness.mode == mode | 0o700
             {
                 // As a task that was killed leaves it.
@@ -370,7 +397,7 @@ impl Undo<'_> {
         ensure!(step.action != Action::Spare, Io, "{CHANGED}");
         let is_back = |before: &&Item| match before.is_folder() {
             true => matches!(step.action, Action::PutBack | Action::Rights),
-            false => now.likeness.is_file_like(before.likeness),
+            false => now.likeness.is_file_like(before.likeness.as_restored_to(now.likeness)),
         };
         let Some(Item { owner: owner @ [uid, gid], likeness, .. }) = before.filter(is_back) else {
             return Ok(());

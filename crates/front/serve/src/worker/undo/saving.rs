@@ -3,8 +3,8 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io::{self, Write},
-    os::{fd::AsFd, unix::fs::FileExt},
+    io::Write,
+    os::unix::fs::FileExt,
     sync::Arc,
 };
 
@@ -14,7 +14,6 @@ use cairn_restore::{
     read::{Change, SnapshotPath},
     restore::Guard,
 };
-use cairn_source::inspect::open_file;
 use rustix::{
     fs::{SeekFrom, seek},
     io::Errno,
@@ -23,7 +22,7 @@ use rustix::{
 use super::{Intent, Item, LIST, Likeness, Record};
 use crate::{
     text::{MAX_PATH_BYTES, local},
-    worker::{Follower, home::Home},
+    worker::{Follower, groups::GroupGiver, home::Home},
 };
 
 const PIECE_BYTES: u64 = 1 << 20;
@@ -80,6 +79,7 @@ impl Draft {
         self,
         home: &Arc<Home>,
         mut intents: BTreeMap<SnapshotPath, Intent>,
+        giver: &GroupGiver,
         follower: &Follower,
     ) -> Result<Guard> {
         ensure!(
@@ -98,7 +98,7 @@ impl Draft {
                 intent = Intent::Pass;
             }
         }
-        let records = self.write(home, intents, follower).map_err(|mut error| {
+        let records = self.write(home, intents, giver, follower).map_err(|mut error| {
             error.message = format!(
                 "nothing was changed, as the undo point can't be saved: {error}. Choose less, restore a copy, or go without an undo point"
             );
@@ -111,6 +111,7 @@ impl Draft {
         mut self,
         home: &Home,
         intents: BTreeMap<SnapshotPath, Intent>,
+        giver: &GroupGiver,
         follower: &Follower,
     ) -> Result<BTreeMap<SnapshotPath, Record>> {
         let (mut records, mut linked) = (BTreeMap::new(), BTreeMap::<_, Item>::new());
@@ -120,7 +121,12 @@ impl Draft {
             if let Some(file) = before.as_mut().filter(|item| item.file_type().is_file()) {
                 match linked.get(&file.identity).filter(|other| other.version() == file.version()) {
                     Some(other) => *file = other.clone(),
-                    None => self.copy(home, &path, file, follower)?,
+                    None => self.copy(
+                        file.open(home, &path, giver).context(|| &path)?.into(),
+                        &path,
+                        file,
+                        follower,
+                    )?,
                 }
                 linked.extend(file.has_other_names.then(|| (file.identity, file.clone())));
             }
@@ -138,10 +144,8 @@ impl Draft {
     }
 
     /// A file that is written to meanwhile gets another version, so the guard keeps it.
-    fn copy(&mut self, home: &Home, path: &SnapshotPath, item: &mut Item, follower: &Follower) -> Result<()> {
-        let opened = home.place_of(path).and_then(|(folder, name)| open_file(folder.as_fd(), name, false));
-        let (file, size) =
-            (File::from(opened.map_err(io::Error::from).context(|| path)?), item.likeness.size);
+    fn copy(&mut self, file: File, path: &SnapshotPath, item: &mut Item, follower: &Follower) -> Result<()> {
+        let size = item.likeness.size;
         item.start = self.hasher.count();
         let (mut at, mut piece) = (0, Vec::new());
         while at < size {

@@ -40,6 +40,7 @@ use crate::{
 };
 use cairn_source::{
     device_writes::Writes,
+    guarded,
     inspect::{self, Status},
     page_cache::Medium,
     prefetch::Prefetch,
@@ -104,6 +105,9 @@ impl<'a> OpenFile<'a> {
         let status = status_of(&folder, file.as_fd())?;
         if status.file_type != file_type {
             return Err(io::Error::other("it was replaced by another kind of file"));
+        }
+        if follows_symlink && stand_in.is_none() {
+            guarded::check_opened(&folder.path_of(&name), &status)?;
         }
         reader.report.observer.reading(&|| folder.path_of(&name));
         let mut file = Medium::new(file.into(), &status)?;

@@ -360,3 +360,28 @@ fn what_has_come_since_a_loss_is_missed_though_it_goes_slowly() {
     let nights = [1000, 1, 200, 60, 18].map(|bytes| host.night(&job, &found(&[("/www/a", bytes)])));
     assert_eq!(nights[3..], [lost("/www", 1), [lost("/www", 1), lost("/www", 3)].concat()]);
 }
+
+#[test]
+fn however_slow_a_decline_is_the_snapshot_held_for_it_has_most_of_the_peak() {
+    for (calm_nights, per_mille) in [(0, 4), (0, 10), (0, 50), (100, 50)] {
+        let (mut host, job, most) = (Host::at(Level::NEWEST), job("/www"), 1_000_000);
+        let mut sizes = [vec![most], vec![most - 1; calm_nights]].concat();
+        sizes.extend(
+            std::iter::successors(Some(most - 1), |size| Some(size * (1000 - per_mille) / 1000)).take(400),
+        );
+        let held = sizes.iter().find_map(|&size| host.night(&job, &found(&[("/www/a", size)])).pop());
+        let size = sizes[held.unwrap().1 as usize - 1];
+        assert!(size > most / 100 * 88, "{size} bytes are held at {per_mille} in a thousand");
+    }
+}
+
+#[test]
+fn a_part_that_wavers_or_was_tidied_once_keeps_no_extra_snapshot() {
+    for course in [[100, 60, 60, 60], [100, 90, 95, 88]] {
+        let (mut host, job) = (Host::at(Level::NEWEST), job("/www"));
+        for &bytes in course[..1].iter().chain(course[1..].iter().cycle().take(20)) {
+            host.night(&job, &found(&[("/www/a", bytes)]));
+        }
+        assert_eq!(host.listed.len(), 2);
+    }
+}

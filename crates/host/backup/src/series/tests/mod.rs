@@ -4,6 +4,7 @@ mod choosing;
 mod inheriting;
 mod losing;
 mod months;
+mod overlapping;
 mod trading;
 
 use std::collections::{BTreeMap, HashMap};

@@ -160,6 +160,7 @@ impl Disks for Hypervisor {
             disks: vec![disk],
             files: vec![("definition".into(), b"text".into())],
             unreadable: Vec::new(),
+            failed_freeze: None,
         })
     }
 

@@ -247,4 +247,6 @@ fn a_disk_that_is_written_while_it_is_read_is_named() {
     guest.drive.lock().is_live = true;
     guest.back_up().unwrap();
     assert!(guest.flaws.concat().contains("changed while it was read"), "{:?}", guest.flaws);
+    guest.back_up().unwrap();
+    assert_eq!(guest.drive.lock().notes, [""], "a torn disk names no bitmap");
 }

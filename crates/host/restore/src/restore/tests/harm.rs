@@ -297,3 +297,58 @@ async fn a_file_from_nfs_4_that_loses_its_acl_is_no_more_open_and_one_without_re
         assert_eq!(mode_of(&target.path().join("pay")), mode);
     }
 }
+
+#[tokio::test]
+async fn a_write_that_lands_after_the_guard_has_answered_is_kept() {
+    use crate::restore::{Notice, Overwrite, Place, Planner, Pool, Target, Tools};
+
+    let (scene, script) = (tempfile::tempdir().unwrap(), Script::default().file("page", b"restored"));
+    let page = scene.path().join("page");
+    fs::write(&page, "old").unwrap();
+    let target = Target::open(scene.path(), 0, None).unwrap();
+    let mut tools = Tools::new(target, Arc::default(), Overwrite::IfChanged, false);
+    tools.guard = Some(Arc::new(move |_| Ok(fs::write(&page, "fresh")?)));
+    let (root, steps, mut problems) = (Place::root(), script.steps(&script.entries), 0);
+    let pool =
+        Pool::new(Scripted::new(OsRuntime::current(), script.into()), tools.into(), &root, None).unwrap();
+    let count = |notice| problems += usize::from(matches!(notice, Notice::Problem(_)));
+    pool.run(Planner::new(root, None, Scope::new(&[], &[])), steps, count).await.unwrap();
+    let left = Vec::from_iter(files_in(scene.path()).iter().map(|path| text(path)));
+    assert!(left == ["fresh"] && problems == 1, "{left:?}");
+}
+
+#[test]
+fn a_file_that_is_written_after_the_last_look_is_kept_where_names_cannot_be_swapped() {
+    use std::process::Command;
+
+    use crate::restore::{Place, folder::Folder, target::Target};
+
+    const SHARE: &str = "CAIRN_TEST_SHARE";
+    let Some(share) = std::env::var_os(SHARE).map(std::path::PathBuf::from) else {
+        if !geteuid().is_root()
+            || Command::new("bindfs").arg("-V").output().is_err()
+            || !Path::new("/dev/fuse").exists()
+        {
+            return eprintln!("skipped: it takes root, FUSE and bindfs");
+        }
+        // The mount gets a namespace of its own, so that no other test's keeps it alive.
+        let (scene, script) =
+            (tempfile::tempdir().unwrap(), r#"bindfs "$0" "$0"; trap 'umount -l "$0"' EXIT; "$@""#);
+        let mut inside = Command::new("unshare");
+        inside.args(["-m", "sh", "-ec", script]).arg(scene.path()).arg(std::env::current_exe().unwrap());
+        inside.arg("is_kept_where_names_cannot_be_swapped").env(SHARE, scene.path());
+        return assert!(inside.status().unwrap().success());
+    };
+    let page = share.join("page");
+    fs::write(&page, "old").unwrap();
+    let root = Folder::enter_root(&Target::open(&share, 0, None).unwrap(), &Place::root()).unwrap();
+    let (draft, is_saved) = (root.create(rustix::fs::Mode::RWXU, 0).unwrap().1, std::cell::Cell::new(false));
+    let keeps = |found: &cairn_source::inspect::Status| {
+        if !is_saved.replace(true) {
+            fs::write(&page, "fresh").unwrap();
+        }
+        found.size != 3
+    };
+    assert_ne!(draft.publish(&root, b"page", Some(&keeps)).ok(), Some(true));
+    assert!(files_in(&share).iter().any(|path| text(path) == "fresh"));
+}

@@ -1,0 +1,116 @@
+//! An erasure is complete only once no mirror shows its paths.
+
+use std::collections::BTreeSet;
+
+use cairn_core::{Result, SnapshotId, ensure, escape};
+use cairn_erase::Eraser;
+use cairn_ledger::queries::GetMirroring;
+use cairn_mirror::push::{self, ListMirrors, Listed};
+use cairn_restore::read::SnapshotPath;
+use futures::future::join_all;
+
+use super::{Request, Unfinished};
+use crate::{Call, Topic, mirrors};
+
+pub(super) struct Revised {
+    pub are_all_told: bool,
+    /// By the mirror's name, the host's snapshots that the cluster no longer has.
+    only_in_mirror: Vec<(String, BTreeSet<SnapshotId>)>,
+}
+
+/// Sends each mirror the new versions of its snapshots, and warns of those that it can't.
+pub(super) async fn revise(call: &Call, request: &Request) -> Result<Revised> {
+    let (ledger, mut revised) = (call.ledger()?, Revised { are_all_told: true, only_in_mirror: Vec::new() });
+    if request.dry_run {
+        return Ok(revised);
+    }
+    let mut warn = |warning| {
+        call.warn(Topic::Erasure, warning);
+        revised.are_all_told = false;
+    };
+    let all = match ledger.ask(ListMirrors).await {
+        Ok(all) => all,
+        // A leader of 0.5.0 doesn't know the question.
+        Err(cause) => {
+            if ledger.map().await?.level >= cairn_core::Level::SIXTH
+                || ledger.ask(GetMirroring).await?.0.url.is_some()
+            {
+                warn(format!(
+                    "no mirror was told ({}); push to each, or run this again",
+                    escape(&cause.message)
+                ));
+            }
+            Vec::new()
+        }
+    };
+    let push = async |Listed { name, .. }: &Listed| {
+        call.inform(
+            Topic::Erasure,
+            format!("updating the mirror {}, after any push that is under way", escape(name)),
+        );
+        push::revise(&ledger, name, &request.host, mirrors::keys_to_lend(call)).await
+    };
+    for (mirror, outcome) in all.iter().zip(join_all(Vec::from_iter(all.iter().map(push))).await) {
+        let name = escape(&mirror.name);
+        match outcome {
+            Ok(done) => {
+                if let count @ 1.. = done.snapshots_left_out {
+                    warn(format!(
+                        "the mirror {name} keeps {count} snapshots as they were, since the cluster's are damaged or may be; \
+                         see `cairn check`, and then push to it"
+                    ));
+                }
+                revised.only_in_mirror.push((mirror.name.clone(), done.only_in_mirror));
+            }
+            Err(_) if mirror.has_all_revisions => warn(format!(
+                "the mirror {name} has been told, but can't be reached now, so the snapshots that only it has weren't searched"
+            )),
+            Err(_) if mirror.is_originals => call.warn(
+                Topic::Erasure,
+                format!(
+                    "this cluster is a rehearsal, so the mirror {name} stays as it is until it is taken over"
+                ),
+            ),
+            Err(cause) => warn(format!(
+                "the mirror {name} wasn't told ({}), and still has the snapshots as they were. Push to it, or \
+                 run `cairn mirror forget '{name}'` if it no longer exists",
+                escape(&cause.message)
+            )),
+        }
+    }
+    Ok(revised)
+}
+
+impl Revised {
+    /// The snapshots that only a mirror has, and that have the paths or may.
+    pub async fn what_stays(&self, call: &Call, eraser: &Eraser, views: &[SnapshotPath]) -> Vec<Unfinished> {
+        let mut all = Vec::new();
+        for (name, ids) in self.only_in_mirror.iter().filter(|(_, ids)| !ids.is_empty()) {
+            let mut left = ids.clone();
+            let searching = async {
+                let mirror = mirrors::open(call, &push::address_in(name)?).await?;
+                let (rows, reader) =
+                    (mirror.snapshots(|row| ids.contains(&row.record.id())).await?, mirror.reader());
+                ensure!(
+                    rows.len() == ids.len(),
+                    NotFound,
+                    "this machine finds other snapshots at that address"
+                );
+                for row in rows {
+                    if !eraser.finds_in(&reader, &row.record, views).await? {
+                        left.remove(&row.record.id());
+                    }
+                }
+                Ok(())
+            };
+            let outcome: Result<()> = searching.await;
+            let doubt = outcome.err().map(|cause| format!(", and it couldn't be searched ({cause})"));
+            let reason = format!(
+                "only the mirror {name} has it{}; it goes when the mirror's delay ends, or with a purge of the mirror",
+                doubt.unwrap_or_default()
+            );
+            all.extend(left.into_iter().map(|id| Unfinished { id, reason: reason.clone() }));
+        }
+        all
+    }
+}

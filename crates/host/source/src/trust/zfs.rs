@@ -1,0 +1,86 @@
+//! Tells when a dataset of ZFS last had its content swapped, by `zfs rollback` or `zfs receive`.
+//!
+//! A snapshot may have a file's new ctime with its old bytes, if those were written through a mapping. So no stamp counts across
+//! a swap. The dataset keeps all its ids, and only the pool's history tells of it.
+
+use std::{
+    collections::BTreeMap,
+    ffi::OsStr,
+    io::{self, BufRead, BufReader},
+    os::{fd::AsFd, unix::ffi::OsStrExt},
+    process::{Command, Stdio},
+};
+
+use crate::mounts::Table;
+
+/// The transaction group of each dataset's last swap.
+type LastSwaps = BTreeMap<String, u64>;
+
+#[derive(Default)]
+pub struct Swaps {
+    /// By their devices.
+    datasets: BTreeMap<u64, Vec<u8>>,
+    pools: BTreeMap<Vec<u8>, LastSwaps>,
+}
+
+impl Swaps {
+    /// `None` also where the history can't be read, which takes root outside a container.
+    pub fn last_on(&mut self, device: u64) -> Option<u64> {
+        if !self.datasets.contains_key(&device) {
+            self.datasets = Table::read().rows().iter().map(|row| (row.device, row.source.clone())).collect();
+        }
+        let dataset = self.datasets.get(&device)?;
+        let pool = dataset.split(|byte| b"/@".contains(byte)).next()?;
+        let swaps = self.pools.entry(pool.into()).or_insert_with(|| {
+            // Cron's search path lacks the administrator's programs.
+            let read = ["zpool", "/usr/sbin/zpool", "/sbin/zpool"]
+                .into_iter()
+                .find_map(|it| read_history(it, pool).ok());
+            read.unwrap_or_default()
+        });
+        swaps.get(str::from_utf8(dataset).ok()?).copied()
+    }
+}
+
+fn read_history(program: &str, pool: &[u8]) -> io::Result<LastSwaps> {
+    let ((output, inlet), mut command) = (io::pipe()?, Command::new(program));
+    command.args(["history", "-i"]).arg(OsStr::from_bytes(pool)).stdin(Stdio::null()).stderr(Stdio::null());
+    let mut child = cairn_sys::launcher::spawn(command, [None, Some(inlet.as_fd()), None])?;
+    drop(inlet);
+    let mut swaps = LastSwaps::new();
+    let read = BufReader::new(output)
+        .split(b'\n')
+        .try_for_each(|line| line.map(|line| _ = note(&mut swaps, &String::from_utf8_lossy(&line))));
+    child.wait().and(read).map(|()| swaps)
+}
+
+/// An internal event is printed as `TIME [txg:NUMBER] EVENT DATASET (ID) DETAILS`.
+fn note(swaps: &mut LastSwaps, line: &str) -> Option<()> {
+    let (group, event) = line.split_once(' ')?.1.strip_prefix("[txg:")?.split_once("] ")?;
+    if let Some(clone) = event.strip_prefix("clone swap ") {
+        swaps.insert(clone.split_once("/%")?.0.into(), group.parse().ok()?);
+    } else {
+        let (old, details) = event.strip_prefix("rename ")?.split_once(" (")?;
+        let new = details.split_once("-> ")?.1.trim_end();
+        let is_moved = |name: &String, _: &mut u64| {
+            name.strip_prefix(old).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+        };
+        let moved = Vec::from_iter(swaps.extract_if(.., is_moved));
+        swaps.extend(moved.into_iter().map(|(name, group)| (name.replacen(old, new, 1), group)));
+    }
+    Some(())
+}
+
+#[test]
+fn the_last_swap_follows_its_dataset_through_renames() {
+    let history = "History for 'tank':
+        2027-01-09.15:00:00 [txg:20] clone swap tank/a/my home/%rollback (140) parent=my home
+        2027-01-09.15:00:01 [txg:21] clone swap tank/ab/%recv (141) parent=ab
+        2027-01-09.15:00:02 [txg:22] clone swap tank/ab/%recv (142) parent=ab
+        2027-01-09.15:00:03 [txg:23] rename tank/ab@noon (77) -> @night
+        2027-01-09.15:00:04 [txg:24] rename tank/a (54) -> tank/c
+        2027-01-09.15:00:04 zfs rename tank/a tank/c";
+    let mut swaps = LastSwaps::new();
+    history.lines().for_each(|line| _ = note(&mut swaps, line.trim_start()));
+    assert_eq!(swaps, [("tank/ab".into(), 22), ("tank/c/my home".into(), 20)].into());
+}

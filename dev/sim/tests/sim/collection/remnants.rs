@@ -1,0 +1,141 @@
+//! What can still be read of a pack that has lost too many shards.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use cairn_client::ChunkReader;
+use cairn_core::ObjectRef;
+
+use super::{damage::until_damaged_are, *};
+
+/// Each takes a little over a sixteenth of their pack.
+fn files() -> impl Iterator<Item = u64> {
+    (1..=15).map(|number| number * 8)
+}
+
+/// Deletes the volumes of these slots' nodes. Small objects, which are kept as copies, have one left if a slot is spared.
+async fn destroy(cluster: &TestCluster, pack: ObjectRef, slots: &[usize]) {
+    let ledger = cluster.ledger();
+    for &slot in slots {
+        let machine = cluster.machine(ledger.map().group(pack.group).unwrap().slots[slot].node);
+        machine.process.crash();
+        let volumes = machine.drive.files().into_iter().filter(|(path, _)| path.ends_with(".volume"));
+        volumes.for_each(|(path, _)| machine.drive.lose_file(&path));
+        cluster.restart(machine.id);
+    }
+    cluster.until("the pack is lost", async || cluster.ledger().packs().lost().contains(&pack.id)).await;
+    sleep(Duration::from_secs(30)).await;
+}
+
+async fn readable(cluster: &TestCluster, host: &Host) -> Result<BTreeSet<u64>> {
+    let reader = ChunkReader::new(&cluster.admin, cluster.admin.ledger.ask(GetPosition).await?);
+    let references = Vec::from_iter(files().map(|file| Tree::file(&host.keys, file).reference));
+    let chunks = reader.read(&host.keys, &references).await?;
+    Ok(files().zip(chunks).filter(|(_, chunk)| chunk.is_ok()).map(|(file, _)| file).collect())
+}
+
+/// The files that have a copy in a pack which isn't lost.
+async fn safe(cluster: &TestCluster, host: &Host) -> Result<BTreeSet<u64>> {
+    let mut safe = BTreeSet::new();
+    for file in files() {
+        let places = places_of_file(cluster, host, file).await?;
+        safe.extend(places.iter().any(|it| cluster.ledger().packs().is_sound(it.pack.id)).then_some(file));
+    }
+    Ok(safe)
+}
+
+/// Backs the files up, and leaves their pack three of its four data shards.
+async fn lose_a_quarter(cluster: &TestCluster, host: &Host) -> Result<(SnapshotId, ObjectRef)> {
+    let snapshot = host.back_up(&Tree::of(files())).await?;
+    let pack = places_of_file(cluster, host, 8).await?[0].pack;
+    destroy(cluster, pack, &[3, 4, 5]).await;
+    until_damaged_are(cluster, &[snapshot]).await;
+    Ok((snapshot, pack))
+}
+
+#[test]
+fn a_round_copies_just_what_can_be_read_once_and_does_not_charge_its_host_twice() {
+    for was_repacked in [false, true] {
+        scenario(Blueprint::new(6), async |cluster, host| {
+            if was_repacked {
+                let old = host.back_up(&Tree::of(files().chain([800, 808, 816, 824, 832, 840]))).await?;
+                let new = host.back_up(&Tree::of(files())).await?;
+                cluster.forget(vec![old]).await?;
+                assert!(cluster.collect().await?.bytes_copied > 15 * 66_000);
+                cluster.forget(vec![new]).await?;
+            }
+            let (snapshot, pack) = lose_a_quarter(cluster, &host).await?;
+            let charged =
+                || cluster.ledger().charges().of(cluster.ledger().snapshots().get(snapshot).unwrap().host);
+            let (left, before) = (readable(cluster, &host).await?, charged());
+            assert!((8..15).contains(&left.len()), "{left:?}");
+
+            cluster.collect().await?;
+            assert_eq!(safe(cluster, &host).await?, left);
+            assert!((before..before + 66_000).contains(&charged()));
+            assert!(cluster.collect().await?.bytes_copied < 66_000);
+            assert!(cluster.ledger().packs().is_live(pack.id));
+            destroy(cluster, pack, &[1]).await;
+            assert_eq!(readable(cluster, &host).await?, left);
+
+            host.back_up(&Tree::of(files())).await?;
+            until_damaged_are(cluster, &[]).await;
+            cluster.collect().await?;
+            assert!(!cluster.ledger().packs().is_live(pack.id));
+            host.restore(snapshot, &Tree::of(files())).await
+        });
+    }
+}
+
+#[test]
+#[should_panic = "open bug healed-remnants-count-towards-no-quota"]
+fn the_copies_count_towards_the_quota_once_the_lost_pack_has_gone() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        let (snapshot, _) = lose_a_quarter(cluster, &host).await?;
+        cluster.collect().await?;
+        host.back_up(&Tree::of(files())).await?;
+        until_damaged_are(cluster, &[]).await;
+        cluster.collect().await?;
+        let charged = cluster.ledger().charges().of(cluster.ledger().snapshots().get(snapshot).unwrap().host);
+        assert!(charged >= 15 * 66_000, "open bug healed-remnants-count-towards-no-quota");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_loss_that_lasts_gets_a_round_unasked_even_beside_a_tree_that_cannot_be_read() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        lose_a_quarter(cluster, &host).await?;
+        commit_without(&host, &Chunk::tree(&host.keys, Vec::new(), "never stored".into())).await?;
+        let left = readable(cluster, &host).await?;
+        assert!(!left.is_empty() && safe(cluster, &host).await?.is_empty());
+        sleep(Duration::from_secs(25 * 60)).await;
+        cluster.until("the rest is safe", async || safe(cluster, &host).await.unwrap() == left).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_snapshot_that_needs_only_what_was_copied_is_no_longer_damaged_but_unverified() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        plant(cluster, &host, &Vec::from_iter(files().map(|file| sealed(&host, file)))).await?;
+        let snapshot = host.back_up(&Tree::of([8])).await?;
+        destroy(cluster, places_of_file(cluster, &host, 8).await?[0].pack, &[3, 4, 5]).await;
+        until_damaged_are(cluster, &[snapshot]).await;
+        // The pack is a crashed backup's, and still in grace.
+        cairn_collect::collect(&cluster.admin.ledger, Options::default(), |_| {}).await?;
+        until_damaged_are(cluster, &[]).await;
+        assert!(cluster.ledger().snapshots().is_distrusted(snapshot));
+        host.restore(snapshot, &Tree::of([8])).await
+    });
+}
+
+#[test]
+fn the_copies_never_take_the_last_room_that_backups_have() {
+    let configure = |config: &mut cairn_node::Config| config.store.capacity_bytes = Some(400 << 10);
+    scenario(Blueprint { configure: Arc::new(configure), ..Blueprint::new(6) }, async |cluster, host| {
+        lose_a_quarter(cluster, &host).await?;
+        assert_eq!(cluster.collect().await?.packs_unreadable, 1);
+        assert!(safe(cluster, &host).await?.is_empty());
+        Ok(())
+    });
+}

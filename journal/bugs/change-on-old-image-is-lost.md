@@ -1,0 +1,11 @@
+# A change on an old image of the first node was dropped in silence
+
+Found by the fix of [an earlier bug](first-nodes-old-disk-halts-ledger.md), which named it as a cost.
+
+**How it showed.** The first node went back to an image from before any backup, and led alone. The admin revoked a host there. When the others called, the image gave way, and the host was let in again.
+
+**Cause.** An image that had issued no writer gave way at the first call, without comparing its deeds.
+
+**Fix.** It compares them like any other image, so the ledger halts if it has taken a change. It still gives way if the deeds can't be compared.
+
+**Test.** `a_change_on_an_image_without_backups_is_kept_or_halts_the_ledger` in the simulation.

@@ -1,0 +1,13 @@
+# A moved guest's stale copy passed its check in four ways
+
+**Found by** an independent test of virtual machines, by a model.
+
+**How it showed.** The copy became `latest` and expired the real snapshots if it was a block device, if the real disk was one or lay on the network, if the guest also had a shared image, or if its backup began during the real one.
+
+**Cause.** [The check](stale-guest-becomes-latest.md) passed where it had no time to compare, took the latest time of all disks, and saw only the parent.
+
+**Fix.** Each disk's note names its member. After another member, a stopped guest needs proof for each disk, also against snapshots that overlapped the parent. A guest with a device that is moved and stays off needs `--force` once.
+
+A copy whose backup overlaps the *first* real one is still `latest` until the next. Expiry keeps both meanwhile. Refusing it while the ledger lists an earlier writer of the series was built and dropped, since that list also has writers that have ended.
+
+**Test.** The three tests in `vm/libvirt.rs` that begin with `a_copy_`.

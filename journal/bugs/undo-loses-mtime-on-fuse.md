@@ -1,0 +1,11 @@
+# An undo on FUSE gave files the present time
+
+**Found by** an independent test of `cairn serve`, by a model.
+
+**How it showed.** On bindfs an undo was `done` with wrong mtimes, and its own undo then called the files changed.
+
+**Cause.** It set only the mtime, and bindfs ignores such a call.
+
+**Fix.** It sets the atime too.
+
+**Test.** `an_undo_gives_times_back_on_fuse`.

@@ -1,0 +1,15 @@
+# Backups kept other bytes after a rollback or a receive on ZFS
+
+**Found by** an independent test of [the fix for read-only replicas](zfs-replica-keeps-old-bytes.md), by a model.
+
+**How it showed.** A file was written through a mapping just before `zfs snapshot`. After a rollback to that snapshot, or a receive past it into a writable dataset, the next backup exited 0 with the other bytes.
+
+**Cause.** Both versions have one ctime, and the dataset keeps its ids.
+
+**Fix.** Both operations end in a *clone swap*, which the pool's history records. The transaction group of the dataset's last swap is now part of its volume's identity, so every file is read once after it.
+
+Denying stamps to the files that changed in the hour before any existing snapshot would need no privilege. But it would read a bulk load again in every backup, for as long as the snapshot after it is kept.
+
+**Cost.** One `zpool history -i` for each pool in each backup, which takes longer the longer the history is. **Still so** where that command can't be run, as without root. The spot check bounds it there.
+
+**Test.** `what_changes_without_a_timestamp_is_read_again` in `crates/cairn/tests/guest/zfs.rs`, and `the_last_swap_follows_its_dataset_through_renames`.
