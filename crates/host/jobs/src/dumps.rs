@@ -72,14 +72,19 @@ pub fn listing(job: &Job, dump: &Dump, leash: &Leash) -> impl FnOnce() -> Result
         Vec::from_iter(dump.listers.iter().map(|script| Child::of_script(script, job.label(), leash)));
     move || {
         for lister in listers {
-            let listed = lister.output()?;
-            // A name that begins with `#`, or ends with a space, is a name like any other here.
-            let separator = if listed.contains(&0) { 0 } else { b'\n' };
-            let lines = listed.split(|&byte| byte == separator).filter(|item| !item.is_empty());
-            items.extend(lines.map(|item| OsString::from_vec(item.into())));
+            items.extend(items_in(&lister.output()?).map(|item| OsString::from_vec(item.into())));
         }
         Ok(items)
     }
+}
+
+/// A name that begins with `#`, or ends with a space, is a name like any other here.
+fn items_in(listed: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let separator = if listed.contains(&0) { 0 } else { b'\n' };
+    let items = listed.split(move |&byte| byte == separator);
+    items
+        .map(move |item| item.strip_suffix(b"\r").filter(|_| separator != 0).unwrap_or(item))
+        .filter(|item| !item.is_empty())
 }
 
 /// No command starts before its stream is read.
@@ -140,4 +145,10 @@ impl Read for Unfit {
     fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
         Err(io::Error::other("no file can have this name; change `save_as`, or the item"))
     }
+}
+
+#[test]
+fn a_list_may_have_windows_line_ends() {
+    assert_eq!(Vec::from_iter(items_in(b"#a \r\n\r\nb\rc\n")), [b"#a ", b"b\rc"]);
+    assert_eq!(Vec::from_iter(items_in(b"a\r\0b\n\0")), [b"a\r", b"b\n"]);
 }

@@ -34,6 +34,7 @@ pub enum Place {
     DroppedExit,
     TrapReplaced,
     ExitInTrap,
+    OptionOff,
     Arithmetic,
     Unparsed,
     /// Nor does the trap run if it is killed, or ends with an error of bash's own.
@@ -52,6 +53,7 @@ impl fmt::Display for Place {
             Self::DroppedExit => "as bash drops the status of this substitution; assign it to a variable first",
             Self::TrapReplaced => "as the script has an ERR trap of its own, or `set +E`; use an EXIT trap",
             Self::ExitInTrap => "as the `exit` at the end of this trap replaces the script's status; leave it out",
+            Self::OptionOff => "as bash passes over some failures without this option; leave it on, and allow a failure with `|| true`",
             Self::Arithmetic => "as bash goes on after an error in arithmetic once `shopt` has changed its syntax; use `(( ))`",
             Self::ProcessSubstitution => "as bash doesn't look at how `<( )` ends; use a pipeline or a variable",
             Self::FileSubstitution => "as this bash goes on if `$(<FILE)` fails; write `$(cat FILE)`",
@@ -97,11 +99,9 @@ pub type Version = (u32, u32);
 
 /// The doubtful lines, counted from one.
 pub fn find(text: &str, bash: Version) -> BTreeMap<usize, Place> {
-    let mut search = Search { line: 1, ..Search::default() };
-    // The first pass learns the functions, since one may call another that is defined after it.
-    for _ in 0..2 {
-        search = Search { functions: search.functions, line: 1, bash, ..Search::default() };
-        search.program(text, Scope::OUTERMOST);
+    let mut search = Search::through(text, bash);
+    if let (true, Some(line)) = (search.has_pipeline, search.ends_pipefail) {
+        search.found.entry(line).or_insert(Place::OptionOff);
     }
     if let (true, Some(line)) = (search.replaces_trap, search.relies_on_trap) {
         search.found.entry(line).or_insert(Place::TrapReplaced);
@@ -113,6 +113,14 @@ pub fn find(text: &str, bash: Version) -> BTreeMap<usize, Place> {
         }
     }
     search.found
+}
+
+/// Whether the script may have a trap that ends it, and a function can stand in for `trap`. That would spoil a `RETURN` or
+/// `DEBUG` trap, which belongs to the function that sets it.
+pub fn wants_traps_watched(text: &str) -> bool {
+    text.contains("trap")
+        && (text.contains("exit") || text.contains("exec"))
+        && !Search::through(text, Version::default()).may_trap_functions
 }
 
 /// Whether the script may change how bash parses its later lines, so that it can't be run as one command.
@@ -137,9 +145,23 @@ struct Search {
     replaces_trap: bool,
     /// The first line with a substitution whose failure only the trap would see.
     relies_on_trap: Option<usize>,
+    /// The first line that turns `pipefail` off.
+    ends_pipefail: Option<usize>,
+    has_pipeline: bool,
+    /// Whether it sets a `RETURN` or `DEBUG` trap, or reads a file that might.
+    may_trap_functions: bool,
 }
 
 impl Search {
+    fn through(text: &str, bash: Version) -> Self {
+        // The first pass learns the functions, since one may call another that is defined after it.
+        (0..2).fold(Self::default(), |Self { functions, .. }, _| {
+            let mut search = Self { functions, line: 1, bash, ..Self::default() };
+            search.program(text, Scope::OUTERMOST);
+            search
+        })
+    }
+
     fn note(&mut self, place: Place) {
         if !self.is_excused {
             self.found.entry(self.line).or_insert(place);
@@ -207,6 +229,7 @@ impl Search {
 
     fn pipeline(&mut self, pipeline: &Pipeline, scope: Scope) {
         let scope = if pipeline.bang { scope.tested(Place::Negated, scope.status_is_seen) } else { scope };
+        self.has_pipeline |= pipeline.seq.len() > 1 && !self.is_excused;
         // With `pipefail` the status of each part counts.
         let scope = if pipeline.seq.len() > 1 { scope.subshell(scope.sees_failure()) } else { scope };
         pipeline.seq.iter().for_each(|command| self.command(command, scope));
@@ -341,11 +364,22 @@ impl Search {
         {
             self.note(Place::ExitInTrap);
         }
+        self.may_trap_functions |= matches!(name, Some("." | "source"))
+            || name == Some("trap") && (has_word("RETURN") || has_word("DEBUG"));
+        if turns_off(command, "inherit_errexit") {
+            self.note(Place::OptionOff);
+        }
+        // `set +eo pipefail` turns all the checks off, which is allowed.
+        if turns_off(command, "pipefail") && !self.is_excused && sets_errexit(command) != Some(false) {
+            self.ends_pipefail.get_or_insert(self.line);
+        }
         match name {
             Some("exit") if has_word("0") => {}
             Some("exit" | "exec") if !scope.exit_is_seen => self.note(Place::DroppedExit),
             Some("trap") if has_word("ERR") => self.replaces_trap = true,
-            Some("set") if sets_option(command, 'E', "errtrace") == Some(false) => self.replaces_trap = true,
+            Some("set") if sets_option(command, &['E'], "errtrace") == Some(false) => {
+                self.replaces_trap = true
+            }
             // Such a name may turn out to be that of any function.
             Some(name) if name == "eval" || name.contains(['$', '`', '"', '\'', '\\']) => {
                 Vec::from_iter(self.functions.keys().cloned()).iter().for_each(|name| self.call(name, scope));
@@ -468,11 +502,19 @@ fn arguments(command: &SimpleCommand) -> impl Iterator<Item = &str> {
 }
 
 fn sets_errexit(command: &SimpleCommand) -> Option<bool> {
-    sets_option(command, 'e', "errexit")
+    sets_option(command, &['e'], "errexit")
+}
+
+/// For an option of `set` or `shopt` that has no letter.
+fn turns_off(command: &SimpleCommand, option: &str) -> bool {
+    let is_shopt = command.word_or_name.as_ref().is_some_and(|name| name.value == "shopt");
+    let unsets = arguments(command).any(|word| word.starts_with('-') && word.contains('u'));
+    is_shopt && unsets && arguments(command).any(|word| word == option)
+        || sets_option(command, &[], option) == Some(false)
 }
 
 /// Whether it turns that option of `set` on or off, if it does either.
-fn sets_option(command: &SimpleCommand, letter: char, option: &str) -> Option<bool> {
+fn sets_option(command: &SimpleCommand, letter: &[char], option: &str) -> Option<bool> {
     command.word_or_name.as_ref().filter(|name| name.value == "set")?;
     let (mut is_on, mut turns_on) = (None, true);
     for word in arguments(command).take_while(|word| *word != "--") {

@@ -182,7 +182,7 @@ fn what_an_older_bash_passes_over_is_doubted_there() {
 }
 
 #[test]
-fn a_trap_is_doubted_if_it_makes_a_success_of_a_failure() {
+fn a_subshells_trap_is_doubted_if_it_makes_a_success_of_a_failure() {
     for (trap, hides) in [
         ("trap 'true; exit $?' INT TERM EXIT", true),
         ("end() { exit 0; }\ntrap end EXIT", true),
@@ -191,7 +191,69 @@ fn a_trap_is_doubted_if_it_makes_a_success_of_a_failure() {
         ("end() { local -r code=$?; trap - EXIT; exit $code; }\ntrap end EXIT", false),
         ("trap 'true; exit' EXIT\ntrap 'exit 0' TERM", false),
     ] {
-        let script = script(&format!("{trap}\nfalse && echo on"));
+        let script = script(&format!("({trap}\nfalse && echo on)"));
         assert_eq!((run(&script).is_some(), !script.doubts().is_empty()), (hides, hides), "{trap}");
     }
+}
+
+#[test]
+fn no_exit_trap_makes_a_success_of_a_failure() {
+    for trap in [
+        "trap 'exec true' EXIT",
+        "trap -- 'rc=$?; true; rc=$?; exit $rc' INT 0",
+        "IFS=,; trap \"rc=$?; true; exit \\$rc\" TERM exit",
+        "trap $'true\\nexit 0' EXIT",
+        "trap end EXIT; end() { exit 0; }",
+        "f() { trap 'true '\"$1\"'; exit 0' EXIT; }; f a",
+    ] {
+        for end in ["false && echo on", "false || exit 3", "set -u; echo $none"] {
+            assert_eq!(run(&script(&format!("{trap}\n{end}"))), None, "{trap}; {end}");
+        }
+        let unwatched = script(&format!(". /dev/null; {trap}\nfalse && echo on"));
+        assert!(run(&unwatched).is_none() || !unwatched.doubts().is_empty(), "{trap}");
+        assert_eq!(run(&script(&format!("{trap}\necho a; exit 0"))).as_deref(), Some("a\n"), "{trap}");
+    }
+}
+
+#[test]
+fn traps_do_what_they_do_in_plain_bash() {
+    for text in [
+        "trap 'echo $? $1; exit 0' EXIT; set -- a; set +e; (exit 24)",
+        "set -u; trap 'echo a; exit' EXIT; trap - EXIT; trap 'echo b' 0 1; trap 1 0; trap '' EXIT; trap -l >&2",
+        "trap 'echo a; exit 1' HUP; trap -- 'echo exit 0' TERM; trap -p HUP TERM EXIT; echo b",
+        "(trap 'echo $?; exit' EXIT; exit 3) || echo handled",
+        "f() { trap 'echo b; trap - RETURN' RETURN; echo a; }; trap 'echo c; exit' EXIT; f",
+        "trap 'echo c; exit' EXIT; . /dev/stdin <<<'f() { trap \"echo b\" RETURN; echo a; }'; f",
+        "trap '# only a comment, and no exit' EXIT; echo a",
+    ] {
+        let plain = run(&Script { is_plain: true, ..script(text) });
+        assert!(plain.is_some() && run(&script(text)) == plain, "{text}");
+    }
+}
+
+#[test]
+fn a_line_is_doubted_if_it_turns_off_a_check_that_the_script_needs() {
+    for (text, hides) in [
+        ("set +o pipefail\nfalse | cat", true),
+        ("set -e +xo pipefail\nfalse | cat", true),
+        ("shopt -uo pipefail\nfalse | cat", true),
+        ("shopt -u inherit_errexit\nx=$(false; true)", true),
+        ("trap - ERR\necho $(false)", true),
+        ("set +o pipefail\nfalse", false),
+        ("set +x -o pipefail\nshopt -s inherit_errexit\nx=$(false | cat)", false),
+    ] {
+        assert_eq!(
+            (run(&script(text)).is_some(), script(text).doubts().len()),
+            (hides, hides.into()),
+            "{text}"
+        );
+    }
+    assert!(script("set +eo pipefail\nfalse | cat\nset -eo pipefail\ntrue").doubts().is_empty());
+}
+
+#[test]
+#[should_panic(expected = "the failure is hidden")]
+fn a_subshells_trap_that_ends_in_exec_hides_no_failure() {
+    let script = script("(trap 'exec true' EXIT; exit 3)");
+    assert!(run(&script).is_none() || !script.doubts().is_empty(), "the failure is hidden");
 }
