@@ -227,6 +227,21 @@ fn a_backing_device_that_was_written_to_is_read_again() -> Result<()> {
 }
 
 #[test]
+fn a_backing_image_on_the_network_is_read_each_time() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    rig.image("base.raw")?;
+    let mut server = std::process::Command::new("qemu-nbd");
+    server.args(["-rt", "--shared=9", "-f", "raw", "-k"]).arg(rig.folder.join("nbd")).arg("base.raw");
+    let _server = Process::start(server.current_dir(&rig.folder))?;
+    let create = "qemu-img create -f qcow2 -F raw -b nbd+unix:///?socket=$PWD/nbd a.qcow2";
+    cairn_lab::harness::wait_for("the server", || Ok(rig.sh(create).ok()))?;
+    let _qemu = rig.boot("g", DISK, &[])?;
+    rig.save("g", DISK)?;
+    rig.sh("echo patch | dd of=base.raw conv=notrunc")?;
+    rig.save("g", DISK).map(drop)
+}
+
+#[test]
 fn a_disk_beneath_a_filter_is_read_by_its_changes() -> Result<()> {
     let Some(rig) = Rig::start()? else { return Ok(()) };
     rig.image("a.qcow2")?;

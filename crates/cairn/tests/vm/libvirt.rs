@@ -426,10 +426,12 @@ fn a_copy_whose_backup_has_overlapped_the_real_one_is_refused_from_then_on() -> 
     rig.cluster.hooks().arm(HELD)?;
     let mut real =
         rig.host.command(&["vm", "backup", "g", "--machine=new", "--qmp=moved.qmp", "--scratch=other"]);
-    let real = Process::start(real.current_dir(&rig.folder))?;
+    let real = Process::start(real.arg("--json").current_dir(&rig.folder))?;
     rig.cluster.hooks().reached(HELD)?;
     Process::run(rig.command("backup", "g", &["--machine=old"]).env_remove("CAIRN_STEP_HOOKS"))?;
     rig.cluster.hooks().release(HELD)?;
-    real.wait()?.ok()?;
+    let real = real.wait()?.ok()?.json()?;
+    let restored = rig.host.json(&["vm", "restore", "g", rig.folder.join("out").to_str().unwrap()])?;
+    assert_eq!(restored["snapshot"], real["snapshot"]);
     expect_old_copy_refused(rig)
 }

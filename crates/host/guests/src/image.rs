@@ -1,9 +1,6 @@
 //! A disk's chain of images, as QEMU describes it.
 
-use std::{
-    os::unix::ffi::OsStrExt,
-    path::{Path, PathBuf},
-};
+use std::path::PathBuf;
 
 use serde::Deserialize;
 use serde_json::Value;
@@ -78,17 +75,9 @@ impl Image {
         ))
     }
 
-    /// One on the network has none. A file that can't be stamped has changed.
-    fn stamp_as_base(&self, qemu: &Qemu) -> Option<String> {
-        let stamp = |path: PathBuf| match qemu.find(&path) {
-            None if names_protocol(&path) => None,
-            found => Some(found.and_then(|found| stamps::of_base(&found)).unwrap_or_else(random)),
-        };
-        self.files().into_iter().filter_map(stamp).reduce(|all, next| all + &next)
+    /// An image that can't be stamped, such as one on the network, has changed.
+    fn stamp_as_base(&self, qemu: &Qemu) -> String {
+        let stamp = |path: PathBuf| qemu.find(&path).and_then(|found| stamps::of_base(&found));
+        self.files().into_iter().map(|path| stamp(path).unwrap_or_else(random)).collect()
     }
-}
-
-/// As in QEMU, a colon before the first slash ends the name of one.
-fn names_protocol(path: &Path) -> bool {
-    path.iter().next().is_some_and(|first| first.as_bytes().contains(&b':'))
 }

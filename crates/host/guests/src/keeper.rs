@@ -27,6 +27,7 @@ use crate::{
     libvirt::Domain,
     migration,
     monitor::Line,
+    origin::Saved,
     running::{self, Machine},
     scratch::Scratch,
     stopped,
@@ -51,9 +52,9 @@ pub struct Order {
     pub member: Option<String>,
     /// What the parent snapshot has noted of each disk, by the name of its file.
     pub notes: BTreeMap<String, String>,
-    /// The same of each snapshot whose backup overlapped the parent's.
+    /// The series' newest snapshot, and before it each one whose backup overlapped that one's. Only a member needs them.
     #[serde(default)]
-    pub notes_beside_parent: Vec<BTreeMap<String, String>>,
+    pub recent: Vec<Saved>,
     pub skipped_disks: Vec<String>,
     pub freezes: bool,
     /// A dry run neither freezes the guest nor changes its bitmaps.

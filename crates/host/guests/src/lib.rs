@@ -39,6 +39,7 @@ mod witness;
 pub use self::{
     guest::{Address, Guest, Hypervisor},
     keeper::{Export, Keeper, Moment, Order, drop_bitmaps, remove_leftovers, serve},
+    origin::Saved,
     scratch::default_scratch,
     stores::Unreadable,
 };

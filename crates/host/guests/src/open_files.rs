@@ -7,6 +7,8 @@ use std::{
     path::{Component, Path, PathBuf},
 };
 
+use crate::tools::digest;
+
 /// The link of each descriptor of the process with this folder in `/proc`, and the path that it shows.
 fn of(process: &Path) -> impl Iterator<Item = (PathBuf, PathBuf)> + use<> {
     let links = fs::read_dir(process.join("fd")).into_iter().flatten().flatten().map(|entry| entry.path());
@@ -33,6 +35,8 @@ pub struct Qemu {
     process: PathBuf,
     /// It is empty if Cairn can't look into the process.
     open: Vec<(PathBuf, PathBuf)>,
+    /// It is Cairn's own storage daemon, and the guest is stopped.
+    pub is_daemon: bool,
 }
 
 impl Qemu {
@@ -41,7 +45,21 @@ impl Qemu {
         let process = PathBuf::from(format!("/proc/{process}"));
         let program = fs::read_link(process.join("exe")).unwrap_or_default();
         let is_qemu = ["qemu", "kvm"].iter().any(|name| program.to_string_lossy().contains(name));
-        Self { open: of(&process).filter(|(_, shown)| is_qemu && shown.is_absolute()).collect(), process }
+        let open = of(&process).filter(|(_, shown)| is_qemu && shown.is_absolute()).collect();
+        Self { open, process, is_daemon: false }
+    }
+
+    pub fn daemon(process: u32) -> Self {
+        Self { is_daemon: true, ..Self::with_id(process.into()) }
+    }
+
+    /// A short digest that no other QEMU has, on any machine or at any time. `None` if Cairn can't see the one that runs the guest.
+    pub fn life(&self) -> Option<String> {
+        self.open.first().filter(|_| !self.is_daemon)?;
+        let status = fs::read_to_string(self.process.join("stat")).ok()?;
+        let began = status.rsplit_once(") ")?.1.split(' ').nth(19)?;
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        Some(digest(&(boot, &self.process, began))[..12].into())
     }
 
     /// A way to the file that QEMU has opened under this path.

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use cairn_core::{Result, ensure};
@@ -15,8 +15,33 @@ use crate::{
     tools::digest,
 };
 
-/// Where a disk was saved from.
+/// Each note has them, and may have 1 KiB in all.
+const MOST_LIVES: usize = 6;
+
+/// What a snapshot of the guest's series says of itself.
 #[derive(Clone, Serialize, Deserialize)]
+pub struct Saved {
+    pub machine: String,
+    pub began: SystemTime,
+    /// By the names of the disks' files.
+    pub notes: BTreeMap<String, String>,
+}
+
+impl Saved {
+    pub fn is_of_stopped_guest(&self) -> bool {
+        noted(&self.notes).values().any(|origin| origin.is_stopped)
+    }
+
+    /// Release 0.5.0 noted none. A file that was written after its backup began is newer than what it saved.
+    fn origins(&self) -> Origins {
+        let (member, written) = (Some(self.machine.clone()), self.began.duration_since(UNIX_EPOCH).ok());
+        let unnoted = Origin { member, written, ..Origin::default() };
+        self.notes.keys().map(|name| (name.clone(), unnoted.clone())).chain(noted(&self.notes)).collect()
+    }
+}
+
+/// Where a disk was saved from.
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Origin {
     guest: String,
     member: Option<String>,
@@ -24,6 +49,14 @@ pub struct Origin {
     place: Option<String>,
     /// The mtime of its image. Only a file has one.
     written: Option<Duration>,
+    #[serde(default)]
+    is_stopped: bool,
+    /// The [life](Qemu::life) of the QEMU that ran the guest.
+    #[serde(default)]
+    life: Option<String>,
+    /// The last few that the series has seen, with this one, in the order of their first backups.
+    #[serde(default)]
+    lives: Vec<String>,
 }
 
 impl Origin {
@@ -40,7 +73,23 @@ impl Origin {
             }
         };
         let written = file.and_then(|it| it.modified().ok()?.duration_since(UNIX_EPOCH).ok());
-        Self { guest: order.guest.name.clone(), member, place, written }
+        let (guest, life) = (order.guest.name.clone(), qemu.life());
+        let mut lives = Vec::new();
+        for seen in latest(order).flat_map(Origins::into_values).flat_map(|it| it.lives).chain(life.clone()) {
+            if !lives.contains(&seen) {
+                lives.push(seen);
+            }
+        }
+        while lives.len() > MOST_LIVES {
+            lives.remove(usize::from(lives.first() == life.as_ref()));
+        }
+        Self { guest, member, place, written, is_stopped: qemu.is_daemon, life, lives }
+    }
+
+    /// Whether its QEMU was saved both before that one's first backup and after it. One that a guest has left never is.
+    fn has_outlasted(&self, other: &Self) -> bool {
+        let rank = |life: &Option<String>| self.lives.iter().position(|it| Some(it) == life.as_ref());
+        rank(&self.life).zip(rank(&other.life)).is_some_and(|(own, other)| own < other)
     }
 }
 
@@ -52,8 +101,21 @@ fn noted(notes: &BTreeMap<String, String>) -> Origins {
     notes.iter().filter_map(|(name, note)| Some((name.clone(), origin(note)?))).collect()
 }
 
+/// Those of the parent, and of the snapshots beside it. A forced backup has no notes, and heeds none.
+fn latest(order: &Order) -> impl Iterator<Item = Origins> {
+    let recent = order.recent.iter().filter(|_| !order.notes.is_empty());
+    recent.map(Saved::origins).chain([noted(&order.notes)])
+}
+
 /// A guest may get another name or other disks. With both at once, nothing tells it from a clone.
 pub fn check_is_same_guest(order: &Order, own: &Origins) -> Result<()> {
+    let is_rival = |saved: Origin| own.values().any(|disk| saved.has_outlasted(disk));
+    ensure!(
+        !latest(order).flat_map(Origins::into_values).any(is_rival),
+        Invalid,
+        "another guest with its UUID runs at the same time, and the two would expire each other's snapshots; give one of \
+         them a UUID or a job of its own. If the other has gone, back this one up once with --force"
+    );
     let saved = noted(&order.notes);
     let Some(Origin { guest: other, .. }) = saved.values().next() else { return Ok(()) };
     let is_known = |disk: &Origin| disk.place.is_some() && saved.values().any(|it| it.place == disk.place);
@@ -73,9 +135,7 @@ pub fn check_is_current(order: &Order, own: &Origins) -> Result<()> {
     let is_no_older = |(own, saved): (Duration, Duration)| {
         own.as_millis() >= saved.as_millis() || own == Duration::from_secs(saved.as_secs())
     };
-    // A forced backup has no notes.
-    let beside = order.notes_beside_parent.iter().filter(|_| !order.notes.is_empty());
-    for saved in beside.chain([&order.notes]).map(noted) {
+    for saved in latest(order) {
         let there = saved.values().find_map(|it| it.member.as_ref());
         let Some(there) = there.filter(|there| *there != here) else { continue };
         let times = Vec::from_iter(
@@ -89,4 +149,26 @@ pub fn check_is_current(order: &Order, own: &Origins) -> Result<()> {
         );
     }
     Ok(())
+}
+
+#[test]
+fn a_copy_must_be_newer_than_a_backup_that_another_member_made_with_0_5_0() {
+    let notes = BTreeMap::from([("vda.raw".into(), r#"{"bitmap":"cairn-1","chain":"2"}"#.into())]);
+    let passes = |member: &str, written_second| {
+        let began = UNIX_EPOCH + Duration::from_secs(100);
+        let order = Order {
+            guest: crate::Guest::new("g".into(), Address::Libvirt { uri: None }),
+            scratch: "/".into(),
+            series: 0,
+            member: Some(member.into()),
+            notes: notes.clone(),
+            recent: vec![Saved { machine: "new".into(), began, notes: notes.clone() }],
+            skipped_disks: Vec::new(),
+            freezes: false,
+            is_dry_run: false,
+        };
+        let own = Origin { written: Some(Duration::from_secs(written_second)), ..Origin::default() };
+        check_is_current(&order, &[("vda.raw".into(), own)].into()).is_ok()
+    };
+    assert_eq!([passes("old", 99), passes("old", 101), passes("new", 99)], [false, true, true]);
 }

@@ -6,11 +6,14 @@ use std::{
         fd::AsFd,
         unix::fs::{FileTypeExt, MetadataExt},
     },
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use cairn_core::{Context, Result};
-use cairn_source::{device::counts_writes, trust::volume};
+use cairn_source::{
+    device::{counts_writes, is_own},
+    trust::volume,
+};
 
 use crate::tools::digest;
 
@@ -31,9 +34,20 @@ pub fn of_image(path: &Path) -> Result<String> {
 pub fn of_base(path: &Path) -> Option<String> {
     let found = path.metadata().ok()?;
     if found.file_type().is_block_device() {
-        return of_device(&found).ok().filter(|_| counts_writes(folder_of(&found).as_ref()));
+        let folder = PathBuf::from(folder_of(&found));
+        return of_device(&found).ok().filter(|_| counts_writes(&folder) && !is_shared(&folder));
     }
     Some(digest(&(found.len(), found.mtime(), found.mtime_nsec())))
+}
+
+/// Whether another machine may write to the device with this folder in sysfs, or to one beneath it.
+fn is_shared(folder: &Path) -> bool {
+    let Ok(mut disk) = folder.canonicalize() else { return true };
+    if disk.join("partition").exists() {
+        disk.pop();
+    }
+    let mut beneath = fs::read_dir(disk.join("slaves")).into_iter().flatten().flatten();
+    !is_own(&disk) || beneath.any(|link| is_shared(&link.path()))
 }
 
 fn folder_of(device: &Metadata) -> String {
@@ -49,4 +63,17 @@ fn of_device(found: &Metadata) -> Result<String> {
     let counts = fs::read_to_string(format!("{folder}/stat"))?;
     // These are the sectors that were written, and those that were discarded.
     Ok(digest(&(since, medium, [6, 13].map(|field| counts.split_whitespace().nth(field)))))
+}
+
+#[test]
+fn a_volume_is_shared_if_a_disk_beneath_it_is() {
+    let sysfs = tempfile::tempdir().unwrap();
+    let volume = sysfs.path().join("virtual/block/dm-0");
+    fs::create_dir_all(volume.join("slaves")).unwrap();
+    for (disk, is_remote) in [("ata1/block/sda/sda1", false), ("host2/session1/block/sdb/sdb1", true)] {
+        let disk = sysfs.path().join(disk);
+        fs::create_dir_all(disk.join("partition")).unwrap();
+        std::os::unix::fs::symlink(&disk, volume.join("slaves").join(disk.file_name().unwrap())).unwrap();
+        assert_eq!(is_shared(&volume), is_remote);
+    }
 }

@@ -139,7 +139,7 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
     let (mut exports, mut stamps, mut origins) = (Vec::new(), Vec::new(), origin::Origins::new());
     for defined in domain.definition.disks.iter().filter(|disk| !order.skipped_disks.contains(&disk.target)) {
         let look = || -> Result<Disk> {
-            let (node, qemu) = (open(domain, &line, defined)?, Qemu::with_id(daemon.0.id().into()));
+            let (node, qemu) = (open(domain, &line, defined)?, Qemu::daemon(daemon.0.id()));
             Ok(Disk::new(&defined.target, node, Writers::AllMark, order, &qemu))
         };
         let mut disk = look()?;

@@ -1,6 +1,6 @@
 //! The backup of a virtual machine, and the job that makes one for each guest of a hypervisor.
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 use cairn_backup::{
     Source,
@@ -10,9 +10,10 @@ use cairn_backup::{
 use cairn_core::{Error, ErrorCode, Result, ensure};
 use cairn_env::Env;
 use cairn_guests::{Export, Guest, Hypervisor, Keeper, Order};
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::time::timeout;
 
 use crate::{
     Ending, Input, Job, Listener, Notice, Options, Outcome, Report, Runner, Verbosity, identity,
@@ -23,6 +24,8 @@ use crate::{
 /// One guest reads while the other waits for its agent or its commit. More would pass a host's two cores and 256 MiB.
 const GUESTS_AT_ONCE: usize = 2;
 const ASKED_AT_ONCE: usize = 8;
+/// For a question to the cluster once the guest is saved.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// How a guest is held during its backup.
 #[derive(Clone, Debug)]
@@ -122,13 +125,12 @@ impl Runner<'_> {
         holding: &Holding,
         stop: impl Future<Output = Error>,
     ) -> Result<Report> {
-        let (env, cache_dir) = (self.connection.ledger()?.env().clone(), self.connection.cache_dir());
-        let mut stop = std::pin::pin!(stop);
+        let (env, stop) = (self.connection.ledger()?.env().clone(), stop.shared());
         let of = |guest: &Guest| Job { input: Input::Guest(guest.clone(), holding.clone()), ..job.clone() };
         let unidentified = of(&guest);
         let found = tokio::select! {
             biased;
-            cause = &mut stop => Err(cause),
+            cause = stop.clone() => Err(cause),
             found = async { env.blocking(move || guest.identified()).await } => found,
         };
         let guest = match found {
@@ -144,12 +146,30 @@ impl Runner<'_> {
             }
         };
         let job = of(&guest);
-        let mut run = Run::new(self, &job);
+        let report = self.save_guest(&job, guest.clone(), holding, stop.clone()).await?;
+        let run = Run::new(self, &job);
+        let is_overtaken = tokio::select! {
+            biased;
+            _ = stop.clone() => false,
+            found = timeout(PATIENCE, is_overtaken(&run)) => matches!(found, Ok(Ok(true))),
+        };
+        if is_overtaken { self.save_guest(&job, guest, holding, stop).await } else { Ok(report) }
+    }
+
+    async fn save_guest(
+        &self,
+        job: &Job,
+        guest: Guest,
+        holding: &Holding,
+        stop: impl Future<Output = Error>,
+    ) -> Result<Report> {
+        let (env, cache_dir) = (self.connection.ledger()?.env().clone(), self.connection.cache_dir());
+        let (mut run, mut stop) = (Run::new(self, job), std::pin::pin!(stop));
         let (series, member) = (identity::first_series_id(&run)?.0, identity::member(&run)?);
-        let notes_beside_parent = match member {
+        let recent = match member {
             None => Vec::new(),
             Some(_) => tokio::select! {
-                notes = identity::notes_beside_parent(&run) => notes?,
+                recent = identity::recent_of_guest(&run) => recent?,
                 cause = &mut stop => return Err(cause),
             },
         };
@@ -161,7 +181,7 @@ impl Runner<'_> {
             series,
             member,
             notes: BTreeMap::new(),
-            notes_beside_parent,
+            recent,
             skipped_disks: holding.skipped_disks.clone(),
             freezes: holding.freezes,
             is_dry_run: job.options.dry_run,
@@ -226,6 +246,15 @@ impl Runner<'_> {
             guests,
         }
     }
+}
+
+/// Whether another member has saved a stopped copy of the guest since the run began. That may have been left behind when
+/// the guest moved here, and would be `latest`.
+async fn is_overtaken(run: &Run<'_>) -> Result<bool> {
+    let Some(here) = identity::member(run)?.filter(|_| !run.job.options.dry_run) else { return Ok(false) };
+    let newest = identity::recent_of_guest(run).await?.pop();
+    Ok(run.job.options.time.is_none()
+        && newest.is_some_and(|it| it.machine != here && it.is_of_stopped_guest()))
 }
 
 /// The guest that has waited longest comes first, so that a job which keeps running out of time starves none. New guests

@@ -1,12 +1,11 @@
 //! Which series a run belongs to, and what the cluster hears of the run outside its passes.
 
 use std::{
-    collections::BTreeMap,
     ffi::OsStr,
     os::unix::ffi::{OsStrExt, OsStringExt},
     path::Path,
     sync::Arc,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use cairn_backup::{
@@ -20,7 +19,8 @@ use cairn_format::{
     keys::{HostKeys, Keyring},
     series::Doubt,
 };
-use cairn_ledger::{LedgerClient, fleet::GetSeries};
+use cairn_guests::Saved;
+use cairn_ledger::{LedgerClient, Snapshot, fleet::GetSeries};
 use parking_lot::Mutex;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
@@ -222,15 +222,24 @@ pub fn member(run: &Run<'_>) -> Result<Option<String>> {
     Ok(job.follows_guest.then_some(job.machine))
 }
 
-/// The notes on the disks of each snapshot that the series' newest never saw, as their backups overlapped.
-pub async fn notes_beside_parent(run: &Run<'_>) -> Result<Vec<BTreeMap<String, String>>> {
+/// The series' newest snapshot, and before it each one that it never saw, as their backups overlapped.
+pub async fn recent_of_guest(run: &Run<'_>) -> Result<Vec<Saved>> {
     let (keys, ledger) = (run.runner.keys()?, run.runner.connection.ledger()?);
     let series = as_given(run, ledger.env(), &keys)?.find_series(&ledger, &keys).await?;
     let mut recent = ledger.ask(GetSeries(series.source)).await?;
-    let last_seen = recent.pop().and_then(|newest| Some(newest.public().comparison?.with));
-    let unseen = recent.iter().filter(|it| Some(it.record.writer) > last_seen);
-    let disks = unseen.filter_map(|it| Some(it.record.open_all(&keys).ok()?.1?.disks));
-    Ok(disks.map(|disks| disks.into_iter().map(|disk| (disk.name, disk.note)).collect()).collect())
+    let newest = recent.pop();
+    let last_seen = newest.as_ref().and_then(|newest| Some(newest.public().comparison?.with));
+    let unseen = recent.into_iter().filter(|it| Some(it.record.writer) > last_seen);
+    let open = |Snapshot { record, .. }| {
+        let private = record.open_all(&keys).ok()?.1?;
+        let notes = private.disks.into_iter().map(|disk| (disk.name, disk.note)).collect();
+        Some(Saved {
+            machine: private.machine,
+            began: UNIX_EPOCH + Duration::from_millis(record.time.0),
+            notes,
+        })
+    };
+    Ok(unseen.chain(newest).filter_map(open).collect())
 }
 
 /// The job as far as it can be told without a look at the disk.
