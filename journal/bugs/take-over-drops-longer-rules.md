@@ -1,11 +1,14 @@
-# A take-over drops the original's longer rules
+# A take-over dropped the original's longer rules
 
 **Found** by an independent test of the mirror, by a model.
 
 **How it showed.** The filled cluster got `policy set --collect-every`, and the original then lengthened its rules and pushed. After the take-over, three of five snapshots expired.
 
-**Cause.** `take_over_mirror` puts the whole policy back if the audit record has any change of it.
+**Cause.** The take-over inferred from the audit record what had been decided in the new cluster, and put the whole policy back for any change of it.
 
-**Open.** No fix was tried. It should put back only what was changed, which needs the policy as of the fill, or else keep the longer of the two.
+**Fix.** The ledger records the original's rules and holds as it last took them in. A take-over merges those that differ from that record, so that whichever keeps more counts, and leaves the others alone.
+To merge all of them, as the first version did, turns new rules into "keep everything" whenever the original had none.
 
-**Test.** The expected failure `dev/open-bugs/cases/take-over-drops-longer-rules`.
+**Cost.** A rule that both clusters have changed ends up as the longer of the two. A cluster that was filled below level 6 has no such record, so all rules and holds are merged.
+
+**Test.** `a_take_over_takes_in_the_rules_that_the_original_has_changed_and_no_others`.

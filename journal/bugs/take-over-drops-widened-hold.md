@@ -1,11 +1,11 @@
-# A take-over drops a hold that has a released hold's name
+# A take-over dropped a hold that had a released hold's name
 
 **Found** by an independent test of the mirror, by a model.
 
 **How it showed.** Both clusters released a hold, and the original made another of that name. After the take-over, its snapshot could be forgotten.
 
-**Cause.** `take_over_mirror` removes the hold by its name alone.
+**Cause.** The take-over removed the hold by its name alone.
 
-**Open.** No fix was tried. It could spare a hold that is younger than the release.
+**Fix.** A released hold stays away only if the original's is [just as it was at the fill](take-over-drops-longer-rules.md).
 
-**Test.** The expected failure `dev/open-bugs/cases/take-over-drops-widened-hold`.
+**Test.** `a_take_over_takes_in_a_released_hold_only_if_the_original_has_made_it_again_or_widened_it`.

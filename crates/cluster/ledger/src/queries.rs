@@ -232,7 +232,7 @@ leader_rpc!(GetMirroring, "ledger.mirroring", Monitors, (crate::Mirroring, crate
 
 impl Query for GetMirroring {
     fn answer(&self, ledger: &Ledger, _: Principal) -> Result<(crate::Mirroring, crate::MirrorLag)> {
-        Ok((ledger.mirroring().clone(), ledger.mirror_lag()))
+        Ok((crate::Mirroring { taken_in: None, ..ledger.mirroring().clone() }, ledger.mirror_lag()))
     }
 }
 

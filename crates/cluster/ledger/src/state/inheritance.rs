@@ -296,7 +296,7 @@ impl super::Holds {
 
 impl Keeping {
     /// The rules that count in `scope`: its own, those under its job's `name`, or else the next wider one's.
-    fn rules_in(&self, scope: Scope, name: Scope, policy: &Policy) -> Rules {
+    pub(super) fn rules_in(&self, scope: Scope, name: Scope, policy: &Policy) -> Rules {
         let narrow = scope
             .host()
             .and_then(|host| [scope, name, Scope::Host(host)].iter().find_map(|it| self.rules.get(it)));

@@ -15,7 +15,7 @@ use roaring::RoaringBitmap;
 
 use super::{
     Actor, Adoption, Command, Host, Inventory, Ledger, Lineage, Lock, MirrorSchedule, NamedHold, Operator,
-    Pushed, Recovery, Remnant, Retention, Rules, Scope,
+    Pushed, Recovery, Remnant, Retention, Rules, Scope, take_over::TakenIn,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
@@ -43,6 +43,9 @@ pub struct Mirroring {
     /// From level 6, the packs that the fill found rotten, and couldn't say so in the mirror.
     #[n(10)]
     pub rotten_packs: BTreeSet<ObjectId>,
+    /// From level 6, in a cluster that was filled.
+    #[n(11)]
+    pub(crate) taken_in: Option<TakenIn>,
 }
 
 /// A script may push to a new place every night.
@@ -409,6 +412,7 @@ impl Ledger {
     /// credentials keep their meaning, and new snapshots are numbered after the mirror's.
     pub fn awaiting_fill(self, mut remnant: Remnant, last_writer: WriterId) -> Result<Self> {
         remnant.note_inherited();
+        let taken_in = (self.level() >= Level::SIXTH).then(|| TakenIn::of(&remnant));
         let old = std::mem::replace(&mut remnant.map, self.map.into_inner());
         remnant.predecessors.insert(old.ledger);
         remnant.map.number_nodes_after(remnant.last_removed_node);
@@ -421,7 +425,7 @@ impl Ledger {
         }
         remnant.map.client_level = old.client_level.min(remnant.map.level);
         // A cluster that was filled as a drill mustn't take the mirror over by itself.
-        remnant.mirroring = Mirroring { awaits_fill: true, ..Mirroring::default() };
+        remnant.mirroring = Mirroring { awaits_fill: true, taken_in, ..Mirroring::default() };
         let inventory = Inventory { jobs: remnant.hosts.jobs.clone(), ..Inventory::default() };
         Self::succeeding(remnant, &inventory, last_writer)
     }
@@ -432,91 +436,6 @@ impl Ledger {
         self.mirroring.is_rehearsal = is_rehearsal && self.level() >= Level::SIXTH;
         self.mirroring.to_take_over = (self.level() >= Level::SIXTH).then_some(url);
         self
-    }
-
-    /// The mirror may have been pushed to since this cluster was made for it.
-    pub(super) fn inherit_from_mirror(&mut self, remnant: &Remnant) {
-        if self.mirroring.awaits_fill || self.recovery == Some(Recovery::AwaitingCheck) {
-            self.inherit_news(remnant);
-        }
-    }
-
-    pub(super) fn take_over_mirror(&mut self, remnant: Option<&Remnant>) {
-        let Some(remnant) = remnant else {
-            self.mirroring.is_rehearsal = false;
-            return;
-        };
-        let (before, policy) = (self.keeping.clone(), self.settings().policy);
-        self.inherit_news(remnant);
-        // What the admin has decided in this cluster is the later word.
-        for event in self.audit.trails.values().flat_map(|trail| &trail.events) {
-            match &event.command {
-                Command::ReleaseHold(name) if !before.holds.0.contains_key(name) => {
-                    _ = self.keeping.holds.0.remove(name)
-                }
-                Command::SetDailyFloor(_) => self.keeping.daily_floor = before.daily_floor,
-                Command::SetRules { scope, .. } => {
-                    self.keeping.rules.remove(scope);
-                    self.keeping.rules.extend(before.rules.get(scope).map(|own| (*scope, own.clone())));
-                }
-                _ => {}
-            }
-            if matches!(event.command, Command::SetPolicy(_) | Command::SetRules { scope: Scope::Fleet, .. })
-            {
-                self.map.change_settings(|settings| settings.policy = policy);
-            }
-        }
-    }
-
-    fn inherit_news(&mut self, remnant: &Remnant) {
-        let is_news = self.inherited.get(&remnant.map.ledger).is_none_or(|&known| known < remnant.position);
-        if self.lineage.predecessors.contains(&remnant.map.ledger) && is_news {
-            let hosts_before = self.hosts.without_jobs();
-            self.inherit(remnant, &Inventory::default(), Timestamp::default());
-            if self.level() >= Level::SIXTH {
-                remnant
-                    .hosts
-                    .iter()
-                    .filter(|host| host.is_removed)
-                    .for_each(|host| self.inherit_removal(host));
-                self.inherit_later_settings(remnant, &hosts_before);
-            }
-        }
-    }
-
-    /// No quota or time zone keeps more than another. So the mirror's count, but for those that were set in this cluster.
-    fn inherit_later_settings(&mut self, remnant: &Remnant, before: &super::Hosts) {
-        let deeds = || self.audit.trails.values().flat_map(|trail| &trail.events).map(|event| &event.command);
-        let (mut quotas, mut imports, mut scopes) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-        for deed in deeds() {
-            match deed {
-                Command::SetQuota { host, .. } => _ = quotas.insert(host),
-                Command::AllowImports { host, .. } => _ = imports.insert(host),
-                Command::SetRules { scope, .. } => _ = scopes.insert(scope),
-                _ => {}
-            }
-        }
-        for theirs in remnant.hosts.iter() {
-            let is_same = |own: &&mut Host| own.name == theirs.name && !own.is_removed;
-            let Some(own) = self.hosts.get_mut(theirs.id).filter(is_same) else { continue };
-            let later = |is_set_here| before.get(theirs.id).filter(|_| is_set_here).unwrap_or(theirs);
-            own.quota = later(quotas.contains(&own.name)).quota;
-            own.may_import = later(imports.contains(&own.name)).may_import;
-        }
-        for (scope, theirs) in remnant.keeping.rules.iter().filter(|(scope, _)| !scopes.contains(scope)) {
-            if let Some(own) = self.keeping.rules.get_mut(scope) {
-                own.time_zone.clone_from(&theirs.time_zone);
-            }
-        }
-    }
-
-    /// A merge takes it for a mere revocation, and the name's next holder would then get the host's keys.
-    fn inherit_removal(&mut self, theirs: &Host) {
-        if let Some(own) =
-            self.hosts.get_mut(theirs.id).filter(|own| own.revoked && own.credential == theirs.credential)
-        {
-            (own.is_removed, own.quota) = (true, None);
-        }
     }
 
     /// A fill begins the lock of a forgotten snapshot anew, which may by then be shorter than what is left of its own.

@@ -62,6 +62,7 @@ mod shared;
 mod snapshot;
 mod snapshots;
 mod stored;
+mod take_over;
 #[cfg(test)]
 mod tests;
 mod tickets;

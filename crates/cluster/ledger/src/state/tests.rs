@@ -9,6 +9,7 @@ mod halves;
 mod history;
 mod jobs;
 mod notes;
+mod take_over;
 mod views;
 
 use cairn_core::{
