@@ -1,9 +1,20 @@
 //! Questions about operators, the trash and the record of who did what.
 
-use cairn_core::{Principal, Result};
+use cairn_core::{OperatorRole, Principal, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{Age, Audit, Forgotten, Ledger, Lock, Operator, leader_rpc, queries::Query};
+use crate::{
+    Age, Audit, Command, Forgotten, Ledger, Lock, Operator, OperatorSpec, leader_rpc, queries::Query,
+};
+
+/// Releases before 0.6.0 sealed customers' paths with the key that `--read-reasons` gives. So only those who may read backups get them.
+fn may_read_paths(peer: Principal) -> bool {
+    peer.is_trusted() || matches!(peer.operator_role(), Some(OperatorRole::Support(_)))
+}
+
+fn blank_folder(spec: &mut OperatorSpec) {
+    spec.folder.iter_mut().for_each(|folder| folder.clear());
+}
 
 /// Each operator, with the name of the host that it restores for, and the ledger's age.
 #[derive(Clone, Serialize, Deserialize)]
@@ -11,9 +22,15 @@ pub struct ListOperators;
 leader_rpc!(ListOperators, "ledger.operators", Monitors, (Vec<(Operator, String)>, Age));
 
 impl Query for ListOperators {
-    fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Self::Reply> {
-        let with_host =
-            |known: &Operator| (known.clone(), ledger.hosts().name_of(known.principal().host()).into());
+    fn answer(&self, ledger: &Ledger, peer: Principal) -> Result<Self::Reply> {
+        let with_host = |known: &Operator| {
+            let mut known = known.clone();
+            if !may_read_paths(peer) {
+                blank_folder(&mut known.spec);
+            }
+            let host = ledger.hosts().name_of(known.principal().host()).into();
+            (known, host)
+        };
         Ok((ledger.operators().iter().map(with_host).collect(), ledger.age()))
     }
 }
@@ -45,7 +62,21 @@ pub struct GetAudit;
 leader_rpc!(GetAudit, "ledger.audit", Monitors, Audit);
 
 impl Query for GetAudit {
-    fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Audit> {
-        Ok(ledger.audit().clone())
+    fn answer(&self, ledger: &Ledger, peer: Principal) -> Result<Audit> {
+        let mut audit = ledger.audit().clone();
+        if may_read_paths(peer) {
+            return Ok(audit);
+        }
+        for actor in ledger.audit().trails.keys() {
+            for event in audit.trails[actor].events.iter_mut() {
+                match &mut event.command {
+                    Command::NoteAccess { path, .. } => path.clear(),
+                    Command::Revise(revisions) => revisions.paths.clear(),
+                    Command::AddOperator(spec) => blank_folder(spec),
+                    _ => {}
+                }
+            }
+        }
+        Ok(audit)
     }
 }

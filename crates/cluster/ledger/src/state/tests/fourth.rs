@@ -438,3 +438,25 @@ fn a_mirror_tells_apart_the_holders_of_a_name_that_was_reused_at_level_3() {
         assert_eq!(records.map(|it| new.recall_host(&it) == Some(holder.host())), [is_undeleted, true]);
     }
 }
+
+#[test]
+fn only_those_who_may_read_backups_get_the_sealed_paths_of_customers() {
+    use crate::{queries::Query, team};
+
+    let (mut bench, path) = (Bench::small(), bytes::Bytes::from("sealed by 0.5.0"));
+    let (manager, role) = (bench.appoint("ann"), OperatorRole::Restore(ALICE.host()));
+    let folder = Some(path.clone());
+    bench.admin(Command::AddOperator(OperatorSpec {
+        nonce: 2,
+        name: "cu".into(),
+        role,
+        folder,
+        valid_for: None,
+    }));
+    bench.admin(Command::NoteAccess { person: "cu".into(), action: "search".into(), snapshot: None, path });
+    let copies_for = |peer| {
+        let answers = (team::GetAudit.answer(&bench.0, peer), team::ListOperators.answer(&bench.0, peer));
+        format!("{answers:?}").matches("sealed by 0.5.0").count()
+    };
+    assert_eq!([ADMIN, manager].map(copies_for), [3, 0]);
+}
