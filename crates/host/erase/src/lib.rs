@@ -29,7 +29,10 @@ use cairn_ledger::{Lease, Role, queries::GetPosition, versions::ListOpenBackups}
 use cairn_restore::read::SnapshotPath;
 use tokio::time::sleep;
 
-pub use self::undo::{Pending, mend, pending};
+pub use self::{
+    mirrored::Search,
+    undo::{Pending, mend, pending},
+};
 use self::{output::Output, rewrite::Rewriter, survey::Survey, versions::Version};
 
 /// A host that still saves the paths, and never rests, would otherwise keep an erasure going for ever.
@@ -66,6 +69,7 @@ pub struct Report {
     pub is_still_saved: bool,
     /// The backups that were waited for, and have left no snapshot. One that was only silent may yet begin again.
     pub unfinished_backups: BTreeSet<WriterId>,
+    traces: mirrored::Traces,
 }
 
 impl Report {
@@ -190,6 +194,7 @@ impl Eraser {
         if is_first {
             self.check_each_is_known(&versions, &survey)?;
         }
+        progress.report.traces.add(&survey);
         progress.report.pointers.extend(survey.pointers.iter().cloned());
         self.cluster.env.step("erase.surveyed").await;
         progress.report.is_still_saved = due.iter().any(|version| !survey.found_in(version).is_empty());

@@ -1,28 +1,62 @@
 //! Snapshots that only a mirror still has. No erasure can change those, so it names the ones that have its paths.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use cairn_client::ChunkReader;
-use cairn_core::Result;
-use cairn_format::{keys::HostKeys, snapshot::SnapshotRecord};
-use cairn_restore::read::{SnapshotPath, Tree};
+use cairn_core::{ChunkId, Result, SourceId};
+use cairn_ledger::{Snapshot, Wholeness, versions::SnapshotVersion};
+use rustc_hash::FxHashSet;
 
-use crate::Eraser;
+use crate::{Eraser, Report, scan::Scan, survey::Survey, twins, versions::Version};
 
-impl Eraser {
-    /// Whether the snapshot has one of the paths, or of the second `views` that went with them.
-    pub async fn finds_in(
-        &self,
-        reader: &ChunkReader,
-        record: &SnapshotRecord,
-        views: &[SnapshotPath],
-    ) -> Result<bool> {
-        let keys = HostKeys::derive_for(&self.admin, &record.host, record.owner());
-        let tree =
-            Tree { env: reader.env().clone(), reader: reader.clone(), keys, root: record.open(&keys)?.root };
-        for path in self.paths.iter().chain(views) {
+/// What the erased folders can be known by under other names.
+#[derive(Clone, Default)]
+pub struct Traces {
+    listings: FxHashSet<ChunkId>,
+    guests: BTreeSet<SourceId>,
+}
+
+impl Traces {
+    pub(crate) fn add(&mut self, survey: &Survey) {
+        self.listings.extend(&survey.listings);
+        self.guests.extend(&survey.guests);
+    }
+}
+
+/// The search of one mirror.
+pub struct Search<'a> {
+    eraser: &'a Eraser,
+    report: &'a Report,
+    reader: ChunkReader,
+    /// By the host's key. Snapshots share most of their trees.
+    scans: BTreeMap<[u8; 32], Scan>,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(eraser: &'a Eraser, report: &'a Report, reader: ChunkReader) -> Self {
+        Self { eraser, report, reader, scans: BTreeMap::new() }
+    }
+
+    /// Whether the snapshot has one of the paths, a second view that went with them, or an erased folder under another name.
+    pub async fn finds_in(&mut self, snapshot: Snapshot) -> Result<bool> {
+        let Self { eraser, report: Report { views, traces, .. }, reader, scans } = self;
+        let kept = SnapshotVersion { snapshot, in_trash: None, hold: None, wholeness: Wholeness::Whole };
+        let version = Version::open(&eraser.admin, kept)?;
+        let (tree, places) = (version.tree(reader), version.places_of(&eraser.paths));
+        for path in places.iter().chain(views) {
             if tree.kind_at(path).await?.is_some() {
                 return Ok(true);
             }
         }
-        Ok(false)
+        if twins::renamed_guest(&version, &traces.guests, &places).is_some() {
+            return Ok(true);
+        }
+        if traces.listings.is_empty() {
+            return Ok(false);
+        }
+        let scan = scans.entry(version.keys.host.0).or_insert_with(|| Scan::new(reader, version.keys, false));
+        scan.visit(vec![tree.root], |node| Ok(traces.listings.contains(&node.id()))).await?;
+        let facts = scan.of(tree.root);
+        scan.trouble.clone().filter(|_| facts.has_unreadable).map_or(Ok(facts.has_match), Err)
     }
 }

@@ -40,7 +40,7 @@ impl std::ops::Deref for Version {
 }
 
 impl Version {
-    fn open(admin: &Key, kept: SnapshotVersion) -> Result<Self> {
+    pub fn open(admin: &Key, kept: SnapshotVersion) -> Result<Self> {
         let record = &kept.snapshot.record;
         ensure!(!record.is_forged_revision(admin), Corrupt, "no `cairn erase` wrote its revised record");
         let keys = HostKeys::derive_for(admin, &record.host, record.owner());

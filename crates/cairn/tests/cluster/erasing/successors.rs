@@ -72,8 +72,13 @@ fn a_recovery_from_the_disks_alone_keeps_the_erasure_and_its_undoing() -> Result
     let mut site = Site::start(ClusterSpec::nodes(1))?;
     site.back_up()?;
     let (admin, chunks) = (site.admin.clone(), planted_chunks(&site.admin)?);
-    for (deed, with_acme) in [("--yes", 0), ("--undo", 1), ("--yes", 0)] {
-        site.erase(&[deed])?.ok()?;
+    // The last erasure comes after a recovery, which may have lost track of a mirror.
+    for (deed, code, with_acme) in [("--yes", 0, 0), ("--undo", 0, 1), ("--yes", 3, 0)] {
+        let done = site.erase(&[deed])?;
+        assert!(
+            done.code == Some(code) && done.stderr.contains("track of a mirror") == (code == 3),
+            "{done:?}"
+        );
         site.cluster.kill_all()?;
         fs::remove_dir_all(site.cluster.node_dir(0).join("data/ledger"))?;
         site.cluster.restart(0)?;
@@ -83,6 +88,7 @@ fn a_recovery_from_the_disks_alone_keeps_the_erasure_and_its_undoing() -> Result
         assert_eq!(site.count_with_acme(&admin, &[])?, with_acme, "{deed}");
     }
     admin.run(&["hold", "release", "lost-ledger"])?.ok()?;
+    site.erase(&["--yes"])?.ok()?;
     expect_gone(&admin, &chunks)
 }
 
@@ -211,6 +217,22 @@ fn an_erasure_names_the_snapshots_with_its_paths_that_only_a_mirror_has() -> Res
     assert_eq!((erased.code, named), (Some(3), vec![Some(&*with)]));
     push(&admin, &url, &["--delay", "0s"])?;
     site.erase(&["--yes"])?.ok().map(drop)
+}
+
+#[test]
+fn an_erasure_names_a_snapshot_of_the_mirror_that_has_the_folder_under_its_former_name() -> Result<()> {
+    let mut site = Site::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url)) = (site.admin.clone(), in_folder(&site.cluster));
+    let before = site.back_up()?;
+    push(&admin, &url, &[])?;
+    let renamed = site.homes.join("renamed");
+    fs::rename(site.homes.join("acme"), &renamed)?;
+    site.host.snapshot(&site.homes)?;
+    admin.run(&["forget", &before])?.ok()?;
+    admin.run(&["gc", "--purge"])?.ok()?;
+    let erased = admin.run(&["erase", "--host=web", "--yes", "--path", crate::text(&renamed)])?;
+    assert!(erased.code == Some(3) && (erased.stdout + &erased.stderr).contains(&before));
+    Ok(())
 }
 
 #[test]

@@ -3,10 +3,9 @@
 use std::collections::BTreeSet;
 
 use cairn_core::{Result, SnapshotId, ensure, escape};
-use cairn_erase::Eraser;
-use cairn_ledger::queries::GetMirroring;
+use cairn_erase::{Eraser, Report, Search};
+use cairn_ledger::{LOST_LEDGER_HOLD, keeping::GetRetention};
 use cairn_mirror::push::{self, ListMirrors, Listed};
-use cairn_restore::read::SnapshotPath;
 use futures::future::join_all;
 
 use super::{Request, Unfinished};
@@ -32,14 +31,11 @@ pub(super) async fn revise(call: &Call, request: &Request) -> Result<Revised> {
         Ok(all) => all,
         // A leader of 0.5.0 doesn't know the question.
         Err(cause) => {
-            if ledger.map().await?.level >= cairn_core::Level::SIXTH
-                || ledger.ask(GetMirroring).await?.0.url.is_some()
-            {
-                warn(format!(
-                    "no mirror was told ({}); push to each, or run this again",
-                    escape(&cause.message)
-                ));
-            }
+            warn(format!(
+                "the leader didn't say which mirrors there are ({}), so none was told; push to each, if there are any, or \
+                 run this again once the nodes are upgraded",
+                escape(&cause.message)
+            ));
             Vec::new()
         }
     };
@@ -81,24 +77,40 @@ pub(super) async fn revise(call: &Call, request: &Request) -> Result<Revised> {
     Ok(revised)
 }
 
+/// Warns if not. A recovery that may lack the old ledger's last commits may lack a mirror's first push, and puts this hold on.
+pub(super) async fn are_all_known(call: &Call) -> Result<bool> {
+    let is_in_doubt = call.ledger()?.ask(GetRetention).await?.holds.0.contains_key(LOST_LEDGER_HOLD);
+    if is_in_doubt {
+        call.warn(
+            Topic::Erasure,
+            format!(
+                "the recovery may have lost track of a mirror, which would still show the paths; push to each mirror, if there \
+                 are any, then run `cairn hold release {LOST_LEDGER_HOLD}`, and run this again"
+            ),
+        );
+    }
+    Ok(!is_in_doubt)
+}
+
 impl Revised {
     /// The snapshots that only a mirror has, and that have the paths or may.
-    pub async fn what_stays(&self, call: &Call, eraser: &Eraser, views: &[SnapshotPath]) -> Vec<Unfinished> {
+    pub async fn what_stays(&self, call: &Call, eraser: &Eraser, report: &Report) -> Vec<Unfinished> {
         let mut all = Vec::new();
         for (name, ids) in self.only_in_mirror.iter().filter(|(_, ids)| !ids.is_empty()) {
             let mut left = ids.clone();
             let searching = async {
                 let mirror = mirrors::open(call, &push::address_in(name)?).await?;
-                let (rows, reader) =
-                    (mirror.snapshots(|row| ids.contains(&row.record.id())).await?, mirror.reader());
+                let rows = mirror.snapshots(|row| ids.contains(&row.record.id())).await?;
+                let mut search = Search::new(eraser, report, mirror.reader());
                 ensure!(
                     rows.len() == ids.len(),
                     NotFound,
                     "this machine finds other snapshots at that address"
                 );
                 for row in rows {
-                    if !eraser.finds_in(&reader, &row.record, views).await? {
-                        left.remove(&row.record.id());
+                    let id = row.record.id();
+                    if !search.finds_in(row.into()).await? {
+                        left.remove(&id);
                     }
                 }
                 Ok(())

@@ -82,7 +82,7 @@ pub async fn erase(call: &Call, request: &Request) -> Result<Erased> {
     let report = match eraser.erase(request.dry_run, on_wait).await {
         Err(error) if error.code == cairn_core::ErrorCode::NoSuchPath => {
             for Unfinished { id, reason } in
-                mirrors::revise(call, request).await?.what_stays(call, &eraser, &[]).await
+                mirrors::revise(call, request).await?.what_stays(call, &eraser, &Report::default()).await
             {
                 call.warn(
                     Topic::Erasure,
@@ -124,11 +124,12 @@ pub async fn erase(call: &Call, request: &Request) -> Result<Erased> {
     if !report.changed.is_empty() {
         warn_of_folder_credentials(call, &request.host).await?;
     }
-    let views = Vec::from_iter(report.views.iter().cloned());
-    let (mut erased, revised) =
-        (reply(request, eraser.paths(), report), mirrors::revise(call, request).await?);
-    erased.unfinished.extend(revised.what_stays(call, &eraser, &views).await);
+    let revised = mirrors::revise(call, request).await?;
+    let only_in_mirrors = revised.what_stays(call, &eraser, &report).await;
+    let mut erased = reply(request, eraser.paths(), report);
+    erased.unfinished.extend(only_in_mirrors);
     erased.is_complete &= revised.are_all_told && erased.unfinished.is_empty();
+    erased.is_complete &= request.dry_run || mirrors::are_all_known(call).await?;
     erased.pending =
         list(call, &request.host).await?.into_iter().find(|pending| pending.paths == erased.paths);
     Ok(erased)
