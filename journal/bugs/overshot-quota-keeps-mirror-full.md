@@ -6,8 +6,7 @@ Found by an independent test of the mirror, by a model.
 
 **Cause.** To remove a pack took two commits, and the reserve is too small for a server that measures late.
 
-**Fix.** If not even a probe can be written after the reserve has gone, a purge removes the packs whose delay is over, without a commit. It spares them if any forgotten snapshot is back, locked or held.
+**Fix.** If not even a probe can be written after the reserve has gone, a push removes the packs that the last commit had dropped. If that isn't enough, [the quota must be raised](overshot-mirror-keeps-undated-packs.md).
+The first fix also removed packs whose delay was over, and [had to be undone](deposed-purge-removes-needed-pack.md).
 
-A plain push doesn't do that, since the mirror lists expired snapshots that don't restore until the next commit. Its error advises the purge.
-
-**Test.** `a_purge_frees_a_bucket_that_has_overshot_its_quota_unless_the_snapshot_is_back`.
+**Test.** `a_bucket_that_has_overshot_its_quota_loses_only_what_it_no_longer_lists`.

@@ -363,6 +363,14 @@ impl Site {
         Ok(positions)
     }
 
+    /// `None` if a push has removed it.
+    pub(crate) async fn note(&self, position: Position) -> Result<Option<Remnant>> {
+        let name = Name::Revocation(position);
+        let Some(len) = self.len(name).await? else { return Ok(None) };
+        let advice = || format!("{name} says who was revoked last; to go on without it, move it away");
+        wire::decode(&self.read(name, len).await.context(advice)?, "the mirror's list of hosts").map(Some)
+    }
+
     /// The manifest's remnant, or a later one that a revocation has left.
     pub async fn latest_remnant(&self, manifest: &Manifest) -> Result<Remnant> {
         self.latest_remnant_for(None, manifest).await
@@ -376,11 +384,7 @@ impl Site {
     ) -> Result<Remnant> {
         let (pushed, noted) = try_join(self.remnant(manifest), self.revocations()).await?;
         for position in noted.into_iter().rev().take_while(|&position| position > pushed.position) {
-            let name = Name::Revocation(position);
-            let Some(len) = self.len(name).await? else { continue };
-            let read = self.read(name, len).await;
-            let advice = || format!("{name} says who was revoked last; to go on without it, move it away");
-            let note: Remnant = wire::decode(&read.context(advice)?, "the mirror's list of hosts")?;
+            let Some(note) = self.note(position).await? else { continue };
             let is_in_line =
                 note.map.ledger == manifest.ledger || note.predecessors.contains(&manifest.ledger);
             if is_in_line && Some(note.map.ledger) != heir {

@@ -92,7 +92,7 @@ impl Connection {
         }
         let credential = self.credential()?;
         let known = KnownNodes(self.cache_dir().join(format!("nodes-{}", credential.fingerprint())));
-        let ledger = LedgerClient::new(credential.env()?, known.before(credential.seeds()))
+        let ledger = LedgerClient::new(credential.env()?, known.before_all(credential.seeds()))
             .avoiding_rehearsals()
             .limited_to(credential.excerpts()?);
         let seen = SeenLedger(self.cache_dir().join(format!("ledger-{}", credential.fingerprint())));

@@ -26,6 +26,14 @@ impl KnownNodes {
         [known, seeds].concat()
     }
 
+    /// The same, and at last the other `seeds`. A known node answers only under its own number, and after a fill another may
+    /// have its address.
+    pub fn before_all(&self, seeds: Vec<Endpoint>) -> Vec<Endpoint> {
+        let mut all = self.before(seeds.clone());
+        all.extend(Vec::from_iter(seeds.into_iter().filter(|seed| !all.contains(seed))));
+        all
+    }
+
     pub fn save(&self, map: &ClusterMap, leader: Option<Endpoint>) {
         let mut endpoints: Vec<_> = map.contacts().into_iter().map(|node| node.endpoint()).collect();
         endpoints.sort_by_key(|node| leader.as_ref().is_none_or(|leader| leader.address != node.address));

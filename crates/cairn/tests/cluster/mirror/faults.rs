@@ -361,7 +361,7 @@ fn what_a_failed_push_sent_under_a_shorter_retention_is_locked_by_the_next() -> 
 }
 
 #[test]
-fn a_purge_frees_a_bucket_that_has_overshot_its_quota_unless_the_snapshot_is_back() -> Result<()> {
+fn a_bucket_that_has_overshot_its_quota_loses_only_what_it_no_longer_lists() -> Result<()> {
     let s3 = S3::start()?;
     let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
     let (admin, host) = (cluster.admin(), cluster.host("web")?);
@@ -369,14 +369,19 @@ fn a_purge_frees_a_bucket_that_has_overshot_its_quota_unless_the_snapshot_is_bac
     push(admin, URL, &[])?;
     admin.run(&["forget", &old])?.ok()?;
     push(admin, URL, &[])?;
-    let new = host.snapshot(&source(&cluster, 2, 1)?)?;
-    *s3.front.quirk.lock() = Some(Quirk::HasHardQuota(3 << 20));
-    let purge = || push(admin, URL, &["--purge", "--delay", "0s"]);
-    admin.run(&["undelete", &old])?.ok()?;
-    assert!(purge().is_err());
+    let overshoot = |is_so: bool| *s3.front.quirk.lock() = is_so.then_some(Quirk::HasHardQuota(3 << 20));
+    overshoot(true);
+    let refusal = push(admin, URL, &["--purge", "--delay", "0s"]).unwrap_err().to_string();
+    assert!(refusal.contains("raise its quota"), "{refusal}");
+    assert_eq!(listed(admin, URL)?, [old]);
     admin.run(&["check", "--read-data", "--mirror", URL])?.ok()?;
-    admin.run(&["forget", &old])?.ok()?;
-    assert!(purge().unwrap_err().to_string().contains("a purge needs room"));
+
+    // This drops the snapshot, and leaves its packs for the next push.
+    overshoot(false);
+    push(admin, URL, &["--delay", "0s"])?;
+    overshoot(true);
+    let new = host.snapshot(&source(&cluster, 2, 1)?)?;
+    push(admin, URL, &[])?;
     assert_eq!(listed(admin, URL)?, [new]);
     admin.run(&["check", "--read-data", "--mirror", URL])?.ok().map(drop)
 }

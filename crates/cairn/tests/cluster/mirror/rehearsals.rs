@@ -1,11 +1,12 @@
 //! A cluster that is filled from the mirror of one that still runs, and other clusters at a node's old address.
 
-use std::fs;
+use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result};
-use cairn_lab::harness::{Client, ClusterSpec, LocalCluster, wait_for};
+use cairn_credentials::known_nodes::KnownNodes;
+use cairn_lab::harness::{Client, ClusterSpec, LocalCluster, Process, wait_for};
 
-use super::{in_folder, listed, push, successors::made_for};
+use super::{files_in, in_folder, listed, push, successors::made_for};
 use crate::{client_crashes::source, text};
 
 fn filled_from(cluster: &LocalCluster) -> Result<LocalCluster> {
@@ -73,6 +74,28 @@ fn a_host_uses_a_cluster_that_was_made_after_the_originals_loss() -> Result<()> 
 }
 
 #[test]
+fn a_host_finds_a_node_that_has_another_number_than_its_cache_says() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (host, files) = (cluster.host("web")?, source(&cluster, 1, 1)?);
+    host.snapshot(&files)?;
+    // As if the cluster had been filled, and its first node had got the address of the lost cluster's second.
+    let address = cluster.admin().json(&["status"])?["nodes"][0]["address"].clone();
+    let spec = |(name, address): (&str, &str)| cairn_ledger::NodeSpec {
+        name: name.into(),
+        address: address.into(),
+        domain: name.into(),
+        is_witness: false,
+    };
+    let nodes = [("a", "127.0.0.1:1"), ("b", address.as_str().context("no address")?)].map(spec);
+    let lost = cairn_ledger::genesis(cairn_core::LedgerId(1), Default::default(), nodes.into())?;
+    let is_list =
+        |file: &PathBuf| file.file_name().is_some_and(|it| it.to_string_lossy().starts_with("nodes-"));
+    let list = files_in(&host.cache).into_iter().find(is_list).context("no list of nodes")?;
+    KnownNodes(list).save(lost.map(), None);
+    host.snapshot(&files).map(drop)
+}
+
+#[test]
 fn a_take_over_keeps_the_revocations_that_came_after_the_fill() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (hosts, (_, url)) = ([cluster.host("pushed")?, cluster.host("noted")?], in_folder(&cluster));
@@ -87,6 +110,51 @@ fn a_take_over_keeps_the_revocations_that_came_after_the_fill() -> Result<()> {
     }
     let refusal = second.admin().run(&["mirror", "push", &url, "--take-over"])?;
     assert!(refusal.code == Some(1) && refusal.stderr.contains("revocation of host noted"), "{refusal:?}");
+    Ok(())
+}
+
+#[test]
+fn a_revocation_during_a_take_overs_commit_is_kept_even_if_that_is_killed() -> Result<()> {
+    for is_killed in [false, true] {
+        let cluster = crate::start(ClusterSpec::nodes(1))?;
+        let (host, (_, url), mut filled) =
+            (cluster.host("web")?, in_folder(&cluster), filled_from(&cluster)?);
+        filled.hooks().arm("mirror.catalogued")?;
+        let taking = Process::start(&mut filled.admin().command(&["mirror", "push", &url, "--take-over"]))?;
+        filled.hooks().reached("mirror.catalogued")?;
+        cluster.admin().run(&["host", "revoke", "web"])?.ok()?;
+        if is_killed {
+            filled.hooks().arm("mirror.committed")?;
+        }
+        filled.hooks().release("mirror.catalogued")?;
+        if is_killed {
+            filled.hooks().reached("mirror.committed")?;
+            drop(taking);
+            filled.kill(0)?;
+            filled.hooks().release("mirror.committed")?;
+            filled.restart(0)?;
+            push(filled.admin(), &url, &[])?;
+        } else {
+            taking.wait()?.ok()?;
+        }
+        let refusal = host.run(&["snapshots", "--mirror", &url])?;
+        assert!(refusal.stderr.contains("was revoked"), "{refusal:?}");
+        assert!(filled.admin().run(&["host", "list"])?.ok()?.stdout.contains("revoked"));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_revocation_whose_note_comes_after_a_take_over_does_not_pass_for_told() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (_, (_, url), filled) = (cluster.host("web")?, in_folder(&cluster), filled_from(&cluster)?);
+    cluster.hooks().arm("mirror.noting")?;
+    let revoking = Process::start(&mut cluster.admin().command(&["host", "revoke", "web"]))?;
+    cluster.hooks().reached("mirror.noting")?;
+    push(filled.admin(), &url, &["--take-over"])?;
+    cluster.hooks().release("mirror.noting")?;
+    let revoked = revoking.wait()?;
+    assert!(revoked.code == Some(3) && revoked.stderr.contains("wasn't told"), "{revoked:?}");
     Ok(())
 }
 

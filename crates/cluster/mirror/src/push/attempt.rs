@@ -187,12 +187,8 @@ impl Attempt<'_> {
         }
         let mut workers = enlistment.begin::<Pushing>(cluster, replica, lease.writer(), &view).await?;
         let probes = match self.connect(&mut workers, enlistment, number).await {
-            Err(error) if Site::was_full(&error) && aim == Aim::MakeRoom && options.purge => {
-                // Any pack that has a date may be needed by a forgotten snapshot that is back, or protected.
-                let needs_dated =
-                    |row: &SnapshotRow| row.forgotten.is_some() && listing.marks(row.record.digest());
-                let keeps_all = old_snapshots.iter().any(needs_dated);
-                old_packs.retain(|pack| keeps_all || clock.keeps(pack.unneeded));
+            Err(error) if Site::was_full(&error) && aim == Aim::MakeRoom => {
+                // Without a commit only that may go which an earlier one has dropped. Another push may rely on all else.
                 if !has_lost_packs && owner == Owner::ThisCluster {
                     self.sweep(survey.dropped_packs(&old, &old_packs), &[], old.number).await;
                 }
@@ -373,6 +369,7 @@ impl Attempt<'_> {
             self.note_revised(number, view.position, left_out).await?;
         }
         lease.close().await?;
+        self.take_in_late_note(number, &snapshots).await?;
 
         let was_there: BTreeSet<_> = old.objects().collect();
         let written = manifest.objects().filter(|object| !was_there.contains(object));

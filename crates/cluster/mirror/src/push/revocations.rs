@@ -2,14 +2,14 @@
 //!
 //! A push may take days, so the word goes in a note of its own, which the next push removes.
 
-use cairn_core::{Result, error};
+use cairn_core::{Level, Result, error};
 use cairn_env::wire;
-use cairn_ledger::{Ledger, LedgerClient, Remnant, leader_rpc};
+use cairn_ledger::{Command, Ledger, LedgerClient, Remnant, leader_rpc};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 
-use super::{Pusher, ownership::Owner};
-use crate::{Access, Name, SnapshotRow};
+use super::{Pusher, attempt::Attempt, ownership::Owner};
+use crate::{Access, Name, Site, SnapshotRow, manifest::is_damage};
 
 /// Only the admin may lend keys.
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,17 +42,56 @@ impl Pusher {
                 Err(lacks_pushes())
             };
         };
-        match Owner::of(&site, &manifest, &self.replica, self.founding).await? {
+        let owner_at = |manifest| Owner::of(&site, manifest, &self.replica, self.founding);
+        match owner_at(&manifest).await? {
             // No fill from it knows this cluster's credentials.
             Owner::Stranger => return Ok(()),
             owner => owner.refusal(&site.address, false).map_or(Ok(()), Err)?,
         }
         let needs_rows = !self.replica.copy().unnoted_departures().is_empty();
         let rows = site.rows(if needs_rows { &manifest.snapshots } else { &[] }).try_concat().await?;
-        let mut remnant = remnant_of(&self.replica.copy(), &rows);
-        remnant.note_manifest(name, manifest.number);
-        site.create(Name::Revocation(remnant.position), vec![wire::encode(&remnant).into()]).await
+        write_note(&site, name, manifest.number, remnant_of(&self.replica.copy(), &rows)).await?;
+        // A take-over looks for notes after its commit. So either it finds this one, or this finds its manifest.
+        match site.newest_from(manifest.number + 1).await? {
+            Some(later) => owner_at(&later).await?.refusal(&site.address, false).map_or(Ok(()), Err),
+            None => Ok(()),
+        }
     }
+}
+
+impl Attempt<'_> {
+    /// Takes in a note that the original left while a take-over was committing, and passes it on in a note of this cluster's.
+    /// Every push of a filled cluster looks, since the take-over may have been killed just then.
+    pub(super) async fn take_in_late_note(&self, manifest: u32, rows: &[SnapshotRow]) -> Result<()> {
+        let Self { cluster, replica, site, .. } = *self;
+        if self.founding.is_none() || replica.read().level() < Level::SIXTH {
+            return Ok(());
+        }
+        let own = self.ledger()?.remnant();
+        // A bucket that forbids removal keeps every note, and the original's last one has all that its others do.
+        let mut positions = site.revocations().await?;
+        positions.retain(|&position| replica.read().is_of_earlier_generation(position));
+        if let Some(&position) = positions.last() {
+            let note = match site.note(position).await {
+                Err(error) if is_damage(&error) => None,
+                note => note?,
+            };
+            let is_late = |it: &Remnant| own.predecessors.contains(&it.map.ledger) && own.may_learn_from(it);
+            if let Some(note) = note.filter(is_late) {
+                cluster.ledger.submit(Command::TakeOverMirror(Some(note.into()))).await?;
+                replica.reach(cluster.ledger.position()).await;
+                let remnant = remnant_of(&self.ledger()?, rows);
+                return write_note(site, &self.options.name(), manifest, remnant).await;
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn write_note(site: &Site, name: &str, manifest: u32, mut remnant: Remnant) -> Result<()> {
+    remnant.note_manifest(name, manifest);
+    site.env.step("mirror.noting").await;
+    site.create(Name::Revocation(remnant.position), vec![wire::encode(&remnant).into()]).await
 }
 
 /// What a new cluster takes over: the credentials that were issued and revoked, the rules and holds, and the size of a chunk.

@@ -293,6 +293,7 @@ impl Pusher {
         };
         let (mut enlistment, mut failures, mut least_left) = (Enlistment::default(), 0, u64::MAX);
         let (mut backoff, aim) = (BACKOFF, if options.revising.is_some() { Aim::Revise } else { Aim::Send });
+        let mut can_make_room = true;
         loop {
             progress.send_replace(Progress::default());
             site.patience.start_anew();
@@ -302,7 +303,7 @@ impl Pusher {
             if is_full && !std::mem::replace(&mut attempt.was_full, true) {
                 match aim {
                     Aim::Revise => reserve::release(&site).await?,
-                    _ => make_room(&attempt, &mut enlistment).await,
+                    _ => can_make_room = make_room(&attempt, &mut enlistment).await,
                 }
                 continue;
             }
@@ -322,11 +323,12 @@ impl Pusher {
             // The bucket has done its own retrying by then, so the address is most likely wrong.
             let never_answered = failures == 1 && phase == Phase::Waiting;
             if is_full && failures >= MAX_ATTEMPTS_WHEN_FULL {
-                return Err(error!(
-                    Full,
-                    "{error}; give the mirror more room, or have it let go of forgotten snapshots with `cairn mirror push \
-                     --purge` and a shorter --delay"
-                ));
+                let advice = if can_make_room {
+                    "or have it let go of forgotten snapshots with `cairn mirror push --purge` and a shorter --delay"
+                } else {
+                    "or raise its quota above what it holds, since it can't even record that a snapshot is to go"
+                };
+                return Err(error!(Full, "{error}; give the mirror more room, {advice}"));
             }
             if !is_passing || never_answered || failures == MAX_ATTEMPTS {
                 return Err(error);
@@ -337,8 +339,8 @@ impl Pusher {
     }
 }
 
-/// One commit drops what has expired, and the sweep after the next removes it.
-async fn make_room(attempt: &Attempt<'_>, enlistment: &mut Enlistment) {
+/// One commit drops what has expired, and the sweep after the next removes it. False if there was no room even for that.
+async fn make_room(attempt: &Attempt<'_>, enlistment: &mut Enlistment) -> bool {
     let making = async {
         reserve::release(attempt.site).await?;
         if attempt.run(enlistment, Aim::MakeRoom).await? {
@@ -346,11 +348,10 @@ async fn make_room(attempt: &Attempt<'_>, enlistment: &mut Enlistment) {
         }
         Result::<_>::Ok(())
     };
-    if let Err(error) = making.await {
-        tracing::warn!(%error, "can't make room in the mirror");
-    }
+    let made = making.await.inspect_err(|error| tracing::warn!(%error, "can't make room in the mirror"));
     // Before new packs take it.
     if let Ok(Some(manifest)) = attempt.site.newest().await {
         reserve::set_aside(attempt.site, &manifest).await;
     }
+    !made.is_err_and(|error| Site::was_full(&error))
 }

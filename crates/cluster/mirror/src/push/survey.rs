@@ -75,17 +75,12 @@ impl Survey {
         packs: &[PackRow],
     ) -> Result<BTreeSet<Name>> {
         let packs = packs.iter().filter(|pack| pack.condition != Condition::Damaged);
-        // The purge of a bucket that takes no write removes these without a commit, and a listing may lag.
-        let unneeded = BTreeSet::from_iter(packs.clone().filter(|it| it.unneeded.is_some()).map(|it| it.id));
         let mut doubtful = Vec::new();
         for (kind, id, len) in manifest.objects().chain(packs.map(|pack| (Kind::Pack, pack.id, pack.len))) {
             let note = Name::Suspect(kind, id);
             let is_suspect = self.suspects.contains(&note) && !self.acquitted.contains(&note)
                 || kind == Kind::Pack && self.rotten.contains(&id);
-            if is_suspect
-                || kind == Kind::Pack && unneeded.contains(&id)
-                || self.listed[kind as usize].binary_search(&(id, len)).is_err()
-            {
+            if is_suspect || self.listed[kind as usize].binary_search(&(id, len)).is_err() {
                 doubtful.push((Name::Object(kind, id), len, is_suspect));
             }
         }

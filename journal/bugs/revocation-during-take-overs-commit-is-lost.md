@@ -1,0 +1,14 @@
+# A revocation during a take-over's commit was lost
+
+**Found** by an independent test of the mirror, by a model.
+
+**How it showed.** The original revoked a host while a take-over wrote its catalogue. Both exited 0, and the new cluster and the mirror admitted the host.
+
+**Cause.** Each side looked before it wrote, so neither saw the other.
+
+**Fix.** Each also looks after it has written. The original then finds the new owner's manifest, and exits 3, or the new owner finds the note, takes it in, and writes a note of its own.
+Every push of a filled cluster looks, so a take-over that is killed after its commit loses nothing either.
+
+**Left.** Below level 6 no ledger can take a note in. Nor is one taken from another filled cluster, which may be a rehearsal.
+
+**Tests.** `a_revocation_during_a_take_overs_commit_is_kept_even_if_that_is_killed` and `a_revocation_whose_note_comes_after_a_take_over_does_not_pass_for_told`.
