@@ -9,5 +9,3 @@
 | No page showed the mirror's lag | It was left out | The overview has it |
 
 **Tests.** `a_customer_gets_a_deleted_folder_back_and_undoes_that` and `support_sees_the_mirrors_lag_and_gets_links_only_to_what_it_can_open`.
-
-**Still so.** A task's page reloads itself, which takes the keyboard's focus. The pages have no script, and giving Cancel the focus would let a stray key stop a restore.

@@ -101,7 +101,7 @@ impl Browser {
     /// Tabs to the next control whose name, as a screen reader says it, holds `label`, and types there.
     pub fn press(&self, label: &str, keys: &str) -> Result<()> {
         for _ in 0..60 {
-            let focused = format!("/element/{}", word(&self.get("/element/active")?[ELEMENT]));
+            let focused = format!("/element/{}", self.focused()?);
             if word(&self.get(&format!("{focused}/computedlabel"))?).contains(label) {
                 return self.post(&format!("{focused}/value"), json!({ "text": keys })).map(drop);
             }
@@ -112,6 +112,11 @@ impl Browser {
             )?;
         }
         anyhow::bail!("the keyboard doesn't reach {label:?} on this page:\n{}", self.text()?)
+    }
+
+    /// The control that has the keyboard's focus. A page that is loaded again has other ones.
+    pub fn focused(&self) -> Result<String> {
+        Ok(word(&self.get("/element/active")?[ELEMENT]))
     }
 
     pub fn source(&self) -> Result<String> {

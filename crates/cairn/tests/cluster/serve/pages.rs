@@ -175,3 +175,29 @@ fn support_sees_the_mirrors_lag_and_gets_links_only_to_what_it_can_open() -> Res
     }
     Ok(())
 }
+
+#[test]
+fn a_tasks_page_shows_its_progress_without_taking_the_focus() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.back_up()?;
+    site.shell(ANN, "echo live >home/ann/mail/1")?;
+    let (browser, token) =
+        (Browser::start()?, site.server.token(json!({ "person": "Ann", "account": "ann" }))?);
+    browser.open(&site.server.url)?;
+    browser.press("Token", &format!("{token}{ENTER}"))?;
+    browser.see("Restore points")?;
+    site.hold_at(SAVED).and_then(|()| site.hold_next_restore())?;
+    let task = site.ask_restore("1", "merge", "ann")?.json()?;
+    site.cluster.hooks().reached(SAVED)?;
+    browser.open(&format!("{}/tasks/{}", site.server.url, word(&task["id"])))?;
+    browser.see("Restore is being prepared")?;
+    browser.press("Cancel", "a")?;
+    let button = browser.focused()?;
+    site.cluster.hooks().release(SAVED)?;
+    browser.see("Restore is under way")?;
+    assert_eq!(browser.focused()?, button);
+    site.cluster.hooks().reached(MIDWAY)?;
+    site.cluster.hooks().release(MIDWAY)?;
+    assert!(browser.see("Restore finished")?.contains("Undo this"));
+    Ok(())
+}

@@ -17,6 +17,8 @@ pub enum Reload {
     Never,
     /// The page shows something that is under way.
     Soon,
+    /// The same, but it has controls. For as long as it has a part called `news`, only that and the heading are renewed.
+    News,
     /// People leave it open, to watch.
     EachMinute,
 }
@@ -29,6 +31,10 @@ pub fn page(caller: Option<&Caller>, title: &str, reload: Reload, content: Html)
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
                 @if reload == Reload::Soon { meta http-equiv="refresh" content="3"; }
+                @if reload == Reload::News {
+                    script src="/follow.js" defer {}
+                    noscript { meta http-equiv="refresh" content="3"; }
+                }
                 @if reload == Reload::EachMinute { meta http-equiv="refresh" content="60"; }
                 title { (title) " – Cairn" }
                 link rel="icon" href="data:,";

@@ -1,4 +1,4 @@
-//! The web pages. They are rendered here and have no script, and `maud` escapes every value that goes into them.
+//! The web pages. They are rendered here and need no script, and `maud` escapes every value that goes into them.
 
 mod chart;
 mod files;
@@ -24,6 +24,7 @@ use crate::Shared;
 pub fn all() -> Router<Arc<Shared>> {
     Router::new()
         .route("/style.css", get(([(header::CONTENT_TYPE, "text/css")], include_str!("style.css"))))
+        .route("/follow.js", get(([(header::CONTENT_TYPE, "text/javascript")], include_str!("follow.js"))))
         .route("/login", get(session::login_page).post(session::log_in))
         .route("/logout", post(session::log_out))
         .route("/", get(overview::home))

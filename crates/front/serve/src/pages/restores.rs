@@ -172,12 +172,11 @@ pub fn list(scope: &Scope, tasks: &[Task]) -> Html {
     table(["Begun", "Files", "By", "Result"], rows, "")
 }
 
-pub async fn task(caller: Caller, Path(id): Path<String>, Query(query): Query<ForAccount>) -> Reply<Page> {
-    let scope = caller.scope(query.account.as_deref()).await?;
-    let task = caller.server.tasks.get(scope.customer()?, &id)?;
-    let (progress, may_change) = (&task.progress, !caller.grant.read_only);
+/// What a task has done so far.
+fn news(scope: &Scope, task: &Task) -> Html {
+    let progress = &task.progress;
     let is_broken_off = matches!(progress.state, State::Failed | State::Cancelled);
-    let content = html! {
+    html! {
         @if let Some(reason) = &progress.error { p.note.bad role="alert" { (sentence(&reason.message)) } }
         @if is_broken_off && progress.has_written { p.note.warn {
             @if progress.target.is_some() { "The copy is incomplete. Your other files weren't changed." }
@@ -185,7 +184,7 @@ pub async fn task(caller: Caller, Path(id): Path<String>, Query(query): Query<Fo
             @if progress.files > 0 { " At least " (count(progress.files, "file")) " had been put in place." }
         } }
         @if let Some(undo) = &task.undone_by {
-            p.note.warn { "This has been undone since. " a href=(task_link(&scope, undo)) { "See the undo" } }
+            p.note.warn { "This has been undone since. " a href=(task_link(scope, undo)) { "See the undo" } }
         }
         @if progress.state == State::Cancelled && !progress.has_written { p.note.good { "No file was changed." } }
         @if !progress.has_ended() {
@@ -216,6 +215,15 @@ pub async fn task(caller: Caller, Path(id): Path<String>, Query(query): Query<Fo
             ul { @for problem in &progress.problems { li { (problem) } } }
             @if progress.problem_count > progress.problems.len() as u64 { p { "These are only the first " (progress.problems.len()) "." } }
         }
+    }
+}
+
+pub async fn task(caller: Caller, Path(id): Path<String>, Query(query): Query<ForAccount>) -> Reply<Page> {
+    let scope = caller.scope(query.account.as_deref()).await?;
+    let task = caller.server.tasks.get(scope.customer()?, &id)?;
+    let (progress, may_change) = (&task.progress, !caller.grant.read_only);
+    let content = html! {
+        div id=[(!progress.has_ended()).then_some("news")] { (news(&scope, &task)) }
         @if may_change && !progress.has_ended() {
             form method="post" action={ "/tasks/" (task.id) "/cancel" } { (form::fields_of(&scope)) button { "Cancel" } }
         }
@@ -229,6 +237,6 @@ pub async fn task(caller: Caller, Path(id): Path<String>, Query(query): Query<Fo
         }
         p { a href=(link(&scope, "/points", &[])) { "Back to the backups" } }
     };
-    let reload = if progress.has_ended() { Reload::Never } else { Reload::Soon };
+    let reload = if progress.has_ended() { Reload::Never } else { Reload::News };
     Ok(page(Some(&caller), &standing(&task).1, reload, content))
 }
