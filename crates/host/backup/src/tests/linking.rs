@@ -139,8 +139,9 @@ fn assert_stays_one_file(mut changes: u32) {
         "second" => change_by(&top, "echo more >>middle"),
         _ => {}
     }));
-    assert_eq!(host.back_up().flaws, [""; 0]);
-    let [first, second] = ["first", "second"].map(|name| host.entry(&host.path(name)));
+    let outcome = host.back_up();
+    let [first, middle, second] = ["first", "middle", "second"].map(|name| host.entry(&host.path(name)));
+    assert_eq!((outcome.flaws.len(), outcome.totals), (0, (3, first.size() + middle.size() + second.size())));
     assert!(are_joined(&first, &second), "restored as two files");
 }
 
@@ -149,9 +150,21 @@ fn a_file_that_changes_once_between_its_names_stays_one_file() {
     assert_stays_one_file(1);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "restored as two files")]
 fn a_file_that_changes_between_its_names_in_the_recheck_too_stays_one_file() {
-    assert_stays_one_file(2);
+    assert_stays_one_file(u32::MAX);
+}
+
+#[test]
+fn a_file_whose_mode_changes_between_its_names_stays_one_file() {
+    let mut host = Host::new();
+    ["a/first", "a/middle"].iter().for_each(|name| host.write(name, "old"));
+    fs::hard_link(host.path("a/first"), host.path("a/second")).unwrap();
+    let (top, opened) = (host.path("a"), host.last_opened.clone());
+    host.on_open = Some(Box::new(move || {
+        (opened.lock().ends_with("middle")).then(|| change_by(&top, "chmod 700 first"));
+    }));
+    assert_eq!(host.back_up().flaws, [""; 0]);
+    let [first, second] = ["a/first", "a/second"].map(|name| host.entry(&host.path(name)));
+    assert!(are_joined(&first, &second) && first.permissions == 0o700);
 }

@@ -113,7 +113,7 @@ impl<'a> Worker<'_, 'a> {
         if is_listed { self.judge_replacement(site, old, seen) } else { self.keep_for_now(site, old) }
     }
 
-    /// Keeps everything as it is, but for a successor that is still the same file and has been written to.
+    /// Keeps everything as it is, but for a successor that is still the same file and has been written to, and for hard links.
     fn judge_successor(&self, site: &Site<'_, 'a>, hint: Hint, old: Entry) -> Verdict<'a> {
         let (folder, old) = (site.folder, self.moves.saved(site.folder, old));
         let name = &old.entry.name;
@@ -122,7 +122,7 @@ impl<'a> Worker<'_, 'a> {
             old.is(folder, site.directory, &seen.status, self.moves.pass_start)
                 || !old.is_folder() && old.may_have_become(folder, &seen.status)
         };
-        if self.moves.leads_to_successor(folder, name)
+        if (self.moves.leads_to_successor(folder, name) || old.is_folder() && self.moves.links.has_any())
             && !self.moves.is_flawed(folder, name)
             && let Sight::Seen(seen) = self.see(site, name, hint)
             && is_the_same(&seen)
@@ -136,7 +136,29 @@ impl<'a> Worker<'_, 'a> {
                 return self.displace(folder, old.entry, true, seen);
             }
         }
-        Verdict::Settled(Some(old.entry))
+        Verdict::Settled(Some(self.version_of_other_name(site, hint, &old.entry).unwrap_or(old.entry)))
+    }
+
+    /// The version that is to take this one's place. Numbers are used again, so the name must still lead to that inode, and the
+    /// file must have had it all along.
+    fn version_of_other_name(&self, site: &Site<'_, 'a>, hint: Hint, old: &Entry) -> Option<Entry> {
+        let (folder, name) = (site.folder, &old.name[..]);
+        let (ctime, latest) = self.moves.links.later_than(folder, old)?;
+        if self.moves.is_flawed(folder, name) {
+            return None;
+        }
+        let Sight::Seen(Seen { status, standing }) = self.see(site, name, hint) else { return None };
+        let _subject = self.attend(folder, name);
+        let born = inspect::birth_and_mtime(site.directory, standing.location(name)).ok()?.0?;
+        let is_that_file = old.hard_link.is_some_and(|link| (link.device, link.inode) == status.identity())
+            && !standing.follows_symlink
+            && born < self.moves.pass_start.time()
+            && ctime <= status.stamp.ctime;
+        is_that_file.then(|| {
+            let bytes = &self.stages.report.observer.counters().bytes;
+            bytes.fetch_add(latest.size().wrapping_sub(old.size()), Relaxed);
+            latest
+        })
     }
 
     /// A file that has been named, as for changing while it was read, isn't read again.

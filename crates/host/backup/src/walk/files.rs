@@ -73,12 +73,14 @@ impl<'a> Worker<'_, 'a> {
             self.moves.set_file_home(folder, &entry.name, status);
             let is_local_link =
                 status.has_other_names && status.file_type.is_file() && !folder.ground().has_foreign_clock();
-            if is_local_link
-                && self.moves.look == Look::First
-                && !Moment::now().is_far_before(status.stamp.ctime)
-            {
-                // Another of its names may have been saved before this change. The recheck reads that again.
-                self.moves.note_disturbed(folder);
+            // Another of its names may have been saved before this change.
+            if is_local_link && !Moment::now().is_far_before(status.stamp.ctime) {
+                if !self.moves.is_flawed(folder, &entry.name) {
+                    self.moves.links.note_saved(folder, status, entry);
+                }
+                if self.moves.look == Look::First {
+                    self.moves.note_disturbed(folder);
+                }
             }
         }
         if folder.ground().has_foreign_clock() {

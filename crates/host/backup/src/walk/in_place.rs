@@ -79,7 +79,10 @@ impl<'a> Worker<'_, 'a> {
         match (&old.kind, self.moves.look) {
             (Kind::Directory(_), _) => false,
             (_, Look::Sweep | Look::Quick) => true,
-            (_, Look::Finish) => !self.moves.leads_to_successor(site.folder, &old.name),
+            (_, Look::Finish) => {
+                !self.moves.leads_to_successor(site.folder, &old.name)
+                    && self.moves.links.later_than(site.folder, old).is_none()
+            }
             // A name that is in doubt is seen twice, which a server is spared.
             _ if site.folder.ground().has_foreign_clock() => false,
             (Kind::File(_), Look::Recheck) => {

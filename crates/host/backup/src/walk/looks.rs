@@ -34,6 +34,7 @@ pub enum Look {
     /// A sweep that also compares each saved file with what its name leads to now, and reads those that differ.
     Recheck,
     /// Reads again the files for which a recheck has given up a saved version, if they have been written to since.
+    /// It also gives all names of a file one version. See [`super::links`].
     Finish,
 }
 
@@ -64,7 +65,7 @@ pub struct Outcome {
     /// The recheck has given up a named file, which may have moved to another. Only a recheck looks at those again.
     pub owes_recheck: bool,
     /// Some file awaits a [`Look::Finish`].
-    pub has_successors: bool,
+    pub is_unfinished: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -113,6 +114,7 @@ impl Schedule {
                 self.sweeps_before_recheck = self.sweeps;
                 return self.search_again();
             }
+            Look::Recheck if outcome.is_unfinished => return Next::Look(Look::Finish),
             Look::Recheck | Look::Finish => return self.result.expect("these follow a search"),
             Look::First => return Next::Look(Look::Sweep),
             Look::Sweep => {
@@ -141,7 +143,7 @@ impl Schedule {
 
     fn end_search(&mut self, result: Next, outcome: Outcome) -> Next {
         self.result = Some(result);
-        let result = if outcome.has_successors { Next::Look(Look::Finish) } else { result };
+        let result = if outcome.is_unfinished { Next::Look(Look::Finish) } else { result };
         if self.has_rechecked { result } else { Next::Look(Look::Recheck) }
     }
 }

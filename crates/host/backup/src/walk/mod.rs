@@ -19,6 +19,7 @@ mod in_place;
 mod itinerary;
 mod job;
 mod line;
+mod links;
 mod listing;
 mod looks;
 pub(crate) mod moment;

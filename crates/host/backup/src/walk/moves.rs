@@ -24,6 +24,7 @@ use super::{
     departures::{Allowance, Departures, Visit},
     identity::{Border, Identity, Saved},
     itinerary::Itinerary,
+    links::Links,
     looks::{Look, Outcome},
     moment::{Birth, Moment},
     twins::Twins,
@@ -60,6 +61,7 @@ pub struct Moves {
     /// The start of the pass, or of its last recheck. A file that is younger may be passed over.
     pub new_since: Moment,
     pub twins: Twins,
+    pub links: Links,
     pub crossings: Crossings,
     look_start: Moment,
     /// A local folder has disturbed a look, so sweeps will follow, and the still folders are watched too.
@@ -144,6 +146,7 @@ impl Moves {
             pass_start: now,
             new_since: now,
             twins: Twins::default(),
+            links: Links::default(),
             crossings: Crossings::default(),
             look_start: now,
             watches_all: false.into(),
@@ -172,7 +175,7 @@ impl Moves {
         Outcome {
             has_fugitive,
             was_disturbed,
-            has_successors: !state.successors.rows.is_empty(),
+            is_unfinished: !state.successors.rows.is_empty() || self.links.has_any(),
             is_in_doubt: !state.departures.has_sound_sweep(),
             ..state.outcome
         }
@@ -423,7 +426,7 @@ impl Moves {
         let (place, above) = (self.place(folder, name), folder.chain().map(|above| self.place_of(above)));
         match self.look {
             Look::First => Some(true),
-            Look::Finish => self.leads_to_successor(folder, name).then_some(true),
+            Look::Finish => (self.links.has_any() || self.leads_to_successor(folder, name)).then_some(true),
             Look::Quick => self.state.lock().ways.rows.get(&place).copied(),
             Look::Sweep | Look::Recheck => {
                 self.state.lock().itinerary.leads_into(place, above).then_some(true)
