@@ -17,6 +17,6 @@ It sets the attributes of every folder in the archive, knows no NFS 4 ACL, and r
 
 ## What stays
 
-An edit that keeps a file's size, time and mode passes for the restore's, and is then only in the undo's own point. A write between the last look and the rename is lost, as is a later one through a descriptor that was open already.
+An edit that keeps a file's size, time and mode passes for the restore's, and is then only in the undo's own point. On a share, [a write through a descriptor that was open already](bugs/write-to-replaced-file-is-lost.md) is lost.
 
 An undo needs room for its largest file beside the restored one. If a saved file had other names, it lists the home to find them.

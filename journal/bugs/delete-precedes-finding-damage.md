@@ -10,7 +10,7 @@
 
 Deleting last would fetch only once. But a rollback of a full disk or quota needs the room first, a folder may stand where a file belongs, and a target that respells names would make restored files look like strangers.
 
-**Cost.** Such a restore compares the target twice, and fetches what differs twice. Data that is lost between the trial and the writing isn't guarded against. Nor is a last copy that has
-taken another of the snapshot's names: it is overwritten, as without `--delete`.
+**Cost.** Such a restore compares the target twice, and fetches what differs twice. Data that is lost between the trial and the writing isn't guarded against. A last copy that has
+taken another of the snapshot's names has [its own fix](damaged-restore-overwrites-rotated-file.md).
 
 **Test.** `reading::hindered::nothing_is_deleted_for_a_snapshot_that_cannot_give_a_file_back`.

@@ -13,8 +13,6 @@ Also: `if-newer-replaces-fresh-edit`.
 A save between that look and the rename was still lost, and this file said that Linux has no conditional rename. It has a swap. `if-newer` now swaps the two names with `RENAME_EXCHANGE`, judges the file that it
 displaced, and swaps back if that is one to keep. If another save lands between the two swaps, both versions stay, and the file is named.
 
-Where the target can't swap, as on NFS, the old file gets a second name before the rename, and is judged under that afterwards (`a_file_that_is_written_after_the_last_look_is_kept_where_names_cannot_be_swapped`).
-That misses a new file which takes the name between those two calls. Moving the old file away first would catch it, but every kill could then leave a name without any file, which is far likelier. So that gap remains.
-So does a write through a descriptor that was opened before the replacement, which no rename can see.
+[Targets that can't swap](save-by-rename-is-replaced-on-share.md) and [files that are still open](write-to-replaced-file-is-lost.md) have their own fixes.
 
 **Test.** `reading::keeping::a_file_that_was_missed_at_first_is_still_not_overwritten`, and `a_file_that_is_saved_after_the_last_look_is_not_overwritten`.

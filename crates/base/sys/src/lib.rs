@@ -44,6 +44,22 @@ pub fn widen_pipe(pipe: std::os::fd::BorrowedFd) {
     unsafe { libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(&pipe), libc::F_SETPIPE_SZ, 1 << 20) };
 }
 
+/// Whether any descriptor or mapping can write to a file, which is open for reading. It asks for a lease, and so says no unless
+/// the caller is root or the file's owner.
+pub fn has_writers(file: std::os::fd::OwnedFd) -> bool {
+    const F_SETSIG: libc::c_int = 10;
+    // SAFETY: the descriptor is open, and the arguments are integers.
+    let control = |command, value: libc::c_int| unsafe {
+        libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(&file), command, value)
+    };
+    // Whoever opens the file meanwhile has its lease's holder signalled, and the usual signal would end this process.
+    let is_refused = control(F_SETSIG, libc::SIGURG) == 0
+        && control(libc::F_SETLEASE, libc::F_RDLCK) != 0
+        && std::io::Error::last_os_error().raw_os_error() == Some(libc::EAGAIN);
+    control(libc::F_SETLEASE, libc::F_UNLCK);
+    is_refused
+}
+
 /// Whether this process ignores SIGHUP, as under `nohup`.
 pub fn ignores_hangups() -> bool {
     // SAFETY: zeros are a valid `sigaction`, and without a new action the call only writes the old one.

@@ -402,3 +402,25 @@ fn an_undo_gives_times_back_on_fuse() -> Result<()> {
     assert_eq!([word(&undo?["state"]), left], ["done", "live\n1000000000\n"]);
     Ok(())
 }
+
+#[test]
+fn a_file_that_a_program_has_open_for_writing_is_neither_replaced_nor_removed() -> Result<()> {
+    use std::io::Write;
+
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(ANN, "echo old >home/ann/mail/2")?;
+    site.back_up()?;
+    site.shell(ANN, "cd home/ann/mail; echo live | tee 1 3; rm 2; echo live >../www/index.html")?;
+    let open = |path: &str| fs::File::options().append(true).open(site.home(path));
+    let (mut logs, _reader) =
+        (vec![open("ann/mail/1")?, open("ann/mail/3")?], fs::File::open(site.home("ann/www/index.html"))?);
+    let task = site.restore("1", "replace", "ann")?;
+    assert_eq!(json!([task["state"], task["problem_count"]]), json!(["incomplete", 2]), "{task}");
+    logs.extend([open("ann/mail/2")?, open("ann/www/index.html")?]);
+    let undo = site.undo(&task)?;
+    assert_eq!(json!([undo["state"], undo["problem_count"]]), json!(["incomplete", 2]), "{undo}");
+    logs.iter_mut().try_for_each(|log| log.write_all(b"order\n"))?;
+    let left = site.shell(ANN, "cd home/ann; ls -A mail; cat mail/* www/index.html")?;
+    assert_eq!(left.replace('\n', " "), "1 2 3 live order old order live order welcome order ");
+    Ok(())
+}

@@ -1,4 +1,4 @@
-//! Replaces or removes a file, unless somebody has written to it since the last look.
+//! Replaces or removes a file, unless somebody has written to it since the last look, or still can.
 //!
 //! Linux has no conditional rename. So these first take the file from its name, then judge the one that they really took, and
 //! put that back if it is to be kept.
@@ -10,20 +10,24 @@ use std::{
 };
 
 use cairn_core::escape;
-use cairn_source::inspect::Status;
+use cairn_source::{inspect::Status, trust::FileSystem};
 use rustix::{
-    fs::{self, AtFlags, RenameFlags},
+    fs::{self, AtFlags, Mode, OFlags, RenameFlags},
     io::{Errno, Result},
 };
 
 /// Leaves room for a suffix within the 255 bytes that a name may have.
 const KEPT_NAME_BYTES: usize = 200;
 
+pub const IN_USE: &str = "left as it is, since a program has it open for writing; stop that, and try again";
+
 #[derive(Debug, PartialEq)]
 pub enum Outcome {
     Done,
     /// The name has the file that it had.
     Kept,
+    /// The same, since a program's later writes would be lost with it.
+    InUse,
     /// Somebody's work has the draft's name, and needs a [`rescue`].
     Stranded,
 }
@@ -46,37 +50,82 @@ pub fn differs(seen: Option<Status>, now: &Status) -> bool {
     })
 }
 
-/// Gives `draft` the `name` of a file. `spare` is another name for a draft, which nothing has. Unless it is stranded, the
-/// caller then removes whatever has the name `draft`.
+/// Judges a file that has been taken from its name, so that no program opens it any more.
+fn judge(folder: BorrowedFd, taken: &[u8], keeps: &dyn Fn(&Status) -> bool) -> Outcome {
+    let look = || Status::fresh_at(folder, taken, false);
+    // This comes first. Once the last writer has gone, the status is final.
+    let is_in_use = may_tell_of_writers(folder)
+        && look().is_ok_and(|it| it.file_type.is_file())
+        && has_writers(folder, taken);
+    match look() {
+        Ok(found) if !found.file_type.is_dir() && !keeps(&found) => {
+            if is_in_use {
+                Outcome::InUse
+            } else {
+                Outcome::Done
+            }
+        }
+        _ => Outcome::Kept,
+    }
+}
+
+/// NFS and SMB refuse a lease whenever the server has lent them none.
+fn may_tell_of_writers(folder: BorrowedFd) -> bool {
+    FileSystem::of(folder) != FileSystem::Unknown
+}
+
+fn has_writers(folder: BorrowedFd, name: &[u8]) -> bool {
+    let flags = OFlags::NOFOLLOW | OFlags::NOCTTY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    match fs::openat(folder, name, flags, Mode::empty()) {
+        Ok(file) => cairn_sys::has_writers(file),
+        // Somebody has a lease to write.
+        Err(errno) => errno == Errno::WOULDBLOCK,
+    }
+}
+
+/// Gives `draft` the `name` of a file. Unless it is stranded, the caller then removes whatever has the name `draft`.
 pub fn replace(
     folder: BorrowedFd,
-    [draft, spare]: [&[u8]; 2],
+    draft: &[u8],
     name: &[u8],
     keeps: &dyn Fn(&Status) -> bool,
 ) -> Result<Outcome> {
     let swap = || fs::renameat_with(folder, draft, folder, name, RenameFlags::EXCHANGE);
-    let look = |name| Status::fresh_at(folder, name, false);
-    let may_go = |name| look(name).is_ok_and(|displaced| !displaced.file_type.is_dir() && !keeps(&displaced));
-    let identity = |found: Status| (found.stamp.inode, found.size, found.mtime());
-    let ours = identity(look(draft)?);
-    if swap().is_ok() {
-        if may_go(draft) {
-            return Ok(Outcome::Done);
+    let identity =
+        |name| Status::fresh_at(folder, name, false).map(|it| (it.stamp.inode, it.size, it.mtime()));
+    let ours = identity(draft)?;
+    if swap().is_err() {
+        return replace_in_steps(folder, draft, name, keeps);
+    }
+    let outcome = judge(folder, draft, keeps);
+    let is_settled = outcome == Outcome::Done || swap().is_ok() && identity(draft) == Ok(ours);
+    Ok(if is_settled { outcome } else { Outcome::Stranded })
+}
+
+/// NFS and most FUSE file systems can't swap. A rename over the name would destroy a file that had just taken it, so the name
+/// is missing for an instant. A kill just then leaves the old file beside it, under a name that no restore takes for a draft's.
+fn replace_in_steps(
+    folder: BorrowedFd,
+    draft: &[u8],
+    name: &[u8],
+    keeps: &dyn Fn(&Status) -> bool,
+) -> Result<Outcome> {
+    let aside = &name_beside(name, ".twin", RandomState::new().hash_one(draft))[..];
+    let is_aside = match fs::renameat(folder, name, folder, aside) {
+        Err(Errno::NOENT) => false,
+        renamed => renamed.map(|()| true)?,
+    };
+    let strand = || fs::renameat(folder, aside, folder, draft).map(|()| Outcome::Stranded);
+    match take_free_name(folder, draft, name, || ()) {
+        Ok(()) if !is_aside => Ok(Outcome::Done),
+        Err(Errno::EXIST) if !is_aside => Ok(Outcome::Kept),
+        Ok(()) if judge(folder, aside, keeps) == Outcome::Done => {
+            fs::unlinkat(folder, aside, AtFlags::empty()).map(|()| Outcome::Done)
         }
-        let is_back = swap().is_ok() && look(draft).map(identity) == Ok(ours);
-        return Ok(if is_back { Outcome::Kept } else { Outcome::Stranded });
+        Ok(()) => strand(),
+        Err(errno) if !is_aside || take_free_name(folder, aside, name, || ()).is_ok() => Err(errno),
+        Err(_) => strand(),
     }
-    // NFS and most FUSE file systems can't swap. There a second name holds on to the file, so that the first is never missing.
-    let is_held = fs::linkat(folder, name, folder, spare, AtFlags::empty()).is_ok();
-    let renamed = fs::renameat(folder, draft, folder, name);
-    if is_held && renamed.is_ok() && !may_go(spare) {
-        return fs::renameat(folder, spare, folder, draft).map(|()| Outcome::Stranded);
-    }
-    if is_held {
-        // If it stays, the next restore removes it as a draft.
-        let _ = fs::unlinkat(folder, spare, AtFlags::empty());
-    }
-    renamed.map(|()| Outcome::Done)
 }
 
 /// Takes `name` from a file. Nothing has the name `draft` yet.
@@ -93,10 +142,24 @@ pub fn remove(
         }
         renamed => renamed?,
     }
-    if Status::fresh_at(folder, draft, false).is_ok_and(|taken| !keeps(&taken)) {
-        return fs::unlinkat(folder, draft, AtFlags::empty()).map(|()| Outcome::Done);
+    match judge(folder, draft, keeps) {
+        Outcome::Done => fs::unlinkat(folder, draft, AtFlags::empty()).map(|()| Outcome::Done),
+        outcome => Ok(take_free_name(folder, draft, name, || ()).map_or(Outcome::Stranded, |()| outcome)),
     }
-    Ok(rename_to_free(folder, draft, name, || ()).map_or(Outcome::Stranded, |()| Outcome::Kept))
+}
+
+/// Like [`rename_to_free`], but it spares even a file that another program makes between those two calls, if the target has
+/// hard links. That costs a file server one more change.
+pub fn take_free_name<T>(folder: BorrowedFd, from: &[u8], to: &[u8], turn: impl FnOnce() -> T) -> Result<()> {
+    match fs::renameat_with(folder, from, folder, to, RenameFlags::NOREPLACE) {
+        Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {}
+        renamed => return renamed,
+    }
+    match fs::linkat(folder, from, folder, to, AtFlags::empty()) {
+        Ok(()) => fs::unlinkat(folder, from, AtFlags::empty()),
+        Err(Errno::EXIST) => Err(Errno::EXIST),
+        Err(_) => rename_to_free(folder, from, to, turn),
+    }
 }
 
 /// Fails with `EEXIST` if `to` is taken. NFS and most FUSE file systems need two calls for that, during which it holds a `turn`.

@@ -253,6 +253,13 @@ impl Folder {
         displace::rename_to_free(self.as_fd(), from, to, || self.entered().names.lock())
     }
 
+    /// Gives a file a new name that begins like `name`, and returns that.
+    pub fn rename_beside(&self, from: &[u8], name: &[u8], suffix: &str) -> io::Result<String> {
+        let kept = displace::name_beside(name, suffix, self.target.unique_number());
+        self.rename_to_free(from, checked(&kept)?)?;
+        Ok(escape(&kept).to_string())
+    }
+
     /// Removes a file that was `seen` so, and says whether it has. The outer error means that nothing was changed.
     pub fn remove_unless_changed(
         &self,
@@ -262,6 +269,7 @@ impl Folder {
         let draft = draft_name(self.target.unique_number());
         Ok(match displace::remove(self.as_fd(), &draft, name, &|now| displace::differs(seen, now))? {
             Outcome::Stranded => Err(displace::rescue(self.as_fd(), &draft, name)),
+            Outcome::InUse => Err(io::Error::other(displace::IN_USE)),
             outcome => Ok(outcome == Outcome::Done),
         })
     }
@@ -314,7 +322,9 @@ impl DraftName {
         name: &[u8],
         keeps: Option<&dyn Fn(&Status) -> bool>,
     ) -> io::Result<bool> {
-        match folder.rename_to_free(&self.name(), checked(name)?) {
+        let (draft, turn) = (self.name(), || folder.entered().names.lock());
+        let rename = if keeps.is_some() { displace::take_free_name } else { displace::rename_to_free };
+        match rename(folder.as_fd(), &draft, checked(name)?, turn) {
             Err(Errno::EXIST) => {
                 let claim = folder.entered().names.lock().claim(name);
                 let was_made_meanwhile = claim == Claim::Unlisted && folder.lists(name)?;
@@ -331,6 +341,7 @@ impl DraftName {
                     (Ok(old), Some(keeps)) if !old.file_type.is_dir() => {
                         return self.replace_unless_kept(folder, name, keeps);
                     }
+                    (Err(Errno::NOENT), Some(keeps)) => return self.replace_unless_kept(folder, name, keeps),
                     (Ok(_) | Err(Errno::NOENT), _) => folder.rename_over(&self.name(), name)?,
                     (Err(errno), _) => return Err(errno.into()),
                 }
@@ -347,23 +358,23 @@ impl DraftName {
         name: &[u8],
         keeps: &dyn Fn(&Status) -> bool,
     ) -> io::Result<bool> {
-        let (draft, spare) = (self.name(), draft_name(self.target.unique_number()));
+        let draft = self.name();
         // Whatever has the draft's name is removed when this is dropped.
-        match displace::replace(folder.as_fd(), [&draft, &spare], name, keeps).map_err(explain_refusal)? {
+        match displace::replace(folder.as_fd(), &draft, name, keeps).map_err(explain_refusal)? {
             Outcome::Stranded => {
                 self.is_published = true;
                 Err(displace::rescue(folder.as_fd(), &draft, name))
             }
+            Outcome::InUse => Err(io::Error::other(displace::IN_USE)),
             outcome => Ok(outcome == Outcome::Done),
         }
     }
 
     /// Gives the draft a new name that begins like `name`, and returns that.
     pub fn publish_beside(mut self, folder: &Folder, name: &[u8], suffix: &str) -> io::Result<String> {
-        let kept = displace::name_beside(name, suffix, self.target.unique_number());
-        folder.rename_to_free(&self.name(), checked(&kept)?)?;
+        let kept = folder.rename_beside(&self.name(), name, suffix)?;
         self.is_published = true;
-        Ok(escape(&kept).to_string())
+        Ok(kept)
     }
 }
 

@@ -20,6 +20,7 @@ mod filling;
 mod flags;
 mod folder;
 mod held;
+mod last_copies;
 mod moved;
 mod names;
 mod old;
@@ -67,6 +68,7 @@ pub use self::{
 };
 use self::{
     durable::Kernel,
+    last_copies::RenameFinder,
     moved::LinkFinder,
     place::Place,
     plan::Planner,
@@ -174,6 +176,23 @@ pub async fn restore(
     let tools = open(progress, is_dry)?;
     let removes_folders = request.delete_except.is_some() && overwrite.changes_folders();
     let tools = Arc::new(Tools { guard: request.guard, removes_folders, ..tools });
+    let trial_tools = || {
+        Ok::<_, cairn_core::Error>(Arc::new(Tools {
+            is_trial: true,
+            ..open(tools.progress.aside().into(), true)?
+        }))
+    };
+    let find_damage = async || {
+        let (root, store) = (
+            Place::root_at(&selection.prefix),
+            Store { tree: tree.clone(), scratch: request.scratch.clone() },
+        );
+        let pool = Pool::new(store, trial_tools()?, &root, top.as_ref()).context(cannot)?;
+        let steps = selection.apply(walk(Depth::Content).await?);
+        let damage = pool.find_damage(Planner::new(root, top.clone(), scope()), steps).await?;
+        Ok::<_, cairn_core::Error>(tools.damage.get_or_init(|| damage).as_ref())
+    };
+    let may_lose_files = !is_dry && !tools.target.is_new;
     // Deleting goes first: it makes room, and can't take a restored file for a stranger where the target respells names.
     if let Some(mut unsaved) = request.delete_except {
         let (prefix, excluded) = (&selection.prefix, unsaved.filter.patterns.take());
@@ -199,28 +218,21 @@ pub async fn restore(
             moved::spare_in_new_places(&twins, &mut saved, &mut unsaved);
         }
         unsaved.paths.extend(hollow().chain(merged));
-        let (unsaved, mut damage) = (Arc::new(unsaved), None);
+        let unsaved = Arc::new(unsaved);
         let pruner = |tools: &Arc<Tools>| {
             Pruner::new(tools.clone(), selection.clone(), scope(), saved.clone(), unsaved.clone())
         };
-        // What would go may be the last copy of a damaged file, under a later name.
-        if !is_dry && !tools.target.is_new {
-            let trial = Arc::new(Tools { is_trial: true, ..open(tools.progress.aside().into(), true)? });
+        let mut may_delete = false;
+        if may_lose_files {
             // Each notice is a deletion, or a problem that may hide one.
-            let mut may_delete = false;
-            pruner(&trial)?
+            pruner(&trial_tools()?)?
                 .run(&tree.env, all.apply(walk(Depth::Entries).await?), |_| may_delete = true)
                 .await?;
-            if may_delete {
-                let (root, store) =
-                    (Place::root_at(prefix), Store { tree: tree.clone(), scratch: request.scratch.clone() });
-                let pool = Pool::new(store, trial, &root, top.as_ref()).context(cannot)?;
-                let steps = selection.apply(walk(Depth::Content).await?);
-                damage = pool.find_damage(Planner::new(root, top.clone(), scope()), steps).await?;
-            }
         }
-        match damage {
-            Some(Problem { path, mut error }) => {
+        // What would go may be the last copy of a damaged file, under a later name.
+        match if may_delete { find_damage().await? } else { None } {
+            Some(damage) => {
+                let (path, mut error) = (damage.first.path.clone(), damage.first.error.clone());
                 error.message = format!(
                     "nothing is deleted, as this can't be read and the target may have it under another name; \
                      exclude it to delete all the same: {error}"
@@ -230,6 +242,17 @@ pub async fn restore(
             None => {
                 pruner(&tools)?.run(&tree.env, all.apply(walk(Depth::Entries).await?), &mut report).await?
             }
+        }
+    }
+    // So may what would be replaced. A guard lets only that go which its owner has saved.
+    if may_lose_files
+        && overwrite != Overwrite::Never
+        && tools.guard.is_none()
+        && tools.damage.get().is_none()
+    {
+        let entries = selection.apply(walk(Depth::Entries).await?);
+        if RenameFinder::new(scope(), &selection.prefix).run(&tree.env, trial_tools()?, entries).await? {
+            find_damage().await?;
         }
     }
     let root = Place::root_at(&selection.prefix);

@@ -3,7 +3,7 @@
 use std::{
     mem,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicBool, Ordering},
     },
 };
@@ -53,7 +53,7 @@ impl Destination {
 
     /// Notes which file has this name's content, for any further names.
     pub fn note_file(&self, file: &Status) {
-        self.original.iter().for_each(|original| _ = original.mark.set(Mark::of(file)));
+        self.original.iter().for_each(|original| _ = original.mark.lock().get_or_insert(Mark::of(file)));
     }
 
     pub fn note_damaged(&self) {
@@ -75,7 +75,7 @@ pub struct Original {
     pub folder: Arc<Place>,
     pub name: Box<[u8]>,
     /// Of the file that was restored. A user may give its name to another at any time.
-    mark: OnceLock<Mark>,
+    mark: Mutex<Option<Mark>>,
     /// Until this is set, whatever has that name isn't the snapshot's.
     is_restored: AtomicBool,
     /// The store lacks some of its bytes, so a copy would too.
@@ -91,7 +91,13 @@ impl Original {
 
     /// Whether that is the file which has its content.
     pub fn is(&self, file: &Status) -> bool {
-        self.mark.get() == Some(&Mark::of(file))
+        *self.mark.lock() == Some(Mark::of(file))
+    }
+
+    /// For the file that has just got its name by a link. FUSE may give each name its own inode.
+    pub fn note_linked(&self, file: &Status) {
+        let now = Mark::of(file);
+        self.mark.lock().iter_mut().filter(|mark| mark.outline == now.outline).for_each(|mark| *mark = now);
     }
 
     /// This name and its last copy, as far as they have been restored.
@@ -99,7 +105,7 @@ impl Original {
         let names = [self.clone()].into_iter().chain(self.copy.lock().clone());
         names
             .filter(|name| name.is_restored.load(Ordering::Relaxed))
-            .filter_map(|name| name.mark.get().copied().map(|mark| (name, mark)))
+            .filter_map(|name| Some((name.clone(), (*name.mark.lock())?)))
     }
 }
 

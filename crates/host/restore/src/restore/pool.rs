@@ -18,6 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::{
     draft::Draft,
+    last_copies::{Damage, Loss},
     place::Place,
     plan::{Batch, Closing, Destination, Link, Piece, Planner, Write},
     progress::{Notice, Problem},
@@ -155,41 +156,55 @@ impl<S: Source> Pool<S> {
         Ok(())
     }
 
-    /// Fetches and verifies all that the target lacks, and writes nothing. Returns the first thing that can't be read.
-    pub async fn find_damage(self: Arc<Self>, planner: Planner, steps: Steps) -> Result<Option<Problem>> {
+    /// Fetches and verifies all that the target lacks, and writes nothing.
+    pub async fn find_damage(self: Arc<Self>, planner: Planner, steps: Steps) -> Result<Option<Damage>> {
         let fetched = self.source.fetch(self.compare(plan(planner, steps.map_ok(Work::Step)), false));
         let judge = |(batch, stored)| {
             let pool = self.clone();
             self.source
                 .env()
-                .blocking(move || pool.tools.progress.ensure_wanted().map(|()| pool.damage_in(batch, stored)))
+                .blocking(move || pool.tools.progress.ensure_wanted().map(|()| pool.losses_in(batch, stored)))
         };
-        let mut verdicts = fetched.map_ok(judge).try_buffered(self.threads);
-        while let Some(verdict) = verdicts.try_next().await? {
-            if verdict.is_some() {
-                return Ok(verdict);
-            }
+        let (mut verdicts, mut damage) = (fetched.map_ok(judge).try_buffered(self.threads), None);
+        while let Some(losses) = verdicts.try_next().await? {
+            losses.into_iter().for_each(|loss| Damage::note(&mut damage, self.source.keys(), loss));
         }
-        Ok(None)
+        Ok(damage)
     }
 
-    fn damage_in(&self, batch: Batch, stored: Vec<Result<Bytes>>) -> Option<Problem> {
+    /// The first of each write, and each listing's.
+    fn losses_in(&self, batch: Batch, stored: Vec<Result<Bytes>>) -> Vec<Loss> {
         let mut opened =
             batch.chunks.into_iter().zip(stored).map(|(chunk, stored)| self.source.open(chunk, &stored?));
+        let mut losses = Vec::new();
         for write in &batch.writes {
-            let (Write::Whole(_, pieces) | Write::Part(_, _, pieces)) = write;
-            let damage = pieces.iter().find_map(|piece| match piece {
-                Piece::Lost(_, error) => Some(error.clone()),
-                _ => piece.region()?.bytes(self.source.keys(), &mut opened).err(),
-            });
-            if let Some(error) = damage {
-                return Some(Problem { path: write.destination().path(), error });
+            let (mut offset, pieces, mut first) = match write {
+                Write::Whole(_, pieces) => (0, pieces, None),
+                Write::Part(_, offset, pieces) => (*offset, pieces, None),
+            };
+            for piece in pieces {
+                let error = match piece {
+                    Piece::Lost(_, error) => Some(error.clone()),
+                    _ => {
+                        piece.region().and_then(|region| region.bytes(self.source.keys(), &mut opened).err())
+                    }
+                };
+                if let Some(error) = error.filter(|_| first.is_none()) {
+                    let problem = Problem { path: write.destination().path(), error };
+                    let sample = piece.region().map(|region| (offset, region.clone()));
+                    first = Some(Loss { problem, sample, least_bytes: offset + piece.len() });
+                }
+                offset += piece.len();
             }
+            losses.extend(first);
         }
-        batch.closings.into_iter().find_map(|closing| match closing {
-            Closing::LostEntries(folder, error) => Some(Problem { path: folder.path(), error }),
+        losses.extend(batch.closings.into_iter().filter_map(|closing| match closing {
+            Closing::LostEntries(folder, error) => {
+                Some(Loss { problem: Problem { path: folder.path(), error }, sample: None, least_bytes: 1 })
+            }
             Closing::Folder(..) => None,
-        })
+        }));
+        losses
     }
 
     /// Enters each batch's folders, and then takes out of it what the target has already.

@@ -11,7 +11,7 @@ use std::{
 
 use cairn_core::{Context, ErrorKind, Result, ensure, error};
 use cairn_env::Env;
-use cairn_format::tree::{Content, Entry, Kind};
+use cairn_format::tree::{Content, Entry, Extent, Kind};
 use cairn_source::mounts::Table;
 use futures::{StreamExt, TryStreamExt, stream::TryChunksError};
 use rustix::{
@@ -502,11 +502,11 @@ pub async fn follow<F: Send + 'static>(
     Ok(follower)
 }
 
-/// Keeps only an entry's name, and whether it is a folder's, so that a lot's weight is bounded.
+/// Keeps of an entry's content only its kind and size, so that a lot's weight is bounded.
 fn lighten(step: Step) -> Step {
     let Step::Entry(entry) = step else { return step };
-    let is_folder = matches!(entry.kind, Kind::Directory(_));
-    let kind = if is_folder { entry.kind } else { Kind::File(Content::Inline(Default::default())) };
+    let (is_folder, len) = (matches!(entry.kind, Kind::Directory(_)), entry.size());
+    let kind = if is_folder { entry.kind } else { Kind::File(Content::Extent(Extent { len, chunk: None })) };
     Step::Entry(Entry { kind, xattrs: Vec::new(), ..entry })
 }
 

@@ -5,7 +5,7 @@ use std::{
     fs::File,
     io,
     os::fd::AsFd,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
 };
 
 use cairn_core::{Context, Error, ErrorKind, Result, ensure, error};
@@ -25,6 +25,7 @@ use super::{
     filling::Filling,
     flags,
     folder::{DraftName, Folder},
+    last_copies::{Damage, seems_unchanged},
     names::Names,
     old::{Guard, Mark, Old, Overwrite},
     place::Place,
@@ -33,7 +34,7 @@ use super::{
     quota::blame_quota,
     target::Target,
 };
-use crate::read::{Change, Difference, SnapshotPath};
+use crate::read::{Change, Difference, Role, SnapshotPath};
 
 pub const CHANGED_MEANWHILE: &str = "left as it is, since it has just changed";
 
@@ -49,6 +50,8 @@ pub struct Tools {
     pub is_dry: bool,
     /// It is a dry run that fetches what a restore would. See [`super::pool::Pool::find_damage`].
     pub is_trial: bool,
+    /// What that has found, if there was one.
+    pub damage: OnceLock<Option<Damage>>,
     /// Whether `--delete` takes away the folders that stand where files belong.
     pub removes_folders: bool,
     /// The new folders that are more open than they were saved until they are closed, by depth and identity, with their modes.
@@ -70,6 +73,7 @@ impl Tools {
             guard: None,
             is_dry,
             is_trial: false,
+            damage: OnceLock::new(),
             removes_folders,
             widened,
             kept_inodes,
@@ -135,7 +139,13 @@ impl<'a> Worker<'a> {
                 None => continue,
                 Some(parent) => (self.tools.ask_guard(|| place.path()))
                     .and_then(|()| self.folder(parent))
-                    .and_then(|parent| Ok(parent.enter(&place, self.tools.overwrite.changes_folders())?))
+                    .and_then(|parent| {
+                        let may_replace = self.tools.overwrite.changes_folders();
+                        self.keep_last_copy(&parent, &place.name, |_| {
+                            may_replace && place.role != Role::Above
+                        })?;
+                        Ok(parent.enter(&place, may_replace)?)
+                    })
                     .map(|folder| self.open_folder(&folder, entry)),
             };
             self.note(|| place.path(), entered.context(|| "nothing in this folder is restored"))?;
@@ -246,7 +256,13 @@ impl<'a> Worker<'a> {
                 if !is_published {
                     return Ok(());
                 }
-                original.inspect(|original| original.note_restored());
+                if let Some(original) = original {
+                    if self.tools.overwrite.may_spare() || self.tools.guard.is_some() {
+                        let found = Status::at(self.folder(&place)?.as_fd(), &name, false);
+                        found.iter().for_each(|file| original.note_linked(file));
+                    }
+                    original.note_restored();
+                }
                 to_lock.into_iter().for_each(|entry| self.tools.to_lock.lock().push((place.clone(), *entry)));
                 Ok(adorned?)
             });
@@ -405,11 +421,36 @@ impl<'a> Worker<'a> {
         let has_changed =
             |old: &Status| !old.file_type.is_dir() && seen.is_some_and(|seen| differs(seen, old));
         let keeps = |old: &Status| overwrite.spares(old, mtime) || has_changed(old);
+        self.keep_last_copy(&folder, name, |old| {
+            let size = Status::at(folder.as_fd(), &draft.name(), false).map(|draft| draft.size);
+            !keeps(old) && !size.is_ok_and(|size| seems_unchanged(old, size, mtime))
+        })?;
         let is_published =
             draft.publish(&folder, name, (overwrite.may_spare() || seen.is_some()).then_some(&keeps))?;
         ensure!(is_published || overwrite.may_spare(), Io, "{CHANGED_MEANWHILE}");
         if is_published { &progress.files } else { &progress.skipped }.fetch_add(1, Relaxed);
         Ok(is_published)
+    }
+
+    /// Moves the file with this name aside, if it `would_go` and may be the last copy of a damaged one.
+    fn keep_last_copy(
+        &mut self,
+        folder: &Folder,
+        name: &[u8],
+        would_go: impl FnOnce(&Status) -> bool,
+    ) -> Result<()> {
+        let Some(Some(damage)) = self.tools.damage.get().filter(|_| self.tools.guard.is_none()) else {
+            return Ok(());
+        };
+        if !Old::find(folder, name).is_some_and(|old| would_go(&old.status) && damage.may_be_whole_in(&old)) {
+            return Ok(());
+        }
+        let kept = folder.rename_beside(name, name, ".kept").context(|| "not restored")?;
+        let error = error!(
+            Corrupt,
+            "the file that was here is kept as {kept}, as it may be the last copy of a damaged one"
+        );
+        self.note(|| folder.place.path().join(name), Err(error))
     }
 
     /// `None` if no name of the file that has been restored can be linked to from there.

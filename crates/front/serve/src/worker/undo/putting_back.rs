@@ -16,7 +16,7 @@ use cairn_core::{Context, ErrorKind, Result, ensure, error};
 use cairn_restore::{
     read::SnapshotPath,
     restore::{
-        displace::{self, Outcome},
+        displace::{self, IN_USE, Outcome},
         draft_name, is_abandoned_draft,
     },
 };
@@ -289,6 +289,7 @@ impl Undo<'_> {
             match removed {
                 Ok(Outcome::Done) => {}
                 Ok(Outcome::Kept) => return Err(error!(Io, "{CHANGED}")),
+                Ok(Outcome::InUse) => return Err(error!(Io, "{IN_USE}")),
                 Ok(Outcome::Stranded) => return Err(displace::rescue(folder.as_fd(), &draft, name).into()),
                 Err(Errno::NOTEMPTY) => return Err(error!(Io, "kept, as it holds later work")),
                 Err(errno) => return Err(io::Error::from(errno)).context(|| "not removed"),
@@ -309,11 +310,9 @@ impl Undo<'_> {
         let draft = &draft_name(0)[..];
         let made = self.draft(folder.as_fd(), draft, before).map_err(Into::into).and_then(|adorned| {
             self.ensure_is_unchanged(step)?;
-            let outcome = match displace::rename_to_free(folder.as_fd(), draft, name, || ()) {
+            let outcome = match displace::take_free_name(folder.as_fd(), draft, name, || ()) {
                 Err(Errno::EXIST) => {
-                    displace::replace(folder.as_fd(), [draft, &draft_name(1)], name, &|now| {
-                        step.is_later_work(now)
-                    })
+                    displace::replace(folder.as_fd(), draft, name, &|now| step.is_later_work(now))
                 }
                 renamed => renamed.map(|()| Outcome::Done),
             };
@@ -324,6 +323,7 @@ impl Undo<'_> {
         }
         let _ = fs::unlinkat(&folder, draft, AtFlags::empty());
         let (outcome, adorned) = made?;
+        ensure!(outcome != Outcome::InUse, Io, "{IN_USE}");
         ensure!(outcome == Outcome::Done, Io, "{CHANGED}");
         if before.has_other_names {
             self.names.extend(

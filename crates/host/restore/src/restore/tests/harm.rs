@@ -317,28 +317,60 @@ async fn a_write_that_lands_after_the_guard_has_answered_is_kept() {
     assert!(left == ["fresh"] && problems == 1, "{left:?}");
 }
 
-#[test]
-fn a_file_that_is_written_after_the_last_look_is_kept_where_names_cannot_be_swapped() {
+/// A folder in which names can't be swapped. Where this gives none, it has run the `test` again with one.
+fn share_for(test: &str) -> Option<std::path::PathBuf> {
     use std::process::Command;
 
+    const SHARE: &str = "CAIRN_TEST_SHARE";
+    if let Some(share) = std::env::var_os(SHARE) {
+        return Some(share.into());
+    }
+    if !geteuid().is_root()
+        || Command::new("bindfs").arg("-V").output().is_err()
+        || !Path::new("/dev/fuse").exists()
+    {
+        eprintln!("skipped: it takes root, FUSE and bindfs");
+        return None;
+    }
+    // The mount gets a namespace of its own, so that no other test's keeps it alive.
+    let (scene, script) =
+        (tempfile::tempdir().unwrap(), r#"bindfs "$0" "$0"; trap 'umount -l "$0"' EXIT; "$@""#);
+    let mut inside = Command::new("unshare");
+    inside.args(["-m", "sh", "-ec", script]).arg(scene.path()).arg(std::env::current_exe().unwrap());
+    assert!(inside.arg(test).env(SHARE, scene.path()).status().unwrap().success());
+    None
+}
+
+/// The save races with the restore's calls, and must last wherever it falls among them.
+#[test]
+fn a_file_that_is_renamed_into_place_at_any_moment_is_kept_on_a_share() {
     use crate::restore::{Place, folder::Folder, target::Target};
 
-    const SHARE: &str = "CAIRN_TEST_SHARE";
-    let Some(share) = std::env::var_os(SHARE).map(std::path::PathBuf::from) else {
-        if !geteuid().is_root()
-            || Command::new("bindfs").arg("-V").output().is_err()
-            || !Path::new("/dev/fuse").exists()
-        {
-            return eprintln!("skipped: it takes root, FUSE and bindfs");
-        }
-        // The mount gets a namespace of its own, so that no other test's keeps it alive.
-        let (scene, script) =
-            (tempfile::tempdir().unwrap(), r#"bindfs "$0" "$0"; trap 'umount -l "$0"' EXIT; "$@""#);
-        let mut inside = Command::new("unshare");
-        inside.args(["-m", "sh", "-ec", script]).arg(scene.path()).arg(std::env::current_exe().unwrap());
-        inside.arg("is_kept_where_names_cannot_be_swapped").env(SHARE, scene.path());
-        return assert!(inside.status().unwrap().success());
-    };
+    let Some(share) = share_for("at_any_moment_is_kept_on_a_share") else { return };
+    let (page, next) = (share.join("page"), share.join("next"));
+    for round in 0..200 {
+        fs::write(&next, "fresh").unwrap();
+        (round % 2 == 0).then(|| fs::write(&page, "old").unwrap());
+        let root = Folder::enter_root(&Target::open(&share, 0, None).unwrap(), &Place::root()).unwrap();
+        let draft = root.create(rustix::fs::Mode::RWXU, 0).unwrap().1;
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                (0..round / 2 % 20).for_each(|_| _ = rustix::fs::statvfs(&share));
+                fs::rename(&next, &page).unwrap();
+            });
+            let _ = draft.publish(&root, b"page", Some(&|found| found.size == 5));
+        });
+        let left = files_in(&share);
+        assert!(left.contains(&page) && left.iter().any(|path| text(path) == "fresh"), "{round}: {left:?}");
+        left.iter().for_each(|path| fs::remove_file(path).unwrap());
+    }
+}
+
+#[test]
+fn a_file_that_is_written_after_the_last_look_is_kept_where_names_cannot_be_swapped() {
+    use crate::restore::{Place, folder::Folder, target::Target};
+
+    let Some(share) = share_for("is_kept_where_names_cannot_be_swapped") else { return };
     let page = share.join("page");
     fs::write(&page, "old").unwrap();
     let root = Folder::enter_root(&Target::open(&share, 0, None).unwrap(), &Place::root()).unwrap();
