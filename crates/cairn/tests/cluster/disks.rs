@@ -152,10 +152,10 @@ fn a_disk_that_hangs_can_be_replaced() -> Result<()> {
     until_disk_is(&cluster, &bay, "up")
 }
 
-/// Makes the first node's reads of these files hang, until the result is dropped.
+/// Makes the first node's reads of these files hang, until the result is dropped. Its standard error names each as it begins.
 fn hang_reads(cluster: &LocalCluster, files: &[PathBuf]) -> Result<Process> {
     let (mut strace, pid) = (Command::new("strace"), cluster.node_pid(0).to_string());
-    strace.args(["-fqq", "-o/dev/null", "-epread64", "-einject=pread64:delay_enter=900s", "-p", &pid]);
+    strace.args(["-fqq", "-epread64", "-einject=pread64:delay_enter=900s", "-p", &pid]);
     let strace = Process::start(strace.args(files.iter().flat_map(|file| ["-P", text(file)])))?;
     wait_for("every thread to be traced", || {
         let threads = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
@@ -180,16 +180,26 @@ fn a_read_that_hangs_in_compaction_fails_its_disk_and_holds_up_no_collection() -
     let (disk, admin, host) = (cluster.path("disk"), cluster.admin(), cluster.host("host")?);
     fs::create_dir(&disk)?;
     with_disk(&cluster, &disk)?;
-    // Only small shards are left in the volume, so they are copied out of it.
-    let small = cluster.path("small");
-    fs::write(&small, b"kept")?;
-    host.snapshot(&small)?;
-    let old = host.snapshot(&source(&cluster, 1, 20)?)?;
-    admin.json(&["gc"])?;
-    admin.wait_settled()?;
-    let hanging = hang_reads(&cluster, &volumes(&disk)?)?;
-    admin.json(&["forget", &old])?;
-    let collection = Process::start(&mut admin.command(&["gc", "--grace=0s"]))?;
+    // Small shards are copied out of a volume once its large ones have gone. But nothing is read if the node was too slow to
+    // get both kinds, or has compacted the small ones into another volume already. Then there is another try.
+    let mut seed = 0;
+    let (hanging, collection) = wait_for("a compaction that reads", || {
+        seed += 1;
+        let small = cluster.path("small");
+        fs::write(&small, format!("kept {seed}"))?;
+        host.snapshot(&small)?;
+        let old = host.snapshot(&source(&cluster, seed, 20)?)?;
+        admin.json(&["gc"])?;
+        admin.wait_settled()?;
+        let hanging = hang_reads(&cluster, &volumes(&disk)?)?;
+        admin.json(&["forget", &old])?;
+        let collection = Process::start(&mut admin.command(&["gc", "--grace=0s"]))?;
+        let hangs = wait_for("a read, or the end of the collection", || {
+            let (has_ended, hangs) = (collection.has_ended()?, hanging.stderr()?.contains("pread64("));
+            Ok((has_ended || hangs).then_some(hangs))
+        })?;
+        Ok(hangs.then_some((hanging, collection)))
+    })?;
     until_disk_is(&cluster, &disk, "failed")?;
     collection.wait()?.ok()?;
     drop(hanging);

@@ -9,7 +9,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 pub use rustix::process::Signal;
-use rustix::{fs::MemfdFlags, process::Pid};
+use rustix::{
+    fs::MemfdFlags,
+    process::{Pid, WaitId, WaitIdOptions, waitid},
+};
 use serde_json::Value;
 use wait4::Wait4;
 
@@ -64,6 +67,12 @@ impl Process {
 
     pub fn signal(&self, which: Signal) {
         signal(self.pid, which);
+    }
+
+    pub fn has_ended(&self) -> Result<bool> {
+        let pid = Pid::from_child(self.child.as_ref().expect("only `wait` takes the child"));
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT | WaitIdOptions::NOHANG;
+        Ok(waitid(WaitId::Pid(pid), options)?.is_some())
     }
 
     /// What it has written to standard error so far.
