@@ -6,6 +6,9 @@
 
 **Cause.** A run that can't read the file records no failure, so the job passes for stopped.
 
-**Open.** No fix was tried. [The same for revoked hosts](end-after-takes-revoked-host.md) is fixed.
+**Fix.** Such a run notes a failure of a job that stands for the file. The failure of a job without snapshots counts as a run of all the host's series. The next run that can read the file dismisses it.
+A dismissed failure now counts too, or the jobs would be open to expiry between the mending of the file and their next turn.
 
-**Test.** The expected failure `dev/open-bugs/cases/end-after-takes-job-that-cannot-report`.
+A host that can't reach the cluster at all, or has lost its credential, can't be told from a dead one. Those are what `--end-after` is for.
+
+**Tests.** `the_cluster_hears_of_a_file_of_jobs_with_a_mistake_until_that_is_mended` and `a_series_has_not_stopped_while_it_runs_or_a_job_that_may_be_it_fails`.

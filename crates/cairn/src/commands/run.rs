@@ -6,7 +6,7 @@ use std::{
 };
 
 use cairn_core::{Result, ensure};
-use cairn_jobs::{Job, Listener, Night, NightReport, Notice, Timetable, Verdict, file};
+use cairn_jobs::{FileOfJobs, Job, Listener, Night, NightReport, Notice, Options, Timetable, Verdict, file};
 
 use super::backup::{Console, HostOptions, signalled};
 use crate::{context::Context, exit::Exit, logging};
@@ -73,13 +73,28 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     if args.clean {
         return Ok(if is_clean { Exit::Complete } else { Exit::Failed });
     }
-    let Ok(jobs) = chosen_jobs(&args).inspect_err(logging::report_failure) else {
+    let (runner, mut options) = (console.runner(context), Options::default());
+    args.host.fill_in(&mut options);
+    let file = FileOfJobs::new(&args.jobs, &args.state_dir, options);
+    // Whoever sits at a terminal sees what wasn't run.
+    let is_unattended = !io::stdin().is_terminal();
+    let jobs = match if args.check { file::check(&args.jobs) } else { file::read(&args.jobs) } {
+        Ok(jobs) => jobs,
+        Err(cause) => {
+            logging::report_failure(&cause);
+            // The timer for `--due` also runs on hosts that make their backups in another way.
+            if is_unattended && !args.check && (!args.due || args.jobs.exists()) {
+                file.note_unread(&runner, &cause).await;
+            }
+            return Ok(Exit::WrongUsage);
+        }
+    };
+    let Ok(jobs) = chosen_jobs(jobs, &args).inspect_err(logging::report_failure) else {
         return Ok(Exit::WrongUsage);
     };
     if args.check {
         return report_check(&jobs, &console, context);
     }
-    let runner = console.runner(context);
     let timetable = args.due.then(|| runner.keys().map(|keys| Timetable::read(&args.state_dir, &keys)));
     let night = Night {
         jobs,
@@ -87,10 +102,10 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         state_dir: &args.state_dir,
         tries: args.tries.as_deref(),
         ignores_hours: args.now,
-        // Whoever sits at a terminal sees what wasn't run.
-        reports_skipped_jobs: !io::stdin().is_terminal(),
+        reports_skipped_jobs: is_unattended,
     };
     let NightReport { outcomes, verdict } = night.run(&runner, signalled()).await?;
+    file.note_read(&runner).await;
     let printed = console.printed().and(context.print(&outcomes, String::new));
     match verdict {
         Verdict::Saved if is_clean => printed.map(|()| Exit::Complete),
@@ -101,8 +116,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     }
 }
 
-fn chosen_jobs(args: &Args) -> Result<Vec<Job>> {
-    let mut jobs = if args.check { file::check(&args.jobs) } else { file::read(&args.jobs) }?;
+fn chosen_jobs(mut jobs: Vec<Job>, args: &Args) -> Result<Vec<Job>> {
     let known = Vec::from_iter(jobs.iter().map(Job::label));
     for name in &args.names {
         ensure!(

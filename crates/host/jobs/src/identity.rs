@@ -34,7 +34,7 @@ const MAX_TAGS: usize = 256;
 /// Someone who has mistyped a path shouldn't wait long to hear so.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A job that nobody watches must be heard of, also from the far end of a slow link.
-const PATIENCE_OF_A_JOB: Duration = Duration::from_secs(20);
+pub const PATIENCE_OF_A_JOB: Duration = Duration::from_secs(20);
 /// Cron gives every command a pipe, and closes its end within this.
 const CRON_CLOSES: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 

@@ -18,6 +18,7 @@ mod script;
 mod timetable;
 mod tries;
 mod turn;
+mod unread;
 pub mod values;
 mod watcher;
 
@@ -33,5 +34,6 @@ pub use self::{
     save::Report,
     script::Script,
     timetable::{Period, Timetable},
+    unread::FileOfJobs,
     watcher::{Archive, NamedFlaw},
 };

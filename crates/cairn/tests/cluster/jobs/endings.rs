@@ -77,6 +77,20 @@ fn the_cluster_hears_of_a_job_that_was_not_started() -> Result<()> {
 }
 
 #[test]
+fn the_cluster_hears_of_a_file_of_jobs_with_a_mistake_until_that_is_mended() -> Result<()> {
+    let (host, sound) = (Host::new()?, dump_job("a", "dump = 'echo x'"));
+    host.write_jobs(&format!("{sound}mistake = 1"))?;
+    host.run(&["--check"], 2)?;
+    assert!(host.failed_jobs()?.is_empty());
+    host.run(&[], 2)?;
+    assert_eq!(host.failed_jobs()?, ["file-of-jobs"]);
+    host.write_jobs(&sound)?;
+    host.run(&[], 0)?;
+    assert!(host.failed_jobs()?.is_empty());
+    Ok(())
+}
+
+#[test]
 fn full_disks_for_the_log_and_for_scratch_files_stop_no_job_and_systemd_hears_of_each() -> Result<()> {
     let host = Host::new()?;
     let second = "[[job]]\nname = 'b'\nsave_as = '/b/{}'\ndump = 'echo x'\nfor_each_from = 'echo shop'";

@@ -196,9 +196,10 @@ impl Ledger {
         let own = parents.filter(|((_, source), parent)| parent.record.source == *source);
         retention.parents = own.map(|(_, parent)| parent.id).collect();
         for host in self.hosts.iter().map(|host| host.id).chain([HostId(0)]) {
-            // A run that fails before it knows its paths may be noted under another series than its own.
+            // A run that fails before it knows its paths may be noted under another series than its own. It has been tried,
+            // also if its failure is dismissed.
             let is_stray = |&(source, job): &(SourceId, &Job)| {
-                job.failure().is_some() && !job.is_dismissed && self.snapshots.newest(host, source).is_none()
+                job.failure().is_some() && self.snapshots.newest(host, source).is_none()
             };
             let last_stray =
                 self.hosts.jobs.of_host(host).filter(is_stray).map(|(_, job)| job.last_tried).max();

@@ -293,7 +293,9 @@ fn a_series_has_not_stopped_while_it_runs_or_a_job_that_may_be_it_fails() {
     };
     assert!(is_silent_after(&mut bench, 100));
     bench.run(ALICE, failure(2, None, "no list".into())).unwrap();
-    assert!(!is_silent_after(&mut bench, 99) && is_silent_after(&mut bench, 1));
+    assert!(!is_silent_after(&mut bench, 50));
+    bench.run(ALICE, Command::DismissJob { host: HostId(1), source: SourceId(2) }).unwrap();
+    assert!(!is_silent_after(&mut bench, 49) && is_silent_after(&mut bench, 1));
     assert!(bench.0.retention().parents.is_empty());
     run_named(&mut bench, 1);
     assert!(!is_silent_after(&mut bench, 1000));
