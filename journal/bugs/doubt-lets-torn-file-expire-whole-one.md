@@ -6,6 +6,11 @@
 
 **Cause.** Expiry prefers snapshots without flaws, and that job has none.
 
-**Open.** No fix was tried. Expiry would have to count a torn file as a part that is lost.
+**Fix.** From level 6 a record notes, for each file that it has saved with a flaw, the last snapshot that has it without one, and names those snapshots in the clear. Expiry spares them.
+A note lasts until the file is sound, gone or accepted. Files beyond a thousand share one note.
 
-**Test.** The expected failure `dev/open-bugs/cases/doubt-lets-torn-file-expire-whole-one`.
+**Not chosen.** Counting a torn file as a loss needs no new field. But each loss keeps a whole history, and a busy machine tears another file every night.
+
+**Cost.** A job that is always flawed keeps one more snapshot for each night on which a file began to be torn, while that file stays so. A file that was torn already when the level rose has no note.
+
+**Tests.** `series::tests::tearing`.

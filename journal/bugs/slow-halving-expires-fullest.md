@@ -15,3 +15,16 @@ For the same reason a decline of under 3% in 90 days spares nothing.
 **Cost.** Data that shrinks for good reasons keeps one more snapshot, and a job up to eight, until 90 days after the shrinking ends or until `--accept-loss`.
 
 **Tests.** `however_slow_a_decline_is_the_snapshot_held_for_it_has_most_of_the_peak` and `a_part_that_wavers_or_was_tidied_once_keeps_no_extra_snapshot`.
+
+## The first files that went
+
+A clean-up that took four files of a hundred each night, under `--keep-last 2`, still cost the first four. Its third step came a night after the peak had expired.
+
+**Fix.** A peak also counts the backups that have followed it, if each had less than the one before. From the second, the peak's snapshot is spared, however small the falls are. A backup that doesn't fall
+ends that, unless the part has taken its three steps by then. So data that wavers keeps an extra snapshot only while it falls from a new peak.
+
+**No rule closes the rest.** Take any rule that in the end lets the snapshot from before a single deletion expire, say after N quiet nights. A loss that takes one file every N + 1 nights has the same
+history until then, so its first file is gone for good before its second goes. The only rule without that gap keeps the snapshot from before every deletion for ever, and so expires nothing.
+What is kept of a loss with pauses is what the rules keep, and then the nine tenths above.
+
+**Tests.** `a_part_that_shrinks_every_night_keeps_its_very_peak`, and the expected failure `a_part_that_shrinks_with_pauses_keeps_its_very_peak`.

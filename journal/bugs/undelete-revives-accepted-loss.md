@@ -6,6 +6,9 @@
 
 **Cause.** No later run was compared with that snapshot, so it passes for an overtaken one, and the comparison knows of no acceptance since.
 
-**Open.** It errs towards keeping snapshots, where the bug before it lost them, so that fix stays. No fix was tried. One way may be to drop such a loss if the snapshot's own parent is a forebear, and had as much.
+**Fix.** A record passes on which backup last accepted each path. That covers every snapshot that was begun earlier, whenever it comes to be listed.
+Only the last 64 paths are remembered, and none from below level 6. Any other is asked for again, which errs towards keeping snapshots.
 
-**Test.** The expected failure `dev/open-bugs/cases/undelete-revives-accepted-loss`.
+**Not chosen.** Inferring the acceptance from the snapshot's own parent fails once that has expired.
+
+**Tests.** `a_snapshot_that_is_listed_again_revives_only_the_losses_that_nobody_has_accepted_since` and `an_acceptance_covers_no_run_that_began_after_it`.

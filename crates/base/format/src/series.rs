@@ -79,6 +79,9 @@ pub struct Comparison {
     /// The writers of the listed snapshots that were [`bypassed`], and that it or a forebear has been compared with since.
     #[n(6)]
     pub also_with: Vec<WriterId>,
+    /// The last snapshots with sound copies of the files that it has saved with a flaw. Expiry spares them.
+    #[n(7)]
+    pub spared: Vec<SnapshotId>,
 }
 
 /// The backups that a later one took no account of, as happens when runs overlap. Give a series' backups by their writers in rising

@@ -36,6 +36,12 @@ pub struct Surroundings {
     /// The last backup with `--force` among this one and those that it was built on, or 0.
     #[n(12)]
     pub last_forced: WriterId,
+    /// By a hash of each path that is saved with a flaw, the last snapshot that has it without one.
+    #[n(13)]
+    pub last_sound: BTreeMap<u64, Option<SnapshotId>>,
+    /// By a hash of each path whose losses were accepted lately, the last backup that did so.
+    #[n(14)]
+    pub accepted: BTreeMap<u64, WriterId>,
 }
 
 /// A mount at or above a lost path, which the snapshot that is held for the loss didn't have. Its going takes nothing away.
@@ -58,6 +64,9 @@ pub struct Peak {
     /// From level 6, once the part has taken a step down.
     #[n(5)]
     pub descent: Option<Descent>,
+    /// From level 6, how many backups have followed the peak, if each had less than the one before. Otherwise 0.
+    #[n(6)]
+    pub falls: u32,
 }
 
 /// How a part has come down from its [`Peak`]. Each step is a snapshot that had markedly less than that of the step before.

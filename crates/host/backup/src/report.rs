@@ -4,10 +4,9 @@
 //! and ends it. The two never share a type, so one can't be taken for the other.
 
 use std::{
-    collections::HashSet,
-    fmt,
-    hash::BuildHasher,
-    io,
+    collections::{BTreeSet, HashSet},
+    fmt, io,
+    os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     sync::{
         OnceLock,
@@ -24,6 +23,17 @@ use crate::profile::Gauges;
 
 /// Their hashes take 9 MB.
 const MOST_FLAWS: usize = 900_000;
+/// A snapshot's record follows this many files that are saved with a flaw. The report lists one more, to show that there are others.
+pub(crate) const MOST_UNSOUND: usize = 1000;
+
+/// Snapshots' records keep it, so it never changes.
+pub(crate) fn path_hash(path: &Path) -> u64 {
+    let mut hasher = blake3::Hasher::new();
+    for name in path {
+        hasher.update(name.as_bytes()).update(b"/");
+    }
+    u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
 
 /// Why a file is missing from a snapshot, or can't be relied on.
 #[derive(Debug)]
@@ -190,6 +200,8 @@ pub struct Report<'a> {
     failure: OnceLock<Error>,
     /// Hashes of the flawed paths, since the observer lists only the first.
     flawed: Mutex<HashSet<u64>>,
+    /// The first of the flawed paths that may be saved all the same.
+    unsound: Mutex<BTreeSet<PathBuf>>,
 }
 
 impl<'a> Report<'a> {
@@ -198,7 +210,7 @@ impl<'a> Report<'a> {
         let Counters { files, bytes, flawed_files, .. } = observer.counters();
         [files, bytes, flawed_files].iter().for_each(|counter| counter.store(0, Relaxed));
         observer.begin_pass();
-        Self { observer, failure: OnceLock::new(), flawed: Mutex::default() }
+        Self { observer, failure: OnceLock::new(), flawed: Mutex::default(), unsound: Mutex::default() }
     }
 
     pub fn count(&self, files: u64, bytes: u64) {
@@ -211,15 +223,27 @@ impl<'a> Report<'a> {
         if !self.is_stopped() {
             self.observer.counters().flawed_files.fetch_add(1, Relaxed);
             self.observer.flaw(path, &flaw);
-            let mut flawed = self.flawed.lock();
-            let hash = (flawed.len() < MOST_FLAWS).then(|| flawed.hasher().hash_one(path));
-            flawed.extend(hash);
+            let (mut flawed, mut unsound) = (self.flawed.lock(), self.unsound.lock());
+            if flawed.len() < MOST_FLAWS {
+                flawed.insert(path_hash(path));
+            }
+            if unsound.len() <= MOST_UNSOUND && !matches!(flaw, Flaw::Unreadable(_)) {
+                unsound.insert(path.into());
+            }
         }
     }
 
     pub fn may_be_flawed(&self, path: &Path) -> bool {
+        self.may_have_flaw_at(path_hash(path))
+    }
+
+    pub(crate) fn may_have_flaw_at(&self, path_hash: u64) -> bool {
         let flawed = self.flawed.lock();
-        flawed.len() == MOST_FLAWS || flawed.contains(&flawed.hasher().hash_one(path))
+        flawed.len() == MOST_FLAWS || flawed.contains(&path_hash)
+    }
+
+    pub(crate) fn unsound(&self) -> BTreeSet<PathBuf> {
+        self.unsound.lock().clone()
     }
 
     pub fn fail(&self, error: Error) {

@@ -33,8 +33,10 @@ fn keep_among(policy: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Sna
     // A snapshot that is damaged may say that a loss is mended, and yet not have the files.
     let compared = history.iter().rev().filter(|snapshot| snapshot.comparison.is_some());
     let damaged = compared.clone().take_while(|snapshot| snapshot.is_damaged).count();
-    let mut held = Vec::new();
-    for hold in compared.take(damaged + 1).flat_map(Dated::holds) {
+    let compared = compared.take(damaged + 1);
+    let spared = compared.clone().flat_map(|it| &it.comparison).flat_map(|comparison| &comparison.spared);
+    let mut held = Vec::from_iter(spared.filter_map(|id| places.get(id).copied()));
+    for hold in compared.flat_map(Dated::holds) {
         let Some(&at) = places.get(&hold.snapshot) else { continue };
         // A run that was still under way when the loss was found may have a later state of what was lost.
         let was_unseen = |other: &usize| {

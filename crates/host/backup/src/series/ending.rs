@@ -1,6 +1,11 @@
 //! What a snapshot's record says of its job, and of what it lacks.
 
-use std::{cmp::Reverse, collections::BTreeSet, os::unix::ffi::OsStrExt};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    os::unix::ffi::OsStrExt,
+    path::PathBuf,
+};
 
 use cairn_core::{Level, Timestamp, WriterId, escape};
 use cairn_format::{
@@ -14,6 +19,7 @@ use super::{
     Job, Series, Survey, as_path,
     losses::{Judgement, declines, summed_up},
 };
+use crate::report::path_hash;
 
 /// A record has room for this many bytes of lost paths, and of flawed files, before compression.
 const LOSSES_BYTES: usize = 128 << 10;
@@ -21,7 +27,10 @@ const FLAWS_BYTES: usize = 32 << 10;
 /// Every part may be below its peak, and one whose peak is dropped can decline unseen. So this only keeps a record within what
 /// a reader will expand.
 const PEAKS_BYTES: usize = 16 << 20;
-const COVERS_BYTES: usize = 8 << 10;
+/// Each lies at or above a lost path.
+const COVERS_BYTES: usize = LOSSES_BYTES;
+/// The acceptance of any earlier path is forgotten, and is asked for again if an old snapshot comes back.
+const MOST_ACCEPTED: usize = 64;
 /// For what the session adds to a record.
 const SPARE_BYTES: usize = 1 << 10;
 
@@ -52,7 +61,13 @@ impl Job {
         losses.retain(|loss| !is_accepted(&loss.path) && !is_made_up(loss));
         peaks.retain(|peak| !is_accepted(&peak.path) && !given_up.contains(&peak.path));
         let is_sixth = series.level >= Level::SIXTH;
-        peaks.iter_mut().for_each(|peak| peak.descent = peak.descent.filter(|_| is_sixth));
+        let (mut last_sound, mut acceptances) = (BTreeMap::new(), BTreeMap::new());
+        if is_sixth {
+            last_sound = survey.unsound.last_sound(|path| is_accepted(path.as_os_str().as_bytes()));
+            acceptances = with_earlier(&accepted, writer, survey);
+        } else {
+            peaks.iter_mut().for_each(|peak| (peak.descent, peak.falls) = (None, 0));
+        }
         let declines = declines(&peaks, time);
         peaks.truncate(fitting(peaks.iter().map(|peak| peak.path.len()), PEAKS_BYTES));
         let mut covers = Vec::from_iter(covers);
@@ -85,6 +100,7 @@ impl Job {
                 feeder: None,
                 declines,
                 also_with: survey.before.iter().flat_map(|_| &series.bypassed).map(|it| it.writer).collect(),
+                spared: Vec::from_iter(BTreeSet::from_iter(last_sound.values().flatten().copied())),
             }),
             expires_nothing: series.doubt(self).filter(|_| series.level >= Level::FIFTH),
             owner: keys.owner,
@@ -106,6 +122,8 @@ impl Job {
             broken_links,
             covers,
             last_forced,
+            last_sound,
+            accepted: acceptances,
             lists: self.lists(keys),
             ..surroundings
         });
@@ -136,6 +154,15 @@ impl Job {
             }
         }
     }
+}
+
+/// See [`Surroundings::accepted`].
+fn with_earlier(accepted: &[&PathBuf], writer: WriterId, survey: &Survey) -> BTreeMap<u64, WriterId> {
+    let mut all = survey.before.as_ref().map(|it| it.surroundings.accepted.clone()).unwrap_or_default();
+    all.extend(accepted.iter().map(|path| (path_hash(path), writer)));
+    let mut all = Vec::from_iter(all);
+    all.sort_by_key(|&(_, writer)| Reverse(writer));
+    all.into_iter().take(MOST_ACCEPTED).collect()
 }
 
 /// How many of the first items, of these sizes, fit in `room`.

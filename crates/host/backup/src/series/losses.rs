@@ -15,6 +15,7 @@ use cairn_format::{
 };
 
 use super::{Past, Survey, as_path, survey::is_within};
+use crate::report::path_hash;
 
 /// A smaller output of a command may well halve from night to night.
 const LARGE_DUMP_BYTES: u64 = 64 << 10;
@@ -26,6 +27,8 @@ const NEAR: u64 = 16;
 const STEP: u64 = 32;
 /// A part declines once it has halved, or taken this many steps. Fewer are someone tidying up.
 const STEPS_OF_A_DECLINE: u32 = 3;
+/// It also declines for as long as each backup since the peak has had less, however little, from this many on.
+const FALLS_OF_A_DECLINE: u32 = 2;
 /// A decline is no loss, and nobody is asked to accept it. So it ends this long after its last step.
 const LONGEST_PAUSE: Duration = Duration::from_secs(90 * 86_400);
 const MOST_DECLINES: usize = 8;
@@ -87,7 +90,7 @@ impl Survey {
         let Some(before) = &self.before else { return Judgement::default() };
         let (judge, hold) = (Judge::new(self, before), Hold { snapshot: before.id, since: now });
         let mut losses = before.private.contents.losses.clone();
-        losses.extend(self.bypassed.iter().flat_map(|past| possible_losses(past, now)));
+        losses.extend(self.bypassed.iter().flat_map(|past| possible_losses(past, before, now)));
         losses.retain_mut(|loss| match &self.folder_of_disks {
             _ if loss.had == Loss::UNNAMED => true,
             // Release 0.5.0 judged a guest as a whole, by the sizes of its disks.
@@ -250,7 +253,7 @@ impl<'a> Judge<'a> {
             };
             let mut whole = Vec::from_iter([Measure::Bytes, Measure::Files].into_iter().filter_map(highest));
             whole.dedup();
-            judgement.peaks.extend(whole.into_iter().copied().cloned());
+            judgement.peaks.extend(whole.into_iter().map(|&peak| Peak { falls: 0, ..peak.clone() }));
         }
         // What has come since the part's last loss is in no snapshot that is held, so it has a peak of its own.
         let standing =
@@ -264,9 +267,12 @@ impl<'a> Judge<'a> {
             let Some((most, time)) = highest.filter(|&(most, _)| measure.of(has) < measure.of(most)) else {
                 continue;
             };
-            let so_far = earlier.iter().find(|peak| peak.time == time).and_then(|peak| peak.descent);
-            let descent = descend(so_far, most, has, hold.since);
-            let peak = Peak { path: path.clone(), most, time, left: has, descent };
+            let so_far = earlier.iter().find(|peak| peak.time == time);
+            let descent = descend(so_far.and_then(|peak| peak.descent), most, has, hold.since);
+            let falls = so_far.map_or(0, |peak| peak.falls);
+            let falls_on = has != had && has.bytes <= had.bytes && has.files <= had.files;
+            let falls = if falls_on && (falls > 0 || time == before.time) { falls + 1 } else { 0 };
+            let peak = Peak { path: path.clone(), most, time, left: has, descent, falls };
             if !judgement.peaks.iter().rev().take_while(|it| it.path == *path).any(|it| *it == peak) {
                 judgement.peaks.push(peak);
             }
@@ -290,13 +296,19 @@ impl<'a> Judge<'a> {
     }
 }
 
-/// A loss for each lasting part of a snapshot, as if nothing were left of it.
-fn possible_losses(past: &Past, now: Timestamp) -> Vec<Loss> {
+/// A loss for each lasting part of a snapshot, as if nothing were left of it. A backup that began later may have accepted that,
+/// which `before` would know.
+fn possible_losses(past: &Past, before: &Past, now: Timestamp) -> Vec<Loss> {
     let parts = &past.private.contents.parts;
     let own = own_shares(parts.iter().map(|part| (as_path(&part.path), [part.totals])).collect());
     let hold = Hold { snapshot: past.id, since: now };
     let loss = |part: &Part| Loss { had: own[as_path(&part.path)][0], ..unnamed(as_path(&part.path), hold) };
-    parts.iter().filter(|part| !part.is_passing).map(loss).filter(|loss| loss.had.files > 0).collect()
+    let is_accepted = |part: &Part| {
+        let accepted_by = |path| before.surroundings.accepted.get(&path_hash(path));
+        as_path(&part.path).ancestors().any(|path| accepted_by(path) > Some(&past.writer))
+    };
+    let lasting = parts.iter().filter(|part| !part.is_passing && !is_accepted(part));
+    lasting.map(loss).filter(|loss| loss.had.files > 0).collect()
 }
 
 /// Takes from the totals of each part those of the parts below it. What couldn't be counted is nothing, which errs towards a loss.
@@ -349,9 +361,10 @@ pub(super) fn declines(peaks: &[Peak], now: Timestamp) -> Vec<Timestamp> {
     };
     let peaks = peaks.iter().filter(|peak| !peak.left.has_fallen_from(peak.most));
     let is_declining = |peak: &&Peak| {
-        peak.descent.is_some_and(|Descent { steps, time, .. }| {
-            (steps >= STEPS_OF_A_DECLINE || is_halved(peak)) && now.since(time) < LONGEST_PAUSE
-        })
+        peak.falls >= FALLS_OF_A_DECLINE
+            || peak.descent.is_some_and(|Descent { steps, time, .. }| {
+                (steps >= STEPS_OF_A_DECLINE || is_halved(peak)) && now.since(time) < LONGEST_PAUSE
+            })
     };
     let (times, mut seen) = (peaks.filter(is_declining).map(|peak| peak.time), BTreeSet::new());
     times.filter(|&time| seen.insert(time)).take(MOST_DECLINES).collect()

@@ -11,6 +11,7 @@ mod survey;
 #[cfg(test)]
 mod tests;
 mod totals;
+mod unsound;
 
 use std::{
     ffi::OsStr,

@@ -19,6 +19,7 @@ use cairn_format::{
 use super::{
     Past, as_path,
     totals::{Finder, Nodes, count, each_diminished},
+    unsound::Unsound,
 };
 use crate::report::Report;
 
@@ -59,6 +60,7 @@ pub struct Survey {
     pub(super) before: Option<Past>,
     /// The snapshots that it is compared with besides, by what their records say.
     pub(super) bypassed: Vec<Past>,
+    pub(super) unsound: Unsound,
     pub(super) layout: Layout,
     pub(super) is_stream: bool,
     pub(super) folder_of_disks: Option<PathBuf>,
@@ -277,11 +279,21 @@ impl Survey {
             report.flaw(point, io::Error::other("it was unmounted while the backup ran").into());
         }
         // Past the flaws that are listed, it can't be told which paths have been reported.
-        if !are_all_listed {
-            return;
+        if are_all_listed {
+            self.report_missing(nodes, root, &flawed, report);
         }
+        self.follow_unsound(nodes, report);
+    }
+
+    pub(super) fn follow_unsound(&mut self, nodes: Nodes, report: &Report) {
+        if let Some(before) = &self.before {
+            self.unsound = Unsound::since(before, nodes, report.unsound(), |it| report.may_have_flaw_at(it));
+        }
+    }
+
+    fn report_missing(&self, nodes: Nodes, root: ChunkRef, flawed: &BTreeSet<&Path>, report: &Report) {
         let mut tree = Finder::new(root);
-        for path in self.named.iter().filter(|path| !is_within(path, &flawed)) {
+        for path in self.named.iter().filter(|path| !is_within(path, flawed)) {
             let cause = match tree.find(nodes, path) {
                 Some(None) => rustix::io::Errno::NOENT.into(),
                 Some(Some(Kind::Symlink(_))) if !self.layout.exact.contains(path) => io::Error::other(

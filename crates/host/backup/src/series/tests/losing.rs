@@ -200,6 +200,16 @@ fn a_folder_that_a_mount_had_covered_is_no_loss_once_it_is_back() {
 }
 
 #[test]
+fn as_many_covered_folders_as_a_record_can_name_are_no_loss_once_they_are_back() {
+    let folders = Vec::from_iter((0..100).map(|number| format!("/{number:01000}")));
+    let all =
+        Found { files: folders.iter().map(|it| (Path::new(it).join("a"), 100)).collect(), ..found(&[]) };
+    let covered = Found { mounts: folders.iter().map(|it| (it.into(), false)).collect(), ..found(&[]) };
+    let (mut host, job) = (Host::at(Level::NEWEST), job(&folders.join(" ")));
+    assert_eq!([&all, &covered, &all].map(|found| host.night(&job, found).len()), [0, 100, 0]);
+}
+
+#[test]
 fn an_old_copy_beneath_a_disk_does_not_make_up_for_what_the_disk_has_lost() {
     let (all, bare) = ([("/etc/a", 900), ("/www/a", 100)], [("/etc/a", 900)]);
     let mounted = |files| Found { mounts: vec![("/www".into(), false)], ..found(files) };
@@ -373,6 +383,30 @@ fn however_slow_a_decline_is_the_snapshot_held_for_it_has_most_of_the_peak() {
         let size = sizes[held.unwrap().1 as usize - 1];
         assert!(size > most / 100 * 88, "{size} bytes are held at {per_mille} in a thousand");
     }
+}
+
+/// Whether the first backup is left once the part has had these sizes.
+fn keeps_peak(sizes: impl IntoIterator<Item = u64>) -> bool {
+    let (mut host, job) = (Host::at(Level::NEWEST), job("/www"));
+    sizes.into_iter().for_each(|size| drop(host.night(&job, &found(&[("/www/a", size)]))));
+    host.listed[0].1.writer == WriterId(1)
+}
+
+#[test]
+fn a_part_that_shrinks_every_night_keeps_its_very_peak() {
+    for each_night in [2, 10, 40, 200] {
+        assert!(keeps_peak((200..=1000).rev().step_by(each_night)), "{each_night} a night");
+    }
+    assert!(!keeps_peak([1000, 999, 998, 998]));
+}
+
+#[test]
+#[should_panic(expected = "the peak has expired")]
+fn a_part_that_shrinks_with_pauses_keeps_its_very_peak() {
+    assert!(
+        keeps_peak((200..=1000).rev().step_by(40).flat_map(|size| [size; 3]).skip(2)),
+        "the peak has expired"
+    );
 }
 
 #[test]

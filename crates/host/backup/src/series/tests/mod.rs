@@ -5,6 +5,7 @@ mod inheriting;
 mod losing;
 mod months;
 mod overlapping;
+mod tearing;
 mod trading;
 
 use std::collections::{BTreeMap, HashMap};
@@ -37,6 +38,7 @@ struct Found {
     views: Vec<(PathBuf, PathBuf)>,
     links: Vec<(PathBuf, PathBuf)>,
     unreadable: Vec<PathBuf>,
+    torn: Vec<PathBuf>,
     flawed_files: u64,
 }
 
@@ -90,6 +92,11 @@ impl Host {
         let mut survey = series.survey(&KEYS, job, layout, parent);
         let unreadable = found.unreadable.iter().map(PathBuf::as_path).collect();
         survey.count(&|node| self.nodes.get(&node.id).cloned(), root, &unreadable);
+        let counters = crate::Counters::default();
+        let report = crate::report::Report::new(&counters);
+        found.torn.iter().for_each(|path| report.flaw(path, crate::Flaw::ChangedWhileRead));
+        found.unreadable.iter().for_each(|path| report.flaw(path, rustix::io::Errno::ACCESS.into()));
+        survey.follow_unsound(&|node| self.nodes.get(&node.id).cloned(), &report);
         if job.guest.is_some() {
             survey.weigh_disks(as_path(&job.paths[0]), [Vec::new(), Vec::from_iter(found.files.clone())]);
         }

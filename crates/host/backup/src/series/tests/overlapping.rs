@@ -51,3 +51,26 @@ fn an_overtaken_run_expires_once_the_next_has_all_its_parts() {
     assert_eq!(host.back_up(&job, &with_uploads(400)).losses, []);
     assert_eq!(host.left_by_keep_last(), [host.writers]);
 }
+
+#[test]
+fn a_snapshot_that_is_listed_again_revives_only_the_losses_that_nobody_has_accepted_since() {
+    for (accepted, revived) in [("/uploads", 0), ("/", 0), ("/etc", 1)] {
+        let (mut host, job, _) = overtaken(0, 0);
+        let forgotten = host.listed.remove(1);
+        host.back_up(&Job { accepted: vec![accepted.into()], ..job.clone() }, &with_uploads(0));
+        host.back_up(&job, &with_uploads(0));
+        host.listed.insert(1, forgotten);
+        assert_eq!(host.back_up(&job, &with_uploads(0)).losses.len(), revived, "{accepted}");
+    }
+}
+
+#[test]
+fn an_acceptance_covers_no_run_that_began_after_it() {
+    let (mut host, job) = (Host::at(Level::NEWEST), job("/etc /uploads"));
+    host.back_up(&Job { accepted: vec!["/uploads".into()], ..job.clone() }, &with_uploads(0));
+    host.back_up(&job, &with_uploads(500));
+    let slow = host.listed.pop().unwrap();
+    host.back_up(&job, &with_uploads(0));
+    host.listed.insert(1, slow);
+    assert_eq!(host.back_up(&job, &with_uploads(0)).losses.len(), 1);
+}
