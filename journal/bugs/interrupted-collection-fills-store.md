@@ -33,6 +33,7 @@ were in use. That run wasn't traced, but the simulation shows two causes.
 | A batch's quarter of the free space counted the reserve, which backups can't use. On a small node that is a quarter of the disk, so one batch could take all that backups had left | A batch also takes at most a third of the backups' room |
 | Copies that were committed after the last bookmark were made again by each attempt, without limit | An attempt that finds the batch's room halved takes the batch anew. The new plan relies on those copies |
 
-**What is left.** A node that stays down leaves one step's copies for a lease. A batch gets at least a thirty-second of the free space, so it can fill a store that was all but full. Such a store also needs more batches than before.
+**What is left.** A node that stays down leaves one step's copies for a lease. A batch has at least one pack, whose copies can take the very last room. It once got at least a thirty-second of the free space, which filled stores that were all but full.
+Such a store now needs more batches, until it has room again or is full.
 
 **Tests.** Both are in the simulation's `collection/resumption.rs`. `a_run_of_crashes_does_not_fill_the_store_with_copies` kills the leader again and again, after copies were committed and before the bookmark.

@@ -15,3 +15,6 @@ scrub, wrong parity is as unseen as rot.
 
 **What is left.** Since 0.5.0 a host checks the parity in the very buffers that it sends, after their checksums are made. So wrong parity now takes an older host, one that lies, or a processor that errs twice alike.
 Only reading every pack back at its commit would show that sooner, which doubles the work of the disks and the network. The expected failure is `a_cluster_with_wrong_parity_is_not_healthy_even_before_the_scrub`.
+
+**Why that is no fix either.** A host that lies can as well send wrong data with right parity. Nodes have no keys, so they can't tell, and `healthy` can never vouch for the bytes that such a host has sent.
+Only that host's snapshots rest on them, since another host compares the shards before it reuses a pack. The packs of older hosts are stored already, and nothing but reading them shows their parity. The scrub does that.

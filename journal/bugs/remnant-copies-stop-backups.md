@@ -6,8 +6,8 @@
 
 **Cause.** Copies count once their batch has retired its packs, but a lost pack stays.
 
-**Fix.** What is copied out of a lost pack isn't charged, since the host pays for that pack.
+**A first fix** didn't charge the copies at all, since the host pays for the lost pack. Once that pack was retired, they counted towards no quota. It still holds below level 6.
 
-**Left.** Once the lost pack is retired, the copies count towards no quota until collection rewrites them. Moving the charge needs a new ledger command.
+**Fix.** From level 6 the copies are charged. A retirement leaves as much of a host's copies uncounted as that host pays for lost packs.
 
-**Tests.** The simulation's `a_round_copies_just_what_can_be_read_once_and_does_not_charge_its_host_twice`, and the expected failure `the_copies_count_towards_the_quota_once_the_lost_pack_has_gone`.
+**Tests.** The simulation's `a_round_copies_just_what_can_be_read_once_and_does_not_charge_its_host_twice` and `the_copies_count_towards_the_quota_once_the_lost_pack_has_gone`.

@@ -40,8 +40,8 @@ const SHORTEST_WAIT_FOR_NODES: Duration = Duration::from_secs(60);
 const RESUME_DELAY: Duration = Duration::from_secs(5);
 /// The same for a round that has a bookmark. Leaders may be changing often, and a late caller loses little.
 const BOOKMARK_DELAY: Duration = Duration::from_secs(1);
-/// Packs that stay lost for this long get a round. Disks that were only unplugged may be back sooner.
-const LASTING_LOSS: Duration = Duration::from_secs(30 * 60);
+/// Packs that stay lost for this long get a round. Disks that were only unplugged or reset may be back sooner.
+const LASTING_LOSS: Duration = Duration::from_secs(5 * 60);
 
 /// Every job first finishes a round that was interrupted.
 #[derive(Clone, Copy, PartialEq)]

@@ -267,6 +267,7 @@ pub struct Summary {
     /// How many entries consolidation has ever written.
     pub rewritten_entries: u64,
     pub packs: u64,
+    /// Those that only a lock keeps don't count while no snapshot is hit. Nobody can do anything about them.
     pub lost_packs: u64,
     pub open_backups: u64,
     pub awaiting_salvage: u64,
@@ -295,19 +296,22 @@ impl Summary {
             ledger.writers().filter(|w| w.is_backup() && w.closed.is_some() == closed).count() as u64
         };
         let (snapshots, segments) = (ledger.snapshots(), ledger.segments());
+        let (damaged_snapshots, is_assessing) =
+            (snapshots.count_damaged() as u64, snapshots.assessed_loss() < snapshots.last_loss());
+        let matters = |pack: &&_| damaged_snapshots > 0 || is_assessing || !ledger.is_kept_by_lock(**pack);
         Self {
             position: ledger.position(),
             epoch: ledger.epoch(),
             hosts: ledger.hosts().iter().filter(|host| !host.revoked).count() as u64,
             snapshots: snapshots.count() as u64,
-            damaged_snapshots: snapshots.count_damaged() as u64,
+            damaged_snapshots,
             snapshot_bytes: snapshots.bytes(),
             segments: segments.count() as u64,
             deltas: segments.iter().filter(|segment| segment.level == 0).count() as u64,
             index_entries: segments.iter().map(|segment| u64::from(segment.entries)).sum(),
             rewritten_entries: segments.rewritten_entries(),
             packs: ledger.packs().count(),
-            lost_packs: ledger.packs().lost().len() as u64,
+            lost_packs: ledger.packs().lost().iter().filter(matters).count() as u64,
             open_backups: backups(false),
             awaiting_salvage: backups(true),
             open_jobs: ledger.writers().filter(|writer| writer.role == Role::Maintenance).count() as u64,
@@ -317,7 +321,7 @@ impl Summary {
             last_collected: ledger.last_collected(),
             unverified_snapshots: snapshots.unverified().count() as u64,
             waiting_backups: 0,
-            is_assessing: snapshots.assessed_loss() < snapshots.last_loss(),
+            is_assessing,
         }
     }
 }

@@ -361,7 +361,6 @@ fn under_a_lock_a_restore_goes_on_whichever_two_nodes_are_down() {
 }
 
 #[test]
-#[should_panic = "open bug rejected-pack-keeps-locked-cluster-unhealthy"]
 fn a_rejected_pack_that_no_snapshot_needs_leaves_a_locked_cluster_healthy() {
     scenario(Blueprint::new(3), async |cluster, host| {
         let pack = plant(cluster, &host, &[sealed(&host, 8)]).await?;
@@ -370,7 +369,7 @@ fn a_rejected_pack_that_no_snapshot_needs_leaves_a_locked_cluster_healthy() {
         sleep(Duration::from_secs(20)).await;
         purge(cluster).await;
         sleep(Duration::from_secs(20)).await;
-        assert!(cluster.is_healthy().await, "open bug rejected-pack-keeps-locked-cluster-unhealthy");
+        assert!(cluster.is_healthy().await && cluster.ledger().packs().is_live(pack));
         Ok(())
     });
 }

@@ -237,6 +237,22 @@ fn a_mixture_of_two_packs_is_never_indexed() {
 }
 
 #[test]
+#[should_panic = "open bug dead-node-keeps-backup-awaiting-salvage"]
+fn one_dead_node_keeps_no_backup_awaiting_salvage_after_all_have_restarted() {
+    on_six_nodes(async |cluster| {
+        let casualty = Casualty::on(cluster).await;
+        let dead = casualty.holder(cluster);
+        cluster.machines().iter().for_each(|machine| machine.process.lose_power());
+        (1..=6).map(NodeId).filter(|&node| node != dead).for_each(|node| cluster.restart(node));
+        tokio::time::sleep(Duration::from_secs(120)).await;
+        assert!(
+            cluster.ledger().is_settled(casualty.writer),
+            "open bug dead-node-keeps-backup-awaiting-salvage"
+        );
+    });
+}
+
+#[test]
 fn one_dead_node_keeps_no_readable_pack_out_of_the_index_after_all_have_restarted() {
     on_six_nodes(async |cluster| {
         let casualty = Casualty::on(cluster).await;

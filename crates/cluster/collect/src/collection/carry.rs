@@ -225,7 +225,8 @@ struct Carrier {
     uncommitted: Batch,
     /// Whose bytes those packs hold.
     charges: Vec<(ObjectId, HostId, u32)>,
-    /// What has come out of lost packs, for which its hosts still pay. It is taken off their next charges.
+    /// What has come out of lost packs, for which its hosts still pay. Below level 6 the ledger doesn't allow for that, so it is
+    /// taken off their next charges.
     paid_bytes: BTreeMap<HostId, u64>,
     entries: Vec<Entry>,
     report: Carried,
@@ -256,7 +257,7 @@ impl Carrier {
                 self.rely_on(survivor.pack.id)
             }
             (Some(stored), _) => {
-                if is_lost {
+                if is_lost && self.share.replica.read().level() < cairn_core::Level::SIXTH {
                     *self.paid_bytes.entry(origin).or_default() += stored.len() as u64;
                 }
                 let (pack, full_bytes) = match layer {

@@ -14,8 +14,6 @@ use super::victims::{Candidate, Condition};
 const ROOM_DIVISOR: u64 = 4;
 /// Nor do they take more than this share of the room that backups have left, since a stalled round keeps its copies.
 const BACKUPS_ROOM_DIVISOR: u64 = 3;
-/// A batch gets at least this share of the free space, or a node that is all but full would need a fence for each pack.
-const SMALLEST_ROOM_DIVISOR: u64 = 32;
 /// Until the disks are this full, waste costs nothing, and copying does.
 const ROOMY_PERCENT: u64 = 70;
 
@@ -96,12 +94,10 @@ pub fn bytes(status: &Status, target: Code, victims: &[Candidate]) -> u64 {
 }
 
 fn room_on(report: &NodeReport) -> u64 {
-    let (least, most) = (report.free_bytes / SMALLEST_ROOM_DIVISOR, report.free_bytes / ROOM_DIVISOR);
+    let most = report.free_bytes / ROOM_DIVISOR;
     let for_backups = report.usable_bytes.map(|usable_bytes| usable_bytes.saturating_sub(report.used_bytes));
     // Where backups are refused already, the largest batches end that soonest.
-    for_backups
-        .filter(|_| !report.full)
-        .map_or(most, |bytes| (bytes / BACKUPS_ROOM_DIVISOR).clamp(least, most))
+    for_backups.filter(|_| !report.full).map_or(most, |bytes| (bytes / BACKUPS_ROOM_DIVISOR).min(most))
 }
 
 /// How many bytes of shards fit on nodes with this much `room`, if each pack needs `width` different nodes. The roomiest
@@ -148,9 +144,8 @@ fn a_node_whose_free_space_is_mostly_its_reserve_has_no_room_for_wear() {
 }
 
 #[test]
-#[should_panic = "open bug batch-fills-nearly-full-store"]
 fn a_batch_leaves_backups_some_of_their_last_room() {
     let report =
         NodeReport { used_bytes: 745, free_bytes: 255, usable_bytes: Some(750), ..NodeReport::default() };
-    assert!(room_on(&report) < 5, "open bug batch-fills-nearly-full-store");
+    assert_eq!([room_on(&report), room_on(&NodeReport { full: true, ..report })], [1, 63]);
 }

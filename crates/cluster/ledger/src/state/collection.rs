@@ -135,7 +135,8 @@ impl Ledger {
             }
         }
         self.snapshots.bounds.note_retired(&self.packs, &retired, survivors);
-        self.charges.note_retirement();
+        let lost = (self.level() >= Level::SIXTH).then(|| self.packs.lost().iter().copied());
+        self.charges.note_retirement(lost.into_iter().flatten());
         self.shrink_fill_allowances(charged_before);
         self.collection = None;
         self.last_collected = Some(time);

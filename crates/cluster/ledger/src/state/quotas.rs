@@ -35,8 +35,8 @@ pub struct Charges {
     shares: OrdMap<WriterId, Vec<Share>>,
     #[serde(with = "super::cautious")]
     totals: OrdMap<HostId, u64>,
-    /// What collection has copied since it last retired packs. It doesn't count while the originals do, or a round could
-    /// make a backup fail.
+    /// What collection has copied since it last retired packs, or out of lost packs that have yet to go. It doesn't count while
+    /// the originals do, or a round could make a backup fail.
     #[serde(with = "super::cautious")]
     copied: OrdMap<HostId, u64>,
     /// What doesn't count against a host's quota, since a fill may have copied it only for forgotten snapshots, or as waste.
@@ -97,8 +97,17 @@ impl Charges {
         true
     }
 
-    pub(super) fn note_retirement(&mut self) {
-        self.copied.clear();
+    /// The copies count from here on, but for as much as their host still pays for the `lost` packs.
+    pub(super) fn note_retirement(&mut self, lost: impl Iterator<Item = ObjectId>) {
+        let (copied, mut paid) = (std::mem::take(&mut self.copied), BTreeMap::<HostId, u64>::new());
+        for pack in lost {
+            let shares = self.shares.get(&pack.writer()).into_iter().flatten();
+            for share in shares.filter(|share| share.packs.contains(pack.sequence())) {
+                *paid.entry(share.host).or_default() += share.bytes / share.packs.len();
+            }
+        }
+        let waived = |(host, paid): (HostId, u64)| Some((host, paid.min(*copied.get(&host)?)));
+        self.copied = paid.into_iter().filter_map(waived).collect();
     }
 
     /// The packs are all that writer's.

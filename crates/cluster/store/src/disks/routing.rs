@@ -385,10 +385,12 @@ impl Disks {
         outcomes.into_iter().try_fold(false, |has_worked, outcome| Ok(outcome? || has_worked))
     }
 
-    /// Fails if [`Self::remove`] passes over a disk, or one has kept the space of removed shards for want of room.
+    /// Fails if [`Self::remove`] passes over a disk, or one has kept the space of removed shards for want of room. What
+    /// becomes of a disk that was taken out of the settings is up to the admin.
     pub(crate) fn check_tidied(&self) -> Result<()> {
         let entries = self.entries.read();
-        if let Some(Entry { path, .. }) = entries.iter().find(|entry| entry.condition != Condition::Working) {
+        let is_away = |entry: &&Entry| entry.is_listed && entry.condition != Condition::Working;
+        if let Some(Entry { path, .. }) = entries.iter().find(is_away) {
             return Err(error!(
                 Unavailable,
                 "its disk {path} is out of service, and keeps what it has until it is back or replaced"

@@ -137,6 +137,29 @@ fn a_disk_that_is_retired_hands_over_the_packs_of_an_open_backup_that_no_other_n
 }
 
 #[test]
+fn a_disk_that_stays_for_a_lost_pack_after_it_was_taken_out_holds_up_no_sweep() {
+    let listed = watch::Sender::new(Vec::new());
+    on_cluster(1, "1+0", Options { disks: listed.subscribe(), ..slow() }, async |cluster| {
+        let list = async |path: &str, drive| {
+            let folder = cluster.node(NodeId(1)).process.mount(drive);
+            listed.send_replace(vec![DiskFolder { path: path.into(), folder }]);
+            sleep(SECOND * 2).await;
+        };
+        let (old, new) = (cluster.world.drive(), cluster.world.drive());
+        list("old", &old).await;
+        cluster.store(&[MEDIUM]).await;
+        old.set_unreadable(&[".volume"]);
+        list("new", &new).await;
+        until("it is lost", async || cluster.status().await.summary.lost_packs == 1).await;
+        let status = cluster.status().await;
+        assert!(status.reports[&NodeId(1)].disks.iter().any(|disk| disk.path == "old"));
+        let sweep = cairn_store::messages::AwaitSweep(status.summary.position);
+        cluster.admin.env().call(&status.map.node(NodeId(1)).unwrap().endpoint(), &sweep).await.unwrap();
+        listed.send_replace(Vec::new());
+    });
+}
+
+#[test]
 fn rot_at_either_end_of_a_move_lowers_the_margin() {
     for rotten in [2, 7].map(NodeId) {
         on_cluster(6, "4+2", slow(), async |cluster| {

@@ -337,6 +337,24 @@ fn a_node_that_repair_has_filled_still_mends_its_rotten_shards() {
 }
 
 #[test]
+#[should_panic = "open bug full-disk-never-mends-rot"]
+fn a_damaged_shard_is_mended_though_its_disk_has_no_room_for_a_second() {
+    on_cluster(2, "1+1", Options::default(), async |cluster| {
+        let (packs, node) = (cluster.store(&[2_200_000]).await, NodeId(2));
+        let (path, size) = cluster.shard_files(node).into_iter().max_by_key(|(_, size)| *size).unwrap();
+        sleep(SECOND * 5).await;
+        let drive = &cluster.node(node).drive;
+        drive.set_capacity(Some(drive.used_bytes() + 1_000_000));
+        drive.rot(&path, size - 100_000);
+        let is_complete =
+            async || cluster.objects().count_shards(&packs, true).await.unwrap()[0].is_complete();
+        assert!(!is_complete().await);
+        sleep(SECOND * 120).await;
+        assert!(is_complete().await, "open bug full-disk-never-mends-rot");
+    });
+}
+
+#[test]
 fn a_damaged_shard_is_mended_though_the_nodes_capacity_has_no_room_for_a_second() {
     for is_cut_short in [false, true] {
         on_cluster(

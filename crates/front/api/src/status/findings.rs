@@ -183,7 +183,7 @@ pub(super) fn all(redundancy: &Redundancy, outlook: &Outlook, mirroring: &Mirror
         add(
             Concern::LostPacks,
             format!(
-                "{packs} packs, which no snapshot is known to need; run `cairn check --read-data`, and then `cairn gc` (a lock keeps rejected packs for its period)"
+                "{packs} packs, which no snapshot is known to need; run `cairn check --read-data`, and then `cairn gc`"
             ),
         );
     } else if summary.lost_packs > 0 {

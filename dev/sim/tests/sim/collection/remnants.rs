@@ -87,7 +87,6 @@ fn a_round_copies_just_what_can_be_read_once_and_does_not_charge_its_host_twice(
 }
 
 #[test]
-#[should_panic = "open bug healed-remnants-count-towards-no-quota"]
 fn the_copies_count_towards_the_quota_once_the_lost_pack_has_gone() {
     scenario(Blueprint::new(6), async |cluster, host| {
         let (snapshot, _) = lose_a_quarter(cluster, &host).await?;
@@ -96,7 +95,7 @@ fn the_copies_count_towards_the_quota_once_the_lost_pack_has_gone() {
         until_damaged_are(cluster, &[]).await;
         cluster.collect().await?;
         let charged = cluster.ledger().charges().of(cluster.ledger().snapshots().get(snapshot).unwrap().host);
-        assert!(charged >= 15 * 66_000, "open bug healed-remnants-count-towards-no-quota");
+        assert!((15 * 66_000..17 * 66_000).contains(&charged), "{charged}");
         Ok(())
     });
 }
@@ -108,8 +107,8 @@ fn a_loss_that_lasts_gets_a_round_unasked_even_beside_a_tree_that_cannot_be_read
         commit_without(&host, &Chunk::tree(&host.keys, Vec::new(), "never stored".into())).await?;
         let left = readable(cluster, &host).await?;
         assert!(!left.is_empty() && safe(cluster, &host).await?.is_empty());
-        sleep(Duration::from_secs(25 * 60)).await;
-        cluster.until("the rest is safe", async || safe(cluster, &host).await.unwrap() == left).await;
+        sleep(Duration::from_secs(6 * 60)).await;
+        assert_eq!(safe(cluster, &host).await?, left);
         Ok(())
     });
 }
