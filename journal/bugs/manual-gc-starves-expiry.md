@@ -8,4 +8,6 @@ Scripts: `manual-gc-starves-expiry`. Found by an independent test of the core, b
 
 **Fix.** Expiry has a timer of its own, which a new leader takes from the audit record.
 
-**Test.** `collection::grace::collecting_by_hand_does_not_put_off_expiry`.
+A later test by a model found that the leader read that record anew until its first expiry, and took each change of the policy for one. So a timer that changed `--max-backups` put expiry off again. The record is now read once.
+
+**Test.** `collection::grace::neither_collecting_by_hand_nor_changing_the_policy_puts_off_expiry`.

@@ -17,11 +17,14 @@ const LONGEST_NAP: Duration = Duration::from_secs(600);
 /// Expiry has a timer of its own, since a `cairn gc` stands in for a round but applies no rules.
 pub async fn follow<F: Future>(client: &LedgerClient, replica: &Replica, collect: impl Fn() -> F) {
     let (mut expired, mut collected): (Option<Instant>, Option<Instant>) = (None, None);
+    // It is read once for each schedule, or every change of the policy would put expiry off.
+    let mut expiry_date = None;
     loop {
+        expiry_date.take_if(|_| replica.read().settings().policy.collect_every.is_none());
         replica.until(|ledger| ledger.settings().policy.collect_every.is_some()).await;
         let (policy, dates, zone) = {
             let ledger = replica.read();
-            let dates = (expired.is_none().then(|| last_expired(&ledger)).flatten(), ledger.last_collected());
+            let dates = (*expiry_date.get_or_insert_with(|| last_expired(&ledger)), ledger.last_collected());
             (ledger.settings().policy, dates, retention::time_zone(ledger.time_zone()))
         };
         let Some(every) = policy.collect_every else { continue };

@@ -129,16 +129,17 @@ fn a_stall_of_the_whole_cluster_during_the_drain_evicts_no_backup() {
 }
 
 #[test]
-fn collecting_by_hand_does_not_put_off_expiry() {
+fn neither_collecting_by_hand_nor_changing_the_policy_puts_off_expiry() {
     scenario(Blueprint::new(3), async |cluster, host| {
         let (old, _) = (host.back_up(&Tree::of(0..4)).await?, host.back_up(&Tree::of(4..8)).await?);
         cluster.collect().await?;
         cluster.admin.ledger.submit(Command::SetDailyFloor(0)).await?;
         let policy = Policy { keep_last: 1, collect_every: Some(SECOND * 60), ..Policy::default() };
         cluster.admin.ledger.submit(Command::SetPolicy(policy)).await?;
-        for _ in 0..6 {
+        for max_backups in 10..16 {
             sleep(SECOND * 20).await;
             cluster.collect().await?;
+            cluster.admin.ledger.submit(Command::SetPolicy(Policy { max_backups, ..policy })).await?;
         }
         assert!(cluster.ledger().snapshots().get(old).is_none());
         Ok(())
