@@ -165,8 +165,9 @@ fn wrong_bytes_are_named_and_healed_under_a_lock_too() -> Result<()> {
     let healed = scene.host.start_backup(&scene.source, &["--no-verify-reuse"])?.wait()?.snapshot()?;
     admin.run(&["undelete", &poisoned])?.ok()?;
     admin.wait_for_status("the damage to heal", |status| {
-        status["lost_packs"] == 1 && status["damaged_snapshots"] == 0
+        status["healthy"] == true && status["damaged_snapshots"] == 0
     })?;
+    assert_eq!(admin.run(&["check", "--json"])?.json()?["lost_packs"], 1);
     [healed, poisoned].iter().try_for_each(|snapshot| scene.host.expect_restores(snapshot, &scene.source))
 }
 
