@@ -7,7 +7,7 @@
 **Cause.** That purge [removed packs which the newest manifest named](overshot-quota-keeps-mirror-full.md), and nothing fences a removal.
 
 **Fix.** It no longer does. An object goes only once a commit has dropped its name. A note in the ledger could have fenced the removals, but the mirror would still have listed snapshots that don't restore.
-A push no longer has to ask the bucket about each unneeded pack, either.
+A push no longer has to ask the bucket about each unneeded pack, either. That had let one pack which the bucket refused stop every push.
 
 **Cost.** Such a bucket [needs a higher quota for a while](overshot-mirror-keeps-undated-packs.md).
 

@@ -8,4 +8,4 @@ Found by an independent test of the promises under load, by a model.
 
 **Fix.** Each pass drops those of snapshots that are gone.
 
-**Test.** Only the script that showed it, which now passes.
+**Test.** `an_erasure_does_not_doubt_a_snapshot_that_was_purged_while_it_ran`.

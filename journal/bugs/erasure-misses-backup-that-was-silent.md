@@ -8,4 +8,4 @@ Found by an independent test of the mirror, by a model.
 
 **Fix.** If an awaited backup leaves no snapshot, the erasure says so and exits 3. It does the same for one that really failed.
 
-**Test.** Only the script that showed it, which now passes.
+**Test.** `an_erasure_is_incomplete_if_a_backup_that_it_waits_for_leaves_no_snapshot`.

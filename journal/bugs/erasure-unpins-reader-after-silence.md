@@ -8,4 +8,4 @@ Found by an independent test of the mirror, by a model.
 
 **Fix.** It goes by the version that the reader pins.
 
-**Test.** Only the script that showed it, which now passes.
+**Test.** `a_reader_of_an_erased_version_keeps_its_pin_through_a_silence_that_evicts_a_backup`.

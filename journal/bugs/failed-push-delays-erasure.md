@@ -8,4 +8,4 @@ Found by an independent test of the disks and the mirror, by a model.
 
 **Fix.** An erasure or revocation since the failed push ends that sleep.
 
-**Test.** Only the script that showed it, which now passes.
+**Test.** `a_revocation_ends_the_schedules_pause_after_a_failed_push`.

@@ -8,4 +8,4 @@ Found by an independent test of the disks and the mirror, by a model.
 
 **Fix.** In S3, where no mount can be missing, each always does.
 
-**Test.** Only the script that showed it, which now passes.
+**Test.** `a_first_push_to_s3_is_handed_over_by_a_leader_that_can_only_read`.

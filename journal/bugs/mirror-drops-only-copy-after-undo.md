@@ -8,4 +8,4 @@ Found by an independent test of the mirror, by a model.
 
 **Fix.** A revision whose tree the mirror has is listed though it is damaged in the cluster. Otherwise every row of the snapshot stays.
 
-**Test.** Only the script that showed it, which now passes.
+**Test.** `the_mirror_keeps_the_only_whole_copy_of_what_an_undo_has_brought_back`.

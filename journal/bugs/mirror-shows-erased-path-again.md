@@ -8,4 +8,4 @@ Found by an independent test of the mirror, by a model.
 
 **Fix.** The latest row of a snapshot stays, with its chunks, as long as any earlier one.
 
-**Test.** Only the script that showed it, which now passes.
+**Test.** `the_version_that_hides_an_erased_path_stays_as_long_as_an_earlier_one`.

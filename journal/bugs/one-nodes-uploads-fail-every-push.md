@@ -8,4 +8,4 @@ Found by an independent test of the disks and the mirror, by a model.
 
 **Fix.** A node whose sending has ended three attempts is left out too.
 
-**Test.** Only the script that showed it, which now passes.
+**Test.** `a_push_does_without_a_node_that_can_write_a_probe_and_no_pack`.

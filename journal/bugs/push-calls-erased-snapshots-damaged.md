@@ -8,4 +8,4 @@ Found by an independent test of the promises under load, by a model.
 
 **Fix.** The attempt begins again.
 
-**Test.** Only the script that showed it, which now passes.
+**Test.** `a_push_does_not_call_a_snapshot_damaged_that_is_erased_as_it_begins`.

@@ -8,4 +8,4 @@ Found by an independent test of the mirror, by a model.
 
 **Fix.** A forgotten one counts too while the mirror shows an earlier version, so pushes exit 3 until that has expired.
 
-**Test.** Only the script that showed it, which now passes.
+**Test.** `a_push_is_incomplete_while_the_mirror_shows_what_was_erased_from_a_forgotten_and_damaged_snapshot`.

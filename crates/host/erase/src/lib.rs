@@ -185,6 +185,7 @@ impl Eraser {
         if due.is_empty() && !is_first {
             return Ok(false);
         }
+        self.cluster.env.step("erase.listed").await;
         // It is there for the audit record, since even a dry run reads every listing.
         Lease::open(ledger, Role::Reader { snapshot: None }).await?.close().await?;
         let reader = ChunkReader::for_a_command(&self.cluster, ledger.ask(GetPosition).await?);

@@ -1,6 +1,7 @@
 //! `cairn erase`.
 
 mod disks;
+mod mishaps;
 mod other_names;
 mod site;
 mod successors;

@@ -12,7 +12,7 @@ use super::{bytes_in, files_in, in_folder, listed, push, restored};
 use crate::{client_crashes::source, text};
 
 /// The only node loses all its shards, and so so many snapshots.
-fn lose_all(cluster: &mut LocalCluster, snapshots: u64) -> Result<()> {
+pub fn lose_all(cluster: &mut LocalCluster, snapshots: u64) -> Result<()> {
     cluster.kill(0)?;
     fs::remove_dir_all(cluster.node_dir(0).join("data/store/volumes"))?;
     cluster.restart(0)?;

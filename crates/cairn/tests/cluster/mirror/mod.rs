@@ -4,7 +4,7 @@ mod damage;
 mod disaster;
 mod faults;
 mod forgeries;
-mod keeping;
+pub mod keeping;
 mod rehearsals;
 mod rules;
 mod s3;

@@ -1,6 +1,6 @@
 //! A cluster that is filled from the mirror of one that still runs, and other clusters at a node's old address.
 
-use std::{fs, path::PathBuf};
+use std::{fs, net::TcpListener, path::PathBuf, thread};
 
 use anyhow::{Context, Result};
 use cairn_credentials::known_nodes::KnownNodes;
@@ -86,7 +86,10 @@ fn a_host_finds_a_node_that_has_another_number_than_its_cache_says() -> Result<(
         domain: name.into(),
         is_witness: false,
     };
-    let nodes = [("a", "127.0.0.1:1"), ("b", address.as_str().context("no address")?)].map(spec);
+    let dead = TcpListener::bind("127.0.0.1:0")?;
+    let first = dead.local_addr()?.to_string();
+    thread::spawn(move || dead.incoming().for_each(drop));
+    let nodes = [("a", &*first), ("b", address.as_str().context("no address")?)].map(spec);
     let lost = cairn_ledger::genesis(cairn_core::LedgerId(1), Default::default(), nodes.into())?;
     let is_list =
         |file: &PathBuf| file.file_name().is_some_and(|it| it.to_string_lossy().starts_with("nodes-"));

@@ -133,6 +133,7 @@ impl Attempt<'_> {
         let horizon = if aim == Aim::Send { replica.read().horizon() } else { old_horizon };
         let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
         let view = Arc::new(lease.pin(true).await?);
+        cluster.env.step("mirror.pinned").await;
         let now = agreed_time(&cluster.ledger).await?;
         // This attempt may leave packs and never end. If it does end, it reports such a failure.
         let _ = locking::forget_if_shorter(site, number, now).await;

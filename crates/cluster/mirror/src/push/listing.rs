@@ -148,3 +148,58 @@ impl Listing {
 fn row_of(snapshot: &Snapshot, forgotten: Option<Timestamp>) -> SnapshotRow {
     SnapshotRow { record: snapshot.record.clone(), host: snapshot.host, bytes: snapshot.bytes, forgotten }
 }
+
+#[test]
+fn the_version_that_hides_an_erased_path_stays_as_long_as_an_earlier_one() {
+    use std::time::Duration;
+
+    use cairn_core::{HostId, SourceId, WriterId};
+    use cairn_format::{
+        chunk::ChunkRef,
+        keys::{HostKeys, Key},
+        revision::Revision,
+        snapshot::{Details, Public},
+    };
+
+    let admin = Key([1; 32]);
+    let keys = HostKeys::derive(&admin, "web");
+    let root = ChunkRef::of_data(&keys, b"without the path");
+    let first = SnapshotRecord {
+        writer: WriterId(1),
+        host: "web".into(),
+        source: SourceId(0),
+        time: Timestamp(0),
+        root: ChunkId([0; 32]),
+        sealed: Default::default(),
+    };
+    let details = Details { root, paths: Vec::new(), tags: Vec::new(), files: 0, bytes: 0, flawed_files: 0 };
+    let revision = Some(Revision::new(&admin, first.id(), WriterId(2), root.id));
+    let public = Public { revision, is_numbered: true, ..Public::default() };
+    let revised = SnapshotRecord { root: root.id, ..first.clone() }.with_additions(
+        &keys,
+        &details,
+        &public,
+        &Default::default(),
+    );
+    let view = View {
+        position: Default::default(),
+        epoch: Default::default(),
+        last_loss: Default::default(),
+        segments: Vec::new(),
+        packs: Default::default(),
+        roots: Vec::new(),
+        spared: Default::default(),
+    };
+    let clock = Clock { now: Timestamp(100), delay: Duration::from_millis(10), may_date: true };
+    // The revision's own delay is over.
+    let stays_if_the_first_is_of = |date| {
+        let rows = [(&first, date), (&revised, 0)].map(|(record, date)| SnapshotRow {
+            record: record.clone(),
+            host: HostId(1),
+            bytes: 0,
+            forgotten: Some(Timestamp(date)),
+        });
+        Listing::of(&Ledger::default(), &view, &rows, clock, Aim::Send).unwrap().marks(revised.digest())
+    };
+    assert_eq!([95, 0].map(stays_if_the_first_is_of), [true, false]);
+}

@@ -1,12 +1,17 @@
 //! A server that is out of service, and one that fails only the objects which have rotted.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use cairn_core::{ErrorKind, NodeId, ObjectId, Result, error};
 use cairn_format::chunk::ChunkRef;
+use cairn_ledger::{Command, MirrorSchedule};
 use cairn_mirror::{
-    Access, Address, Bucket, Buckets, Kind, Mirror, Name, PackRow, Site,
+    Access, Address, Bucket, Buckets, Kind, Mirror, Name, PackRow, Secret, Site,
     push::{Options, Progress},
 };
 use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
@@ -355,6 +360,54 @@ fn a_push_does_without_a_node_that_can_only_read_the_mirror() {
             let pushed = scene.push().await.unwrap();
             assert_eq!((pushed.snapshots_added, pushed.nodes_left_out.len()), (1, 1));
         }
+    });
+}
+
+#[test]
+fn a_push_does_without_a_node_that_can_write_a_probe_and_no_pack() {
+    World::run(1, async |world| {
+        let scene = Scene::new(&world, 3).await;
+        scene.host.back_up(&Tree::of(8..64)).await.unwrap();
+        let victim = OnceLock::new();
+        scene.server.set(move |it| {
+            let is_upload = it.method == "PUT" && it.name.starts_with("packs");
+            (is_upload && it.from == *victim.get_or_init(|| it.from)).then_some(Fate::Fails)
+        });
+        let pushed = scene.push().await.unwrap();
+        assert_eq!((pushed.snapshots_added, pushed.nodes_left_out.len()), (1, 1));
+    });
+}
+
+#[test]
+fn a_first_push_to_s3_is_handed_over_by_a_leader_that_can_only_read() {
+    World::run(1, async |world| {
+        let scene = Scene::empty(&world, 3).await;
+        scene.host.back_up(&Tree::of(0..8)).await.unwrap();
+        let leader = scene.cluster.leader().map(|it| it.id);
+        scene.server.set(move |it| (it.from == leader && it.method == "PUT").then_some(Fate::Fails));
+        let [key_id, key] = ["id", "key"].map(|text| Secret(text.into()));
+        let access = Some(Access { endpoint: None, region: None, key_id, key, token: None });
+        let options = Options { address: "s3://bucket/mirror".parse().unwrap(), access, ..options() };
+        let pushed = cairn_mirror::push::push(&scene.cluster.admin.ledger, options, |_| {}).await.unwrap();
+        assert_eq!((pushed.snapshots_added, pushed.nodes_left_out.len()), (1, 1));
+    });
+}
+
+#[test]
+fn a_revocation_ends_the_schedules_pause_after_a_failed_push() {
+    World::run(1, async |world| {
+        let Scene { cluster, server, .. } = Scene::empty(&world, 1).await;
+        server.set(|_| Some(Fate::Fails));
+        let schedule =
+            MirrorSchedule { url: URL.into(), every: 60 * MINUTE, delay: None, bytes_per_second: None };
+        cluster.admin.ledger.submit(Command::ScheduleMirror(Some(schedule))).await.unwrap();
+        cluster.until("the push has failed", async || cluster.ledger().mirroring().failure.is_some()).await;
+        server.set(|_| None);
+        sleep(MINUTE).await;
+        assert!(cluster.ledger().mirroring().last_push.is_none());
+        cluster.admin.ledger.submit(Command::RevokeHost("web1".into())).await.unwrap();
+        sleep(MINUTE).await;
+        assert!(cluster.ledger().mirroring().last_push.is_some());
     });
 }
 
