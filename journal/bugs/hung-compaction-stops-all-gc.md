@@ -15,7 +15,7 @@ files. One that takes 20 s fails the disk, or 80 s while writes end. That holds 
 `disks::a_call_that_hangs_while_a_disk_is_loaded_fails_that_disk` and `writes_that_end_do_not_hide_a_call_that_hangs`.
 The first one's first form left a large shard in the volume, so holes freed the rest and nothing was read.
 Its second form timed out once under load. It took for granted that the node had both the large and the small shards in one volume. A slow node may lack some, and an earlier compaction may have parted them.
-The test now tries until a read hangs, and then asks for all that it did before.
+The test now tries until a read hangs, and then asks for all that it did before. It also starts its tracer again if that has missed a thread. Which of these it met is unknown.
 
 The cost: a disk that takes that long over any one call is out of service until it answers. The files of the index and
 of the marks lie outside the store's folder, and [were watched only later](hung-index-file-hangs-backups.md).

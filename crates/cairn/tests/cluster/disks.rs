@@ -5,6 +5,7 @@ use std::{
     os::unix::fs::symlink,
     path::{Path, PathBuf},
     process::Command,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -156,13 +157,21 @@ fn a_disk_that_hangs_can_be_replaced() -> Result<()> {
 fn hang_reads(cluster: &LocalCluster, files: &[PathBuf]) -> Result<Process> {
     let (mut strace, pid) = (Command::new("strace"), cluster.node_pid(0).to_string());
     strace.args(["-fqq", "-epread64", "-einject=pread64:delay_enter=900s", "-p", &pid]);
-    let strace = Process::start(strace.args(files.iter().flat_map(|file| ["-P", text(file)])))?;
-    wait_for("every thread to be traced", || {
+    strace.args(files.iter().flat_map(|file| ["-P", text(file)]));
+    let is_all_traced = || -> Result<bool> {
         let threads = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
         let mut states = threads.flat_map(|thread| fs::read_to_string(thread.path().join("status")));
-        Ok(states.all(|state| !state.contains("TracerPid:\t0\n")).then_some(()))
-    })?;
-    Ok(strace)
+        Ok(states.all(|state| !state.contains("TracerPid:\t0\n")))
+    };
+    // It can miss a thread that is being born as it attaches.
+    wait_for("every thread to be traced", || {
+        let (tracer, began) = (Process::start(&mut strace)?, Instant::now());
+        let is_done = wait_for("the tracer to attach", || {
+            let is_done = is_all_traced()?;
+            Ok((is_done || began.elapsed() > Duration::from_secs(20)).then_some(is_done))
+        })?;
+        Ok(is_done.then_some(tracer))
+    })
 }
 
 fn volumes(disk: &Path) -> Result<Vec<PathBuf>> {
