@@ -155,6 +155,28 @@ impl S3 {
             first_pack: Semaphore::new(1),
         })
     }
+
+    /// A proxy may put a page of its own in place of S3's 404. Only the server can answer a listing, so that shows whose word it was.
+    async fn judge<T>(&self, answer: object_store::Result<T>) -> Result<T> {
+        if let Err(cause @ object_store::Error::NotFound { path, .. }) = &answer
+            && !says_object_is_gone(cause)
+            && self.is_unlisted(path).await
+        {
+            return Err(error!(NotFound, "the bucket has no {path}"));
+        }
+        answer.map_err(|cause| self.errors.convert(cause))
+    }
+
+    /// A key comes before all others that begin with it.
+    async fn is_unlisted(&self, key: &str) -> bool {
+        let first = PaginatedListOptions { max_keys: Some(1), ..Default::default() };
+        self.listing.list_paginated(Some(key), first).await.is_ok_and(|page| {
+            match page.result.objects.first() {
+                Some(found) => found.location.as_ref() != key,
+                None => page.page_token.is_none(),
+            }
+        })
+    }
 }
 
 /// A listing that is under way.
@@ -345,7 +367,7 @@ impl Bucket for S3 {
                 Err(_) => false,
             };
             ensure!(!is_short, Corrupt, "it is cut short");
-            read.map_err(|cause| self.errors.convert(cause))
+            self.judge(read).await
         })
     }
 
@@ -360,7 +382,7 @@ impl Bucket for S3 {
                 }
                 found => found,
             };
-            match found.map_err(|cause| self.errors.convert(cause)) {
+            match self.judge(found).await {
                 Err(error) if error.is(ErrorKind::NotFound) => Ok(None),
                 found => Ok(Some(found?.size)),
             }
@@ -403,7 +425,7 @@ impl Bucket for S3 {
             while failures_in_a_row < MAX_FAILED_REMOVALS
                 && let Some(removed) = removals.next().await
             {
-                match removed.map_err(|cause| self.errors.convert(cause)) {
+                match self.judge(removed).await {
                     Err(error) if !error.is(ErrorKind::NotFound) => {
                         failures_in_a_row += u32::from(error.is(ErrorKind::Unavailable));
                         outcome = outcome.and(Err(error));
@@ -513,18 +535,35 @@ mod tests {
     #[tokio::test]
     async fn only_the_servers_own_word_shows_that_an_object_is_gone() {
         use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-        for (body, is_gone) in
-            [("<Error><Code>NoSuchKey</Code></Error>", true), ("<html>no route</html>", false)]
-        {
+        let page = |key| {
+            let row =
+                format!("<Key>{key}</Key><Size>1</Size><LastModified>2027-01-01T00:00:00Z</LastModified>");
+            Some(format!("<ListBucketResult><Contents>{row}</Contents></ListBucketResult>"))
+        };
+        let goes_on = "<ListBucketResult><NextContinuationToken>a</NextContinuationToken></ListBucketResult>";
+        for (refusal, listing, is_gone) in [
+            ("<Error><Code>NoSuchKey</Code></Error>", None, true),
+            ("<html>no route</html>", None, false),
+            ("", None, false),
+            ("", page("pack"), false),
+            ("", Some(goes_on.into()), false),
+            ("", page("pack2"), true),
+            ("<html>not found</html>", Some("<ListBucketResult></ListBucketResult>".into()), true),
+        ] {
             let (server, bucket) = silent_server(1).await;
             let serving = async {
                 loop {
                     let (mut connection, method) = next_request(&server).await;
                     let mut head = BufReader::new(&mut connection).lines();
+                    let is_listing = head.next_line().await.unwrap().unwrap().contains("prefix=pack");
                     while head.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
+                    let (status, body) = match &listing {
+                        Some(page) if is_listing => ("200 OK", page.as_str()),
+                        _ => ("404 Not Found", refusal),
+                    };
                     let (len, body) = (body.len(), if &method == b"HEAD" { "" } else { body });
                     let reply = format!(
-                        "HTTP/1.1 404 Not Found\r\nconnection: close\r\ncontent-length: {len}\r\n\r\n{body}"
+                        "HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {len}\r\n\r\n{body}"
                     );
                     connection.write_all(reply.as_bytes()).await.unwrap();
                 }
@@ -538,7 +577,7 @@ mod tests {
                 ]
             };
             tokio::select! {
-                verdicts = asking => assert_eq!(verdicts, [is_gone; 3]),
+                verdicts = asking => assert_eq!(verdicts, [is_gone; 3], "{refusal:?}, {listing:?}"),
                 () = serving => {}
             }
         }
