@@ -99,7 +99,7 @@ pub struct Running {
     output: NamedTempFile,
     log: NamedTempFile,
     stopped_with: Option<i32>,
-    is_backup: bool,
+    may_doubt_list: bool,
 }
 
 impl Running {
@@ -107,7 +107,12 @@ impl Running {
         let (output, log) = (NamedTempFile::new()?, NamedTempFile::new()?);
         let process = Process::start(command.stdout(output.reopen()?).stderr(log.reopen()?))?;
         let is_backup = command.get_args().any(|word| word == "backup" || word == "run");
-        Ok(Self { process, output, log, stopped_with: None, is_backup })
+        Ok(Self { process, output, log, stopped_with: None, may_doubt_list: !is_backup })
+    }
+
+    /// No node is away, so a warning that says otherwise is a flaw.
+    pub fn without_faults(self) -> Self {
+        Self { may_doubt_list: false, ..self }
     }
 
     pub fn stop_with(&mut self, signal: Signal) -> Result<()> {
@@ -139,7 +144,9 @@ impl Running {
         let ending = match (status.code(), &output) {
             (Some(0), Ok(_)) => Ending::Succeeded,
             // A listing warns while half of the nodes are away. It must be whole all the same.
-            (Some(3), Ok(_)) if !self.is_backup && log.contains("half of the nodes or more don't answer") => {
+            (Some(3), Ok(_))
+                if self.may_doubt_list && log.contains("half of the nodes or more don't answer") =>
+            {
                 Ending::Succeeded
             }
             (Some(3), Ok(_)) if !message.is_empty() => Ending::Flawed,

@@ -227,6 +227,14 @@ impl Actor {
         Ok(snapshots)
     }
 
+    /// Call it once the faults are over and the cluster is healthy.
+    pub fn expect_no_doubt(&self) -> Result<()> {
+        let cache = self.scratch()?;
+        let listing = Running::start(self.places.command(self.asker(), cache.path()).arg("snapshots"))?;
+        let (ending, _) = listing.without_faults().finish::<Vec<Snapshot>>()?;
+        self.probe(Claim::Heals, "a listing after the faults", Ending::Succeeded, ending)
+    }
+
     pub fn status(&self) -> Result<Option<Status>> {
         let (ending, status) = self.ask::<Status>(&["status"])?;
         match &status {

@@ -104,6 +104,7 @@ impl Keeper {
         self.dump()?;
         let restored = self.restore_all(&snapshots)?;
         self.check_until_mended()?;
+        self.actor.expect_no_doubt()?;
         self.forget(restored)?;
         // The first round without a pinned snapshot may still find victims that the check pins.
         let started = Instant::now();
