@@ -8,6 +8,7 @@ mod descriptors;
 mod extents;
 pub mod fanotify;
 pub mod file_map;
+pub mod fscrypt;
 pub mod launcher;
 mod lock;
 pub mod mount_table;

@@ -36,6 +36,11 @@ impl Call {
         Self { listener: Arc::new(listener), ..self.clone() }
     }
 
+    /// Another call over the same connection, which knows nothing of what this one has met.
+    pub fn another(&self, listener: impl Fn(Notice) + Send + Sync + 'static) -> Self {
+        Self::new(self.connection.clone(), listener)
+    }
+
     /// Whether this call has made a change that protects data, and that too few nodes have confirmed. Ask after every
     /// operation, and tell the person [`cairn_ledger::lasting::FRAGILE_CHANGE`].
     pub fn has_fragile_change(&self) -> bool {
@@ -48,7 +53,7 @@ impl Call {
     }
 
     /// Call it before an answer that rests on the whole list of snapshots.
-    pub(crate) async fn doubt_list_unless_current(&self) -> Result<()> {
+    pub async fn doubt_list_unless_current(&self) -> Result<()> {
         let is_current = match self.ledger()?.ask(cairn_ledger::successors::IsCurrent).await {
             // A leader of the previous release can't tell.
             Err(error) if error.is(cairn_core::ErrorKind::Newer) => true,

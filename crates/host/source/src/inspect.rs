@@ -217,6 +217,14 @@ pub fn birth_and_mtime(directory: BorrowedFd, name: &[u8]) -> Result<(Option<Tim
     Ok(((found.stx_mask & fs::StatxFlags::BTIME.bits() != 0).then_some(born), mtime))
 }
 
+/// Fails with `ENOKEY` for an encrypted folder whose key is away. It can be listed and emptied, but under scrambled names.
+pub fn check_has_true_names(folder: BorrowedFd) -> Result<()> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let is_encrypted = ask(|| fs::statx(folder, c"", flags, fs::StatxFlags::empty()))
+        .is_ok_and(|found| found.stx_attributes.contains(fs::StatxAttributes::ENCRYPTED));
+    if is_encrypted && cairn_sys::fscrypt::is_locked(folder) { Err(Errno::NOKEY) } else { Ok(()) }
+}
+
 /// Whether something is mounted on `name`. Kernels before 5.8 don't tell.
 pub fn is_mount_point(directory: BorrowedFd, name: &[u8]) -> bool {
     extended(directory, name, AtFlags::SYMLINK_NOFOLLOW).is_ok_and(|(_, is_root)| is_root)

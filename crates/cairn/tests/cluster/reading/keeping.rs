@@ -127,3 +127,38 @@ fn xattrs_that_outgrow_their_block_do_not_stop_the_restore() -> Result<()> {
         holds '.failed == 1 and .files == 2' <../said"#,
     )
 }
+
+/// Makes `homes/ann`, which the kernel encrypts, with the functions `lock` and `unlock`. `$version` is its policy's.
+const ENCRYPTED_HOME: &str = r#"mkfs.ext4 -q -O encrypt ../image 32M; mkdir homes; mount -o loop ../image homes; mkdir homes/ann
+    fscrypt() { python3 - "$@" <<'END'
+import fcntl, os, struct, sys
+def ask(path, request, argument):
+    return fcntl.ioctl(os.open(path, os.O_RDONLY), request, argument)
+step, version = sys.argv[1], int(sys.argv[2])
+key = ask("homes", 0xC0506617, struct.pack("II32sII32x", version, 0, b"anything" * (2 - version), 64, 0) + b"k" * 64)[:40]
+if step == "encrypt":
+    ask("homes/ann", 0x800C6613, bytes([0, 1, 4, 3]) + key[8:16] if version == 1 else bytes([2, 1, 4, 3, 0, 0, 0, 0]) + key[8:24])
+if step == "lock":
+    assert not ask("homes", 0xC0406618, key + bytes(24))[40]
+END
+    }
+    lock() { fscrypt lock $version; }; unlock() { fscrypt unlock $version; }; fscrypt encrypt $version
+"#;
+
+#[test]
+fn nothing_is_deleted_for_the_scrambled_names_of_a_locked_folder() -> Result<()> {
+    let body = r#"put homes/ann/notes homes/ann/docs/thesis homes/ann/film homes/bob/site
+        day=$(cairn --json backup homes --exclude film | jq -r .snapshot); lock
+        fails cairn restore $day $W --strip-prefix $W --delete
+        cairn --json backup homes >../night || [ $? = 3 ]; holds '.flawed_files == 1' <../night
+        unlock; put homes/bob/stranger
+        cairn restore $(jq -r .snapshot ../night) $W --strip-prefix $W --delete
+        [ "$(echo $(ls -A homes/ann homes/bob))" = "homes/ann: docs film notes homes/bob: site" ]"#;
+    if !std::path::Path::new("/sys/fs/ext4/features/encryption").exists() {
+        eprintln!("skipped: it takes a kernel with fscrypt");
+        return Ok(());
+    }
+    ["version=1\n", "version=2\n"]
+        .iter()
+        .try_for_each(|version| script(&[version, ENCRYPTED_HOME, body].concat()))
+}

@@ -177,11 +177,15 @@ struct Site {
 
 impl Site {
     fn start(options: &[&str]) -> Result<Option<Self>> {
+        Self::start_on(ClusterSpec::nodes(1), options)
+    }
+
+    fn start_on(spec: ClusterSpec, options: &[&str]) -> Result<Option<Self>> {
         if !rustix::process::geteuid().is_root() {
             eprintln!("skipped: only root can act as other users");
             return Ok(None);
         }
-        let (cluster, folder) = (crate::start(ClusterSpec::nodes(1))?, tempfile::tempdir_in("/var/tmp")?);
+        let (cluster, folder) = (crate::start(spec)?, tempfile::tempdir_in("/var/tmp")?);
         fs::set_permissions(&folder, Permissions::from_mode(0o755))?;
         // A restore reaches its step as the customer.
         fs::set_permissions(cluster.path(""), Permissions::from_mode(0o711))?;

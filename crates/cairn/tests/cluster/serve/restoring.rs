@@ -255,3 +255,22 @@ fn nothing_is_deleted_from_a_folder_that_a_refused_one_was_merged_into() -> Resu
     assert!(said.contains("the same as") && fs::exists(site.home("ann/www/1"))?, "{said}");
     Ok(())
 }
+
+#[test]
+fn without_most_of_the_nodes_each_answer_that_rests_on_the_list_of_snapshots_says_so() -> Result<()> {
+    let Some(site) = Site::start_on(ClusterSpec::nodes(2), &[])? else { return Ok(()) };
+    let (id, ann) = (site.back_up()?, As::User(ANN));
+    site.cluster.kill(1 - site.cluster.leader()?)?;
+    wait_for("the doubt", || Ok((site.web.run(&["snapshots"])?.code == Some(3)).then_some(())))?;
+    assert_eq!(site.ask_restore("1", "merge", "ann")?.refusal(), "503 unavailable");
+    for who in [ann, ROOT, ROOT] {
+        let listing = site.read(who, "latest", "files", "ann")?.json()?;
+        assert!(listing["warnings"].to_string().contains("newer snapshots"), "{listing}");
+        assert_eq!(site.read(who, "latest", "download", "ann/mail/1")?.refusal(), "503 unavailable");
+    }
+    assert_eq!(site.server.get(ann, "/v1/points")?.json()?[0]["newer_may_exist"], true);
+    assert!(site.server.get(ROOT, "/v1/snapshots")?.head.contains("newer-may-exist: true"));
+    assert_eq!(site.server.get(ann, "/v1/search?name=cat")?.json()?["incomplete"], true);
+    assert_eq!(site.run(ann, "ann", json!({ "mode": "merge", "snapshot": id }))?["state"], "done");
+    Ok(())
+}

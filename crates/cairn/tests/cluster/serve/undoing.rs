@@ -424,3 +424,68 @@ fn a_file_that_a_program_has_open_for_writing_is_neither_replaced_nor_removed() 
     assert_eq!(left.replace('\n', " "), "1 2 3 live order old order live order welcome order ");
     Ok(())
 }
+
+/// Runs `test` with a small ext4 as Ann's `mail`. Its argument fills that but for so many blocks, until `filler` is removed.
+fn on_small_disk(test: impl FnOnce(&Site, &dyn Fn(u32) -> Result<String>) -> Result<()>) -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    let options = format!("-q -b 4096 -O ^has_journal -E root_owner={ANN}:{ANN}");
+    site.shell(
+        0,
+        &format!(
+            "mkfs.ext4 {options} image 16M; mount -o loop image home/ann/mail; rmdir home/ann/mail/lost+found"
+        ),
+    )?;
+    let fill = |blocks| {
+        let script = format!(
+            "cd home/ann/mail; touch filler; sync -f .; while (( (left = $(stat -fc %a .) - {blocks}) > 0 )); do
+                fallocate -o $(stat -c %s filler) -l $(( (left + 1) / 2 * 4096 )) filler; done"
+        );
+        site.shell(0, &script)
+    };
+    let outcome = test(&site, &fill);
+    site.shell(0, "umount --lazy home/ann/mail").and(outcome)
+}
+
+const LARGE_ACL: &str = "u:34:rwx,u:35:rwx,u:36:rx,d:u:34:rwx,d:u:35:rwx,d:u:36:rx";
+
+#[test]
+fn a_restore_without_room_leaves_a_folders_acl_and_a_read_only_folder_as_they_are() -> Result<()> {
+    on_small_disk(|site, fill| {
+        let rights = || site.shell(0, "cd home/ann/mail; getfacl -n shared shut");
+        let script =
+            format!("cd home/ann/mail; mkdir shared shut; setfacl -m {LARGE_ACL} shared; chmod 555 shut");
+        site.shell(ANN, &format!("{script}; head -c 1M /dev/urandom >archive"))?;
+        site.back_up()?;
+        site.shell(ANN, "cd home/ann/mail; rm archive; touch -d @1000 shared")?;
+        let before = fill(0).and_then(|_| rights())?;
+        // Root takes some of its reserve too, so a block that Ann frees isn't hers to take again.
+        site.shell(0, "head -c 64K /dev/zero >>home/ann/mail/filler; sync -f home/ann/mail")?;
+        for (path, state) in [("ann/mail/shared", "done"), ("ann/mail", "failed")] {
+            let task = site.restore(path, "merge", path)?;
+            ensure!(task["state"] == state && rights()? == before, "{task}\n{}", rights()?);
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn an_undo_without_room_for_an_acl_puts_nothing_back_without_it() -> Result<()> {
+    on_small_disk(|site, fill| {
+        site.shell(ANN, "touch home/ann/mail/kept")?;
+        site.back_up()?;
+        let file = "echo later >new; setfacl -m u:34:rw new; setfattr -n user.a -v $(printf %0200d 1) new";
+        for work in [&format!("mkdir new; setfacl -m {LARGE_ACL} new"), file] {
+            site.shell(ANN, &format!("cd home/ann/mail; rm -rf new; {work}"))?;
+            let rights = || site.shell(0, "cd home/ann/mail; ls -A; getfacl -n new; getfattr -d new");
+            let (before, task) =
+                (rights()?, site.run(As::User(ANN), "ann/mail", json!({ "mode": "replace" }))?);
+            fill(1)?;
+            let first = site.undo(&task)?;
+            site.shell(0, "rm home/ann/mail/filler; sync -f home/ann/mail")?;
+            let second = site.undo(&task)?;
+            ensure!(first["state"] == "failed" && second["state"] == "done", "{first}\n{second}");
+            ensure!(rights()? == before, "{}", rights()?);
+        }
+        Ok(())
+    })
+}

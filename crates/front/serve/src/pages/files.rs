@@ -17,7 +17,7 @@ use super::{
 use crate::{
     caller::Caller,
     failure::Reply,
-    reading::{Folder, Scope},
+    reading::{Folder, STALE, Scope},
     routes::{
         ForAccount,
         files::{Place, Search},
@@ -44,6 +44,7 @@ pub async fn points(caller: Caller, Query(query): Query<ForAccount>) -> Reply<Pa
     let day = |time| date(time, "%A, %-d %B %Y");
     let content = html! {
         @if tasks.first().is_some_and(|task| !task.progress.has_ended()) { (restores::list(&scope, &tasks[..1])) }
+        @if scope.may_be_stale() { p.note.warn { (sentence(STALE)) } }
         @if points.is_empty() {
             p.empty { "There is no backup of this folder yet. It will be listed here once the next backup has run." }
         } @else {

@@ -16,9 +16,13 @@ use serde::Deserialize;
 
 use super::{
     files::{folder_link, search_form},
-    layout::{Page, Reload, badge, host_link, link, moment, page, pager, table, text, window},
+    layout::{Page, Reload, badge, host_link, link, moment, page, pager, sentence, table, text, window},
 };
-use crate::{caller::Caller, failure::Reply, reading::Scope};
+use crate::{
+    caller::Caller,
+    failure::Reply,
+    reading::{STALE, Scope},
+};
 
 const ROWS_SHOWN: usize = 200;
 
@@ -134,13 +138,19 @@ pub async fn show(
     }
     let all = if credential.may(Access::Monitors) { hosts::list(call).await? } else { Vec::new() };
     let latest = job.is_none().then_some(1);
-    let snapshots =
-        snapshots::list(call, &snapshots::Request { host, job: job.clone(), latest, ..Default::default() })
-            .await?;
+    let listing = call.another(drop);
+    let snapshots = snapshots::list(
+        &listing,
+        &snapshots::Request { host, job: job.clone(), latest, ..Default::default() },
+    )
+    .await?;
     let is_in_other_group = |group| all.iter().any(|host| host.name == name && host.group != group);
     let can_search = snapshots.iter().any(|snapshot| snapshot.can_open)
         || credential.has_keys() && !credential.group().is_some_and(is_in_other_group);
-    let snapshots = snapshot_table(&scope, &snapshots);
+    let snapshots = html! {
+        @if listing.may_be_stale() { p.note.warn { (sentence(STALE)) } }
+        (snapshot_table(&scope, &snapshots))
+    };
     if let (Some(_), Some(job)) = (job, jobs.first()) {
         let content = html! {
             p { (job_badges(job)) "On " a href=(host_link(&name)) { (name) } " " span.quiet { (job.paths) } }

@@ -41,6 +41,7 @@ impl Scope {
         let party = if is_customer { "customers' downloads" } else { "staff's downloads" };
         let places = (own.transpose()?, places.take(party.into(), DOWNLOADS_AT_ONCE).ok_or_else(busy)?);
         let (opened, entry) = self.open("download", which, &path).await?;
+        self.ensure_not_stale()?;
         let file = match entry {
             None | Some(Entry { kind: Kind::Directory(_), .. }) => None,
             file @ Some(Entry { kind: Kind::File(_), .. }) => file,

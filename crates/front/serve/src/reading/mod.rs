@@ -10,7 +10,7 @@ mod search;
 use std::{ops::Deref, sync::Arc};
 
 use cairn_api::{
-    Call, Severity,
+    Call, Severity, Topic,
     snapshot_choice::{Purpose, Which},
 };
 use cairn_backup::series::this_machine;
@@ -36,6 +36,8 @@ use crate::{
 };
 
 const LACKS_SHOWN: usize = 10;
+pub const STALE: &str =
+    "much of the backup store can't be reached, so it may have newer backups than those that are listed";
 
 #[derive(Clone)]
 pub struct Customer {
@@ -76,9 +78,10 @@ impl Scope {
     pub fn new(caller: Caller, customer: Option<Customer>) -> Self {
         let warnings = Arc::new(Mutex::new(Vec::new()));
         let heard = warnings.clone();
-        // A notice may name any of the host's paths.
-        let may_hear = customer.is_none();
-        let call = caller.server.call.heard_by(move |notice| {
+        // Most notices may name any of the host's paths.
+        let is_staff = customer.is_none();
+        let call = caller.server.call.another(move |notice| {
+            let may_hear = is_staff || notice.topic == Topic::StaleList;
             heard.lock().extend((may_hear && notice.severity > Severity::Info).then_some(notice.message))
         });
         Self { caller, customer, call, warnings }
@@ -86,6 +89,17 @@ impl Scope {
 
     pub fn customer(&self) -> Result<&Customer> {
         self.customer.as_ref().ok_or_else(|| error!(Invalid, "say for which account, with `?account=NAME`"))
+    }
+
+    /// Whether it has gone by a list of snapshots that may lack the newest.
+    pub fn may_be_stale(&self) -> bool {
+        self.call.may_be_stale()
+    }
+
+    /// For what has no place for a warning, or would overwrite newer files before anyone had read it.
+    pub fn ensure_not_stale(&self) -> Result<()> {
+        ensure!(!self.may_be_stale(), Unavailable, "{STALE}; choose a backup by its id, or try again later");
+        Ok(())
     }
 
     /// Where browsing begins.
@@ -102,6 +116,9 @@ impl Scope {
         let (credential, ledger) = (self.call.credential()?, self.call.ledger()?);
         let own =
             [&[this_machine(&*credential.keyring()?)], &self.caller.server.settings.machines[..]].concat();
+        if choice == Choice::Latest {
+            self.call.doubt_list_unless_current().await?;
+        }
         let mut kept = Vec::new();
         for listed in ledger.snapshots(None, choice.ids()).await? {
             let record = &listed.0.record;

@@ -24,6 +24,8 @@ pub struct Point {
     pub incomplete: bool,
     /// The store has lost some of the snapshot's data, though perhaps none of this folder's.
     pub damaged: bool,
+    /// Half of the nodes or more can't be reached, and may have snapshots that this list lacks.
+    pub newer_may_exist: bool,
 }
 
 impl Scope {
@@ -60,6 +62,7 @@ impl Scope {
             job,
             incomplete: lacks.is_incomplete(&folder),
             damaged,
+            newer_may_exist: self.may_be_stale(),
         }))
     }
 }

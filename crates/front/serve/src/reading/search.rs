@@ -25,7 +25,8 @@ pub struct Matches {
     pub found: Vec<Found>,
     /// There were more, so these are the newest versions of the first files.
     pub truncated: bool,
-    /// Some folders couldn't be searched, as the store has lost their listings, or the credential lacks their key.
+    /// Some folders couldn't be searched, as the store has lost their listings, the credential lacks their key, or
+    /// newer snapshots may be out of reach.
     pub incomplete: bool,
     /// The first reasons for that. An account gets none.
     pub problems: Vec<String>,
@@ -66,7 +67,7 @@ impl Scope {
         let truncated = found.len() > MAX_MATCHES;
         found.truncate(MAX_MATCHES);
         found.sort_by(|a, b| (&a.path, a.first).cmp(&(&b.path, b.first)));
-        let incomplete = !problems.is_empty();
+        let incomplete = !problems.is_empty() || self.may_be_stale();
         problems.truncate(if self.customer.is_some() { 0 } else { MAX_PROBLEMS });
         Ok(Matches { found, truncated, incomplete, problems })
     }

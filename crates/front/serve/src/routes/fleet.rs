@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::{
     Json,
     extract::{Path, Query},
+    response::IntoResponse,
 };
 use cairn_api::{audit, hosts, jobs, snapshots, status};
 use cairn_core::{Result, error};
@@ -131,21 +132,21 @@ pub async fn show_window(caller: Caller, Query(query): Query<Recent>) -> Reply<J
     Ok(Json(jobs::window(caller.fleet()?, query.host, request).await?))
 }
 
-/// Lists whole snapshots, oldest first. For an account's, see `/v1/points`.
+/// Lists whole snapshots, oldest first. For an account's, see `/v1/points`. While half of the nodes or more can't be reached,
+/// the reply has the header `newer-may-exist`.
 #[utoipa::path(
     get,
     path = "/v1/snapshots",
     params(SnapshotFilter),
     responses((status = OK, body = [snapshots::Listed]), (status = "default", body = Failed))
 )]
-pub async fn list_snapshots(
-    caller: Caller,
-    Query(query): Query<SnapshotFilter>,
-) -> Reply<Json<Vec<snapshots::Listed>>> {
+pub async fn list_snapshots(caller: Caller, Query(query): Query<SnapshotFilter>) -> Reply<impl IntoResponse> {
     let SnapshotFilter { host, job, path, latest } = query;
     let request =
         snapshots::Request { host, job, path: path.map(|path| path.0), latest, ..Default::default() };
-    Ok(Json(snapshots::list(caller.fleet()?, &request).await?))
+    let call = caller.fleet()?.another(drop);
+    let listed = snapshots::list(&call, &request).await?;
+    Ok((call.may_be_stale().then_some([("newer-may-exist", "true")]), Json(listed)))
 }
 
 /// Lists the audit record's recent events, oldest first.

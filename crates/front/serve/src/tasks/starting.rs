@@ -37,6 +37,7 @@ impl Scope {
         );
         let which = Which { snapshot, at: at.map(|at| at.0), ..Which::default() };
         let snapshot = self.choose(&which, &Vec::from_iter(paths.iter().map(|path| path.0.clone()))).await?;
+        self.ensure_not_stale()?;
         let snapshot_time = Time(snapshot.record.time);
         let copy = format!("restored-{:.10}-{:.8}", String::from(snapshot_time), ticket.id);
         let target = (mode == Mode::Beside).then(|| FilePath(customer.folder.join(copy.as_bytes())));

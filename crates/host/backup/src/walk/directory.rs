@@ -27,7 +27,11 @@ use super::{
 };
 use crate::{access, folder::Folder, report::LeftOut};
 use cairn_source::{
-    filter::is_part_of_mirror, guarded, inspect::Status, mounts::lie_in_one_mount, patterns::Progress,
+    filter::is_part_of_mirror,
+    guarded,
+    inspect::{Status, check_has_true_names},
+    mounts::lie_in_one_mount,
+    patterns::Progress,
     spindle::Spindle,
 };
 
@@ -92,6 +96,7 @@ impl<'a> Worker<'_, 'a> {
             Folder::open(above, name, standing.stand_in(), standing.folder_flags(), |directory| {
                 Ok(match must_list.then(|| self.scope.chosen_names(directory, standing)) {
                     Some(None) => {
+                        check_has_true_names(directory)?;
                         self.read_ahead.before_listing(directory, before.device);
                         (Page::first(directory)?, true)
                     }

@@ -124,11 +124,11 @@ impl Restorer {
             Some(_) if nfs4_acl_of(folder.as_fd()).is_some() => made.reset_nfs4_acl(),
             removed => removed.unwrap_or(Ok(())),
         };
-        explain("remove its inherited ACL", cleared).and(self.adorn(made, entry))
+        explain("remove its inherited ACL", cleared).and(self.adorn(made, entry, &[]))
     }
 
     /// Gives a full folder the attributes of `entry`, in place of the ACLs and xattrs that it had or
-    /// inherited. Labels that the system gave it stay, and so does all of a folder that isn't ours to change.
+    /// inherited. One that is right isn't touched, as there may be no room to set it again. Labels that the system gave it stay, and so does all of a folder that isn't ours to change.
     pub fn adorn_folder(&self, folder: &Folder, entry: &Entry) -> io::Result<()> {
         if !self.is_root && fs::fstat(folder)?.st_uid != self.uid {
             return Ok(());
@@ -139,7 +139,8 @@ impl Restorer {
             Err(Errno::NOTSUP) => Ok(()),
             listed => listed.and_then(|_| {
                 let is_ours = |name: &&[u8]| needs_no_privilege(name) || name.starts_with(b"trusted.");
-                let mut stale = names.split(|&byte| byte == 0).filter(is_ours);
+                let is_unwanted = |name: &&[u8]| entry.real_xattrs().all(|wanted| wanted.name != *name);
+                let mut stale = names.split(|&byte| byte == 0).filter(is_ours).filter(is_unwanted);
                 stale.try_for_each(|name| made.remove_xattr(name))
             }),
         };
@@ -149,12 +150,14 @@ impl Restorer {
         } else {
             Ok(())
         });
-        explain("remove its old xattrs", cleared).and(self.adorn(made, entry))
+        let mut present = xattrs_of(folder.as_fd()).unwrap_or_default();
+        present.retain(|xattr| needs_no_privilege(&xattr.name));
+        explain("remove its old xattrs", cleared).and(self.adorn(made, entry, &present))
     }
 
     /// Carries on past a failure, and returns the first. A change of owner clears capabilities and set-id bits,
-    /// so it comes first; a mode may forbid setting xattrs, so it comes after them.
-    fn adorn(&self, made: Made, entry: &Entry) -> io::Result<()> {
+    /// so it comes first; a mode may forbid setting xattrs, so it comes after them. It has the xattrs that are `present`.
+    fn adorn(&self, made: Made, entry: &Entry, present: &[Xattr]) -> io::Result<()> {
         let stat = fs::fstat(made.fd())?;
         let mut permissions = Mode::from_raw_mode(entry.permissions.into());
         let mut outcome = Ok(());
@@ -182,7 +185,7 @@ impl Restorer {
         }
         // An ACL changes the mode too, and may take away our own right to write.
         let (acl, others): (Vec<_>, Vec<_>) = entry.real_xattrs().partition(|xattr| is_access_acl(xattr));
-        for xattr in others.iter().chain(&acl) {
+        for xattr in others.iter().chain(&acl).filter(|xattr| !present.contains(xattr)) {
             let set = made.set_xattr(&xattr.name, &xattr.value);
             if set.is_err() && is_access_acl(xattr) {
                 permissions &= Mode::from_raw_mode(permissions_without_acl(entry).into());

@@ -82,8 +82,13 @@ impl Folder {
     /// asked for, and wherever the backup would have followed it. Anything else makes way, if it `may_replace` that.
     pub fn enter(&self, child: &Arc<Place>, may_replace: bool) -> io::Result<Self> {
         let name = checked(&child.name)?;
-        let (mut is_new, mut kind) = (true, FileType::Directory);
-        match fs::mkdirat(self, name, Mode::RWXU) {
+        let (mut is_new, mut is_shut, mut kind) = (true, false, FileType::Directory);
+        let make = || fs::mkdirat(self, name, Mode::RWXU);
+        let make_in_open = || {
+            self.allow_changes();
+            make()
+        };
+        match make().or_else(|errno| if errno == Errno::ACCESS { make_in_open() } else { Err(errno) }) {
             Ok(()) => {}
             Err(Errno::EXIST) => {
                 let found = self.handle(name)?;
@@ -94,11 +99,13 @@ impl Folder {
                 if is_new && !may_replace {
                     return Err(io::Error::other("a file is in the way, and --overwrite keeps it"));
                 } else if is_new {
+                    self.allow_changes();
                     fs::unlinkat(self, name, AtFlags::empty())?;
-                    fs::mkdirat(self, name, Mode::RWXU)?;
+                    make()?;
                 } else if old_kind.is_dir() && !child.is_above() && may_replace {
+                    is_shut = stat.st_mode & 0o700 == 0o500;
                     // If it stays closed, each file that then can't be restored is named.
-                    let _ = unlock(found.as_fd());
+                    let _ = (!is_shut).then(|| unlock(found.as_fd()));
                 } else {
                     kind = old_kind;
                 }
@@ -108,7 +115,15 @@ impl Folder {
         self.entered().names.lock().add(name, 0);
         self.entered().is_changed.fetch_or(is_new, Relaxed);
         let (folder, detour) = self.open_child(child, kind)?;
-        folder.survey(is_new, detour, true)
+        folder.survey(is_new, detour, true).inspect(|folder| *folder.entered().is_shut.lock() = is_shut)
+    }
+
+    /// A restore that ends early leaves the folder open, so this waits until something in it is to change.
+    pub fn allow_changes(&self) {
+        let mut is_shut = self.entered().is_shut.lock();
+        if std::mem::take(&mut *is_shut) {
+            let _ = unlock(self.as_fd());
+        }
     }
 
     /// Like [`Self::enter`], but it changes nothing. `None` if that would make a new folder.
@@ -167,7 +182,7 @@ impl Folder {
         let mut names = Names::none();
         let mut note = |name: &[u8], _| {
             if tidies && is_abandoned_draft(self.as_fd(), name) {
-                let _ = fs::unlinkat(&self, name, AtFlags::empty());
+                let _ = remove_draft(self.as_fd(), name);
             }
             names.add(name, 1);
         };
@@ -188,8 +203,16 @@ impl Folder {
             .unwrap_or_else(|| FileSystem::new(self.as_fd(), self.target.syncs.clone()));
         let (identity, names) = ((stat.st_dev, stat.st_ino), names.into());
         let is_locked = !is_new && flags_of(self.as_fd()) & LOCKING != 0;
-        let entered =
-            Entered { is_new, is_locked, identity, detour, file_system, names, is_changed: false.into() };
+        let entered = Entered {
+            is_new,
+            is_locked,
+            is_shut: false.into(),
+            identity,
+            detour,
+            file_system,
+            names,
+            is_changed: false.into(),
+        };
         assert!(self.place.entered.set(entered).is_ok(), "a folder is entered once");
         Ok(self)
     }
@@ -218,6 +241,7 @@ impl Folder {
                 "not restored: its folder is locked; run `chattr -ia` on that first",
             ));
         }
+        self.allow_changes();
         let number = self.target.unique_number();
         let is_covered = self.entered().file_system.covers_new_files();
         let made = make(&draft_name(number))?;
@@ -256,6 +280,7 @@ impl Folder {
     /// Gives a file a new name that begins like `name`, and returns that.
     pub fn rename_beside(&self, from: &[u8], name: &[u8], suffix: &str) -> io::Result<String> {
         let kept = displace::name_beside(name, suffix, self.target.unique_number());
+        self.allow_changes();
         self.rename_to_free(from, checked(&kept)?)?;
         Ok(escape(&kept).to_string())
     }
@@ -406,6 +431,14 @@ fn unlock(folder: BorrowedFd) -> rustix::io::Result<()> {
         return Ok(());
     }
     fs::chmod(path_of(folder), mode | Mode::RWXU)
+}
+
+/// An undo makes drafts of folders too. Those are empty.
+pub fn remove_draft(folder: BorrowedFd, name: &[u8]) -> rustix::io::Result<()> {
+    match fs::unlinkat(folder, name, AtFlags::empty()) {
+        Err(Errno::ISDIR) => fs::unlinkat(folder, name, AtFlags::REMOVEDIR),
+        removed => removed,
+    }
 }
 
 pub fn is_draft(name: &[u8]) -> bool {

@@ -59,7 +59,7 @@ pub use self::{
     attributes::for_another_group,
     detour::leads_elsewhere,
     disks::{Format, NewFile, restore_disks},
-    folder::{draft_name, is_abandoned_draft},
+    folder::{draft_name, is_abandoned_draft, remove_draft},
     old::{Guard, Overwrite},
     owners::{Accounts, Owners},
     progress::{Notice, Problem, Progress},

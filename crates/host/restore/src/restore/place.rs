@@ -25,6 +25,8 @@ pub struct Entered {
     pub is_new: bool,
     /// It has `chattr`'s `i` or `a`, so a draft couldn't be removed from it.
     pub is_locked: bool,
+    /// It is read-only, and is to be opened to its owner before its first change.
+    pub is_shut: Mutex<bool>,
     /// Its device and inode.
     pub identity: (u64, u64),
     /// Where it is beneath the target, if the target has a symlink or a read-only view under its name.

@@ -12,7 +12,7 @@ use std::{
 use cairn_core::{Context, ErrorKind, Result, ensure, error};
 use cairn_env::Env;
 use cairn_format::tree::{Content, Entry, Extent, Kind};
-use cairn_source::mounts::Table;
+use cairn_source::{inspect::check_has_true_names, mounts::Table};
 use futures::{StreamExt, TryStreamExt, stream::TryChunksError};
 use rustix::{
     fs::{self, AtFlags, FileType, Mode, OFlags, StatxAttributes, StatxFlags},
@@ -299,6 +299,8 @@ impl Pruner {
         let mut is_caseless = above.is_some_and(|above| above.ignores_case);
         let list = |found: Option<Folder>| -> Result<_> {
             let Some(folder) = found.filter(|_| is_ours) else { return Ok(false) };
+            // Its key may come or go during the listing.
+            check_has_true_names(folder.as_fd()).map_err(io::Error::from)?;
             let (mut is_store, mut judged) = (Ok(false), Ok(()));
             let listed = names::list(folder.as_fd(), |name, kind| {
                 if matches!(is_store, Ok(false)) {
@@ -317,6 +319,7 @@ impl Pruner {
                     Err(errno) => judged = Err(errno),
                 }
             });
+            let listed = listed.and(check_has_true_names(folder.as_fd()));
             is_caseless = is_caseless || ignores_case(folder.as_fd(), &strangers);
             Ok(listed.and(judged).map_err(std::io::Error::from).and(is_store)?)
         };

@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use cairn_core::{Result, ensure, error};
 use cairn_format::{series::Contents, surroundings::Surroundings};
 use cairn_source::filter::Filter;
+use rustix::io::Errno;
 
 use crate::read::{Pinned, SnapshotPath};
 
@@ -40,7 +41,13 @@ impl Unsaved {
             "--delete could remove files that the backup couldn't read, as this snapshot doesn't name them all; choose another"
         );
         let flaws = contents.flaws.iter().map(|flaw| &flaw.path);
-        let paths: Vec<_> = parse(flaws.chain(contents.losses.iter().map(|loss| &loss.path)))?;
+        let mut paths: Vec<_> = parse(flaws.chain(contents.losses.iter().map(|loss| &loss.path)))?;
+        let no_key = format!("(os error {})", Errno::NOKEY.raw_os_error());
+        for (path, _) in
+            paths.iter_mut().zip(&contents.flaws).filter(|(_, flaw)| flaw.problem.ends_with(&no_key))
+        {
+            *path = above_scrambled_names(path.clone());
+        }
         let (mut gaps, filter): (HashSet<_>, _) =
             (parse(coverage.gaps.iter())?, Filter::from_record(omissions)?);
         // A marker that wasn't saved has still kept the rest of its folder out.
@@ -54,6 +61,25 @@ impl Unsaved {
     }
 }
 
+/// Up to release 0.5.0, a backup entered a locked folder of fscrypt, and named its files by their scrambled names. Those are at
+/// least 16 bytes in some form of Base64.
+fn above_scrambled_names(mut path: SnapshotPath) -> SnapshotPath {
+    let is_digit = |byte: &u8| byte.is_ascii_alphanumeric() || b"+,-_".contains(byte);
+    while path.components().last().is_some_and(|name| name.len() >= 22 && name.iter().all(is_digit)) {
+        path.pop();
+    }
+    path
+}
+
 fn parse<'a, All: FromIterator<SnapshotPath>>(paths: impl Iterator<Item = &'a Vec<u8>>) -> Result<All> {
     paths.map(|path| SnapshotPath::parse(path)).collect()
+}
+
+#[test]
+fn a_flaw_with_a_scrambled_name_stands_for_its_whole_locked_folder() {
+    let path = |text: &str| SnapshotPath::parse(text.as_bytes()).unwrap();
+    let scrambled = "/home/ann/9FhTnVyV-3cGq_0kA1b2C3d4E5f6G7h8/AAAAAAAAAAAb0+,xYz12345";
+    assert!(
+        [scrambled, "/home/ann"].iter().all(|flaw| above_scrambled_names(path(flaw)) == path("/home/ann"))
+    );
 }

@@ -326,6 +326,7 @@ impl<'a> Worker<'a> {
             let closed = self.folder(place).and_then(|folder| {
                 let Tools { restorer, to_lock, .. } = self.tools;
                 let entry = entry.filter(|entry| entered.is_new || !restorer.is_adorned(&folder, entry));
+                entry.inspect(|_| folder.allow_changes());
                 let adorned = entry.map_or(Ok(()), |entry| restorer.adorn_folder(&folder, entry));
                 if let Some(entry) = entry.filter(|entry| restorer.locks(entry) != 0) {
                     to_lock.lock().push((place.clone(), entry.clone()));

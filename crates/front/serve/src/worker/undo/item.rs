@@ -209,7 +209,10 @@ impl Item {
         if !self.file_type().is_symlink() {
             let path = format!("/proc/self/fd/{}", handle.as_raw_fd());
             fs::chmod(&path, Mode::from_raw_mode(fs::fstat(&handle)?.st_mode) | Mode::RUSR | Mode::WUSR)?;
-            for stale in Self::at(folder, name)?.xattrs.iter().filter(|xattr| xattr.name != NFS4_ACL) {
+            // One that is wanted is never taken away, as there may be no room to set it again.
+            let is_stale =
+                |xattr: &&Xattr| xattr.name != NFS4_ACL && self.xattrs.iter().all(|it| it.name != xattr.name);
+            for stale in Self::at(folder, name)?.xattrs.iter().filter(is_stale) {
                 fs::removexattr(&path, &stale.name[..])?;
             }
             let set = |xattr: &Xattr| fs::setxattr(&path, &xattr.name[..], &xattr.value, XattrFlags::empty());

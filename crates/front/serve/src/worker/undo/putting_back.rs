@@ -17,7 +17,7 @@ use cairn_restore::{
     read::SnapshotPath,
     restore::{
         displace::{self, IN_USE, Outcome},
-        draft_name, is_abandoned_draft,
+        draft_name, is_abandoned_draft, remove_draft,
     },
 };
 use cairn_source::inspect::Status;
@@ -266,7 +266,7 @@ impl Undo<'_> {
         let Ok(folder) = fs::openat(above, name, flags, Mode::empty()) else { return Ok(()) };
         for entry in fs::Dir::read_from(&folder).map_err(io::Error::from)?.flatten() {
             if is_abandoned_draft(folder.as_fd(), entry.file_name().to_bytes()) {
-                fs::unlinkat(&folder, entry.file_name(), AtFlags::empty()).map_err(io::Error::from)?;
+                remove_draft(folder.as_fd(), entry.file_name().to_bytes()).map_err(io::Error::from)?;
             }
         }
         self.devices.entry(found.identity.0).or_insert(folder);
@@ -303,15 +303,15 @@ impl Undo<'_> {
         let Some(before) = step.before.filter(|_| step.action == Action::PutBack) else { return Ok(()) };
         self.follower.ensure_wanted()?;
         let (folder, name) = self.place_of(step.path).context(|| "its folder has been replaced")?;
-        if before.is_folder() {
-            fs::mkdirat(&folder, name, Mode::RWXU).map_err(io::Error::from)?;
-            return Ok(before.give_rights(folder.as_fd(), name, 0o700, self.giver)?);
-        }
         let draft = &draft_name(0)[..];
         let made = self.draft(folder.as_fd(), draft, before).map_err(Into::into).and_then(|adorned| {
+            // Under its real name, a later undo would take it for finished, or for the customer's work.
+            if adorned.as_ref().is_err_and(|error| error.is(ErrorKind::Full)) {
+                adorned.clone()?;
+            }
             self.ensure_is_unchanged(step)?;
             let outcome = match displace::take_free_name(folder.as_fd(), draft, name, || ()) {
-                Err(Errno::EXIST) => {
+                Err(Errno::EXIST) if !before.is_folder() => {
                     displace::replace(folder.as_fd(), draft, name, &|now| step.is_later_work(now))
                 }
                 renamed => renamed.map(|()| Outcome::Done),
@@ -321,10 +321,13 @@ impl Undo<'_> {
         if matches!(made, Ok((Outcome::Stranded, _))) {
             return Err(displace::rescue(folder.as_fd(), draft, name).into());
         }
-        let _ = fs::unlinkat(&folder, draft, AtFlags::empty());
+        let _ = remove_draft(folder.as_fd(), draft);
         let (outcome, adorned) = made?;
         ensure!(outcome != Outcome::InUse, Io, "{IN_USE}");
         ensure!(outcome == Outcome::Done, Io, "{CHANGED}");
+        if before.is_folder() {
+            return adorned;
+        }
         if before.has_other_names {
             self.names.extend(
                 Item::find(self.home, step.path)?.map(|it| (before.identity, (step.path.clone(), it))),
@@ -336,7 +339,7 @@ impl Undo<'_> {
     }
 
     /// The inner result is that of giving it its attributes.
-    fn draft(&mut self, folder: BorrowedFd, name: &[u8], item: &Item) -> io::Result<io::Result<()>> {
+    fn draft(&mut self, folder: BorrowedFd, name: &[u8], item: &Item) -> io::Result<Result<()>> {
         if let Some((other, known)) = self.names.get(&item.identity).filter(|_| item.has_other_names)
             && let Ok((its_folder, its_name)) = self.home.place_of(other)
             && Item::at(its_folder.as_fd(), its_name).is_ok_and(|found| found.version() == known.version())
@@ -362,11 +365,18 @@ impl Undo<'_> {
                 nix::unistd::close(file.try_clone()?)?;
                 self.devices.entry(fs::fstat(&file)?.st_dev).or_insert(file.into());
             }
+            FileType::Directory => {
+                fs::mkdirat(folder, name, Mode::RWXU)?;
+                return Ok(item.give_rights(folder, name, 0o700, self.giver).map_err(Into::into));
+            }
             FileType::Symlink => fs::symlinkat(&item.link_target[..], folder, name)?,
             kind @ (FileType::Fifo | FileType::Socket) => fs::mknodat(folder, name, kind, Mode::RUSR, 0)?,
             _ => return Err(io::Error::other("only the admin can put a device back")),
         }
-        Ok(item.give_time(folder, name).and(item.give_rights(folder, name, 0, self.giver)))
+        Ok(item
+            .give_time(folder, name)
+            .and(item.give_rights(folder, name, 0, self.giver))
+            .map_err(Into::into))
     }
 
     /// Gives a folder its attributes, and names whatever isn't as it was.
