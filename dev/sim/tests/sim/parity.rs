@@ -321,3 +321,21 @@ fn a_cluster_with_wrong_parity_is_not_healthy_even_before_the_scrub() {
         Ok(())
     });
 }
+
+#[test]
+fn the_other_shards_are_found_after_they_have_moved() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        host.back_up(&Tree::of(FILES)).await?;
+        let pack = places(cluster, Tree::file(&host.keys, FILES[0]).id()).await?[0].pack;
+        let idle = cluster.reconnected();
+        assert!(agrees(&idle, pack).await);
+        for node in [3, 4, 5].map(|slot| holder(cluster, pack, slot)) {
+            let added = cluster.add_node().await?;
+            cluster.until("it has joined", async || cluster.ledger().map().is_active(added)).await;
+            cluster.admin.ledger.submit(Command::Drain(node)).await?;
+            cluster.until("it has left", async || cluster.ledger().map().members().count() == 6).await;
+        }
+        assert!(agrees(&idle, pack).await);
+        Ok(())
+    });
+}

@@ -46,15 +46,32 @@ impl Objects {
     /// wrong, and `k` others can be read, the right bytes are among these. It fails as `Unavailable` if the shards
     /// that hold the range didn't answer, and the others offer no choice.
     pub async fn read_variants(&self, object: ObjectRef, range: Range<u32>) -> Result<Vec<Bytes>> {
-        let map = self.map_with(object.group).await?;
-        let at = Located::new(&map, object);
-        if at.group.is_dissolved() || range.is_empty() || range.end > object.len {
-            return Ok(Vec::new());
-        }
-        let parts: Vec<_> = erasure::locate(at.group.code(), object.len, range).collect();
-        let ranges: Ranges = parts.iter().map(|(_, part)| part.clone()).collect();
-        let Stripe { code, pieces, silent, is_denied } = self.read_stripe(at, &ranges, true).await;
-        ensure!(!is_denied, Denied, "the nodes refuse to serve the shards of object {}", object.id);
+        let mut map = self.map_with(object.group).await?;
+        let (parts, ranges, Stripe { code, pieces, silent, .. }) = loop {
+            let at = Located::new(&map, object);
+            if at.group.is_dissolved() || range.is_empty() || range.end > object.len {
+                return Ok(Vec::new());
+            }
+            let parts: Vec<_> = erasure::locate(at.group.code(), object.len, range.clone()).collect();
+            let ranges: Ranges = parts.iter().map(|(_, part)| part.clone()).collect();
+            let stripe = self.read_stripe(at, &ranges, true).await;
+            ensure!(
+                !stripe.is_denied,
+                Denied,
+                "the nodes refuse to serve the shards of object {}",
+                object.id
+            );
+            let read = stripe.pieces.iter().flatten().count();
+            if read > stripe.code.data.into() || read == stripe.code.width() {
+                break (parts, ranges, stripe);
+            }
+            // The others may have moved.
+            let newest = self.ledger.refresh_map().await?;
+            if newest.group(object.group) == Some(at.group) {
+                break (parts, ranges, stripe);
+            }
+            map = newest;
+        };
         let is_holder_silent = parts.iter().any(|(slot, _)| silent.contains(slot));
         let is_unconfirmed = pieces.iter().flatten().count() <= code.data.into();
         ensure!(
