@@ -106,6 +106,16 @@ impl PackBuilder {
         Self { body: spares.take(len), spares: spares.clone(), ..Self::default() }
     }
 
+    /// With the chunks that [`decode_whole`] has listed in `bytes`. `uploader` is given if a host wrote that pack.
+    pub fn copying(listed: &[Listed], bytes: &[u8], uploader: Option<HostId>) -> Self {
+        let mut builder = Self::default();
+        for &Listed { entry: Entry { chunk, place }, origin } in listed {
+            let stored = &bytes[place.offset as usize..place.range().end as usize];
+            builder.push(chunk, stored, uploader.unwrap_or(origin));
+        }
+        builder
+    }
+
     pub fn push(&mut self, id: ChunkId, stored: &[u8], origin: HostId) {
         self.push_guarded(Guarded::new(id, stored, origin), stored);
     }

@@ -7,16 +7,19 @@ use std::{
 };
 
 use cairn_core::{
-    Context, Entry, ErrorCode, ErrorKind, IdRange, Level, ObjectId, ObjectKind, ObjectRef, Result,
+    Context, Entry, Error, ErrorCode, ErrorKind, IdRange, Level, ObjectId, ObjectKind, ObjectRef, Result,
 };
 use cairn_env::Backoff;
-use cairn_format::snapshot::SnapshotRecord;
+use cairn_format::{
+    pack::{self, PackBuilder},
+    snapshot::SnapshotRecord,
+};
 use cairn_ledger::{
     Adoption, Batch, Command, LOST_SNAPSHOTS_HOLD, Lease, Lineage, Recovery, Role, keeping::GetRetention,
     queries::GetRecovery,
 };
 use cairn_reader::Cluster;
-use cairn_store::{ObjectWriter, SMALL_OBJECT_BYTES, ShardHeader};
+use cairn_store::{ObjectWriter, SMALL_OBJECT_BYTES, Scrutiny, ShardHeader};
 use futures::{StreamExt, future::try_join_all, stream};
 use tokio::time::sleep;
 
@@ -77,11 +80,17 @@ pub async fn adopt(
             stream::iter(objects).map(async |(kind, object)| (object, read(cluster, kind, object).await));
         let mut finds = std::pin::pin!(finds.buffered(READS_AT_ONCE));
         while let Some((object, find)) = finds.next().await {
-            if entries.len() >= ENTRIES_PER_ADOPTION || record_bytes >= RECORD_BYTES_PER_ADOPTION {
+            let is_namesake = packs.last().is_some_and(|last: &ObjectRef| last.id == object.id);
+            let is_full = entries.len() >= ENTRIES_PER_ADOPTION || record_bytes >= RECORD_BYTES_PER_ADOPTION;
+            if is_full && !is_namesake {
                 next = Some(object.id);
                 break;
             }
             match find? {
+                Find::Pack(_) if is_namesake => match copy_namesake(cluster, &output, object).await? {
+                    true => adopted.packs += 1,
+                    false => adopted.unreadable += 1,
+                },
                 Find::Pack(listed) => {
                     packs.push(object);
                     entries.extend(listed);
@@ -115,6 +124,26 @@ pub async fn adopt(
     lease.close().await?;
     crate::holding::hold_recalled_hosts(&cluster.ledger).await?;
     Ok(adopted)
+}
+
+/// A host that went back in time may have given two packs one name, which only one can keep (rule 26). Nothing says which of them
+/// snapshots rely on, so the other's chunks are stored anew. Says whether they could be read.
+async fn copy_namesake(cluster: &Cluster, output: &ObjectWriter, pack: ObjectRef) -> Result<bool> {
+    let read = async || {
+        let compared =
+            cluster.objects.read_compared(pack, &(0..pack.len).into(), Scrutiny::AllShards).await?;
+        let bytes = compared.bytes.get(0..pack.len);
+        Ok(PackBuilder::copying(&pack::decode_whole(pack, &bytes)?, &bytes, None))
+    };
+    let builder = match BACKOFF.retry(ATTEMPTS, read).await {
+        Ok(builder) if !builder.is_empty() => builder,
+        Err(error) if !gives_up(ObjectKind::Pack, &error) => return Err(error),
+        _ => return Ok(false),
+    };
+    let (stored, copy) = output.put_pack(builder).await?;
+    let segments = cairn_index::write_segments(output, copy.entries(stored).collect(), IdRange::ALL).await?;
+    let (writer, batch) = (output.lease().writer(), Batch { packs: vec![stored], segments });
+    cluster.ledger.submit(Command::Checkpoint { writer, batch, acknowledge: None }).await.map(|_| true)
 }
 
 /// Allows deletion again, once a check has passed, and says whether it did. While many nodes are away the cluster works, but keeps
@@ -171,7 +200,13 @@ async fn list(
         slots.entry((object, kind, code.data)).or_default().insert(slot);
     }
     slots.retain(|&(.., needed), slots| slots.len() >= needed.into());
-    Ok((slots.into_keys().map(|(object, kind, _)| (kind, object)).collect(), next))
+    let mut objects = Vec::from_iter(slots);
+    // Of two packs with one name, the first keeps it. One that was acknowledged had all its shards.
+    objects.sort_by_key(|((object, ..), slots)| {
+        let width = map.group(object.group).map_or(0, |group| group.slots.len());
+        (object.id, width.saturating_sub(slots.len()))
+    });
+    Ok((objects.into_iter().map(|((object, kind, _), _)| (kind, object)).collect(), next))
 }
 
 async fn read(cluster: &Cluster, kind: ObjectKind, object: ObjectRef) -> Result<Find> {
@@ -193,12 +228,16 @@ async fn read(cluster: &Cluster, kind: ObjectKind, object: ObjectRef) -> Result<
         Ok(Find::Snapshot(record)) if !may_have_stored(record.revised_by().unwrap_or(record.writer)) => {
             Ok(Find::Unreadable)
         }
-        Err(error) => match error.kind {
-            ErrorKind::NotFound | ErrorKind::Corrupt | ErrorKind::Invalid => Ok(Find::Unreadable),
-            // If a snapshot needs this pack, the check will say so. Nothing would notice a missing snapshot.
-            ErrorKind::Unavailable if kind == ObjectKind::Pack => Ok(Find::Unreadable),
-            _ => Err(error),
-        },
+        Err(error) if gives_up(kind, &error) => Ok(Find::Unreadable),
         found => found,
+    }
+}
+
+fn gives_up(kind: ObjectKind, error: &Error) -> bool {
+    match error.kind {
+        ErrorKind::NotFound | ErrorKind::Corrupt | ErrorKind::Invalid => true,
+        // If a snapshot needs this pack, the check will say so. Nothing would notice a missing snapshot.
+        ErrorKind::Unavailable => kind == ObjectKind::Pack,
+        _ => false,
     }
 }

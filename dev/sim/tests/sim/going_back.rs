@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
-use cairn_core::{ErrorKind, NodeId};
-use cairn_ledger::{Command, queries::GetMap};
+use cairn_core::{ChunkId, ErrorKind, HostId, NodeId, ObjectKind, ObjectRef, SourceId};
+use cairn_format::pack::PackBuilder;
+use cairn_ledger::{Command, Lease, Role, queries::GetMap};
 use cairn_sim::{Backup, Blueprint, Host, TestCluster, Tree, World};
+use cairn_store::{ObjectWriter, ShardHeader, messages::Put};
 use tokio::time::sleep;
+
+use crate::successors::{lose_ledger, start};
 
 const FOLDER_TIME: Duration = Duration::from_secs(10);
 const FILE: u64 = Tree::FIRST_TINY_FILE;
@@ -111,5 +115,64 @@ fn a_host_refuses_an_old_image_of_the_cluster_until_that_is_recovered() {
         assert!(refusal.is(ErrorKind::Denied) && refusal.message.contains("older ledger"), "{refusal}");
         cluster.recover(true).await.unwrap();
         ask().await.unwrap();
+    });
+}
+
+#[test]
+fn a_recovery_keeps_the_chunks_of_two_packs_with_one_name() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
+        let (process, host) = cluster.enrol("web").await.connect();
+        let lease = Lease::open(&host.ledger, Role::Backup { source: SourceId(1) }).await.unwrap();
+        let pack_of = |name: u8| {
+            let mut builder = PackBuilder::default();
+            builder.push(ChunkId([name; 32]), &[name; 100], HostId(0));
+            builder
+        };
+        let (first, _) = ObjectWriter::new(&host.objects, &lease, None).put_pack(pack_of(1)).await.unwrap();
+
+        // The host's other life reaches one node of another group.
+        let taken = Vec::from_iter(cluster.ledger().map().group(first.group).unwrap().nodes());
+        lease.grant(taken.clone()).await.unwrap();
+        sleep(FOLDER_TIME / 10).await;
+        let ledger = cluster.ledger();
+        let mut granted = ledger.writer(lease.writer()).unwrap().groups.iter();
+        let group = granted.find(|it| it.data_shards == 1 && !taken.contains(&it.slots[0].node)).unwrap();
+        let header = ShardHeader {
+            ledger: ledger.id(),
+            object: ObjectRef { group: group.id, ..first },
+            kind: ObjectKind::Pack,
+            code: group.code(),
+            slot: 0,
+            is_closed: false,
+        };
+        let put = Put {
+            header,
+            staged: 0,
+            trees_from: None,
+            staged_digest: None,
+            patience: Duration::ZERO,
+            abandoned_bytes: 0,
+        };
+        let to = ledger.map().node(group.slots[0].node).unwrap().endpoint();
+        let body = header.frame(&pack_of(2).finish().encode(first.id).concat());
+        host.env.call_bulk(&to, &put, body).await.unwrap();
+        process.crash();
+
+        let nodes = Vec::from_iter(1..=6);
+        lose_ledger(&cluster, &nodes);
+        start(&cluster, &nodes).await;
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        let cluster = cluster.reconnected();
+        cluster.until_healthy().await;
+        sleep(FOLDER_TIME).await;
+        let mut homes = Vec::new();
+        for name in [1, 2] {
+            let places = crate::collection::places(&cluster, ChunkId([name; 32])).await.unwrap();
+            let [place] = places[..] else { panic!("{places:?}") };
+            assert_eq!(cluster.admin.objects.read(place.pack, place.range()).await.unwrap(), [name; 100][..]);
+            homes.push(place.pack);
+        }
+        assert!(homes[0] == first && homes[1].id != first.id);
     });
 }

@@ -115,11 +115,7 @@ async fn copy(
 /// Rule 27: a copy would bury a wrong data shard under new parity.
 async fn read(cluster: &Cluster, pack: ObjectRef, host: Option<HostId>) -> Result<PackBuilder> {
     let compared = cluster.objects.read_compared(pack, &(0..pack.len).into(), Scrutiny::OneSpare).await?;
-    let (bytes, mut builder) = (compared.bytes.get(0..pack.len), PackBuilder::default());
-    for listed in cluster.ledger.judge_newer(pack::decode_whole(pack, &bytes)).await? {
-        let range = listed.entry.place.range();
-        let stored = &bytes[range.start as usize..range.end as usize];
-        builder.push(listed.entry.chunk, stored, host.unwrap_or(listed.origin));
-    }
-    Ok(builder)
+    let bytes = compared.bytes.get(0..pack.len);
+    let listed = cluster.ledger.judge_newer(pack::decode_whole(pack, &bytes)).await?;
+    Ok(PackBuilder::copying(&listed, &bytes, host))
 }

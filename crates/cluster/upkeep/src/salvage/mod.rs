@@ -206,11 +206,7 @@ impl Salvager {
         if way == Way::Adopt && compared.is_unanimous {
             return Ok((pack, listed.iter().map(|listed| listed.entry).collect()));
         }
-        let mut builder = PackBuilder::default();
-        for Entry { chunk, place } in listed.iter().map(|listed| listed.entry) {
-            builder.push(chunk, &bytes[place.offset as usize..place.range().end as usize], host);
-        }
-        let (stored, copy) = output.put_pack(builder).await?;
+        let (stored, copy) = output.put_pack(PackBuilder::copying(&listed, &bytes, Some(host))).await?;
         self.ledger.env().step("salvage.pack_copied").await;
         Ok((stored, copy.entries(stored).collect()))
     }
