@@ -134,7 +134,7 @@ fn at_level_4_the_doubt_about_missing_snapshots_lasts_until_the_recovery_ends() 
         stop(&cluster, &[1]);
         cluster.machine(NodeId(1)).drive.wipe();
         start(&cluster, &[1]).await;
-        let wish = cairn_recovery::Wish::default();
+        let wish = cairn_recovery::Wish { anew: false, gone: vec!["all-others".into()] };
         let begin = async || {
             cairn_recovery::take_over(&cluster.admin.env, cluster.seeds(), &wish, Clone::clone, |_| Ok(()))
                 .await
@@ -252,7 +252,6 @@ fn a_forgotten_snapshot_stays_off_the_list_though_the_ledger_is_lost() {
 }
 
 #[test]
-#[should_panic = "open bug shortened-volume-hides-missing-snapshots"]
 fn a_recovery_doubts_its_list_if_a_volume_was_cut_short() {
     World::run(1, async |world| {
         let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
@@ -267,9 +266,6 @@ fn a_recovery_doubts_its_list_if_a_volume_was_cut_short() {
         start(&cluster, &[1]).await;
         assert_eq!(cluster.recover(false).await, Ok(vec![]));
         let ledger = cluster.ledger();
-        assert!(
-            ledger.snapshots().get(snapshot).is_some() || ledger.may_lack_snapshots(),
-            "open bug shortened-volume-hides-missing-snapshots"
-        );
+        assert!(ledger.snapshots().get(snapshot).is_none() && ledger.may_lack_snapshots());
     });
 }

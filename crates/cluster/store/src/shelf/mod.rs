@@ -287,7 +287,7 @@ impl Shelf {
     }
 
     /// Call it once the node has all its shards again.
-    pub(crate) async fn stop_missing_files(self: &Arc<Self>) -> Result<()> {
+    pub async fn stop_missing_files(self: &Arc<Self>) -> Result<()> {
         self.blocking(|shelf| shelf.log.stop_missing_files()).await.map_err(from_io)
     }
 

@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{Level, NodeId, ObjectRef, Principal, Result};
-use cairn_store::{DiskFolder, Options, Shelf};
+use cairn_core::{Level, NodeId, ObjectKind, ObjectRef, Principal, Result};
+use cairn_store::{DiskFolder, Options, ShardHeader, Shelf};
 use cairn_world::{Drive, Process, World};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::sleep};
@@ -380,6 +380,39 @@ fn a_journal_is_missed_if_it_was_emptied_but_not_if_one_of_its_shards_was_remove
                 journals.replace(name, &[]).unwrap();
             }
             assert_eq!(open(&world, &drives, Level::FIFTH).await.1.misses_file(), is_emptied);
+        });
+    }
+}
+
+#[test]
+fn a_record_that_went_with_the_end_of_a_journal_is_missed_until_repair_has_ended() {
+    for is_cut in [false, true] {
+        World::run(0, async |world| {
+            let drives = [world.drive(), world.drive()];
+            let (process, shelf) = open(&world, &drives, Level::FIFTH).await;
+            for len in 1..=2 {
+                back_up(&shelf, len).await.unwrap();
+            }
+            let (images, files) = (drives.each_ref().map(Drive::image), drives.each_ref().map(Drive::files));
+            let record = ShardHeader { kind: ObjectKind::SnapshotRecord, ..header(3) };
+            shelf.put_within(record, record.frame(&content(3)), Duration::ZERO, true).await.unwrap();
+            process.lose_power();
+            assert!(has_journal(&drives[1]));
+            for (at, part) in [(0, ".volume"), (1, ".journal.")].into_iter().filter(|_| is_cut) {
+                for (path, _) in files[at].iter().filter(|(path, _)| path.contains(part)) {
+                    drives[at].put_back(path, &images[at]);
+                }
+            }
+            for _ in 0..3 {
+                let (process, shelf) = open(&world, &drives, Level::FIFTH).await;
+                assert_eq!(shelf.misses_file(), is_cut);
+                shelf::remove(&shelf, &[1, 2]).await.unwrap();
+                process.crash();
+            }
+            let (process, shelf) = open(&world, &drives, Level::FIFTH).await;
+            shelf.stop_missing_files().await.unwrap();
+            process.crash();
+            assert!(!open(&world, &drives, Level::FIFTH).await.1.misses_file());
         });
     }
 }

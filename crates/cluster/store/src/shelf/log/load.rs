@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use super::{
     BATCH_BYTES, Journal, Journals, Log, Roll,
     journal::{flag_name, remove_flag},
-    roll::{TAG, tag_name},
+    tags::{self, CUT, TAG, tag_name},
 };
 use crate::{
     ShardHeader,
@@ -77,7 +77,8 @@ impl Log {
                 journals.iter().for_each(|all| drop(all.remove(name)));
             }
         }
-        log.unmet_flags = flags.into();
+        flags.extend(files.iter().filter(|file| file.ends_with(CUT)).cloned());
+        log.unmet_flags.get_mut().extend(flags);
         let wanted = BTreeSet::from_iter(volumes.iter().map(|&name| tag_name(name)));
         let tags = BTreeSet::from_iter(files.iter().filter(|file| file.ends_with(TAG)).cloned());
         wanted.difference(&tags).for_each(|tag| drop(log.folder.open_or_create(tag)));
@@ -111,7 +112,7 @@ impl Log {
         Ok(replayed)
     }
 
-    /// Whether a volume has vanished, or depended on a journal whose shards the load didn't get.
+    /// Whether a volume has vanished, was cut short, or depended on a journal whose shards the load didn't get.
     pub fn misses_file(&self) -> bool {
         !self.unmet_flags.lock().is_empty()
     }
@@ -147,7 +148,7 @@ impl Log {
         let unwritten = count_unwritten(&*file, &table.records, len);
         let unwritten = table.records[table.records.len() - unwritten..].to_vec();
         let (has_tail, mut unsynced, mut unread) = (table.covered < len, Vec::new(), Vec::new());
-        let mut damaged = Vec::new();
+        let (mut damaged, mut sound_len) = (Vec::new(), table.covered);
         if has_tail {
             // This frees the blocks beyond the end that were reserved for a batch which a crash cut short.
             let _ = file.set_size(size);
@@ -169,6 +170,7 @@ impl Log {
                     unread.push(between);
                 }
             }
+            sound_len = found.last().map_or(sound_len, Record::end);
             // No more than this is ever unsynced.
             let doubtful_from = found.last().map_or(0, |last| last.end().saturating_sub(BATCH_BYTES));
             let last = found.split_off(found.partition_point(|record| record.end() <= doubtful_from));
@@ -179,6 +181,14 @@ impl Log {
                 unsynced.extend(last.into_iter().filter(|record| !self.has_sound_copy(record.header)));
             }
             table.records.extend(found);
+        }
+        if tags::noted_end(&*self.folder, name).is_some_and(|end| sound_len < end) {
+            tracing::warn!(
+                volume = name.file(),
+                "a volume has lost its end, so those shards will be rebuilt"
+            );
+            let flag = tags::note_cut(&*self.folder, name);
+            self.unmet_flags.lock().push(flag);
         }
         let mut catalog = self.catalog.lock();
         catalog.extend_volume(name, len);

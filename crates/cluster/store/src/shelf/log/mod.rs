@@ -14,6 +14,7 @@
 mod journal;
 mod load;
 mod roll;
+mod tags;
 mod tidy;
 
 use std::{
@@ -27,7 +28,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_core::Level;
+use cairn_core::{Level, ObjectKind};
 use cairn_env::{Disk, Env, File};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -79,8 +80,8 @@ pub struct Log {
     holes_free_space: bool,
     /// Where the reads of the start failed, in the order in which they are to be tried again.
     failed_reads: Mutex<VecDeque<(VolumeName, Range<u64>)>>,
-    /// The files that say that a volume depends on a journal, where the start didn't get that journal's shards, and the tags of
-    /// volumes that have vanished.
+    /// The files that say that a volume depends on a journal, where the start didn't get that journal's shards, and those that
+    /// show that a volume has vanished or was cut short.
     unmet_flags: Mutex<Vec<String>>,
     /// Taken before `catalog`, and held across a sync.
     head: Mutex<Head>,
@@ -232,6 +233,12 @@ impl Log {
             }
             None => self.write_and_sync(open, &*file, batch, end).map(|()| SyncDue::No)?,
         };
+        if batch.iter().any(|append| append.header.kind == ObjectKind::SnapshotRecord)
+            && let Err(error) = tags::note_end(&*self.folder, open.name, end)
+        {
+            // The shards are safe, and a disk that is full must still take compaction's copies.
+            tracing::debug!(%error, "can't note a volume's length");
+        }
         self.roll.check_open(open.name, &*file, end)?;
         Ok((file, sync_due))
     }
@@ -349,7 +356,7 @@ impl Log {
         self.catalog.lock().extend_volume(name, 0);
         self.folder.sync_dir().inspect_err(|_| self.catalog.lock().outdate_table(name))?;
         // If this fails, the next start tries again.
-        let _ = self.folder.open_or_create(&roll::tag_name(name));
+        let _ = self.folder.open_or_create(&tags::tag_name(name));
         Ok(Open { name, file: Some(file), len: 0, records: 0, is_long: false, is_unsettled: false })
     }
 

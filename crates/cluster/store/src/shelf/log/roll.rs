@@ -19,14 +19,6 @@ use crate::shelf::volume::VolumeName;
 /// How many volumes one call of the roll looks at. A full disk of 20 TB has about 600.
 const CALLED_AT_ONCE: usize = 32;
 
-/// An empty file beside each volume, which goes just before it. One that is alone shows that its volume has vanished while the node was
-/// off. A ledger would show that too, but a recovery may have none.
-pub fn tag_name(volume: VolumeName) -> String {
-    volume.file().replace(".volume", TAG)
-}
-
-pub const TAG: &str = ".expected";
-
 /// The volumes that should be on the disk.
 pub struct Roll {
     folder: Arc<dyn Disk>,

@@ -195,7 +195,7 @@ impl Log {
             return self.trim(name);
         }
         self.roll.check_volume(name)?;
-        super::journal::remove_flag(&*self.folder, &super::roll::tag_name(name))?;
+        super::journal::remove_flag(&*self.folder, &super::tags::tag_name(name))?;
         self.roll.strike(name);
         remove_if_there(&*self.folder, &name.file())?;
         self.catalog.lock().drop_volume(name);
