@@ -397,9 +397,13 @@ fn a_recovery_exits_3_only_if_a_snapshot_may_have_left_no_trace() -> Result<()> 
         (0..emptied).try_for_each(|node| cluster.wipe(node))?;
         (0..3).try_for_each(|node| cluster.restart(node))?;
         await_plan(&admin, 0)?;
+        let gone = if emptied == 3 { &["--gone", "all-others"][..] } else { &[] };
+        if !gone.is_empty() {
+            expect_refusal(&admin, &["recover", "--yes"], "add --gone all-others")?;
+        }
         // The run that ends a recovery is seldom the one that made the ledger.
         cluster.hooks().arm("recovery.adopted")?;
-        let interrupted = Process::start(&mut admin.command(&["recover", "--yes"]))?;
+        let interrupted = Process::start(admin.command(&["recover", "--yes"]).args(gone))?;
         cluster.hooks().reached("recovery.adopted")?;
         drop(interrupted);
         cluster.hooks().release("recovery.adopted")?;

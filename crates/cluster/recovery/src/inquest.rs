@@ -108,6 +108,12 @@ impl Testimony {
         self.remnant.as_ref().filter(|_| !self.lacks_catalog)
     }
 
+    /// Whether the node has no trace of its cluster.
+    pub(super) fn is_empty(&self) -> bool {
+        let has_members = self.membership.as_ref().is_some_and(|it| it.electorate.is_some());
+        self.remnant.is_none() && self.roster.is_none() && self.holdings.is_empty() && !has_members
+    }
+
     fn copies(&self) -> impl Iterator<Item = &Remnant> {
         self.copy().into_iter().chain(self.with_tail.iter().map(|(tail, _)| tail))
     }

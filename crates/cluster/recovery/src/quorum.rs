@@ -14,6 +14,8 @@ use super::{Inquest, inquest::Testimony};
 
 /// Each attempt takes in the nodes that have started since the last.
 const SEAL_ATTEMPTS: u32 = 10;
+/// Among the gone, it stands for the nodes that nobody can name.
+const ALL_OTHERS: &str = "all-others";
 
 impl Inquest {
     /// The latest electorate. `None` if no node has one, or only a node of the previous release has the newest copy of the ledger.
@@ -32,7 +34,7 @@ impl Inquest {
             let is_meant = |node: &&Node| node.spec.name == *name || *node.spec.address == **name;
             let node = map.named(name).or_else(|| map.members().chain(&map.nodes).find(is_meant));
             ensure!(
-                node.is_some() || self.silent_seeds.contains(name.as_str()),
+                node.is_some() || name == ALL_OTHERS || self.silent_seeds.contains(name.as_str()),
                 NoSuchNode,
                 "no node is called {name:?}; `cairn recover` alone shows those that don't answer"
             );
@@ -60,6 +62,8 @@ impl Inquest {
         let (old, new) = (self.electorate().cloned().map(without_gone), without_gone(successor.electorate()));
         let seeded = self.with_unknown_seeds(&new, successor.map(), names);
         let all = || [&seeded].into_iter().chain(&old).chain([&new]);
+        let is_uncounted =
+            self.testimonies.values().all(Testimony::is_empty) && !names.iter().any(|it| it == ALL_OTHERS);
         let danger = if let Some(short) = all().find(|it| !it.nodes.is_empty() && !it.is_most(answers)) {
             format!(
                 "only {} of {} nodes answer, and the others could go on confirming backups that the new ledger would lack",
@@ -72,10 +76,14 @@ impl Inquest {
                  ledger would lack",
                 node.name
             )
+        } else if is_uncounted {
+            "the nodes that answer are empty, so the cluster may have others, which could go on confirming backups that the \
+             new ledger would lack".into()
         } else {
             return Ok(());
         };
         let silent = all().flat_map(|electorate| electorate.names_of_others(answers));
+        let silent = silent.chain(is_uncounted.then_some(ALL_OTHERS));
         let to_name = BTreeSet::from_iter(names.iter().map(String::as_str).chain(silent));
         Err(error!(
             TooFewNodes,

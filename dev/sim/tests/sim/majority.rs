@@ -318,7 +318,6 @@ fn a_recovered_node_that_goes_back_to_an_old_disk_never_lets_two_ledgers_confirm
 }
 
 #[test]
-#[should_panic = "open bug emptied-nodes-pass-for-most"]
 fn emptied_nodes_are_not_taken_for_most_though_the_credential_names_no_others() {
     World::run(1, async |world| {
         let cluster = TestCluster::start(&world, copies(7)).await;
@@ -333,7 +332,11 @@ fn emptied_nodes_are_not_taken_for_most_though_the_credential_names_no_others() 
         let (admin, wish) = (admin_of(&cluster, "rescuer", pair), Wish::default());
         let recovery =
             cairn_recovery::take_over(admin.env(), admin.seeds(), &wish, Clone::clone, |_| Ok(())).await;
-        assert!(recovery.is_err(), "open bug emptied-nodes-pass-for-most");
+        assert_eq!(recovery.err().map(|refusal| refusal.code), Some(ErrorCode::TooFewNodes));
+
+        stop(&cluster, others);
+        let wish = Wish { anew: false, gone: vec!["all-others".into()] };
+        cairn_recovery::take_over(admin.env(), admin.seeds(), &wish, Clone::clone, |_| Ok(())).await.unwrap();
     });
 }
 
