@@ -6,6 +6,8 @@ Found by the fix of [an earlier bug](first-nodes-old-disk-halts-ledger.md), whic
 
 **Cause.** An image that had issued no writer gave way at the first call, without comparing its deeds.
 
-**Fix.** It compares them like any other image, so the ledger halts if it has taken a change. It still gives way if the deeds can't be compared.
+**Fix.** It compares them like any other image, so the ledger halts if it has taken a change. If the deeds can't be compared, it gives way only if no person has ever changed it.
+
+**Cost.** An image with an enrolled host and no backup now halts the ledger if it is too old to be compared, as one with backups does.
 
 **Test.** `a_change_on_an_image_without_backups_is_kept_or_halts_the_ledger` in the simulation.

@@ -51,9 +51,11 @@ impl LedgerService {
         }
         let has_deeds = self.replica.read().single_voter_commits().next().is_some();
         let awaited = *self.awaits_deeds.lock().get_or_insert(Deeds::AwaitedUntil(Instant::now() + PATIENCE));
+        let is_untouched =
+            |own: &Ledger| (own.is_blank() && !own.has_change_after(Position(0))).then(Range::default);
         let goes_on = match awaited {
             Deeds::AwaitedUntil(end) if has_deeds && Instant::now() < end => method == ShowDeeds::METHOD,
-            Deeds::AwaitedUntil(_) => !self.give_way_if(|own| own.is_blank().then(Range::default)),
+            Deeds::AwaitedUntil(_) => !self.give_way_if(is_untouched),
             Deeds::ShowGain => true,
         };
         if goes_on {

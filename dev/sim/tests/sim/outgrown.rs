@@ -123,19 +123,26 @@ fn an_image_that_has_only_run_jobs_of_its_own_gives_way_and_drops_what_they_wrot
 
 #[test]
 fn a_change_on_an_image_without_backups_is_kept_or_halts_the_ledger() {
-    World::run(1, async |world| {
-        let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
-        cluster.enrol("stolen").await;
-        let image = cluster.machine(NodeId(1)).drive.image();
-        grow(&cluster, 2).await;
-        stop(&cluster, &[1, 2, 3]);
-        cluster.machine(NodeId(1)).drive.roll_back(&image);
-        start(&cluster, &[1]).await;
-        cluster.reconnected().admin.ledger.submit(Command::RevokeHost("stolen".into())).await.unwrap();
-        start(&cluster, &[2, 3]).await;
-        sleep(SECOND * 30).await;
-        let ledger = cluster.machine(NodeId(1)).replica().unwrap().copy();
-        let is_kept = ledger.hosts().named("stolen").unwrap().revoked;
-        assert!(is_kept || ledger.is_halted());
-    });
+    // After many changes, the others no longer have a deed in common with the image.
+    for later_changes in [0, 1100] {
+        World::run(1, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
+            cluster.enrol("stolen").await;
+            let image = cluster.machine(NodeId(1)).drive.image();
+            for bytes in 1..=later_changes {
+                let quota = Command::SetQuota { host: "stolen".into(), bytes: Some(bytes) };
+                cluster.admin.ledger.submit(quota).await.unwrap();
+            }
+            grow(&cluster, 2).await;
+            stop(&cluster, &[1, 2, 3]);
+            cluster.machine(NodeId(1)).drive.roll_back(&image);
+            start(&cluster, &[1]).await;
+            cluster.reconnected().admin.ledger.submit(Command::RevokeHost("stolen".into())).await.unwrap();
+            start(&cluster, &[2, 3]).await;
+            sleep(SECOND * 30).await;
+            let ledger = cluster.machine(NodeId(1)).replica().unwrap().copy();
+            let is_kept = ledger.hosts().named("stolen").unwrap().revoked;
+            assert!(is_kept || ledger.is_halted());
+        });
+    }
 }

@@ -109,12 +109,17 @@ impl Ledger {
         // Each opening is a deed.
         let end = self.last_writer.0 + 1;
         let writers = WriterId(end.saturating_sub(deeds_since as u64))..WriterId(end);
-        let people = self.audit.trails.iter().filter(|(actor, _)| **actor != Actor::Cluster);
-        let mut events = people.flat_map(|(_, trail)| &trail.events);
-        let has_gained = events.any(|event| event.position > parting && event.command.is_change())
+        let has_gained = self.has_change_after(parting)
             || self.snapshots.kept().any(|snapshot| snapshot.committed > parting)
             || self.packs.iter().any(|(pack, _)| writers.contains(&pack.writer()));
         (!has_gained).then_some(writers)
+    }
+
+    /// Whether a person has changed anything since.
+    pub fn has_change_after(&self, position: Position) -> bool {
+        let people = self.audit.trails.iter().filter(|(actor, _)| **actor != Actor::Cluster);
+        let mut events = people.flat_map(|(_, trail)| &trail.events);
+        events.any(|event| event.position > position && event.command.is_change())
     }
 
     /// Whether this is a first ledger that has yet to issue any writer. No stored object, and no cache, rests on it.
