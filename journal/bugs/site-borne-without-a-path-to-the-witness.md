@@ -7,6 +7,9 @@ The status said `healthy`, and `borne` for each site. When the leader's site was
 
 **Fix.** For each status in a cluster with sites, the leader has the other voters call those of other sites, while it waits for the nodes' reports. One end of each path that
 fails doesn't count in the ledger's margin, and the cluster isn't healthy. A check in the background would cost fewer calls, but a new leader would know nothing at first.
-The paths of nodes that don't vote, and those of hosts, are still not tried.
+The same is done among the voters of one site, and both ways between each node that doesn't vote and the voters that may come to lead it. Such a node counts as down if one of its paths fails.
+That is four more calls for each node of two sites.
 
-**Test.** `sites::a_site_cannot_be_lost_while_the_other_has_no_path_to_the_witness` in `dev/sim`.
+A host's paths can't be tried. It accepts no calls, and between its backups it runs nothing.
+
+**Tests.** `sites::a_site_cannot_be_lost_while_the_other_has_no_path_to_the_witness` and `a_site_cannot_be_lost_while_a_node_of_the_other_has_no_path_to_its_neighbours` in `dev/sim`.

@@ -131,15 +131,22 @@ impl LedgerService {
         }
     }
 
-    /// Has the voters among `nodes` call those of the other sites, and returns who failed to reach whom. Nothing else uses these
-    /// paths until the leader's site is lost. It takes no longer than a silent node's report is waited for.
+    /// Has the voters among `nodes` call each other and the nodes that they may have to lead, and those call them. Returns who failed
+    /// to reach whom. Nothing else uses these paths until the leader's site is lost. It takes no longer than a silent node's report
+    /// is waited for.
     pub(crate) async fn broken_paths(&self, status: &Status, nodes: &[&Node]) -> Vec<[NodeId; 2]> {
-        let is_tried =
-            |node: &NodeId| status.voters.contains(node) && *node != status.leader && status.map.has_sites();
-        let voters = Vec::from_iter(nodes.iter().map(|node| node.id).filter(is_tried));
-        let mut paths =
-            Vec::from_iter(voters.iter().flat_map(|&from| voters.iter().map(move |&to| [from, to])));
-        paths.retain(|&[from, to]| status.map.domain_of(from) != status.map.domain_of(to));
+        let Status { map, leader, .. } = status;
+        let tried = nodes.iter().map(|node| node.id).filter(|node| node != leader && map.has_sites());
+        let (voters, others): (Vec<_>, Vec<_>) = tried.partition(|node| status.voters.contains(node));
+        let has_many_sites = map.sites().len() > 2;
+        let mut paths = Vec::new();
+        for &voter in &voters {
+            paths.extend(voters.iter().filter(|&&other| other != voter).map(|&other| [voter, other]));
+            let may_lead = |node: &&NodeId| {
+                !map.is_witness(voter) && (has_many_sites || map.domain_of(**node) == map.domain_of(voter))
+            };
+            paths.extend(others.iter().filter(may_lead).flat_map(|&node| [[voter, node], [node, voter]]));
+        }
         let try_path = async |[from, to]: [NodeId; 2]| {
             let reached = timeout(REPORT_LIFE, self.ask_to_call(from, vec![to])).await;
             (reached.unwrap_or_default() != [true]).then_some([from, to])

@@ -109,10 +109,10 @@ impl Status {
     /// What the ledger can lose now, and still have a leader.
     pub fn voters_margin(&self) -> Option<Margin> {
         // Without one end of each broken path, the voters all reach each other. A witness is at the end of the most.
-        let paths =
-            self.broken_paths.iter().filter(|ends| ends.iter().all(|end| self.reports.contains_key(end)));
+        let is_voting = |end| self.voters.contains(end) && self.reports.contains_key(end);
+        let paths = self.broken_paths.iter().filter(|ends| ends.iter().all(is_voting));
         let left_out = BTreeSet::from_iter(paths.filter_map(|ends| {
-            ends.iter().max_by_key(|&&end| (self.map.is_witness(end), self.map.domain_of(end)))
+            ends.iter().max_by_key(|&&end| (self.map.is_witness(end), self.map.domain_of(end), end))
         }));
         let can_vote = |node: &&NodeId| {
             !left_out.contains(node) && self.reports.get(node).is_some_and(|report| report.caught_up)

@@ -343,7 +343,7 @@ pub struct Status {
     /// The members that don't count towards most of them, by the admin's word.
     #[serde(default)]
     pub declared_gone: Vec<NodeId>,
-    /// Voters in different sites that both answer the leader, though the first can't call the second.
+    /// In a cluster with sites, nodes that both answer the leader, though the first can't call the second.
     #[serde(default)]
     pub broken_paths: Vec<[NodeId; 2]>,
 }

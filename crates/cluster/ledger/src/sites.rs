@@ -97,8 +97,22 @@ impl Electorate {
 impl Status {
     /// What it would cost to lose this site now, on top of all that is down or incomplete already.
     pub fn loss_of_site(&self, site: &str) -> SiteLoss {
+        let is_lost = |node: NodeId| self.map.domain_of(node) == Some(site);
+        // A node that can't reach the next leader keeps its data, but counts as down. The ledger's margin allows for the voters' paths.
+        let ends = self.broken_paths.iter().filter(|ends| !ends.iter().any(|&end| is_lost(end))).flatten();
+        let cut_off = BTreeSet::from_iter(ends.filter(|end| !self.voters.contains(end)));
+        let loss = self.loss_of_nodes(is_lost);
+        if cut_off.is_empty() {
+            return loss;
+        }
+        loss.max(
+            self.loss_of_nodes(|node| is_lost(node) || cut_off.contains(&node)).min(SiteLoss::StopsLedger),
+        )
+    }
+
+    fn loss_of_nodes(&self, is_lost: impl Fn(NodeId) -> bool) -> SiteLoss {
         let mut after = self.clone();
-        for node in after.map.nodes.iter_mut().filter(|node| node.spec.rack() == site) {
+        for node in after.map.nodes.iter_mut().filter(|node| is_lost(node.id)) {
             node.up = false;
             after.reports.remove(&node.id);
         }

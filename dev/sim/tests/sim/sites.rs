@@ -507,7 +507,6 @@ fn a_voter_may_restart_just_after_the_loss_of_a_site() {
 }
 
 #[test]
-#[should_panic = "open bug site-borne-without-all-paths"]
 fn a_site_cannot_be_lost_while_a_node_of_the_other_has_no_path_to_its_neighbours() {
     World::run(1, async |world| {
         let cluster = start(&world, &[3, 3], "3+3").await;
@@ -515,11 +514,11 @@ fn a_site_cannot_be_lost_while_a_node_of_the_other_has_no_path_to_its_neighbours
         let (near, far) = if leads_in_first { ("dc1", "dc2") } else { ("dc2", "dc1") };
         let (all_voters, far) = (status(&cluster).await.voters, nodes_of(&cluster, far));
         let (voters, others): (Vec<_>, Vec<_>) = far.iter().partition(|node| all_voters.contains(node));
+        let whole = status(&cluster).await;
+        assert_eq!(whole.loss_of_site(near), SiteLoss::Borne);
         world.net().partition(&names(&voters), &names(&others));
-        assert_ne!(
-            status(&cluster).await.loss_of_site(near),
-            SiteLoss::Borne,
-            "open bug site-borne-without-all-paths"
-        );
+        let cut = status(&cluster).await;
+        assert_eq!(cut.loss_of_site(near), SiteLoss::StopsLedger);
+        assert!(!cut.broken_paths.is_empty() && cut.voters_margin() == whole.voters_margin());
     });
 }
