@@ -55,7 +55,14 @@ impl Ledger {
     pub(super) fn raise_level(&mut self, level: Level, client_level: Level) {
         let wrong =
             Vec::from_iter(self.packs.lost().iter().copied().filter(|&pack| self.awaits_rejection(pack)));
+        let was_below_sixth = self.level() < Level::SIXTH;
         self.map.raise_level(level, client_level);
+        if was_below_sixth && self.level() >= Level::SIXTH {
+            // From now on the nodes' notes have the longer locks and the rejections, so the earlier ones must be among them.
+            self.snapshots.trash.clone().into_iter().for_each(|(_, old)| self.put_in_trash(old));
+            let rejected = self.packs.lost().iter().copied().filter(|&pack| !self.packs.may_be_found(pack));
+            self.disown_packs(&Vec::from_iter(rejected));
+        }
         if self.level() >= Level::FOURTH {
             for &pack in &wrong {
                 let hold = &self.holds().0[&verdict_on(pack)];

@@ -87,3 +87,22 @@ fn a_purged_pack_that_a_returning_node_brings_is_not_charged() {
     new.admin(Command::Adopt { writer, adoption });
     assert_eq!(new.0.charges.of(ALICE.host()), old.0.charges.of(ALICE.host()));
 }
+
+#[test]
+fn locks_and_rejections_from_before_level_6_are_noted_once_it_is_reached() {
+    let mut old = Bench::small();
+    (old.0.map.level, old.0.map.client_level) = (Level::FIFTH, Level::FIFTH);
+    let [(opened, locked), (_, free)] = [ALICE, BOB].map(|host| old.back_up(host));
+    let pack = object(&opened, 0);
+    old.admin(Command::Reject(vec![pack.id]));
+    old.admin(Command::SetLock(DAY * 14));
+    old.admin(Command::SetLock(Duration::ZERO));
+    old.0.age = old.0.age.after(DAY * 13);
+    old.admin(Command::Forget(vec![locked]));
+    old.admin(Command::RaiseLevel { level: Level::SIXTH, client_level: Level::SIXTH });
+    old.0.age = old.0.age.after(DAY * 2);
+    let mut new = old.recovered_from_notes(vec![pack], &[]);
+    new.admin(Command::Forget(vec![locked, free]));
+    let discardable = Vec::from_iter(new.0.discardable(Duration::ZERO));
+    assert_eq!((discardable, new.0.packs.is_offered(pack.id)), (vec![free], false));
+}
