@@ -11,11 +11,13 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::*;
 use crate::protocol::{
-    OptionReply, OptionRequest, Request, SimpleReply, command, errno, magic, option, option_reply,
+    OptionReply, OptionRequest, Request, SimpleReply, StructuredReply, command, errno, magic, option,
+    option_reply, reply,
 };
 
 const SIZE: u64 = 1 << 40;
 const DAMAGED_OFFSET: u64 = 77;
+const FAR_DAMAGED_OFFSET: u64 = 1 << 30;
 const READ_TIME: Duration = Duration::from_secs(1);
 
 /// Each read gives its offset's lowest byte.
@@ -36,7 +38,7 @@ impl Export for Slow {
     async fn read(&self, offset: u64, len: u32) -> Result<Bytes> {
         self.read_bytes.fetch_add(len.into(), Relaxed);
         sleep(READ_TIME).await;
-        cairn_core::ensure!(offset != DAMAGED_OFFSET, Corrupt, "damaged");
+        cairn_core::ensure!(![DAMAGED_OFFSET, FAR_DAMAGED_OFFSET].contains(&offset), Corrupt, "damaged");
         Ok(vec![offset as u8; len as usize].into())
     }
 
@@ -199,4 +201,38 @@ async fn clients_that_have_stopped_reading_hold_up_no_other() {
         assert_eq!((guest.receive::<SimpleReply>().await.error.get(), guest.receive::<u8>().await), (0, 5));
     }
     assert!(!stalled.iter().any(|client| client.server.is_finished()), "it waited until others were dropped");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_read_comes_in_pieces_while_others_hold_the_shared_room() {
+    let (len, began) = (5 << 20, Instant::now());
+    let mut simple = Client::sharing(Semaphore::new(0).into()).await.choose_export().await;
+    simple.send(&[DAMAGED_OFFSET, 5].map(|offset| request_of(command::READ, offset, len)).concat()).await;
+    let mut bytes = vec![0; len as usize];
+    let answered = async {
+        assert_eq!(simple.receive::<SimpleReply>().await.error, errno::EIO);
+        assert_eq!(simple.receive::<SimpleReply>().await.error, 0);
+        simple.stream.read_exact(&mut bytes).await.unwrap();
+    };
+    timeout(20 * READ_TIME, answered).await.expect("it waits for the others");
+    assert!(bytes.iter().all(|&byte| byte == 5) && began.elapsed() < 20 * READ_TIME);
+    // A simple reply can't tell of an error once its data has begun.
+    simple.send(&request_of(command::READ, FAR_DAMAGED_OFFSET - (2 << 20), len)).await;
+    simple.stream.read_to_end(&mut bytes).await.unwrap();
+    simple.expect_end("damaged").await;
+
+    let mut client = Client::sharing(Semaphore::new(0).into()).await;
+    client.send(&option_of(option::STRUCTURED_REPLY, 0, b"")).await;
+    client.receive::<OptionReply>().await;
+    let mut client = client.choose_export().await;
+    for (start, last) in [(5, reply::OFFSET_DATA), (FAR_DAMAGED_OFFSET - (4 << 20), reply::ERROR)] {
+        client.send(&request_of(command::READ, start, len)).await;
+        for (piece, kind) in [(0, reply::OFFSET_DATA), (1, reply::OFFSET_DATA), (2, last)] {
+            let head = client.receive::<StructuredReply>().await;
+            assert_eq!((head.kind.get(), head.flags == reply::FLAG_DONE), (kind, piece == 2));
+            let mut body = vec![0; head.len.get() as usize];
+            client.stream.read_exact(&mut body).await.unwrap();
+            assert!(kind == reply::ERROR || body[..8] == (start + (piece << 21)).to_be_bytes());
+        }
+    }
 }

@@ -6,9 +6,9 @@ use bytes::{Buf, Bytes};
 use cairn_core::{Result, ensure, error};
 use tokio::{
     io::{self, AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    sync::{Semaphore, mpsc},
     task::JoinSet,
-    time::timeout,
+    time::{sleep, timeout},
 };
 use zerocopy::{FromZeros, IntoBytes};
 
@@ -24,7 +24,9 @@ use crate::protocol::{
 /// What the shortest request counts for among the bytes in flight. So a connection has 128 under way at most.
 const LEAST_REQUEST_BYTES: u32 = 256 << 10;
 /// A connection may have this much in flight whatever the others hold, so clients that stall don't stop a guest.
-const RESERVED_BYTES: usize = 2 << 20;
+const RESERVED_BYTES: u32 = 2 << 20;
+/// A larger read that has waited this long for shared room is answered in pieces of that size.
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
 /// How long a client may take over the rest of a request, or over one reply. Between requests it may rest for ever.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A block status ends early after so many ranges, and the client asks for the rest.
@@ -39,10 +41,10 @@ enum Answer {
     Refusal(u32, String),
 }
 
-struct Reply {
-    head: Bytes,
-    body: Bytes,
-    _room: [OwnedSemaphorePermit; 2],
+enum Reply {
+    /// Its head, and the data that follows it.
+    Whole((Vec<u8>, Bytes)),
+    InPieces(Request),
 }
 
 /// `shared_room` bounds the bytes that are in flight on all connections, beyond what is reserved for each.
@@ -55,26 +57,37 @@ pub async fn serve(
 ) -> Result<()> {
     let ((send, mut replies), mut tasks) = (mpsc::unbounded_channel(), JoinSet::new());
     let own_room = Arc::new(Semaphore::new(MAX_PAYLOAD_BYTES as usize));
-    let reserved_room = Arc::new(Semaphore::new(RESERVED_BYTES));
+    let reserved_room = Arc::new(Semaphore::new(RESERVED_BYTES as usize));
     let receiving = async {
         while let Some(request) = next_request(&mut from).await? {
             let bytes = if request.command == command::READ { request.len.get() } else { 0 };
-            let take = async |room: Arc<Semaphore>| {
-                let taken =
-                    room.acquire_many_owned(bytes.clamp(LEAST_REQUEST_BYTES, MAX_PAYLOAD_BYTES)).await;
-                taken.expect("it is never closed")
+            let bytes = bytes.clamp(LEAST_REQUEST_BYTES, MAX_PAYLOAD_BYTES);
+            let take = async |room: Arc<Semaphore>, bytes| {
+                room.acquire_many_owned(bytes).await.expect("it is never closed")
             };
-            let own = take(own_room.clone()).await;
-            let _room = tokio::select! {
+            let own = take(own_room.clone(), bytes).await;
+            let reserve = async {
+                if bytes > RESERVED_BYTES {
+                    sleep(WAIT_FOR_ROOM).await;
+                }
+                take(reserved_room.clone(), bytes.min(RESERVED_BYTES)).await
+            };
+            let room = tokio::select! {
                 biased;
-                reserved = take(reserved_room.clone()) => [own, reserved],
-                shared = take(shared_room.clone()) => [own, shared],
+                reserved = reserve => [own, reserved],
+                shared = take(shared_room.clone(), bytes) => [own, shared],
             };
+            let is_too_large = room[1].num_permits() < bytes as usize && is_valid_read(&*export, request);
             let (export, send) = (export.clone(), send.clone());
             while tasks.try_join_next().is_some() {}
             tasks.spawn(async move {
-                let (head, body) = encode(answer(&*export, terms, request).await, terms, request);
-                let _ = send.send(Reply { head: head.into(), body, _room });
+                let reply = match is_too_large {
+                    true => Reply::InPieces(request),
+                    false => {
+                        Reply::Whole(encode(answer(&*export, terms, request).await, terms, request, true))
+                    }
+                };
+                let _ = send.send((reply, room));
             });
         }
         // The replies that are under way are still sent.
@@ -82,13 +95,51 @@ pub async fn serve(
         Result::<()>::Ok(())
     };
     let sending = async {
-        while let Some(Reply { head, body, _room }) = replies.recv().await {
-            let sent = timeout(PATIENCE, to.write_all_buf(&mut Buf::chain(head, body))).await;
-            sent.map_err(|_| error!(Unavailable, "it has left a reply unread for {PATIENCE:?}"))??;
+        while let Some((reply, _room)) = replies.recv().await {
+            match reply {
+                Reply::Whole(reply) => write(&mut to, reply).await?,
+                Reply::InPieces(request) => write_in_pieces(&mut to, &*export, terms, request).await?,
+            }
         }
         Ok(())
     };
     tokio::try_join!(receiving, sending).map(drop)
+}
+
+async fn write(to: &mut (impl AsyncWrite + Unpin), (head, body): (Vec<u8>, Bytes)) -> Result<()> {
+    let sent = timeout(PATIENCE, to.write_all_buf(&mut Buf::chain(&head[..], body))).await;
+    Ok(sent.map_err(|_| error!(Unavailable, "it has left a reply unread for {PATIENCE:?}"))??)
+}
+
+fn is_valid_read(export: &impl Export, Request { offset, len, .. }: Request) -> bool {
+    len <= MAX_PAYLOAD_BYTES
+        && offset.get().checked_add(len.get().into()).is_some_and(|end| end <= export.size())
+}
+
+/// Reads each piece once the one before it has been sent.
+async fn write_in_pieces(
+    to: &mut (impl AsyncWrite + Unpin),
+    export: &impl Export,
+    terms: Terms,
+    whole: Request,
+) -> Result<()> {
+    for start in (0..whole.len.get()).step_by(RESERVED_BYTES as usize) {
+        let (offset, rest) = (whole.offset + u64::from(start), whole.len.get() - start);
+        let piece = Request { offset, len: rest.min(RESERVED_BYTES).into(), ..whole };
+        let answer = answer(export, terms, piece).await;
+        let is_last = rest <= RESERVED_BYTES || matches!(answer, Answer::Refusal(..));
+        // A simple reply has one head, so the protocol leaves only the connection's end to tell of a later error.
+        let reply = match (answer, start == 0 || terms.has_structured_replies) {
+            (Answer::Data(bytes), false) => (Vec::new(), bytes),
+            (Answer::Refusal(_, cause), false) => return Err(error!(Io, "a read failed midway: {cause}")),
+            (answer, _) => encode(answer, terms, piece, is_last),
+        };
+        write(to, reply).await?;
+        if is_last {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// `None` once the client has ended the session.
@@ -159,7 +210,12 @@ async fn describe(
 }
 
 /// A reply's head, and the data that follows it.
-fn encode(answer: Answer, terms: Terms, Request { cookie, offset, .. }: Request) -> (Vec<u8>, Bytes) {
+fn encode(
+    answer: Answer,
+    terms: Terms,
+    Request { cookie, offset, .. }: Request,
+    is_last: bool,
+) -> (Vec<u8>, Bytes) {
     if !terms.has_structured_replies {
         let (error, body) = match answer {
             Answer::Data(bytes) => (0, bytes),
@@ -185,7 +241,7 @@ fn encode(answer: Answer, terms: Terms, Request { cookie, offset, .. }: Request)
     };
     let head = StructuredReply {
         magic: magic::STRUCTURED_REPLY.into(),
-        flags: reply::FLAG_DONE.into(),
+        flags: if is_last { reply::FLAG_DONE } else { 0 }.into(),
         kind: kind.into(),
         cookie,
         len: ((fields.len() + body.len()) as u32).into(),
