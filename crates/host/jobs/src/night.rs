@@ -50,8 +50,8 @@ impl Night<'_> {
         runner.keys()?;
         let (listener, mut tries) = (&*runner.listener, Tries::read(self.tries));
         tries.write(self.tries, listener);
-        if let Some(timetable) = &self.timetable {
-            self.jobs = timetable.due(self.jobs, &Zoned::now());
+        if let Some(timetable) = &mut self.timetable {
+            self.jobs = timetable.due(self.jobs, &Zoned::now(), listener);
         }
         self.jobs.sort_by_key(|job| tries.unfinished.contains(job.label()));
         let signal = signal.boxed().shared();

@@ -82,6 +82,9 @@ struct LastRun {
     /// By any try in its period.
     #[serde(default)]
     saved_guests: Vec<String>,
+    /// It began before this machine's turn, and the machine hasn't been on at a turn since.
+    #[serde(default)]
+    misses_turns: bool,
 }
 
 /// While it lasts, other runs leave the job out. It has no lock if none could be made, which is no reason not to back up.
@@ -122,7 +125,10 @@ impl Timetable {
     }
 
     /// The jobs to run now. Those whose last run saved nothing go last, as they may hang again.
-    pub(crate) fn due(&self, mut jobs: Vec<Job>, now: &Zoned) -> Vec<Job> {
+    pub(crate) fn due(&mut self, mut jobs: Vec<Job>, now: &Zoned, listener: &dyn Listener) -> Vec<Job> {
+        if jobs.iter().filter(|job| self.see_turn(job, now)).count() > 0 {
+            self.write(listener);
+        }
         jobs.retain(|job| self.is_due(job, now));
         jobs.sort_by_key(|job| self.last_run(job).is_some_and(|last| !last.is_saved));
         jobs
@@ -135,6 +141,21 @@ impl Timetable {
         self.is_due(job, now).then_some(Claim { _lock })
     }
 
+    /// Whether it is within the job's hours, and this machine's turn has come. Their second half is left for the run itself.
+    fn has_had_turn(&self, job: &Job, now: &Zoned) -> bool {
+        hours_for_one_run(job).is_none_or(|hours @ Hours { start, end }| {
+            let turn = self.shift % (seconds_between(start, end) / TICK / 2).max(1);
+            hours.contain(now.time()) && seconds_between(start, now.time()) / TICK >= turn
+        })
+    }
+
+    /// Returns whether it is news that the machine is on at its turn.
+    fn see_turn(&mut self, job: &Job, now: &Zoned) -> bool {
+        let (key, has_had_turn) = (self.key(job), self.has_had_turn(job, now));
+        has_had_turn
+            && self.last_runs.get_mut(&key).is_some_and(|last| std::mem::take(&mut last.misses_turns))
+    }
+
     fn is_due(&self, job: &Job, now: &Zoned) -> bool {
         let Some(Period { ticks }) = job.every else { return false };
         let is_owed = |last: &LastRun| {
@@ -145,19 +166,14 @@ impl Timetable {
                 || !last.is_saved
                     && (this / TICK - then / TICK).abs() >= (ticks / 4).clamp(1, MOST_TICKS_TO_RETRY)
         };
-        // The second half of the hours is left for the run itself.
-        let has_had_turn = |Hours { start, end }| {
-            seconds_between(start, now.time()) / TICK
-                >= self.shift % (seconds_between(start, end) / TICK / 2).max(1)
-        };
-        // The machine may be off at its turn each day, so a run that was owed yesterday doesn't wait for it.
+        // The machine may be off at its turn each day, so a run that was owed yesterday doesn't wait for it. Nor do the next.
         let is_overdue = |last: &LastRun| {
             let period = |second| self.period_at(job, second, now.time_zone());
             period(last.began_second) < period(now.timestamp().as_second() - DAY)
         };
         let last = self.last_run(job);
         job.hours.is_none_or(|hours| hours.contain(now.time()))
-            && (hours_for_one_run(job).is_none_or(has_had_turn) || last.is_none_or(is_overdue))
+            && (self.has_had_turn(job, now) || last.is_none_or(|last| last.misses_turns || is_overdue(last)))
             && last.is_none_or(is_owed)
     }
 
@@ -180,10 +196,16 @@ impl Timetable {
         let period = |second| self.period_at(job, second, &TimeZone::system());
         let earlier_try = last.filter(|last| period(last.began_second) == period(began_second));
         let saved_guests = earlier_try.map(|last| last.saved_guests).unwrap_or_default();
+        let began = Timestamp::from_second(began_second).unwrap_or_default().to_zoned(TimeZone::system());
+        let misses_turns = !self.has_had_turn(job, &began);
         // Another run may have noted other jobs meanwhile.
         self.last_runs = read_last_runs(&self.state_dir);
-        self.last_runs.insert(self.key(job), LastRun { began_second, is_saved, saved_guests });
+        self.last_runs.insert(self.key(job), LastRun { began_second, is_saved, saved_guests, misses_turns });
         self.last_runs.retain(|_, last| last.began_second.abs_diff(began_second) <= LONGEST_PERIOD.as_secs());
+        self.write(listener);
+    }
+
+    fn write(&self, listener: &dyn Listener) {
         let text = serde_json::to_string(&self.last_runs).expect("it is plain data");
         // If the folder can't be made, the write says why.
         let _ = DirBuilder::new().recursive(true).mode(0o700).create(&self.state_dir);
@@ -231,11 +253,11 @@ mod tests {
         };
         let runs = |minute: &i64| {
             let began_second = minute * 60;
-            let is_due = timetable
-                .is_due(&job, &Timestamp::from_second(began_second).unwrap().to_zoned(TimeZone::UTC));
-            timetable.last_runs.extend(
-                is_due.then(|| ("a".into(), LastRun { began_second, is_saved, saved_guests: Vec::new() })),
-            );
+            let now = Timestamp::from_second(began_second).unwrap().to_zoned(TimeZone::UTC);
+            timetable.see_turn(&job, &now);
+            let (is_due, misses_turns) = (timetable.is_due(&job, &now), !timetable.has_had_turn(&job, &now));
+            let run = LastRun { began_second, is_saved, saved_guests: Vec::new(), misses_turns };
+            timetable.last_runs.extend(is_due.then_some((timetable.key(&job), run)));
             is_due
         };
         minutes.into_iter().filter(runs).collect()
@@ -274,7 +296,7 @@ mod tests {
             let mut starts = starts_on(shift, &format!("{days}d"), "18:00-08:00", true, evenings);
             assert_eq!(starts.first(), Some(&(18 * 60)), "{shift}");
             starts.push(30 * 1440);
-            assert!(starts.windows(2).all(|two| two[1] - two[0] < (days + 1) * 1440 + 60), "{starts:?}");
+            assert!(starts.windows(2).all(|two| two[1] - two[0] < days * 1440 + 60), "{starts:?}");
         }
     }
 
