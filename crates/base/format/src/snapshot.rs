@@ -147,6 +147,9 @@ pub struct Private {
     /// When its job began to prepare the source, by the host's clock. A volume's snapshot shows a moment before the writer opened.
     #[n(12)]
     pub prepared: Option<Timestamp>,
+    /// Whether no saved image that needs another file is missing from `thin_images`.
+    #[n(13)]
+    pub has_all_thin_images: bool,
 }
 
 /// A qcow2 image that was saved as a plain file, and needs another file.

@@ -185,7 +185,7 @@ fn an_unchanged_image_that_the_parents_record_lacks_is_checked_too() -> Result<(
     let (cluster, image) = start()?;
     let host = cluster.host("hypervisor")?;
     image.sh("mkdir all; qemu-img create -q -f qcow2 -o cluster_size=4k -F qcow2 -b $PWD/disk thin
-        for n in $(seq 200); do cp thin all/$(printf %0200d $n).qcow2; done")?;
+        for n in $(seq 200); do cp thin all/$(printf %0200d $n).img; done")?;
     let flawed = cairn_lab::harness::wait_for("a backup that reads nothing", || {
         let report = host.start_backup(&image.folder.join("all"), &[])?.wait()?.json()?;
         Ok((report["bytes_read"] == 0).then(|| report["flawed_files"].clone()))

@@ -37,6 +37,7 @@ use crate::{
     series::Survey,
     stages::Setup,
     store::{Remote, cache::FileCache},
+    thin_images::Recorded,
 };
 
 /// Imports have their own part of the cache, so that they neither wait for the job's next backup nor slow it down.
@@ -105,7 +106,8 @@ impl<'a> Reading<'a> {
         let record = pinned.and_then(|parent| parent.record.open_all(&keys).ok());
         let record = record.map(|(details, private)| (details, private.unwrap_or_default()));
         if let Some((files, (_, private))) = source.as_files().zip(record.as_ref()) {
-            files.thin_images.lock().clone_from(&private.thin_images);
+            *files.thin_images.lock() =
+                Recorded { images: private.thin_images.clone(), may_lack_some: !private.has_all_thin_images };
         }
         // Only images can build on layers, and they can build on nothing else.
         let has_images = record.as_ref().is_some_and(|(_, private)| !private.disks.is_empty());
@@ -194,9 +196,10 @@ impl passes::Source for Reading<'_> {
             job.additions(&keys, series, (opened.writer, opened.time), details, found, flaws);
         self.observer.losses(&private.contents.losses);
         let disks = self.request.source.as_images().map(Images::saved_disks).unwrap_or_default();
-        let thin_images =
-            self.request.source.as_files().map(|files| files.thin_images.lock().clone()).unwrap_or_default();
-        Ok((public, Private { disks, thin_images, ..private }))
+        let recorded = self.request.source.as_files().map(|files| files.thin_images.lock().clone());
+        let has_all_thin_images = recorded.as_ref().is_some_and(|it| !it.may_lack_some);
+        let thin_images = recorded.unwrap_or_default().images;
+        Ok((public, Private { disks, thin_images, has_all_thin_images, ..private }))
     }
 
     async fn read(&self, attempt: &Arc<Attempt>) -> Result<Details> {

@@ -16,7 +16,6 @@ use cairn_env::{Env, limits::Limits};
 use cairn_format::{
     chunk::ChunkRef,
     keys::{HostKeys, Key},
-    snapshot::ThinImage,
     surroundings::{Link, Surroundings, View},
     tree::Kind,
 };
@@ -34,6 +33,7 @@ use crate::{
     report::{Counters, Report},
     series::{Finder, Layout, Survey},
     stages::{Setup, Stages},
+    thin_images::Recorded,
     walk::{self, Scope},
 };
 
@@ -52,7 +52,7 @@ pub struct Files {
     /// The local mounts that had nothing to save when the backup began. Once one has gone, that can't be told.
     bare_mounts: BTreeSet<PathBuf>,
     /// The parent's before a pass, and the new snapshot's after it.
-    pub thin_images: Mutex<Vec<ThinImage>>,
+    pub thin_images: Mutex<Recorded>,
 }
 
 impl Files {
@@ -97,7 +97,7 @@ impl Files {
             Some(((own.dev(), own.ino()), real.file_name()?.as_bytes().into()))
         });
         let scope = self.scope(own_cache);
-        stages.reader.thin_images.inherit(&self.thin_images.lock());
+        stages.reader.thin_images.inherit(&self.thin_images.lock(), stages.cutter.level);
         let walked = walk::walk(stages, &scope, cores)?;
         if !stages.only_counts() {
             self.look_back(survey, walked.held_still, stages.report);
@@ -107,8 +107,13 @@ impl Files {
                     Some(Some(Kind::File(_)))
                 )
             };
-            *self.thin_images.lock() =
-                stages.reader.thin_images.judge(is_saved, &self.ways, &self.mounts, stages.report);
+            *self.thin_images.lock() = stages.reader.thin_images.judge(
+                is_saved,
+                &self.ways,
+                &self.mounts,
+                stages.report,
+                stages.cutter.level,
+            );
             // A rollback leaves these in the places of nested subvolumes.
             self.met.stubs().for_each(|path| survey.add_part(path));
             super::conclude(&walked, stages, survey)?;

@@ -11,9 +11,13 @@ use std::{
     io::{self, Read},
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
-    sync::OnceLock,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
+use cairn_core::Level;
 use cairn_format::snapshot::ThinImage;
 use cairn_source::mounts::Mounts;
 use parking_lot::RwLock;
@@ -25,10 +29,18 @@ use crate::{
     report::{Flaw, Report},
 };
 
-/// Every node keeps a snapshot's record in memory. Any further images are judged only when they are read.
+/// Every node keeps a snapshot's record in memory.
 const MOST_RECORD_BYTES: usize = 32 << 10;
-/// The header of a file with such a name is read even if the file is unchanged, since the parent's record may lack it.
+/// The header of a file with such a name is read even if the file is unchanged, since below level 6 no record tells
+/// whether it has all images.
 const ENDINGS: [&[u8]; 4] = [b".qcow2", b".qcow", b".qed", b".vmdk"];
+
+/// What a snapshot's record keeps.
+#[derive(Clone, Default)]
+pub struct Recorded {
+    pub images: Vec<ThinImage>,
+    pub may_lack_some: bool,
+}
 
 #[derive(Default)]
 pub struct ThinImages {
@@ -36,10 +48,13 @@ pub struct ThinImages {
     needs: RwLock<BTreeMap<PathBuf, Vec<PathBuf>>>,
     /// The last names of the parent's.
     inherited_names: OnceLock<BTreeSet<Vec<u8>>>,
+    /// Whether the header of every unchanged file is read, since the parent's record may lack images.
+    reads_all: AtomicBool,
 }
 
 impl ThinImages {
-    pub fn inherit(&self, images: &[ThinImage]) {
+    pub fn inherit(&self, Recorded { images, may_lack_some }: &Recorded, level: Level) {
+        self.reads_all.store(*may_lack_some && level >= Level::SIXTH, Relaxed);
         for image in images {
             self.needs.write().entry(to_path(&image.path)).or_default().push(to_path(&image.backing_file));
         }
@@ -68,7 +83,7 @@ impl ThinImages {
             .inherited_names
             .get()
             .is_some_and(|names| names.contains(name) || ENDINGS.iter().any(|it| name.ends_with(it)));
-        if !is_known || self.has(&path) {
+        if !(is_known || self.reads_all.load(Relaxed)) || self.has(&path) {
             return true;
         }
         open().is_some_and(|file| {
@@ -89,7 +104,8 @@ impl ThinImages {
         ways: &Ways,
         mounts: &Mounts,
         report: &Report,
-    ) -> Vec<ThinImage> {
+        level: Level,
+    ) -> Recorded {
         let (mut flawed, mut sound) = (Vec::new(), Vec::new());
         let needs = self.needs.read();
         let saved = needs.iter().filter(|(path, _)| is_saved(path));
@@ -120,7 +136,8 @@ impl ThinImages {
             bytes += image.path.len() + image.backing_file.len();
             bytes <= MOST_RECORD_BYTES
         };
-        flawed.into_iter().chain(sound).take_while(fits).collect()
+        let images = flawed.into_iter().chain(sound).take_while(fits).collect();
+        Recorded { images, may_lack_some: bytes > MOST_RECORD_BYTES || level < Level::SIXTH }
     }
 }
 
