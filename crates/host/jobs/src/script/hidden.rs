@@ -52,7 +52,7 @@ impl fmt::Display for Place {
             Self::Background => "as bash doesn't look at how a command in the background ends; run it in the foreground",
             Self::DroppedExit => "as bash drops the status of this substitution; assign it to a variable first",
             Self::TrapReplaced => "as the script has an ERR trap of its own, or `set +E`; use an EXIT trap",
-            Self::ExitInTrap => "as the `exit` at the end of this trap replaces the script's status; leave it out",
+            Self::ExitInTrap => "as the `exit` at the end of this trap replaces its subshell's status; leave it out",
             Self::OptionOff => "as bash passes over some failures without this option; leave it on, and allow a failure with `|| true`",
             Self::Arithmetic => "as bash goes on after an error in arithmetic once `shopt` has changed its syntax; use `(( ))`",
             Self::ProcessSubstitution => "as bash doesn't look at how `<( )` ends; use a pipeline or a variable",
@@ -72,10 +72,12 @@ struct Scope {
     status_is_seen: bool,
     /// The same for the status of the shell or subshell that it runs in.
     exit_is_seen: bool,
+    is_subshell: bool,
 }
 
 impl Scope {
-    const OUTERMOST: Self = Self { unguarded: None, status_is_seen: true, exit_is_seen: true };
+    const OUTERMOST: Self =
+        Self { unguarded: None, status_is_seen: true, exit_is_seen: true, is_subshell: false };
 
     fn sees_failure(self) -> bool {
         self.unguarded.is_none() || self.status_is_seen
@@ -90,7 +92,7 @@ impl Scope {
     }
 
     fn subshell(self, is_seen: bool) -> Self {
-        Self { status_is_seen: is_seen, exit_is_seen: is_seen, ..self }
+        Self { status_is_seen: is_seen, exit_is_seen: is_seen, is_subshell: true, ..self }
     }
 }
 
@@ -99,7 +101,12 @@ pub type Version = (u32, u32);
 
 /// The doubtful lines, counted from one.
 pub fn find(text: &str, bash: Version) -> BTreeMap<usize, Place> {
-    let mut search = Search::through(text, bash);
+    let mut search = Search { line: 1, ..Search::default() };
+    // The first pass learns the functions, since one may call another that is defined after it.
+    for _ in 0..2 {
+        search = Search { functions: search.functions, line: 1, bash, ..Search::default() };
+        search.program(text, Scope::OUTERMOST);
+    }
     if let (true, Some(line)) = (search.has_pipeline, search.ends_pipefail) {
         search.found.entry(line).or_insert(Place::OptionOff);
     }
@@ -113,14 +120,6 @@ pub fn find(text: &str, bash: Version) -> BTreeMap<usize, Place> {
         }
     }
     search.found
-}
-
-/// Whether the script may have a trap that ends it, and a function can stand in for `trap`. That would spoil a `RETURN` or
-/// `DEBUG` trap, which belongs to the function that sets it.
-pub fn wants_traps_watched(text: &str) -> bool {
-    text.contains("trap")
-        && (text.contains("exit") || text.contains("exec"))
-        && !Search::through(text, Version::default()).may_trap_functions
 }
 
 /// Whether the script may change how bash parses its later lines, so that it can't be run as one command.
@@ -148,20 +147,9 @@ struct Search {
     /// The first line that turns `pipefail` off.
     ends_pipefail: Option<usize>,
     has_pipeline: bool,
-    /// Whether it sets a `RETURN` or `DEBUG` trap, or reads a file that might.
-    may_trap_functions: bool,
 }
 
 impl Search {
-    fn through(text: &str, bash: Version) -> Self {
-        // The first pass learns the functions, since one may call another that is defined after it.
-        (0..2).fold(Self::default(), |Self { functions, .. }, _| {
-            let mut search = Self { functions, line: 1, bash, ..Self::default() };
-            search.program(text, Scope::OUTERMOST);
-            search
-        })
-    }
-
     fn note(&mut self, place: Place) {
         if !self.is_excused {
             self.found.entry(self.line).or_insert(place);
@@ -358,14 +346,14 @@ impl Search {
             (Some("trap"), Some(text)) => self.program(text, Scope::OUTERMOST),
             _ => {}
         }
+        // The script's own status is marked as it runs.
         if name == Some("trap")
+            && scope.is_subshell
             && (has_word("EXIT") || has_word("0"))
             && first.or(arguments(command).next()).is_some_and(|text| self.replaces_status(text))
         {
             self.note(Place::ExitInTrap);
         }
-        self.may_trap_functions |= matches!(name, Some("." | "source"))
-            || name == Some("trap") && (has_word("RETURN") || has_word("DEBUG"));
         if turns_off(command, "inherit_errexit") {
             self.note(Place::OptionOff);
         }

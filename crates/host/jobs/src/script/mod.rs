@@ -1,8 +1,8 @@
 //! A job's shell commands. Bash gets each one as it was written.
 //!
 //! Three things keep a failure from passing unseen. Bash's own options end the script at a command that fails. An `ERR` trap
-//! leaves a [mark](Marks) for a failure in a subshell whose status bash drops, such as `$( )`, and the script's own status
-//! is marked before an `EXIT` trap can replace it. And [`hidden`] finds the text in which neither applies, so that the job
+//! leaves a [mark](Marks) for a failure in a subshell whose status bash drops, such as `$( )`, and so does any trap of
+//! the script's own that runs for a failure. And [`hidden`] finds the text in which neither applies, so that the job
 //! can say that it doesn't know.
 //!
 //! # Rule 47: No failure of a job's command passes unseen
@@ -28,13 +28,11 @@ use rustix::fs::{MemfdFlags, OFlags, fcntl_setfl, memfd_create};
 /// After `set +e` a failure is the script's own affair.
 const TRAP: &str = "exec 241>&0 </dev/null; \
     trap 'case $- in *e*) echo \"line $LINENO ended with status $?\" >&241 ;; esac' ERR; ";
-/// An `EXIT` trap can replace the script's status, so this marks that first. `cairn_end && :` leaves `$?` as it is.
-const MARK_END: &str = "cairn_end() { set -- $?; \
-    [[ $1 == 0 || $BASHPID != $$ || $- != *e* ]] || echo \"last line ended with status $1\" >&241; return $1; }; ";
-/// Has each `EXIT` trap begin with that, for a script that ends early. A number or `-` in place of the text removes a trap.
-const WATCH_TRAPS: &str = "[[ -o posix ]] || trap() { builtin trap \"$@\" || return; [[ ${1-} != -- ]] || shift; \
-    [[ ${1-} == *[!0-9]* && $1 != -* ]] || return 0; local signal; for signal in \"${@:2}\"; do \
-    [[ ${signal^^} != EXIT && $signal != 0 ]] || builtin trap \"cairn_end 2>/dev/null && :; $1\" EXIT; done; }; ";
+/// This follows it, and marks what the script's own traps could hide.
+static WATCH_TRAPS: LazyLock<String> = LazyLock::new(|| {
+    let lines = include_str!("traps.bash").lines().map(str::trim);
+    lines.filter(|line| !line.starts_with('#')).flat_map(|line| [line, " "]).collect()
+});
 /// Linux takes no longer argument than 128 KiB.
 const MOST_BYTES: usize = 100_000;
 /// Of a line that a message quotes.
@@ -92,12 +90,10 @@ impl Script {
 
     /// After an error in arithmetic, bash goes on with the next of its outermost commands, and no trap runs. So there should be
     /// only one. But bash parses that before it runs any of it, so the text must be whole, and not change how bash parses.
-    fn with_checks(&self) -> String {
-        let text = &self.text;
-        let watch = if hidden::wants_traps_watched(text) { WATCH_TRAPS } else { "" };
-        match hidden::changes_syntax(text) || !hidden::find(text, *BASH).is_empty() {
-            true => format!("{TRAP}{MARK_END}{watch}{text}"),
-            false => format!("{TRAP}{MARK_END}{watch}{{ :; {text}\n\n}}; cairn_end && :"),
+    fn as_one_command(&self) -> String {
+        match hidden::changes_syntax(&self.text) || !hidden::find(&self.text, *BASH).is_empty() {
+            true => self.text.clone(),
+            false => format!("{{ :; {}\n\n}}", self.text),
         }
     }
 
@@ -108,7 +104,7 @@ impl Script {
         command.args(["-e", "-o", "pipefail", "-O", "inherit_errexit"]);
         match self.is_plain {
             true => command.args(["-c", "--", &self.text, job]),
-            false => command.args(["-E", "-c", &self.with_checks(), job]),
+            false => command.args(["-E", "-c", &[TRAP, &WATCH_TRAPS, &self.as_one_command()].concat(), job]),
         };
         // LVM's tools would complain of the descriptor for the marks.
         command.env("CAIRN_JOB", job).env("LVM_SUPPRESS_FD_WARNINGS", "1").env_remove("NOTIFY_SOCKET");

@@ -197,21 +197,27 @@ fn a_subshells_trap_is_doubted_if_it_makes_a_success_of_a_failure() {
 }
 
 #[test]
-fn no_exit_trap_makes_a_success_of_a_failure() {
-    for trap in [
-        "trap 'exec true' EXIT",
-        "trap -- 'rc=$?; true; rc=$?; exit $rc' INT 0",
-        "IFS=,; trap \"rc=$?; true; exit \\$rc\" TERM exit",
-        "trap $'true\\nexit 0' EXIT",
-        "trap end EXIT; end() { exit 0; }",
-        "f() { trap 'true '\"$1\"'; exit 0' EXIT; }; f a",
+fn no_trap_makes_a_success_of_a_failure() {
+    let early = ["false && echo on", "false || exit 3", "set -u; echo $none"];
+    let stopped = ["kill $$; echo on", "set +e; kill $$; echo on", "sh -c 'kill $PPID $$'; echo on"];
+    for (trap, failures) in [
+        ("trap 'exec true' EXIT", &early[..]),
+        ("trap -- 'rc=$?; true; rc=$?; exit $rc' INT 0", &early),
+        ("IFS=,; trap \"rc=$?; true; exit \\$rc\" TERM exit", &early),
+        ("trap $'true\\nexit 0' EXIT", &early),
+        ("trap end EXIT; end() { exit 0; }", &early),
+        (". /dev/stdin <<<'trap \"true; exit \\$?\" EXIT'", &early),
+        ("f() { trap : RETURN; trap 'true '\"$1\"'; exit 0' EXIT; }; f a", &early),
+        ("trap 'true; exit' ERR", &["false; echo on", "f() { false; }; (f); echo on"]),
+        ("trap 'true; exit' INT TERM EXIT", &stopped),
+        ("trap 'exit 0' 15", &stopped),
+        ("trap 'exec true' sigterm", &stopped),
     ] {
-        for end in ["false && echo on", "false || exit 3", "set -u; echo $none"] {
-            assert_eq!(run(&script(&format!("{trap}\n{end}"))), None, "{trap}; {end}");
+        for failure in failures {
+            assert_eq!(run(&script(&format!("{trap}\n{failure}"))), None, "{trap}; {failure}");
         }
-        let unwatched = script(&format!(". /dev/null; {trap}\nfalse && echo on"));
-        assert!(run(&unwatched).is_none() || !unwatched.doubts().is_empty(), "{trap}");
-        assert_eq!(run(&script(&format!("{trap}\necho a; exit 0"))).as_deref(), Some("a\n"), "{trap}");
+        let sound = script(&format!("{trap}\necho a; exit 0"));
+        assert_eq!((run(&sound).as_deref(), sound.doubts()), (Some("a\n"), vec![]), "{trap}");
     }
 }
 
@@ -220,14 +226,20 @@ fn traps_do_what_they_do_in_plain_bash() {
     for text in [
         "trap 'echo $? $1; exit 0' EXIT; set -- a; set +e; (exit 24)",
         "set -u; trap 'echo a; exit' EXIT; trap - EXIT; trap 'echo b' 0 1; trap 1 0; trap '' EXIT; trap -l >&2",
-        "trap 'echo a; exit 1' HUP; trap -- 'echo exit 0' TERM; trap -p HUP TERM EXIT; echo b",
+        "trap 'echo a' HUP EXIT; saved=$(trap -p HUP EXIT); trap - HUP EXIT; eval \"$saved\"",
+        "trap 'echo $? $LINENO $BASH_COMMAND' ERR; set +e\ngrep -q a /dev/null\ntrue",
         "(trap 'echo $?; exit' EXIT; exit 3) || echo handled",
-        "f() { trap 'echo b; trap - RETURN' RETURN; echo a; }; trap 'echo c; exit' EXIT; f",
-        "trap 'echo c; exit' EXIT; . /dev/stdin <<<'f() { trap \"echo b\" RETURN; echo a; }'; f",
-        "trap '# only a comment, and no exit' EXIT; echo a",
+        "f() { trap 'echo b $?; trap - RETURN' RETURN; trap 'echo c' EXIT; echo a; }; g() { f; }; g; g",
+        "g() { :; }; f() { trap 'echo b' RETURN; g; trap - RETURN; echo a; }; f",
+        "trap 'echo $BASH_COMMAND' DEBUG; true; trap 'exit' INT; true; trap - DEBUG; true",
+        "trap '# only a comment' EXIT RETURN; . /dev/null; echo a",
+        "trap 'echo a' USR1; kill -USR1 $$; trap '' TERM; kill $$; echo b",
+        "trap 'exit' TERM; trap 'echo b; kill $$' EXIT; echo a",
+        "trap : NONE 2>/dev/null || echo refused",
     ] {
         let plain = run(&Script { is_plain: true, ..script(text) });
-        assert!(plain.is_some() && run(&script(text)) == plain, "{text}");
+        assert!(plain.is_some(), "{text}");
+        assert_eq!(run(&script(text)), plain, "{text}");
     }
 }
 
