@@ -287,3 +287,35 @@ fn a_hosts_own_folder_does_not_hide_a_guest_of_its_name() -> Result<()> {
     assert_eq!(host.json(&["vm", "restore", &folder[1..], crate::text(&out)])?["snapshot"], snapshot);
     Ok(())
 }
+
+#[test]
+fn the_guides_script_trusts_no_bitmap_from_before_an_external_snapshot() -> Result<()> {
+    let (cluster, image) = start()?;
+    let (host, guide) = (cluster.host("hypervisor")?, crate::manual::Page::read("docs/images.md"));
+    let night = |before: &str| {
+        let script = format!("{before}\n{}", guide.block_with("last-bitmap"));
+        let mut shell = crate::manual::shell(&script, &image.folder);
+        let ended = Process::run(shell.env("CAIRN_CONFIG", &host.config))?.ok()?;
+        cairn_lab::harness::wait_for("the export's end", || {
+            Ok(image.sh("qemu-io -c flush disk.qcow2").ok())
+        })?;
+        let saved = host.command(&["dump", "latest", "/vm101/vda.raw"]).output()?.stdout;
+        image.sh("qemu-img convert disk.qcow2 now")?;
+        assert!(saved == std::fs::read(image.folder.join("now"))?, "{before}");
+        anyhow::Ok((ended.stdout + &ended.stderr).contains("that its bitmap marks"))
+    };
+    let write = |pattern: u8| format!("qemu-io -c 'write -q -P {pattern} 4M 4k' disk.qcow2");
+    let cover = |base: &str| {
+        format!("mv disk.qcow2 {base}; qemu-img create -q -f qcow2 -F qcow2 -b {base} disk.qcow2")
+    };
+    assert!(!night("mv disk disk.qcow2")? && night(&write(1))?);
+    assert!(!night(&format!("{}; {}", cover("first"), write(2)))?);
+    // libvirt gives the overlay an empty bitmap under the name of each one that records.
+    assert!(!night(&format!(
+        "{}; {}; qemu-img bitmap --add disk.qcow2 $(<last-bitmap)",
+        write(3),
+        cover("second")
+    ))?);
+    assert!(night(&write(4))?);
+    Ok(())
+}
