@@ -4,8 +4,8 @@
 
 **How it showed.** After such a purge the same data was backed up again. With a server whose listings lag, the next push exited 0, and its newest snapshot didn't restore from the mirror.
 
-**Cause.** That purge removes unneeded packs while the newest manifest still names them. A push asked the server only about packs that the listing lacked.
+**Cause.** That purge removed unneeded packs while the newest manifest still named them. A push asked the server only about packs that the listing lacked.
 
-**Fix.** It also asks about each pack that is dated as unneeded. That costs one request for each, in every push until the pack expires.
+**Fix.** The purge [no longer removes such packs](deposed-purge-removes-needed-pack.md). The first fix asked the server about each unneeded pack, which said nothing of a removal that was still on its way.
 
-**Test.** The simulation's `an_unneeded_pack_is_not_relied_on_again_by_the_word_of_a_listing`.
+**Test.** The simulation's `a_purge_that_cannot_commit_removes_no_pack_that_the_next_push_relies_on`.

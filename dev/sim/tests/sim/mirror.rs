@@ -9,10 +9,13 @@ mod wear;
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{Error, Result, SnapshotId, error};
+use cairn_core::{Error, NodeId, Principal, Result, SnapshotId, error};
 use cairn_format::keys::HostKeys;
 use cairn_ledger::{Command, MirrorSchedule};
-use cairn_mirror::{Access, Address, Bucket, Buckets, Mirror, Site};
+use cairn_mirror::{
+    Access, Address, Bucket, Buckets, Mirror, Site,
+    push::{Options, Progress},
+};
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use cairn_world::Dice;
 use futures::{
@@ -39,6 +42,8 @@ struct State {
     /// Objects that have gone, and that listings still show.
     ghosts: Objects,
     pack_bytes_read: usize,
+    /// It takes no write, as if it had overshot its quota.
+    is_overshot: bool,
 }
 
 #[derive(Clone, Default)]
@@ -78,6 +83,7 @@ impl Memory {
 impl Bucket for Memory {
     fn create(&self, name: String, parts: Vec<Bytes>) -> BoxFuture<'_, Result<bool>> {
         self.request(if name.starts_with("manifests") { 0.1 } else { 0.002 }, move |state| {
+            cairn_core::ensure!(!state.is_overshot, Full, "the quota is exceeded");
             let (is_new, is_commit) = (!state.objects.contains_key(&name), name.starts_with("manifests"));
             state.objects.entry(name).or_insert_with(|| parts.concat().into());
             state.moments.extend(is_commit.then(|| state.objects.clone()));
@@ -224,9 +230,9 @@ fn a_wrong_clock_neither_hastens_an_expiry_nor_sticks() {
     });
 }
 
-/// The purge of a bucket that takes no write removes such packs while the manifest still names them.
+/// The next push may rely on an unneeded pack again, by the word of a listing that lags.
 #[test]
-fn an_unneeded_pack_is_not_relied_on_again_by_the_word_of_a_listing() {
+fn a_purge_that_cannot_commit_removes_no_pack_that_the_next_push_relies_on() {
     World::run(1, async |world| {
         let bucket = Memory::default();
         let cluster = TestCluster::start(&world, blueprint_with(&bucket, 1)).await;
@@ -235,13 +241,57 @@ fn an_unneeded_pack_is_not_relied_on_again_by_the_word_of_a_listing() {
         push(&cluster).await.unwrap();
         cluster.forget(vec![old]).await.unwrap();
         push(&cluster).await.unwrap();
-        let packs = bucket.0.lock().objects.extract_if(.., |name, _| name.starts_with("packs")).collect();
+        let mut packs = bucket.0.lock().objects.clone();
+        packs.retain(|name, _| name.starts_with("packs"));
+        bucket.0.lock().is_overshot = true;
+        let purge = Options { purge: true, delay: Some(Duration::ZERO), ..Options::to(URL.parse().unwrap()) };
+        cairn_mirror::push::push(&cluster.admin.ledger, purge, |_| {}).await.unwrap_err();
+        let objects = bucket.0.lock().objects.clone();
+        assert!(read_all(&cluster, &host.keys, objects).await.unwrap().contains(&old));
+        bucket.0.lock().is_overshot = false;
         bucket.0.lock().ghosts = packs;
 
         let new = host.back_up(&Tree::of(0..8)).await.unwrap();
         push(&cluster).await.unwrap();
         let objects = bucket.0.lock().objects.clone();
         assert!(read_all(&cluster, &host.keys, objects).await.unwrap().contains(&new));
+    });
+}
+
+#[test]
+fn a_leader_of_the_release_before_is_asked_for_no_push_that_it_would_take_for_a_plain_one() {
+    use cairn_ledger::{
+        LedgerClient,
+        messages::{Routed, ToLeader},
+    };
+
+    #[derive(Clone, serde::Serialize, serde::Deserialize)]
+    struct Push {
+        ticket: u64,
+        options: Options,
+    }
+    cairn_ledger::leader_rpc!(Push, "mirror.push", Admin, (Progress, Option<Result<()>>));
+
+    World::run(1, async |world| {
+        let (old, mut router) =
+            (world.start("old", Principal::Node(NodeId(1))), cairn_env::Router::default());
+        router.on(&Arc::new(()), async |_, _, _: ToLeader<Push>| {
+            Ok(Routed::Served((Progress::default(), Some(Ok(())))))
+        });
+        old.serve(Arc::new(router));
+        let ledger = LedgerClient::new(world.start("admin", Principal::Admin).env(), vec![old.endpoint()]);
+        ledger.learn_map(Default::default());
+        let push = |take_over| {
+            cairn_mirror::push::push(
+                &ledger,
+                Options { take_over, ..Options::to(URL.parse().unwrap()) },
+                |_| {},
+            )
+        };
+        push(false).await.unwrap();
+        assert!(
+            push(true).await.is_err() && cairn_mirror::push::revise(&ledger, URL, "web", None).await.is_err()
+        );
     });
 }
 

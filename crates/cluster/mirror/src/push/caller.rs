@@ -38,6 +38,11 @@ impl Options {
         Self { address, access, delay, bytes_per_second, purge, anew, take_over, is_namesake, revising: None }
     }
 
+    /// A node of 0.5.0 would skip these options, and make a plain push.
+    pub(super) fn are_new(&self) -> bool {
+        self.take_over || self.revising.is_some()
+    }
+
     /// What the ledger knows the mirror by.
     pub(super) fn name(&self) -> String {
         if let Some(revising) = &self.revising {
@@ -105,6 +110,11 @@ pub(super) struct Push {
 }
 leader_rpc!(Push, "mirror.push", Admin, (Progress, Option<Result<()>>));
 
+/// The same under a name that a leader of 0.5.0 refuses.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct PushWithNewOptions(pub Push);
+leader_rpc!(PushWithNewOptions, "mirror.push_with_new_options", Admin, (Progress, Option<Result<()>>));
+
 /// Has the cluster push, and waits for that, through changes of leader. The push stops soon after this is dropped.
 pub async fn push(
     ledger: &LedgerClient,
@@ -115,7 +125,10 @@ pub async fn push(
     ledger.map().await?;
     let request = Push { ticket: ledger.env().random(), options };
     loop {
-        let (progress, outcome) = ledger.ask(request.clone()).await?;
+        let (progress, outcome) = match request.options.are_new() {
+            true => ledger.ask(PushWithNewOptions(request.clone())).await?,
+            false => ledger.ask(request.clone()).await?,
+        };
         show(&progress);
         if let Some(outcome) = outcome {
             return outcome.map(|()| progress);

@@ -21,7 +21,7 @@ use tokio::{
 use super::{
     Options, Phase, Progress,
     attempt::{Aim, Attempt},
-    caller::Push,
+    caller::{Push, PushWithNewOptions},
     compare::{Absorb, Compare, ReportNeeds},
     identity,
     job::{Connect, Load, Pushing, ReadHeaders, WriteLayer},
@@ -116,6 +116,9 @@ impl Pusher {
             turns: Mutex::default(),
         });
         pusher.runner.on_leader(router, &pusher, Self::serve);
+        pusher
+            .runner
+            .on_leader(router, &pusher, |pusher, peer, PushWithNewOptions(push)| pusher.serve(peer, push));
         pusher.runner.on_leader(router, &pusher, Self::tell_mirrors);
         pusher.runner.on_leader(router, &pusher, Self::list_mirrors);
         pusher.runner.on_leader(router, &pusher, Self::give_order);
