@@ -226,6 +226,10 @@ impl TestCluster {
         self.machines.lock().clone()
     }
 
+    pub(crate) fn has_witness(&self) -> bool {
+        self.machines().iter().any(|machine| self.blueprint.invitation(machine.id).is_witness)
+    }
+
     /// Kills the node if it is running, and starts it on the same drive.
     pub fn restart(&self, id: NodeId) {
         let machine = self.machine(id);

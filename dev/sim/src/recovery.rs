@@ -33,17 +33,29 @@ impl TestCluster {
         self.start_recovery_or_else(wish.clone(), wish)
     }
 
-    /// The `second` wish follows if too few nodes answer for the first.
+    /// Whether one old disk could give the silent nodes a majority. With a witness, sites count and not nodes.
+    fn is_bare_majority(&self) -> bool {
+        let (members, machines) = (self.ledger().electorate().nodes, self.machines());
+        let on =
+            machines.iter().filter(|it| !it.process.is_crashed() && members.contains_key(&it.id)).count();
+        2 * on <= members.len() + 1 || self.has_witness()
+    }
+
+    /// The `second` wish follows if too few nodes answer for the first, which only a bare majority may be told.
     fn start_recovery_or_else(
         &self,
         wish: Wish,
         second: Wish,
     ) -> (Process, impl Future<Output = Result<Vec<SnapshotId>>> + use<>) {
         let process = self.world.start(&format!("rescuer.{:x}", self.world.dice().roll()), Principal::Admin);
-        let (env, seeds) = (process.env(), self.seeds());
+        let (env, seeds, is_bare) = (process.env(), self.seeds(), self.is_bare_majority());
         let outcome = async move {
             let taken = match take_over(&env, seeds.clone(), &wish, Clone::clone, |_| Ok(())).await {
                 Err(refusal) if refusal.code == ErrorCode::TooFewNodes && second.gone != wish.gone => {
+                    assert!(
+                        is_bare,
+                        "a recovery is refused though well over half of the nodes run: {refusal}"
+                    );
                     take_over(&env, seeds, &second, Clone::clone, |_| Ok(())).await
                 }
                 taken => taken,
