@@ -11,5 +11,8 @@ So it also finds its log of progress.
 **Test.** `the_attempts_at_a_first_backup_share_a_series_while_their_paths_drift` in `host/backup/src/series/tests/choosing.rs`, and
 `a_first_run_without_its_list_is_mended_by_the_next` in `cairn/tests/cluster/series/identity.rs`.
 
-Taking any series of the same name that has no snapshot needs no cache, but would join two jobs of one name that begin at once. A host that
-keeps no cache still has the bug.
+Taking any series of the same name that has no snapshot needs no cache, but would join two jobs of one name that begin at once.
+
+**Without a name or a cache,** each attempt was still a series of its own. So collection now counts all of a host's attempts at series without a snapshot as one run. That joins no series, and only spares uploads:
+one that was given up stays for as long as another first backup of its host is retried. An attempt with other paths reads its files again, and doesn't send them again.
+The test is `a_first_backup_keeps_its_uploads_though_its_paths_change_each_night` in the simulation.

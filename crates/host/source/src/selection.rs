@@ -22,6 +22,8 @@ pub struct Selection {
     pub named: bool,
     /// It is a symlink inside a named path, and another named path leads through it. See [`Self::links`].
     pub is_saved_as_link: bool,
+    /// It comes from `find -print0`, which lists whatever it meets. So a pipe of this name isn't read.
+    pub is_exact: bool,
     /// The folder that is read in its place.
     pub stand_in: Option<StandIn>,
     /// It is a symlink in a stand-in, at or above a named path. See [`REFUSED_SYMLINK`].
@@ -77,7 +79,8 @@ impl Selection {
             resolved.iter().cloned().partition(|path| stand_ins.is_foreign(path));
         let real = real_paths(&live, filter, mounts)?;
         for path in real.iter().chain(&covered) {
-            root.node(path).named = true;
+            let node = root.node(path);
+            (node.named, node.is_exact) = (true, filter.exact.contains(path));
         }
         for (path, _) in live.iter().zip(&real).filter(|(named, real)| named != real) {
             // The walk meets the first symlink below the outermost named path.

@@ -162,3 +162,16 @@ fn nothing_is_deleted_for_the_scrambled_names_of_a_locked_folder() -> Result<()>
         .iter()
         .try_for_each(|version| script(&[version, ENCRYPTED_HOME, body].concat()))
 }
+
+#[test]
+fn a_pipe_or_a_device_that_find_has_listed_is_saved_as_a_node() -> Result<()> {
+    script(
+        r#"put srv/status; mkfifo srv/orders; mknod srv/disk b 0 0; exec 7<>srv/orders; echo restart >&7
+        find srv -print0 >../all; find srv -type p -print0 >../pipes
+        for list in all pipes; do
+            "$0" backup --job $list --files-from ../$list 7>&- 2>../said; fails grep -i 'a pipe' ../said
+            cairn restore latest $list --job $list --strip-prefix $W/srv; [ -p $list/orders ]
+        done
+        [ -b all/disk ]; read -r order <&7; [ $order = restart ]"#,
+    )
+}

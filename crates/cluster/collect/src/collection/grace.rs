@@ -15,7 +15,8 @@ use cairn_ledger::Ledger;
 /// at most, so that a backup which has been given up is gone within a week.
 const MOST_PERIODS: usize = 7;
 
-/// The attempts at a series since its last snapshot.
+/// The attempts at a series since its last snapshot, or at any of a host's series that have none yet. A first backup without a
+/// job's name is another series whenever its paths change, and reuses the earlier attempts' packs all the same.
 #[derive(Default)]
 struct Unfinished {
     writers: Vec<WriterId>,
@@ -28,17 +29,18 @@ pub fn spared_writers(ledger: &Ledger, now: Timestamp, grace: Duration) -> BTree
     // A date far ahead came from a wrong clock, and mustn't keep garbage until then.
     let is_within = |time: Timestamp, period| now.since(time).max(time.since(now)) < period;
     let (mut spared, mut unfinished) = (BTreeSet::new(), BTreeMap::<_, Unfinished>::new());
+    let run_of = |(host, source)| (host, ledger.snapshots().series(host, source).next().map(|_| source));
     for (writer, packs) in ledger.packs().writers() {
         let Some(salvaged) = packs.salvaged else { continue };
         spared.extend(is_within(salvaged, grace).then_some(writer));
         if let Some(series) = ledger.unfinished_series_of(writer) {
-            let series = unfinished.entry(series).or_default();
+            let series = unfinished.entry(run_of(series)).or_default();
             series.writers.push(writer);
             series.of_hosts += usize::from(packs.host.is_some());
             series.salvaged.insert(salvaged);
         }
     }
-    let under_way: BTreeSet<_> = ledger.writers().filter_map(|writer| writer.series()).collect();
+    let under_way: BTreeSet<_> = ledger.writers().filter_map(|writer| writer.series()).map(run_of).collect();
     for (id, series) in unfinished {
         // Of some attempts only copies may be left, and a recovery gives several the same date.
         let attempts = series.of_hosts.max(series.salvaged.len());

@@ -138,9 +138,13 @@ impl Files {
         self.mounts.stall(env, |point| self.leads_into(point), progress).await
     }
 
-    /// Whether one of the named `paths` is a pipe or a socket.
+    /// Whether one of the named `paths` is a pipe or a socket that is to be read.
     pub fn has_pipe(&self, paths: &[PathBuf]) -> bool {
-        let local = || paths.iter().filter(|path| !self.mounts.is_on_a_server(path));
+        let local = || {
+            paths
+                .iter()
+                .filter(|path| !self.mounts.is_on_a_server(path) && !self.filter.exact.contains(*path))
+        };
         let is_pipe = |found: Metadata| found.file_type().is_fifo() || found.file_type().is_socket();
         self.mounts.ensure_all_answer(local()).is_ok()
             && local().any(|path| path.metadata().is_ok_and(is_pipe))

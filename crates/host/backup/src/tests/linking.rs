@@ -168,3 +168,21 @@ fn a_file_whose_mode_changes_between_its_names_stays_one_file() {
     let [first, second] = ["a/first", "a/second"].map(|name| host.entry(&host.path(name)));
     assert!(are_joined(&first, &second) && first.permissions == 0o700);
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "restored as two files")]
+fn a_changing_file_with_a_private_and_a_shared_name_stays_one_file() {
+    let mut host = Host::open_to_all();
+    ["closed/other", "open/file"].iter().for_each(|name| host.write_public(name, 5000));
+    fs::hard_link(host.path("open/file"), host.path("closed/link")).unwrap();
+    host.set_mode("closed", 0o700);
+    let (top, opened) = (host.path(""), host.last_opened.clone());
+    host.on_open = Some(Box::new(move || {
+        (*opened.lock() == "other").then(|| change_by(&top, "chmod 444 open/file"));
+    }));
+    host.walks_in_order = true;
+    host.back_up();
+    let [private, shared] = ["closed/link", "open/file"].map(|name| host.entry(&host.path(name)));
+    assert!(are_joined(&private, &shared), "restored as two files");
+}

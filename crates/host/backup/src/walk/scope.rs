@@ -33,6 +33,8 @@ pub struct Standing<'a> {
     inner: Option<&'a Selection>,
     /// Whether it is wanted for itself, with all that is below it.
     pub is_wanted: bool,
+    /// Whether the folder above it is.
+    pub is_within: bool,
     pub follows_symlink: bool,
 }
 
@@ -47,7 +49,7 @@ impl<'a> Standing<'a> {
         let follows_symlink =
             selection.is_some_and(|it| !self.is_wanted && !it.is_saved_as_link || it.stand_in.is_some());
         let inner = self.inner.and_then(|inner| inner.children.get(name));
-        Self { selection, inner, is_wanted, follows_symlink }
+        Self { selection, inner, is_wanted, is_within: self.is_wanted, follows_symlink }
     }
 
     pub fn stand_in(self) -> Option<&'a Path> {
@@ -92,6 +94,7 @@ impl<'a> Scope<'a> {
             selection: Some(self.selection),
             inner: self.selection.inner.as_deref(),
             is_wanted: self.selection.named,
+            is_within: false,
             follows_symlink: true,
         }
     }

@@ -60,11 +60,16 @@ pub struct Seen<'a> {
 }
 
 impl Seen<'_> {
-    /// Whoever names a volume or a pipe means its content.
+    /// Whoever names a volume or a pipe means its content, but `find` names all that it meets. A volume that it has listed
+    /// without its folder is read all the same, since its node would be a poor backup of it.
     pub fn is_stream(&self) -> bool {
+        let is_exact = self.standing.selection.is_some_and(|selection| selection.is_exact);
         self.standing.is_named()
-            && (matches!(self.status.file_type, FileType::BlockDevice | FileType::Fifo)
-                || inspect::inherited_socket(&self.status).is_some())
+            && match self.status.file_type {
+                FileType::Fifo => !is_exact,
+                FileType::BlockDevice => !(is_exact && self.standing.is_within),
+                _ => inspect::inherited_socket(&self.status).is_some(),
+            }
     }
 }
 

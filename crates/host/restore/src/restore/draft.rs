@@ -158,14 +158,26 @@ impl Draft {
         Ok(is_covered.then(|| Covered(std::mem::take(&mut *state))))
     }
 
-    /// A damaged file is kept under a name that says so.
-    pub fn finish(&self, Covered(mut state): Covered, folder: &Folder, restorer: &Restorer) -> Result<Ready> {
+    /// A damaged file is kept under a name that says so, unless a guard must know of every name beforehand.
+    pub fn finish(
+        &self,
+        Covered(mut state): Covered,
+        folder: &Folder,
+        restorer: &Restorer,
+        is_guarded: bool,
+    ) -> Result<Ready> {
         let entry = &self.destination.entry;
         let damage = state.damage.take();
         match (state.failure.take(), &damage) {
             (Some(failure), _) => return Err(failure),
             (None, Some((cause, _))) if !state.has_bytes => {
                 return Err(error!(Corrupt, "not restored: {cause}"));
+            }
+            (None, Some((cause, missing_bytes))) if is_guarded => {
+                return Err(error!(
+                    Corrupt,
+                    "not restored, as {missing_bytes} bytes are missing; restore a copy to get the rest: {cause}"
+                ));
             }
             _ => {}
         }

@@ -397,7 +397,9 @@ impl<'a> Worker<'a> {
         let folder = self.folder_of(&draft.destination);
         let written = draft.write(folder.as_deref().map_err(Error::clone), filling);
         let Some(covered) = written.context(|| draft.destination.path())? else { return Ok(()) };
-        let finished = folder.and_then(|folder| draft.finish(covered, &folder, &self.tools.restorer));
+        let finished = folder.and_then(|folder| {
+            draft.finish(covered, &folder, &self.tools.restorer, self.tools.guard.is_some())
+        });
         self.note_ready(&draft.destination, finished)
     }
 

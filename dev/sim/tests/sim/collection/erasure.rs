@@ -72,9 +72,19 @@ fn after_a_recovery_without_dates_the_first_round_erases_it() {
     });
 }
 
-/// Each night stores one more file, and crashes.
 #[test]
 fn a_backup_of_many_nights_keeps_its_uploads_until_it_is_given_up() {
+    back_up_for_many_nights(|_| SourceId(1));
+}
+
+/// Without a job's name, other paths are another series.
+#[test]
+fn a_first_backup_keeps_its_uploads_though_its_paths_change_each_night() {
+    back_up_for_many_nights(|night| SourceId(1000 + night));
+}
+
+/// Each night stores one more file, and crashes.
+fn back_up_for_many_nights(source_in: fn(u64) -> SourceId) {
     scenario(Blueprint::new(6), async |cluster, host| {
         let stored = async || {
             let mut count = 0;
@@ -84,7 +94,7 @@ fn a_backup_of_many_nights_keeps_its_uploads_until_it_is_given_up() {
             Result::<u64>::Ok(count)
         };
         for night in 0..12 {
-            plant(cluster, &host, &[sealed(&host, night)]).await?;
+            plant_for(cluster, &host, source_in(night), &[sealed(&host, night)], 1).await?;
             // From the fifth night on, the host is off for two days of three.
             for _ in 0..if night < 4 { 1 } else { 3 } {
                 gc(cluster, Options::default()).await?;

@@ -114,8 +114,18 @@ async fn plant_listing(
     chunks: &[(ChunkId, Vec<u8>)],
     listed: usize,
 ) -> Result<ObjectId> {
+    plant_for(cluster, host, SourceId(1), chunks, listed).await
+}
+
+async fn plant_for(
+    cluster: &TestCluster,
+    host: &Host,
+    source: SourceId,
+    chunks: &[(ChunkId, Vec<u8>)],
+    listed: usize,
+) -> Result<ObjectId> {
     let (_process, connection) = host.connect();
-    let lease = Lease::open(&connection.ledger, Role::Backup { source: SourceId(1) }).await?;
+    let lease = Lease::open(&connection.ledger, Role::Backup { source }).await?;
     let (objects, mut pack) = (ObjectWriter::new(&connection.objects, &lease, None), PackBuilder::default());
     chunks.iter().for_each(|(id, stored)| pack.push(*id, stored, Default::default()));
     let (len, pack) = (pack.len(), pack.finish());
