@@ -148,6 +148,22 @@ fn a_revocation_during_a_take_overs_commit_is_kept_even_if_that_is_killed() -> R
 }
 
 #[test]
+fn a_take_over_names_a_revocation_that_another_filled_cluster_makes_during_its_commit() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (_, (_, url)) = (cluster.host("web")?, in_folder(&cluster));
+    let (first, second) = (filled_from(&cluster)?, filled_from(&cluster)?);
+    push(first.admin(), &url, &["--take-over"])?;
+    second.hooks().arm("mirror.catalogued")?;
+    let taking = Process::start(&mut second.admin().command(&["mirror", "push", &url, "--take-over"]))?;
+    second.hooks().reached("mirror.catalogued")?;
+    first.admin().run(&["host", "revoke", "web"])?.ok()?;
+    second.hooks().release("mirror.catalogued")?;
+    let taken = taking.wait()?;
+    assert!(taken.code == Some(1) && taken.stderr.contains("revocation of host web"), "{taken:?}");
+    push(second.admin(), &url, &["--take-over"]).map(drop)
+}
+
+#[test]
 fn a_revocation_whose_note_comes_after_a_take_over_does_not_pass_for_told() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (_, (_, url), filled) = (cluster.host("web")?, in_folder(&cluster), filled_from(&cluster)?);

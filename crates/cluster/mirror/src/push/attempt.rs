@@ -371,6 +371,11 @@ impl Attempt<'_> {
         }
         lease.close().await?;
         self.take_in_late_note(number, &snapshots).await?;
+        if options.take_over {
+            // This names a late note that can't be taken in.
+            let named = self.take_over(owner, &old, &[]).await;
+            named.context(|| "the mirror is taken over, but it had news meanwhile")?;
+        }
 
         let was_there: BTreeSet<_> = old.objects().collect();
         let written = manifest.objects().filter(|object| !was_there.contains(object));

@@ -134,3 +134,19 @@ fn a_fill_keeps_a_lock_that_outlasts_the_policys() {
     new.admin(Command::FillSnapshots { writer: opened.writer, snapshots: vec![row] });
     assert_eq!(new.0.snapshots.trash[&id].locked_until, old.0.snapshots.trash[&id].locked_until);
 }
+
+#[test]
+#[should_panic(expected = "a revision that was never committed passes for the snapshot")]
+fn a_host_refuses_another_version_than_the_one_in_force() {
+    let mut bench = Bench::small();
+    let (_, id) = bench.back_up(ALICE);
+    let erasure = bench.prepare_revision(id, id);
+    bench.run(ADMIN, erasure).unwrap();
+    let listed = bench.0.snapshots.get(id).unwrap().clone();
+    listed.check_answers(&(id..=id), None).unwrap();
+    let other = Snapshot { record: revision_of(&listed.record, id, WriterId(99)), ..listed };
+    assert!(
+        other.check_answers(&(id..=id), None).is_err(),
+        "a revision that was never committed passes for the snapshot"
+    );
+}
