@@ -345,8 +345,9 @@ impl Disks {
         self.last_earlier_writer.store(u64::MAX, SeqCst);
         change();
         self.last_earlier_writer.store(self.replica.read().last_writer().0, SeqCst);
-        self.life.send_modify(|life| *life += 1);
         self.replica.report(|report| {
+            // Under the report's lock, or the new life's count could come first, and be wiped out here.
+            self.life.send_modify(|life| *life += 1);
             report.has_counted = false;
             report.last_earlier_writer = Some(WriterId(self.last_earlier_writer.load(SeqCst)));
             let earlier = report.missing_shards.filter(|_| report.has_gaps()).unwrap_or(0);
@@ -397,5 +398,38 @@ fn no_disk_with_shards_is_let_go_during_a_recovery() {
             replica.advance(|state| *state = ledger);
             assert_eq!(disks.can_do_without(Some(&disk)), is_spare);
         }
+    });
+}
+
+#[test]
+fn a_count_that_ends_as_soon_as_its_life_has_begun_stands() {
+    use std::task::{Context, Wake, Waker};
+
+    /// Counts on another thread, and holds up the one that woke it meanwhile.
+    struct Repair(Arc<Disks>, Mutex<Option<std::thread::JoinHandle<()>>>);
+    impl Wake for Repair {
+        fn wake(self: Arc<Self>) {
+            let (disks, (done, until_done)) = (self.0.clone(), std::sync::mpsc::channel::<()>());
+            let count = move || {
+                disks.report_missing(disks.basis(disks.life()), Some(0), None);
+                drop(done);
+            };
+            *self.1.lock() = Some(std::thread::spawn(count));
+            let _ = until_done.recv_timeout(Duration::from_millis(500));
+        }
+    }
+
+    cairn_world::World::run(0, async |world| {
+        let (process, replica) =
+            (world.start("node", cairn_core::Principal::Admin), Replica::new(cairn_core::NodeId(1)));
+        let (home, (unproved, _scrubbed)) = (process.mount(&world.drive()), mpsc::channel(1));
+        let disks =
+            Disks::open(process.env(), replica.clone(), Options::default(), home, unproved).await.unwrap();
+        let repair = Arc::new(Repair(disks.clone(), Mutex::default()));
+        let (mut begun, waker) = (std::pin::pin!(disks.until_after_life(0)), Waker::from(repair.clone()));
+        assert!(begun.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
+        disks.begin_life_with(0, || {});
+        repair.1.lock().take().unwrap().join().unwrap();
+        assert_eq!(replica.report(|report| (report.missing_shards, report.has_counted)), (Some(0), true));
     });
 }
