@@ -21,6 +21,13 @@ const RESERVED: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b'/');
 const DAY: Duration = Duration::from_secs(86_400);
 
+type Answer = (StatusCode, String);
+
+/// A 404 without one of S3's codes, such as a gateway gives while it has no way to the server.
+fn is_foreign((status, body): &Answer) -> bool {
+    *status == StatusCode::NOT_FOUND && element(body, "Code").is_none()
+}
+
 pub struct Locks {
     client: HttpClient,
     credential: AwsCredential,
@@ -51,8 +58,18 @@ impl Locks {
         })
     }
 
-    pub async fn of_bucket(&self) -> Result<Option<ObjectLock>> {
-        let (status, body) = self.send(Method::GET, "?object-lock", String::new()).await?;
+    /// A proxy may put its own page in place of the 404 that says there is no lock. That counts if it comes again once the
+    /// `server_answers`. Should it be wrong, the push claims no lock, and the next extends them all.
+    pub async fn of_bucket(&self, server_answers: impl Future<Output = bool>) -> Result<Option<ObjectLock>> {
+        let ask = || self.exchange(Method::GET, "?object-lock", String::new());
+        let mut answer = ask().await?;
+        if is_foreign(&answer) && server_answers.await {
+            answer = ask().await?;
+            if is_foreign(&answer) {
+                return Ok(None);
+            }
+        }
+        let (status, body) = self.unless_passing(answer)?;
         ensure!(status != StatusCode::FORBIDDEN, Denied, "these keys may not see the bucket's object lock");
         let count =
             |unit| element(&body, unit).and_then(|count| count.parse::<u16>().ok()).map_or(0, u32::from);
@@ -94,25 +111,35 @@ impl Locks {
     }
 
     /// Only what may pass is an error.
-    async fn send(&self, method: Method, path: &str, body: String) -> Result<(StatusCode, String)> {
-        let failed = |cause: &dyn std::fmt::Display| -> Error {
-            error!(Unavailable, "{}", self.errors.without_secrets(&cause.to_string()))
-        };
+    async fn send(&self, method: Method, path: &str, body: String) -> Result<Answer> {
+        self.unless_passing(self.exchange(method, path, body).await?)
+    }
+
+    fn unless_passing(&self, answer: Answer) -> Result<Answer> {
+        let (status, body) = &answer;
+        let may_pass = status.is_server_error() && *status != StatusCode::NOT_IMPLEMENTED;
+        if may_pass || is_foreign(&answer) || *status == StatusCode::TOO_MANY_REQUESTS {
+            return Err(self.outage(&format!("{status} {body}")));
+        }
+        Ok(answer)
+    }
+
+    fn outage(&self, cause: &dyn std::fmt::Display) -> Error {
+        error!(Unavailable, "{}", self.errors.without_secrets(&cause.to_string()))
+    }
+
+    async fn exchange(&self, method: Method, path: &str, body: String) -> Result<Answer> {
         let mut request = Request::builder().method(method).uri(format!("{}{path}", self.bucket_url));
         if !body.is_empty() {
             request = request.header("content-md5", BASE64_STANDARD.encode(Md5::digest(&body)));
         }
-        let mut request = request.body(body.into()).map_err(|cause| failed(&cause))?;
+        let mut request = request.body(body.into()).map_err(|cause| self.outage(&cause))?;
         let authorizer = AwsAuthorizer::new(&self.credential, "s3", &self.region);
         authorizer.try_authorize(&mut request, None).map_err(|cause| self.errors.convert(cause))?;
-        let (head, body) = self.client.execute(request).await.map_err(|cause| failed(&cause))?.into_parts();
-        let body = String::from_utf8_lossy(&body.bytes().await.map_err(|cause| failed(&cause))?).into_owned();
-        let may_pass = head.status.is_server_error() && head.status != StatusCode::NOT_IMPLEMENTED;
-        // A gateway says that too, while it has no way to the server.
-        let is_gateways = head.status == StatusCode::NOT_FOUND && element(&body, "Code").is_none();
-        if may_pass || is_gateways || head.status == StatusCode::TOO_MANY_REQUESTS {
-            return Err(failed(&format!("{} {body}", head.status)));
-        }
+        let (head, body) =
+            self.client.execute(request).await.map_err(|cause| self.outage(&cause))?.into_parts();
+        let body =
+            String::from_utf8_lossy(&body.bytes().await.map_err(|cause| self.outage(&cause))?).into_owned();
         Ok((head.status, body))
     }
 }

@@ -19,7 +19,7 @@ use object_store::{
     BackoffConfig, ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
     RetryError,
     aws::{AmazonS3, AmazonS3Builder, Checksum},
-    list::{PaginatedListOptions, PaginatedListStore},
+    list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore},
     path::{self, Path},
     prefix::PrefixStore,
 };
@@ -169,13 +169,15 @@ impl S3 {
 
     /// A key comes before all others that begin with it.
     async fn is_unlisted(&self, key: &str) -> bool {
-        let first = PaginatedListOptions { max_keys: Some(1), ..Default::default() };
-        self.listing.list_paginated(Some(key), first).await.is_ok_and(|page| {
-            match page.result.objects.first() {
-                Some(found) => found.location.as_ref() != key,
-                None => page.page_token.is_none(),
-            }
+        self.first_page(key).await.is_ok_and(|page| match page.result.objects.first() {
+            Some(found) => found.location.as_ref() != key,
+            None => page.page_token.is_none(),
         })
+    }
+
+    async fn first_page(&self, prefix: &str) -> object_store::Result<PaginatedListResult> {
+        let one_key = PaginatedListOptions { max_keys: Some(1), ..Default::default() };
+        self.listing.list_paginated(Some(prefix), one_key).await
     }
 }
 
@@ -409,7 +411,7 @@ impl Bucket for S3 {
     }
 
     fn object_lock(&self) -> BoxFuture<'_, Result<Option<ObjectLock>>> {
-        Box::pin(self.locks.of_bucket())
+        Box::pin(self.locks.of_bucket(async { self.first_page(&self.prefix).await.is_ok() }))
     }
 
     fn lock_until(&self, name: String, lock: ObjectLock, until: Timestamp) -> BoxFuture<'_, Result<()>> {
@@ -555,7 +557,7 @@ mod tests {
                 loop {
                     let (mut connection, method) = next_request(&server).await;
                     let mut head = BufReader::new(&mut connection).lines();
-                    let is_listing = head.next_line().await.unwrap().unwrap().contains("prefix=pack");
+                    let is_listing = head.next_line().await.unwrap().unwrap().contains("list-type=2");
                     while head.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
                     let (status, body) = match &listing {
                         Some(page) if is_listing => ("200 OK", page.as_str()),
@@ -569,6 +571,8 @@ mod tests {
                 }
             };
             let asking = async {
+                let has_no_lock = bucket.object_lock().await.is_ok_and(|lock| lock.is_none());
+                assert_eq!(has_no_lock, is_gone || listing.is_some(), "{refusal:?}, {listing:?}");
                 let read = bucket.read("pack".into(), 0..1).await.unwrap_err().is(ErrorKind::NotFound);
                 [
                     read,
