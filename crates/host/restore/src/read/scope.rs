@@ -9,7 +9,7 @@ use super::SnapshotPath;
 pub enum Role {
     /// It only leads there.
     Above,
-    /// The backup was given its path, and so followed any symlink of that name.
+    /// The backup was given its path, and none above it but `/`, and so followed any symlink of that name.
     Named,
     /// The backup left it out, so the snapshot has only something that stands for it.
     LeftOut,
@@ -23,6 +23,8 @@ pub struct Scope {
     gaps: BTreeSet<SnapshotPath>,
     folder: SnapshotPath,
     depth: usize,
+    /// The depth of the first named folder on the way here. `find` lists every folder in that, and follows no symlink.
+    outermost: Option<usize>,
 }
 
 struct List {
@@ -38,7 +40,7 @@ impl Scope {
             paths: paths.iter().cloned().collect(),
             within: (paths.is_empty() || paths.contains(&SnapshotPath::root())).then_some(0),
         });
-        Self { lists, gaps: BTreeSet::new(), folder: SnapshotPath::root(), depth: 0 }
+        Self { lists, gaps: BTreeSet::new(), folder: SnapshotPath::root(), depth: 0, outermost: None }
     }
 
     pub fn with_gaps(self, gaps: &[SnapshotPath]) -> Self {
@@ -57,6 +59,7 @@ impl Scope {
         let is_named = self.is_named(name);
         self.folder.push(name);
         self.depth += 1;
+        self.outermost = self.outermost.or(is_named.then_some(self.depth));
         for list in &mut self.lists {
             list.within = list.within.or_else(|| list.paths.contains(&self.folder).then_some(self.depth));
         }
@@ -66,9 +69,9 @@ impl Scope {
         };
         if self.lists.iter().any(|list| list.within.is_none() && leads_on(list)) {
             Role::Above
-        } else if is_named {
+        } else if self.outermost == Some(self.depth) {
             Role::Named
-        } else if self.gaps.contains(&self.folder) {
+        } else if !is_named && self.gaps.contains(&self.folder) {
             Role::LeftOut
         } else {
             Role::Within
@@ -84,6 +87,7 @@ impl Scope {
         for list in &mut self.lists {
             list.within.take_if(|depth| *depth == self.depth);
         }
+        self.outermost.take_if(|depth| *depth == self.depth);
         self.folder.pop();
         self.depth -= 1;
     }
