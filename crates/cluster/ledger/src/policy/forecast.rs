@@ -40,7 +40,7 @@ impl Forecast {
         let node = map.node(id).expect("it has begun to leave");
         let moves = slots::evacuate(&after, usage, id, true);
         if node.state != NodeState::Invited && !node.spec.is_witness {
-            check_width(&after, id, &moves)?;
+            check_width(&after, usage, id, &moves)?;
         }
         let (mut written_bytes, crowded) = (0, Domains::of(map).crowded().count());
         let mut carry_out = |after: &mut ClusterMap, moves: &[SlotMove]| {
@@ -166,7 +166,7 @@ fn settle(slot: &mut Slot) {
 }
 
 /// Whether enough nodes stay for every group. `map` shows the node as leaving.
-fn check_width(map: &ClusterMap, id: NodeId, moves: &[SlotMove]) -> Result<()> {
+fn check_width(map: &ClusterMap, usage: &Usage, id: NodeId, moves: &[SlotMove]) -> Result<()> {
     let held = || map.groups.iter().filter(|group| group.nodes().any(|node| node == id));
     let (code, remaining) = (map.settings.code, map.active().count());
     ensure!(
@@ -174,6 +174,18 @@ fn check_width(map: &ClusterMap, id: NodeId, moves: &[SlotMove]) -> Result<()> {
         Invalid,
         "some data is still under a code that is wider than the other nodes are many; wait until `cairn status` \
          no longer shows `Recoding`"
+    );
+    // A node that is handing a slot over can take no other of that group.
+    let would_pass_at_rest = || {
+        let mut settled = map.clone();
+        settled.groups.iter_mut().flat_map(|group| &mut group.slots).for_each(settle);
+        remaining >= code.width() && slots::evacuate(&settled, usage, id, true).len() == held().count()
+    };
+    ensure!(
+        moves.len() == held().count() || !would_pass_at_rest(),
+        Invalid,
+        "the nodes that could take its shards are still handing others over; wait until `cairn status` no longer \
+         shows `Moving`"
     );
     ensure!(
         remaining >= code.width() && moves.len() == held().count(),

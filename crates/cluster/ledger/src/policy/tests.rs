@@ -231,6 +231,29 @@ fn a_forecast_says_what_a_change_does_to_the_redundancy() {
     assert_eq!([code("1+0"), code("5+2"), code("3+3")], [(0, 0, true), (2, 0, true), (3, 1, false)]);
 }
 
+/// Of a second node, while the first one's slot moves to the only node to spare.
+fn drain_during_a_move() -> Result<Forecast> {
+    let mut model = Model::apart("4+2", [20 * TB; 6]);
+    model.write(0.2, TB / 10);
+    model.add("rack6".into(), 20 * TB);
+    let (usage, group) = (model.report(), &model.map.groups[0]);
+    let step = SlotMove { group: group.id, slot: 0, from: Some(group.slots[0].node), to: NodeId(7) };
+    let second = group.slots[1].node;
+    model.map.move_slots(&[step], Position(1));
+    Forecast::of_drain(&model.map, &usage, second)
+}
+
+#[test]
+fn a_drain_that_lacks_only_the_end_of_a_move_asks_for_no_new_node() {
+    assert!(drain_during_a_move().unwrap_err().message.contains("no longer shows `Moving`"));
+}
+
+#[test]
+#[should_panic(expected = "no longer shows `Moving`")]
+fn a_drain_may_begin_while_a_slot_moves_to_the_only_node_to_spare() {
+    drain_during_a_move().unwrap();
+}
+
 #[test]
 fn a_code_must_fit_also_while_old_groups_have_its_parity_but_the_way_back_is_open() {
     let mut model = Model::apart("1+1", vec![20 * TB; 8]);
