@@ -180,6 +180,7 @@ impl passes::Source for Reading<'_> {
             bytes: counters.bytes.load(Relaxed),
             bytes_uploaded: totals.uploaded.sum(),
             cause: None,
+            is_sequel: false,
             profile: Some(Box::new(Profile { spent, bytes_read, read })),
         })
     }

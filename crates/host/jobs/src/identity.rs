@@ -13,14 +13,14 @@ use cairn_backup::{
     series::{Command, GuestSeries, Job, Series, this_machine},
 };
 use cairn_client::{Cluster, passes};
-use cairn_core::{Context as _, Error, Result, ensure, error};
+use cairn_core::{Context as _, Error, Level, Result, ensure, error};
 use cairn_env::Env;
 use cairn_format::{
     keys::{HostKeys, Keyring},
     series::Doubt,
 };
 use cairn_guests::Saved;
-use cairn_ledger::{LedgerClient, Snapshot, fleet::GetSeries};
+use cairn_ledger::{Figures, LedgerClient, Snapshot, fleet::GetSeries};
 use parking_lot::Mutex;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
@@ -265,7 +265,13 @@ pub async fn note_failure(run: &Run<'_>, cause: &Error) {
             return Some(());
         }
         let intent = job.intent(keys, &series).ok()?;
-        passes::note_failure(ledger, keys, series.source, intent.label, None, cause).await.then_some(())
+        passes::note_failure(ledger, keys, series.source, intent.label, None, cause).await.then_some(())?;
+        if run.is_saved && ledger.known_map().is_some_and(|map| map.level >= Level::SIXTH) {
+            let figures =
+                Figures { cause: Some(passes::cause_of(cause)), is_sequel: true, ..Figures::default() };
+            passes::note_figures(ledger, series.source, None, figures).await;
+        }
+        Some(())
     };
     if run.job.options.dry_run || run.job.options.time.is_some() {
         return;

@@ -168,7 +168,7 @@ impl Run<'_> {
             Err(cause) => (Err(cause.clone()), Some(cause)),
         };
         self.leash.end_command().await;
-        self.place = None;
+        (self.place, self.is_saved) = (None, saved.is_ok());
         let mut failures = snapshots.remove();
         let result =
             saved.as_ref().map_or("failed", |report| if report.is_complete { "saved" } else { "incomplete" });

@@ -68,12 +68,14 @@ pub struct Run<'a> {
     pub doubt: Option<String>,
     /// When its commands began, which come before its volumes' snapshots.
     pub prepared: Option<cairn_core::Timestamp>,
+    /// Whether its snapshot is committed, so that the cluster knows of this run already.
+    pub is_saved: bool,
 }
 
 impl<'a> Run<'a> {
     pub fn new(runner: &'a Runner<'a>, job: &'a Job) -> Self {
-        let (series, listed, place, doubt, prepared) = Default::default();
-        Self { runner, job, leash: runner.leash(), series, listed, place, doubt, prepared }
+        let (series, listed, place, doubt, prepared, is_saved) = Default::default();
+        Self { runner, job, leash: runner.leash(), series, listed, place, doubt, prepared, is_saved }
     }
 
     pub fn tell(&self, notice: Notice) {

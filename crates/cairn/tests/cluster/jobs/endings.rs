@@ -33,6 +33,11 @@ fn a_job_whose_after_fails_is_neither_saved_again_nor_called_sound() -> Result<(
     host.run(&["--tries=tries"], 1)?;
     assert_eq!(results(&host.run(&["--tries=tries"], 4)?), ["failed"]);
     assert_eq!((host.cairn(&["snapshots"])?.lines().count(), &*host.sh("cat log")?), (2, "ran"));
+    let window: Value = serde_json::from_str(&host.cairn(&["job", "window", "--json"])?)?;
+    assert_eq!([&window["runs"], &window["failed"]], [1, 1]);
+    let listed: Value = serde_json::from_str(&host.cairn(&["job", "list", "--json"])?)?;
+    let [run] = &listed[0]["runs"].as_array().unwrap()[..] else { panic!("{listed}") };
+    assert!(run["result"] == "failed" && run["bytes"] == 2 && run["snapshot"].is_string(), "{run}");
     Ok(())
 }
 

@@ -19,6 +19,9 @@ pub struct Figures {
     pub bytes_uploaded: u64,
     pub cause: Option<Cause>,
     pub profile: Option<Box<Profile>>,
+    /// From level 6. This failure came later in the run before it, as in its `after`. It has that one's figures, and is shown in its place.
+    #[n(6)]
+    pub is_sequel: bool,
 }
 
 /// The kind of a failure, for whoever can't decrypt its reason.
@@ -89,7 +92,15 @@ impl Ledger {
         figures: Figures,
     ) {
         let job = self.hosts.jobs.get_mut(by.host(), source);
-        if let Some(run) = job.and_then(|job| job.runs.iter_mut().rfind(|run| run.writer == writer)) {
+        if figures.is_sequel {
+            if let Some([.., earlier, run]) = job.map(|job| &mut job.runs[..])
+                && run.writer.is_none()
+                && run.ending == super::Ending::Failed
+            {
+                let known = earlier.figures.clone().unwrap_or_default();
+                run.figures = Some(Figures { cause: figures.cause, is_sequel: true, ..known });
+            }
+        } else if let Some(run) = job.and_then(|job| job.runs.iter_mut().rfind(|run| run.writer == writer)) {
             // A run whose snapshot was committed hasn't failed, whatever its host heard.
             let known = run.figures.take().unwrap_or_default();
             run.figures = Some(match run.ending {

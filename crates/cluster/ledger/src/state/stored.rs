@@ -150,6 +150,11 @@ impl Command {
             Self::FillPacks { .. } | Self::AdvanceFill(_) => Level::FIFTH,
             Self::AddHostMember { .. } | Self::RevokeHostMember { .. } => Level::FIFTH,
             Self::KeepSalvaged { .. } => Level::SIXTH,
+            Self::NoteRun { figures, .. } | Self::Finish { figures: Some(figures), .. }
+                if figures.is_sequel =>
+            {
+                Level::SIXTH
+            }
             Self::EnrolHosts(_) | Self::FillSnapshots { .. } => Level::FIFTH,
             Self::KnowMirror { .. } | Self::TakeOverMirror(_) | Self::NoteRottenInMirror(_) => Level::SIXTH,
             Self::SetCounting(_) => Level::FIFTH,

@@ -133,6 +133,15 @@ impl Found {
         is_called(wanted, self.label.name.as_deref(), self.listed.source)
     }
 
+    /// Oldest first, each with its snapshot. One that failed after its commit has two entries in the ledger, and one here.
+    pub fn runs(&self) -> impl Iterator<Item = (&Run, Option<SnapshotId>)> {
+        let goes_on = |_: &Run, next: &Run| next.figures.as_ref().is_some_and(|figures| figures.is_sequel);
+        self.listed.job.runs.chunk_by(goes_on).map(|entries| match entries[0].ending {
+            Ending::Complete(id) | Ending::Incomplete(id) => (&entries[entries.len() - 1], Some(id)),
+            Ending::Failed => (&entries[entries.len() - 1], None),
+        })
+    }
+
     pub fn last_run(&self) -> Option<&Run> {
         self.listed.job.runs.last()
     }

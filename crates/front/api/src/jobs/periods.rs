@@ -37,7 +37,7 @@ pub async fn periods(
     let crowded = jobs.iter().map(|job| &job.listed.job).filter(|job| job.may_have_dropped_runs());
     let whole_from = crowded.filter_map(|job| job.runs.get(1)).map(|run| run.time).max();
     periods.iter_mut().for_each(|period| period.is_partial = Some(period.began) < whole_from);
-    for run in jobs.iter().flat_map(|job| &job.listed.job.runs) {
+    for (run, _) in jobs.iter().flat_map(found::Found::runs) {
         let place = (run.time.0 / millis).checked_sub(first);
         let Some(period) = place.and_then(|place| periods.get_mut(place as usize)) else { continue };
         match run.ending {

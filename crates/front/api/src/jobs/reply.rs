@@ -151,7 +151,7 @@ impl Job {
             mixed: trouble.is_mixed,
             old: trouble.is_old,
             dismissed: job.is_dismissed,
-            runs: job.runs.iter().map(|run| Run::of(found, run)).collect(),
+            runs: found.runs().map(|(run, snapshot)| Run::of(found, run, snapshot)).collect(),
             test: job.test.as_ref().map(|test| Test::of(found, test)),
             name: found.label.name.clone(),
             trouble: *trouble,
@@ -160,11 +160,11 @@ impl Job {
 }
 
 impl Run {
-    fn of(found: &Found, run: &cairn_ledger::Run) -> Self {
-        let (result, snapshot) = match run.ending {
-            Ending::Complete(snapshot) => (RunResult::Complete, Some(snapshot)),
-            Ending::Incomplete(snapshot) => (RunResult::Incomplete, Some(snapshot)),
-            Ending::Failed => (RunResult::Failed, None),
+    fn of(found: &Found, run: &cairn_ledger::Run, snapshot: Option<SnapshotId>) -> Self {
+        let result = match run.ending {
+            Ending::Complete(_) => RunResult::Complete,
+            Ending::Incomplete(_) => RunResult::Incomplete,
+            Ending::Failed => RunResult::Failed,
         };
         let figures = run.figures.as_ref();
         let profile = figures.and_then(|figures| figures.profile.as_deref());

@@ -99,7 +99,7 @@ pub async fn window(
     let since = Timestamp(now.0.saturating_sub(within.as_millis().try_into().unwrap_or(u64::MAX)));
     let enrolled = if is_fleet { call.ledger()?.ask(ListHosts).await? } else { Vec::new() };
     let jobs = found::fetch(call, host, since).await?;
-    let runs = || jobs.iter().flat_map(|job| job.listed.job.runs.iter().map(move |run| (&*job.host, run)));
+    let runs = || jobs.iter().flat_map(|job| job.runs().map(move |(run, _)| (&*job.host, run)));
     let runs = || runs().filter(|(_, run)| run.time >= since);
     let (mut all, mut by_host) = (Sum::default(), BTreeMap::<&str, Sum>::new());
     for (host, run) in runs() {
