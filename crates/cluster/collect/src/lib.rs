@@ -9,7 +9,7 @@ mod collector;
 mod inspection;
 mod schedule;
 
-pub use caller::{Update, collect};
+pub use caller::{Collect, Report, Update, collect};
 pub use collection::{Options, Phase, Progress};
 pub use collector::Collector;
 pub use inspection::{Inspect, Inspected, PARTS, part_of};

@@ -107,7 +107,9 @@ async fn run(
         is_spoilt: false,
     };
     let outcome = round.run().await.and_then(|()| round.attempt.broken.verdict());
-    if purges_uploads(&replica.read(), round.attempt.options) {
+    // Whoever began the round goes by its ending, also if another job has finished it.
+    let is_anothers_purge = round.notes.nominate.is_purge && round.notes.ticket != round.attempt.ticket;
+    if is_anothers_purge || purges_uploads(&replica.read(), round.attempt.options) {
         let missed = packs_salvaged_since(&replica.read(), &round.notes.nominate);
         progress.send_modify(|progress| progress.packs_deferred = progress.packs_deferred.max(missed));
     }

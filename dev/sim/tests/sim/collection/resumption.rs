@@ -188,6 +188,42 @@ fn a_new_leader_goes_on_from_the_bookmark_though_nobody_waits() {
 }
 
 #[test]
+fn a_purge_whose_round_another_job_has_finished_still_hears_of_a_killed_backups_uploads() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        leave_garbage(cluster, &host).await?;
+        let (other, second) = (cluster.enrol("db").await, Duration::from_secs(1));
+        let backup =
+            Backup { folder_time: second, checkpoint_interval: second, ..Tree::of(1000..1200).into() };
+        let (process, _outcome) = other.start_backup(backup);
+        sleep(second * 5).await;
+        process.crash();
+        let options = cairn_collect::Options { grace: Some(Duration::ZERO), purge: true, dry_run: false };
+        let ask = || cluster.admin.ledger.ask(cairn_collect::Collect { ticket: 7, options });
+        let (mut marking, mut stop) =
+            (cluster.world.stop_at("collect.marking"), cluster.world.stop_at("collect.copied"));
+        // Nobody asks again until a new leader has finished the round.
+        ask().await?;
+        marking.reached().await;
+        cluster.restart(MEMBER);
+        sleep(second).await;
+        drop(marking);
+        stop.reached().await;
+        for machine in cluster.machines() {
+            machine.process.lose_power();
+            cluster.restart(machine.id);
+        }
+        cluster.until("the round ends", async || count(cluster, "collect.retired") > 0).await;
+        sleep(second * 60).await;
+        assert!(
+            count(cluster, "collect.resumed") > 0 && !places_of_file(cluster, &other, 1000).await?.is_empty()
+        );
+        let report = ask().await?;
+        assert!(report.outcome == Some(Ok(())) && report.progress.packs_deferred > 0);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_collection_frees_what_was_forgotten_before_it_though_an_older_round_had_marked_that() {
     scenario(Blueprint::new(6), async |cluster, host| {
         let (kept, _) = leave_garbage(cluster, &host).await?;
