@@ -80,6 +80,8 @@ pub struct Comparison {
     #[n(6)]
     pub also_with: Vec<WriterId>,
     /// The last snapshots with sound copies of the files that it has saved with a flaw. Expiry spares them.
+    ///
+    /// An import names other imports instead. The later of such a pair lacks a part of the earlier, which stays while it does.
     #[n(7)]
     pub spared: Vec<SnapshotId>,
 }

@@ -167,8 +167,9 @@ fn move_in(reading: &str, init: &str, save: &str) -> Result<()> {
 
     admin.json(&["forget", "--keep-daily", "2", "--keep-monthly", "4"])?;
     admin.json(&["gc", "--grace", "0s"])?;
-    assert_eq!(field(&host.json(&["snapshots"])?, "id"), [1, 2, 4, 5].map(|at| ids[at].clone()));
-    [1, 2, 4, 5].into_iter().try_for_each(compare)
+    // The last night of March has lost the large file, so the night before stays too.
+    assert_eq!(field(&host.json(&["snapshots"])?, "id"), ids[1..]);
+    (1..6).try_for_each(compare)
 }
 
 #[test]
@@ -264,7 +265,8 @@ fn an_import_needs_leave_and_a_past_date_and_changes_nothing_for_the_job() -> Re
     assert_eq!(field(&host.json(&["snapshots"])?, "id"), ids);
     admin.json(&["policy", "set", "--lock", "1h"])?;
     admin.json(&["forget", "--keep-last", "1"])?;
-    assert_eq!(field(&host.json(&["snapshots"])?, "id"), ids[2..]);
+    // Nor does it take the place of an import that is far larger.
+    assert_eq!(field(&host.json(&["snapshots"])?, "id"), ids[1..]);
     fs::remove_file(home.join("small"))?;
     assert_eq!(scene.back_up(&[])?["emptied"], json!([home]));
 

@@ -3,7 +3,7 @@
 //! Nodes have no keys, so the host compares each snapshot with the one before it, and names in the clear the snapshots
 //! to hold. A hold ends when a later snapshot no longer asks for it, and never with time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{SnapshotId, Timestamp};
 use cairn_format::series::{STEEP_FALL, bypassed};
@@ -20,7 +20,29 @@ pub fn keep(rules: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Snapsh
         let backups = Vec::from_iter(history.iter().filter(|snapshot| !snapshot.is_import()).cloned());
         kept.extend(keep_among(rules, &backups, now));
     }
+    spare_fuller_imports(history, &mut kept);
     kept
+}
+
+/// Imports record no losses. Each that stays keeps the last one of over twice its size, and those that have a part which it lacks.
+fn spare_fuller_imports(history: &[Dated], kept: &mut BTreeMap<SnapshotId, Vec<Reason>>) {
+    // These three are of the later imports that stay.
+    let (mut ids, mut named, mut sizes) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::<u64>::new());
+    for import in history.iter().rev().filter(|snapshot| snapshot.is_import()) {
+        let is_far_smaller = |bytes: &u64| bytes.saturating_mul(2) < import.bytes;
+        if sizes.first().is_some_and(is_far_smaller)
+            || named.contains(&import.id)
+            || import.spared().iter().any(|id| ids.contains(id))
+        {
+            kept.entry(import.id).or_insert_with(|| vec![Reason::Fullest]);
+        }
+        if kept.contains_key(&import.id) {
+            sizes.retain(|bytes| import.is_damaged || !is_far_smaller(bytes));
+            sizes.insert(import.bytes);
+            ids.insert(import.id);
+            named.extend(import.spared().iter().copied());
+        }
+    }
 }
 
 fn keep_among(policy: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<SnapshotId, Vec<Reason>> {
@@ -34,7 +56,7 @@ fn keep_among(policy: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Sna
     let compared = history.iter().rev().filter(|snapshot| snapshot.comparison.is_some());
     let damaged = compared.clone().take_while(|snapshot| snapshot.is_damaged).count();
     let compared = compared.take(damaged + 1);
-    let spared = compared.clone().flat_map(|it| &it.comparison).flat_map(|comparison| &comparison.spared);
+    let spared = compared.clone().flat_map(Dated::spared);
     let mut held = Vec::from_iter(spared.filter_map(|id| places.get(id).copied()));
     for hold in compared.flat_map(Dated::holds) {
         let Some(&at) = places.get(&hold.snapshot) else { continue };

@@ -55,6 +55,10 @@ impl Dated {
         self.comparison.as_ref().map_or(&[], |comparison| &comparison.holds)
     }
 
+    pub fn spared(&self) -> &[SnapshotId] {
+        self.comparison.as_ref().map_or(&[], |comparison| &comparison.spared)
+    }
+
     pub fn is_incomplete(&self) -> bool {
         self.is_flawed || self.emptied_paths > 0
     }

@@ -17,7 +17,7 @@ use cairn_ledger::{
 };
 use futures::future::try_join_all;
 
-use super::{Job, Past, Series, as_path, hash, inherited, survey::is_within};
+use super::{Job, Past, Series, as_path, hash, imports::Imports, inherited, survey::is_within};
 use crate::similar_names::{undated, without_digits};
 
 /// The snapshots of one series, oldest first. There is at least one.
@@ -135,10 +135,13 @@ impl Job {
         let forgotten = losses.map(|loss| loss.hold.snapshot).filter(|id| !listed.contains(id)).collect();
         let compares = level >= Level::SIXTH && !self.is_import;
         let bypassed = own.zip(parent.as_ref()).filter(|_| compares).map(bypassed_in).unwrap_or_default();
+        let imports =
+            own.filter(|_| self.is_import).map(|own| Imports::around(self.time, own)).unwrap_or_default();
         Series {
             source,
             parent,
             bypassed,
+            imports,
             nearest,
             last_run,
             level,

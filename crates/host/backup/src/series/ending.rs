@@ -61,10 +61,14 @@ impl Job {
         losses.retain(|loss| !is_accepted(&loss.path) && !is_made_up(loss));
         peaks.retain(|peak| !is_accepted(&peak.path) && !given_up.contains(&peak.path));
         let is_sixth = series.level >= Level::SIXTH;
-        let (mut last_sound, mut acceptances) = (BTreeMap::new(), BTreeMap::new());
+        let (mut last_sound, mut acceptances, mut spared) =
+            (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
         if is_sixth {
             last_sound = survey.unsound.last_sound(|path| is_accepted(path.as_os_str().as_bytes()));
             acceptances = with_earlier(&accepted, writer, survey);
+            spared.extend(
+                last_sound.values().flatten().copied().chain(series.imports.paired_with(&survey.parts())),
+            );
         } else {
             peaks.iter_mut().for_each(|peak| (peak.descent, peak.falls) = (None, 0));
         }
@@ -100,7 +104,7 @@ impl Job {
                 feeder: None,
                 declines,
                 also_with: survey.before.iter().flat_map(|_| &series.bypassed).map(|it| it.writer).collect(),
-                spared: Vec::from_iter(BTreeSet::from_iter(last_sound.values().flatten().copied())),
+                spared: Vec::from_iter(spared),
             }),
             expires_nothing: series.doubt(self).filter(|_| series.level >= Level::FIFTH),
             owner: keys.owner,

@@ -4,6 +4,7 @@
 mod choice;
 mod ending;
 mod guests;
+mod imports;
 mod inherited;
 mod losses;
 mod machine;
@@ -124,6 +125,8 @@ pub struct Series {
     held_for_unnamed: Vec<Past>,
     /// Those of its snapshots that are no forebears of this run, or weren't of an earlier one.
     bypassed: Vec<Past>,
+    /// Empty unless the run is an import.
+    imports: imports::Imports,
     /// The series which shows that the job is [mixed](Doubt::Mixed). Confirming that one settles it.
     mixed: Option<SourceId>,
     /// It was made for this one run.

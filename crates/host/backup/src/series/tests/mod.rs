@@ -1,6 +1,7 @@
 //! A host without I/O: its trees, records and expiry are the real ones.
 
 mod choosing;
+mod importing;
 mod inheriting;
 mod losing;
 mod months;

@@ -1,0 +1,16 @@
+# An empty import expired the whole one before it
+
+**Found** by an independent test of imports, by a model.
+
+**How it showed.** The old program had saved an empty `/home` on a month's last night. A monthly rule kept that import, and expired the whole one.
+
+**Cause.** Imports are compared with nothing, so all passed for complete.
+
+**Fix.** An import that stays keeps the last earlier one of over twice its size. Nodes see sizes, so that covers old records too. From level 6 the host also compares an import's parts with those of the series'
+other imports, on both sides of its date, and names the pairs in which the later lacks a part of the earlier.
+
+**Not chosen.** Recording losses as a backup does works only in the order of the dates, and would flag the job for what went years ago.
+
+**Cost.** One more import stays for each part that has gone or fallen to a quarter, and for each halving.
+
+**Tests.** `series::tests::importing`.
