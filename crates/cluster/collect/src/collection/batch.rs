@@ -63,8 +63,7 @@ impl Round<'_> {
         };
         let room_bytes = room::bytes(&self.status_with_reports().await?, nominate.target, &batch.victims);
         if room_bytes < batch.victims.iter().map(|victim| victim.live_bytes).sum::<u64>() / 2 {
-            self.notes.victims.splice(..0, std::mem::take(&mut self.notes.batch).victims);
-            self.notes.stage = Stage::TakeBatch;
+            self.notes.take_batch_anew();
         }
         Ok(())
     }

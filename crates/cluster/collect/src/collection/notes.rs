@@ -76,12 +76,19 @@ impl Notes {
         }
     }
 
-    /// The bookmark may be older than its batch's retirement.
+    /// The bookmark may be older than its batch's retirement. That batch is then over, and may have relied on what has gone.
     pub fn drop_retired(&mut self, ledger: &Ledger) {
-        self.retired +=
-            Retired::of(self.batch.victims.iter().filter(|victim| !ledger.packs().is_live(victim.pack.id)));
-        for victims in [&mut self.victims, &mut self.batch.victims] {
-            victims.retain(|victim| ledger.packs().is_live(victim.pack.id));
+        let is_retired = |victim: &&Candidate| !ledger.packs().is_live(victim.pack.id);
+        let retired = Retired::of(self.batch.victims.iter().filter(is_retired));
+        self.retired += retired;
+        if retired.packs > 0 {
+            self.take_batch_anew();
         }
+        self.victims.retain(|victim| !is_retired(&victim));
+    }
+
+    pub fn take_batch_anew(&mut self) {
+        self.victims.splice(..0, std::mem::take(&mut self.batch).victims);
+        self.stage = Stage::TakeBatch;
     }
 }

@@ -8,7 +8,9 @@ use cairn_sim::{Backup, Blueprint, Host, Machine, TestCluster, Tree};
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{MEMBER, STEPS, leave_garbage, places_of_file, scenario, start_collection, start_shaken};
+use super::{
+    MEMBER, STEPS, leave_garbage, places_of_file, plant, scenario, sealed, start_collection, start_shaken,
+};
 
 const FAULT_GAP: Duration = Duration::from_secs(5);
 const DOWNTIME: Duration = Duration::from_secs(1);
@@ -184,6 +186,34 @@ fn a_new_leader_goes_on_from_the_bookmark_though_nobody_waits() {
         assert_eq!(["collect.resumed", "collect.retired"].map(|step| count(cluster, step)), [1, 1]);
         assert!(places_of_file(cluster, &host, 160).await?.is_empty());
         host.restore(kept, &tree).await
+    });
+}
+
+#[test]
+fn a_fault_after_the_retirement_of_victims_that_shared_a_chunk_costs_no_new_mark() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        for garbage in [16, 24] {
+            plant(cluster, &host, &[sealed(&host, 8), sealed(&host, garbage)]).await?;
+        }
+        let kept = host.back_up(&Tree::of([8])).await?;
+        let (mut copied, mut retired) =
+            (cluster.world.stop_at("collect.copied"), cluster.world.stop_at("collect.retired"));
+        let collection = start_shaken(cluster).await;
+        // By then a bookmark is due.
+        copied.reached().await;
+        sleep(Duration::from_secs(2)).await;
+        drop(copied);
+        retired.reached().await;
+        let (leader, marks) = (cluster.leader().unwrap(), count(cluster, "collect.marked"));
+        leader.process.lose_power();
+        cluster.restart(leader.id);
+        drop(retired);
+        collection.await?;
+        assert!(
+            count(cluster, "collect.resumed") > 0 && places_of_file(cluster, &host, 16).await?.is_empty()
+        );
+        assert_eq!(count(cluster, "collect.marked"), marks);
+        host.restore(kept, &Tree::of([8])).await
     });
 }
 
