@@ -184,3 +184,13 @@ fn a_symlink_in_place_of_a_folder_that_find_has_listed_is_not_followed() -> Resu
         [ ! -L site/app/media ]; for path in site/app/media/logo shared/photo shared/logo; do grep -x $path $path; done"#,
     )
 }
+
+#[test]
+fn a_socket_or_a_pipe_that_differs_only_in_its_time_stays_the_one_that_programs_use() -> Result<()> {
+    script(
+        r#"mkdir app; mkfifo app/pipe app/opened; python3 -c 'import socket; socket.socket(socket.AF_UNIX).bind("app/socket")'
+        chmod 600 app/*; cairn backup app; touch -d @1000 app/*; chmod 666 app/opened
+        before=$(stat -c %i app/pipe app/socket); in_place
+        [ "$(stat -c %i app/pipe app/socket)" = "$before" ]; [ $(stat -c %a app/opened) = 600 ]"#,
+    )
+}

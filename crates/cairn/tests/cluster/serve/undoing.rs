@@ -505,3 +505,22 @@ fn only_a_copy_gets_the_rest_of_a_damaged_file_since_no_undo_would_remove_that()
     }
     Ok(())
 }
+
+#[test]
+fn a_folder_that_had_no_room_for_its_acl_is_still_missing_for_the_next_restore() -> Result<()> {
+    on_small_disk(|site, fill| {
+        let rights = || site.shell(0, "getfacl -n home/ann/mail/shared");
+        site.shell(
+            ANN,
+            &format!("cd home/ann/mail; mkdir shared; setfacl -m {LARGE_ACL} shared; echo hi >shared/file"),
+        )?;
+        let before = site.back_up().and_then(|_| rights())?;
+        site.shell(ANN, "rm -r home/ann/mail/shared").and_then(|_| fill(1))?;
+        let first = site.restore("1", "missing", "ann/mail")?;
+        site.shell(0, "rm home/ann/mail/filler; sync -f home/ann/mail")?;
+        let second = site.restore("2", "missing", "ann/mail")?;
+        ensure!(first["error"]["code"] == "full" && second["state"] == "done", "{first}\n{second}");
+        ensure!(rights()? == before, "{}", rights()?);
+        Ok(())
+    })
+}

@@ -9,7 +9,7 @@ use cairn_format::{
     acl::{ACCESS_ACL, is_acl_twin, permissions_without_acl},
     flags::LOCKING,
     nfs4_acl::{Acl, NFS4_ACL},
-    tree::{Entry, Kind, Time, Xattr},
+    tree::{Entry, Kind, Special, Time, Xattr},
 };
 use cairn_source::inspect::{Status, flags_of, xattrs_of};
 use rustix::{
@@ -82,8 +82,10 @@ impl Restorer {
         let is_label =
             |xattr: &Xattr| xattr.name.starts_with(b"security.") && xattr.name != b"security.capability";
         let may_set = |xattr: &&Xattr| self.must_set(xattr);
+        // A new one would cut off the programs that use it, and its time tells only of their last start or message.
+        let is_channel = matches!(entry.kind, Kind::Special(Special::Fifo | Special::Socket));
         (found.uid == entry.uid || !self.is_root && found.uid == self.uid)
-            && has_time(status, entry.mtime)
+            && (is_channel || has_time(status, entry.mtime))
             && (found.gid == entry.gid || !may_set_group)
             && (u32::from(found.permissions) == permissions.bits() || matches!(entry.kind, Kind::Symlink(_)))
             && (flags == 0 || file.is_some_and(|file| flags_of(file) & flags == flags))

@@ -16,7 +16,11 @@ use cairn_format::{
 };
 use cairn_source::inspect::Status;
 use parking_lot::Mutex;
-use rustix::fs::{self, AtFlags, FileType, Mode};
+use rustix::{
+    fs::{self, AtFlags, FileType, Mode},
+    io::Errno,
+    process::geteuid,
+};
 
 use super::{
     attributes::Restorer,
@@ -128,7 +132,7 @@ impl<'a> Worker<'a> {
             return Ok(Folder::find_root(&self.tools.target, root).map(drop)?);
         }
         let folder = Folder::enter_root(&self.tools.target, root)?;
-        entry.inspect(|&entry| self.open_folder(&folder, entry.clone()));
+        entry.inspect(|&entry| _ = self.open_folder(&folder, entry.clone()));
         Ok(())
     }
 
@@ -144,9 +148,15 @@ impl<'a> Worker<'a> {
                         self.keep_last_copy(&parent, &place.name, |_| {
                             may_replace && place.role != Role::Above
                         })?;
-                        Ok(parent.enter(&place, may_replace)?)
-                    })
-                    .map(|folder| self.open_folder(&folder, entry)),
+                        let folder = parent.enter(&place, may_replace)?;
+                        // A full disk ends the restore before the folder is closed, and the next would leave it as it is.
+                        if self.open_folder(&folder, entry).is_err() && !may_replace && is_full(&folder) {
+                            fs::unlinkat(&*parent, &*place.name, AtFlags::REMOVEDIR)
+                                .map_err(io::Error::from)?;
+                            return Err(io::Error::from(Errno::NOSPC).into());
+                        }
+                        Ok(())
+                    }),
             };
             self.note(|| place.path(), entered.context(|| "nothing in this folder is restored"))?;
         }
@@ -155,7 +165,7 @@ impl<'a> Worker<'a> {
 
     /// A later restore may leave a new folder as it finds it, so one that is stopped mustn't leave it closed to its
     /// owner. Failures are named when the folder is closed. Flags wait until then, as its files would inherit them.
-    fn open_folder(&self, folder: &Folder, mut entry: Entry) {
+    fn open_folder(&self, folder: &Folder, mut entry: Entry) -> io::Result<()> {
         if folder.entered().is_new {
             if entry.permissions & 0o700 != 0o700 {
                 let key = (folder.place.depth, folder.entered().identity);
@@ -163,8 +173,9 @@ impl<'a> Worker<'a> {
             }
             (entry.permissions, entry.xattrs) =
                 (entry.permissions | 0o700, entry.real_xattrs().cloned().collect());
-            let _ = self.tools.restorer.adorn_folder(folder, &entry);
+            self.tools.restorer.adorn_folder(folder, &entry)?;
         }
+        Ok(())
     }
 
     /// For a restore that ends early, once its drafts are gone. The next may leave these folders as it finds them.
@@ -482,6 +493,12 @@ impl<'a> Worker<'a> {
         }
         Ok(None)
     }
+}
+
+/// FUSE may not know its size.
+fn is_full(folder: &Folder) -> bool {
+    fs::fstatvfs(folder)
+        .is_ok_and(|it| it.f_blocks > 0 && (if geteuid().is_root() { it.f_bfree } else { it.f_bavail }) == 0)
 }
 
 fn fill(mut file: &File, content: &Content, filling: &Filling) -> io::Result<()> {
