@@ -10,10 +10,10 @@ five confirmed backups. A merge afterwards kept them all. Two old disks from whe
 **Fix.** Every command keeps the members' addresses in the admin's file, up to twelve. Each of those that is silent, and that no node knows, now counts as a
 node. `--gone` takes such an address.
 
-If every node that answers is completely empty, the number of members is unknown, and the recovery is refused until the admin adds `--gone all-others`. From level 6 any disk
+If no node that answers has a ledger or a note of the members, their number is unknown, and the recovery is refused until the admin adds `--gone all-others`. From level 6 any disk
 that is left has a note of the members.
 
-**What is left.** Below level 6, nodes can have shards and no such note. And if the disks and the admin's file all date from before the cluster grew, that side of the cut is byte for byte
+**What is left.** If the disks and the admin's file all date from before the cluster grew, that side of the cut is byte for byte
 the small cluster, which must be recoverable. No fix can tell the two apart.
 
-**Tests.** `majority::nodes_that_have_forgotten_the_others_are_not_taken_for_most` and `emptied_nodes_are_not_taken_for_most_though_the_credential_names_no_others`.
+**Tests.** `majority::nodes_that_have_forgotten_the_others_are_not_taken_for_most`, `at_level_5_nodes_that_have_only_their_shards_are_not_taken_for_most` and `emptied_nodes_are_not_taken_for_most_though_the_credential_names_no_others`.

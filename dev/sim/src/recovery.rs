@@ -3,7 +3,7 @@
 use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{ErrorCode, Principal, Result, SnapshotId};
 use cairn_ledger::{Command, LOST_LEDGER_HOLD, Lease, Role, Snapshot};
-use cairn_recovery::{Plan, Step, Wish, adopt, take_over};
+use cairn_recovery::{ALL_OTHERS, Plan, Step, Wish, adopt, take_over};
 use cairn_world::Process;
 
 use crate::{TestCluster, host::keys_for};
@@ -51,6 +51,10 @@ impl TestCluster {
         let (env, seeds, is_bare) = (process.env(), self.seeds(), self.is_bare_majority());
         let outcome = async move {
             let taken = match take_over(&env, seeds.clone(), &wish, Clone::clone, |_| Ok(())).await {
+                Err(refusal) if refusal.message.contains(ALL_OTHERS) => {
+                    let wish = Wish { gone: [second.gone, vec![ALL_OTHERS.into()]].concat(), ..second };
+                    take_over(&env, seeds, &wish, Clone::clone, |_| Ok(())).await
+                }
                 Err(refusal) if refusal.code == ErrorCode::TooFewNodes && second.gone != wish.gone => {
                     assert!(
                         is_bare,

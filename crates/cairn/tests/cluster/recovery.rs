@@ -129,7 +129,7 @@ fn pack_headers_and_snapshot_records_are_enough_and_the_hosts_stay_enrolled() ->
             let plan = admin.run(&["recover", "--anew"])?.stdout;
             Ok((0..3).all(|node| plan.contains(cluster.node_name(node))).then_some(()))
         })?;
-        admin.run(&["recover", "--yes"])?.ok()?;
+        admin.run(&["recover", "--yes", "--gone", "all-others"])?.ok()?;
         old.expect_restores("latest", &path)?;
     }
     fs::remove_file(&old.config)?;

@@ -108,10 +108,11 @@ impl Testimony {
         self.remnant.as_ref().filter(|_| !self.lacks_catalog)
     }
 
-    /// Whether the node has no trace of its cluster.
-    pub(super) fn is_empty(&self) -> bool {
-        let has_members = self.membership.as_ref().is_some_and(|it| it.electorate.is_some());
-        self.remnant.is_none() && self.roster.is_none() && self.holdings.is_empty() && !has_members
+    /// Whether the node has any record of its cluster's nodes.
+    pub(super) fn knows_members(&self) -> bool {
+        self.remnant.is_some()
+            || self.membership.as_ref().is_some_and(|it| it.electorate.is_some())
+            || self.roster.iter().flat_map(Roster::nodes).next().is_some()
     }
 
     fn copies(&self) -> impl Iterator<Item = &Remnant> {

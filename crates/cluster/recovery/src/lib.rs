@@ -20,5 +20,6 @@ pub use adoption::{Adopted, adopt, end, may_lack_snapshots};
 pub use forgotten::ForgottenNote;
 pub use inquest::{Inquest, Witness};
 pub use plan::Plan;
+pub use quorum::ALL_OTHERS;
 pub use roster::RosterNote;
 pub use takeover::{Step, Wish, take_over};

@@ -15,7 +15,7 @@ use super::{Inquest, inquest::Testimony};
 /// Each attempt takes in the nodes that have started since the last.
 const SEAL_ATTEMPTS: u32 = 10;
 /// Among the gone, it stands for the nodes that nobody can name.
-const ALL_OTHERS: &str = "all-others";
+pub const ALL_OTHERS: &str = "all-others";
 
 impl Inquest {
     /// The latest electorate. `None` if no node has one, or only a node of the previous release has the newest copy of the ledger.
@@ -62,8 +62,8 @@ impl Inquest {
         let (old, new) = (self.electorate().cloned().map(without_gone), without_gone(successor.electorate()));
         let seeded = self.with_unknown_seeds(&new, successor.map(), names);
         let all = || [&seeded].into_iter().chain(&old).chain([&new]);
-        let is_uncounted =
-            self.testimonies.values().all(Testimony::is_empty) && !names.iter().any(|it| it == ALL_OTHERS);
+        let is_uncounted = !self.testimonies.values().any(Testimony::knows_members)
+            && !names.iter().any(|it| it == ALL_OTHERS);
         let danger = if let Some(short) = all().find(|it| !it.nodes.is_empty() && !it.is_most(answers)) {
             format!(
                 "only {} of {} nodes answer, and the others could go on confirming backups that the new ledger would lack",
@@ -77,7 +77,7 @@ impl Inquest {
                 node.name
             )
         } else if is_uncounted {
-            "the nodes that answer are empty, so the cluster may have others, which could go on confirming backups that the \
+            "no node that answers remembers the members, so there may be others, which could go on confirming backups that the \
              new ledger would lack".into()
         } else {
             return Ok(());

@@ -357,3 +357,22 @@ fn at_level_4_a_majority_that_missed_a_recovery_confirms_nothing() {
         assert!(change.is_err(), "open bug old-majority-confirms-below-level-5");
     });
 }
+
+#[test]
+fn at_level_5_nodes_that_have_only_their_shards_are_not_taken_for_most() {
+    World::run(1, async |world| {
+        let (level, mut blueprint) = (cairn_core::Level::FIFTH, copies(7));
+        blueprint.configure = std::sync::Arc::new(move |config| config.ledger.newest_level = level);
+        let cluster = TestCluster::start_at(level, &world, blueprint).await;
+        cluster.enrol("web").await.back_up(&Tree::of(0..4)).await.unwrap();
+        let nodes = Vec::from_iter((1..=7).map(NodeId));
+        let (three, four) = nodes.split_at(3);
+        world.net().partition(&[names(three), vec!["rescuer.*".into()]].concat(), &names(four));
+        crate::successors::lose_ledger(&cluster, &[1, 2, 3]);
+        start(&cluster, three).await;
+        let (admin, wish) = (admin_of(&cluster, "rescuer", three), Wish::default());
+        let recovery =
+            cairn_recovery::take_over(admin.env(), admin.seeds(), &wish, Clone::clone, |_| Ok(())).await;
+        assert_eq!(recovery.err().map(|refusal| refusal.code), Some(ErrorCode::TooFewNodes));
+    });
+}

@@ -269,3 +269,26 @@ fn a_recovery_doubts_its_list_if_a_volume_was_cut_short() {
         assert!(ledger.snapshots().get(snapshot).is_none() && ledger.may_lack_snapshots());
     });
 }
+
+async fn start_at_level_5(world: &World, mut blueprint: Blueprint) -> TestCluster {
+    blueprint.configure = Arc::new(|config| config.ledger.newest_level = Level::FIFTH);
+    TestCluster::start_at(Level::FIFTH, world, blueprint).await
+}
+
+#[test]
+#[should_panic = "open bug recovery-takes-drained-node-back-below-level-6"]
+fn at_level_5_a_removed_node_stays_removed() {
+    World::run(1, async |world| {
+        let mut blueprint = Blueprint::new(4);
+        blueprint.settings.code = "1+1".parse().unwrap();
+        let (cluster, drained) = (start_at_level_5(&world, blueprint).await, NodeId(3));
+        let is_removed = async || cluster.ledger().map().node(drained).unwrap().state == NodeState::Removed;
+        submit(&cluster, Command::Drain(drained)).await;
+        cluster.until("it has left", is_removed).await;
+        sleep(SECOND * 2).await;
+        lose_ledger(&cluster, &[1, 2, 3, 4]);
+        start(&cluster, &[1, 2, 3, 4]).await;
+        assert_eq!(cluster.recover(false).await, Ok(vec![]));
+        assert!(is_removed().await, "open bug recovery-takes-drained-node-back-below-level-6");
+    });
+}

@@ -146,3 +146,22 @@ fn a_change_on_an_image_without_backups_is_kept_or_halts_the_ledger() {
         });
     }
 }
+
+#[test]
+#[should_panic = "open bug change-on-old-image-halts-ledger"]
+fn a_change_on_an_old_image_halts_nothing() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
+        cluster.enrol("web").await;
+        let image = cluster.machine(NodeId(1)).drive.image();
+        grow(&cluster, 2).await;
+        stop(&cluster, &[1, 2, 3]);
+        cluster.machine(NodeId(1)).drive.roll_back(&image);
+        start(&cluster, &[1]).await;
+        cluster.reconnected().admin.ledger.submit(Command::RevokeHost("web".into())).await.unwrap();
+        start(&cluster, &[2, 3]).await;
+        sleep(SECOND * 30).await;
+        let ledger = cluster.machine(NodeId(1)).replica().unwrap().copy();
+        assert!(!ledger.is_halted(), "open bug change-on-old-image-halts-ledger");
+    });
+}

@@ -522,3 +522,15 @@ fn a_site_cannot_be_lost_while_a_node_of_the_other_has_no_path_to_its_neighbours
         assert!(!cut.broken_paths.is_empty() && cut.voters_margin() == whole.voters_margin());
     });
 }
+
+#[test]
+#[should_panic = "open bug site-borne-without-hosts-paths"]
+fn a_site_cannot_be_lost_while_a_host_has_no_path_to_the_other() {
+    World::run(1, async |world| {
+        let cluster = start(&world, &[3, 3], "3+3").await;
+        cluster.enrol("web").await;
+        world.net().partition(&["web.*".to_owned()], &names(&nodes_of(&cluster, "dc2")));
+        let loss = status(&cluster).await.loss_of_site("dc1");
+        assert_ne!(loss, SiteLoss::Borne, "open bug site-borne-without-hosts-paths");
+    });
+}

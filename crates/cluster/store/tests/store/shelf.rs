@@ -348,3 +348,25 @@ fn a_shard_waits_for_others_only_as_long_as_its_writer_and_its_disk_allow() {
         });
     }
 }
+
+#[test]
+fn a_volume_that_is_shorter_than_its_table_says_is_missed() {
+    for is_cut in [false, true] {
+        World::run(0, async |world| {
+            let drive = world.drive();
+            let (process, shelf) = open(&world, &drive).await;
+            put(&shelf, 300_000).await.unwrap();
+            let (image, files) = (drive.image(), drive.files());
+            for len in [300_001, 300_002] {
+                put(&shelf, len).await.unwrap();
+            }
+            remove(&shelf, &[300_002]).await.unwrap();
+            process.crash();
+            assert!(drive.files().iter().any(|(path, _)| path.ends_with(".table")));
+            for (path, _) in files.iter().filter(|(path, _)| is_cut && path.ends_with(".volume")) {
+                drive.put_back(path, &image);
+            }
+            assert_eq!(open(&world, &drive).await.1.misses_file(), is_cut);
+        });
+    }
+}

@@ -144,6 +144,7 @@ impl Log {
             table => table.map_err(from_io)?,
         };
         let table = table.map_or(Ok(None), |bytes| unless_damaged(Table::decode(&bytes)))?;
+        let is_short_of_table = table.as_ref().is_some_and(|table| table.covered > len);
         let mut table = table.filter(|table| table.covered <= len).unwrap_or_default();
         let unwritten = count_unwritten(&*file, &table.records, len);
         let unwritten = table.records[table.records.len() - unwritten..].to_vec();
@@ -182,7 +183,7 @@ impl Log {
             }
             table.records.extend(found);
         }
-        if tags::noted_end(&*self.folder, name).is_some_and(|end| sound_len < end) {
+        if is_short_of_table || tags::noted_end(&*self.folder, name).is_some_and(|end| sound_len < end) {
             tracing::warn!(
                 volume = name.file(),
                 "a volume has lost its end, so those shards will be rebuilt"
