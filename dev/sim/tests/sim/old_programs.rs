@@ -247,7 +247,7 @@ fn a_node_of_the_release_before_is_sealed_though_it_has_no_ledger() {
 
         let (env, mut sealed) =
             (world.start("admin", cairn_core::Principal::Admin).env(), world.stop_at("recovery.planned"));
-        let wish = cairn_recovery::Wish { anew: true, gone: Vec::new() };
+        let wish = cairn_recovery::Wish { anew: true, gone: vec![cairn_recovery::ALL_OTHERS.into()] };
         tokio::select! {
             biased;
             _ = sealed.reached() => assert!(state.1.get().is_some()),
