@@ -170,6 +170,23 @@ fn a_round_starts_over_if_a_members_bookmark_is_missing_or_rotten_or_the_member_
 }
 
 #[test]
+#[should_panic = "open bug round-needs-all-its-nodes"]
+fn a_round_keeps_its_marks_though_a_member_stays_away() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        leave_garbage(cluster, &host).await?;
+        let collection = start_shaken(cluster).await;
+        let mut stop = cluster.world.stop_at("collect.copied");
+        stop.reached().await;
+        let marks = count(cluster, "collect.marked");
+        cluster.machine(MEMBER).process.crash();
+        drop(stop);
+        collection.await?;
+        assert!(count(cluster, "collect.marked") == marks, "open bug round-needs-all-its-nodes");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_new_leader_goes_on_from_the_bookmark_though_nobody_waits() {
     scenario(Blueprint::new(6), async |cluster, host| {
         let (kept, tree) = leave_garbage(cluster, &host).await?;
