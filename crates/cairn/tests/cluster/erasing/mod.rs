@@ -1,5 +1,6 @@
 //! `cairn erase`.
 
+mod bases;
 mod disks;
 mod mishaps;
 mod other_names;

@@ -9,7 +9,11 @@ const DAY: Duration = Duration::from_hours(24);
 
 impl Bench {
     /// The disks have these packs, every record that is kept, and the `leftovers`.
-    fn recovered_from_notes(&self, packs: Vec<ObjectRef>, leftovers: &[(SnapshotRecord, ObjectRef)]) -> Self {
+    pub(super) fn recovered_from_notes(
+        &self,
+        packs: Vec<ObjectRef>,
+        leftovers: &[(SnapshotRecord, ObjectRef)],
+    ) -> Self {
         let (map, tombstones) = (self.0.map().clone(), self.0.tombstones());
         let mut remnant =
             Remnant { map, tombstones, hosts: self.0.hosts.without_jobs(), ..Remnant::default() };
