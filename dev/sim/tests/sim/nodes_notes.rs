@@ -253,6 +253,16 @@ fn a_forgotten_snapshot_stays_off_the_list_though_the_ledger_is_lost() {
 
 #[test]
 fn a_recovery_doubts_its_list_if_a_volume_was_cut_short() {
+    assert!(doubts_after_a_cut(true));
+}
+
+#[test]
+#[should_panic = "open bug shortened-volume-hides-missing-snapshots"]
+fn a_recovery_doubts_its_list_if_a_volume_of_the_release_before_was_cut_short() {
+    assert!(doubts_after_a_cut(false), "open bug shortened-volume-hides-missing-snapshots");
+}
+
+fn doubts_after_a_cut(is_length_noted: bool) -> bool {
     World::run(1, async |world| {
         let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
         let (drive, host) = (cluster.machine(NodeId(1)).drive, cluster.enrol("web").await);
@@ -262,12 +272,16 @@ fn a_recovery_doubts_its_list_if_a_volume_was_cut_short() {
         lose_ledger(&cluster, &[1]);
         for (path, _) in files.iter().filter(|(path, _)| path.ends_with(".volume")) {
             drive.put_back(path, &image);
+            if !is_length_noted {
+                drive.lose_file(&path.replace(".volume", ".expected"));
+            }
         }
         start(&cluster, &[1]).await;
         assert_eq!(cluster.recover(false).await, Ok(vec![]));
         let ledger = cluster.ledger();
-        assert!(ledger.snapshots().get(snapshot).is_none() && ledger.may_lack_snapshots());
-    });
+        assert!(ledger.snapshots().get(snapshot).is_none());
+        ledger.may_lack_snapshots()
+    })
 }
 
 async fn start_at_level_5(world: &World, mut blueprint: Blueprint) -> TestCluster {
