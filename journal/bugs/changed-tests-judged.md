@@ -6,13 +6,13 @@ This is an independent reading, by a model that wrote none of the changes. It co
 
 | Change | Verdict |
 |---|---|
-| Audit: a command other than a backup may exit 3 with "half of the nodes or more don't answer" | **Less strict.** Its output is still judged, but nothing checks that so many nodes were away. A false warning passes |
+| Audit: a command other than a backup may exit 3 with "half of the nodes or more don't answer" | **Less strict.** Its output is still judged, but nothing checks that so many nodes were away. A false warning passes. (Since this reading, it fails the run once the faults are over) |
 | Audit: a snapshot that is to be erased may restore as either version, and its chunks aren't sought in the index | **Less strict** for those snapshots, which only the new load of erasures makes. After the erasure just the erased version passes |
 | Audit: a refused date needs wrong clocks, and a short run must test three claims of the index | Stricter |
 | Audit: nine new claims, and the error's code in a failure's text | Stricter, though a short run may miss five of the claims |
 | Drill `minority` names a node as gone | As strict. A bare majority is now refused without that |
 | Release check: sites, the default settle time, 20,000 seeds, the short lease, and every fault must occur | Stricter |
-| Simulation: a recovery that is refused for too few nodes is repeated, with the stopped nodes named as gone | **Less strict.** A needless refusal passes. `minority.rs` allows the repeat only for a bare majority that lacks most voters |
+| Simulation: a recovery that is refused for too few nodes is repeated, with the stopped nodes named as gone | **Less strict.** A needless refusal passes. `minority.rs` allows the repeat only for a bare majority that lacks most voters. (Since this reading, the repeat elsewhere needs a bare majority or a witness too) |
 | Simulation: the hold `lost-ledger` is allowed if most voters were absent, and demanded if no catalog was found | The old judge was [wrong](simulation-failed-sound-seeds.md). Elsewhere the hold is still forbidden |
 | Simulation: a recovery ends through the product's own function, and leaves stray snapshots in the trash | As strict. Confirmed snapshots must still be whole |
 | Simulation: the judge reads only replicas with the catalog | The old judge was wrong, since the others list no snapshots |
