@@ -114,3 +114,13 @@ fn a_dump_that_hangs_or_prints_nothing_fails_alone_even_where_losses_are_accepte
     assert_eq!(host.cairn(&["dump", "latest", "/db/whole"])?, "rows\n");
     Ok(())
 }
+
+#[test]
+fn a_dump_that_hangs_after_closing_its_output_times_out_too() -> Result<()> {
+    let host = Host::new()?;
+    host.write_jobs(
+        "[[job]]\nname = 'db'\nsave_as = '/db'\ndump_timeout = '2s'\ndump = 'echo start; exec sleep 60 >&-'",
+    )?;
+    assert!(host.run(&[], 1)?[0]["reason"].as_str().is_some_and(|reason| reason.contains("printed nothing")));
+    Ok(())
+}

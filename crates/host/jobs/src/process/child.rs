@@ -127,6 +127,11 @@ impl Child {
         io::Error::other(format!("the command {} {cause}", self.name))
     }
 
+    fn too_quiet(&self) -> io::Error {
+        let seconds = self.patience.unwrap_or_default().as_secs();
+        self.failed(&format!("printed nothing for {seconds} s; look for a lock, or raise `dump_timeout`"))
+    }
+
     fn start(&mut self, stdout: Option<PipeWriter>) -> io::Result<()> {
         let leash = self.leash.clone();
         let mut state = leash.state();
@@ -220,6 +225,19 @@ impl Child {
     }
 }
 
+/// `None` if it is still running after `patience`.
+fn wait(process: &mut process::Child, patience: Option<Duration>) -> io::Result<Option<ExitStatus>> {
+    let Some(patience) = patience else { return process.wait().map(Some) };
+    let began = Instant::now();
+    loop {
+        match process.try_wait()? {
+            // Most end just after their output does.
+            None if began.elapsed() < patience => std::thread::sleep(began.elapsed().min(POLL)),
+            status => return Ok(status),
+        }
+    }
+}
+
 /// Says whether all have ended.
 fn reap() -> bool {
     let mut ending = ENDING.lock();
@@ -251,14 +269,11 @@ impl Read for Child {
         if let Some(patience) = self.patience.and_then(|patience| Timespec::try_from(patience).ok())
             && retry_on_intr(|| poll(&mut [PollFd::new(&*output, PollFlags::IN)], Some(&patience)))? == 0
         {
-            let seconds = patience.tv_sec;
-            return Err(self.failed(&format!(
-                "printed nothing for {seconds} s; look for a lock, or raise `dump_timeout`"
-            )));
+            return Err(self.too_quiet());
         }
         let read = output.read(buffer)?;
         if read == 0 && !buffer.is_empty() {
-            let status = process.wait()?;
+            let status = wait(process, self.patience)?.ok_or_else(|| self.too_quiet())?;
             self.finish(status)?;
         }
         Ok(read)
