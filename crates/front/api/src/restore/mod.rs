@@ -108,7 +108,8 @@ pub trait Watcher {
 
 /// It reads and writes with the rights of this process, and carries on past the files that it can't restore.
 pub async fn restore(call: &Call, request: &Request, watcher: impl Watcher) -> Result<Restored> {
-    let (chosen, excluded) = (request.chosen()?, Patterns::new(&request.excludes, &request.exclude_files)?);
+    let (chosen, excluded) =
+        (request.chosen()?, Patterns::protecting(&request.excludes, &request.exclude_files, request.delete)?);
     let mut pinned = request.which.open(call, Purpose::Restore(&chosen)).await?;
     pinned.tree.spool_to(call.cache_dir()).await;
     let restored = restore_pinned(call, request, &pinned, &chosen, excluded, watcher).await;

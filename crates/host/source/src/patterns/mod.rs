@@ -89,8 +89,14 @@ impl Rules {
     }
 }
 
-/// In a file, far more likely a comment or a space for the eye was meant. The exception would then keep nothing.
-fn refuse_loose_exception(line: &str) -> Result<()> {
+/// In a file, far more likely a comment or a space for the eye was meant. An exception would then keep nothing, and a
+/// pattern that `protects` files would leave them open.
+fn refuse_loose(line: &str, protects: bool) -> Result<()> {
+    cairn_core::ensure!(
+        !protects || !(line.starts_with(['"', '\'']) || line.contains(" #") || line.contains(" ; ")),
+        Invalid,
+        "the quote or comment in {line:?} would be part of the name; remove it, or put a backslash before the quote, # or ;"
+    );
     let is_loose =
         line.strip_prefix('!').is_some_and(|rest| rest.starts_with([' ', '\t']) || rest.contains(" #"));
     cairn_core::ensure!(
@@ -104,6 +110,15 @@ fn refuse_loose_exception(line: &str) -> Result<()> {
 impl Patterns {
     /// The patterns in `files`, and then `patterns`. The last that matches a path decides.
     pub fn new(patterns: &[String], files: &[impl AsRef<Path>]) -> Result<Option<Self>> {
+        Self::protecting(patterns, files, false)
+    }
+
+    /// The same, but more strictly if what they exclude is what a restore mustn't delete.
+    pub fn protecting(
+        patterns: &[String],
+        files: &[impl AsRef<Path>],
+        protects: bool,
+    ) -> Result<Option<Self>> {
         if patterns.is_empty() && files.is_empty() {
             return Ok(None);
         }
@@ -115,7 +130,7 @@ impl Patterns {
                 // Files that were joined with `cat` have a byte order mark at the start of each.
                 let line = line.trim_start_matches('\u{feff}').trim_start();
                 if !line.is_empty() && !line.starts_with('#') {
-                    refuse_loose_exception(line)
+                    refuse_loose(line, protects)
                         .and_then(|()| builder.add(line))
                         .context(|| format!("{file:?}, line {number}"))?;
                 }

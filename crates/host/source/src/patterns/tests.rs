@@ -123,3 +123,19 @@ fn an_exception_in_a_file_is_refused_if_a_space_or_a_comment_would_be_part_of_it
         [false, false, true, true]
     );
 }
+
+#[test]
+fn a_line_that_protects_files_is_refused_if_a_quote_or_a_comment_would_be_part_of_its_name() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for (line, is_sound) in [
+        ("/up #keep", false),
+        ("\"/up\",", false),
+        ("/up ; keep", false),
+        (r"track \#1", true),
+        (r"a \; b", true),
+    ] {
+        std::fs::write(&file, line).unwrap();
+        let is_taken = |protects| Patterns::protecting(&[], &[file.path()], protects).is_ok();
+        assert_eq!([false, true].map(is_taken), [true, is_sound], "{line}");
+    }
+}
