@@ -121,11 +121,11 @@ fn nothing_is_deleted_for_a_snapshot_that_cannot_give_a_file_back() -> Result<()
 fn the_last_copy_of_a_damaged_file_is_kept_though_it_has_taken_another_name() -> Result<()> {
     script(
         r#"small="site/page site/log.1 site/folder/file"; put $small
-        head -c 4M /dev/urandom | tee ../whole >site/log; cairn backup site
+        head -c 4M /dev/urandom | tee ../whole >site/log; id=$(cairn --json backup site | jq -r .snapshot)
         dd if=/dev/zero of=$(find ../cluster -name '*.volume' -size +3M) bs=1M seek=2 count=1 conv=notrunc,fsync
         for name in log.1 folder; do
             rm -rf site/log* site/$name; cp ../whole site/$name; echo more >>site/$name; head -c 5M /dev/zero >site/page
-            fails in_place 2>../said; grep "kept as $name.kept-" ../said
+            fails cairn restore $id $W --strip-prefix $W 2>../said; grep "kept as $name.kept-" ../said
             cmp -n 4M ../whole site/$name.kept-*; [ $(ls site | grep -c kept) = 1 ]
             for path in $small; do grep -x $path $path; done
         done"#,

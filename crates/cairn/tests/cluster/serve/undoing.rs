@@ -494,14 +494,14 @@ fn an_undo_without_room_for_an_acl_puts_nothing_back_without_it() -> Result<()> 
 fn only_a_copy_gets_the_rest_of_a_damaged_file_since_no_undo_would_remove_that() -> Result<()> {
     let Some(site) = Site::start(&[])? else { return Ok(()) };
     site.shell(ANN, "head -c 4M /dev/urandom >home/ann/mail/1")?;
-    site.back_up()?;
+    let id = site.back_up()?;
     let volume = format!("$(find {} -name '*.volume' -size +3M)", text(&site.cluster.path("")));
     site.shell(0, &format!("dd if=/dev/zero of={volume} bs=1M seek=2 count=1 conv=notrunc,fsync"))?;
     site.shell(ANN, "echo later >home/ann/mail/1")?;
-    for (mode, rests) in [("merge", 0), ("beside", 1)] {
-        let task = site.restore(mode, mode, "ann/mail")?;
+    for mode in ["beside", "merge"] {
+        let task = site.run(As::User(ANN), "ann/mail", json!({ "mode": mode, "snapshot": id }))?;
         assert_eq!(task["state"], "incomplete", "{task}");
-        assert_eq!(site.shell(0, "find home -name '1.damaged-*'")?.lines().count(), rests);
+        assert_eq!(site.shell(0, "find home -name '1.damaged-*'")?.lines().count(), 1);
     }
     Ok(())
 }
