@@ -10,3 +10,5 @@ Found by an independent test of the fix for growing files, by a model.
 still are.
 
 **Test.** `pace::waived_bytes_put_off_no_reading` covers the accounting only.
+
+On a share those readings cross the network, which is what the limit is there to spare. Waiving them would break the limit, and skipping them would let a torn file pass.
