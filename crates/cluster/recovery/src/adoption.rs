@@ -15,8 +15,8 @@ use cairn_format::{
     snapshot::SnapshotRecord,
 };
 use cairn_ledger::{
-    Adoption, Batch, Command, LOST_SNAPSHOTS_HOLD, Lease, Lineage, Recovery, Role, keeping::GetRetention,
-    queries::GetRecovery,
+    Adoption, Batch, Command, LOST_LEDGER_HOLD, LOST_SNAPSHOTS_HOLD, Lease, Lineage, Recovery, Role,
+    keeping::GetRetention, queries::GetRecovery,
 };
 use cairn_reader::Cluster;
 use cairn_store::{ObjectWriter, SMALL_OBJECT_BYTES, Scrutiny, ShardHeader};
@@ -50,6 +50,8 @@ enum Find {
     Pack(Vec<Entry>),
     Snapshot(SnapshotRecord),
     Unreadable,
+    /// A record of which no copy passes its checksums.
+    LostRecord,
 }
 
 /// Finishes the adoption, if one is under way. The figures are of this call alone. `size_of` gives the
@@ -73,7 +75,7 @@ pub async fn adopt(
             _ => {}
         }
         objects.retain(|(_, object)| next.is_none_or(|next| object.id < next));
-        let unreadable_before = adopted.unreadable;
+        let (unreadable_before, mut has_lost_record) = (adopted.unreadable, false);
         let (mut packs, mut entries, mut snapshots, mut record_bytes) =
             (Vec::new(), Vec::new(), Vec::new(), 0);
         let finds =
@@ -104,6 +106,7 @@ pub async fn adopt(
                     }
                 },
                 Find::Unreadable => adopted.unreadable += 1,
+                Find::LostRecord => (adopted.unreadable, has_lost_record) = (adopted.unreadable + 1, true),
             }
         }
         // What can't be read is given up for good. If a disk has just dropped off, the second listing fails.
@@ -111,6 +114,9 @@ pub async fn adopt(
             adopted.unreadable = unreadable_before;
             sleep(DISK_FAULT_NOTICE).await;
             continue;
+        }
+        if has_lost_record {
+            note_lost_record(cluster).await?;
         }
         adopted.packs += packs.len() as u64;
         adopted.snapshots += snapshots.len() as u64;
@@ -124,6 +130,18 @@ pub async fn adopt(
     lease.close().await?;
     crate::holding::hold_recalled_hosts(&cluster.ledger).await?;
     Ok(adopted)
+}
+
+/// It may have been a confirmed snapshot's, unless the plan has shown that it knows them all. The note outlasts this run.
+async fn note_lost_record(Cluster { ledger, .. }: &Cluster) -> Result<()> {
+    if ledger.map().await?.level >= Level::THIRD
+        && ledger.ask(GetRetention).await?.holds.0.contains_key(LOST_LEDGER_HOLD)
+    {
+        ledger
+            .submit(Command::AddHold { name: LOST_SNAPSHOTS_HOLD.into(), host: None, snapshots: Vec::new() })
+            .await?;
+    }
+    Ok(())
 }
 
 /// A host that went back in time may have given two packs one name, which only one can keep (rule 26). Nothing says which of them
@@ -162,7 +180,7 @@ pub async fn end(cluster: &Cluster, explain: impl FnOnce(String)) -> Result<bool
     }
 }
 
-/// Whether the plan of the recovery that is under way found that snapshots may have left no trace.
+/// Whether the recovery that is under way has found that snapshots may be missing, in its plan or in its adoption.
 pub async fn may_lack_snapshots(cluster: &Cluster) -> Result<bool> {
     let recovery = cluster.ledger.ask(GetRecovery).await?;
     Ok(recovery.is_some_and(|(lineage, _)| lineage.may_lack_snapshots) || has_doubting_hold(cluster).await?)
@@ -215,7 +233,11 @@ async fn read(cluster: &Cluster, kind: ObjectKind, object: ObjectRef) -> Result<
             let listed = cluster.objects.read_pack_header(object).await?;
             return Ok(Find::Pack(listed.iter().map(|listed| listed.entry).collect()));
         }
-        Ok(Find::Snapshot(SnapshotRecord::decode(&cluster.objects.read(object, 0..object.len).await?)?))
+        match SnapshotRecord::decode(&cluster.objects.read(object, 0..object.len).await?) {
+            // It was stored like that, so it was never committed.
+            Err(error) if gives_up(kind, &error) => Ok(Find::Unreadable),
+            decoded => decoded.map(Find::Snapshot),
+        }
     };
     // A fill from a mirror stores the records of earlier generations, and a change of the code those of earlier writers.
     let moves_records = cluster.ledger.map().await?.level >= Level::FOURTH;
@@ -228,7 +250,9 @@ async fn read(cluster: &Cluster, kind: ObjectKind, object: ObjectRef) -> Result<
         Ok(Find::Snapshot(record)) if !may_have_stored(record.revised_by().unwrap_or(record.writer)) => {
             Ok(Find::Unreadable)
         }
-        Err(error) if gives_up(kind, &error) => Ok(Find::Unreadable),
+        Err(error) if gives_up(kind, &error) => {
+            Ok(if kind == ObjectKind::Pack { Find::Unreadable } else { Find::LostRecord })
+        }
         found => found,
     }
 }

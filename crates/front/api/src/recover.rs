@@ -21,7 +21,7 @@ use serde::Serialize;
 use crate::{Call, Topic, check};
 
 const RESUMING: &str = "A recovery is under way. It will be finished, and if its check passes, whatever it hasn't found is deleted.";
-const MAY_LACK_SNAPSHOTS: &str = "Too many nodes are away or have lost shards, and no other is sure to have the latest list of snapshots. So \
+const MAY_LACK_SNAPSHOTS: &str = "Too many nodes are away or have lost shards, or a snapshot's record can't be read, and no node is sure to have the latest list of snapshots. So \
     some may be missing that can't be named; compare `cairn snapshots` with the hosts' logs.";
 
 #[derive(Clone, Default)]
@@ -101,8 +101,6 @@ pub async fn recover(call: &Call, request: &Request) -> Result<Recovered> {
     let Some(cluster) = begin(call, request, approve).await? else {
         return Ok(Recovered::Kept { ok: true, gone: request.gone.clone() });
     };
-    let is_noted = cairn_recovery::may_lack_snapshots(&cluster).await?;
-    let may_lack_snapshots = is_noted || may_lack_snapshots.get();
     let credential = call.credential()?;
     let show = |Adopted { packs, snapshots, unreadable }| {
         call.inform(
@@ -115,6 +113,8 @@ pub async fn recover(call: &Call, request: &Request) -> Result<Recovered> {
         credential.keys_for(record).and_then(|keys| record.open(&keys)).ok().map(|details| details.bytes)
     };
     adopt(&cluster, size_of, show).await?;
+    let is_noted = cairn_recovery::may_lack_snapshots(&cluster).await?;
+    let may_lack_snapshots = is_noted || may_lack_snapshots.get();
     check_is_no_fill(&cluster.ledger).await?;
     let map = cluster.ledger.map().await?;
     name_relabelled(call, &cluster.ledger).await?;

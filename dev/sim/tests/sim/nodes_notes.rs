@@ -306,3 +306,45 @@ fn at_level_5_a_removed_node_stays_removed() {
         assert!(is_removed().await, "open bug recovery-takes-drained-node-back-below-level-6");
     });
 }
+
+#[test]
+fn a_recovery_doubts_its_list_if_it_meets_a_rotten_record_that_no_ledger_accounts_for() {
+    // Without a table, the node doesn't even list the record.
+    for (keeps_ledger, has_table) in [(false, false), (false, true), (true, true)] {
+        World::run(1, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
+            let (drive, host) = (cluster.machine(NodeId(1)).drive, cluster.enrol("web").await);
+            let snapshot = host.back_up(&Tree::of(0..8)).await.unwrap();
+            let sealed = cluster.ledger().snapshots().get(snapshot).unwrap().record.sealed.clone();
+            host.back_up(&Tree::of(8..16)).await.unwrap();
+            if has_table {
+                cluster.restart(NodeId(1));
+                cluster
+                    .until("it has a table", async || {
+                        drive.files().iter().any(|(path, _)| path.ends_with(".table"))
+                    })
+                    .await;
+                sleep(SECOND).await;
+            }
+            stop(&cluster, &[1]);
+            let (path, _) = drive.files().into_iter().find(|(path, _)| path.ends_with(".volume")).unwrap();
+            let (folders, name) = path.rsplit_once('/').unwrap();
+            let folder = folders.split('/').fold(drive.mount(), |disk, name| disk.folder(name).unwrap());
+            let bytes = folder.read(name).unwrap().unwrap();
+            drive.rot(&path, bytes.windows(sealed.len()).position(|it| *it == *sealed).unwrap() as u64);
+            if !keeps_ledger {
+                lose_ledger(&cluster, &[1]);
+            }
+            start(&cluster, &[1]).await;
+
+            let (env, wish) = (&cluster.admin.env, cairn_recovery::Wish { anew: true, gone: Vec::new() });
+            let new = cairn_recovery::take_over(env, cluster.seeds(), &wish, Clone::clone, |_| Ok(())).await;
+            let new = new.unwrap().unwrap();
+            cairn_recovery::adopt(&new, |_| Some(0), drop).await.unwrap();
+            assert_eq!(cluster.ledger().snapshots().get(snapshot).is_some(), keeps_ledger);
+            assert_eq!(cairn_recovery::may_lack_snapshots(&new).await, Ok(!keeps_ledger));
+            assert_eq!(cairn_recovery::end(&new, drop).await, Ok(true));
+            assert!(!cluster.ledger().holds().0.contains_key(LOST_SNAPSHOTS_HOLD));
+        });
+    }
+}

@@ -24,7 +24,8 @@ use super::{
 /// Stands in for the holds, the lock and the rules that a recovery may have lost, until the admin releases it.
 pub const LOST_LEDGER_HOLD: &str = "lost-ledger";
 
-/// Below level 5 this hold, which holds nothing, stands in for [`Lineage::may_lack_snapshots`].
+/// Below level 5 this hold, which holds nothing, stands in for [`Lineage::may_lack_snapshots`]. At any level, an adoption notes
+/// with it that it has met a record which it can't read.
 pub const LOST_SNAPSHOTS_HOLD: &str = "lost-snapshots";
 
 /// How many snapshots an error names.

@@ -171,7 +171,7 @@ impl Log {
                     unread.push(between);
                 }
             }
-            sound_len = found.last().map_or(sound_len, Record::end);
+            sound_len = stretches_between(&found, table.covered..len).next().map_or(len, |gap| gap.start);
             // No more than this is ever unsynced.
             let doubtful_from = found.last().map_or(0, |last| last.end().saturating_sub(BATCH_BYTES));
             let last = found.split_off(found.partition_point(|record| record.end() <= doubtful_from));
@@ -186,7 +186,7 @@ impl Log {
         if is_short_of_table || tags::noted_end(&*self.folder, name).is_some_and(|end| sound_len < end) {
             tracing::warn!(
                 volume = name.file(),
-                "a volume has lost its end, so those shards will be rebuilt"
+                "a part of a volume is missing or damaged, so its shards will be rebuilt"
             );
             let flag = tags::note_cut(&*self.folder, name);
             self.unmet_flags.lock().push(flag);
