@@ -175,20 +175,35 @@ fn bind_local(path: &Path) -> std::io::Result<UnixListener> {
     Ok(listener)
 }
 
+/// The file's items of one kind, which is called `what`. There is at least one.
+fn read_pem<T: PemObject>(path: &Path, what: &str) -> Result<Vec<T>> {
+    let name = escape_path(path);
+    let bytes = fs::read(path).context(|| format!("can't read {name}"))?;
+    // An editor may have put a byte order mark before a file, and a chain is several files that were joined.
+    let text = String::from_utf8_lossy(&bytes).replace('\u{feff}', "");
+    // The older form says so in a header.
+    let is_encrypted =
+        text.contains("BEGIN ENCRYPTED PRIVATE KEY") || text.contains("Proc-Type: 4,ENCRYPTED");
+    let cause = match T::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>() {
+        Ok(items) if !items.is_empty() => return Ok(items),
+        _ if is_encrypted => {
+            "its key is encrypted; write one without a passphrase with `openssl pkey`".into()
+        }
+        Err(cause) => cause.to_string(),
+        _ if text.trim().is_empty() => "it is empty".into(),
+        _ if !text.contains("-----BEGIN") => "it isn't PEM; if it is DER, convert it with `openssl`".into(),
+        _ if !text.lines().any(|line| line.starts_with("-----BEGIN")) => {
+            "its lines are indented; each must start in the first column".into()
+        }
+        _ => "it has only other things; see whether --tls-cert and --tls-key are swapped".to_owned(),
+    };
+    Err(error!(Invalid, "can't read a {what} from {name}: {cause}"))
+}
+
 impl Tls {
     fn acceptor(&self) -> Result<TlsAcceptor> {
-        let unreadable =
-            |path: &Path, cause| error!(Invalid, "can't read {} as PEM: {cause}", escape_path(path));
-        // An editor may have put a byte order mark before a file, and a chain is several files that were joined.
-        let read = |path: &Path| -> Result<String> {
-            let bytes = fs::read(path).context(|| format!("can't read {}", escape_path(path)))?;
-            Ok(String::from_utf8_lossy(&bytes).replace('\u{feff}', ""))
-        };
-        let chain: Result<_, _> =
-            CertificateDer::pem_slice_iter(read(&self.certificate)?.as_bytes()).collect();
-        let chain = chain.map_err(|cause| unreadable(&self.certificate, cause))?;
-        let key = PrivateKeyDer::from_pem_slice(read(&self.key)?.as_bytes())
-            .map_err(|cause| unreadable(&self.key, cause))?;
+        let chain: Vec<CertificateDer> = read_pem(&self.certificate, "certificate")?;
+        let key: PrivateKeyDer = read_pem(&self.key, "private key")?.swap_remove(0);
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let config = rustls::ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
@@ -205,5 +220,27 @@ fn only_loopback_goes_without_tls() {
     {
         assert_eq!(check(address.parse().ok(), false).is_ok(), is_loopback, "{address}");
         assert!(check(address.parse().ok(), true).is_ok());
+    }
+}
+
+#[test]
+fn a_file_without_a_key_is_refused_with_the_cause() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let pem = |label| format!("-----BEGIN {label}-----\nAAAA\n-----END {label}-----\n");
+    let read = |text: &str| {
+        fs::write(&file, text).unwrap();
+        read_pem::<PrivateKeyDer>(file.path(), "private key")
+    };
+    assert!(read(&pem("PRIVATE KEY")).is_ok());
+    for (text, cause) in [
+        ("\n".to_owned(), "is empty"),
+        ("0\u{82}\u{3}".into(), "DER"),
+        (pem("PRIVATE KEY").replace("-----BEGIN", "  -----BEGIN"), "indented"),
+        (pem("ENCRYPTED PRIVATE KEY"), "encrypted"),
+        (pem("RSA PRIVATE KEY").replace("AAAA", "Proc-Type: 4,ENCRYPTED\n\nAAAA"), "encrypted"),
+        (pem("CERTIFICATE"), "swapped"),
+    ] {
+        let error = read(&text).unwrap_err();
+        assert!(error.message.contains(cause), "{error}");
     }
 }

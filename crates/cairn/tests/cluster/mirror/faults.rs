@@ -318,6 +318,24 @@ fn a_push_counts_for_the_scheduled_mirror_only_if_its_keys_lead_to_that_place() 
 }
 
 #[test]
+fn a_mirror_that_was_recorded_under_two_names_of_its_server_becomes_one_again() -> Result<()> {
+    let s3 = S3::start()?;
+    let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
+    let admin = cluster.admin();
+    admin.run(&["mirror", "schedule", URL])?.ok()?;
+    admin.wait_for_status("a push", |status| status["mirror"]["last_push"].is_string())?;
+    let mut other_spelling = s3.variables(true);
+    other_spelling[0].1.push('/');
+    *s3.front.quirk.lock() = Some(Quirk::RefusesOneProbe);
+    let is_double = || {
+        Process::run(admin.command(&["mirror", "push", URL]).envs(other_spelling.clone()))?.ok()?;
+        anyhow::Ok(admin.run(&["mirror", "forget", "s3://unknown"])?.stderr.contains("?at="))
+    };
+    assert!(is_double()?);
+    cairn_lab::harness::wait_for("one name", || Ok((!is_double()?).then_some(())))
+}
+
+#[test]
 fn neither_an_old_note_nor_a_gateways_404_passes_for_a_lock() -> Result<()> {
     let s3 = S3::start()?;
     let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;

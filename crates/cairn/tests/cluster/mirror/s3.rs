@@ -30,6 +30,8 @@ pub const TOKEN: &str = "hushed-session/token";
 #[derive(Clone, Copy)]
 pub enum Quirk {
     HangsAtWrites,
+    /// The quirk ends with that.
+    RefusesOneProbe,
     /// In its reply to a bulk removal.
     RefusesUnaskedKey,
     RepeatsPage,
@@ -213,6 +215,12 @@ impl Front {
         };
         match quirk {
             Some(Quirk::HangsAtWrites) if method == Method::PUT => std::future::pending().await,
+            Some(Quirk::RefusesOneProbe)
+                if method == Method::PUT && request.uri().path().contains("/probes/") =>
+            {
+                *self.quirk.lock() = None;
+                return Ok(refusal(403, "AccessDenied", ""));
+            }
             Some(Quirk::RefusesUnaskedKey) if method == Method::POST => {
                 return reply(
                     "<DeleteResult><Error><Key></Key><Code>AccessDenied</Code><Message>no</Message></Error></DeleteResult>",

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use cairn_core::Result;
+use cairn_ledger::Command;
 use tokio::time::timeout;
 
 use super::Pusher;
@@ -53,14 +54,30 @@ impl Pusher {
             let probe = Name::Object(Kind::Probe, new_id(0, env.random()));
             theirs.create(probe, Vec::new()).await?;
             // A push that is under way may sweep it.
-            let is_apart = ours.len(probe).await?.is_none() && theirs.len(probe).await?.is_some();
+            let is_shared = ours.len(probe).await?.is_some();
+            let is_apart = !is_shared && theirs.len(probe).await?.is_some();
             let _ = theirs.bucket.remove(vec![probe.to_string()]).await;
+            if was_namesake && is_shared {
+                self.forget_double(address, lent).await;
+            }
             Result::<_>::Ok(is_apart)
         };
         match timeout(PATIENCE, comparing).await {
             Ok(Ok(is_apart)) => is_apart,
             // In doubt the scheduled mirror counts as behind.
             _ => was_namesake || is_scheduled && !is_same_server,
+        }
+    }
+
+    /// A push in doubt has recorded the one mirror under its server's other name too. Equal ids alone don't show that, since
+    /// a copy has the same.
+    async fn forget_double(&self, address: &Address, lent: &Access) {
+        let name = name_of(address, lent);
+        let [own, other] =
+            [&address.to_string(), &name].map(|name| self.replica.read().known_mirror(name).id);
+        if own.is_some() && own == other {
+            // The next comparison tries again.
+            let _ = self.cluster.ledger.submit(Command::KnowMirror { name, known: None }).await;
         }
     }
 }
