@@ -42,6 +42,16 @@ fn a_job_whose_after_fails_is_neither_saved_again_nor_called_sound() -> Result<(
 }
 
 #[test]
+#[should_panic(expected = "it counts twice")]
+fn a_run_whose_dump_and_after_both_fail_counts_once() {
+    let host = Host::new().unwrap();
+    host.write_jobs(&dump_job("a", "dump = 'false'\nafter = 'false'")).unwrap();
+    host.run(&[], 1).unwrap();
+    let window: Value = serde_json::from_str(&host.cairn(&["job", "window", "--json"]).unwrap()).unwrap();
+    assert_eq!(window["runs"], 1, "it counts twice");
+}
+
+#[test]
 fn the_tries_of_an_earlier_night_count_for_nothing() -> Result<()> {
     let host = Host::new()?;
     host.write_jobs(&[dump_job("a", "dump = 'echo x'"), dump_job("b", "dump = 'false'")].concat())?;

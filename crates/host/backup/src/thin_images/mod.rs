@@ -144,3 +144,25 @@ impl ThinImages {
 fn to_path(bytes: &[u8]) -> PathBuf {
     OsStr::from_bytes(bytes).into()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn assert_looks_at_an_odd_name(level: Level) {
+        let images = ThinImages::default();
+        images.inherit(&Recorded { images: Vec::new(), may_lack_some: true }, level);
+        assert!(!images.follow(b"disk.img", || "/disk.img".into(), || None), "it isn't opened");
+    }
+
+    #[test]
+    fn an_image_that_the_record_may_lack_is_opened_whatever_its_name() {
+        assert_looks_at_an_odd_name(Level::SIXTH);
+    }
+
+    #[test]
+    #[should_panic(expected = "it isn't opened")]
+    fn at_level_5_an_image_is_opened_whatever_its_name() {
+        assert_looks_at_an_odd_name(Level::FIFTH);
+    }
+}
