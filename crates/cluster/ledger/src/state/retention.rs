@@ -128,6 +128,9 @@ pub struct Retention {
     /// The series whose users have said that all their dumps are one thing.
     #[n(7)]
     pub confirmed: BTreeSet<(HostId, SourceId)>,
+    /// These may yet turn out to be damaged.
+    #[n(8)]
+    pub unverified: BTreeSet<SnapshotId>,
 }
 
 impl Retention {
@@ -189,6 +192,7 @@ impl Ledger {
         let fleet = stored.get(&Scope::Fleet).cloned().unwrap_or_default();
         let mut retention = Retention::of(fleet.with_counts_of(&self.settings().policy));
         (retention.holds, retention.daily_floor) = (self.holds().clone(), self.keeping.daily_floor());
+        retention.unverified = self.snapshots.unverified().map(|snapshot| snapshot.id).collect();
         let open = || self.writers().filter(|writer| writer.closed.is_none());
         let running = BTreeSet::from_iter(open().filter_map(|writer| writer.series()));
         let listed = |parent| self.snapshots.get(self.snapshots.get_kept(parent)?.lasting_id());

@@ -127,10 +127,21 @@ pub fn plan(
         let has_ended = retention.silent.contains(&(host, source))
             && history.last().is_some_and(|(newest, _)| now.since(newest.record.time) >= rules.end_after);
         let is_confirmed = retention.confirmed.contains(&(host, source));
-        let mut kept =
-            if has_ended { Default::default() } else { unproven::keep(rules, &dated, is_confirmed, now) };
-        for id in floor::keep(retention.daily_floor, rules, &dated, now) {
-            kept.entry(id).or_insert_with(|| vec![Reason::Floor]);
+        let is_unverified = |snapshot: &Dated| retention.unverified.contains(&snapshot.id);
+        let at_worst = dated.iter().any(is_unverified).then(|| {
+            let at_worst =
+                |it: &Dated| Dated { is_damaged: it.is_damaged || is_unverified(it), ..it.clone() };
+            Vec::from_iter(dated.iter().map(at_worst))
+        });
+        let mut kept = std::collections::BTreeMap::new();
+        for dated in [dated].into_iter().chain(at_worst) {
+            let by_rules = (!has_ended).then(|| unproven::keep(rules, &dated, is_confirmed, now));
+            let firsts = floor::keep(retention.daily_floor, rules, &dated, now).into_iter();
+            for (id, reasons) in
+                by_rules.into_iter().flatten().chain(firsts.map(|id| (id, vec![Reason::Floor])))
+            {
+                kept.entry(id).or_insert(reasons);
+            }
         }
         // Until a loss is assessed, any of the newer snapshots may turn out to be damaged.
         let is_in_doubt = history.iter().any(|(_, wholeness)| *wholeness == Wholeness::Unassessed);

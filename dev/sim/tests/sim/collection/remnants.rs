@@ -124,6 +124,10 @@ fn a_snapshot_that_needs_only_what_was_copied_is_no_longer_damaged_but_unverifie
         cairn_collect::collect(&cluster.admin.ledger, Options::default(), |_| {}).await?;
         until_damaged_are(cluster, &[]).await;
         assert!(cluster.ledger().snapshots().is_distrusted(snapshot));
+        assert_eq!(
+            cairn_upkeep::retention::stored(&cluster.admin.ledger).await?.unverified,
+            [snapshot].into()
+        );
         host.restore(snapshot, &Tree::of([8])).await
     });
 }

@@ -126,3 +126,13 @@ fn in_random_histories_each_set_of_parts_keeps_what_the_rules_pick() {
         assert_eq!(BTreeSet::from_iter(history.left()), history.owed(0), "seed {seed}");
     }
 }
+
+#[test]
+fn an_unverified_snapshot_takes_no_intact_ones_place_also_once_others_follow_it() {
+    let mut history = History::under(Rules { keep_daily: 2, keep_weekly: 9, ..Rules::default() });
+    for night in 0..14 {
+        history.run(if night == 0 { 0 } else { 24 }, ALL, 0);
+        history.retention.unverified.extend((night == 6).then(|| history.nights[6].id));
+    }
+    assert_eq!(history.left(), [5, 6, 12, 13]);
+}
