@@ -481,3 +481,19 @@ fn a_named_file_on_a_share_that_is_rotated_to_another_named_path_is_saved() {
         assert!(saved_marks(&host).contains(&"log.now".into()));
     }
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "nothing is missing")]
+fn short_lived_files_on_a_share_are_no_flaw() {
+    let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
+    let Some(_share) = Server::of(served.path(), Duration::ZERO).mount(host.source.path()) else {
+        panic!("skipped: it takes FUSE to show a flaw though nothing is missing");
+    };
+    let top = served.path().to_owned();
+    shell(&top, "echo kept >kept; touch session0").unwrap();
+    at_each_step(&mut host, move |step| {
+        change_by(&top, &format!("rm session{step}; touch session{}", step + 1));
+    });
+    assert_eq!(host.back_up().flaws, [""; 0], "nothing is missing");
+}

@@ -52,12 +52,9 @@ pub fn differs(seen: Option<Status>, now: &Status) -> bool {
 
 /// Judges a file that has been taken from its name, so that no program opens it any more.
 fn judge(folder: BorrowedFd, taken: &[u8], keeps: &dyn Fn(&Status) -> bool) -> Outcome {
-    let look = || Status::fresh_at(folder, taken, false);
     // This comes first. Once the last writer has gone, the status is final.
-    let is_in_use = may_tell_of_writers(folder)
-        && look().is_ok_and(|it| it.file_type.is_file())
-        && has_writers(folder, taken);
-    match look() {
+    let is_in_use = has_writers(folder, taken);
+    match Status::fresh_at(folder, taken, false) {
         Ok(found) if !found.file_type.is_dir() && !keeps(&found) => {
             if is_in_use {
                 Outcome::InUse
@@ -69,12 +66,13 @@ fn judge(folder: BorrowedFd, taken: &[u8], keeps: &dyn Fn(&Status) -> bool) -> O
     }
 }
 
-/// NFS and SMB refuse a lease whenever the server has lent them none.
-fn may_tell_of_writers(folder: BorrowedFd) -> bool {
-    FileSystem::of(folder) != FileSystem::Unknown
-}
-
 fn has_writers(folder: BorrowedFd, name: &[u8]) -> bool {
+    // NFS and SMB refuse a lease whenever the server has lent them none.
+    if FileSystem::of(folder) == FileSystem::Unknown
+        || !Status::at(folder, name, false).is_ok_and(|it| it.file_type.is_file())
+    {
+        return false;
+    }
     let flags = OFlags::NOFOLLOW | OFlags::NOCTTY | OFlags::NONBLOCK | OFlags::CLOEXEC;
     match fs::openat(folder, name, flags, Mode::empty()) {
         Ok(file) => cairn_sys::has_writers(file),
@@ -90,6 +88,10 @@ pub fn replace(
     name: &[u8],
     keeps: &dyn Fn(&Status) -> bool,
 ) -> Result<Outcome> {
+    // A kill between the two swaps would leave it under the draft's name, so those are only for a writer that has just come.
+    if has_writers(folder, name) {
+        return Ok(Outcome::InUse);
+    }
     let swap = || fs::renameat_with(folder, draft, folder, name, RenameFlags::EXCHANGE);
     let identity =
         |name| Status::fresh_at(folder, name, false).map(|it| (it.stamp.inode, it.size, it.mtime()));
@@ -135,6 +137,9 @@ pub fn remove(
     name: &[u8],
     keeps: &dyn Fn(&Status) -> bool,
 ) -> Result<Outcome> {
+    if has_writers(folder, name) {
+        return Ok(Outcome::InUse);
+    }
     match fs::renameat(folder, name, folder, draft) {
         // A new name may need room, which only the removal makes.
         Err(Errno::NOSPC | Errno::DQUOT) => {
@@ -192,11 +197,24 @@ fn a_file_that_is_written_after_the_last_look_is_not_removed() -> io::Result<()>
     let (open, mail) = (std::fs::File::open(&scene)?, scene.path().join("mail"));
     let folder = std::os::fd::AsFd::as_fd(&open);
     let remove_as = |seen| remove(folder, b"draft", b"mail", &|now| differs(Some(seen), now));
-    std::fs::write(&mail, "old")?;
+    super::tests::write_apart(&mail, "old");
     let stale = Status::at(folder, b"mail", false)?;
-    std::fs::write(&mail, "fresh")?;
+    super::tests::write_apart(&mail, "fresh");
     assert_eq!((remove_as(stale)?, std::fs::read(&mail)?), (Outcome::Kept, b"fresh".into()));
     assert_eq!(remove_as(Status::at(folder, b"mail", false)?)?, Outcome::Done);
     assert_eq!(std::fs::read_dir(&scene)?.count(), 0);
+    Ok(())
+}
+
+/// A kill would leave it under the draft's name, and the next restore would remove it.
+#[test]
+fn a_file_that_is_open_for_writing_does_not_leave_its_name_even_for_a_moment() -> io::Result<()> {
+    let scene = tempfile::tempdir()?;
+    let (open, _log) = (std::fs::File::open(&scene)?, std::fs::File::create(scene.path().join("log"))?);
+    let folder = std::os::fd::AsFd::as_fd(&open);
+    std::fs::write(scene.path().join("draft"), "restored")?;
+    let judged = |_: &Status| panic!("it was taken from its name");
+    assert_eq!(replace(folder, b"draft", b"log", &judged)?, Outcome::InUse);
+    assert_eq!(remove(folder, b"another draft", b"log", &judged)?, Outcome::InUse);
     Ok(())
 }

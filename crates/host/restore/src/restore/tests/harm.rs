@@ -209,7 +209,7 @@ fn a_file_that_is_saved_after_the_last_look_is_not_overwritten() {
     for saves in 0..3 {
         let scene = tempfile::tempdir().unwrap();
         let page = scene.path().join("page");
-        fs::write(&page, "old").unwrap();
+        super::write_apart(&page, "old");
         let root = Folder::enter_root(&Target::open(scene.path(), 0, None).unwrap(), &Place::root()).unwrap();
         let (mut file, draft) = root.create(rustix::fs::Mode::RWXU, 0).unwrap();
         std::io::Write::write_all(&mut file, b"restored").unwrap();
@@ -217,7 +217,7 @@ fn a_file_that_is_saved_after_the_last_look_is_not_overwritten() {
         let keeps = |found: &cairn_source::inspect::Status| {
             let look = looks.replace(looks.get() + 1);
             if look < saves {
-                fs::write(&page, format!("fresh {look}")).unwrap();
+                super::write_apart(&page, &format!("fresh {look}"));
             }
             found.size != 3
         };

@@ -198,3 +198,9 @@ fn files_in(root: &Path) -> Vec<std::path::PathBuf> {
     let is_file = |found: &ignore::DirEntry| found.file_type().is_some_and(|kind| kind.is_file());
     walk.flatten().filter(is_file).map(ignore::DirEntry::into_path).collect()
 }
+
+/// Another test may start a process just now, and that would have our descriptors for a moment, and so count as a writer.
+pub(super) fn write_apart(file: &Path, text: &str) {
+    let mut shell = std::process::Command::new("sh");
+    assert!(shell.args(["-c", r#"printf %s "$1" >"$0""#]).arg(file).arg(text).status().unwrap().success());
+}
