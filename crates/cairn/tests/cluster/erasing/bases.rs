@@ -1,12 +1,14 @@
 //! The open bugs of patches, whose bases have bytes that no listed file has.
 
+use std::fs;
+
 use anyhow::Result;
 use cairn_lab::{
     fleet::{noise, write},
-    harness::{Client, ClusterSpec},
+    harness::{Client, ClusterSpec, Process},
 };
 
-use super::site::{planted, planted_chunks};
+use super::site::{Site, planted, planted_chunks};
 use crate::text;
 
 #[test]
@@ -41,4 +43,45 @@ fn a_folders_credential_opens_nothing_of_a_similar_file_elsewhere() {
         planted_chunks(&Client { config, ..admin.clone() })
     };
     assert!(opened().unwrap().is_empty(), "it opens bytes of another folder's file");
+}
+
+#[test]
+#[should_panic(expected = "builds on erased data before this has rewritten it")]
+fn an_erasure_ends_though_each_backup_begins_as_the_last_one_commits() {
+    let erasure = || -> Result<_> {
+        let mut site = Site::start(ClusterSpec::nodes(1))?;
+        let (admin, video, first) = (site.admin.clone(), site.homes.join("bob/video"), site.back_up()?);
+        fs::rename(site.homes.join("acme/www/video"), &video)?;
+        site.remove_acme()?;
+        let with_bobs_copy = site.host.snapshot(&site.homes)?;
+        fs::write(&video, noise(1, 600_000))?;
+        site.back_up()?;
+        admin.run(&["forget", &with_bobs_copy, &first])?.ok()?;
+        let hooks = site.cluster.hooks();
+        let begin_backup = || {
+            hooks.arm("backup.record_stored")?;
+            let backup = Process::start(&mut site.host.command(&["backup", text(&site.homes)]))?;
+            hooks.reached("backup.record_stored").map(|_| backup)
+        };
+        let mut first_backup = Some(begin_backup()?);
+        hooks.arm("erase.listed")?;
+        let erasing = site.start_erasing(&admin, &["--yes"])?;
+        // Before each pass but the last, a backup takes the snapshot that the pass is about to rewrite as its parent.
+        for pass in 0..3 {
+            hooks.reached("erase.listed")?;
+            let backup = first_backup.take().map_or_else(begin_backup, Ok)?;
+            hooks.arm("erase.waiting")?;
+            hooks.release("erase.listed")?;
+            hooks.reached("erase.waiting")?;
+            hooks.release("backup.record_stored")?;
+            backup.wait()?.ok()?;
+            if pass < 2 {
+                hooks.arm("erase.listed")?;
+            }
+            hooks.release("erase.waiting")?;
+        }
+        erasing.wait()
+    };
+    let erased = erasure().unwrap();
+    assert!(erased.code == Some(0), "{}", erased.stderr);
 }
