@@ -10,6 +10,6 @@
 so it outlasts an interrupted run, and needs no new format. A rotten record that no table covers isn't even listed, so a node that finds a gap before a volume's
 [noted length](shortened-volume-hides-missing-snapshots.md) counts as one that has lost shards.
 
-**Left.** While the ledger still has such a record, nothing stores it again, and `check` doesn't look at it.
+**Left.** While the ledger still has such a record, repair stores it again once a read or the scrub has found the rot. `check` doesn't read it.
 
 **Test.** `a_recovery_doubts_its_list_if_it_meets_a_rotten_record_that_no_ledger_accounts_for` in the simulation.

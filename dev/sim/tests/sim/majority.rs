@@ -395,3 +395,22 @@ fn at_level_5_nodes_that_have_only_their_shards_are_not_taken_for_most() {
         assert_eq!(recovery.err().map(|refusal| refusal.code), Some(ErrorCode::TooFewNodes));
     });
 }
+
+#[test]
+#[should_panic = "open bug unconfirmed-backup-is-listed-later"]
+fn a_backup_that_failed_for_lack_of_nodes_is_not_listed_later() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, copies(9)).await;
+        let (host, nodes) = (cluster.enrol("web").await, voters_first(&cluster).await);
+        let mut stored = world.stop_at("backup.record_stored");
+        let (_process, backup) = host.start_backup(Tree::of(0..4).into());
+        stored.reached().await;
+        stop(&cluster, &nodes[3..]);
+        drop(stored);
+        assert_eq!(backup.await.unwrap().unwrap_err().code, ErrorCode::TooFewNodes);
+        start(&cluster, &nodes[3..]).await;
+        cluster.until_healthy().await;
+        let listed = cluster.ledger().snapshots().iter().count();
+        assert_eq!(listed, 0, "open bug unconfirmed-backup-is-listed-later");
+    });
+}

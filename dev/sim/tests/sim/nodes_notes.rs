@@ -327,11 +327,7 @@ fn a_recovery_doubts_its_list_if_it_meets_a_rotten_record_that_no_ledger_account
                 sleep(SECOND).await;
             }
             stop(&cluster, &[1]);
-            let (path, _) = drive.files().into_iter().find(|(path, _)| path.ends_with(".volume")).unwrap();
-            let (folders, name) = path.rsplit_once('/').unwrap();
-            let folder = folders.split('/').fold(drive.mount(), |disk, name| disk.folder(name).unwrap());
-            let bytes = folder.read(name).unwrap().unwrap();
-            drive.rot(&path, bytes.windows(sealed.len()).position(|it| *it == *sealed).unwrap() as u64);
+            rot_record(&drive, &sealed);
             if !keeps_ledger {
                 lose_ledger(&cluster, &[1]);
             }
@@ -347,4 +343,27 @@ fn a_recovery_doubts_its_list_if_it_meets_a_rotten_record_that_no_ledger_account
             assert!(!cluster.ledger().holds().0.contains_key(LOST_SNAPSHOTS_HOLD));
         });
     }
+}
+
+fn rot_record(drive: &cairn_world::Drive, sealed: &[u8]) {
+    let (path, _) = drive.files().into_iter().find(|(path, _)| path.ends_with(".volume")).unwrap();
+    let (folders, name) = path.rsplit_once('/').unwrap();
+    let folder = folders.split('/').fold(drive.mount(), |disk, name| disk.folder(name).unwrap());
+    let bytes = folder.read(name).unwrap().unwrap();
+    drive.rot(&path, bytes.windows(sealed.len()).position(|it| it == sealed).unwrap() as u64);
+}
+
+#[test]
+fn a_record_whose_every_copy_is_rotten_is_stored_again_from_the_ledger() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
+        let id = cluster.enrol("web").await.back_up(&Tree::of(0..8)).await.unwrap();
+        let snapshot = || cluster.ledger().snapshots().get(id).unwrap().clone();
+        let reads =
+            async || cluster.admin.objects.read(snapshot().object, 0..snapshot().object.len).await.is_ok();
+        rot_record(&cluster.machine(NodeId(1)).drive, &snapshot().record.sealed);
+        assert!(!reads().await);
+        sleep(SECOND * 600).await;
+        assert!(reads().await);
+    });
 }
