@@ -74,3 +74,15 @@ fn an_acceptance_covers_no_run_that_began_after_it() {
     host.listed.insert(1, slow);
     assert_eq!(host.back_up(&job, &with_uploads(0)).losses.len(), 1);
 }
+
+#[test]
+#[should_panic = "open bug early-acceptance-is-forgotten"]
+fn a_loss_that_was_accepted_at_level_5_is_not_revived_at_level_6() {
+    let (mut host, job) = (Host::at(Level::FIFTH), job("/etc /uploads"));
+    (0..2).for_each(|_| drop(host.back_up(&job, &with_uploads(500))));
+    let forgotten = host.listed.remove(1);
+    host.back_up(&Job { accepted: vec!["/uploads".into()], ..job.clone() }, &with_uploads(0));
+    host.level = Level::SIXTH;
+    host.listed.insert(1, forgotten);
+    assert!(host.back_up(&job, &with_uploads(0)).losses.is_empty(), "open bug early-acceptance-is-forgotten");
+}
