@@ -152,12 +152,16 @@ fn of_two_guests_that_run_at_once_with_one_uuid_and_one_name_the_later_is_refuse
     let (first, _second) = (boot("first")?, boot("second")?);
     // Until the first is seen again, it may have moved.
     ["first", "second", "second", "first"].into_iter().try_for_each(|name| save(name)?.ok().map(drop))?;
-    let refused = save("second")?;
-    assert!(refused.code != Some(0) && refused.stderr.contains("runs at the same time"), "{refused:?}");
-    save("first")?.ok()?;
+    let night = || {
+        save("first")?.ok()?;
+        let refused = save("second")?;
+        assert!(refused.code != Some(0) && refused.stderr.contains("runs at the same time"), "{refused:?}");
+        anyhow::Ok(())
+    };
+    night()?;
     first.quit()?;
     let _restarted = boot("first")?;
-    save("first")?.ok().map(drop)
+    night().and_then(|()| night())
 }
 
 #[test]

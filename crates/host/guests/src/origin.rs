@@ -1,7 +1,7 @@
 //! Keeps a stale copy of a guest, and another guest with its UUID, out of its series. Either would expire the real snapshots.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Each note has them, and may have 1 KiB in all.
-const MOST_LIVES: usize = 6;
+const MOST_LIVES: usize = 4;
 
 /// What a snapshot of the guest's series says of itself.
 #[derive(Clone, Serialize, Deserialize)]
@@ -57,6 +57,9 @@ pub struct Origin {
     /// The last few that the series has seen, with this one, in the order of their first backups.
     #[serde(default)]
     lives: Vec<String>,
+    /// Those of clones: an earlier QEMU was saved again after them, which one that a guest has left never is.
+    #[serde(default)]
+    clones: Vec<String>,
 }
 
 impl Origin {
@@ -74,23 +77,20 @@ impl Origin {
         };
         let written = file.and_then(|it| it.modified().ok()?.duration_since(UNIX_EPOCH).ok());
         let (guest, life) = (order.guest.name.clone(), qemu.life());
-        let mut lives = Vec::new();
-        for seen in latest(order).flat_map(Origins::into_values).flat_map(|it| it.lives).chain(life.clone()) {
-            if !lives.contains(&seen) {
-                lives.push(seen);
-            }
-        }
-        while lives.len() > MOST_LIVES {
-            lives.remove(usize::from(lives.first() == life.as_ref()));
-        }
-        Self { guest, member, place, written, is_stopped: qemu.is_daemon, life, lives }
+        let earlier = Vec::from_iter(latest(order).flat_map(Origins::into_values));
+        let mut lives = distinct(earlier.iter().flat_map(|it| &it.lives).chain(&life));
+        let outlasted = lives.iter().skip_while(|it| Some(*it) != life.as_ref()).skip(1);
+        let mut clones = distinct(earlier.iter().flat_map(|it| &it.clones).chain(outlasted));
+        lives.retain(|it| !clones.contains(it));
+        clones.drain(..clones.len().saturating_sub(MOST_LIVES));
+        lives.drain(..lives.len().saturating_sub(MOST_LIVES));
+        Self { guest, member, place, written, is_stopped: qemu.is_daemon, life, lives, clones }
     }
+}
 
-    /// Whether its QEMU was saved both before that one's first backup and after it. One that a guest has left never is.
-    fn has_outlasted(&self, other: &Self) -> bool {
-        let rank = |life: &Option<String>| self.lives.iter().position(|it| Some(it) == life.as_ref());
-        rank(&self.life).zip(rank(&other.life)).is_some_and(|(own, other)| own < other)
-    }
+fn distinct<'a>(all: impl Iterator<Item = &'a String>) -> Vec<String> {
+    let mut seen = BTreeSet::new();
+    all.filter(|it| seen.insert(*it)).cloned().collect()
 }
 
 /// By the names of the disks' files in a snapshot.
@@ -109,7 +109,8 @@ fn latest(order: &Order) -> impl Iterator<Item = Origins> {
 
 /// A guest may get another name or other disks. With both at once, nothing tells it from a clone.
 pub fn check_is_same_guest(order: &Order, own: &Origins) -> Result<()> {
-    let is_rival = |saved: Origin| own.values().any(|disk| saved.has_outlasted(disk));
+    let is_rival =
+        |saved: Origin| own.values().flat_map(|disk| &disk.life).any(|life| saved.clones.contains(life));
     ensure!(
         !latest(order).flat_map(Origins::into_values).any(is_rival),
         Invalid,
