@@ -6,8 +6,10 @@
 
 **Cause.** A restore follows a symlink at a path that was named in the backup, as a backup would. Such a list names every folder.
 
-**Fix.** Only a path that lies in no other named one counts, apart from `/`. Below that a symlink is replaced, as the manual says. This needs no new record, so it holds for older snapshots too.
+**Fix.** Only a path that lies in no other named one counts, apart from `/`. At a named path below that, a symlink stays, and is named as a failure. This needs no new record, so it holds for older snapshots too.
 
-**Cost.** If both `/srv` and `/srv/data` were named, and the latter has since become a symlink, the restore now puts a folder in its place. What it led to stays as it is.
+The first version replaced such a link by the folder. An independent test, by a model, showed that this was wrong for a link that the backup had read through `--read-from`. The record doesn't tell the two apart.
 
-**Test.** `reading::keeping::a_symlink_in_place_of_a_folder_that_find_has_listed_is_not_followed`.
+**Cost.** If both `/srv` and `/srv/data` were named, and the latter is a symlink, it takes a restore of its own, with `--strip-prefix`.
+
+**Test.** `reading::keeping::a_symlink_in_place_of_a_folder_that_find_has_listed_is_neither_followed_nor_replaced`.

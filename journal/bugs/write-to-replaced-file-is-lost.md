@@ -7,7 +7,7 @@
 **Cause.** The guard saw writes that had happened, and not that more could follow.
 
 **Fix.** Once a file has been taken from its name, the restore asks for a lease to read it. The kernel refuses that while any descriptor or mapping can write. The file then gets its name back, and the task is `incomplete`.
-Asking after the swap leaves no gap. It also asks before, since a kill between the two swaps would leave a live log under a draft's name, which the next restore removes. That now takes a writer and a kill in the same instant. Removals, undos and `if-newer` go the same way.
+Asking after the swap leaves no gap. It also asks before, since a kill between the two swaps would leave a live log under a draft's name, which the next restore removes. That now takes a writer and a kill in the same instant. Removals, also of a file in a folder's way, undos and `if-newer` go the same way.
 
 **Still so** on a share, where the writer may be on another machine, and where NFS and SMB refuse every lease that the server hasn't lent. Also on FUSE, and for a file that the customer doesn't own or can't read, which gets no lease.
 

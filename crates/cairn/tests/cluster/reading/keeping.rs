@@ -177,11 +177,12 @@ fn a_pipe_or_a_device_that_find_has_listed_is_saved_as_a_node() -> Result<()> {
 }
 
 #[test]
-fn a_symlink_in_place_of_a_folder_that_find_has_listed_is_not_followed() -> Result<()> {
+fn a_symlink_in_place_of_a_folder_that_find_has_listed_is_neither_followed_nor_replaced() -> Result<()> {
     script(
         r#"put site/app/media/logo shared/photo shared/logo; find site -print0 | cairn backup --job site --files-from -
-        rm -r site/app/media; ln -s ../../shared site/app/media; in_place --delete
-        [ ! -L site/app/media ]; for path in site/app/media/logo shared/photo shared/logo; do grep -x $path $path; done"#,
+        rm -r site/app/media; ln -s ../../shared site/app/media; fails in_place --delete
+        [ -L site/app/media ]; rm site/app/media; in_place --delete
+        for path in site/app/media/logo shared/photo shared/logo; do grep -x $path $path; done"#,
     )
 }
 

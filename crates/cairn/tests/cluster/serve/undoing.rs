@@ -524,3 +524,14 @@ fn a_folder_that_had_no_room_for_its_acl_is_still_missing_for_the_next_restore()
         Ok(())
     })
 }
+
+#[test]
+fn a_file_that_is_open_for_writing_does_not_make_way_for_a_folder() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.back_up()?;
+    site.shell(ANN, "cd home/ann; rm -r mail www/photos; echo live | tee mail www/photos")?;
+    let _log = fs::File::options().append(true).open(site.home("ann/mail"))?;
+    assert_eq!(site.restore("1", "merge", "ann")?["state"], "incomplete");
+    assert_eq!(site.shell(ANN, "cd home/ann; cat mail www/photos/cat.jpg")?, "live\ncat\n");
+    Ok(())
+}

@@ -11,6 +11,8 @@ pub enum Role {
     Above,
     /// The backup was given its path, and none above it but `/`, and so followed any symlink of that name.
     Named,
+    /// It was given this path and one above it. The snapshot doesn't say whether it would have followed a symlink here.
+    NamedWithin,
     /// The backup left it out, so the snapshot has only something that stands for it.
     LeftOut,
     Within,
@@ -71,7 +73,9 @@ impl Scope {
             Role::Above
         } else if self.outermost == Some(self.depth) {
             Role::Named
-        } else if !is_named && self.gaps.contains(&self.folder) {
+        } else if is_named {
+            Role::NamedWithin
+        } else if self.gaps.contains(&self.folder) {
             Role::LeftOut
         } else {
             Role::Within

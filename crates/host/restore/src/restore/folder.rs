@@ -142,6 +142,11 @@ impl Folder {
         if kind.is_symlink() && self.target.refuses_links.load(Relaxed) {
             return Err(io::Error::other("it is a symlink now"));
         }
+        if kind.is_symlink() && child.role == Role::NamedWithin {
+            return Err(io::Error::other(
+                "it is a symlink, and may lead to other data; remove it, or make it the target, with --strip-prefix",
+            ));
+        }
         let resolve = || detour::resolve(self.target.as_fd(), &child.route_from(0).0);
         let detour = (!kind.is_dir()).then(resolve).transpose()?;
         let detour = self.target.writable_way_to(child).cloned().or(detour);
@@ -418,7 +423,7 @@ impl Drop for DraftName {
 fn makes_way(kind: FileType, role: Role) -> bool {
     match role {
         Role::Above => false,
-        Role::Named => !kind.is_dir() && !kind.is_symlink(),
+        Role::Named | Role::NamedWithin => !kind.is_dir() && !kind.is_symlink(),
         Role::Within | Role::LeftOut => !kind.is_dir(),
     }
 }

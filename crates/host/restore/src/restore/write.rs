@@ -141,24 +141,29 @@ impl<'a> Worker<'a> {
             let entered = match place.parent.as_ref().filter(|parent| parent.is_entered()) {
                 _ if self.tools.is_dry => self.rehearse_folder(&place, &entry),
                 None => continue,
-                Some(parent) => (self.tools.ask_guard(|| place.path()))
-                    .and_then(|()| self.folder(parent))
-                    .and_then(|parent| {
-                        let may_replace = self.tools.overwrite.changes_folders();
-                        self.keep_last_copy(&parent, &place.name, |_| {
-                            may_replace && place.role != Role::Above
-                        })?;
-                        let folder = parent.enter(&place, may_replace)?;
-                        // A full disk ends the restore before the folder is closed, and the next would leave it as it is.
-                        if self.open_folder(&folder, entry).is_err() && !may_replace && is_full(&folder) {
-                            fs::unlinkat(&*parent, &*place.name, AtFlags::REMOVEDIR)
-                                .map_err(io::Error::from)?;
-                            return Err(io::Error::from(Errno::NOSPC).into());
-                        }
-                        Ok(())
-                    }),
+                Some(parent) => self.enter_folder(parent, &place, entry),
             };
             self.note(|| place.path(), entered.context(|| "nothing in this folder is restored"))?;
+        }
+        Ok(())
+    }
+
+    fn enter_folder(&mut self, parent: &Arc<Place>, place: &Arc<Place>, entry: Entry) -> Result<()> {
+        let (parent, may_replace) = (self.folder(parent)?, self.tools.overwrite.changes_folders());
+        let replaces_file = may_replace && place.role != Role::Above;
+        let seen = self.tools.look_before_guard(&parent, &place.name).flatten();
+        self.tools.ask_guard(|| place.path())?;
+        if replaces_file && seen.is_some_and(|seen| seen.file_type.is_file()) {
+            parent.allow_changes();
+            let is_gone = parent.remove_unless_changed(&place.name, seen).map_err(io::Error::from)??;
+            ensure!(is_gone, Io, "{CHANGED_MEANWHILE}");
+        }
+        self.keep_last_copy(&parent, &place.name, |_| replaces_file)?;
+        let folder = parent.enter(place, may_replace)?;
+        // A full disk ends the restore before the folder is closed, and the next would leave it as it is.
+        if self.open_folder(&folder, entry).is_err() && !may_replace && is_full(&folder) {
+            fs::unlinkat(&*parent, &*place.name, AtFlags::REMOVEDIR).map_err(io::Error::from)?;
+            return Err(io::Error::from(Errno::NOSPC).into());
         }
         Ok(())
     }
