@@ -97,6 +97,13 @@ impl Script {
         }
     }
 
+    /// Only a script that may set a trap gets the functions, since `declare -f` would hand them on, and dash refuses them.
+    fn watch_for_traps(&self) -> &'static str {
+        let mut words =
+            self.text.split(|letter: char| letter.is_whitespace() || ";&|()'\"\\".contains(letter));
+        if words.any(|word| ["trap", "source", ".", "eval"].contains(&word)) { &WATCH_TRAPS } else { "" }
+    }
+
     /// Unless the script is plain, it must be started with [`Marks`] as its standard input.
     pub(crate) fn command(&self, job: &str) -> Command {
         let mut command = Command::new("bash");
@@ -104,7 +111,12 @@ impl Script {
         command.args(["-e", "-o", "pipefail", "-O", "inherit_errexit"]);
         match self.is_plain {
             true => command.args(["-c", "--", &self.text, job]),
-            false => command.args(["-E", "-c", &[TRAP, &WATCH_TRAPS, &self.as_one_command()].concat(), job]),
+            false => command.args([
+                "-E",
+                "-c",
+                &[TRAP, self.watch_for_traps(), &self.as_one_command()].concat(),
+                job,
+            ]),
         };
         // LVM's tools would complain of the descriptor for the marks.
         command.env("CAIRN_JOB", job).env("LVM_SUPPRESS_FD_WARNINGS", "1").env_remove("NOTIFY_SOCKET");

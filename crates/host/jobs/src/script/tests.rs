@@ -235,6 +235,9 @@ fn traps_do_what_they_do_in_plain_bash() {
         "trap '# only a comment' EXIT RETURN; . /dev/null; echo a",
         "trap 'echo a' USR1; kill -USR1 $$; trap '' TERM; kill $$; echo b",
         "trap 'exit' TERM; trap 'echo b; kill $$' EXIT; echo a",
+        "f() { echo a; }; declare -f",
+        "f() { trap : EXIT; false; }; all=$(declare -f); bash -ec \"$all; f\" || echo handled",
+        "(trap 'echo a; exit 0' TERM; kill $BASHPID; echo b); echo c",
         "trap : NONE 2>/dev/null || echo refused",
     ] {
         let plain = run(&Script { is_plain: true, ..script(text) });

@@ -2,16 +2,20 @@
 # A trap can end a script with any status. So `trap` has each one begin with a mark of why it runs.
 # All of this is joined into one line, without the comments.
 
+# A shell that is handed these functions, as by `declare -f`, lacks this, and marks nothing.
+cairn_shell=$$;
+
 # It returns the status that it found, so `cairn_mark EXIT && :` leaves `$?` as it is.
 cairn_mark() {
     set -- $? "$1" "${BASH_LINENO[0]}";
+    [[ ${cairn_shell-} == "$$" ]] || return "$1";
     case $2:$1:$((BASHPID == $$)):$- in
-        # The script may handle a subshell's status. After `set +e` a failure is its own affair.
+        # The script may handle a subshell's status, or stop it. After `set +e` a failure is its own affair.
         EXIT:0:1:*) cairn_has_ended=1 ;;
         EXIT:*:1:*e*) echo "last line ended with status $1" ;;
         ERR:*:*e*) echo "line $3 ended with status $1" ;;
         # An EXIT trap may signal all that the script has started, and so the script too.
-        STOP:*:1:* | STOP:*:*e*) [[ ${cairn_has_ended-} ]] || echo "line $3 was stopped by a signal" ;;
+        STOP:*:1:*) [[ ${cairn_has_ended-} ]] || echo "line $3 was stopped by a signal" ;;
     esac >&241;
     return "$1";
 };
