@@ -11,4 +11,7 @@ A dismissed failure now counts too, or the jobs would be open to expiry between 
 
 A host that can't reach the cluster at all, or has lost its credential, can't be told from a dead one. Those are what `--end-after` is for.
 
+A test of this fix by a model found two mistakes in the note by which a run knows that it has a failure to dismiss. Its folder was made open to all, and volumes' snapshots are later mounted there.
+And a user who isn't root couldn't write it, so the failure stayed. The folder is now closed, and the cache stands in for it.
+
 **Tests.** `the_cluster_hears_of_a_file_of_jobs_with_a_mistake_until_that_is_mended` and `a_series_has_not_stopped_while_it_runs_or_a_job_that_may_be_it_fails`.

@@ -75,7 +75,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     }
     let (runner, mut options) = (console.runner(context), Options::default());
     args.host.fill_in(&mut options);
-    let file = FileOfJobs::new(&args.jobs, &args.state_dir, options);
+    let file = FileOfJobs::new(&args.jobs, [args.state_dir.clone(), context.cache_dir()], options);
     // Whoever sits at a terminal sees what wasn't run.
     let is_unattended = !io::stdin().is_terminal();
     let jobs = match if args.check { file::check(&args.jobs) } else { file::read(&args.jobs) } {

@@ -4,8 +4,8 @@
 //! Nobody can tell which jobs such a file has, so the failure goes to a job that stands for the file.
 
 use std::{
-    fs,
-    os::unix::ffi::OsStrExt,
+    fs::{self, DirBuilder},
+    os::unix::{ffi::OsStrExt, fs::DirBuilderExt},
     path::{Path, PathBuf},
 };
 
@@ -16,15 +16,17 @@ use crate::{Files, Input, Job, Options, Runner, identity, save::Run};
 
 pub struct FileOfJobs {
     stand_in: Job,
-    /// It exists while the cluster may show a failure, so that other runs needn't ask.
-    reminder: PathBuf,
+    /// A file of this name exists while the cluster may show a failure, so that other runs needn't ask.
+    reminder: String,
+    /// It lies in the first that can be written.
+    folders: [PathBuf; 2],
 }
 
 impl FileOfJobs {
-    pub fn new(path: &Path, state_dir: &Path, options: Options) -> Self {
+    pub fn new(path: &Path, folders: [PathBuf; 2], options: Options) -> Self {
         let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
         let tag = format!("{:08x}", checksum(path.as_os_str().as_bytes()));
-        let reminder = state_dir.join(format!("unread-{tag}"));
+        let reminder = format!("unread-{tag}");
         let stand_in = Job {
             name: Some("file-of-jobs".into()),
             input: Input::Files(Files { paths: vec![path], ..Files::default() }),
@@ -35,7 +37,7 @@ impl FileOfJobs {
             every: None,
             has_unnamed_series: false,
         };
-        Self { stand_in, reminder }
+        Self { stand_in, reminder, folders }
     }
 
     pub async fn note_unread(&self, runner: &Runner<'_>, cause: &Error) {
@@ -43,23 +45,26 @@ impl FileOfJobs {
             return;
         }
         // Without the reminder, the failure shows until someone dismisses it.
-        let _ = self.reminder.parent().map(fs::create_dir_all);
-        let _ = fs::write(&self.reminder, []);
+        let _ = self.folders.iter().find(|folder| {
+            let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
+            made.and_then(|()| fs::write(folder.join(&self.reminder), [])).is_ok()
+        });
         identity::note_failure(&Run::new(runner, &self.stand_in), cause).await;
     }
 
     /// Dismisses an earlier failure. If it can't, the next run tries again.
     pub async fn note_read(&self, runner: &Runner<'_>) {
-        let dismiss = async || -> Result<()> {
+        let dismiss = async |reminder: PathBuf| -> Result<()> {
             let source = identity::first_series_id(&Run::new(runner, &self.stand_in))?;
             let host = runner.connection.credential()?.principal()?.host();
             match runner.connection.ledger()?.submit(Command::DismissJob { host, source }).await {
                 Err(cause) if cause.code != ErrorCode::NoSuchJob => Err(cause),
-                _ => Ok(fs::remove_file(&self.reminder)?),
+                _ => Ok(fs::remove_file(reminder)?),
             }
         };
-        if self.reminder.exists() {
-            let _ = tokio::time::timeout(identity::PATIENCE_OF_A_JOB, dismiss()).await;
+        for reminder in self.folders.iter().map(|folder| folder.join(&self.reminder)).filter(|it| it.exists())
+        {
+            let _ = tokio::time::timeout(identity::PATIENCE_OF_A_JOB, dismiss(reminder)).await;
         }
     }
 }

@@ -99,9 +99,18 @@ fn the_cluster_hears_of_a_file_of_jobs_with_a_mistake_until_that_is_mended() -> 
     assert!(host.failed_jobs()?.is_empty());
     host.run(&[], 2)?;
     assert_eq!(host.failed_jobs()?, ["file-of-jobs"]);
+    // Volumes' snapshots are mounted there.
+    assert_eq!(host.sh("stat -c %a state")?, "700");
     host.write_jobs(&sound)?;
     host.run(&[], 0)?;
     assert!(host.failed_jobs()?.is_empty());
+
+    // Only root can make the usual folder.
+    for (jobs, exit, failed) in [("mistake", 2, 1), (&sound, 0, 0)] {
+        host.write_jobs(jobs)?;
+        host.run(&["--state-dir=/proc/cairn"], exit)?;
+        assert_eq!(host.failed_jobs()?.len(), failed);
+    }
     Ok(())
 }
 
