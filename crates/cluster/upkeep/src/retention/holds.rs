@@ -67,6 +67,8 @@ fn keep_among(policy: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Sna
             is_sibling && other.time < hold.since && !holds_of(other).contains(&at)
         };
         held.extend((at + 1..history.len()).filter(was_unseen).chain([at]));
+        // What was lost may have been torn by then.
+        held.extend(history[at].spared().iter().filter_map(|id| places.get(id).copied()));
     }
     // Of two runs that overlap, the second never saw the first, so only their sizes tell of a loss. Both stay until the
     // size is back, since the second is the evidence.

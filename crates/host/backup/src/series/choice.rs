@@ -132,6 +132,9 @@ impl Job {
         let unnamed = losses.clone().filter(|loss| loss.had == Loss::UNNAMED).map(|loss| loss.hold.snapshot);
         let unnamed = BTreeSet::from_iter(unnamed);
         let held_for_unnamed = past.iter().filter(|past| unnamed.contains(&past.id)).cloned().collect();
+        let held = BTreeSet::from_iter(losses.clone().map(|loss| loss.hold.snapshot));
+        let held = past.iter().filter(|past| held.contains(&past.id));
+        let held = held.map(|past| (past.id, past.surroundings.last_sound.clone())).collect();
         let forgotten = losses.map(|loss| loss.hold.snapshot).filter(|id| !listed.contains(id)).collect();
         let compares = level >= Level::SIXTH && !self.is_import;
         let bypassed = own.zip(parent.as_ref()).filter(|_| compares).map(bypassed_in).unwrap_or_default();
@@ -147,6 +150,7 @@ impl Job {
             level,
             forgotten,
             held_for_unnamed,
+            held,
             mixed,
             is_apart: false,
         }

@@ -15,6 +15,7 @@ mod totals;
 mod unsound;
 
 use std::{
+    collections::BTreeMap,
     ffi::OsStr,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
@@ -123,6 +124,8 @@ pub struct Series {
     forgotten: Vec<SnapshotId>,
     /// The snapshots that are held for losses which the parent had no room to name.
     held_for_unnamed: Vec<Past>,
+    /// All that are held for the parent's losses, each with what it says of its flawed files.
+    held: BTreeMap<SnapshotId, unsound::Notes>,
     /// Those of its snapshots that are no forebears of this run, or weren't of an earlier one.
     bypassed: Vec<Past>,
     /// Empty unless the run is an import.
@@ -269,7 +272,7 @@ impl Series {
         }
         let mut survey = Survey::new(&job.paths, layout, before);
         bypassed.into_iter().for_each(|past| survey.compare_with(past));
-        survey.is_stream = job.is_stream;
+        (survey.is_stream, survey.held) = (job.is_stream, self.held.clone());
         survey
     }
 }

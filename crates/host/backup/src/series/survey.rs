@@ -19,7 +19,7 @@ use cairn_format::{
 use super::{
     Past, as_path,
     totals::{Finder, Nodes, count, each_diminished},
-    unsound::Unsound,
+    unsound::{Notes, Unsound},
 };
 use crate::report::Report;
 
@@ -61,6 +61,7 @@ pub struct Survey {
     /// The snapshots that it is compared with besides, by what their records say.
     pub(super) bypassed: Vec<Past>,
     pub(super) unsound: Unsound,
+    pub(super) held: BTreeMap<SnapshotId, Notes>,
     pub(super) layout: Layout,
     pub(super) is_stream: bool,
     pub(super) folder_of_disks: Option<PathBuf>,
@@ -287,7 +288,8 @@ impl Survey {
 
     pub(super) fn follow_unsound(&mut self, nodes: Nodes, report: &Report) {
         if let Some(before) = &self.before {
-            self.unsound = Unsound::since(before, nodes, report.unsound(), |it| report.may_have_flaw_at(it));
+            self.unsound =
+                Unsound::since(before, &self.held, nodes, report.unsound(), |it| report.may_have_flaw_at(it));
         }
     }
 

@@ -19,19 +19,23 @@ use crate::report::{MOST_UNSOUND, path_hash};
 /// Stands for the files that a record has no room for.
 const OTHERS: u64 = 0;
 
+/// See [`Surroundings::last_sound`](cairn_format::surroundings::Surroundings::last_sound).
+pub(super) type Notes = BTreeMap<u64, Option<SnapshotId>>;
+
 #[derive(Default)]
 pub(super) struct Unsound {
-    /// Tonight's, each with the parent if that has a sound copy.
+    /// Tonight's, each with the snapshot that has a sound copy, unless the parent has a note of it.
     files: Vec<(PathBuf, Option<SnapshotId>)>,
     /// What the parent says of those that still have a flaw of any kind.
-    inherited: BTreeMap<u64, Option<SnapshotId>>,
+    inherited: Notes,
     of_others: Option<Option<SnapshotId>>,
 }
 
 impl Unsound {
-    /// `is_flawed` takes a [`path_hash`].
+    /// `held` are the snapshots that are held for the parent's losses. `is_flawed` takes a [`path_hash`].
     pub fn since(
         before: &Past,
+        held: &BTreeMap<SnapshotId, Notes>,
         nodes: Nodes,
         paths: BTreeSet<PathBuf>,
         is_flawed: impl Fn(u64) -> bool,
@@ -39,9 +43,18 @@ impl Unsound {
         let mut tree = Finder::new(before.details.root);
         let were_flawed =
             BTreeSet::from_iter(before.private.contents.flaws.iter().map(|flaw| as_path(&flaw.path)));
+        // A file that comes back torn mends its loss, which then holds nothing any more.
+        let before_loss = |path: &Path| {
+            let loss =
+                before.private.contents.losses.iter().rfind(|loss| path.starts_with(as_path(&loss.path)))?;
+            held.get(&loss.hold.snapshot)?.get(&path_hash(path)).copied().unwrap_or(Some(loss.hold.snapshot))
+        };
         let with_copy = |path: PathBuf| {
-            let has_copy = !were_flawed.contains(&*path) && tree.find(nodes, &path) != Some(None);
-            (path, has_copy.then_some(before.id))
+            let copy = match tree.find(nodes, &path) {
+                Some(None) => before_loss(&path),
+                _ => (!were_flawed.contains(&*path)).then_some(before.id),
+            };
+            (path, copy)
         };
         let mut inherited = before.surroundings.last_sound.clone();
         let of_others = inherited.remove(&OTHERS);
@@ -49,8 +62,7 @@ impl Unsound {
         Self { files: paths.into_iter().map(with_copy).collect(), inherited, of_others }
     }
 
-    /// See [`Surroundings::last_sound`](cairn_format::surroundings::Surroundings::last_sound).
-    pub fn last_sound(&self, is_accepted: impl Fn(&Path) -> bool) -> BTreeMap<u64, Option<SnapshotId>> {
+    pub fn last_sound(&self, is_accepted: impl Fn(&Path) -> bool) -> Notes {
         let mut all = self.inherited.clone();
         for (path, copy) in &self.files {
             let hash = path_hash(path);

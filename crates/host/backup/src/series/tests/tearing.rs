@@ -50,6 +50,24 @@ fn a_night_without_the_file_does_not_end_the_sound_copy() {
 }
 
 #[test]
+fn a_file_that_comes_back_torn_from_a_loss_keeps_its_last_sound_copy() {
+    let both = ["/srv/a", "/srv/d/b"];
+    for (torn_nights, unreadable) in [(0, "/srv/d/b"), (0, "/srv/d"), (1, "/srv/d"), (3, "/srv/d")] {
+        let (mut host, job) = (Host::at(Level::NEWEST), job("/srv"));
+        night(&mut host, &job, &both, &[]);
+        (0..torn_nights).for_each(|_| drop(night(&mut host, &job, &both, &both[1..])));
+        for _ in 0..2 {
+            let bad =
+                Found { unreadable: vec![unreadable.into()], flawed_files: 1, ..found(&[(both[0], 1000)]) };
+            host.back_up(&job, &bad);
+            host.left_by_keep_last();
+        }
+        night(&mut host, &job, &both, &both[1..]);
+        assert_eq!(night(&mut host, &job, &both, &both[1..]), [1, torn_nights + 5], "{unreadable}");
+    }
+}
+
+#[test]
 fn more_torn_files_than_a_record_follows_keep_their_sound_copies_too() {
     let names = Vec::from_iter((0..1200).map(|number| format!("/srv/{number}")));
     let (mut host, job, all) =
