@@ -6,6 +6,6 @@
 
 **Cause.** Each listed path counts as named, and a named pipe or device is read. Only symlinks were excepted.
 
-**Fix.** Such a pipe is saved as a node. So is a block device that lies in a listed folder. One that is listed by itself is still read, since someone may have been saving volumes that way.
+**Fix.** Such a pipe is saved as a node. So is a block device that lies in a listed folder. One that is listed by itself is still read, since someone may have been saving volumes that way. So is whatever is also named directly, which the first version overlooked.
 
 **Test.** `reading::keeping::a_pipe_or_a_device_that_find_has_listed_is_saved_as_a_node`.

@@ -244,6 +244,12 @@ pub fn read_lists(files: &Files) -> Result<(Vec<PathBuf>, Filter)> {
         exact.extend(names.filter_map(|entry| std::path::absolute(entry).ok()));
         listed.extend(entries.into_iter().map(PathBuf::from));
     }
+    // What is also named by itself is meant as such.
+    files
+        .paths
+        .iter()
+        .filter_map(|path| std::path::absolute(path).ok())
+        .for_each(|path| _ = exact.remove(&path));
     let filter = Filter {
         patterns: Patterns::new(&files.exclude, &files.exclude_files)?,
         exact,

@@ -172,7 +172,12 @@ fn a_pipe_or_a_device_that_find_has_listed_is_saved_as_a_node() -> Result<()> {
             "$0" backup --job $list --files-from ../$list 7>&- 2>../said; fails grep -i 'a pipe' ../said
             cairn restore latest $list --job $list --strip-prefix $W/srv; [ -p $list/orders ]
         done
-        [ -b all/disk ]; read -r order <&7; [ $order = restart ]"#,
+        [ -b all/disk ]; read -r order <&7; [ $order = restart ]; exec 7>&-
+        # What was asked for by itself is read.
+        head -c 1M /dev/urandom >../image; disk=$(losetup --find --show ../image); trap "losetup -d $disk" EXIT
+        rm srv/disk; cp -a $disk srv/disk; printf '%s\0' srv/disk srv/orders >../both; echo rows >srv/orders &
+        cairn backup srv srv/orders --job both --trust-pipe --files-from ../both
+        cairn dump latest $W/srv/disk --job both | cmp - ../image; cairn dump latest $W/srv/orders --job both | grep rows"#,
     )
 }
 

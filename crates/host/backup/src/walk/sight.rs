@@ -67,7 +67,7 @@ impl Seen<'_> {
         self.standing.is_named()
             && match self.status.file_type {
                 FileType::Fifo => !is_exact,
-                FileType::BlockDevice => !(is_exact && self.standing.is_within),
+                FileType::BlockDevice => !(is_exact && self.standing.is_in_listed),
                 _ => inspect::inherited_socket(&self.status).is_some(),
             }
     }
