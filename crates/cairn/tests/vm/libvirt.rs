@@ -399,6 +399,16 @@ fn a_copy_that_a_moved_guest_has_left_behind_is_refused() -> Result<()> {
 }
 
 #[test]
+fn the_cluster_hears_of_a_moved_guest_that_its_new_member_cannot_reach() -> Result<()> {
+    let Some(libvirt) = member_with(&["vda.raw"])? else { return Ok(()) };
+    let rig = &libvirt.rig;
+    rig.back_up("g", &["--job=guests", "--machine=old"])?;
+    assert!(rig.back_up("g", &["--job=guests", "--machine=new", "--qmp=gone.qmp"]).is_err());
+    assert_eq!(rig.host.json(&["job", "list"])?[0]["failed"], true);
+    Ok(())
+}
+
+#[test]
 fn a_copy_is_refused_if_the_guest_has_moved_to_or_from_a_device() -> Result<()> {
     let Some(libvirt) = member_with(&["vda.raw"])? else { return Ok(()) };
     let rig = &libvirt.rig;

@@ -292,7 +292,16 @@ pub async fn series_of_guests(run: &Run<'_>) -> Result<Vec<GuestSeries>> {
 pub async fn note_failure_of_guests(run: &Run<'_>, cause: &Error) {
     let note = async {
         let (keys, ledger) = (run.runner.keys().ok()?, run.runner.connection.ledger().ok()?);
-        let all = series_of_guests(run).await.ok()?;
+        let (mut all, mut job) =
+            (series_of_guests(run).await.ok()?, as_given(run, ledger.env(), &keys).ok()?);
+        // It may have moved here from another member.
+        if let Input::Guest(guest, _) = &run.job.input
+            && GuestSeries::named(&all, &guest.name).is_none()
+            && run.job.name.is_some()
+        {
+            job.follows_guest = run.runner.connection.credential().ok()?.is_of_member();
+            all = job.series_of_guests(&ledger, &keys).await.ok()?;
+        }
         let failed = match &run.job.input {
             Input::Guest(guest, _) => std::slice::from_ref(GuestSeries::named(&all, &guest.name)?),
             _ => &all,

@@ -27,12 +27,14 @@ impl GuestSeries {
 }
 
 impl Job {
-    /// The series with this job's name and machine, but for those that someone has dismissed.
+    /// The series with this job's name and machine, but for those that someone has dismissed. If the job
+    /// [follows its guest](Self::follows_guest), any machine will do.
     pub async fn series_of_guests(&self, ledger: &LedgerClient, keys: &HostKeys) -> Result<Vec<GuestSeries>> {
         let own = |ListedJob { source, job, .. }| {
             let Label { name, machine, paths } = Label::open(keys, &job.label)?;
             let last_saved = job.runs.iter().rfind(|run| run.ending != Ending::Failed).map(|run| run.time);
-            let is_own = name == self.name && machine == self.machine && !job.is_dismissed;
+            let is_own =
+                name == self.name && (machine == self.machine || self.follows_guest) && !job.is_dismissed;
             is_own.then_some(GuestSeries { source, label: job.label, last_saved, paths })
         };
         let age = Age { now: ledger.env().wall_clock(), old_after: Default::default() };
