@@ -9,7 +9,7 @@
 **Fix.** Each also looks after it has written. The original then finds the new owner's manifest, and exits 3, or the new owner finds the note, takes it in, and writes a note of its own.
 Every push of a filled cluster looks, so a take-over that is killed after its commit loses nothing either.
 
-Below level 6 no ledger can take a note in. Nor is one taken from another filled cluster, which may be a rehearsal. The take-over then names the revocation and fails.
+A cluster that was filled below level 6 takes no note in. Nor is one taken from another filled cluster, which may be a rehearsal. The take-over then names the revocation and fails.
 
 **Left.** In those two cases, a take-over that is interrupted just after its commit doesn't name it.
 

@@ -9,6 +9,6 @@
 **Fix.** The ledger records the original's rules and holds as it last took them in. A take-over merges those that differ from that record, so that whichever keeps more counts, and leaves the others alone.
 To merge all of them, as the first version did, turns new rules into "keep everything" whenever the original had none.
 
-**Cost.** A rule that both clusters have changed ends up as the longer of the two. A cluster that was filled below level 6 has no such record, so all rules and holds are merged.
+**Cost.** A rule that both clusters have changed ends up as the longer of the two. A cluster that was filled below level 6 has no such record, so its take-over names what differs, and asks for `--anew`. The first version merged all there, which a further test showed to undo the admin's changes without a word.
 
-**Test.** `a_take_over_takes_in_the_rules_that_the_original_has_changed_and_no_others`.
+**Tests.** `a_take_over_takes_in_the_rules_that_the_original_has_changed_and_no_others` and `a_take_over_after_a_fill_below_level_6_names_what_differs_and_undoes_nothing`.

@@ -35,6 +35,20 @@ impl Ledger {
         Lineage::generation_at(position) < Lineage::generation_at(self.position)
     }
 
+    /// Whether it can tell what that ledger has changed since the fill. A cluster that was filled below level 6 can't.
+    pub fn can_take_in(&self, remnant: &Remnant) -> bool {
+        self.mirroring.taken_in.as_ref().is_some_and(|base| base.ledger == remnant.map.ledger)
+    }
+
+    /// In words, what [`Remnant::protections_beyond`] doesn't compare.
+    pub fn periods_lacked(&self, theirs: &Remnant) -> impl Iterator<Item = String> + use<> {
+        let mut keeping = self.keeping.clone();
+        keeping.take_longer_floor(&theirs.keeping);
+        let floor = (keeping.daily_floor != self.keeping.daily_floor).then_some("a longer daily floor");
+        let grace = theirs.map.settings.policy.grace() > self.settings().policy.grace();
+        floor.into_iter().chain(grace.then_some("a longer grace period")).map(String::from)
+    }
+
     /// The mirror may have been pushed to since this cluster was made for it.
     pub(super) fn inherit_from_mirror(&mut self, remnant: &Remnant) {
         if self.mirroring.awaits_fill || self.recovery == Some(Recovery::AwaitingCheck) {

@@ -1,7 +1,7 @@
 //! Whose a mirror is. It belongs to the cluster that pushed last, through all of that cluster's recoveries. A cluster that was
 //! filled is another one, and may be a rehearsal beside the original, so it gets the mirror only when the admin says so.
 
-use cairn_core::{Error, LedgerId, Level, Result, ensure, error};
+use cairn_core::{Error, LedgerId, Result, ensure, error};
 use cairn_ledger::{Command, Replica};
 
 use super::attempt::Attempt;
@@ -93,7 +93,7 @@ impl Attempt<'_> {
                 theirs => Some(theirs?),
             },
         };
-        let (news, level, erased) = {
+        let (news, erased) = {
             let ledger = self.ledger()?;
             let is_inherited = |row: &&SnapshotRow| {
                 row.record.revised_by().is_some_and(|it| ledger.lineage().has_inherited(it))
@@ -114,13 +114,15 @@ impl Attempt<'_> {
             let is_heir = |it: &cairn_ledger::Remnant| {
                 self.founding.is_none_or(|first| it.predecessors.contains(&first))
             };
-            (theirs.filter(|it| !is_heir(it) && ledger.remnant().may_learn_from(it)), ledger.level(), erased)
+            (theirs.filter(|it| !is_heir(it) && ledger.remnant().may_learn_from(it)), erased)
         };
-        let inherits = owner == Owner::Original && level >= Level::SIXTH;
+        let inherits =
+            owner == Owner::Original && news.as_ref().is_some_and(|it| replica.read().can_take_in(it));
         if owner != Owner::ThisCluster && !options.anew {
             let mut lacked = Vec::from_iter(erased.map(|id| format!("an erasure or undo in snapshot {id}")));
             if let Some(theirs) = news.as_ref().filter(|_| !inherits) {
                 lacked.extend(fill::protections_lacked(cluster, site, old, theirs).await?);
+                lacked.extend(replica.read().periods_lacked(theirs));
             }
             ensure!(
                 lacked.is_empty(),

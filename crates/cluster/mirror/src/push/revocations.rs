@@ -76,7 +76,7 @@ impl Attempt<'_> {
                 Err(error) if is_damage(&error) => None,
                 note => note?,
             };
-            let is_late = |it: &Remnant| own.predecessors.contains(&it.map.ledger) && own.may_learn_from(it);
+            let is_late = |it: &Remnant| replica.read().can_take_in(it) && own.may_learn_from(it);
             if let Some(note) = note.filter(is_late) {
                 cluster.ledger.submit(Command::TakeOverMirror(Some(note.into()))).await?;
                 replica.reach(cluster.ledger.position()).await;

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU8, Ordering::Relaxed},
     },
     time::Duration,
@@ -173,5 +173,62 @@ fn fill_at_the_third_level(rises: bool) {
             assert!(missed().await.is_empty());
         }
         push().await.unwrap();
+    });
+}
+
+#[test]
+fn a_take_over_after_a_fill_below_level_6_names_what_differs_and_undoes_nothing() {
+    let (bucket, remnant, build) = (Memory::default(), Mutex::new(None), Arc::new(AtomicU8::new(5)));
+    let push = async |cluster: &TestCluster, take_over, anew| {
+        let options = Options { take_over, anew, ..Options::to(URL.parse().unwrap()) };
+        cairn_mirror::push::push(&cluster.admin.ledger, options, |_| {}).await
+    };
+    let earlier = Mutex::new(Default::default());
+    World::run(1, async |world| {
+        let cluster = TestCluster::start_at(Level::FIFTH, &world, blueprint(&bucket, &build)).await;
+        let snapshots = vec![cluster.enrol("web1").await.back_up(&Tree::of(0..8)).await.unwrap()];
+        cluster
+            .admin
+            .ledger
+            .submit(Command::AddHold { name: "case".into(), host: None, snapshots })
+            .await
+            .unwrap();
+        push(&cluster, false, false).await.unwrap();
+        let mirror = open(&bucket, &cluster).await.unwrap();
+        *remnant.lock() =
+            Some((mirror.site.remnant(&mirror.manifest()).await.unwrap(), mirror.manifest().last_writer));
+        *earlier.lock() = bucket.0.lock().objects.clone();
+        cluster.admin.ledger.submit(Command::SetDailyFloor(30)).await.unwrap();
+        push(&cluster, false, false).await.unwrap();
+    });
+    // The second push comes only after the fill.
+    let later = std::mem::replace(&mut bucket.0.lock().objects, earlier.into_inner());
+    World::run(2, async |world| {
+        let ((remnant, last_writer), id) = (remnant.lock().take().unwrap(), Arc::new(OnceLock::new()));
+        let (base, founding) = (blueprint(&bucket, &build), id.clone());
+        let configure = Arc::new(move |config: &mut cairn_node::Config| {
+            (base.configure)(config);
+            config.founding = founding.get().copied().unwrap_or_default();
+        });
+        let found = |new: Ledger| new.founded_at(Level::FIFTH).awaiting_fill(remnant, last_writer).unwrap();
+        let cluster = TestCluster::start_from(found, &world, Blueprint { configure, ..Blueprint::new(1) });
+        cluster.until("it leads", async || cluster.leader().is_some()).await;
+        let mirror = open(&bucket, &cluster).await.unwrap();
+        cairn_mirror::fill(&cluster.admin, &mirror, None, |_| {}).await.unwrap();
+        cairn_mirror::note_checked(&cluster.admin).await.unwrap();
+        for command in [Command::EndRecovery, Command::ReleaseHold("case".into())] {
+            cluster.admin.ledger.submit(command).await.unwrap();
+        }
+        bucket.0.lock().objects = later.clone();
+        id.set(cluster.ledger().id().0).unwrap();
+        build.store(6, Relaxed);
+        cluster.restart(cluster.machines()[0].id);
+        let has_risen = async || cluster.leader().is_some() && cluster.ledger().level() == Level::SIXTH;
+        cluster.until("the level has risen", has_risen).await;
+
+        let refusal = push(&cluster, true, false).await.unwrap_err();
+        assert!(refusal.message.contains("the hold case, a longer daily floor"), "{refusal}");
+        push(&cluster, true, true).await.unwrap();
+        assert!(cluster.ledger().holds().0.is_empty());
     });
 }
