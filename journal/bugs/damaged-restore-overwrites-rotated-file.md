@@ -7,7 +7,9 @@
 **Cause.** Files were replaced before it was known whether all the others could be read.
 
 **Fix.** A pass over the names looks for two entries that differ in size or time, one of which has a file in its way. Then the trial that `--delete` has runs first, and notes the first missing
-bytes of each damaged file. A file that has those bytes at their offset is moved to `NAME.kept-XXXX` before its name is taken. Where the bytes aren't known, every file that is large enough is.
+bytes of each damaged file. A file that has those bytes at their offset is moved to `NAME.kept-XXXX` before its name is taken.
+
+The first version also kept every file that was large enough, where the bytes weren't known. An independent test, by a model, showed that one lost listing, or a mere outage, then filled the disk and ended a rollback.
 
 | Option | Why not |
 |---|---|
@@ -18,6 +20,6 @@ bytes of each damaged file. A file that has those bytes at their offset is moved
 
 **Cost.** A restore into an existing folder walks the listings once more. One that replaces files compares the target twice, and fetches what differs twice. A customer's restore is spared that, since its undo point has the file.
 
-**Still so** for a copy that was compressed or rewritten, or that has the very size and time of the file whose name it took. Nothing tells those from a later version that the user wants gone.
+**Still so** for a copy that was compressed or rewritten, or that has the very size and time of the file whose name it took. Nothing tells those from a later version that the user wants gone. So too if the file's listing or list of chunks is lost, and beyond 1,000 damaged files.
 
-**Test.** `reading::hindered::the_last_copy_of_a_damaged_file_is_kept_though_it_has_taken_another_name`.
+**Test.** `reading::hindered::the_last_copy_of_a_damaged_file_is_kept_though_it_has_taken_another_name` and `only_a_file_that_has_the_missing_bytes_is_kept_however_much_is_lost`.

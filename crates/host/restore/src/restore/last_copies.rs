@@ -21,7 +21,7 @@ use super::{
 };
 use crate::read::{Scope, SnapshotPath, Step};
 
-/// Each is sought in every file that is replaced. Of any further ones, only the place counts.
+/// Each is sought in every file that is replaced, so any further damaged files aren't.
 const MOST_SAMPLES: usize = 1000;
 
 /// Something that the target lacks, and that can't be read.
@@ -29,36 +29,31 @@ pub struct Loss {
     pub problem: Problem,
     /// The first bytes that are missing, and their offset. A list that is lost doesn't say which they are.
     pub sample: Option<(u64, Region)>,
-    /// A copy has at least this size.
-    pub least_bytes: u64,
 }
 
-/// All the losses that a trial has found.
+/// The losses that a trial has found. Only a file that is seen to have some of their bytes is kept. To keep every one in doubt
+/// would fill the disk, and end the restore.
 pub struct Damage {
     pub first: Problem,
     keys: HostKeys,
+    /// One for each file.
     samples: Vec<(u64, Region)>,
-    /// A file of this size may be a copy whatever its bytes.
-    doubtful_bytes: u64,
+    last_sampled: Option<SnapshotPath>,
 }
 
 impl Damage {
-    pub fn note(damage: &mut Option<Self>, keys: &HostKeys, Loss { problem, sample, least_bytes }: Loss) {
-        let new = || Self { first: problem, keys: *keys, samples: Vec::new(), doubtful_bytes: u64::MAX };
-        let Self { samples, doubtful_bytes, .. } = damage.get_or_insert_with(new);
-        match sample.filter(|_| samples.len() < MOST_SAMPLES) {
-            Some(sample) => samples.push(sample),
-            None => *doubtful_bytes = least_bytes.min(*doubtful_bytes),
+    pub fn note(damage: &mut Option<Self>, keys: &HostKeys, Loss { problem, sample }: Loss) {
+        let path = Some(problem.path.clone());
+        let new = || Self { first: problem, keys: *keys, samples: Vec::new(), last_sampled: None };
+        let Self { samples, last_sampled, .. } = damage.get_or_insert_with(new);
+        if let Some(sample) = sample.filter(|_| samples.len() < MOST_SAMPLES && *last_sampled != path) {
+            samples.push(sample);
+            *last_sampled = path;
         }
     }
 
     pub fn may_be_whole_in(&self, old: &Old) -> bool {
-        old.status.file_type.is_file()
-            && (old.status.size >= self.doubtful_bytes
-                || self.samples.iter().any(|(offset, region)| {
-                    old.status.size >= offset + region.len
-                        && (old.file.is_none() || old.has(&self.keys, *offset, region))
-                }))
+        self.samples.iter().any(|(offset, region)| old.has(&self.keys, *offset, region))
     }
 }
 
@@ -127,4 +122,31 @@ impl RenameFinder {
 /// Such a file is taken for a version of the one that has its name in the snapshot.
 pub fn seems_unchanged(old: &Status, size: u64, mtime: Time) -> bool {
     old.mtime() == mtime && (!old.file_type.is_file() || old.size == size)
+}
+
+#[test]
+fn only_a_file_that_has_the_missing_bytes_is_kept_however_much_is_lost() -> std::io::Result<()> {
+    use cairn_format::{chunk::ChunkRef, keys::Key, tree::Extent};
+
+    use super::{folder::Folder, target::Target};
+
+    let (scene, keys, mut damage) = (tempfile::tempdir()?, HostKeys::new(Key([1; 32]), Key([2; 32])), None);
+    let mut lose = |name: String, sample: Option<&[u8]>| {
+        let region =
+            |bytes: &[u8]| Extent { len: bytes.len() as u64, chunk: Some(ChunkRef::of_data(&keys, bytes)) };
+        let (path, error) = (SnapshotPath::root().join(name.as_bytes()), cairn_core::error!(Corrupt, "lost"));
+        let sample = sample.map(|bytes| (0, region(bytes).into()));
+        Damage::note(&mut damage, &keys, Loss { problem: Problem { path, error }, sample });
+    };
+    lose("folder".into(), None);
+    (0..2 * MOST_SAMPLES).for_each(|_| lose("film".into(), Some(b"frame")));
+    lose("log".into(), Some(b"monday"));
+    (0..2 * MOST_SAMPLES).for_each(|number| lose(number.to_string(), Some(b"photo")));
+    std::fs::write(scene.path().join("log.1"), "monday, tuesday")?;
+    std::fs::write(scene.path().join("page"), "defaced")?;
+    let folder = Folder::enter_root(&Target::open(scene.path(), 0, None)?, &Place::root())?;
+    let is_kept =
+        |name: &str| damage.as_ref().unwrap().may_be_whole_in(&Old::find(&folder, name.as_bytes()).unwrap());
+    assert_eq!(["log.1", "page"].map(is_kept), [true, false]);
+    Ok(())
 }

@@ -192,7 +192,7 @@ impl<S: Source> Pool<S> {
                 if let Some(error) = error.filter(|_| first.is_none()) {
                     let problem = Problem { path: write.destination().path(), error };
                     let sample = piece.region().map(|region| (offset, region.clone()));
-                    first = Some(Loss { problem, sample, least_bytes: offset + piece.len() });
+                    first = Some(Loss { problem, sample });
                 }
                 offset += piece.len();
             }
@@ -200,7 +200,7 @@ impl<S: Source> Pool<S> {
         }
         losses.extend(batch.closings.into_iter().filter_map(|closing| match closing {
             Closing::LostEntries(folder, error) => {
-                Some(Loss { problem: Problem { path: folder.path(), error }, sample: None, least_bytes: 1 })
+                Some(Loss { problem: Problem { path: folder.path(), error }, sample: None })
             }
             Closing::Folder(..) => None,
         }));
