@@ -9,6 +9,8 @@
 **Fix.** An import that stays keeps the last earlier one of over twice its size. Nodes see sizes, so that covers old records too. From level 6 the host also compares an import's parts with those of the series'
 other imports, on both sides of its date, and names the pairs in which the later lacks a part of the earlier.
 
+At first an import that stayed for another's sake kept those that it named in turn, so with paths that rotate by the weekday none expired. Now only those do that the rules keep, or that stand for a list which was cut.
+
 **Not chosen.** Recording losses as a backup does works only in the order of the dates, and would flag the job for what went years ago.
 
 **Cost.** One more import stays for each part that has gone or fallen to a quarter, and for each halving.

@@ -86,6 +86,10 @@ pub struct Comparison {
     pub spared: Vec<SnapshotId>,
 }
 
+/// An import names at most this many earlier ones in [`Comparison::spared`], and those then name the rest. Where each has another
+/// path, each would otherwise name all before it.
+pub const MOST_EARLIER_IMPORTS: usize = 16;
+
 /// The backups that a later one took no account of, as happens when runs overlap. Give a series' backups by their writers in rising
 /// order, each with its [`Comparison::with`]. It returns the place of each such backup, and of a later one that shows it.
 pub fn bypassed(backups: &[(WriterId, Option<WriterId>)]) -> Vec<[usize; 2]> {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{SnapshotId, Timestamp};
-use cairn_format::series::{STEEP_FALL, bypassed};
+use cairn_format::series::{MOST_EARLIER_IMPORTS, STEEP_FALL, bypassed};
 use cairn_ledger::Rules;
 
 use super::rules::{self, Dated, Reason};
@@ -26,21 +26,28 @@ pub fn keep(rules: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Snapsh
 
 /// Imports record no losses. Each that stays keeps the last one of over twice its size, and those that have a part which it lacks.
 fn spare_fuller_imports(history: &[Dated], kept: &mut BTreeMap<SnapshotId, Vec<Reason>>) {
-    // These three are of the later imports that stay.
-    let (mut ids, mut named, mut sizes) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::<u64>::new());
+    // These are of the later imports that stay. One that stays only for another's sake brings in no further parts, unless it
+    // stands for what that other had no room to name.
+    let (mut picked, mut sizes) = (BTreeSet::new(), BTreeSet::<u64>::new());
+    let (mut named, mut stand_ins) = (BTreeSet::<SnapshotId>::new(), BTreeSet::<SnapshotId>::new());
     for import in history.iter().rev().filter(|snapshot| snapshot.is_import()) {
         let is_far_smaller = |bytes: &u64| bytes.saturating_mul(2) < import.bytes;
+        let is_picked = kept.contains_key(&import.id) || stand_ins.contains(&import.id);
         if sizes.first().is_some_and(is_far_smaller)
             || named.contains(&import.id)
-            || import.spared().iter().any(|id| ids.contains(id))
+            || import.spared().iter().any(|id| picked.contains(id))
         {
             kept.entry(import.id).or_insert_with(|| vec![Reason::Fullest]);
         }
         if kept.contains_key(&import.id) {
             sizes.retain(|bytes| import.is_damaged || !is_far_smaller(bytes));
             sizes.insert(import.bytes);
-            ids.insert(import.id);
-            named.extend(import.spared().iter().copied());
+        }
+        if is_picked {
+            picked.insert(import.id);
+            named.extend(import.spared());
+            stand_ins
+                .extend(import.spared().iter().filter(|_| import.spared().len() >= MOST_EARLIER_IMPORTS));
         }
     }
 }
@@ -56,7 +63,7 @@ fn keep_among(policy: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Sna
     let compared = history.iter().rev().filter(|snapshot| snapshot.comparison.is_some());
     let damaged = compared.clone().take_while(|snapshot| snapshot.is_damaged).count();
     let compared = compared.take(damaged + 1);
-    let spared = compared.clone().flat_map(Dated::spared);
+    let spared = compared.clone().filter(|snapshot| !snapshot.is_import()).flat_map(Dated::spared);
     let mut held = Vec::from_iter(spared.filter_map(|id| places.get(id).copied()));
     for hold in compared.flat_map(Dated::holds) {
         let Some(&at) = places.get(&hold.snapshot) else { continue };

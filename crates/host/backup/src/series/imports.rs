@@ -4,12 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{SnapshotId, Timestamp};
-use cairn_format::series::{Part, Totals};
+use cairn_format::series::{MOST_EARLIER_IMPORTS, Part, Totals};
 
 use super::Past;
-
-/// Where each import has another path, each would otherwise name all before it. Those that it names name the rest.
-const MOST_EARLIER: usize = 16;
 
 /// Of each lasting part.
 type Parts = BTreeMap<Vec<u8>, Totals>;
@@ -47,12 +44,16 @@ impl Imports {
 
     /// For a new import with these `parts`: the last one that has each part which it lacks, and those for which it is that one.
     pub fn paired_with(&self, parts: &[Part]) -> BTreeSet<SnapshotId> {
-        let (own, mut found) = (lasting(parts), BTreeSet::new());
+        let own = lasting(parts);
+        // The last that has a part may itself have only a remnant of it.
+        let mut best = own.clone();
         let fuller = self.earlier.iter().filter(|(_, theirs)| {
-            theirs.iter().filter(|&part| lacks(&own, part) && found.insert(part.0)).count() > 0
+            let more = Vec::from_iter(theirs.iter().filter(|&part| lacks(&best, part)));
+            best.extend(more.iter().map(|&(path, totals)| (path.clone(), *totals)));
+            !more.is_empty()
         });
         let poorer = own.iter().map(|part| self.later.iter().take_while(|(_, it)| lacks(it, part)).count());
         let poorer = &self.later[..poorer.max().unwrap_or(0)];
-        fuller.take(MOST_EARLIER).chain(poorer).map(|(id, _)| *id).collect()
+        fuller.take(MOST_EARLIER_IMPORTS).chain(poorer).map(|(id, _)| *id).collect()
     }
 }

@@ -30,3 +30,23 @@ fn an_import_of_under_half_the_size_leaves_the_larger_one_in_whatever_order_they
 fn an_import_with_an_emptied_part_leaves_an_earlier_one_that_is_imported_later() {
     assert_eq!(left_of(90_000, &[(4, 0), (3, 0), (2, 1000), (1, 900)]), [1000, 0]);
 }
+
+#[test]
+fn of_imports_whose_paths_rotate_only_the_last_with_each_path_stays() {
+    for (paths, is_reversed) in [(7, false), (7, true), (25, false)] {
+        let mut host = Host::at(Level::NEWEST);
+        for day in (0..27).map(|day| if is_reversed { 26 - day } else { day }) {
+            let path = format!("/{}.sql", day % paths);
+            host.now = Timestamp(FIRST_NIGHT.0 + day * DAY_MS);
+            host.back_up(&Job { is_import: true, ..named(job(&path)) }, &found(&[(&path, 100)]));
+        }
+        host.now = Timestamp(FIRST_NIGHT.0 + 1000 * DAY_MS);
+        (0..2).for_each(|_| host.expire(&Retention::of(Rules { keep_monthly: 99, ..Rules::default() })));
+        let left = std::collections::BTreeSet::from_iter(host.listed.iter().map(|(_, it)| &it.details.paths));
+        assert!(
+            left.len() == paths as usize && (paths > 7 || host.listed.len() == 7),
+            "{}",
+            host.listed.len()
+        );
+    }
+}
