@@ -396,6 +396,33 @@ fn a_filled_cluster_that_loses_its_ledger_may_still_push_to_the_mirror_that_it_c
 }
 
 #[test]
+fn a_recovered_cluster_does_not_take_its_own_old_note_for_news_of_its_original() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (_, url) = in_folder(&cluster);
+    let snapshot = cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    push(cluster.admin(), &url, &[])?;
+    let mut new = made_for(&url, cluster.admin())?;
+    let admin = new.admin().clone();
+    admin.run(&["mirror", "fill", &url])?.ok()?;
+    push(&admin, &url, &["--take-over"])?;
+    admin.run(&["hold", "add", "lawsuit", &snapshot])?.ok()?;
+    admin.run(&["host", "revoke", "web"])?.ok()?;
+    admin.run(&["hold", "release", "lawsuit"])?.ok()?;
+    new.host("marker")?;
+    cairn_lab::harness::wait_for("the node's notes", || {
+        let roster = fs::read(new.node_dir(0).join("data/hosts/roster")).unwrap_or_default();
+        let is_noted = roster.windows(6).any(|it| it == b"marker");
+        Ok((is_noted && new.node_dir(0).join("milestone").exists()).then_some(()))
+    })?;
+    crate::recovery::lose_ledger(&mut new, 0..1)?;
+    crate::recovery::await_plan(&admin, 0)?;
+    admin.run(&["recover", "--yes"])?.ok()?;
+    push(&admin, &url, &[])?;
+    assert!(!admin.run(&["hold", "list"])?.ok()?.stdout.contains("lawsuit"));
+    Ok(())
+}
+
+#[test]
 fn a_host_backs_up_and_restores_before_the_fill_has_copied_its_parent() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (admin, (_, url), files) = (cluster.admin(), in_folder(&cluster), source(&cluster, 1, 2)?);
