@@ -67,7 +67,8 @@ impl Unsound {
         for (path, copy) in &self.files {
             let hash = path_hash(path);
             let last = if all.len() < MOST_UNSOUND || all.contains_key(&hash) {
-                all.entry(hash).or_insert(*copy)
+                // It may have been among the others until now.
+                all.entry(hash).or_insert(self.of_others.flatten().or(*copy))
             } else {
                 all.entry(OTHERS).or_insert(self.of_others.unwrap_or(*copy))
             };

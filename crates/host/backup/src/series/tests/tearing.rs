@@ -75,4 +75,5 @@ fn more_torn_files_than_a_record_follows_keep_their_sound_copies_too() {
     night(&mut host, &job, &all, &all[..1000]);
     night(&mut host, &job, &all, &all[..1000]);
     (3..6).for_each(|_| assert!(night(&mut host, &job, &all, &all).contains(&2)));
+    (0..2).for_each(|_| assert!(night(&mut host, &job, &all, &all[1199..]).contains(&2)));
 }
