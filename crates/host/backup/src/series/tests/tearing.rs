@@ -77,3 +77,14 @@ fn more_torn_files_than_a_record_follows_keep_their_sound_copies_too() {
     (3..6).for_each(|_| assert!(night(&mut host, &job, &all, &all).contains(&2)));
     (0..2).for_each(|_| assert!(night(&mut host, &job, &all, &all[1199..]).contains(&2)));
 }
+
+#[test]
+#[should_panic = "open bug shared-note-lacks-new-file"]
+fn a_file_that_is_new_among_too_many_torn_ones_keeps_its_sound_copy() {
+    let names = Vec::from_iter((1000..2200).map(|number| format!("/srv/{number}")));
+    let (mut host, job, all) =
+        (Host::at(Level::NEWEST), job("/srv"), Vec::from_iter(names.iter().map(|it| &**it)));
+    night(&mut host, &job, &all[..1199], &[]);
+    night(&mut host, &job, &all, &all[..1199]);
+    assert!(night(&mut host, &job, &all, &all).contains(&2), "open bug shared-note-lacks-new-file");
+}
