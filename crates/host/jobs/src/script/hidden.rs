@@ -52,7 +52,7 @@ impl fmt::Display for Place {
             Self::Background => "as bash doesn't look at how a command in the background ends; run it in the foreground",
             Self::DroppedExit => "as bash drops the status of this substitution; assign it to a variable first",
             Self::TrapReplaced => "as the script has an ERR trap of its own, or `set +E`; use an EXIT trap",
-            Self::ExitInTrap => "as the `exit` at the end of this trap replaces its subshell's status; leave it out",
+            Self::ExitInTrap => "as the `exit` at the end of this trap replaces its shell's status; leave it out",
             Self::OptionOff => "as bash passes over some failures without this option; leave it on, and allow a failure with `|| true`",
             Self::Arithmetic => "as bash goes on after an error in arithmetic once `shopt` has changed its syntax; use `(( ))`",
             Self::ProcessSubstitution => "as bash doesn't look at how `<( )` ends; use a pipeline or a variable",
@@ -146,7 +146,11 @@ struct Search {
     relies_on_trap: Option<usize>,
     /// The first line that turns `pipefail` off.
     ends_pipefail: Option<usize>,
+    /// The line that has turned it off while failures were excused, until it is turned on again.
+    pauses_pipefail: Option<usize>,
     has_pipeline: bool,
+    /// No function can stand in for `trap` in POSIX's mode.
+    is_posix: bool,
 }
 
 impl Search {
@@ -217,7 +221,9 @@ impl Search {
 
     fn pipeline(&mut self, pipeline: &Pipeline, scope: Scope) {
         let scope = if pipeline.bang { scope.tested(Place::Negated, scope.status_is_seen) } else { scope };
-        self.has_pipeline |= pipeline.seq.len() > 1 && !self.is_excused;
+        if pipeline.seq.len() > 1 && !self.is_excused {
+            (self.has_pipeline, self.ends_pipefail) = (true, self.ends_pipefail.or(self.pauses_pipefail));
+        }
         // With `pipefail` the status of each part counts.
         let scope = if pipeline.seq.len() > 1 { scope.subshell(scope.sees_failure()) } else { scope };
         pipeline.seq.iter().for_each(|command| self.command(command, scope));
@@ -348,7 +354,7 @@ impl Search {
         }
         // The script's own status is marked as it runs.
         if name == Some("trap")
-            && scope.is_subshell
+            && (scope.is_subshell || self.is_posix)
             && (has_word("EXIT") || has_word("0"))
             && first.or(arguments(command).next()).is_some_and(|text| self.replaces_status(text))
         {
@@ -360,7 +366,10 @@ impl Search {
         // `set +eo pipefail` turns all the checks off, which is allowed.
         if turns_off(command, "pipefail") && !self.is_excused && sets_errexit(command) != Some(false) {
             self.ends_pipefail.get_or_insert(self.line);
+        } else if let Some(is_on) = sets_option(command, &[], "pipefail").filter(|_| !scope.is_subshell) {
+            self.pauses_pipefail = (!is_on).then_some(self.line);
         }
+        self.is_posix |= sets_option(command, &[], "posix") == Some(true);
         match name {
             Some("exit") if has_word("0") => {}
             Some("exit" | "exec") if !scope.exit_is_seen => self.note(Place::DroppedExit),

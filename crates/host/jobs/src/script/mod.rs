@@ -27,7 +27,7 @@ use rustix::fs::{MemfdFlags, OFlags, fcntl_setfl, memfd_create};
 /// arrives as standard input, and moves to a descriptor that no idiom uses. Bash would choose 10, on which loops read their lists.
 /// After `set +e` a failure is the script's own affair.
 const TRAP: &str = "exec 241>&0 </dev/null; \
-    trap 'case $- in *e*) echo \"line $LINENO ended with status $?\" >&241 ;; esac' ERR; ";
+    trap 'case $- in *e*) builtin echo \"line $LINENO ended with status $?\" >&241 ;; esac' ERR; ";
 /// This follows it, and marks what the script's own traps could hide.
 static WATCH_TRAPS: LazyLock<String> = LazyLock::new(|| {
     let lines = include_str!("traps.bash").lines().map(str::trim);

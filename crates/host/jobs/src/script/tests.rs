@@ -198,7 +198,8 @@ fn a_subshells_trap_is_doubted_if_it_makes_a_success_of_a_failure() {
 
 #[test]
 fn no_trap_makes_a_success_of_a_failure() {
-    let early = ["false && echo on", "false || exit 3", "set -u; echo $none"];
+    let early =
+        ["false && echo on", "set +e; exit 3", "echo() { :; }; false || exit 3", "set -u; echo $none"];
     let stopped = ["kill $$; echo on", "set +e; kill $$; echo on", "sh -c 'kill $PPID $$'; echo on"];
     for (trap, failures) in [
         ("trap 'exec true' EXIT", &early[..]),
@@ -224,7 +225,7 @@ fn no_trap_makes_a_success_of_a_failure() {
 #[test]
 fn traps_do_what_they_do_in_plain_bash() {
     for text in [
-        "trap 'echo $? $1; exit 0' EXIT; set -- a; set +e; (exit 24)",
+        "trap 'echo $? $1; exit 0' EXIT; set -- a; set +e; (exit 24); true",
         "set -u; trap 'echo a; exit' EXIT; trap - EXIT; trap 'echo b' 0 1; trap 1 0; trap '' EXIT; trap -l >&2",
         "trap 'echo a' HUP EXIT; saved=$(trap -p HUP EXIT); trap - HUP EXIT; eval \"$saved\"",
         "trap 'echo $? $LINENO $BASH_COMMAND' ERR; set +e\ngrep -q a /dev/null\ntrue",
@@ -253,6 +254,9 @@ fn a_line_is_doubted_if_it_turns_off_a_check_that_the_script_needs() {
         ("set -e +xo pipefail\nfalse | cat", true),
         ("shopt -uo pipefail\nfalse | cat", true),
         ("shopt -u inherit_errexit\nx=$(false; true)", true),
+        ("set +eo pipefail\nfalse\nset -e\nfalse | cat", true),
+        ("set +eo pipefail\nset -eo pipefail\n(set +eo pipefail)\nfalse | cat", false),
+        ("set -o posix\ntrap 'exit 0' EXIT\nexit 3", true),
         ("trap - ERR\necho $(false)", true),
         ("set +o pipefail\nfalse", false),
         ("set +x -o pipefail\nshopt -s inherit_errexit\nx=$(false | cat)", false),

@@ -10,12 +10,12 @@ cairn_mark() {
     set -- $? "$1" "${BASH_LINENO[0]}";
     [[ ${cairn_shell-} == "$$" ]] || return "$1";
     case $2:$1:$((BASHPID == $$)):$- in
-        # The script may handle a subshell's status, or stop it. After `set +e` a failure is its own affair.
+        # The script may handle a subshell's status, or stop it. After `set +e` only its own status counts.
         EXIT:0:1:*) cairn_has_ended=1 ;;
-        EXIT:*:1:*e*) echo "last line ended with status $1" ;;
-        ERR:*:*e*) echo "line $3 ended with status $1" ;;
+        EXIT:*:1:*) builtin echo "last line ended with status $1" ;;
+        ERR:*:*e*) builtin echo "line $3 ended with status $1" ;;
         # An EXIT trap may signal all that the script has started, and so the script too.
-        STOP:*:1:*) [[ ${cairn_has_ended-} ]] || echo "line $3 was stopped by a signal" ;;
+        STOP:*:1:*) [[ ${cairn_has_ended-} ]] || builtin echo "line $3 was stopped by a signal" ;;
     esac >&241;
     return "$1";
 };
