@@ -10,4 +10,6 @@
 
 **Cost.** It reads all the listings of those snapshots from the mirror.
 
+**Left.** A purge takes the erased listings, so a later run no longer knows the folder by them. `an_erasure_names_the_former_name_in_a_mirror_after_a_purge_too` is expected to fail.
+
 **Test.** `an_erasure_names_a_snapshot_of_the_mirror_that_has_the_folder_under_its_former_name`.

@@ -8,4 +8,6 @@
 
 **Fix.** A released hold stays away only if the original's is [just as it was at the fill](take-over-drops-longer-rules.md).
 
-**Test.** `a_take_over_takes_in_a_released_hold_only_if_the_original_has_made_it_again_or_widened_it`.
+The hold `lost-ledger` is compared by its date, since it can be very large. The first version didn't compare it at all, and so brought it back.
+
+**Tests.** `a_take_over_takes_in_a_released_hold_only_if_the_original_has_made_it_again_or_widened_it` and `a_take_over_brings_back_the_hold_of_the_originals_recovery_only_if_that_has_renewed_it`.

@@ -23,8 +23,8 @@ pub struct TakenIn {
 impl TakenIn {
     pub(super) fn of(remnant: &Remnant) -> Self {
         let mut keeping = remnant.keeping.clone();
-        // It may name millions of snapshots, and every node notes this on its disks.
-        keeping.holds.0.remove(LOST_LEDGER_HOLD);
+        // It may name millions of snapshots, and every node notes this on its disks. A recovery that adds to it dates it anew.
+        keeping.holds.0.get_mut(LOST_LEDGER_HOLD).into_iter().for_each(|hold| hold.snapshots.clear());
         Self { ledger: remnant.map.ledger, policy: remnant.map.settings.policy, keeping }
     }
 }
@@ -72,7 +72,7 @@ impl Ledger {
 
     /// Undoes the merge of each hold that the original has left as it was.
     fn put_back_holds(&mut self, own: &Keeping, base: &TakenIn, theirs: &Remnant) {
-        for (name, hold) in &theirs.keeping.holds.0 {
+        for (name, hold) in &TakenIn::of(theirs).keeping.holds.0 {
             if base.keeping.holds.0.get(name) == Some(hold) {
                 self.keeping.holds.0.remove(name);
                 self.keeping.holds.0.extend(own.holds.0.get(name).map(|own| (name.clone(), own.clone())));

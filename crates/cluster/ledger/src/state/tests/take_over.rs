@@ -67,3 +67,17 @@ fn a_take_over_takes_in_a_released_hold_only_if_the_original_has_made_it_again_o
     assert_eq!(Vec::from_iter(holds.keys()), ["again", "widened"]);
     assert!(holds["widened"].hosts.contains(&BOB.host()));
 }
+
+#[test]
+fn a_take_over_brings_back_the_hold_of_the_originals_recovery_only_if_that_has_renewed_it() {
+    let mut old = Bench::small();
+    old.back_up(ALICE);
+    old.0.hold_everything(Timestamp(1));
+    let mut new = old.filled();
+    new.admin(Command::ReleaseHold(LOST_LEDGER_HOLD.into()));
+    old.back_up(BOB);
+    assert!(new.take_over_from(&old).holds.0.is_empty());
+    old.0.hold_everything(Timestamp(2));
+    old.admin(Command::SetDailyFloor(1));
+    assert_eq!(new.take_over_from(&old).holds.0[LOST_LEDGER_HOLD].snapshots.len(), 2);
+}
