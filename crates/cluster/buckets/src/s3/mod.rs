@@ -536,14 +536,13 @@ mod tests {
 
     #[tokio::test]
     async fn only_the_servers_own_word_shows_that_an_object_is_gone() {
-        use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
         let page = |key| {
             let row =
                 format!("<Key>{key}</Key><Size>1</Size><LastModified>2027-01-01T00:00:00Z</LastModified>");
             Some(format!("<ListBucketResult><Contents>{row}</Contents></ListBucketResult>"))
         };
         let goes_on = "<ListBucketResult><NextContinuationToken>a</NextContinuationToken></ListBucketResult>";
-        for (refusal, listing, is_gone) in [
+        expect_verdicts([
             ("<Error><Code>NoSuchKey</Code></Error>", None, true),
             ("<html>no route</html>", None, false),
             ("", None, false),
@@ -551,7 +550,20 @@ mod tests {
             ("", Some(goes_on.into()), false),
             ("", page("pack2"), true),
             ("<html>not found</html>", Some("<ListBucketResult></ListBucketResult>".into()), true),
-        ] {
+        ])
+        .await;
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "<html>welcome</html>")]
+    async fn a_page_of_html_does_not_pass_for_an_empty_listing() {
+        expect_verdicts([("<html>no route</html>", Some("<html>welcome</html>".into()), false)]).await;
+    }
+
+    /// Each case has the body of a 404, that of the listing if there is one, and whether the object should count as gone.
+    async fn expect_verdicts(cases: impl IntoIterator<Item = (&str, Option<String>, bool)>) {
+        use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+        for (refusal, listing, is_gone) in cases {
             let (server, bucket) = silent_server(1).await;
             let serving = async {
                 loop {
