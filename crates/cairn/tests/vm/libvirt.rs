@@ -133,7 +133,8 @@ fn libvirts_job_ends_with_cairns_backup_and_with_no_other() -> Result<()> {
     let second =
         Process::run(rig.host.command(&["vm", "backup", "g", "--scratch=other"]).current_dir(&rig.folder))?;
     assert!(second.stderr.contains("another backup") && !libvirt.is_released()?, "{second:?}");
-    rig.sh("virsh domjobabort g")?;
+    // QEMU 7.2 can hang for good if a client connects just as its server stops.
+    rig.sh("virsh domjobabort g; until virsh domjobinfo g | grep None; do sleep 0.1; done")?;
     rig.expect_failure(backup, "")?;
 
     drop(rig.back_up_until("g", HELD)?);

@@ -93,7 +93,11 @@ impl Domain {
         if self.job()?.is_none_or(|job| !job.contains("Backup")) {
             return Ok(None);
         }
-        let xml = self.run("backup-dumpxml", &[])?;
+        let xml = match self.run("backup-dumpxml", &[]) {
+            // It has ended since the first question.
+            Err(cause) if cause.message.contains("no domain backup job") => return Ok(None),
+            described => described?,
+        };
         let document = parse_xml(&xml)?;
         let socket = attribute(document.root_element(), "server", "socket");
         let image = document.descendants().find_map(|disk| attribute(disk, "scratch", "file"));
