@@ -1,6 +1,7 @@
 # Are the changed tests as strict?
 
-This is an independent reading, by a model that wrote none of the changes. It covers the judges from 0.5.0 (c781f0e9) and the tests from dca39d48, both up to 5aca0d34. No test was run for it.
+This is an independent reading, by a model that wrote none of the changes. No test was run for it. The first sections cover the judges from 0.5.0 (c781f0e9) and the tests from dca39d48, both up to 5aca0d34.
+[The last](#from-5aca0d34-to-58f5bb9d) covers the tests, judges and scripts from there to 58f5bb9d.
 
 ## The judges
 
@@ -43,3 +44,29 @@ The other changed tests are as strict or stricter, or assert a changed behaviour
 | `a_round_slows_down_only_beside_more_backups_than_nodes_and_still_ends` (45ee4371) | **Less strict for one seed,** whose least ratio fell from 1.5 or 2 to 1. The old ratios hold for the sum of 20 seeds, and each seed must pace exactly when over three backups run. The old test also measured the network's jitter. Missing or generally weaker pacing still fails |
 | `a_host_that_reaches_the_successor_has_no_backup_confirmed_by_the_old_majority` (45ee4371) | The old test was wrong, and the new one is stricter. The backup must fail on ten seeds, "has halted" counts only if the ledger has halted, and one seed must leave it running |
 | `a_delta_is_fetched_only_once_a_lookup_meets_its_claims` (e804693f) | The old test was wrong. A server that hears of its range and a writer together must fetch that writer's deltas. The simulated second comes before the test's work, and no assertion changed |
+
+## From 5aca0d34 to 58f5bb9d
+
+These ask less. None was changed to pass over lost data or a wrong answer.
+
+| Test | What it no longer asks |
+|---|---|
+| The script `scratch-folders-fail-every-backup` | It was deleted because it missed its bug on a busy machine. **The bug is open, and no test shows it.** The known issues name it, beside a test that shows only a share's false flaw |
+| `a_bucket_that_has_overshot_its_quota_loses_only_what_it_no_longer_lists` | A purge needn't free such a bucket, since [that fix was undone](deposed-purge-removes-needed-pack.md). The script `overshot-mirror-keeps-undated-packs` shows the open bug |
+| `libvirts_job_ends_with_cairns_backup_and_with_no_other` | The backup no longer connects during the abort. That avoids [a hang of QEMU's](libvirts-job-ends-between-two-questions.md), which the known issues name and no test shows |
+| `what_a_failed_push_sent_under_a_shorter_retention_is_locked_by_the_next` | Its push waits for a healthy cluster after the restart. The assertion is the same. No reason is recorded, so a fault of an earlier push isn't ruled out |
+| `a_read_that_hangs_in_compaction_fails_its_disk_and_holds_up_no_collection` | It tries until a read hangs, and ignores how the other tries' collections end. Once one hangs, it asks the same |
+| The simulation's recovery | It follows any advice to name `all-others` as gone, so needless advice passes |
+| The script `save-by-rename-is-replaced-on-share` | It forced the bad moment. Its successor races for it 200 times, and could miss it |
+| The scripts `changing-paths-restart-first-backup`, `loss-outlasts-covering-mounts`, `machine-off-at-its-turn-skips-days`, `paused-nbd-clients-hold-up-large-read` and `undelete-revives-accepted-loss` | Their successors are unit tests or run in the simulation, without real processes |
+
+The other eight deleted scripts have Rust tests with real processes. That of `cached-host-misses-filled-cluster` writes the stale cache itself, without a fill.
+
+| Other changes | Verdict |
+|---|---|
+| The audit's last listing may not warn of absent nodes, and the simulation repeats a recovery only for a bare majority or with a witness | Stricter |
+| Former expected failures must now pass, and the tests of the timetable, hard links, S3's 404, remnants, images, old ledgers and a failed `after` ask more | Stricter |
+| Two tests of imports keep one more snapshot, an erasure after a recovery exits 3, a locked cluster with a rejected pack is healthy, and four tests of recovery name `all-others` | As strict. Each asserts an intended change exactly |
+| The test of doubted traps covers only subshells | As strict. A new test demands that the other traps hide nothing |
+| The scripts `stale-guest-is-latest-after-overlap` and `write-to-replaced-file-is-lost-on-share` have narrower triggers | As strict. They show what is left of their bugs, and Rust tests cover the fixed parts |
+| `level6.log` was recorded again | Level 6 is unreleased. Each command's outcome and the older levels' logs are unchanged |
