@@ -7,7 +7,8 @@ use serde_json::json;
 
 use crate::{
     bitmaps::Disk,
-    monitor::{Line, Monitor, PATIENCE, add_node_on, node_names, query, wait_until},
+    monitor::{Monitor, add_node_on, node_names, query, wait_until},
+    relay,
     running::{Held, Hold, Listed, View},
     scratch::Scratch,
     staging, tools,
@@ -40,7 +41,7 @@ pub fn prepare<'a>(monitor: &'a dyn Monitor, disks: &'a [Disk], scratch: &'a Scr
 }
 
 pub fn release(monitor: &dyn Monitor, scratch: &Scratch) -> Result<()> {
-    let has_own_server = || Line::connect(&scratch.socket(SOCKET), PATIENCE).is_ok();
+    let has_own_server = || relay::is_listening(&scratch.socket(SOCKET));
     staging::remove_around(monitor, || {
         // This ends the exports too. Any of these may be ending by itself, so only the waits can fail.
         if !own(monitor, "query-block-exports")?.is_empty() || has_own_server() {

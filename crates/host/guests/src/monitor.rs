@@ -64,6 +64,15 @@ pub fn add_node_on(monitor: &dyn Monitor, file: BorrowedFd, mut node: Value) -> 
     added.and(monitor.call("remove-fd", json!({"fdset-id": set}))).map(drop)
 }
 
+pub fn connect_within(path: &Path, patience: Duration) -> io::Result<UnixStream> {
+    let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    let socket = UnixStream::from(socket);
+    // This also bounds the wait for a place in the listener's backlog.
+    socket.set_write_timeout(Some(patience))?;
+    connect(&socket, &SocketAddrUnix::new(path)?)?;
+    Ok(socket)
+}
+
 /// Without their backing images.
 pub fn nodes(monitor: &dyn Monitor) -> Result<Vec<Node>> {
     ask_for(monitor, "query-named-block-nodes", json!({"flat": true}))
@@ -127,11 +136,7 @@ impl Read for Timed {
 
 impl Line {
     pub fn connect(path: &Path, patience: Duration) -> io::Result<Self> {
-        let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
-        let socket = UnixStream::from(socket);
-        // This also bounds the wait for a place in the listener's backlog.
-        socket.set_write_timeout(Some(patience))?;
-        connect(&socket, &SocketAddrUnix::new(path)?)?;
+        let socket = connect_within(path, patience)?;
         Ok(Self(Mutex::new(BufReader::new(Timed {
             socket,
             deadline: Instant::now() + patience,

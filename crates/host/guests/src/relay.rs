@@ -1,14 +1,16 @@
 //! Stands between the backup and the NBD server of a running QEMU, so that nothing which befalls the backup reaches the guest.
 //!
 //! QEMU's client must always take its replies, since a pause or a reset of the guest waits for that with all of QEMU stopped.
+//! And QEMU 7.2 hangs for good if its server is stopped while a client is in its handshake.
 
 use std::{
     io::{self, Read, Write},
     net::Shutdown,
     os::unix::net::UnixStream,
     path::{Path, PathBuf},
-    sync::{Arc, mpsc},
+    sync::{Arc, Weak, mpsc},
     thread,
+    time::Duration,
 };
 
 use cairn_core::{Context, Result};
@@ -17,29 +19,43 @@ use crate::scratch::Scratch;
 
 const SOCKET: &str = "relay";
 const PIECE_BYTES: usize = 256 << 10;
+const HANG_UP_PATIENCE: Duration = Duration::from_secs(30);
 
-/// Gives `work` a socket that leads to `server`.
+/// Gives `work` a socket that leads to `server`. Afterwards that has no client left.
 pub fn during<T>(server: &Path, scratch: &Scratch, work: impl FnOnce(PathBuf) -> Result<T>) -> Result<T> {
     let listener = scratch.listen(SOCKET)?;
+    let ((is_open, all_closed), mut joined) = (mpsc::channel(), Vec::new());
     let serve = || {
-        listener
-            .incoming()
-            .map_while(Result::ok)
-            .try_for_each(|backup| join(backup, UnixStream::connect(server)?))
+        listener.incoming().map_while(Result::ok).try_for_each(|backup| {
+            let ends = Arc::new((backup, UnixStream::connect(server)?));
+            joined.push(Arc::downgrade(&ends));
+            join(ends, is_open.clone())
+        })
     };
-    thread::scope(|scope| {
+    let done = thread::scope(|scope| {
         let serving = thread::Builder::new().spawn_scoped(scope, serve)?;
         let done = work(scratch.socket(SOCKET));
         // This ends the wait for another connection.
         rustix::net::shutdown(&listener, rustix::net::Shutdown::Both).expect("it is a socket");
         let served = serving.join().expect("the relay doesn't panic");
         served.context(|| format!("can't connect to QEMU's NBD server at {server:?}")).and(done)
-    })
+    });
+    joined.iter().filter_map(Weak::upgrade).for_each(|ends| _ = ends.1.shutdown(Shutdown::Write));
+    drop(is_open);
+    let _ = all_closed.recv_timeout(HANG_UP_PATIENCE);
+    done
 }
 
-/// Its threads live until QEMU hangs up.
-fn join(backup: UnixStream, qemu: UnixStream) -> io::Result<()> {
-    let ends = Arc::new((backup, qemu));
+/// For a server that is about to be stopped. It leaves no client there.
+pub fn is_listening(server: &Path) -> bool {
+    let Ok(mut stream) = crate::monitor::connect_within(server, HANG_UP_PATIENCE) else { return false };
+    let ended = stream.set_read_timeout(Some(HANG_UP_PATIENCE)).and(stream.shutdown(Shutdown::Write));
+    let _ = ended.and_then(|()| io::copy(&mut stream, &mut io::sink()));
+    true
+}
+
+/// `ends` lead to the backup and to QEMU. Its threads live until QEMU hangs up, and so does `is_open`.
+fn join(ends: Arc<(UnixStream, UnixStream)>, is_open: mpsc::Sender<()>) -> io::Result<()> {
     // It holds no more than the backup has asked for at once.
     let (queue, replies) = mpsc::channel::<Vec<u8>>();
     spawn(&ends, move |_, mut qemu| {
@@ -47,6 +63,7 @@ fn join(backup: UnixStream, qemu: UnixStream) -> io::Result<()> {
         while let Ok(len @ 1..) = qemu.read(&mut piece) {
             let _ = queue.send(piece[..len].into());
         }
+        drop(is_open);
     })?;
     spawn(&ends, move |mut backup, _| {
         let _ = replies.into_iter().try_for_each(|piece| backup.write_all(&piece));
@@ -64,4 +81,24 @@ fn spawn(
 ) -> io::Result<()> {
     let ends = ends.clone();
     thread::Builder::new().spawn(move || pump(&ends.0, &ends.1)).map(drop)
+}
+
+#[test]
+fn the_server_has_hung_up_on_every_client_once_the_work_is_over() {
+    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+    let (folder, has_ended) = (tempfile::tempdir().unwrap(), Arc::new(AtomicBool::new(false)));
+    let guest = crate::Guest::new("g".into(), crate::Address::Libvirt { uri: None });
+    let scratch = Scratch::lock(folder.path(), &guest).unwrap();
+    let (server, told) = (scratch.listen("server").unwrap(), has_ended.clone());
+    thread::spawn(move || {
+        let mut client = server.accept().unwrap().0;
+        client.write_all(b"N").and_then(|()| io::copy(&mut client, &mut io::sink())).unwrap();
+        told.store(true, SeqCst);
+    });
+    let greet = |socket| {
+        let mut stream = UnixStream::connect(socket)?;
+        Ok(stream.read_exact(&mut [0]).map(|()| stream)?)
+    };
+    let _in_its_handshake = during(&scratch.socket("server"), &scratch, greet).unwrap();
+    assert!(has_ended.load(SeqCst));
 }
