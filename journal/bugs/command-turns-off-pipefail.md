@@ -6,7 +6,7 @@
 
 **Cause.** The search took bash's options for granted.
 
-**Fix.** It names the line that turns off `inherit_errexit`, or `pipefail` in a script that has a pipeline. `set +e` still is the user's word that failures are handled, until a `set -e` leaves `pipefail` off. A script that removes the `ERR` trap and needs it was named already.
+**Fix.** It names the line that turns off `inherit_errexit`, or `pipefail` in a script that has a pipeline. `set +e` still is the user's word that failures are handled, until a `set -e` leaves `pipefail` off, also for a function that was defined above. A script that removes the `ERR` trap and needs it was named already.
 
 **Cost.** A job that turns `pipefail` off for a `head` exits 3 until it is rewritten, or has `plain_bash`.
 

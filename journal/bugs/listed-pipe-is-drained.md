@@ -9,3 +9,6 @@
 **Fix.** Such a pipe is saved as a node. So is a block device that lies in a listed folder. One that is listed by itself is still read, since someone may have been saving volumes that way. So is whatever is also named directly, which the first version overlooked.
 
 **Test.** `reading::keeping::a_pipe_or_a_device_that_find_has_listed_is_saved_as_a_node`.
+
+**Open.** A folder doesn't count as listed if its entry ends in a slash, or if it is also named by itself. A block device in it is then read whole, as in 0.5.0. An independent test, by a model, found that.
+The script is `listed-device-is-read-after-trailing-slash`.

@@ -15,6 +15,6 @@ still change in between, and the backup exits 3.
 The independent test's guess, that only a closed write clears a new name, wasn't the cause that we mended.
 
 **The rest.** On [a marked volume](../marked-volumes.md) a folder is watched from its birth, which ends this (`guarding::scratch_folders_that_come_and_go_in_every_look_are_no_flaw`). inotify can't watch a folder before it
-has been found, so there a file may pass through one unseen, and the doubt must be named. The script `scratch-folders-fail-every-backup` shows that, in a user namespace.
+has been found, so there a file may pass through one unseen, and the doubt must be named.
 
 Its script rested on a race, and missed the bug in six tries of six on a busy machine. It was removed, and what is left needs a test that forces the trigger.

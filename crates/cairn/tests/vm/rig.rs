@@ -86,7 +86,8 @@ impl Rig {
         use std::os::unix::process::CommandExt;
         self.cluster.hooks().arm(step)?;
         let backup = Process::start(self.command("backup", name, &[]).process_group(0))?;
-        self.cluster.hooks().reached(step).map(|_| backup)
+        let reached = self.cluster.hooks().reached(step);
+        reached.with_context(|| backup.stderr().unwrap_or_default()).map(|_| backup)
     }
 
     /// Lets a backup go on from [`HELD`], and checks that it fails for that reason and saves nothing.

@@ -319,7 +319,11 @@ fn a_take_over_drops_the_originals_later_erasure_only_when_told_to() -> Result<(
         for deed in ["--yes", "--undo"].into_iter().filter(|_| has_own) {
             site.start_erasing(filled.admin(), &[deed])?.wait()?.ok()?;
         }
-        assert!(push(filled.admin(), &url, &["--take-over"]).unwrap_err().to_string().contains("an erasure"));
+        let refusal = push(filled.admin(), &url, &["--take-over"]).unwrap_err().to_string();
+        assert!(
+            refusal.contains("an erasure") && refusal.contains("1 snapshots that this cluster never had"),
+            "{refusal}"
+        );
         push(filled.admin(), &url, &["--take-over", "--anew"])?;
         assert_eq!(site.count_with_acme(&admin, &["--mirror", &url])?, 1);
     }

@@ -118,20 +118,24 @@ impl Attempt<'_> {
         };
         let inherits =
             owner == Owner::Original && news.as_ref().is_some_and(|it| replica.read().can_take_in(it));
+        let has_had_all = self.check_has_had_all(old, rows, &self.ledger()?);
         if owner != Owner::ThisCluster && !options.anew {
             let mut lacked = Vec::from_iter(erased.map(|id| format!("an erasure or undo in snapshot {id}")));
             if let Some(theirs) = news.as_ref().filter(|_| !inherits) {
                 lacked.extend(fill::protections_lacked(cluster, site, old, theirs).await?);
                 lacked.extend(replica.read().periods_lacked(theirs));
             }
+            // One refusal names all that --anew gives up.
+            let besides =
+                has_had_all.as_ref().err().map(|also| format!(". Besides, {also}")).unwrap_or_default();
             ensure!(
                 lacked.is_empty(),
                 Invalid,
-                "the mirror has {}, and this cluster doesn't; repeat here what should stay, and give the rest up with --anew",
+                "the mirror has {}, and this cluster doesn't; repeat here what should stay, and give the rest up with --anew{besides}",
                 lacked.join(", ")
             );
         }
-        self.check_has_had_all(old, rows, &self.ledger()?)?;
+        has_had_all?;
         let legacy = news.filter(|_| inherits).map(Box::new);
         if legacy.is_some() {
             cluster.ledger.submit(Command::TakeOverMirror(legacy)).await?;

@@ -30,15 +30,16 @@ fn spare_fuller_imports(history: &[Dated], kept: &mut BTreeMap<SnapshotId, Vec<R
     // stands for what that other had no room to name.
     let (mut picked, mut sizes) = (BTreeSet::new(), BTreeSet::<u64>::new());
     let (mut named, mut stand_ins) = (BTreeSet::<SnapshotId>::new(), BTreeSet::<SnapshotId>::new());
+    let mut seeks_intact = false;
     for import in history.iter().rev().filter(|snapshot| snapshot.is_import()) {
         let is_far_smaller = |bytes: &u64| bytes.saturating_mul(2) < import.bytes;
         let is_picked = kept.contains_key(&import.id) || stand_ins.contains(&import.id);
-        if sizes.first().is_some_and(is_far_smaller)
-            || named.contains(&import.id)
-            || import.spared().iter().any(|id| picked.contains(id))
-        {
+        let has_part = named.contains(&import.id) || import.spared().iter().any(|id| picked.contains(id));
+        if has_part || sizes.first().is_some_and(is_far_smaller) || (seeks_intact && !import.is_damaged) {
             kept.entry(import.id).or_insert_with(|| vec![Reason::Fullest]);
         }
+        // The damage may be in the very part that it stays for.
+        seeks_intact = import.is_damaged && (seeks_intact || has_part);
         if kept.contains_key(&import.id) {
             sizes.retain(|bytes| import.is_damaged || !is_far_smaller(bytes));
             sizes.insert(import.bytes);
@@ -162,6 +163,24 @@ mod tests {
         let import = |number| Dated { comparison: comparison.clone(), ..night(number, 0, &[]) };
         assert_eq!(kept(&[import(1), import(2), night(3, 0, &[])]), [3]);
         assert_eq!(kept(&[night(1, 0, &[]), night(2, 1, &[1]), import(3)]), [1, 2, 3]);
+    }
+
+    #[test]
+    fn a_damaged_import_that_stays_for_a_part_keeps_the_last_intact_one() {
+        let import = |number, is_damaged, spared: &[u64]| {
+            let spared = spared.iter().map(|&id| SnapshotId(id)).collect();
+            let comparison = Some(Comparison { is_import: true, spared, ..Comparison::default() });
+            Dated { comparison, is_damaged, ..night(number, 0, &[]) }
+        };
+        let with = |is_damaged| {
+            kept(&[
+                import(1, false, &[]),
+                import(2, false, &[]),
+                import(3, is_damaged, &[]),
+                import(4, false, &[3]),
+            ])
+        };
+        assert_eq!((with(false), with(true)), (vec![3, 4], vec![2, 3, 4]));
     }
 
     #[test]

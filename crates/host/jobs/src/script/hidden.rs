@@ -133,8 +133,9 @@ struct Search {
     found: BTreeMap<usize, Place>,
     /// Each body has the number of lines that precede the text which it was parsed from.
     functions: BTreeMap<String, Vec<(usize, FunctionBody)>>,
-    /// The functions that have been searched, in which scopes and whether excused, and whether that still held at their end.
-    called: BTreeMap<(String, Scope, bool), bool>,
+    /// The functions that have been searched, in which scopes, whether excused and whether without `pipefail`. Each has whether the
+    /// excuse still held at its end.
+    called: BTreeMap<(String, Scope, bool, bool), bool>,
     /// Whether `set +e` has surely turned the checks off here.
     is_excused: bool,
     /// The line of the command at hand.
@@ -248,7 +249,7 @@ impl Search {
 
     fn call(&mut self, name: &str, scope: Scope) {
         let Some(bodies) = self.functions.get(name).cloned() else { return };
-        let call = (name.to_owned(), scope, self.is_excused);
+        let call = (name.to_owned(), scope, self.is_excused, self.pauses_pipefail.is_some());
         if let Some(&stays_excused) = self.called.get(&call) {
             return self.is_excused = stays_excused;
         }

@@ -255,6 +255,7 @@ fn a_line_is_doubted_if_it_turns_off_a_check_that_the_script_needs() {
         ("shopt -uo pipefail\nfalse | cat", true),
         ("shopt -u inherit_errexit\nx=$(false; true)", true),
         ("set +eo pipefail\nfalse\nset -e\nfalse | cat", true),
+        ("dump() { false | cat; }\nset +eo pipefail\nfalse\nset -e\ndump", true),
         ("set +eo pipefail\nset -eo pipefail\n(set +eo pipefail)\nfalse | cat", false),
         ("set -o posix\ntrap 'exit 0' EXIT\nexit 3", true),
         ("trap - ERR\necho $(false)", true),
