@@ -12,3 +12,4 @@
 
 **Open.** A folder doesn't count as listed if its entry ends in a slash, or if it is also named by itself. A block device in it is then read whole, as in 0.5.0. An independent test, by a model, found that.
 The script is `listed-device-is-read-after-trailing-slash`.
+A pipe that is named by itself is still skipped if the list spells its path differently, with `..`. The script is `named-pipe-is-skipped-if-listed-with-dots`.
