@@ -17,7 +17,7 @@ At first an import that stayed for another's sake kept those that it named in tu
 
 **Tests.** `series::tests::importing`.
 
-**A damaged import.** An independent test, by a model, showed that the import which stays for a lost path could be a damaged one, while the intact one before it expired. That one now stays too
+**A damaged import.** An independent test, by a model, showed that the import which stays for a lost path could be a damaged one, while the intact one before it expired. That one now stays too, with those that have a path which it lacks
 (`a_damaged_import_that_stays_for_a_part_keeps_the_last_intact_one`).
 
 **Open.** An import names at most 16 earlier ones, and each of those names the rest. So with more than 16 rotating paths none expires. The script is `imports-named-by-day-all-stay`.

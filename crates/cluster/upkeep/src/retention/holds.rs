@@ -33,9 +33,10 @@ fn spare_fuller_imports(history: &[Dated], kept: &mut BTreeMap<SnapshotId, Vec<R
     let mut seeks_intact = false;
     for import in history.iter().rev().filter(|snapshot| snapshot.is_import()) {
         let is_far_smaller = |bytes: &u64| bytes.saturating_mul(2) < import.bytes;
-        let is_picked = kept.contains_key(&import.id) || stand_ins.contains(&import.id);
+        let is_substitute = seeks_intact && !import.is_damaged;
+        let is_picked = is_substitute || kept.contains_key(&import.id) || stand_ins.contains(&import.id);
         let has_part = named.contains(&import.id) || import.spared().iter().any(|id| picked.contains(id));
-        if has_part || sizes.first().is_some_and(is_far_smaller) || (seeks_intact && !import.is_damaged) {
+        if has_part || sizes.first().is_some_and(is_far_smaller) || is_substitute {
             kept.entry(import.id).or_insert_with(|| vec![Reason::Fullest]);
         }
         // The damage may be in the very part that it stays for.
@@ -181,6 +182,9 @@ mod tests {
             ])
         };
         assert_eq!((with(false), with(true)), (vec![3, 4], vec![2, 3, 4]));
+        let gap =
+            [import(1, false, &[]), import(2, false, &[1]), import(3, true, &[]), import(4, false, &[3])];
+        assert_eq!(kept(&gap), [1, 2, 3, 4]);
     }
 
     #[test]
