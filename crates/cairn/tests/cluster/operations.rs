@@ -19,13 +19,15 @@ use tempfile::TempDir;
 
 use crate::{mistakes::expect_failure, text};
 
-/// On a loopback address from which nothing connects, so no other test's connection can take the port.
+/// On a loopback address of this process's own, from which nothing connects, so no other test can take the port.
 pub fn free_address() -> Result<String> {
     // The kernel may offer a port again before the node that was given it has started.
     static GIVEN: parking_lot::Mutex<std::collections::BTreeSet<u16>> =
         parking_lot::Mutex::new(std::collections::BTreeSet::new());
+    // A process's id has at most 22 bits.
+    let own = std::net::Ipv4Addr::from_bits(0x7f40_0000 | std::process::id());
     loop {
-        let address = TcpListener::bind("127.0.0.2:0")?.local_addr()?;
+        let address = TcpListener::bind((own, 0))?.local_addr()?;
         if GIVEN.lock().insert(address.port()) {
             return Ok(address.to_string());
         }
