@@ -19,8 +19,10 @@ impl Level {
     pub const FOURTH: Self = Self(4);
     /// What 0.5.0 wrote. It is the first with [numbered fields](crate::numbered).
     pub const FIFTH: Self = Self(5);
-    /// It adds numbered fields to level 5's encodings.
+    /// What 0.6.0 wrote. It adds numbered fields to level 5's encodings.
     pub const SIXTH: Self = Self(6);
+    /// It adds more numbered fields, and may change until 0.7.0 is released.
+    pub const SEVENTH: Self = Self(7);
     /// The highest level that this build supports.
     pub const NEWEST: Self = Self::SIXTH;
 }
