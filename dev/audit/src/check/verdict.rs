@@ -99,7 +99,6 @@ const TESTED_BY_CHANCE: &[Claim] = &[
     Claim::ErasureIsAtomic,
     Claim::ResumedRestores,
     Claim::RewoundIsSafe,
-    Claim::SpanningIsSafe,
     Claim::DiscardedGoes,
     Claim::RotIsMended,
 ];

@@ -14,7 +14,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, de::IgnoredAny};
 use tempfile::TempDir;
 
-use super::{Places, actor::Actor, both, crash::Crash, each_at_once, files, random_time, series, wait_until};
+use super::{
+    Places, actor::Actor, both, crash::Crash, each_at_once, files, random_time, series, stream::Stream,
+    wait_until,
+};
 use crate::{
     manifest::{ChunkPrefix, parse_prefix},
     record::{Ending, Event, Snapshot, Status, is_solo},
@@ -27,6 +30,8 @@ const PIN_PATIENCE: Duration = Duration::from_secs(320);
 const RESTORES_AT_ONCE: usize = 8;
 const CRASHES_AT_ONCE: usize = 6;
 const LARGE_CRASHES_AT_ONCE: usize = 2;
+/// Far more than a pipe holds, so the backup has opened its writer once it has been fed.
+const SPANNING_BYTES: usize = 20 << 20;
 const REUSES_A_CYCLE: usize = 2;
 /// So that a backlog of restores doesn't make collections rare.
 const MAX_EXPIRED_AT_ONCE: usize = 96;
@@ -89,6 +94,30 @@ impl Keeper {
                 each_at_once(&self.crash_backups()?, |source| self.reuse(source))?;
             }
             Ok(is_quiet)
+        })
+    }
+
+    /// Puts P5 to the test, whatever was drawn. A backup reuses chunks that no snapshot needs, and stays open until
+    /// collection has condemned them.
+    pub fn span_a_collection(&self) -> Result<()> {
+        let (actor, dump) = (self.actor.with_record("spanning")?, files::noise(SPANNING_BYTES));
+        let open = |cache: &TempDir| {
+            let mut stream = Stream::start(&actor, &dump, cache.path())?;
+            stream.feed(&dump).map(|()| stream)
+        };
+        let caches = [actor.scratch()?, actor.scratch()?];
+        let first = open(&caches[0])?.finish(&actor)?;
+        let listed = self.actor.list()?.into_iter().filter(|row| Some(&row.id) == first.as_ref());
+        self.forget(self.restore_all(&Vec::from_iter(listed))?)?;
+
+        let before = actor.status()?.map(|status| status.epoch);
+        let stream = open(&caches[1])?;
+        let has_risen = || Ok(self.actor.status()?.map(|status| status.epoch) > before);
+        let collect = || wait_until(|| self.collect("0s").and_then(|_| has_risen()));
+        both(collect, || {
+            wait_until(has_risen)?;
+            stream.finish(&actor)?;
+            actor.status().map(drop)
         })
     }
 

@@ -14,6 +14,7 @@ pub mod rewinds;
 pub mod seeding;
 mod series;
 pub mod stairs;
+mod stream;
 
 use std::{
     path::{Path, PathBuf},

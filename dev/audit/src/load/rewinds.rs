@@ -2,32 +2,19 @@
 //! comes out a little differently, so it gives the names of packs that it has stored to other bytes.
 
 use std::{
-    fs::File,
-    io::Write,
     path::Path,
     thread::sleep,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
-use rustix::{
-    fs::{CWD, Mode, OFlags, mkfifoat},
-    process::Signal,
-};
+use rustix::process::Signal;
 
-use super::{
-    Places,
-    actor::{Actor, Backup},
-    files,
-    image::Image,
-    random_time,
-};
-use crate::{command::POLL, record::Event};
+use super::{Places, actor::Actor, files, image::Image, random_time, stream::Stream};
+use crate::record::Event;
 
 /// For a backup to work off what it was fed, so that its threads all wait.
 const SETTLING: Duration = Duration::from_secs(1);
-/// A backup that takes nothing for this long is killed. It may be in an outage, or spoilt by the rewinding itself.
-const PATIENCE: Duration = Duration::from_secs(20);
 /// A pack holds 8 MiB.
 const PACK_BYTES: usize = 8 << 20;
 
@@ -62,36 +49,7 @@ pub fn run(places: &Places, credential: &Path, duration: Duration) -> Result<()>
     Ok(())
 }
 
-/// A backup of what is fed to it.
-struct Stream {
-    backup: Backup,
-    pipe: File,
-}
-
 impl Stream {
-    /// `dump` is what it will have been fed in the end.
-    fn start(actor: &Actor, dump: &[u8], cache: &Path) -> Result<Self> {
-        let path = actor.work.join("pipe");
-        let _ = std::fs::remove_file(&path);
-        mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR)?;
-        // Opened for both, it needn't wait for a reader.
-        let pipe = rustix::fs::open(&path, OFlags::RDWR | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
-        Ok(Self { backup: actor.start_stream(&path, dump, cache)?, pipe: pipe.into() })
-    }
-
-    /// Kills a backup that doesn't take it all.
-    fn feed(&mut self, mut bytes: &[u8]) -> Result<()> {
-        let (running, mut last_taken) = (&mut self.backup.running, Instant::now());
-        while !bytes.is_empty() && !running.process.has_ended()? {
-            match self.pipe.write(bytes) {
-                Ok(taken) => (bytes, last_taken) = (&bytes[taken..], Instant::now()),
-                Err(_) if last_taken.elapsed() > PATIENCE => return running.stop_with(Signal::KILL),
-                Err(_) => sleep(POLL / 20),
-            }
-        }
-        Ok(())
-    }
-
     /// Leaves the backup as it was after `head`, though it has gone on to store `rest`.
     fn rewind(&mut self, head: &[u8], rest: &[u8]) -> Result<()> {
         self.feed(head)?;
@@ -105,14 +63,5 @@ impl Stream {
         image.put_back()?;
         sleep(random_time(0..2000));
         Ok(())
-    }
-
-    fn finish(self, actor: &Actor) -> Result<()> {
-        let Self { mut backup, pipe } = self;
-        drop(pipe);
-        if !backup.running.process.wait_for(PATIENCE)? {
-            backup.running.stop_with(Signal::KILL)?;
-        }
-        actor.finish_backup(backup).map(drop)
     }
 }

@@ -167,6 +167,7 @@ fn play(options: &Options) -> Result<bool> {
         )?,
     }
     keeper.test_the_index()?;
+    keeper.span_a_collection()?;
     if options.act_large {
         expect_large(&cluster, &recorder)?;
     }
