@@ -344,3 +344,8 @@ commit here opens or closes a writer.
 **Index consolidation.** In an index of 6 to 8 billion entries, most nights of 100 million new entries rewrite four times their own entries, about every sixth rewrites ten times, and the worst measured rewrote twenty times.
 
 **Private chunks.** With 2,907 Python files (41 MB) in a closed home folder, a second host sent 13.2 MB, against 0.4 MB with `--share-closed-folders`. For a system's own files (225 MB of `/etc` and `/usr`) it sent 1.6 MB either way.
+
+## Benchmarks that were deleted
+
+No current figure comes from these commands of `cairn-lab`, and each had to be compiled and mended with every change. Commit `5c107d33` is the last that has them:
+`added`, `cold-start`, `cold-walk`, `console`, `crowd`, `herd`, `ingest`, `ledger`, `loss`, `mirror`, `prune`, `reads`, `repair`, `reread`, `shelf`, `single`, `slow`, `spanning`, `stampede`, `transport` and `watch`.

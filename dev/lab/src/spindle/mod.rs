@@ -86,7 +86,7 @@ pub fn cap(device: &str, operations: Option<u32>) -> Result<()> {
 }
 
 /// `what` is such as `write_bps` or `read_iops`, and zero lifts the limit. It holds for every process, and for writeback.
-pub fn limit(device: &str, what: &str, most: u64) -> Result<()> {
+fn limit(device: &str, what: &str, most: u64) -> Result<()> {
     let number = fs::read_to_string(format!("{}/dev", device.replace("/dev", "/sys/block")))?;
     fs::write(
         format!("/sys/fs/cgroup/blkio/blkio.throttle.{what}_device"),

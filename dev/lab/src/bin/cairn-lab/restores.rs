@@ -16,7 +16,7 @@ use cairn_lab::{
 
 use crate::{
     disks::modelled,
-    tools::{Reading, Selection, Source, Tool},
+    tools::{Selection, Source, Tool},
 };
 
 const DISK_BYTES: u64 = 32 << 30;
@@ -180,9 +180,7 @@ fn measure(
         (Step::Folder, _) => {
             compared[0].push("home/customer0");
             let part = compared[0].to_str().context("the path isn't text")?;
-            let Some(mut command) =
-                tool.reading(Reading::RestorePart, [&snapshots[0]; 2].map(String::as_str), part, folder)
-            else {
+            let Some(mut command) = tool.restore_part(&snapshots[0], part, folder) else {
                 return Ok(None);
             };
             let (run, work) = modelled(disks, &mut || Process::run(&mut command)?.ok())?;

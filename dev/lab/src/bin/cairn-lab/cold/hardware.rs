@@ -159,10 +159,6 @@ impl Spindle {
         spindle::cap(&self.device, operations_a_second)
     }
 
-    pub fn limit(&self, what: &str, limit: u64) -> Result<()> {
-        spindle::limit(&self.device, what, limit)
-    }
-
     /// The fields are those of the kernel's `Documentation/block/stat.rst`.
     pub fn work(&self) -> Result<Work> {
         let fields: Vec<u64> =

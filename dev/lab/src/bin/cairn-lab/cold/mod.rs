@@ -3,8 +3,6 @@
 mod contender;
 pub mod hardware;
 mod report;
-pub mod start;
-pub mod walk;
 
 use std::{
     fs,
@@ -26,7 +24,7 @@ use self::{
     hardware::Link,
     report::Figures,
 };
-use crate::tools::{Reading, Selection};
+use crate::tools::Selection;
 
 /// Set once this program runs in namespaces of its own.
 const ISOLATED: &str = "CAIRN_LAB_ISOLATED";
@@ -170,9 +168,9 @@ impl Night<'_> {
         contender.cool()?;
         time(contender, "restore", &mut || restore(contender, folder.path()))?;
         let folder = target()?;
-        let part = server.one_folder().and_then(|part| {
-            contender.tool.reading(Reading::RestorePart, [snapshot; 2], part.to_str()?, folder.path())
-        });
+        let part = server
+            .one_folder()
+            .and_then(|part| contender.tool.restore_part(snapshot, part.to_str()?, folder.path()));
         if let Some(mut command) = part {
             contender.cool()?;
             time(contender, "restore a folder", &mut || Ok(Process::run(&mut command)?.ok()?.cpu))?;

@@ -13,7 +13,7 @@ use cairn_lab::{
     manifest::Detail,
 };
 
-use super::{Backup, Reading, Source, Tool, watcher::Watcher};
+use super::{Backup, Source, Tool, watcher::Watcher};
 
 pub struct Cairn {
     admin: Client,
@@ -123,19 +123,10 @@ impl Tool for Cairn {
         self.host(source.host).restore(snapshot, source.path, folder)
     }
 
-    fn reading(&self, what: Reading, [old, new]: [&str; 2], part: &str, folder: &Path) -> Option<Command> {
+    fn restore_part(&self, snapshot: &str, part: &str, folder: &Path) -> Option<Command> {
         let target = folder.join("target");
-        let words: &[&str] = match what {
-            Reading::RestorePart => &["restore", new, target.to_str()?, "--path", part],
-            Reading::Snapshots => &["snapshots", "--json"],
-            Reading::ListAll => &["ls", new],
-            Reading::ListPart => &["ls", new, part],
-            Reading::Diff => &["diff", old, new],
-            Reading::DumpAll => &["dump", new, "/"],
-            Reading::Check => &["check"],
-            Reading::CheckData => &["check", "--read-data"],
-        };
-        Some(Client { cache: folder.join("cache"), ..self.admin.clone() }.command(words))
+        let words = ["restore", snapshot, target.to_str()?, "--path", part];
+        Some(Client { cache: folder.join("cache"), ..self.admin.clone() }.command(&words))
     }
 
     fn expire(&self, _: u64, snapshots: &[String]) -> Result<()> {

@@ -32,32 +32,6 @@ pub struct Backup {
     pub process: Finished,
 }
 
-/// A command that reads, other than a whole restore.
-#[derive(Clone, Copy, Debug)]
-pub enum Reading {
-    RestorePart,
-    Snapshots,
-    ListAll,
-    ListPart,
-    Diff,
-    DumpAll,
-    Check,
-    CheckData,
-}
-
-impl Reading {
-    pub const ALL: [Self; 8] = [
-        Self::RestorePart,
-        Self::Snapshots,
-        Self::ListAll,
-        Self::ListPart,
-        Self::Diff,
-        Self::DumpAll,
-        Self::Check,
-        Self::CheckData,
-    ];
-}
-
 pub trait Tool: Send + Sync {
     /// Untimed set-up, such as credentials.
     fn enrol(&self, _hosts: &[&str]) -> Result<()> {
@@ -102,8 +76,8 @@ pub trait Tool: Send + Sync {
     /// Restores below `folder` with an empty cache, and returns where the source's files are.
     fn restore(&self, source: Source, snapshot: &str, folder: &Path) -> Result<(PathBuf, Finished)>;
 
-    /// The command, as the admin, for an older and a newer snapshot. Its cache and target lie below `folder`.
-    fn reading(&self, _: Reading, _snapshots: [&str; 2], _part: &str, _folder: &Path) -> Option<Command> {
+    /// The command that restores one `part` as the admin. Its cache and target lie below `folder`.
+    fn restore_part(&self, _snapshot: &str, _part: &str, _folder: &Path) -> Option<Command> {
         None
     }
 

@@ -19,7 +19,7 @@ use cairn_lab::{
 };
 use serde_json::Value;
 
-use super::{Backup, Reading, Source, Tool};
+use super::{Backup, Source, Tool};
 
 const PASSWORD: &str = "benchmark";
 const FILL_CHUNK_BYTES: u64 = 64;
@@ -161,22 +161,13 @@ impl Tool for Restic {
         Ok((target.join(source.path.strip_prefix("/")?), finished))
     }
 
-    fn reading(&self, what: Reading, [old, new]: [&str; 2], part: &str, folder: &Path) -> Option<Command> {
-        let (target, subtree) = (folder.join("target"), format!("{new}:{part}"));
-        let words: &[&str] = match (what, self.flavour) {
-            (Reading::RestorePart, Flavour::Restic) => &["restore", &subtree, "--target", target.to_str()?],
-            (Reading::RestorePart, Flavour::Rustic) => &["restore", &subtree, target.to_str()?],
-            (Reading::Snapshots, _) => &["snapshots", "--json"],
-            (Reading::ListAll, _) => &["ls", new],
-            (Reading::ListPart, _) => &["ls", &subtree],
-            (Reading::Diff, _) => &["diff", old, new],
-            (Reading::DumpAll, Flavour::Restic) => &["dump", new, "/"],
-            (Reading::DumpAll, Flavour::Rustic) => &["dump", "--archive", "tar", new],
-            (Reading::Check, _) => &["check"],
-            (Reading::CheckData, _) => &["check", "--read-data"],
-        };
+    fn restore_part(&self, snapshot: &str, part: &str, folder: &Path) -> Option<Command> {
         let mut command = self.command(&folder.join("cache"));
-        command.args(words).args((self.flavour == Flavour::Restic).then_some("--no-lock"));
+        command.args(["restore", &format!("{snapshot}:{part}")]);
+        if self.flavour == Flavour::Restic {
+            command.args(["--no-lock", "--target"]);
+        }
+        command.arg(folder.join("target"));
         Some(command)
     }
 
