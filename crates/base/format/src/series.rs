@@ -116,6 +116,17 @@ pub struct JobMark {
     pub subject: u64,
 }
 
+/// Where a guest was saved. Nothing tells a clone from a guest that has moved, so each place keeps a history of its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Numbered)]
+pub struct Place {
+    /// Names the history. A guest that takes its bitmaps to another site takes this along.
+    pub id: u64,
+    /// A keyed hash of the machine, and of where the guest was found on it.
+    pub site: u64,
+    /// How often in a row the series has come back to a place that it had only just left.
+    pub comebacks: u32,
+}
+
 /// Level 3 stores the feeder as a last hold with this time. That names no snapshot, so 0.3.0 passes over it.
 const OF_A_FEEDER: Timestamp = Timestamp(u64::MAX);
 

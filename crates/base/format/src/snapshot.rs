@@ -22,7 +22,7 @@ use crate::{
     chunk::ChunkRef,
     keys::{HostKeys, Key, Owner},
     revision::{Erasure, Revision},
-    series::{Comparison, Contents, Doubt, JobMark},
+    series::{Comparison, Contents, Doubt, JobMark, Place},
     surroundings::Surroundings,
 };
 
@@ -75,6 +75,9 @@ pub struct Public {
     /// `None` in the records of releases before 0.6.0.
     #[n(9)]
     pub job: Option<JobMark>,
+    /// Only a guest's snapshot has one, from level 7.
+    #[n(10)]
+    pub place: Option<Place>,
     /// Makes this a record of level 5. Any other lacks the fields that level 5 added, here and in [`Private`].
     #[serde(skip)]
     pub is_numbered: bool,
@@ -150,6 +153,12 @@ pub struct Private {
     /// Whether no saved image that needs another file is missing from `thin_images`.
     #[n(13)]
     pub has_all_thin_images: bool,
+    /// Its guest wasn't running, and so may be a copy that a move has left behind. From level 7.
+    #[n(14)]
+    pub is_of_stopped_guest: bool,
+    /// The names of those `disks` whose images were encrypted. From level 7.
+    #[n(15)]
+    pub encrypted_disks: Vec<String>,
 }
 
 /// A qcow2 image that was saved as a plain file, and needs another file.

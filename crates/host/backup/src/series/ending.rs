@@ -110,6 +110,7 @@ impl Job {
             owner: keys.owner,
             revision: None,
             job: (series.level >= Level::SIXTH).then(|| self.mark(keys)),
+            place: None,
             is_numbered: series.level >= Level::FIFTH,
         };
         let emptied = losses.iter().filter(|loss| loss.unmounted.is_some() || survey.is_empty(&loss.path));
