@@ -12,12 +12,11 @@ use crate::{
     credential::Credential,
     current_seeds,
     kept_map::KeptMap,
+    key_files::{SYSTEM_CREDENTIAL, key_files},
     known_nodes::KnownNodes,
     seen_ledger::{LastSnapshots, SeenLedger},
 };
 
-/// Where the credential is looked for when none is named.
-const SYSTEM_CREDENTIAL: &str = "/etc/cairn/credential.toml";
 const SYSTEM_CACHE: &str = "/var/cache/cairn";
 
 type Connected = (LedgerClient, KnownNodes, SeenLedger, LastSnapshots, KeptMap);
@@ -48,6 +47,11 @@ impl Connection {
     /// The credential file, unless it is the default one.
     pub fn config(&self) -> Option<&std::path::Path> {
         self.config.as_deref()
+    }
+
+    /// The [files that hold Cairn's own keys](key_files), with this connection's credential.
+    pub fn key_files(&self) -> Vec<PathBuf> {
+        key_files(self.config())
     }
 
     pub fn credential(&self) -> Result<&Credential> {
