@@ -24,7 +24,7 @@ impl Level {
     /// It adds more numbered fields, and may change until 0.7.0 is released.
     pub const SEVENTH: Self = Self(7);
     /// The highest level that this build supports.
-    pub const NEWEST: Self = Self::SIXTH;
+    pub const NEWEST: Self = Self::SEVENTH;
 }
 
 /// Data that names no level is from the first release.

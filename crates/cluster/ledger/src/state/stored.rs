@@ -82,10 +82,10 @@ impl Proposal {
 
     /// The lowest level at which this can be written.
     pub fn level(&self) -> Level {
-        [Level::SECOND, Level::THIRD, Level::FOURTH, Level::FIFTH]
+        [Level::SECOND, Level::THIRD, Level::FOURTH, Level::FIFTH, Level::SIXTH]
             .into_iter()
             .find(|&level| self.try_encode(level).is_some())
-            .unwrap_or(Level::SIXTH)
+            .unwrap_or(Level::SEVENTH)
     }
 
     /// The entry for the log of a cluster at `level`.

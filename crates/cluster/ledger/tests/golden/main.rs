@@ -1,8 +1,8 @@
 //! Logs that pin the state that each command gives. If one fails, replicas of two builds would disagree.
 //!
 //! A line is `state HEX`, or `COMMAND VERDICT DIGEST HEX` for an entry and the state after it. The releases wrote
-//! `level1.log` to `level5.log`, which must never change. The newest level's may change until it is released:
-//! `CAIRN_REWRITE_GOLDEN=1 cargo test -p cairn-ledger --test golden` writes it, from [`script`].
+//! `level1.log` to `level6.log`, which must never change. The newest level's may change until it is released:
+//! `CAIRN_REWRITE_GOLDEN=1 scripts/test --test golden newest` writes it, from [`script`].
 
 mod erasure;
 mod roles;
@@ -73,6 +73,11 @@ fn the_fifth_releases_log_gives_the_states_that_it_gave_then() {
 }
 
 #[test]
+fn the_sixth_releases_log_gives_the_states_that_it_gave_then() {
+    assert_eq!(replay(include_str!("level6.log"), Level::SIXTH).len(), 93, "level 6 has 93 commands");
+}
+
+#[test]
 fn the_log_of_the_newest_level_gives_the_states_that_it_gave_when_it_was_written() {
     let path = newest_log();
     if std::env::var_os("CAIRN_REWRITE_GOLDEN").is_some() {
@@ -86,11 +91,13 @@ fn the_log_of_the_newest_level_gives_the_states_that_it_gave_when_it_was_written
 }
 
 #[test]
-fn levels_4_and_5_refuse_the_commands_that_they_lack() {
+fn released_levels_refuse_the_commands_that_they_lack() {
     let log = std::fs::read_to_string(newest_log()).unwrap();
-    for (level, released) in
-        [(Level::FOURTH, include_str!("level4.log")), (Level::FIFTH, include_str!("level5.log"))]
-    {
+    for (level, released) in [
+        (Level::FOURTH, include_str!("level4.log")),
+        (Level::FIFTH, include_str!("level5.log")),
+        (Level::SIXTH, include_str!("level6.log")),
+    ] {
         let known = BTreeSet::from_iter(released.lines().flat_map(|it| it.split(' ').next()));
         for line in log.lines().filter(|line| !known.contains(line.split(' ').next().unwrap())) {
             let proposal = Proposal::decode(&hex::decode(line.rsplit(' ').next().unwrap()).unwrap()).unwrap();

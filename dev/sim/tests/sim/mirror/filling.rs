@@ -223,7 +223,7 @@ fn a_take_over_after_a_fill_below_level_6_names_what_differs_and_undoes_nothing(
         id.set(cluster.ledger().id().0).unwrap();
         build.store(6, Relaxed);
         cluster.restart(cluster.machines()[0].id);
-        let has_risen = async || cluster.leader().is_some() && cluster.ledger().level() == Level::SIXTH;
+        let has_risen = async || cluster.leader().is_some() && cluster.ledger().level() == Level::NEWEST;
         cluster.until("the level has risen", has_risen).await;
 
         let refusal = push(&cluster, true, false).await.unwrap_err();
