@@ -78,6 +78,9 @@ pub struct Public {
     /// Only a guest's snapshot has one, from level 7.
     #[n(10)]
     pub place: Option<Place>,
+    /// From level 7, the position of its job's spot check, if that is behind the snapshot's own time.
+    #[n(11)]
+    pub checked_until: Option<Timestamp>,
     /// Makes this a record of level 5. Any other lacks the fields that level 5 added, here and in [`Private`].
     #[serde(skip)]
     pub is_numbered: bool,

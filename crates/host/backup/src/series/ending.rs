@@ -111,6 +111,7 @@ impl Job {
             revision: None,
             job: (series.level >= Level::SIXTH).then(|| self.mark(keys)),
             place: None,
+            checked_until: None,
             is_numbered: series.level >= Level::FIFTH,
         };
         let emptied = losses.iter().filter(|loss| loss.unmounted.is_some() || survey.is_empty(&loss.path));
