@@ -86,6 +86,7 @@ impl Command {
             | Self::GiveUp(_)
             | Self::Release { .. }
             | Self::NoteBuild { .. }
+            | Self::NoteReach { .. }
             | Self::SetCode(_)
             | Self::Recoded(_)
             | Self::Dissolve(_)

@@ -142,6 +142,7 @@ fn the_level_of_clients_waits_for_each_host_that_is_in_use() {
         quota: None,
         is_removed: false,
         may_import: false,
+        unreached_sites: Default::default(),
         build: level.map(|level| cairn_core::Build { version: "1".into(), level: Level(level) }),
     };
     let with = |other| hosts_level([host(Some(5), true, false), other].iter(), Level(4)).0;

@@ -83,6 +83,7 @@ impl Command {
             | Self::Narrow(_)
             | Self::Recoded(_)
             | Self::NoteBuild { .. }
+            | Self::NoteReach { .. }
             | Self::NoteStored(_)
             | Self::Condemn { .. }
             | Self::CondemnListed { .. }

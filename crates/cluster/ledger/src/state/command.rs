@@ -393,6 +393,12 @@ pub enum Command {
     TakeOverMirror(Option<Box<super::Remnant>>),
     /// From level 6. A fill has found this pack of the mirror rotten, and may not leave a note there.
     NoteRottenInMirror(ObjectId),
+    /// From level 7. The sites that the holder of this credential can't reach, in place of those noted before.
+    NoteReach {
+        host: cairn_core::HostId,
+        credential: u32,
+        unreached: std::collections::BTreeSet<String>,
+    },
 }
 
 impl Command {

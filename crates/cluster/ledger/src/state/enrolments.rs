@@ -143,6 +143,7 @@ impl Hosts {
                 last_success: _,
                 last_failure: _,
                 build: _,
+                unreached_sites: _,
             } = host;
             (id, name, credential, revoked, is_removed, quota, may_import, enrolment)
         }

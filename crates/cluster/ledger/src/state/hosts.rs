@@ -1,6 +1,6 @@
 //! Enrolled hosts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{Build, HostId, Numbered, Result, Timestamp, check_name, ensure, error};
 use cairn_format::snapshot::SnapshotRecord;
@@ -32,6 +32,9 @@ pub struct Host {
     pub may_import: bool,
     #[n(11)]
     pub enrolment: Enrolment,
+    /// From level 7, the sites that its last backup couldn't reach. Each member of a pool has its own, under its credential's number.
+    #[n(12)]
+    pub unreached_sites: BTreeMap<u32, BTreeSet<String>>,
 }
 
 impl Host {
@@ -50,6 +53,7 @@ impl Host {
             is_removed,
             may_import,
             enrolment,
+            unreached_sites: BTreeMap::new(),
         }
     }
 }
@@ -129,6 +133,14 @@ impl Hosts {
                 count => (host, format!("{name} (former {count})")),
             }
         })
+    }
+
+    /// Also drops what was noted for credentials that have been revoked since.
+    pub(super) fn note_reach(&mut self, id: HostId, credential: u32, unreached: BTreeSet<String>) {
+        let Some(mut all) = self.get(id).map(|host| host.unreached_sites.clone()) else { return };
+        all.insert(credential, unreached);
+        all.retain(|&credential, sites| !sites.is_empty() && self.admit(id, credential).is_ok());
+        self.hosts[&id].unreached_sites = all;
     }
 
     pub fn label_of(&self, id: HostId) -> String {

@@ -360,6 +360,9 @@ impl Ledger {
             Command::Halt => self.recovery = Some(Recovery::Needed),
             Command::MoveSlots(moves) => self.map.move_slots(&moves, position),
             Command::RaiseLevel { level, client_level } => self.raise_level(level, client_level),
+            Command::NoteReach { host, credential, unreached } => {
+                self.hosts.note_reach(host, credential, unreached)
+            }
             Command::NoteBuild { host, build } => self.hosts.note_build(host, build),
             Command::SetCode(code) => self.set_code(code)?,
             Command::Recoded(code) => self.end_recoding(code),

@@ -11,8 +11,11 @@
 //!
 //! A pack that the admin rejects under a lock is not retired until that lock has passed, since the verdict may be
 //! false.
+//!
+//! After a loss, a host's older snapshots stay in the trash while it has a damaged one on the list, or while that is
+//! unknown. Only a collection with no grace at all discards them.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use cairn_core::{HostId, Level, Numbered, Position, Result, SnapshotId, Timestamp, ensure};
 use imbl::OrdMap;
@@ -114,7 +117,29 @@ impl Ledger {
     pub fn discardable(&self, grace: Duration) -> impl Iterator<Item = SnapshotId> {
         let is_due = move |old: &&Forgotten| self.age >= old.since.after(grace).max(old.locked_until);
         let due = self.snapshots.trash.values().filter(is_due).map(|old| &old.snapshot);
-        due.filter(|snapshot| self.holds().on(snapshot).is_none()).map(|snapshot| snapshot.id)
+        let (heeds_losses, may_stand_in) =
+            (self.level() >= Level::SEVENTH && !grace.is_zero(), self.stand_ins());
+        let is_kept =
+            move |snapshot| self.holds().on(snapshot).is_some() || heeds_losses && may_stand_in(snapshot);
+        due.filter(move |&snapshot| !is_kept(snapshot)).map(|snapshot| snapshot.id)
+    }
+
+    /// Tells the forgotten snapshots that may be the last intact ones of their hosts. Those that were made after the loss
+    /// are none, so damage that nobody deals with can't make the trash grow for ever.
+    fn stand_ins(&self) -> impl Fn(&Snapshot) -> bool {
+        let snapshots = &self.snapshots;
+        let is_unassessed =
+            !self.packs.lost().is_empty() && snapshots.assessed_loss() < snapshots.last_loss();
+        let is_out_of_reach = self.has_data_out_of_reach();
+        let damaged = snapshots.damaged().iter().filter_map(|&id| snapshots.get(id));
+        let hosts_hit = BTreeSet::from_iter(damaged.map(|snapshot| snapshot.host));
+        move |snapshot| {
+            let is_hit = is_unassessed || hosts_hit.contains(&snapshot.host);
+            // What an erasure has replaced can't be brought back, and is promised to go.
+            snapshot.former_of.is_none()
+                && !snapshots.damaged().contains(&snapshot.id)
+                && (is_out_of_reach || is_hit && snapshot.checked_loss < snapshots.last_loss())
+        }
     }
 
     /// When the next lock or grace period ends, of those that hadn't at the last commit.
