@@ -227,3 +227,25 @@ fn the_admins_list_of_nodes_keeps_itself_current() -> Result<()> {
     assert!(fs::read_to_string(&admin.config)?.starts_with("# Ann's note\n"));
     admin.run(&["status"])?.ok().map(drop)
 }
+
+#[test]
+fn a_backup_leaves_out_the_credential_that_it_runs_with() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (etc, desk) = (cluster.path("etc"), add(&cluster, "desk", &["--role", "support"])?);
+    let (host, copy) = (cluster.host("web")?, etc.join("web.toml"));
+    let key = fs::read(&host.config)?;
+    let host = Client { config: etc.join("credential.toml"), ..host };
+    for file in [&host.config, &copy] {
+        write(file, &key)?;
+    }
+    write(&etc.join("jobs.toml"), b"text")?;
+    let snapshot = host.snapshot(&etc)?;
+    let listing = desk.run(&["ls", &snapshot, text(&etc)])?.ok()?.stdout;
+    assert!(listing.contains("jobs.toml") && listing.matches(".toml").count() == 1, "{listing}");
+    // The record lists both as left out, so a restore doesn't take them for files that came later.
+    host.run(&["restore", &snapshot, "/", "--path", text(&etc), "--delete"])?.ok()?;
+    assert_eq!([fs::read(&host.config)?, fs::read(&copy)?], [key.clone(), key]);
+    let named = host.run(&["backup", text(&host.config), text(&etc.join("jobs.toml"))])?.ok()?;
+    assert!(named.stderr.contains("credential.toml is left out"), "{named:?}");
+    Ok(())
+}

@@ -22,6 +22,8 @@ pub fn lists_all_mounts(coverage: &Coverage) -> bool {
 #[derive(Default)]
 pub struct Met {
     gaps: Mutex<Paths<()>>,
+    /// The gaps that are files with Cairn's own keys.
+    keys: Mutex<Paths<()>>,
     mounts: Mutex<Paths<Option<u64>>>,
     /// The folders that the walk has listed and found to be the tops of mounts, each with its last device.
     entered: Mutex<BTreeMap<PathBuf, u64>>,
@@ -62,6 +64,15 @@ impl<Fact: Copy + Default + PartialEq> Paths<Fact> {
 impl Met {
     pub fn note_gap(&self, path: impl FnOnce() -> PathBuf) {
         self.gaps.lock().add(path, ());
+    }
+
+    pub fn note_key(&self, path: PathBuf) {
+        self.note_gap(|| path.clone());
+        self.keys.lock().add(|| path, ());
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = PathBuf> {
+        self.keys.lock().paths()
     }
 
     pub fn note_mount(&self, path: impl FnOnce() -> PathBuf, identity: Option<u64>) {

@@ -30,7 +30,8 @@ mod walk;
 
 pub use cairn_client::passes::Summary;
 pub use cairn_source::{
-    filter::Filter, guarded, patterns::Patterns, selection::names_a_descriptor, stand_ins::StandIns,
+    filter::Filter, guarded, own_keys::OwnKeys, patterns::Patterns, selection::names_a_descriptor,
+    stand_ins::StandIns,
 };
 
 pub use self::{

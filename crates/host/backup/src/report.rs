@@ -111,13 +111,14 @@ impl fmt::Display for Flaw {
     }
 }
 
-/// Why a folder is saved without its content, by rule.
+/// Why a file, or a folder's content, is left out by rule.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum LeftOut {
     Tagged,
     Mounted,
     Own,
     Mirror,
+    Key,
 }
 
 impl fmt::Display for LeftOut {
@@ -129,6 +130,9 @@ impl fmt::Display for LeftOut {
                 "it holds a cache or a snapshot of Cairn's, a node's shards, or the snapshots of ZFS"
             }
             Self::Mirror => "it holds a mirror, which is saved only if this folder itself is named",
+            Self::Key => {
+                "it holds keys of Cairn's, with which a reader of the snapshot could act as this machine"
+            }
         })
     }
 }

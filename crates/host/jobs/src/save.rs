@@ -8,7 +8,8 @@ use std::{
 };
 
 use cairn_backup::{
-    Counters, Filter, Observer, Patterns, Request, Source, StandIns, Streams, Summary, series::job_name,
+    Counters, Filter, Observer, OwnKeys, Patterns, Request, Source, StandIns, Streams, Summary,
+    series::job_name,
 };
 use cairn_client::{Cluster, Options};
 use cairn_core::{Error, ErrorCode, Result, ensure};
@@ -106,6 +107,7 @@ impl<'a> Run<'a> {
     pub fn source_of_files(&self, files: &Files, filter: Filter, mut stand_ins: StandIns) -> Result<Source> {
         files.read_from.iter().try_for_each(|(path, folder)| stand_ins.add(path, folder))?;
         stand_ins.date = self.job.options.time;
+        let filter = Filter { own_keys: OwnKeys::at(self.runner.connection.key_files()), ..filter };
         Source::files_from(stand_ins, &[&files.paths[..], &self.listed].concat(), filter)
     }
 
@@ -257,6 +259,7 @@ pub fn read_lists(files: &Files) -> Result<(Vec<PathBuf>, Filter)> {
         markers: files.exclude_if_present.iter().map(|name| name.as_bytes().into()).collect(),
         most_file_bytes: files.exclude_larger_than,
         one_file_system: files.one_file_system,
+        ..Filter::default()
     };
     Ok((listed, filter))
 }

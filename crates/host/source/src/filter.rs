@@ -15,6 +15,7 @@ use rustix::{
 
 use super::{
     inspect::{self, Status},
+    own_keys::OwnKeys,
     patterns::Patterns,
 };
 
@@ -26,7 +27,7 @@ pub const SNAPSHOT_ID_BYTES: usize = 24;
 const CACHE_TAG_NAME: &[u8] = b"CACHEDIR.TAG";
 const CACHE_TAG_SIGNATURE: &[u8; 43] = b"Signature: 8a477f597d28d172789f06886806bc55";
 
-/// None of this applies to a path that the backup names.
+/// Only `own_keys` applies to a path that the backup names.
 #[derive(Default)]
 pub struct Filter {
     pub patterns: Option<Patterns>,
@@ -40,6 +41,7 @@ pub struct Filter {
     pub one_file_system: bool,
     /// Named paths, absolute, that are saved as symlinks if they are such. Their folders are followed as usual.
     pub exact: BTreeSet<PathBuf>,
+    pub own_keys: OwnKeys,
 }
 
 impl Filter {

@@ -13,6 +13,7 @@ pub mod filter;
 pub mod guarded;
 pub mod inspect;
 pub mod mounts;
+pub mod own_keys;
 pub mod page_cache;
 pub mod patterns;
 pub mod prefetch;

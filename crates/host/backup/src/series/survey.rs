@@ -167,6 +167,12 @@ impl Survey {
         self.parts.entry(path).or_default().is_passing = Some(false);
     }
 
+    /// Has a file that is left out by rule count as neither missing nor lost, even if it is named.
+    pub fn pass_over(&mut self, file: &Path) {
+        self.named.remove(file);
+        self.parts.remove(file);
+    }
+
     /// Has each of a guest's disks judged by itself, by its bytes that aren't holes. Give those of the parent's disks that
     /// [aren't known](Self::knows), and of all of tonight's. Call it after [`Self::conclude`].
     pub fn weigh_disks(&mut self, folder: &Path, disks: [Vec<(PathBuf, u64)>; 2]) {

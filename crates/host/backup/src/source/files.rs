@@ -116,6 +116,7 @@ impl Files {
             );
             // A rollback leaves these in the places of nested subvolumes.
             self.met.stubs().for_each(|path| survey.add_part(path));
+            self.met.keys().for_each(|path| survey.pass_over(&path));
             super::conclude(&walked, stages, survey)?;
         }
         Ok(walked.root)

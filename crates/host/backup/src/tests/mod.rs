@@ -9,6 +9,7 @@ mod mapping;
 mod mounting;
 mod moving;
 mod nights;
+mod own_keys;
 mod patching;
 mod pinned;
 mod privacy;

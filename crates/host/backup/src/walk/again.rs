@@ -53,7 +53,7 @@ impl<'a> Worker<'_, 'a> {
                     self.moves.note_escape(folder, name, hint.inode);
                     Verdict::Settled(None)
                 }
-                Some(Sight::LeftOut | Sight::Own) | None => Verdict::Settled(None),
+                Some(Sight::LeftOut | Sight::Own | Sight::Key) | None => Verdict::Settled(None),
             };
         };
         let old = self.moves.saved(folder, old);
@@ -88,7 +88,9 @@ impl<'a> Worker<'_, 'a> {
             }
             Sight::Gone if self.moves.has_departed(folder, name) => return Verdict::Settled(Some(old.entry)),
             Sight::Gone => return self.keep_for_now(site, old),
-            Sight::LeftOut | Sight::Own | Sight::MountPoint => return Verdict::Settled(Some(old.entry)),
+            Sight::LeftOut | Sight::Own | Sight::Key | Sight::MountPoint => {
+                return Verdict::Settled(Some(old.entry));
+            }
         };
         let subject = self.attend(folder, name);
         let is_the_same = old.is(folder, site.directory, &seen.status, self.moves.pass_start);

@@ -406,6 +406,12 @@ impl<'a> Worker<'_, 'a> {
                     self.note_left_out(site.folder, &name, old.as_ref().and_then(listing_of), LeftOut::Own);
                     continue;
                 }
+                Sight::Key => {
+                    if old.is_some() || site.standing.child(&name).is_named() && !site.standing.is_named() {
+                        self.stages.report.observer.left_out(&site.folder.path_of(&name), LeftOut::Key);
+                    }
+                    continue;
+                }
                 Sight::MountPoint => {
                     self.note_left_out(
                         site.folder,

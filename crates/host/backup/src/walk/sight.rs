@@ -49,6 +49,8 @@ pub enum Sight<'a> {
     LeftOut,
     /// It is a cache of Cairn's, or holds a node's shards, a mirror or the snapshots of ZFS.
     Own,
+    /// It holds keys of Cairn's.
+    Key,
     Gone,
     /// A mount that isn't entered.
     MountPoint,
@@ -175,6 +177,11 @@ impl<'a> Scope<'a> {
             Err(_) if is_optional && is_folder.is_none() && rules.exclude(true) => return Ok(Sight::LeftOut),
             status => status?,
         };
+        let place = (site.directory, standing.location(name), standing.follows_symlink);
+        if filter.own_keys.include((name, path), place, &status) {
+            self.met.note_key(path());
+            return Ok(Sight::Key);
+        }
         let is_folder = status.file_type == FileType::Directory;
         // A server may give many files one number.
         let is_own_cache = |(identity, own_name): &((u64, u64), Vec<u8>)| {
