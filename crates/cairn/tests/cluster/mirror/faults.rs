@@ -260,7 +260,9 @@ fn keys_that_may_not_see_the_buckets_retention_do_not_take_it_for_off() -> Resul
     let first = push(admin, URL, &[])?;
     front.locks.lock().clear();
     front.hides_lock.store(true, Relaxed);
-    assert!(push(admin, URL, &[])?["locked_until"].is_null());
+    let blind = admin.run(&["mirror", "push", URL, "--json"])?;
+    assert!(blind.code == Some(3) && blind.stdout.contains(r#""locked_until":null"#), "{blind:?}");
+    assert!(blind.stdout.contains("s3:GetBucketObjectLockConfiguration"), "{blind:?}");
     front.hides_lock.store(false, Relaxed);
     assert_eq!(push(admin, URL, &[])?["locked_until"], first["locked_until"]);
     assert!(front.locks.lock().is_empty());

@@ -20,12 +20,61 @@ use super::{Errors, element};
 const RESERVED: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b'/');
 const DAY: Duration = Duration::from_secs(86_400);
+const PASSING_CODES: [&str; 5] =
+    ["RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch", "SlowDown"];
+/// How a server says that it has no object lock at all.
+const UNSUPPORTED: [&str; 4] = ["NotImplemented", "XNotImplemented", "NotSupported", "MethodNotAllowed"];
 
 type Answer = (StatusCode, String);
 
 /// A 404 without one of S3's codes, such as a gateway gives while it has no way to the server.
 fn is_foreign((status, body): &Answer) -> bool {
     *status == StatusCode::NOT_FOUND && element(body, "Code").is_none()
+}
+
+/// Whether asking again may get another answer. S3 says 400 both to a wrong request and to one that came late or garbled.
+fn may_pass(answer: &Answer) -> bool {
+    let (status, body) = answer;
+    match status.as_u16() {
+        400 => element(body, "Code").is_none_or(|code| PASSING_CODES.contains(&code)),
+        408 | 409 | 425 | 429 => true,
+        501 => false,
+        500.. => true,
+        _ => is_foreign(answer),
+    }
+}
+
+/// What a lasting answer says of the bucket's default retention. Only one that means "none" counts as none.
+fn default_retention((status, body): &Answer) -> Result<Option<ObjectLock>> {
+    ensure!(*status != StatusCode::FORBIDDEN, Denied, "these keys may not see the bucket's object lock");
+    let has = |name: &str| body.contains(&format!("<{name}"));
+    if !status.is_success() {
+        let code = element(body, "Code").filter(|code| code.chars().all(char::is_alphanumeric));
+        // Servers differ in the words around that name.
+        let says_none = |code: &str| code.contains("ObjectLockConfiguration") || UNSUPPORTED.contains(&code);
+        ensure!(
+            *status == StatusCode::NOT_IMPLEMENTED || code.is_some_and(says_none),
+            Invalid,
+            "the server answers {status} {} when asked whether the bucket has an object lock",
+            code.unwrap_or("with no code")
+        );
+        return Ok(None);
+    }
+    if !has("DefaultRetention>") {
+        // A server that doesn't know the question lists the bucket instead.
+        ensure!(
+            has("ObjectLockConfiguration") || has("ListBucketResult"),
+            Unavailable,
+            "the answer about the bucket's object lock isn't S3's, so a gateway may have given it"
+        );
+        return Ok(None);
+    }
+    let count = |unit| element(body, unit).map_or(Ok(0), str::parse::<u16>).map(u32::from);
+    let (Ok(days), Ok(years)) = (count("Days"), count("Years")) else {
+        return Err(error!(Invalid, "the bucket's default retention is no number of days or years"));
+    };
+    let (period, is_compliance) = (DAY * (days + 365 * years), element(body, "Mode") == Some("COMPLIANCE"));
+    Ok((!period.is_zero()).then_some(ObjectLock { period, is_compliance }))
 }
 
 pub struct Locks {
@@ -69,13 +118,7 @@ impl Locks {
                 return Ok(None);
             }
         }
-        let (status, body) = self.unless_passing(answer)?;
-        ensure!(status != StatusCode::FORBIDDEN, Denied, "these keys may not see the bucket's object lock");
-        let count =
-            |unit| element(&body, unit).and_then(|count| count.parse::<u16>().ok()).map_or(0, u32::from);
-        let period = DAY * (count("Days") + 365 * count("Years"));
-        let mode = element(&body, "Mode").filter(|_| status.is_success() && !period.is_zero());
-        Ok(mode.map(|mode| ObjectLock { period, is_compliance: mode == "COMPLIANCE" }))
+        default_retention(&self.unless_passing(answer)?)
     }
 
     pub async fn extend(&self, key: &str, lock: ObjectLock, until: Timestamp) -> Result<()> {
@@ -104,6 +147,10 @@ impl Locks {
             cairn_units::rfc3339(until)
         );
         let (status, refusal) = self.send(Method::PUT, path, body).await?;
+        // S3 confirms this with no body. A gateway's page confirms nothing.
+        if status.is_success() && (refusal.to_lowercase().contains("<html") || refusal.contains("<Error>")) {
+            return Err(self.outage(&format!("{status}, with a page in place of a confirmation")));
+        }
         // An object that was removed is a delete marker, which allows no such method.
         let is_done = status.is_success()
             || matches!(element(&refusal, "Code"), Some("NoSuchKey" | "NoSuchVersion" | "MethodNotAllowed"));
@@ -117,8 +164,7 @@ impl Locks {
 
     fn unless_passing(&self, answer: Answer) -> Result<Answer> {
         let (status, body) = &answer;
-        let may_pass = status.is_server_error() && *status != StatusCode::NOT_IMPLEMENTED;
-        if may_pass || is_foreign(&answer) || *status == StatusCode::TOO_MANY_REQUESTS {
+        if may_pass(&answer) {
             return Err(self.outage(&format!("{status} {body}")));
         }
         Ok(answer)
@@ -141,5 +187,58 @@ impl Locks {
         let body =
             String::from_utf8_lossy(&body.bytes().await.map_err(|cause| self.outage(&cause))?).into_owned();
         Ok((head.status, body))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_core::ErrorKind;
+
+    use super::*;
+
+    fn refusal(status: u16, code: &str) -> Answer {
+        (status.try_into().unwrap(), format!("<Error><Code>{code}</Code></Error>"))
+    }
+
+    #[test]
+    fn a_late_or_crossed_request_is_sent_again_and_a_refused_one_is_not() {
+        let passing =
+            [(400, "RequestTimeout"), (408, ""), (409, "OperationAborted"), (429, ""), (503, "SlowDown")];
+        assert!(passing.iter().all(|&(status, code)| may_pass(&refusal(status, code))));
+        assert!(may_pass(&(StatusCode::BAD_REQUEST, "<html>bad request</html>".into())));
+        let lasting =
+            [(400, "InvalidRequest"), (403, "AccessDenied"), (404, "NoSuchKey"), (501, "NotImplemented")];
+        assert!(!lasting.iter().any(|&(status, code)| may_pass(&refusal(status, code))));
+    }
+
+    #[test]
+    fn only_an_answer_that_means_no_lock_counts_as_none() {
+        let page = |body: &str| (StatusCode::OK, body.to_owned());
+        for none in [
+            refusal(404, "ObjectLockConfigurationNotFoundError"),
+            refusal(404, "NoSuchObjectLockConfiguration"),
+            refusal(501, ""),
+            page(
+                "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled></ObjectLockConfiguration>",
+            ),
+            page("<ListBucketResult></ListBucketResult>"),
+        ] {
+            assert!(default_retention(&none).is_ok_and(|lock| lock.is_none()), "{none:?}");
+        }
+        for (other, kind) in [
+            (refusal(403, "AccessDenied"), ErrorKind::Denied),
+            (refusal(400, "ExpiredToken"), ErrorKind::Invalid),
+            (refusal(404, "NoSuchBucket"), ErrorKind::Invalid),
+            (refusal(307, "TemporaryRedirect"), ErrorKind::Invalid),
+            (page("<DefaultRetention><Days>many</Days></DefaultRetention>"), ErrorKind::Invalid),
+            (page("<html>welcome</html>"), ErrorKind::Unavailable),
+            (page(""), ErrorKind::Unavailable),
+        ] {
+            assert!(default_retention(&other).is_err_and(|error| error.is(kind)), "{other:?}");
+        }
+        let year = page("<DefaultRetention><Mode>COMPLIANCE</Mode><Years>1</Years></DefaultRetention>");
+        assert!(
+            default_retention(&year).unwrap().is_some_and(|it| it.is_compliance && it.period == DAY * 365)
+        );
     }
 }

@@ -3,6 +3,7 @@
 //! S3 is reached only with keys that were given in so many words. Without them the library would ask the machine's
 //! metadata service, so it is never built without them.
 
+mod listings;
 mod locks;
 
 use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
@@ -19,6 +20,7 @@ use object_store::{
     BackoffConfig, ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
     RetryError,
     aws::{AmazonS3, AmazonS3Builder, Checksum},
+    client::{HttpError, HttpErrorKind},
     list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore},
     path::{self, Path},
     prefix::PrefixStore,
@@ -119,6 +121,7 @@ impl S3 {
         let retry = RetryConfig { max_retries: RETRIES, backoff: BACKOFF, ..RetryConfig::default() };
         let mut builder = AmazonS3Builder::new()
             .with_endpoint(&endpoint)
+            .with_http_connector(listings::Connector)
             .with_region(region)
             .with_bucket_name(bucket)
             .with_access_key_id(&key_id.0)
@@ -252,19 +255,19 @@ fn causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn std::error:
     std::iter::successors(Some(error as &dyn std::error::Error), |cause| cause.source())
 }
 
-/// The library repeats a request until the reply begins, and not if the reply's body then breaks off.
+/// The library doesn't repeat a request whose reply has begun, and is then cut off or makes no sense.
 fn broke_off_in_body(error: &object_store::Error) -> bool {
-    causes(error).any(|cause| cause.is::<object_store::client::HttpError>())
-        && !causes(error).any(|cause| cause.is::<RetryError>())
+    let mut failures = causes(error).filter_map(|cause| cause.downcast_ref::<HttpError>());
+    failures.any(|failure| failure.kind() == HttpErrorKind::Decode)
 }
 
 fn got_no_answer(error: &object_store::Error) -> bool {
     causes(error).filter_map(|cause| cause.downcast_ref::<RetryError>()).any(|error| error.status().is_none())
 }
 
-/// A gateway that has no way to the server says 404 too, but gives none of S3's codes.
+/// A gateway that has no way to the server says 404 too, with no code or with one of its own.
 fn says_object_is_gone(error: &object_store::Error) -> bool {
-    causes(error).any(|cause| element(&cause.to_string(), "Code").is_some_and(|code| code != "NoSuchBucket"))
+    causes(error).any(|cause| element(&cause.to_string(), "Code").is_some_and(|code| code == "NoSuchKey"))
 }
 
 /// The only way for the library's errors to come out.
@@ -546,6 +549,7 @@ mod tests {
             ("<Error><Code>NoSuchKey</Code></Error>", None, true),
             ("<html>no route</html>", None, false),
             ("", None, false),
+            ("<Error><Code>NoRoute</Code></Error>", None, false),
             ("", page("pack"), false),
             ("", Some(goes_on.into()), false),
             ("", page("pack2"), true),
@@ -555,7 +559,6 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "<html>welcome</html>")]
     async fn a_page_of_html_does_not_pass_for_an_empty_listing() {
         expect_verdicts([("<html>no route</html>", Some("<html>welcome</html>".into()), false)]).await;
     }
@@ -583,8 +586,10 @@ mod tests {
                 }
             };
             let asking = async {
+                let is_listed = listing.as_ref().is_some_and(|page| page.starts_with("<ListBucketResult>"));
                 let has_no_lock = bucket.object_lock().await.is_ok_and(|lock| lock.is_none());
-                assert_eq!(has_no_lock, is_gone || listing.is_some(), "{refusal:?}, {listing:?}");
+                assert_eq!(has_no_lock, is_listed, "{refusal:?}, {listing:?}");
+                assert!(is_listed || bucket.list("packs").next().await.is_some_and(|first| first.is_err()));
                 let read = bucket.read("pack".into(), 0..1).await.unwrap_err().is(ErrorKind::NotFound);
                 [
                     read,

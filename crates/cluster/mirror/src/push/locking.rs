@@ -23,7 +23,13 @@ pub async fn renew(
     level: Level,
 ) -> Result<Option<Timestamp>> {
     let lock = match site.patience.ask(None, || site.bucket.object_lock()).await {
-        Err(error) if error.is(ErrorKind::Denied) => return Ok(None),
+        // Narrow keys are common, and no cause for alarm unless there is a lock that pushes have kept up.
+        Err(error) if error.is(ErrorKind::Denied) => {
+            let notes = site.list_all(Name::LOCKED).await?;
+            let is_relied_on = matches!(notes.iter().max(), Some(&Name::Locked(_, until)) if until > now);
+            let advice = || "earlier pushes have renewed it, so allow s3:GetBucketObjectLockConfiguration";
+            return if is_relied_on { Err(error).context(advice) } else { Ok(None) };
+        }
         lock => lock?,
     };
     let Some(lock) = lock else { return forget_if_shorter(site, manifest.number, now).await.map(|()| None) };
