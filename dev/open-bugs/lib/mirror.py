@@ -10,9 +10,12 @@ MIRROR = f"file://{W}/mirror"
 
 
 def start_from_mirror(name: str, mirror: str = MIRROR) -> str:
-    """Starts a cluster of one node that waits to be filled, and returns its address. Its admin is `new`."""
+    """Starts a cluster of one node that waits to be filled, and returns its address. Its admin is `new`.
+
+    It is a rehearsal if the original still runs.
+    """
     address = new_address()
-    must("admin", "init", name, "--address", address, "--nodes", 1, "--dir", name, "--out", "new.toml", "--mirror", mirror)
+    must("admin", "init", name, "--address", address, "--nodes", 1, "--dir", name, "--out", "new.toml", "--mirror", mirror, "--original-is-lost")
     up(name)
     wait_until_listening(name)
     return address

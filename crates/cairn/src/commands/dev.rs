@@ -33,7 +33,7 @@ pub struct Args {
 pub async fn run(Args { dir, disks, shape, origin }: Args, context: &Context) -> Result<Exit> {
     let stop = stop_signal()?;
     let plan = || (shape.node_count(), shape.settings());
-    let mut cluster = LocalCluster::start(&dir, &disks, plan, origin.read(context).await?).await?;
+    let mut cluster = LocalCluster::start(&dir, &disks, plan, origin.read(context)).await?;
     let ended = tokio::select! {
         ended = watch(&mut cluster, &shape) => ended,
         () = stop => Ok(()),

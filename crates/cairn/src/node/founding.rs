@@ -47,6 +47,9 @@ pub struct Origin {
     /// Keep the old cluster's hosts out of the new one until it takes the mirror over [default: if the old cluster answers]
     #[arg(long, requires = "mirror")]
     rehearsal: bool,
+    /// The old cluster is gone or stopped for good, so its hosts may back up into the new one at once
+    #[arg(long, requires = "mirror", conflicts_with = "rehearsal")]
+    original_is_lost: bool,
 }
 
 /// What a new cluster takes over from the one that a mirror was made of.
@@ -76,10 +79,18 @@ impl Origin {
         );
         let remnant = mirror.site.latest_remnant(&manifest).await?;
         let is_rehearsal = self.rehearsal || context.ledger()?.finds_leader(manifest.ledger).await;
+        // Silence doesn't tell a lost cluster from one that is out of reach, and only the admin knows which it is.
+        ensure!(
+            is_rehearsal || self.original_is_lost,
+            Invalid,
+            "the cluster that pushed to {address} doesn't answer. If it will never run again, add --original-is-lost, and \
+             its hosts may back up into the new one. If it may still run or come back, add --rehearsal"
+        );
         if is_rehearsal {
-            output::note(
-                "the new cluster is a rehearsal until it takes the mirror over: a host uses it only if its credential names no other node",
-            );
+            let reason = if self.rehearsal { "" } else { "the old cluster answers, so " };
+            output::note(&format!(
+                "{reason}the new cluster is a rehearsal until it takes the mirror over: a host uses it only if its credential names no other node",
+            ));
         }
         Ok(Some(Predecessor {
             url: address.to_string(),

@@ -66,13 +66,14 @@ fn node_name(number: usize) -> String {
 }
 
 impl LocalCluster {
-    /// Starts the cluster in `dir`. If there is none, it first makes one from `plan`: a node count and settings.
+    /// Starts the cluster in `dir`. If there is none, it first makes one from `plan`, which gives a node count and
+    /// settings, and from the `predecessor`.
     /// Any `disks` are dealt to the nodes in turn, in place of those that they have.
     pub async fn start(
         dir: &Path,
         disks: &[PathBuf],
         plan: impl FnOnce() -> (usize, Settings),
-        predecessor: Option<founding::Predecessor>,
+        predecessor: impl Future<Output = Result<Option<founding::Predecessor>>>,
     ) -> Result<Self> {
         let disks = super::disks::existing(disks).context(|| "--disks")?;
         let dir = std::path::absolute(dir).context(|| "--dir")?;
@@ -80,7 +81,7 @@ impl LocalCluster {
         let is_new = !admin_file.exists();
         let mut ports = Vec::new();
         if is_new {
-            let (count, settings) = plan();
+            let ((count, settings), predecessor) = (plan(), predecessor.await?);
             let node = |(index, port): (usize, u16)| {
                 let name = node_name(index + 1);
                 let address = format!("{}:{port}", Ipv4Addr::LOCALHOST).into();

@@ -40,7 +40,8 @@ pub fn run(team: &Team, dir: &Path) -> Result<()> {
     let actor = Actor::new(&team.places, &team.credential(HOST), None)?;
     push(team, &actor)?;
     let old: Vec<Snapshot> = team.read(&["snapshots"])?;
-    let init_options = vec![format!("--mirror={URL}"), format!("--config={}", team.admin.display())];
+    let init_options =
+        vec![format!("--mirror={URL}"), "--rehearsal".into(), format!("--config={}", team.admin.display())];
     let (shape, setup) = (Shape { nodes: 6, racks: 3, disks: 0 }, Setup { init_options, ..Setup::default() });
     let cluster = Cluster::create_with(&team.places.cairn, dir, shape, "15s", setup)?;
     let places = Places { records: dir.join("records"), ..team.places.clone() };

@@ -61,7 +61,8 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     );
 
     let plan = || (CODE.width(), Settings { code: CODE, ..Settings::default() });
-    let mut cluster = LocalCluster::start(&scratch.path().join("cluster"), &[], plan, None).await?;
+    let mut cluster =
+        LocalCluster::start(&scratch.path().join("cluster"), &[], plan, async { Ok(None) }).await?;
     let demo = Demo { scratch: scratch.path(), source: &source, context };
     let report = tokio::select! {
         biased;

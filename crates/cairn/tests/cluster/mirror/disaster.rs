@@ -102,7 +102,8 @@ fn every_mirrored_snapshot_outlives_killed_pushes_a_failing_s3_and_all_nodes() -
     s3.front.is_stormy.store(true, Relaxed);
     assert_eq!(expect_all_restore(&admin, &made)?, mirrored);
 
-    let options = ["--mirror", URL, "--config", text(&admin.config)].map(String::from).into();
+    let options =
+        ["--mirror", URL, "--original-is-lost", "--config", text(&admin.config)].map(String::from).into();
     let mut new = crate::start(ClusterSpec { nodes: 3, options, ..spec })?;
     let new_admin = new.admin().clone();
     new.hooks().arm("mirror.filled")?;

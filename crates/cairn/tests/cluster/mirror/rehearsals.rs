@@ -56,6 +56,27 @@ fn a_host_uses_a_rehearsal_only_once_that_has_taken_the_mirror_over() -> Result<
 }
 
 #[test]
+fn a_cluster_is_made_beside_a_silent_original_only_on_the_admins_word() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url)) = (cluster.admin(), in_folder(&cluster));
+    push(admin, &url, &[])?;
+    cluster.kill(0)?;
+    let init = |name: &str, word: &[&str]| {
+        let (dir, out) = (cluster.path(name), cluster.path(&format!("{name}.toml")));
+        let place = ["--address", "127.0.0.1:1", "--dir", text(&dir), "--out", text(&out)];
+        let ended = admin.run(&[&["init", name, "--mirror", &url], &place[..], word].concat())?;
+        assert_eq!([dir.exists(), out.exists()], [ended.code == Some(0); 2], "{ended:?}");
+        anyhow::Ok(ended)
+    };
+    let refusal = init("unsaid", &[])?;
+    assert_eq!(refusal.code, Some(1));
+    assert!(refusal.stderr.contains("--original-is-lost") && refusal.stderr.contains("--rehearsal"));
+    assert!(init("drill", &["--rehearsal"])?.ok()?.stderr.contains("is a rehearsal"));
+    assert!(!init("successor", &["--original-is-lost"])?.ok()?.stderr.contains("is a rehearsal"));
+    Ok(())
+}
+
+#[test]
 fn a_host_uses_a_cluster_that_was_made_after_the_originals_loss() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (host, files, (_, url)) = (cluster.host("web")?, source(&cluster, 1, 1)?, in_folder(&cluster));

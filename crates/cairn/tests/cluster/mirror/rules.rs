@@ -29,7 +29,8 @@ fn a_filled_cluster_keeps_what_the_rules_and_holds_kept() -> Result<()> {
     let before = verdicts(admin)?;
     assert_eq!(before["kept"].as_array().map(Vec::len), Some(11), "{before}");
 
-    let options = ["--mirror", &url, "--config", text(&admin.config)].map(String::from).into();
+    let options =
+        ["--mirror", &url, "--original-is-lost", "--config", text(&admin.config)].map(String::from).into();
     let new = crate::start(ClusterSpec { options, ..ClusterSpec::nodes(1) })?;
     new.admin().json(&["mirror", "fill", &url])?;
     let after = cairn_lab::harness::wait_for("the snapshots to be assessed", || {

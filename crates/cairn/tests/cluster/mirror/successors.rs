@@ -11,8 +11,10 @@ use cairn_lab::{
 use super::{files_in, in_folder, listed, push};
 use crate::{client_crashes::source, text};
 
+/// The new cluster is a rehearsal if the original still runs.
 pub fn made_for(url: &str, admin: &Client) -> Result<LocalCluster> {
-    let options = ["--mirror", url, "--config", text(&admin.config)].map(String::from).into();
+    let options =
+        ["--mirror", url, "--original-is-lost", "--config", text(&admin.config)].map(String::from).into();
     crate::start(ClusterSpec { options, ..ClusterSpec::nodes(1) })
 }
 

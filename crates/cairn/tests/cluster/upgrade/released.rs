@@ -245,7 +245,9 @@ fn expect_guards_outlast_the_rise(fixture: &str, mirrored: usize) -> Result<()> 
     let (admin, path) = (released.cluster.admin().clone(), |name| released.cluster.path(name));
     let (held, trashed) = (&*released.expected["held"].id, &*released.expected["trashed"].id);
     let url = format!("file://{}", crate::text(&path("mirror")));
-    let options = ["--mirror", &url, "--config", crate::text(&admin.config)].map(String::from).into();
+    let options = ["--mirror", &url, "--original-is-lost", "--config", crate::text(&admin.config)]
+        .map(String::from)
+        .into();
     let filled = crate::start(ClusterSpec { options, ..ClusterSpec::nodes(1) })?;
     filled.admin().run(&["mirror", "fill", &url, "--read-data"])?.ok()?;
     assert_eq!(crate::hosts::ids(filled.admin(), &["snapshots"])?.len(), mirrored - 1);
