@@ -131,7 +131,7 @@ impl TestCluster {
         Self::start_at(Level::NEWEST, world, blueprint).await
     }
 
-    /// As a release of that level would have founded it.
+    /// As a release of that level would have founded it. From below the floor it has migrated by the end.
     pub async fn start_at(level: Level, world: &World, blueprint: Blueprint) -> Self {
         let cluster = Self::start_from(|genesis| genesis.founded_at(level), world, blueprint);
         cluster.until_healthy().await;
@@ -315,23 +315,15 @@ impl TestCluster {
 
     async fn make_credential(&self, name: &str, rotate: bool) -> Host {
         let ledger = &self.admin.ledger;
-        let map = ledger.refresh_map().await.expect("the ledger answers");
-        let command = if map.level >= cairn_core::Level::FIFTH {
-            let key = cairn_format::keys::KeyId::new(u128::from(self.admin.env.random()).to_le_bytes());
-            Command::EnrolHosts(vec![cairn_ledger::NewHost {
-                name: name.into(),
-                key,
-                rotate,
-                note_key: None,
-            }])
-        } else {
-            Command::AddHosts(vec![name.into()])
-        };
+        let key = cairn_format::keys::KeyId::new(u128::from(self.admin.env.random()).to_le_bytes());
+        let command = Command::EnrolHosts(vec![cairn_ledger::NewHost {
+            name: name.into(),
+            key,
+            rotate,
+            note_key: None,
+        }]);
         match ledger.submit(command).await {
             Ok(Outcome::Enrolled(hosts)) => Host::enrolled(self, &hosts[0]),
-            Ok(Outcome::Hosts(hosts)) => {
-                Host::new(self, name, Principal::Host { id: hosts[0].0, credential: hosts[0].1 })
-            }
             refused => panic!("can't enrol {name}: {refused:?}"),
         }
     }
@@ -340,9 +332,7 @@ impl TestCluster {
     pub async fn forget(&self, snapshots: Vec<SnapshotId>) -> Result<()> {
         let ledger = &self.admin.ledger;
         ledger.submit(Command::Forget(snapshots)).await?;
-        if ledger.map().await?.level >= cairn_core::Level::THIRD {
-            ledger.submit(Command::Discard { grace: Duration::ZERO }).await?;
-        }
+        ledger.submit(Command::Discard { grace: Duration::ZERO }).await?;
         Ok(())
     }
 

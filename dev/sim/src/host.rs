@@ -237,9 +237,11 @@ impl passes::Source for Reading<'_> {
 
     async fn additions(&self, _: &Attempt, _: &Details) -> Result<(Public, Private)> {
         let comparison = self.backup.date.map(|_| Comparison { is_import: true, ..Comparison::default() });
-        let is_numbered = self.connection.ledger.map().await?.client_level >= cairn_core::Level::FIFTH;
         let expires_nothing = self.backup.doubt;
-        Ok((Public { comparison, is_numbered, expires_nothing, ..Public::default() }, Private::default()))
+        Ok((
+            Public { comparison, is_numbered: true, expires_nothing, ..Public::default() },
+            Private::default(),
+        ))
     }
 
     async fn read(&self, attempt: &Arc<Attempt>) -> Result<Details> {

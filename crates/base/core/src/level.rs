@@ -23,6 +23,8 @@ impl Level {
     pub const SIXTH: Self = Self(6);
     /// It adds more numbered fields, and may change until 0.7.0 is released.
     pub const SEVENTH: Self = Self(7);
+    /// The lowest level at which this build serves a store. It migrates an older one first.
+    pub const FLOOR: Self = Self::SIXTH;
     /// The highest level that this build supports.
     pub const NEWEST: Self = Self::SEVENTH;
 }

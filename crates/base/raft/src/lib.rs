@@ -13,5 +13,5 @@ mod voters;
 
 pub use driver::{Machine, Raft, Settings, Status, StatusBoard};
 pub use log::{EntryId, Index, Term};
-pub use storage::{FILES, Genesis};
+pub use storage::{FILES, Genesis, stored_level};
 pub use voters::{Members, Voters};

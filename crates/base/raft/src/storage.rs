@@ -235,6 +235,11 @@ pub fn check_level(level: Level, newest: Level) -> Result<()> {
     Ok(())
 }
 
+/// The highest level that a node has stored or applied. `None` if it belongs to no ledger.
+pub fn stored_level(disk: &dyn Disk) -> Result<Option<Level>> {
+    read_identity(disk).map(|(ledger, level)| ledger.map(|_| level))
+}
+
 fn read_identity(disk: &dyn Disk) -> Result<(Option<LedgerId>, Level)> {
     let identity = read_intact(disk, IDENTITY_FILE, |bytes| {
         let (level, body) = IDENTITY.open_versioned(bytes)?;

@@ -46,14 +46,16 @@ fn text(Shown { level, client_level, held, nodes, old_hosts, .. }: &Shown) -> St
     let held = if *held { ", held until `cairn level release`" } else { "" };
     let table = output::table(["NODE", "SUPPORTS", "HOLDS"], rows);
     let names = Vec::from_iter(old_hosts.iter().cloned()).join(", ");
-    let advice = match *level < Level::FIFTH {
-        _ if old_hosts.is_empty() => String::new(),
-        true => format!(
-            "Level 5 waits for these hosts, which last ran a release before 0.4.0: {names}\n\
-                     Upgrade each and let it back up, or revoke it. `cairn level raise --clients` cuts them off,\n\
-                     but hosts of 0.4.0 then need upgrading too before they can restore.\n\n"
-        ),
-        false => format!("These hosts are refused until they run 0.4.0 or later: {names}\n\n"),
-    };
+    let mut advice = String::new();
+    if *level < Level::FLOOR {
+        advice += "This release needs level 6. The store migrates itself once all nodes that run have this release.\n\
+                   To keep it serving instead, upgrade the nodes to 0.6.0 and run `cairn level raise` first.\n\n";
+    }
+    if !old_hosts.is_empty() {
+        advice += &format!(
+            "These hosts haven't been seen with 0.6.0 or later, and upgraded nodes refuse older ones: {names}\n\
+             Upgrade each and let it back up, or revoke it. `cairn level raise --clients` stops waiting for them.\n\n"
+        );
+    }
     format!("level    {level}{held}\nclients  {client_level}\n\n{advice}{table}")
 }

@@ -58,7 +58,11 @@ pub async fn run(dir: &Path) -> Result<()> {
     tracing::info!(node = settings.name, %id, %listen, version = env!("CARGO_PKG_VERSION"), "starting");
     let entrance = Entrance::new();
     let _serving = env.spawn(server.serve(entrance.clone()));
-    let node = Node::start(env.clone(), settings::data_disk(dir)?, config).await?;
+    let mut stop = std::pin::pin!(stop);
+    let node = tokio::select! {
+        node = Node::start(env.clone(), settings::data_disk(dir)?, config) => node?,
+        () = &mut stop => return Ok(()),
+    };
     let metrics = Arc::new(Metrics::new(node.clone()));
     let _exporting = match &settings.metrics {
         Some(address) => Some(env.spawn(metrics.clone().export(address).await?)),

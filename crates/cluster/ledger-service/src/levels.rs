@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cairn_core::{Build, Context, ErrorKind, Level, Principal, Result, ensure, envelope::Envelope};
+use cairn_core::{Build, Context, ErrorKind, Level, Principal, Result, envelope::Envelope};
 use cairn_env::Disk;
 use cairn_ledger::{
     Command, Host, Ledger,
@@ -39,11 +39,6 @@ impl LedgerService {
     }
 
     pub(crate) async fn hold(self: Arc<Self>, _: Principal, Hold(held): Hold) -> Result<()> {
-        ensure!(
-            held != Some(Level::FIRST),
-            Invalid,
-            "there is no way back to 0.1.0; finish the upgrade of the nodes"
-        );
         let service = self.clone();
         let save = move || -> Result<()> {
             let disk = service.disk.lock();
@@ -79,26 +74,15 @@ impl LedgerService {
                 tracing::warn!(%error, "this node lacks the others' hold on the level");
             }
         }
-        self.log_what_the_upgrade_awaits();
+        self.name_refused_hosts();
     }
 
-    /// The admin may not know that the cluster still serves programs older than 0.4.0.
-    fn log_what_the_upgrade_awaits(&self) {
+    fn name_refused_hosts(&self) {
         const NAMED_HOSTS: usize = 20;
-        let support = self.replica.report(|report| report.support);
         let ledger = self.replica.read();
-        let level = ledger.level();
-        if level < Level::FOURTH && support.holds(level) {
-            tracing::warn!(
-                "the upgrade waits, because this node holds format level {level}; see `cairn level`"
-            );
-        }
         let hosts = Vec::from_iter(level::old_hosts(&ledger).take(NAMED_HOSTS).map(|host| &*host.name));
-        if level < Level::FIFTH && !hosts.is_empty() {
-            tracing::warn!(
-                ?hosts,
-                "the upgrade waits for hosts that are older than 0.4.0; see `cairn level`"
-            );
+        if !hosts.is_empty() {
+            tracing::warn!(?hosts, "these hosts haven't been seen with 0.6.0 or later, which they need");
         }
     }
 
@@ -114,18 +98,6 @@ impl LedgerService {
             Some(command) => self.propose(peer, command).await?.map(drop),
             None => Ok(()),
         }
-    }
-
-    /// A leader leaves level 1 before it does anything else. A ledger that halts stays there, and takes few commands.
-    pub(crate) fn check_level_allows(&self, command: &Command) -> Result<()> {
-        let ledger = self.replica.read();
-        let is_exempt = ledger.is_halted() || matches!(command, Command::RaiseLevel { .. } | Command::Halt);
-        ensure!(
-            ledger.level() > Level::FIRST || is_exempt,
-            Unavailable,
-            "the ledger is still being upgraded"
-        );
-        Ok(())
     }
 
     /// Records what a host runs, if that is news. It costs one commit for each upgrade of each host.

@@ -17,6 +17,7 @@ mod changing;
 mod comparing;
 mod doubts;
 mod enrolment;
+mod floor;
 mod guards;
 mod halting;
 mod large_packets;
@@ -164,7 +165,7 @@ pub struct LedgerService {
 }
 
 impl LedgerService {
-    /// Waits only for the disk. Serve the router next, and [`LedgerService::caught_up`] follows.
+    /// Waits only for the disk, unless older nodes still run the store at a level that this build has left. Serve the router next, and [`LedgerService::caught_up`] follows.
     pub async fn start(
         env: Env,
         mut settings: Settings,
@@ -172,6 +173,7 @@ impl LedgerService {
         replica: Replica,
         router: &mut Router,
     ) -> Result<Arc<Self>> {
+        floor::wait_for_older_nodes(&env, &settings, disk.clone()).await;
         if let Some(seen) = settings.seen.take() {
             let folder = disk.clone();
             let given_up = env.blocking(move || outgrown::read_given_up(&*folder)).await?;
@@ -268,9 +270,14 @@ impl LedgerService {
         self.caught_up.subscribe().wait_for(|&is| is).await.expect("this service holds the sender");
     }
 
-    /// Waits until the replica meets a commit that it can't apply. The node must then exit.
-    pub async fn stopped(&self) -> Error {
-        self.raft.stopped().await
+    /// Migrates an old store, and then waits until the replica meets a commit that it can't apply. The node must exit once
+    /// this ends.
+    pub async fn run(&self) -> Error {
+        tokio::select! {
+            biased;
+            error = self.raft.stopped() => error,
+            error = self.migrate() => error,
+        }
     }
 
     /// The node that leads, as far as this one knows.

@@ -76,10 +76,8 @@ impl LedgerService {
         let ahead = opening.as_ref().map_or(0, |(ahead, _)| *ahead);
 
         self.check_level_allows(&command)?;
-        let link = link.filter(|_| self.replica.read().level() >= Level::THIRD);
         // The leader's own changes end with its term, so no successor is asked for them again.
-        let ticket = ticket
-            .filter(|_| !matches!(by, Principal::Node(_)) && self.replica.read().level() >= Level::SIXTH);
+        let ticket = ticket.filter(|_| !matches!(by, Principal::Node(_)));
         let mut proposal = Proposal { link, ticket, ..Proposal::new(by, self.env.wall_clock(), command) };
         for _ in 0..MAX_DECISIONS {
             let mut entry = self.prepare(&mut proposal, ahead);
@@ -125,7 +123,12 @@ impl LedgerService {
             Command::AddHold { name, .. } => ledger.check_room_for_hold(name)?,
             _ => {}
         }
-        proposal.age = if level >= Level::THIRD { age } else { Age(0) };
+        if level >= Level::FLOOR {
+            proposal.age = age;
+        } else {
+            // This halts a store before its migration. The entries of those levels may have no place for either.
+            (proposal.age, proposal.ticket) = (ledger.age(), None);
+        }
         proposal.decision = policy::decide(&ledger, &usage, proposal.by, &proposal.command, opening)?;
         drop(ledger);
         proposal.encode(level)

@@ -17,7 +17,6 @@ use cairn_ledger::{
         ListAwaited, ListHosts, ListSnapshots, Query, Summary, WhichOffered,
     },
     report::ListFleetJobs,
-    successors::{Seal, SealOfLevel5},
     team::{GetAudit, GetLock, ListForgotten, ListOperators},
     waits::Purpose,
 };
@@ -45,9 +44,6 @@ impl LedgerService {
         router.on(self, Self::await_verdict);
         router.on(self, Self::acknowledge);
         router.on(self, Self::seal);
-        router.on(self, |service, peer, SealOfLevel5(ledger)| {
-            service.seal(peer, Seal { ledger, sender_level: cairn_core::Level::FIFTH })
-        });
         router.on(self, Self::succeed);
         router.on(self, Self::greet);
         router.on(self, Self::compare_deeds);
@@ -121,7 +117,6 @@ impl LedgerService {
             let (caller, (peer, call)) = (peer, call.authenticate(&service.env, peer)?);
             let serving = async {
                 service.admit_caller(peer, &call).await?;
-                service.check_can_read_reply(peer, &call)?;
                 serve(service.clone(), peer, call.request).await
             };
             // A request may wait for so long that this node loses the lead and its seat meanwhile.
@@ -142,10 +137,13 @@ impl LedgerService {
             call.check_ledger(ours.id())?;
             ours.admit_at(peer, self.env.wall_clock())?;
         }
+        if !matches!(peer, Principal::Node(_)) {
+            self.check_is_migrated()?;
+        }
         self.check_enrolled(peer).await?;
         // The admin must be able to look at such a ledger, and to recover it.
         if matches!(peer, Principal::Host { .. }) {
-            self.refuse_if_behind(&call.seen, &call.confirmed.clone().unwrap_or_default()).await?;
+            self.refuse_if_behind(&call.seen, &call.confirmed).await?;
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_core::{Context, LedgerId, NodeId, Position, Principal, Result, ensure, envelope::Envelope};
+use cairn_core::{Context, LedgerId, Level, NodeId, Position, Principal, Result, ensure, envelope::Envelope};
 use cairn_env::{Disk, Endpoint, rpc};
 use cairn_ledger::{
     Inventory, Ledger, Proposal, Remnant,
@@ -175,13 +175,11 @@ impl LedgerService {
         self.has_successor.subscribe().wait_for(|&has| has).await.expect("this service holds the sender");
     }
 
-    fn check_may_recover(&self, sender_level: cairn_core::Level) -> Result<()> {
+    fn check_may_recover(&self, sender_level: Level) -> Result<()> {
         // A node that has lost its ledger can't tell of which level its shards are.
         let ledger = self.replica.read();
-        match if ledger.is_initialised() { ledger.level() } else { cairn_core::Level::NEWEST } {
-            level if level < cairn_core::Level::FIFTH => Ok(()),
-            level => crate::guards::check_knows_level(sender_level, level),
-        }
+        let level = if ledger.is_initialised() { ledger.level() } else { Level::NEWEST };
+        crate::guards::check_knows_level(sender_level, level.max(Level::FLOOR))
     }
 
     pub(crate) async fn succeed(self: Arc<Self>, _: Principal, request: Succeed) -> Result<()> {

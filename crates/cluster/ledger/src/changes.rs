@@ -114,6 +114,7 @@ impl LedgerClient {
                 self.refresh_map().await?;
             }
             let (commands, value) = plan().await?;
+            self.check_may_change(&commands).await?;
             if let Some(outcome) = self.send_change(ticket, rests_on_reading, commands).await? {
                 return Ok((outcome, value));
             }

@@ -354,11 +354,8 @@ impl LedgerClient {
     /// Sends a request to the leader, again and again until one serves or refuses it.
     pub async fn ask<R: LeaderRpc>(&self, request: R) -> Result<R::Reply> {
         let ledger = self.known_map().map(|map| map.ledger);
-        let mut request = ToLeader {
-            seen: self.seen(),
-            confirmed: Some(self.confirmed()),
-            ..ToLeader::new(ledger, request)
-        };
+        let mut request =
+            ToLeader { seen: self.seen(), confirmed: self.confirmed(), ..ToLeader::new(ledger, request) };
         let (mut waited, mut was_redirected) = (Duration::ZERO, false);
         let mut backoff = Backoff::new(Duration::from_millis(5), LONGEST_PAUSE);
         let (mut lack_of_nodes, mut strangers) = (None, Vec::new());

@@ -5,8 +5,9 @@
 //! A node notes a level on its disk before it stores or applies anything of that level. If it meets something newer
 //! than its build, it stops voting and exits.
 //!
-//! A release reads all that was ever stored, and talks only to the release before it. A level waits for older hosts,
-//! and then refuses them. `docs/reference/formats/ledger.md#levels` says how to add to a level.
+//! A release reads all that was ever stored, and talks only to the release before it. It serves no store below that
+//! release's level, [`Level::FLOOR`], and migrates an older one first. `docs/reference/formats/ledger.md#levels` says how to
+//! add to a level.
 
 use std::time::Duration;
 
@@ -15,27 +16,45 @@ use cairn_env::{Endpoint, rpc};
 use serde::{Deserialize, Serialize};
 
 pub use crate::node_report::Support;
-use crate::{Command, Host, Ledger, LedgerClient, leader_rpc, node_report::NodeReport};
+use crate::{Command, Host, Ledger, LedgerClient, Node, leader_rpc, node_report::NodeReport};
 
-/// A leader leaves level 1 as its first act. If hosts are still there after this many answers, a hold or a node keeps them.
-const LOOKS_AT_FIRST_LEVEL: u32 = 20;
+/// The hosts' level reaches the floor a moment after the last node's upgrade.
+const LOOKS_BELOW_FLOOR: u32 = 20;
 const LOOK_PAUSE: Duration = Duration::from_millis(250);
 
 impl LedgerClient {
-    /// The level that hosts may write. It is never level 1, which this build only reads.
+    /// The level that hosts may write. It is never below the floor.
     pub async fn level_to_write(&self) -> Result<Level> {
         let (mut map, mut looks) = (self.map().await?, 0);
-        while map.client_level == Level::FIRST {
+        while map.client_level < Level::FLOOR {
             ensure!(
-                looks < LOOKS_AT_FIRST_LEVEL,
-                Invalid,
-                "the cluster is held at format level 1, which this release no longer writes; ask the admin to upgrade \
-                 the nodes, or to run `cairn level raise --clients`"
+                looks < LOOKS_BELOW_FLOOR,
+                LevelTooLow,
+                "the cluster's hosts are at format level {}, which this release no longer writes; ask the admin to upgrade \
+                 the nodes, or to run `cairn level raise --clients`",
+                map.client_level
             );
             tokio::time::sleep(LOOK_PAUSE).await;
             (map, looks) = (self.refresh_map().await?, looks + 1);
         }
         Ok(map.client_level)
+    }
+
+    /// Nodes of an earlier release may still serve a store below the floor, where commands don't do what this build says.
+    pub(crate) async fn check_may_change(&self, commands: &[Command]) -> Result<()> {
+        let is_way_up = |command: &Command| matches!(command, Command::NoteLevelHold(_) | Command::Halt);
+        if commands.iter().all(is_way_up) || self.map().await?.level >= Level::FLOOR {
+            return Ok(());
+        }
+        let level = self.refresh_map().await?.level;
+        ensure!(
+            level >= Level::FLOOR,
+            LevelTooLow,
+            "this release changes no cluster below format level {}, and this one is at {level}; use the nodes' release for \
+             this, or see `cairn level`",
+            Level::FLOOR
+        );
+        Ok(())
     }
 }
 
@@ -52,7 +71,7 @@ pub struct Levels {
     pub support: Support,
     /// The name and address of every member.
     pub members: Vec<(String, Endpoint)>,
-    /// See [`old_hosts`].
+    /// See [`old_hosts`]. An earlier release names those that keep the cluster's level down.
     #[serde(default)]
     pub old_hosts: Vec<String>,
 }
@@ -86,9 +105,13 @@ pub fn next<'a>(
     patience: Patience,
 ) -> Option<Command> {
     let map = ledger.map();
-    // The first release can't talk to this one, so every node that takes part supports level 2.
-    if map.level == Level::FIRST {
-        return Some(Command::RaiseLevel { level: Level::SECOND, client_level: Level::SECOND });
+    if map.level < Level::FLOOR {
+        return None;
+    }
+    let is_upgraded = |node: &Node| report(node.id).is_some_and(|said| said.support.newest > Level::FLOOR);
+    if map.client_level < Level::FLOOR && map.members().filter(|node| node.up).all(is_upgraded) {
+        // No hold and no host keeps this back, since the release before reads it too.
+        return Some(Command::RaiseLevel { level: map.level, client_level: Level::FLOOR });
     }
     let mut level = None::<Level>;
     for node in map.members().filter(|node| node.up || patience == Patience::Everyone) {
@@ -98,8 +121,7 @@ pub fn next<'a>(
         }
         level = Some(level.map_or(support.newest, |lowest| lowest.min(support.newest)));
     }
-    let waits_for_hosts = patience != Patience::NodesThatAreUpAndNoHost && old_hosts(ledger).next().is_some();
-    let level = if waits_for_hosts { level?.min(Level::FOURTH) } else { level? }.max(map.level);
+    let level = level?.max(map.level);
     if map.client_level == level {
         return None;
     }
@@ -111,9 +133,9 @@ pub fn next<'a>(
         .then_some(Command::RaiseLevel { level, client_level })
 }
 
-/// The hosts that last ran a release before 0.4.0. Level 5 would cut them off, so it waits for them.
+/// The hosts that are refused unless they have been upgraded since their last request.
 pub fn old_hosts(ledger: &Ledger) -> impl Iterator<Item = &Host> {
-    let is_old = |host: &&Host| level_of(host).is_some_and(|level| level < Level::FOURTH);
+    let is_old = |host: &&Host| level_of(host).is_some_and(|level| level < Level::FLOOR);
     ledger.hosts().iter().filter(is_old)
 }
 
@@ -125,8 +147,7 @@ fn hosts_level<'a>(hosts: impl Iterator<Item = &'a Host>, most: Level) -> Level 
 /// What a host supports. One that is revoked, or was enrolled and never ran, holds nothing back.
 fn level_of(host: &Host) -> Option<Level> {
     let is_in_use = !host.revoked && (host.build.is_some() || host.last_success.is_some());
-    // A host that supports only level 1 can't connect, so whatever it runs next supports level 2.
-    is_in_use.then(|| host.build.as_ref().map_or(Level::SECOND, |build| build.level.max(Level::SECOND)))
+    is_in_use.then(|| host.build.as_ref().map_or(Level::FIRST, |build| build.level))
 }
 
 #[test]
@@ -147,7 +168,7 @@ fn the_level_of_clients_waits_for_each_host_that_is_in_use() {
     };
     let with = |other| hosts_level([host(Some(5), true, false), other].iter(), Level(4)).0;
     assert_eq!(with(host(Some(3), true, false)), 3);
-    assert_eq!(with(host(None, true, false)), 2);
+    assert_eq!(with(host(None, true, false)), 1);
     assert_eq!(with(host(Some(3), true, true)), 4);
     assert_eq!(with(host(None, false, false)), 4);
 }

@@ -38,24 +38,12 @@ pub struct ToLeader<R> {
     /// Set by the node that passes it on. The leader then believes only what is signed.
     #[serde(default)]
     pub is_passed_on: bool,
-    /// It isn't signed. A node that changed it could only turn the request away. Every release from 0.4.0 on sends it.
-    #[serde(default, serialize_with = "write_bare", deserialize_with = "read_bare")]
-    pub confirmed: Option<Confirmed>,
-    /// The highest level that the sender can read. It isn't signed either.
-    #[serde(default = "level_of_0_4_0")]
+    /// It isn't signed. A node that changed it could only turn the request away.
+    #[serde(default)]
+    pub confirmed: Confirmed,
+    /// The highest level that the sender can read. It isn't signed either. Releases before 0.5.0 don't say.
+    #[serde(default)]
     pub level: Level,
-}
-
-fn level_of_0_4_0() -> Level {
-    Level::FOURTH
-}
-
-fn write_bare<S: serde::Serializer>(value: &Option<Confirmed>, serializer: S) -> Result<S::Ok, S::Error> {
-    value.as_ref().unwrap_or(&Confirmed::default()).serialize(serializer)
-}
-
-fn read_bare<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<Confirmed>, D::Error> {
-    Confirmed::deserialize(deserializer).map(Some)
 }
 
 /// The request again, as its sender encoded it.
@@ -105,17 +93,12 @@ impl<R> ToLeader<R> {
             ledger,
             request,
             seen: Seen::default(),
-            confirmed: Some(Confirmed::default()),
+            confirmed: Confirmed::default(),
             unreachable: None,
             signed: None,
             is_passed_on: false,
             level: Level::NEWEST,
         }
-    }
-
-    /// Those releases don't say which they are, but their requests end earlier.
-    pub fn is_from_before_0_4_0(&self) -> bool {
-        self.confirmed.is_none()
     }
 
     /// Call it on the leader. Trying again would not help the caller, whose writers and tickets went with its ledger.
@@ -395,6 +378,6 @@ fn this_build_and_0_3_0_read_each_others_requests_to_the_leader() {
         Released { ledger, request: 2, seen: Seen::default(), unreachable, signed: None, is_passed_on: true };
     let mut call: ToLeader<u8> = wire::decode(&wire::encode(&released), "test").unwrap();
     assert_eq!((call.unreachable.as_deref(), call.is_passed_on), (Some("leader:7440"), true));
-    call.confirmed.get_or_insert_default().note(LedgerId(1), SnapshotId(3));
+    call.confirmed.note(LedgerId(1), SnapshotId(3));
     assert_eq!(wire::decode(&wire::encode(&call), "test"), Ok(released));
 }

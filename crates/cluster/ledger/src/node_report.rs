@@ -105,9 +105,9 @@ pub struct Support {
 }
 
 impl Support {
-    /// Level 1 can't be held, since nothing writes it any more.
+    /// A hold from below the floor can't keep the store there. It still keeps the way back to the release before.
     pub fn holds(&self, level: Level) -> bool {
-        level > Level::FIRST && self.held.is_some_and(|held| held >= level)
+        self.held.is_some_and(|held| held.max(Level::FLOOR) >= level)
     }
 }
 

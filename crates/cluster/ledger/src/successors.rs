@@ -66,11 +66,6 @@ pub struct Seal {
 }
 rpc!(Seal, "recovery.seal_at_level", Admin, ());
 
-/// [`Seal`], as 0.5.0 sends and serves it.
-#[derive(Serialize, Deserialize)]
-pub struct SealOfLevel5(pub Option<LedgerId>);
-rpc!(SealOfLevel5, "recovery.seal", Admin, ());
-
 impl LedgerClient {
     /// To the old ledger, the nodes that have moved to a successor are down. So those are the ones to ask.
     pub(crate) async fn check_not_replaced(&self) -> Result<()> {

@@ -165,7 +165,7 @@ impl Node {
     pub async fn run(self: Arc<Self>) -> Result<Infallible> {
         tokio::select! {
             biased;
-            error = self.ledger_service.stopped() => Err(error),
+            error = self.ledger_service.run() => Err(error),
             Err(error) = self.keep_registering() => Err(error),
             error = self.meet_twin() => Err(error),
             never = self.contact.keep(&self.ledger_service) => match never {},
@@ -203,6 +203,7 @@ impl Node {
         self.witness.note_loaded(store.disks().clone(), forgotten.clone(), roster.clone());
 
         self.caught_up().await;
+        self.ledger_service.migrated().await;
         let _closing = env.spawn(self.close_earlier_jobs());
         let runner = Runner::serve(env.clone(), replica.clone(), &mut routes);
         Collector::start(

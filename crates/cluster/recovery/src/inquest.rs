@@ -14,7 +14,7 @@ use cairn_core::{
 use cairn_env::{Endpoint, Env, Router, Rpc, rpc};
 use cairn_ledger::{
     Inventory, Ledger, Lineage, Milestone, NodeSpec, NodeState, Remnant, Replica,
-    level::GetLevels,
+    level::{GetLevels, Levels},
     messages::Routed,
     queries::{ListSnapshots, SnapshotPage},
     successors::Membership,
@@ -303,7 +303,7 @@ impl Inquest {
                     Err(error) if error.is(ErrorKind::Unavailable) => sleep(LOADING_PAUSE).await,
                     fetched => {
                         let ((inventory, others), inventory_of_placement) = fetched?;
-                        let highest_level = highest_level(env, &testimonies).await;
+                        let highest_level = highest_level(env, &testimonies).await?;
                         let time = env.wall_clock();
                         return Ok(Self {
                             testimonies,
@@ -456,12 +456,21 @@ async fn fetch_placement(
     answer.fetch(env, &said.endpoint(), RecallPlacement::METHOD).await.map(Some)
 }
 
-async fn highest_level(env: &Env, testimonies: &BTreeMap<NodeId, Testimony>) -> Level {
+/// It fails if a node couldn't read the new ledger, before that node is sealed.
+async fn highest_level(env: &Env, testimonies: &BTreeMap<NodeId, Testimony>) -> Result<Level> {
     let answers =
         join_all(testimonies.values().map(async |said| env.call(&said.endpoint(), &GetLevels).await)).await;
+    let is_old = |answer: &Result<Levels>| answer.as_ref().is_ok_and(|it| it.support.newest < Level::FLOOR);
+    let old = testimonies.values().zip(&answers).filter(|(_, answer)| is_old(answer));
+    let old = Vec::from_iter(old.map(|(said, _)| said.spec.name.as_str())).join(", ");
+    ensure!(
+        old.is_empty(),
+        LevelTooLow,
+        "these nodes run a release before 0.6.0, and couldn't read the new ledger: {old}; upgrade every node first"
+    );
     let supports = || answers.iter().flatten().map(|levels| levels.support);
     let held = supports().filter_map(|support| support.held).max();
-    supports().map(|support| support.newest).chain(held).fold(Level::NEWEST, Level::min)
+    Ok(supports().map(|support| support.newest).chain(held).fold(Level::NEWEST, Level::min))
 }
 
 async fn fetch_inventory(env: &Env, node: Endpoint, newest: &Remnant) -> Result<Inventory> {

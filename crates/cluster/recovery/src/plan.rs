@@ -34,6 +34,9 @@ pub struct Plan {
     pub may_lack_protections: bool,
     /// Besides, so many nodes are lost that a snapshot may have left no trace on the others.
     pub may_lack_snapshots: bool,
+    /// The store isn't known to have run at the floor, so it may not have noted what a recovery must leave out. This implies
+    /// `may_lack_snapshots`, which carries the doubt to the recovery's end.
+    pub lacks_notes: bool,
     /// The drained nodes that become members again.
     pub taken_back: Vec<NodeSpec>,
     /// The names of the nodes whose drains it cancels.
@@ -167,9 +170,17 @@ impl Plan {
         let has_noted_setup = noted_protections.is_some_and(|noted| noted.setup.is_some());
         if newest.is_none() {
             // The disks may hold data of any level that the nodes have reached, and a hold may be older than that.
-            map.level = inquest.highest_level.max(if has_noted_setup { Level::SIXTH } else { Level::THIRD });
+            map.level = inquest.highest_level.max(Level::FLOOR);
         }
         let lacks_setup = newest.is_none() && !has_noted_setup;
+        // From level 6 every node notes the setup, so a note without one is from before.
+        let is_unmigrated = match newest {
+            Some(_) => map.level < Level::FLOOR,
+            None => lacks_setup,
+        };
+        // Level 5 had erasures, and didn't note which were killed. No earlier level noted its rejections and longer locks
+        // anywhere but in the ledger.
+        let may_adopt_erasure = map.level >= Level::FIFTH;
         if lacks_setup {
             let telling = |claim: &&Claim| (!claim.may_be_narrowed, claim.holding.code.width());
             let widest = claims.values().flatten().max_by_key(telling).map(|claim| claim.holding.code);
@@ -193,6 +204,7 @@ impl Plan {
         let listed_snapshots = whole.map(|_| inventory.snapshots.len() as u64);
         let mut ledger = Ledger::succeeding(remnant, &inventory, last_writer)?;
         inquest.others.iter().for_each(|(other, inventory)| ledger.inherit(other, inventory, inquest.time));
+        ledger.rise_to_floor();
         inquest.add_noted_hosts(&mut ledger);
         if let Some(electorate) = inquest.electorate() {
             let silent = ledger.map().members().filter(|node| !node.up).map(|node| node.id);
@@ -204,7 +216,9 @@ impl Plan {
             ledger.hold_everything(inquest.time);
             ledger.await_snapshots(inquest.inventory_of_placement.iter().flat_map(|(_, ids)| ids).copied());
         }
-        let may_lack_snapshots = may_lack_protections && !inquest.has_every_record(&ledger)
+        let lacks_notes = is_unmigrated && (may_lack_protections || may_adopt_erasure);
+        let may_lack_snapshots = lacks_notes
+            || may_lack_protections && !inquest.has_every_record(&ledger)
             || inquest.keeps_earlier_doubt(&ledger);
         ledger.set_may_lack_snapshots(may_lack_snapshots);
         let has_merged =
@@ -218,6 +232,7 @@ impl Plan {
             has_merged,
             may_lack_protections,
             may_lack_snapshots,
+            lacks_notes,
             taken_back,
             undrained,
             may_lack_mirrors: lacks_setup,

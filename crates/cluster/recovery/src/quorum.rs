@@ -4,10 +4,7 @@ use std::collections::BTreeSet;
 
 use cairn_core::{Context, ErrorKind, NodeId, Result, ensure, error};
 use cairn_env::{Endpoint, Env};
-use cairn_ledger::{
-    ClusterMap, Electorate, Ledger, Node, NodeSpec,
-    successors::{Seal, SealOfLevel5},
-};
+use cairn_ledger::{ClusterMap, Electorate, Ledger, Node, NodeSpec, successors::Seal};
 use futures::future::try_join_all;
 
 use super::{Inquest, inquest::Testimony};
@@ -156,18 +153,10 @@ impl Inquest {
     }
 }
 
-/// A node of 0.4.0 knows no seal. Its cluster is below level 5, where only the halt stops the old ledger.
 async fn seal(env: &Env, said: &Testimony) -> Result<()> {
     let Some(membership) = said.membership.as_ref().filter(|it| !it.is_sealed) else { return Ok(()) };
     let (node, ledger) = (said.endpoint(), membership.ledger);
-    let sealed = match env.call(&node, &Seal { ledger, sender_level: cairn_core::Level::NEWEST }).await {
-        // A node of 0.5.0 that has no ledger calls itself unavailable for any request that it doesn't know.
-        Err(error) if error.is(ErrorKind::Newer) || membership.memory.is_none() => {
-            env.call(&node, &SealOfLevel5(ledger)).await
-        }
-        sealed => sealed,
-    };
-    match sealed {
+    match env.call(&node, &Seal { ledger, sender_level: cairn_core::Level::NEWEST }).await {
         // The next inquest shows how it stands.
         Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Stale) => Ok(()),
         sealed => sealed.context(|| format!("node {}", said.spec.name)),

@@ -33,7 +33,7 @@ pub struct Shown {
     pub client_level: Level,
     pub held: bool,
     pub nodes: Vec<NodeLevel>,
-    /// The hosts that last ran a release before 0.4.0.
+    /// The hosts that are too old, as far as the nodes know.
     pub old_hosts: BTreeSet<String>,
     /// False if the audit record may lack the change.
     #[serde(skip)]
@@ -54,7 +54,7 @@ struct Survey {
     client_level: Level,
     /// A node that doesn't answer has no `Support`.
     nodes: Vec<(String, Endpoint, Option<Support>)>,
-    /// The hosts that last ran a release before 0.4.0.
+    /// The hosts that are too old, as far as the nodes know.
     old_hosts: BTreeSet<String>,
 }
 

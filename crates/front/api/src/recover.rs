@@ -21,8 +21,11 @@ use serde::Serialize;
 use crate::{Call, Topic, check};
 
 const RESUMING: &str = "A recovery is under way. It will be finished, and if its check passes, whatever it hasn't found is deleted.";
-const MAY_LACK_SNAPSHOTS: &str = "Too many nodes are away or have lost shards, or a snapshot's record can't be read, and no node is sure to have the latest list of snapshots. So \
+const MAY_LACK_SNAPSHOTS: &str = "Too many nodes are away or have lost shards, or a snapshot's record can't be read, and no node is sure to have the latest list of snapshots; or the store had never run at format level 6. So \
     some may be missing that can't be named; compare `cairn snapshots` with the hosts' logs.";
+const LACKS_NOTES: &str = "Nothing shows that this store has run at format level 6, and earlier levels didn't note all that a recovery needs. \
+    It may carry out an erasure that was killed, offer rejected packs again, shorten locks, or take back drained nodes. Afterwards run \
+    `cairn check --read-data`, and `cairn erase --mend` if it finds an erased snapshot damaged, and look at `cairn status` and `cairn policy`.";
 
 #[derive(Clone, Default)]
 pub struct Request {
@@ -282,6 +285,7 @@ fn describe(plan: &Plan) -> String {
         "No node that answers is sure to have all of the old ledger's commits, so holds, a lock, longer rules, undeletes or revocations may be lost."
             .into()
     }));
+    lines.extend(plan.lacks_notes.then(|| LACKS_NOTES.into()));
     lines.extend(plan.may_lack_snapshots.then(|| MAY_LACK_SNAPSHOTS.into()));
     lines.join("\n")
 }

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cairn_core::{Level, NodeId};
+use cairn_core::NodeId;
 use cairn_ledger::{Command, NodeState, messages::Status};
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -76,7 +76,7 @@ async fn replace(run: &Run, lost: &BTreeSet<NodeId>, delay: Duration) {
     with_backups(run, async {
         sleep(delay).await;
         let ledger = cluster.ledger();
-        if ledger.level() >= Level::FIFTH && !ledger.electorate().is_most(|node| !lost.contains(&node)) {
+        if !ledger.electorate().is_most(|node| !lost.contains(&node)) {
             // Nothing else is confirmed, or may join, until then.
             let declare = Command::DeclareGone(lost.iter().copied().collect());
             cluster

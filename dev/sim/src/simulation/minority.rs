@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use cairn_core::{ErrorCode, Level, NodeId, Principal};
+use cairn_core::{ErrorCode, NodeId, Principal};
 use cairn_env::Env;
 use cairn_ledger::{Command, LedgerClient, keeping::GetRetention};
 use cairn_node::LEDGER_FOLDER;
@@ -35,7 +35,7 @@ pub async fn cut_off(run: &Run) {
     let (dice, cluster) = (&run.dice, &run.cluster);
     let (nodes, voters) = voters_first(run).await;
     let (few, most) = nodes.split_at(if dice.chance(0.3) { nodes.len() / 2 } else { (nodes.len() - 1) / 2 });
-    if few.is_empty() || cluster.ledger().level() < Level::FIFTH {
+    if few.is_empty() {
         return;
     }
     let host = cluster.enrol(STRANDED).await;

@@ -100,7 +100,7 @@ struct Scenario {
     /// Whether hosts put snapshots with old dates between their backups, into the same series.
     has_imports: bool,
     /// Whether the level rises during the storm.
-    begins_at_level_4: bool,
+    begins_at_floor: bool,
     /// Whether some of their backups read pipes, and so expire nothing.
     has_pipes: bool,
     /// Into how many ranges the index is split from the start, so that its servers fetch slices.
@@ -139,7 +139,7 @@ impl Scenario {
         let fault_gap = dice.chance(0.95).then(|| Duration::from_secs(one_of(&[1, 3, 6])));
         let has_disaster = dice.chance(0.2);
         let disks = one_of(&[0, 0, 0, 1, 2, 3]) as usize;
-        let begins_at_level_4 = seed % 7 == 3;
+        let begins_at_floor = seed % 7 == 3;
         let finales = [
             (racks != u32::MAX).then_some(Finale::RackLoss),
             (nodes >= 6).then_some(Finale::LossBeyondParity),
@@ -169,10 +169,10 @@ impl Scenario {
             range_bits: (seed % 5 == 2 || seed % 5 == 4).then_some(3 + (seed / 5 % 5) as u8),
             is_worn: collects && seed % 17 == 5,
             has_imports: seed % 4 == 1,
-            begins_at_level_4,
+            begins_at_floor,
             // Level 4 can store neither.
-            has_pipes: seed % 3 == 2 && !begins_at_level_4,
-            daily_floor: (seed % 5 >= 3 && !begins_at_level_4).then_some(0),
+            has_pipes: seed % 3 == 2,
+            daily_floor: (seed % 5 >= 3).then_some(0),
             splits_ledger: seed % 11 >= 4,
             log_bytes: one_of(&[1 << 10, 16 << 10, 8 << 20]) as usize,
             voter_patience: Duration::from_secs(one_of(&[3, 120])),
@@ -182,7 +182,7 @@ impl Scenario {
                 seconds => Guard::Lock(Duration::from_secs(seconds)),
             }),
         };
-        if seed % 13 == 12 && !begins_at_level_4 { scenario.over_sites(dice) } else { scenario }
+        if seed % 13 == 12 { scenario.over_sites(dice) } else { scenario }
     }
 
     fn features(&self) -> impl Iterator<Item = &'static str> {
@@ -324,8 +324,8 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
     World::run(seed, async |world| {
         let scenario = Scenario::draw(seed, world.dice());
         tracing::info!("{scenario:?}");
-        let cluster = match scenario.begins_at_level_4 {
-            true => TestCluster::start_held_at_level_4(&world, scenario.blueprint()).await,
+        let cluster = match scenario.begins_at_floor {
+            true => TestCluster::start_held_at_floor(&world, scenario.blueprint()).await,
             false => TestCluster::start(&world, scenario.blueprint()).await,
         };
         if let Some(bits) = scenario.range_bits {

@@ -1,4 +1,4 @@
-//! A cluster that begins at level 4, and rises to the newest level in the middle of the storm.
+//! A cluster that begins at the release before's level, and rises to the newest level in the middle of the storm.
 
 use std::{
     sync::{
@@ -20,17 +20,17 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 impl TestCluster {
     /// The nodes are founded as those of the release before, hold its level, and are upgraded.
-    pub async fn start_held_at_level_4(world: &World, mut blueprint: Blueprint) -> TestCluster {
+    pub async fn start_held_at_floor(world: &World, mut blueprint: Blueprint) -> TestCluster {
         let is_upgraded = Arc::new(AtomicBool::new(false));
         let (is_new, configure) = (is_upgraded.clone(), blueprint.configure.clone());
         blueprint.configure = Arc::new(move |config| {
             configure(config);
-            config.ledger.newest_level = if is_new.load(Relaxed) { Level::NEWEST } else { Level::FOURTH };
+            config.ledger.newest_level = if is_new.load(Relaxed) { Level::NEWEST } else { Level::FLOOR };
         });
-        let cluster = TestCluster::start_at(Level::FOURTH, world, blueprint).await;
+        let cluster = TestCluster::start_at(Level::FLOOR, world, blueprint).await;
         for machine in cluster.machines() {
             let node = machine.process.endpoint();
-            cluster.admin.env.call(&node, &Hold(Some(Level::FOURTH))).await.expect("the cluster is healthy");
+            cluster.admin.env.call(&node, &Hold(Some(Level::FLOOR))).await.expect("the cluster is healthy");
         }
         is_upgraded.store(true, Relaxed);
         cluster.machines().iter().for_each(|machine| cluster.restart(machine.id));
@@ -39,10 +39,10 @@ impl TestCluster {
     }
 }
 
-/// The admin doesn't wait for the nodes that are down, so those come back with a state of level 4. If the storm leaves no
-/// leader, the rest of the run is at level 4.
+/// The admin doesn't wait for the nodes that are down, so those come back with a state of the release before's level. If the storm leaves no
+/// leader, the rest of the run is at the release before's level.
 pub(super) async fn rise(run: &Run) {
-    if !run.scenario.begins_at_level_4 {
+    if !run.scenario.begins_at_floor {
         return;
     }
     sleep(run.dice.up_to(run.scenario.storm_time)).await;

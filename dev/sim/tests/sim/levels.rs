@@ -48,10 +48,6 @@ async fn roll(cluster: &TestCluster, old: Level, upgraded: &Mutex<BTreeSet<NodeI
         cluster.until_healthy().await;
         assert_eq!(cluster.ledger().level(), old);
         assert!(cluster.machines().iter().all(|machine| level_on_disk(cluster, machine.id) == old));
-        assert!(
-            old > Level::SECOND || cluster.ledger().writers().all(|writer| writer.history.is_none()),
-            "level 2 has no place for it"
-        );
         upgraded.lock().insert(node);
         waiting.remove(&node);
         cluster.machine(node).process.lose_power();
@@ -66,7 +62,7 @@ async fn roll(cluster: &TestCluster, old: Level, upgraded: &Mutex<BTreeSet<NodeI
 
 #[test]
 fn no_backup_fails_while_nodes_of_two_levels_run_together() {
-    for (seed, old) in [(0, Level::SECOND), (1, Level::SECOND), (0, Level::FOURTH), (1, Level::FOURTH)] {
+    for (seed, old) in (0..4).map(|seed| (seed, Level::FLOOR)) {
         World::run(seed, async |world| {
             let upgraded = Arc::new(Mutex::new(BTreeSet::new()));
             let builds = upgraded.clone();
@@ -117,15 +113,15 @@ fn no_backup_fails_while_nodes_of_two_levels_run_together() {
     }
 }
 
-/// Only a cluster that 0.2.0 left so stays there, so the host is handed such a map.
+/// Only nodes of an earlier release leave it there, so the host is handed such a map.
 #[test]
-fn a_host_tells_how_to_leave_level_1_and_writes_nothing_at_it() {
+fn a_host_tells_how_to_reach_the_floor_and_writes_nothing_below_it() {
     World::run(1, async |world| {
         let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
         let host = cluster.enrol("web1").await;
         let (_process, connection) = host.connect();
         let mut map = cluster.ledger().map().clone();
-        map.client_level = Level::FIRST;
+        map.client_level = Level::FIFTH;
         connection.ledger.learn_map(map);
         let refusal = Session::open(&connection, host.keys, Options::new(SourceId(1))).await.err().unwrap();
         assert!(refusal.message.contains("cairn level raise --clients"), "{refusal}");

@@ -1,19 +1,12 @@
 //! The trash and its lock (rule 35), and what a copy of a node's certificate is worth (rule 36).
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU8, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::time::Duration;
 
 use cairn_collect::Options;
-use cairn_core::{Epoch, ErrorKind, Level, NodeId, OperatorRole, Principal, SnapshotId, WriterId};
+use cairn_core::{Epoch, ErrorKind, NodeId, OperatorRole, Principal, SnapshotId, WriterId};
 use cairn_ledger::{
-    Actor, Command, LedgerClient, OperatorSpec, Outcome, PackSet, Policy, queries::GetPosition, verdict_on,
+    Actor, Command, LedgerClient, OperatorSpec, Outcome, PackSet, Policy, queries::GetPosition,
 };
-use cairn_node::Config;
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use tokio::time::{Instant, sleep};
 
@@ -193,53 +186,6 @@ fn a_pack_that_the_admin_rejects_is_never_offered_again_and_outlasts_the_lock() 
             Ok(())
         });
     }
-}
-
-#[test]
-fn at_level_3_a_verdict_under_a_lock_keeps_a_pack_lost_and_stored_until_it_can_be_rejected() {
-    World::run(1, async |world| {
-        let newest = Arc::new(AtomicU8::new(3));
-        let build = newest.clone();
-        let configure =
-            Arc::new(move |config: &mut Config| config.ledger.newest_level = Level(build.load(Relaxed)));
-        let cluster =
-            &TestCluster::start_at(Level::THIRD, &world, Blueprint { configure, ..Blueprint::new(6) }).await;
-        let (host, forger, tree) = (cluster.enrol("web").await, cluster.enrol("forger").await, Tree::of([8]));
-        let good = plant(cluster, &host, &[sealed(&host, 8), sealed(&host, 16)]).await.unwrap();
-        let snapshot = host.back_up(&tree).await.unwrap();
-        let mut forgery = [sealed(&forger, 8)];
-        forgery[0].1[100] ^= 1;
-        plant(cluster, &forger, &forgery).await.unwrap();
-        submit(cluster, Command::SetLock(LOCK * 100)).await;
-        submit(cluster, Command::AddHold { name: verdict_on(good), host: None, snapshots: Vec::new() }).await;
-        submit(cluster, Command::MarkLost(vec![good])).await;
-        for level in [Level::THIRD, Level::FOURTH] {
-            sleep(LOCK).await;
-            submit(cluster, Command::MarkFound(vec![good])).await;
-            purge(cluster).await;
-            let ledger = cluster.ledger();
-            assert_eq!((ledger.level(), ledger.holds().0.is_empty()), (level, level == Level::FOURTH));
-            assert!(ledger.packs().is_live(good) && !ledger.packs().is_offered(good), "{level:?}");
-            host.restore(snapshot, &tree).await.unwrap();
-            newest.store(4, Relaxed);
-            cluster.machines().iter().for_each(|machine| cluster.restart(machine.id));
-        }
-    });
-}
-
-#[test]
-fn at_level_3_verdicts_leave_room_for_the_holds_of_people() {
-    World::run(1, async |world| {
-        let configure = Arc::new(|config: &mut Config| config.ledger.newest_level = Level::THIRD);
-        let cluster =
-            &TestCluster::start_at(Level::THIRD, &world, Blueprint { configure, ..Blueprint::new(1) }).await;
-        let add =
-            |name| cluster.admin.ledger.submit(Command::AddHold { name, host: None, snapshots: Vec::new() });
-        for pack in (0..300).chain([0]) {
-            assert_eq!(add(verdict_on(cairn_core::ObjectId(pack))).await.is_ok(), pack < 240, "{pack}");
-        }
-        add("lawsuit".into()).await.unwrap();
-    });
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! The quick share of the simulation. `docs/testing.md` says how to run more.
 
 mod admission;
-mod below_sixth;
 mod changes;
 mod collection;
 mod costs;

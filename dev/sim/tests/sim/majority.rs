@@ -341,29 +341,23 @@ fn emptied_nodes_are_not_taken_for_most_though_the_credential_names_no_others() 
 }
 
 #[test]
-#[should_panic = "open bug old-majority-confirms-below-level-5"]
-fn at_level_4_a_majority_that_missed_a_recovery_confirms_nothing() {
+fn in_a_store_from_level_4_a_majority_that_missed_a_recovery_confirms_nothing() {
     World::run(1, async |world| {
-        let (level, mut blueprint) = (cairn_core::Level::FOURTH, copies(9));
-        blueprint.configure = std::sync::Arc::new(move |config| config.ledger.newest_level = level);
-        let cluster = TestCluster::start_from(|ledger| ledger.founded_at(level), &world, blueprint);
-        cluster.until_healthy().await;
+        let cluster = TestCluster::start_at(cairn_core::Level::FOURTH, &world, copies(9)).await;
         cluster.enrol("web").await;
         let nodes = voters_first(&cluster).await;
         let (three, six) = nodes.split_at(3);
         world.net().partition(&names(three), &[names(six), vec!["rescuer.*".into()]].concat());
         assert_eq!(cluster.recover_with(wish(true, &[])).await, Ok(vec![]));
         let change = hold(&admin_of(&cluster, "stranded", three), "case").await;
-        assert!(change.is_err(), "open bug old-majority-confirms-below-level-5");
+        assert!(change.is_err());
     });
 }
 
 #[test]
-fn at_level_5_nodes_that_have_only_their_shards_are_not_taken_for_most() {
+fn nodes_that_have_only_their_shards_are_not_taken_for_most() {
     World::run(1, async |world| {
-        let (level, mut blueprint) = (cairn_core::Level::FIFTH, copies(7));
-        blueprint.configure = std::sync::Arc::new(move |config| config.ledger.newest_level = level);
-        let cluster = TestCluster::start_at(level, &world, blueprint).await;
+        let cluster = TestCluster::start(&world, copies(7)).await;
         cluster.enrol("web").await.back_up(&Tree::of(0..4)).await.unwrap();
         let nodes = Vec::from_iter((1..=7).map(NodeId));
         let (three, four) = nodes.split_at(3);

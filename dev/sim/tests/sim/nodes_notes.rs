@@ -1,6 +1,6 @@
 //! What a recovery takes from the nodes' own notes and from other ledgers, when its best copy is old or missing (rule 42).
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use cairn_core::{ErrorKind, Level, NodeId};
 use cairn_ledger::{Command, LOST_SNAPSHOTS_HOLD, MirrorSchedule, NodeState};
@@ -123,13 +123,9 @@ fn a_merge_keeps_the_other_sides_audit_record_and_later_quota() {
 }
 
 #[test]
-fn at_level_4_the_doubt_about_missing_snapshots_lasts_until_the_recovery_ends() {
+fn the_doubt_about_missing_snapshots_lasts_until_the_recovery_ends() {
     World::run(1, async |world| {
-        let configure =
-            Arc::new(|config: &mut cairn_node::Config| config.ledger.newest_level = Level::FOURTH);
-        let at_level_4 = |ledger: cairn_ledger::Ledger| ledger.founded_at(Level::FOURTH);
-        let cluster =
-            TestCluster::start_from(at_level_4, &world, Blueprint { configure, ..Blueprint::new(1) });
+        let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
         cluster.enrol("web").await.back_up(&Tree::of(0..8)).await.unwrap();
         stop(&cluster, &[1]);
         cluster.machine(NodeId(1)).drive.wipe();
@@ -143,7 +139,7 @@ fn at_level_4_the_doubt_about_missing_snapshots_lasts_until_the_recovery_ends() 
         assert_eq!(cairn_recovery::may_lack_snapshots(&begin().await.unwrap().unwrap()).await, Ok(true));
         assert_eq!(cluster.recover(false).await, Ok(vec![]));
         assert!(
-            cluster.ledger().level() == Level::FOURTH
+            cluster.ledger().recovery().is_none()
                 && !cluster.ledger().holds().0.contains_key(LOST_SNAPSHOTS_HOLD)
         );
     });
@@ -284,18 +280,12 @@ fn doubts_after_a_cut(is_length_noted: bool) -> bool {
     })
 }
 
-async fn start_at_level_5(world: &World, mut blueprint: Blueprint) -> TestCluster {
-    blueprint.configure = Arc::new(|config| config.ledger.newest_level = Level::FIFTH);
-    TestCluster::start_at(Level::FIFTH, world, blueprint).await
-}
-
 #[test]
-#[should_panic = "open bug recovery-takes-drained-node-back-below-level-6"]
-fn at_level_5_a_removed_node_stays_removed() {
+fn in_a_store_from_level_5_a_removed_node_stays_removed() {
     World::run(1, async |world| {
         let mut blueprint = Blueprint::new(4);
         blueprint.settings.code = "1+1".parse().unwrap();
-        let (cluster, drained) = (start_at_level_5(&world, blueprint).await, NodeId(3));
+        let (cluster, drained) = (TestCluster::start_at(Level::FIFTH, &world, blueprint).await, NodeId(3));
         let is_removed = async || cluster.ledger().map().node(drained).unwrap().state == NodeState::Removed;
         submit(&cluster, Command::Drain(drained)).await;
         cluster.until("it has left", is_removed).await;
@@ -303,7 +293,7 @@ fn at_level_5_a_removed_node_stays_removed() {
         lose_ledger(&cluster, &[1, 2, 3, 4]);
         start(&cluster, &[1, 2, 3, 4]).await;
         assert_eq!(cluster.recover(false).await, Ok(vec![]));
-        assert!(is_removed().await, "open bug recovery-takes-drained-node-back-below-level-6");
+        assert!(is_removed().await);
     });
 }
 

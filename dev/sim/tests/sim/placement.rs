@@ -363,7 +363,7 @@ fn an_observer_sends_an_earlier_releases_listing_to_the_leader() {
     World::run(1, async |world| {
         let Split { cluster, observer, .. } = &Split::start(&world).await;
         let listing = ListSnapshots { host: None, ids: SnapshotId(0)..=SnapshotId(u64::MAX) };
-        let request = ToLeader { level: Level::FOURTH, ..ToLeader::new(None, listing) };
+        let request = ToLeader { level: Level::FLOOR, ..ToLeader::new(None, listing) };
         let answer = cluster.admin.env.call(&cluster.machine(*observer).process.endpoint(), &request).await;
         assert!(matches!(answer, Ok(Routed::Redirect(Some(_)))));
     });

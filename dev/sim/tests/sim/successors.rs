@@ -179,7 +179,7 @@ fn a_revocation_at_the_very_end_of_the_log_is_kept() {
 #[test]
 fn with_no_copy_or_an_old_one_everything_is_held_until_the_admin_releases_it() {
     for (level, has_old_copy) in
-        [Level::THIRD, Level::NEWEST].into_iter().flat_map(|it| [(it, false), (it, true)])
+        [Level::FLOOR, Level::NEWEST].into_iter().flat_map(|it| [(it, false), (it, true)])
     {
         World::run(1, async |world| {
             let configure =
@@ -550,7 +550,7 @@ fn an_undelete_and_a_quota_at_the_very_end_of_the_log_are_kept_and_a_shortened_l
 
 #[test]
 fn a_node_that_missed_a_recovery_brings_back_no_released_hold_and_causes_no_other() {
-    for level in [Level::THIRD, Level::NEWEST] {
+    for level in [Level::FLOOR, Level::NEWEST] {
         World::run(1, async |world| {
             let configure =
                 Arc::new(move |config: &mut cairn_node::Config| config.ledger.newest_level = level);
@@ -582,15 +582,15 @@ fn a_recovery_with_no_ledger_keeps_to_a_level_that_every_node_supports() {
     World::run(1, async |world| {
         let configure = Arc::new(|config: &mut cairn_node::Config| {
             config.ledger.newest_level =
-                if config.ledger.node == NodeId(1) { Level::NEWEST } else { Level::THIRD };
+                if config.ledger.node == NodeId(1) { Level::NEWEST } else { Level::FLOOR };
         });
         let cluster =
-            TestCluster::start_at(Level::THIRD, &world, Blueprint { configure, ..Blueprint::new(3) }).await;
+            TestCluster::start_at(Level::FLOOR, &world, Blueprint { configure, ..Blueprint::new(3) }).await;
         cluster.enrol("web").await.back_up(&Tree::of(0..8)).await.unwrap();
         lose_ledger(&cluster, &[1, 2, 3]);
         start(&cluster, &[1, 2, 3]).await;
         assert_eq!(cluster.recover(false).await, Ok(vec![]));
-        assert_eq!(cluster.ledger().level(), Level::THIRD);
+        assert_eq!(cluster.ledger().level(), Level::FLOOR);
     });
 }
 

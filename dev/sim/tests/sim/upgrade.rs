@@ -122,7 +122,7 @@ impl Fixture {
     /// Waits for the new level, the salvage and the drain. If the fixture's hosts don't run again, the admin must cut them off.
     async fn until_upgraded(&self, admin: &Cluster, cuts_hosts_off: bool) {
         let is_done = async || {
-            if cuts_hosts_off && admin.ledger.refresh_map().await.is_ok_and(|map| map.level == Level::FOURTH)
+            if cuts_hosts_off && admin.ledger.refresh_map().await.is_ok_and(|map| map.level == Level::NEWEST)
             {
                 let _ = admin.ledger.ask(cairn_ledger::level::Raise { clients: true }).await;
             }

@@ -157,19 +157,6 @@ fn many_disks_keep_their_patches_amendments_and_private_files_and_finish_a_move(
 }
 
 #[test]
-fn below_level_3_no_command_promises_what_takes_that_level() -> Result<()> {
-    // A note that can't be read holds every level.
-    let hold = |node: &Path| Ok(fs::write(node.join("data/ledger/held-level"), "?")?);
-    let released = Released::open_after("level2-moving", hold)?;
-    let admin = released.cluster.admin();
-    let said = admin.run(&["forget", &released.expected["night0"].id])?.ok()?.stdout;
-    assert!(said.contains("for good") && !said.contains("brings them back"), "{said}");
-    let refusal = admin.run(&["policy", "set", "--max-backups", "3", "--collect-at", "03:00"])?;
-    crate::mistakes::expect_failure(refusal, &["this needs format level 3, and the cluster is at"]);
-    Ok(())
-}
-
-#[test]
 fn the_trash_the_lock_holds_quotas_and_operators_outlast_the_rise_and_the_mirror_fills_a_cluster()
 -> Result<()> {
     expect_guards_outlast_the_rise("level3-guarded", 3)
@@ -211,16 +198,13 @@ fn dumps_that_level_4_kept_apart_still_restore_and_expire_nothing() -> Result<()
 }
 
 #[test]
-fn below_level_5_no_name_is_reused_and_afterwards_an_old_host_keeps_its_key_until_it_is_rotated() -> Result<()>
-{
+fn an_old_hold_keeps_level_6_and_an_old_host_keeps_its_key_until_it_is_rotated() -> Result<()> {
     let hold = |node: &Path| Ok(fs::write(node.join("data/ledger/held-level"), "?")?);
     let mut released = Released::open_after("level4-dumps", hold)?;
     let (admin, out) = (released.cluster.admin().clone(), released.cluster.path("again.toml"));
     let write = |action, name| admin.run(&["host", action, name, "--out", crate::text(&out)]);
-    admin.run(&["host", "remove", "db", "--yes"])?;
-    for (action, name) in [("add", "db"), ("rotate", "web")] {
-        crate::mistakes::expect_failure(write(action, name)?, &["level 5"]);
-    }
+    let shown = admin.json(&["level"])?;
+    assert!(shown["level"] == 6 && shown["client_level"] == 6 && shown["held"] == true, "{shown}");
     admin.run(&["level", "release"])?.ok()?;
     admin.wait_upgraded()?;
 
@@ -253,8 +237,8 @@ fn expect_guards_outlast_the_rise(fixture: &str, mirrored: usize) -> Result<()> 
     assert_eq!(crate::hosts::ids(filled.admin(), &["snapshots"])?.len(), mirrored - 1);
     assert_eq!(crate::hosts::ids(filled.admin(), &["undelete", "--list"])?, [trashed]);
 
-    let old_hosts = if fixture.starts_with("level3") { vec!["web"] } else { Vec::new() };
-    assert_eq!(admin.json(&["level"])?["old_hosts"], serde_json::json!(old_hosts));
+    let is_named = || anyhow::Ok(admin.json(&["level"])?["old_hosts"].to_string().contains(r#""web""#));
+    assert_eq!(is_named()?, !fixture.starts_with("level6"));
     // A host says what it runs when it opens a snapshot, or makes one.
     released.host.run(&["ls", held])?.ok()?;
     admin.wait_upgraded()?;

@@ -53,26 +53,6 @@ fn a_claim_lasts_while_its_writer_sends_heartbeats_and_lapses_without() {
 }
 
 #[test]
-fn at_level_4_a_claim_lapses_with_silence_and_lasts_without() {
-    cairn_sim::World::run(1, async |world| {
-        let cluster = &TestCluster::start_held_at_level_4(&world, cairn_sim::Blueprint::new(6)).await;
-        let (first, second) =
-            (Writer::backup(cluster, "first").await, Writer::backup(cluster, "second").await);
-        assert!(first.cluster.index.needs_polls());
-        first.lookup(0..1, true).await;
-        for _ in 0..10 {
-            sleep(SECOND).await;
-            first.cluster.index.is_contended(first.lease.writer()).await;
-            assert_eq!(second.lookup(0..1, true).await.answers, [Claimed]);
-        }
-        sleep(6 * SECOND).await;
-        assert_eq!(second.lookup(0..1, true).await.answers, [Absent]);
-        assert_eq!(first.lookup(0..1, true).await.answers, [Claimed]);
-        assert_eq!(calls(cluster, "ledger.contend"), 0);
-    });
-}
-
-#[test]
 fn a_claim_ends_with_its_writer_but_not_before_its_last_delta_is_seen() {
     on_cluster(async |cluster| {
         for round in 0..20 {

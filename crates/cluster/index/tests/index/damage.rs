@@ -1,8 +1,6 @@
-use std::sync::Arc;
-
-use cairn_core::{Entry, IdRange, Level, ObjectId, ObjectRef, SegmentRef};
+use cairn_core::{Entry, IdRange, ObjectId, ObjectRef, SegmentRef};
 use cairn_index::{Answer, messages::Suspect, write_delta, write_segments};
-use cairn_ledger::{Command, verdict_on};
+use cairn_ledger::Command;
 use cairn_sim::{Blueprint, TestCluster, World};
 use tokio::time::{Instant, sleep};
 
@@ -138,37 +136,28 @@ fn a_rebuild_waits_for_the_nodes_of_a_rejected_pack() {
 
 #[test]
 fn a_rejected_pack_that_a_rebuild_could_not_read_gets_its_entries_back() {
-    for level in [Level::THIRD, Level::FOURTH] {
-        World::run(1, async |world| {
-            let mut blueprint = Blueprint::new(6);
-            blueprint.configure = Arc::new(move |config| config.ledger.newest_level = level);
-            let cluster = &TestCluster::start_at(level, &world, blueprint).await;
-            let job = Writer::job(cluster).await;
-            let entries = job.pack(0..100).await;
-            let (pack, mut delta) =
-                (entries[0].place.pack.id, write_delta(&job.objects, entries.clone()).await.unwrap());
-            SPOILERS[0](&mut delta);
-            cluster.machines().iter().for_each(|machine| machine.drive.set_unreadable(&[".volume"]));
-            job.commit(&entries, delta).await;
-            if level == Level::THIRD {
-                job.submit(Command::AddHold { name: verdict_on(pack), host: None, snapshots: Vec::new() })
-                    .await;
-            }
-            job.submit(if level == Level::THIRD { Command::MarkLost } else { Command::Reject }(vec![pack]))
-                .await;
-            job.lease.close().await.unwrap();
-            cluster.until("it is left out", async || cluster.ledger().packs().is_omitted(pack)).await;
-            until_consolidated(cluster).await;
-            assert_no_job_begins(cluster).await;
+    World::run(1, async |world| {
+        let cluster = &TestCluster::start(&world, Blueprint::new(6)).await;
+        let job = Writer::job(cluster).await;
+        let entries = job.pack(0..100).await;
+        let (pack, mut delta) =
+            (entries[0].place.pack.id, write_delta(&job.objects, entries.clone()).await.unwrap());
+        SPOILERS[0](&mut delta);
+        cluster.machines().iter().for_each(|machine| machine.drive.set_unreadable(&[".volume"]));
+        job.commit(&entries, delta).await;
+        job.submit(Command::Reject(vec![pack])).await;
+        job.lease.close().await.unwrap();
+        cluster.until("it is left out", async || cluster.ledger().packs().is_omitted(pack)).await;
+        until_consolidated(cluster).await;
+        assert_no_job_begins(cluster).await;
 
-            cluster.machines().iter().for_each(|machine| machine.drive.mend());
-            let is_back = async || union(cluster).await.is_ok_and(|found| found == set(&entries));
-            cluster.until("its entries are back", is_back).await;
-            until_consolidated(cluster).await;
-            assert_no_job_begins(cluster).await;
-            assert!(cluster.ledger().stays_lost(pack) && cluster.ledger().level() == level);
-        });
-    }
+        cluster.machines().iter().for_each(|machine| machine.drive.mend());
+        let is_back = async || union(cluster).await.is_ok_and(|found| found == set(&entries));
+        cluster.until("its entries are back", is_back).await;
+        until_consolidated(cluster).await;
+        assert_no_job_begins(cluster).await;
+        assert!(cluster.ledger().stays_lost(pack));
+    });
 }
 
 async fn assert_no_job_begins(cluster: &TestCluster) {

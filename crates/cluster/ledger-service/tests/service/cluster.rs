@@ -66,8 +66,8 @@ impl Cluster {
         Self::found_at(Level::NEWEST, world, count, log_bytes).await
     }
 
-    pub async fn found_at_level_2(world: World, count: u32) -> Self {
-        Self::found_at(Level::SECOND, world, count, 2000).await
+    pub async fn found_at_floor(world: World, count: u32) -> Self {
+        Self::found_at(Level::FLOOR, world, count, 2000).await
     }
 
     pub async fn found_at(level: Level, world: World, count: u32, log_bytes: usize) -> Self {
@@ -76,7 +76,7 @@ impl Cluster {
         let ledger = cairn_ledger::genesis(LedgerId(7), settings, ids().map(spec).collect())
             .unwrap()
             .founded_at(level);
-        let old_builds = ids().filter(|_| level < Level::NEWEST).collect();
+        let old_builds = ids().filter(|_| level == Level::FLOOR).collect();
         let admin = LedgerClient::new(world.start("admin", Principal::Admin).env(), seeds());
         let mut cluster =
             Self { world, nodes: Vec::new(), admin, old_builds, new_addresses: BTreeMap::new(), log_bytes };
@@ -98,7 +98,7 @@ impl Cluster {
         let process = self.world.start(&address, Principal::Node(node));
         let replica = Replica::new(node);
         let usual = service::Settings::new(node, address, seeds());
-        let newest_level = if self.old_builds.contains(&node) { Level::SECOND } else { Level::NEWEST };
+        let newest_level = if self.old_builds.contains(&node) { Level::FLOOR } else { Level::NEWEST };
         let settings = service::Settings {
             newest_level,
             log_bytes: self.log_bytes,
@@ -113,7 +113,7 @@ impl Cluster {
             let error = match LedgerService::start(env, settings, disk, own, &mut router).await {
                 Ok(service) => {
                     serving.serve(Arc::new(router));
-                    service.stopped().await
+                    service.run().await
                 }
                 Err(error) => error,
             };

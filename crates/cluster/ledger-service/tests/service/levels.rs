@@ -24,24 +24,24 @@ async fn upgrade(cluster: &mut Cluster, node: NodeId) {
 #[test]
 fn one_nodes_hold_outlasts_restarts_and_keeps_the_way_back_open() {
     for_each_seed(3, async |world| {
-        let mut cluster = Cluster::found_at_level_2(world, 4).await;
+        let mut cluster = Cluster::found_at_floor(world, 4).await;
         upgrade(&mut cluster, NodeId(4)).await;
         let env = cluster.admin.env().clone();
-        env.call(&seeds()[3], &Hold(Some(Level::SECOND))).await.unwrap();
+        env.call(&seeds()[3], &Hold(Some(Level::FLOOR))).await.unwrap();
         for node in cluster.ids() {
             upgrade(&mut cluster, node).await;
         }
         for fact in 0..100 {
             cluster.commit(&format!("fact{fact}")).await;
         }
-        assert_eq!(level_after_a_while(&cluster).await, Level::SECOND);
+        assert_eq!(level_after_a_while(&cluster).await, Level::FLOOR);
 
         cluster.old_builds.insert(NodeId(1));
         cluster.restart(NodeId(1));
         sleep(SECOND).await;
         cluster.assert_replicas_agree().await;
         env.call(&seeds()[3], &Hold(None)).await.unwrap();
-        assert_eq!(level_after_a_while(&cluster).await, Level::SECOND);
+        assert_eq!(level_after_a_while(&cluster).await, Level::FLOOR);
         upgrade(&mut cluster, NodeId(1)).await;
         assert_eq!(level_after_a_while(&cluster).await, Level::NEWEST);
         cluster.assert_replicas_agree().await;
@@ -52,14 +52,14 @@ fn one_nodes_hold_outlasts_restarts_and_keeps_the_way_back_open() {
 fn a_node_that_missed_a_forced_rise_exits_until_it_is_upgraded() {
     for_each_seed(6, async |world| {
         let late = NodeId(1 + world.dice().below(4) as u32);
-        let mut cluster = Cluster::found_at_level_2(world, 4).await;
+        let mut cluster = Cluster::found_at_floor(world, 4).await;
         for node in cluster.ids().filter(|&node| node != late) {
             upgrade(&mut cluster, node).await;
         }
         cluster.admin.ask(Raise { clients: false }).await.unwrap();
-        assert_eq!(level_after_a_while(&cluster).await, Level::SECOND, "a node that is up is waited for");
+        assert_eq!(level_after_a_while(&cluster).await, Level::FLOOR, "a node that is up is waited for");
         cluster.node(late).process.crash();
-        assert_eq!(level_after_a_while(&cluster).await, Level::SECOND);
+        assert_eq!(level_after_a_while(&cluster).await, Level::FLOOR);
         cluster.admin.ask(Raise { clients: false }).await.unwrap();
         assert_eq!(cluster.status().await.map.level, Level::NEWEST);
 
@@ -75,13 +75,14 @@ fn a_node_that_missed_a_forced_rise_exits_until_it_is_upgraded() {
 }
 
 #[test]
-fn level_1_is_left_at_once_and_cannot_be_held() {
-    for_each_seed(3, async |world| {
-        let mut cluster = Cluster::found_at(Level::FIRST, world, 4, 2000).await;
-        assert_eq!(level_after_a_while(&cluster).await, Level::SECOND);
-        cluster.admin.env().call(&seeds()[3], &Hold(Some(Level::FIRST))).await.unwrap_err();
-        cluster.commit("a-fact").await;
-        upgrade(&mut cluster, NodeId(1)).await;
-        cluster.assert_replicas_agree().await;
-    });
+fn every_level_below_the_floor_is_left_at_once() {
+    for level in (1..Level::FLOOR.0).map(Level) {
+        for_each_seed(2, async |world| {
+            let cluster = Cluster::found_at(level, world, 4, 2000).await;
+            assert!(cluster.status().await.map.client_level >= Level::FLOOR);
+            cluster.commit("a-fact").await;
+            assert_eq!(level_after_a_while(&cluster).await, Level::NEWEST);
+            cluster.assert_replicas_agree().await;
+        });
+    }
 }

@@ -52,6 +52,13 @@ impl Ledger {
         self.packs.lost().contains(&pack) && !self.packs.may_be_found(pack) || self.awaits_rejection(pack)
     }
 
+    /// For the first state of a successor that was made from copies of an older level.
+    pub fn rise_to_floor(&mut self) {
+        if self.map.client_level < Level::FLOOR {
+            self.raise_level(Level::FLOOR, Level::FLOOR);
+        }
+    }
+
     pub(super) fn raise_level(&mut self, level: Level, client_level: Level) {
         let wrong =
             Vec::from_iter(self.packs.lost().iter().copied().filter(|&pack| self.awaits_rejection(pack)));
