@@ -23,6 +23,11 @@ use super::{Forgotten, Ledger, Role, Snapshot, Writer};
 /// The admin's backup writers of this series write revisions. They are backups, so that collection waits for them, but no job.
 pub const ERASURE_SOURCE: SourceId = SourceId(u64::from_be_bytes(*b"\0erasure"));
 
+/// The oldest notices make room beyond this. It is enough for thousands.
+const NOTICES_BYTES: usize = 1 << 20;
+/// About what a notice takes beside its paths.
+const NOTICE_BYTES: usize = 64;
+
 /// New records for snapshots of one host.
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Revisions {
@@ -38,6 +43,21 @@ pub struct Revisions {
     /// This and the encrypted `paths` are only for the audit record.
     pub is_undo: bool,
     pub paths: Bytes,
+    /// All the paths, encrypted for their host, which then removes its own copies. From level 7.
+    #[n(8)]
+    pub paths_for_host: Bytes,
+}
+
+/// What a host is told of an erasure of its paths, or of the undo of one.
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
+pub struct ErasureNotice {
+    pub host: HostId,
+    pub time: Timestamp,
+    pub is_undo: bool,
+    /// See [`Revisions::paths_for_host`].
+    pub paths: Bytes,
+    /// One of the versions that it replaced. It can be undone for as long as the trash must keep that.
+    pub former: SnapshotId,
 }
 
 #[derive(Clone, Debug, PartialEq, Numbered)]
@@ -73,7 +93,8 @@ impl Ledger {
     }
 
     pub(super) fn revise(&mut self, by: Principal, time: Timestamp, revisions: Revisions) -> Result<()> {
-        let Revisions { writer, snapshots, checked_loss, relied_on, is_last, paths, .. } = revisions;
+        let Revisions { writer, snapshots, checked_loss, relied_on, is_last, is_undo, paths, paths_for_host } =
+            revisions;
         let is_made = |new: &RevisedSnapshot| {
             self.snapshots.get_kept(new.record.id()).is_some_and(|kept| kept.record == new.record)
         };
@@ -97,6 +118,11 @@ impl Ledger {
             "a pack was lost, and the cluster must first find out which snapshots that has hit"
         );
         snapshots.iter().try_for_each(|new| self.check_revision(open, new))?;
+        let replaced = ids.first().and_then(|&id| self.listed_or_forgotten(id));
+        if let Some(old) = replaced.filter(|_| !paths_for_host.is_empty()) {
+            let (host, former) = (old.host, old.record.former_id());
+            self.keep_notice(writer, ErasureNotice { host, time, is_undo, paths: paths_for_host, former });
+        }
         for RevisedSnapshot { record, object, bytes, made_from, .. } in snapshots {
             let id = record.id();
             self.include_version(time, record, object, bytes);
@@ -112,6 +138,23 @@ impl Ledger {
             self.settle_writer(writer);
         }
         Ok(())
+    }
+
+    fn keep_notice(&mut self, writer: WriterId, notice: ErasureNotice) {
+        let size = |notice: &ErasureNotice| NOTICE_BYTES + notice.paths.len();
+        self.erasure_notices.remove(&writer);
+        let mut bytes = self.erasure_notices.values().map(size).sum::<usize>() + size(&notice);
+        while bytes > NOTICES_BYTES
+            && let (Some(oldest), rest) = self.erasure_notices.without_min()
+        {
+            (self.erasure_notices, bytes) = (rest, bytes - size(&oldest));
+        }
+        self.erasure_notices.insert(writer, notice);
+    }
+
+    /// Oldest first.
+    pub fn erasure_notices(&self, host: HostId) -> impl Iterator<Item = &ErasureNotice> {
+        self.erasure_notices.values().filter(move |notice| notice.host == host)
     }
 
     /// A revision deletes nothing, and a recovery may need one before its check can pass.

@@ -90,7 +90,7 @@ pub use self::{
     disowned::Disowned,
     electorate::{Counting, Electorate},
     enrolments::{Enrolment, NewHost},
-    erasure::{ERASURE_SOURCE, RevisedSnapshot, Revisions},
+    erasure::{ERASURE_SOURCE, ErasureNotice, RevisedSnapshot, Revisions},
     fill_stages::{FillStage, FillStep},
     filling::MirroredSnapshot,
     garbage::Garbage,
@@ -201,6 +201,10 @@ pub struct Ledger {
     disowned: Disowned,
     #[n(35)]
     down_since: BTreeMap<NodeId, Age>,
+    /// By the erasure's writer. From level 7.
+    #[n(36)]
+    #[serde(with = "cautious")]
+    erasure_notices: imbl::OrdMap<WriterId, ErasureNotice>,
 }
 
 impl Ledger {

@@ -278,6 +278,7 @@ impl Ledger {
             stopped: _,
             single_voter_commits: _,
             used_tickets: _,
+            erasure_notices: _,
             declared_gone: _,
             down_since: _,
             lacks_catalog: _,

@@ -159,6 +159,7 @@ impl Command {
             Self::EnrolHosts(_) | Self::FillSnapshots { .. } => Level::FIFTH,
             Self::KnowMirror { .. } | Self::TakeOverMirror(_) | Self::NoteRottenInMirror(_) => Level::SIXTH,
             Self::SetCounting(_) => Level::FIFTH,
+            Self::Revise(revisions) if !revisions.paths_for_host.is_empty() => Level::SEVENTH,
             Self::NoteAccess { .. } | Self::Revise(_) => Level::FIFTH,
             Self::AddOperator(spec) if spec.role.host_group().is_some() => Level::FIFTH,
             _ => Level::THIRD,

@@ -214,7 +214,12 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Comma
     let own = dice.pick(ledger.writers())?;
     let url = format!("file:///{}", dice.below(2));
     let period = std::time::Duration::from_millis(dice.below(3) as u64 * 30);
-    let command = match dice.below(68) {
+    let command = match dice.below(69) {
+        68 => Command::NoteReach {
+            host: dice.pick(ledger.hosts().iter())?.id,
+            credential: dice.below(2) as u32,
+            unreached: dice.chance(0.7).then(|| "east".into()).into_iter().collect(),
+        },
         67 => {
             use cairn_ledger::FillStep::{Begin, Checked, Copied, Whole};
             let whole = Whole(dice.pick(ledger.snapshots().kept()).map(|kept| kept.id).into_iter().collect());

@@ -150,3 +150,18 @@ fn a_host_refuses_another_version_than_the_one_in_force() {
         "a revision that was never committed passes for the snapshot"
     );
 }
+
+#[test]
+fn a_host_is_told_of_its_own_erasures_and_the_oldest_notices_make_room() {
+    let mut bench = Bench::small();
+    let (_, id) = bench.back_up(ALICE);
+    for number in 0..5 {
+        let Command::Revise(mut revisions) = bench.prepare_revision(id, id) else { unreachable!() };
+        revisions.paths_for_host = vec![number; 300 << 10].into();
+        bench.run(ADMIN, Command::Revise(revisions)).unwrap();
+    }
+    let told = |host: Principal| Vec::from_iter(bench.0.erasure_notices(host.host()));
+    assert_eq!(Vec::from_iter(told(ALICE).iter().map(|notice| notice.paths[0])), [2, 3, 4]);
+    assert!(told(ALICE).iter().all(|notice| bench.0.snapshots.get_kept(notice.former).is_some()));
+    assert!(told(BOB).is_empty());
+}
