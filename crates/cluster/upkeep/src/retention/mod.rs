@@ -7,6 +7,7 @@
 
 mod floor;
 mod holds;
+mod places;
 mod rules;
 mod selections;
 mod unproven;
@@ -99,7 +100,7 @@ pub fn plan(
         let mut history = history.to_vec();
         sort_by_age(&mut history, |(snapshot, _)| &snapshot.record);
         let dated = history.iter().map(|(snapshot, wholeness)| {
-            let Public { is_flawed, emptied_paths, comparison, expires_nothing: doubt, job, .. } =
+            let Public { is_flawed, emptied_paths, comparison, expires_nothing: doubt, job, place, .. } =
                 snapshot.public();
             // A record of level 1 doesn't say what it lacks, but its size shows.
             let emptied_paths =
@@ -118,6 +119,7 @@ pub fn plan(
                 comparison,
                 minds_bypassed,
                 doubt,
+                place: place.map(|place| place.id),
             }
         });
         let dated = Vec::from_iter(dated);
@@ -134,13 +136,16 @@ pub fn plan(
             Vec::from_iter(dated.iter().map(at_worst))
         });
         let mut kept = std::collections::BTreeMap::new();
-        for dated in [dated].into_iter().chain(at_worst) {
+        let whole = Vec::from_iter([dated].into_iter().chain(at_worst));
+        let apart = Vec::from_iter(whole.iter().flat_map(|dated| places::apart(dated, now)));
+        let apart = apart.into_iter().map(|dated| (dated, Some(Reason::Place)));
+        for (dated, sole_reason) in whole.into_iter().map(|dated| (dated, None)).chain(apart) {
             let by_rules = (!has_ended).then(|| unproven::keep(rules, &dated, is_confirmed, now));
             let firsts = floor::keep(retention.daily_floor, rules, &dated, now).into_iter();
             for (id, reasons) in
                 by_rules.into_iter().flatten().chain(firsts.map(|id| (id, vec![Reason::Floor])))
             {
-                kept.entry(id).or_insert(reasons);
+                kept.entry(id).or_insert(sole_reason.map_or(reasons, |reason| vec![reason]));
             }
         }
         // Until a loss is assessed, any of the newer snapshots may turn out to be damaged.

@@ -44,6 +44,8 @@ pub struct Dated {
     pub minds_bypassed: bool,
     /// Why it expires nothing.
     pub doubt: Option<Doubt>,
+    /// The id of its guest's [place](cairn_format::series::Place).
+    pub place: Option<u64>,
 }
 
 impl Dated {
@@ -107,6 +109,8 @@ pub enum Reason {
     Peak,
     /// Its run overlapped another, and no later one has been compared with both.
     Overlap,
+    /// The rules pick it among the snapshots from its guest's place.
+    Place,
 }
 
 impl Reason {
@@ -164,6 +168,7 @@ impl fmt::Display for Reason {
             Self::Floor => "first of its day",
             Self::Peak => "it has the most of something that is shrinking",
             Self::Overlap => "its run overlapped another, and none has followed",
+            Self::Place => "the later ones are from another place, and may be a clone's",
             Self::Daily => "daily",
             Self::Weekly => "weekly",
             Self::Monthly => "monthly",
