@@ -46,6 +46,7 @@ pub struct Client {
     wire: Wire,
     agreed: Agreement,
     last_cookie: u64,
+    has_refused: bool,
 }
 
 /// A read that has been sent.
@@ -70,7 +71,7 @@ impl Client {
         let open = || -> Result<_> {
             let mut wire = Wire::connect(&address.server, patience)?;
             let agreed = handshake::agree(&mut wire, &address.export, contexts)?;
-            Ok(Self { address: address.clone(), wire, agreed, last_cookie: 0 })
+            Ok(Self { address: address.clone(), wire, agreed, last_cookie: 0, has_refused: false })
         };
         let began = Instant::now();
         let opened = open().or_else(|error| match (SLOW_HANDSHAKE..patience).contains(&began.elapsed()) {
@@ -87,6 +88,11 @@ impl Client {
     /// Whether the server has the context with this number in the list that was asked for. It leaves one out without an error.
     pub fn has_context(&self, number: usize) -> bool {
         self.agreed.contexts.get(number).is_some_and(Option::is_some)
+    }
+
+    /// Whether the server itself has answered a request with an error, which silence or a broken connection isn't.
+    pub fn has_refused(&self) -> bool {
+        self.has_refused
     }
 
     /// Fills `bytes` with the `ranges`, one after another.
@@ -233,6 +239,7 @@ impl Client {
         if first == magic::SIMPLE_REPLY {
             let SimpleReply { error, cookie, .. } = self.wire.receive_after(first.as_bytes())?;
             let part = Part { cookie: cookie.get(), structure: None, is_last: true };
+            self.has_refused |= error != 0;
             return if error == 0 { Ok(part) } else { Err(reported(error, &[])) };
         }
         demand(first == magic::STRUCTURED_REPLY, "bytes that are no reply")?;
@@ -243,6 +250,7 @@ impl Client {
                 let (len, message) = U16::read_from_prefix(rest).ok()?;
                 Some(reported(number, message.get(..len.get().into())?))
             });
+            self.has_refused |= parsed.is_some();
             return Err(parsed.unwrap_or_else(|| broken("a malformed error")));
         }
         let is_last = flags.get() & reply::FLAG_DONE != 0;

@@ -162,6 +162,19 @@ fn read_eight(client: &mut Client) -> Result<()> {
 }
 
 #[test]
+fn only_an_error_that_the_server_reports_is_a_refusal() {
+    let error = part(1, true, reply::ERROR_BIT | 1, &[22, 0]);
+    for (answer, is_refusal) in [(vec![error], true), (vec![], false), (vec![vec![7; 20]], false)] {
+        let map = |client: &mut Client| {
+            assert!(client.block_status(0..4096, |_, _, _| {}).is_err());
+            assert_eq!(client.has_refused(), is_refusal);
+            Ok(())
+        };
+        against(answer, map).unwrap();
+    }
+}
+
+#[test]
 fn a_read_fails_unless_each_byte_comes_exactly_once() {
     let data = |is_last, offset| part(1, is_last, reply::OFFSET_DATA, &[0, offset, 7]);
     let hole = |is_last, offset, len| part(1, is_last, reply::OFFSET_HOLE, &[0, offset, len]);

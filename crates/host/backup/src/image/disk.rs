@@ -94,8 +94,9 @@ impl DiskPass<'_> {
             Client::connect(&self.disk.address, &contexts, PATIENCE)
         };
         let mut client = connect(Some(context::ALLOCATION))?;
-        if may_read_all || client.block_status(0..client.size_bytes(), |_, _, _| {}).is_ok() {
-            return Ok(client);
+        match if may_read_all { Ok(()) } else { client.block_status(0..client.size_bytes(), |_, _, _| {}) } {
+            Err(_) if client.has_refused() => {}
+            mapped => return mapped.map(|()| client),
         }
         drop(client);
         connect(None)
