@@ -6,12 +6,9 @@
 
 **Cause.** They passed for one guest that migrates.
 
-**Fix.** A guest that moves leaves its QEMU behind for good. So each note names its QEMU's process, and the last four that the series has seen. Once an earlier one is saved again, a later one that had been saved in
-between is refused. The earlier one goes on, so a trial copy that was saved once never stops the real guest's backups.
+**First fix.** Each note named its QEMU's process, and a later process was refused once an earlier one was saved again. That missed the clone's first backup, a clone that was restarted before each backup, and
+Cairn in a container. If both were restarted, it could refuse the real guest.
 
-At first only the newest note's own process counted against the clone. An independent test, by a model, restarted the real guest, after which the clone was the earlier one and took the series over. So each note now passes the clones on.
+**Fix.** The rules [run apart for each place](../places-of-a-guest.md), and nothing is refused.
 
-**Still so.** The clone's first backup can't be refused. The original may as well have been shut down after its own backup, and started on the other member from converted images. Both histories show Cairn the same
-UUID and name, a new process and no bitmap. Refusing that would fail the backup after every such move. The same goes for a clone that is restarted before each backup. And if both are restarted in one day, the clone may be saved first, and the real guest is then the one that is refused.
-
-**Test.** `hypervisors::of_two_guests_that_run_at_once_with_one_uuid_and_one_name_the_later_is_refused`. The script `namesake-clones-expire-each-other` expects the first night to fail.
+**Tests.** `places::two_guests_with_one_uuid_and_one_name_keep_a_history_each`, and the property in `retention/places.rs`.

@@ -9,6 +9,6 @@
 **Fix.** Each disk's note names its member. After another member, a stopped guest needs proof for each disk, also against snapshots that overlapped the parent. A guest with a device that is moved and stays off needs `--force` once.
 
 A copy that is saved during the *first* real backup can't be told from the guest yet. So a member that finds, after its commit, that another has since saved a stopped copy saves the guest once more.
-If the copy's backup also ends later, it is still `latest` until the next (`stale-guest-is-latest-after-overlap`). Expiry keeps both meanwhile. Refusing it while the ledger lists an earlier writer of the series was built and dropped, since that list also has writers that have ended.
+That missed a copy whose backup also ends later. From level 7, `latest` [takes the running guest's](../places-of-a-guest.md) of two snapshots that overlap, and the second backup matters only below that level. Refusing it while the ledger lists an earlier writer of the series was built and dropped, since that list also has writers that have ended.
 
-**Test.** The three tests in `vm/libvirt.rs` that begin with `a_copy_`.
+**Test.** The three tests in `vm/libvirt.rs` that begin with `a_copy_`, and `places::latest_is_the_running_guest_though_a_stopped_copys_backup_began_and_ended_later`.

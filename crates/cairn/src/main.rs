@@ -80,7 +80,7 @@ fn run(cli: Cli) -> Result<Exit> {
     if context.has_fragile_change() {
         output::note(&format!("warning: {}", cairn_ledger::lasting::FRAGILE_CHANGE));
     }
-    if context.has_fragile_change() || context.may_be_stale() {
+    if context.has_fragile_change() || context.may_be_stale() || context.has_doubt() {
         exit = exit.map(|exit| if exit == Exit::Complete { Exit::Incomplete } else { exit });
     }
     context.finish();

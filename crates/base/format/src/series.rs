@@ -127,6 +127,16 @@ pub struct Place {
     pub comebacks: u32,
 }
 
+impl Place {
+    /// A place that has been left for longer was left for good. A weekly job comes back sooner.
+    pub const LONGEST_TURN: std::time::Duration = std::time::Duration::from_secs(8 * 86_400);
+
+    /// Whether two places have each had their turn twice. One move there and back isn't enough.
+    pub fn alternates(&self) -> bool {
+        self.comebacks >= 2
+    }
+}
+
 /// Level 3 stores the feeder as a last hold with this time. That names no snapshot, so 0.3.0 passes over it.
 const OF_A_FEEDER: Timestamp = Timestamp(u64::MAX);
 

@@ -62,6 +62,9 @@ fn synced(machine: &Machine) -> Result<u64> {
     Ok(machine.sh("cat /run/synced")?.parse()?)
 }
 
+/// The guest has the test's own folder mounted.
+const SKIP_SHARE: &str = "--skip-disk=virtio-9p-pci";
+
 #[test]
 fn a_writing_guest_is_saved_with_every_synced_file_and_is_always_thawed() -> Result<()> {
     let (Some(image), true) = (Image::find()?, has("e2fsck debugfs")?) else { return Ok(()) };
@@ -71,7 +74,8 @@ fn a_writing_guest_is_saved_with_every_synced_file_and_is_always_thawed() -> Res
 
     for (round, is_frozen) in [true, true, false].into_iter().enumerate() {
         let count = synced(&machine)?;
-        let report = rig.back_up("g", if is_frozen { &[] } else { &["--no-freeze"] })?;
+        let report =
+            rig.back_up("g", if is_frozen { &[SKIP_SHARE] } else { &[SKIP_SHARE, "--no-freeze"] })?;
         assert!(report["frozen"] == is_frozen && (round == 0 || bytes_read(&report) < 200 * MIB), "{report}");
         for disk in ["one", "two"] {
             let mut dump =
@@ -97,7 +101,7 @@ fn a_writing_guest_is_saved_with_every_synced_file_and_is_always_thawed() -> Res
         ["touch /run/refuse", "rm /run/refuse; for top in /one /two /; do fsfreeze --freeze $top; done"]
     {
         machine.sh(trouble)?;
-        let ended = Process::run(&mut rig.command("backup", "g", &[]))?;
+        let ended = Process::run(&mut rig.command("backup", "g", &[SKIP_SHARE]))?;
         let (report, is_flawed) = (ended.json()?, ended.code == Some(3));
         assert!(
             is_flawed && report["frozen"] == false && report["flaws"].to_string().contains("power cut"),
@@ -108,7 +112,7 @@ fn a_writing_guest_is_saved_with_every_synced_file_and_is_always_thawed() -> Res
 
     for kills_keeper in [false, true] {
         machine.sh("rm /run/hooked; touch /run/stall")?;
-        let backup = Process::start(&mut rig.command("backup", "g", &[]))?;
+        let backup = Process::start(&mut rig.command("backup", "g", &[SKIP_SHARE]))?;
         machine.wait_until("[ -s /run/hooked ]")?;
         assert!(is_migration_barred(&rig)?);
         if kills_keeper {

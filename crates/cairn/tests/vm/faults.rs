@@ -262,3 +262,26 @@ fn a_freeze_ends_with_its_qemu() -> Result<()> {
     assert_eq!(rig.sh("ls scratch")?, "");
     Ok(())
 }
+
+#[test]
+fn backups_of_a_paused_guest_strand_only_so_many_descriptors() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    if !rustix::process::geteuid().is_root() {
+        eprintln!("skipped: it takes root");
+        return Ok(());
+    }
+    let disks = Vec::from_iter((0..16).map(|number| format!("d{number}.raw")));
+    rig.sh(&format!("mkdir jail; truncate -s 64k {}", disks.join(" ")))?;
+    let qemu = rig.boot("g", &Vec::from_iter(disks.iter().map(|it| &**it)), &["-chroot", "jail"])?;
+    qemu.call("stop", json!({}))?;
+    let is_saved = |_| {
+        let ended = Process::run(&mut rig.command("backup", "g", &[]))?;
+        assert!(ended.code == Some(0) || ended.stderr.contains("resume or skip"), "{ended:?}");
+        Ok(ended.code == Some(0))
+    };
+    let saved = (0..6).map(is_saved).collect::<Result<Vec<_>>>()?;
+    let stranded = qemu.call("query-fdsets", json!({}))?.as_array().map_or(0, Vec::len);
+    assert!(saved[..4] == [true; 4] && stranded <= 64, "{saved:?}, {stranded}");
+    qemu.call("cont", json!({}))?;
+    (0..2).try_for_each(|_| rig.back_up("g", &[]).map(drop))
+}

@@ -141,30 +141,6 @@ fn a_clone_that_is_never_seen_beside_its_original_stays_out_of_that_ones_series(
 }
 
 #[test]
-fn of_two_guests_that_run_at_once_with_one_uuid_and_one_name_the_later_is_refused() -> Result<()> {
-    let Some(rig) = Rig::start()? else { return Ok(()) };
-    let boot = |name: &str| {
-        let image = format!("{name}.qcow2");
-        rig.image(&image)?;
-        rig.boot(name, &[&image], &["-uuid", "11111111-2222-3333-4444-555555555555"])
-    };
-    let save = |name: &str| Process::run(&mut rig.command("backup", "g", &[&format!("--qmp={name}.qmp")]));
-    let (first, _second) = (boot("first")?, boot("second")?);
-    // Until the first is seen again, it may have moved.
-    ["first", "second", "second", "first"].into_iter().try_for_each(|name| save(name)?.ok().map(drop))?;
-    let night = || {
-        save("first")?.ok()?;
-        let refused = save("second")?;
-        assert!(refused.code != Some(0) && refused.stderr.contains("runs at the same time"), "{refused:?}");
-        anyhow::Ok(())
-    };
-    night()?;
-    first.quit()?;
-    let _restarted = boot("first")?;
-    night().and_then(|()| night())
-}
-
-#[test]
 fn a_date_finds_the_guest_that_has_the_name_now() -> Result<()> {
     let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
     let (rig, save) = (&libvirt.rig, |name: &str| {

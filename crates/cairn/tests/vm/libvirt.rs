@@ -369,7 +369,7 @@ fn a_hold_that_libvirt_has_forgotten_is_released() -> Result<()> {
 }
 
 /// Its host is a member of a pool, and has the stopped guest `g`.
-fn member_with(images: &[&str]) -> Result<Option<Libvirt>> {
+pub fn member_with(images: &[&str]) -> Result<Option<Libvirt>> {
     let Some(mut libvirt) = Libvirt::start()? else { return Ok(None) };
     libvirt.define("g", images)?;
     let rig = &mut libvirt.rig;

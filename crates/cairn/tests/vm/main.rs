@@ -7,5 +7,7 @@ mod faults;
 mod hypervisors;
 mod libvirt;
 mod moving;
+mod places;
+mod restoring;
 mod rig;
 mod stores;

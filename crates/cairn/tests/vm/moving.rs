@@ -61,3 +61,20 @@ fn a_stopped_guests_image_that_takes_no_bitmap_is_saved_rightly_after_it_goes_ba
     rig.sh("cat earlier >vda.qcow2")?;
     rig.save("g", disk).map(drop)
 }
+
+#[test]
+fn a_paused_guest_that_was_reset_is_saved_wherever_its_memory_has_been() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    let (rig, disk) = (&libvirt.rig, &["vda.qcow2"]);
+    libvirt.define("g", disk)?;
+    for history in
+        ["virsh start g; virsh managedsave g; virsh start g", "virsh resume g; virsh dump g $PWD/memory"]
+    {
+        rig.sh(&format!("{history}; virsh suspend g; virsh reset g"))?;
+        wait_for("the reset", || {
+            Ok(rig.sh("virsh qemu-monitor-command g query-status | grep prelaunch").ok())
+        })?;
+        rig.save("g", disk)?;
+    }
+    Ok(())
+}

@@ -5,7 +5,7 @@ use cairn_lab::harness::Process;
 
 use crate::{libvirt::Libvirt, rig::Rig};
 
-fn expect_flaw_unless_skipped(rig: &Rig, store: &str) -> Result<()> {
+pub fn expect_flaw_unless_skipped(rig: &Rig, store: &str) -> Result<()> {
     let ended = Process::run(&mut rig.command("backup", "g", &[]))?;
     assert!(ended.code == Some(3) && ended.json()?["flaws"].to_string().contains(store), "{ended:?}");
     rig.expect_saved(&ended.json()?, "g", &["vda.qcow2"])?;
@@ -60,4 +60,14 @@ fn a_stopped_guest_gets_no_file_that_its_definition_cuts_off() -> Result<()> {
     let refused = Process::run(&mut rig.command("backup", "g", &[]))?;
     assert!(refused.code != Some(0) && refused.stderr.contains("neighbour"), "{refused:?}");
     Ok(())
+}
+
+#[test]
+fn a_folder_that_the_hypervisor_shares_is_a_flaw_whether_the_guest_runs_or_not() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    libvirt.define("g", &["vda.qcow2"])?;
+    libvirt.edit("s|</devices>|<filesystem accessmode='mapped'><source dir='$PWD'/><target dir='data'/></filesystem>&|")?;
+    expect_flaw_unless_skipped(&libvirt.rig, "fs0")?;
+    libvirt.rig.sh("virsh start g")?;
+    expect_flaw_unless_skipped(&libvirt.rig, "fs0")
 }

@@ -23,12 +23,19 @@ pub struct Call {
     listener: Arc<dyn Fn(Notice) + Send + Sync>,
     fragile: Arc<AtomicBool>,
     stale: Arc<AtomicBool>,
+    doubted: Arc<AtomicBool>,
 }
 
 impl Call {
     /// `listener` gets each notice as it arises, so also those of an operation that then fails. It must not block.
     pub fn new(connection: Arc<Connection>, listener: impl Fn(Notice) + Send + Sync + 'static) -> Self {
-        Self { connection, listener: Arc::new(listener), fragile: Arc::default(), stale: Arc::default() }
+        Self {
+            connection,
+            listener: Arc::new(listener),
+            fragile: Arc::default(),
+            stale: Arc::default(),
+            doubted: Arc::default(),
+        }
     }
 
     /// The same call, with another listener.
@@ -50,6 +57,16 @@ impl Call {
     /// Whether this call has gone by a list of snapshots that may lack the newest. It has warned of that.
     pub fn may_be_stale(&self) -> bool {
         self.stale.load(Relaxed)
+    }
+
+    /// Warns that the result may not be what the person wants, which a command then also says by its exit code.
+    pub fn doubt(&self, topic: Topic, message: String) {
+        self.doubted.store(true, Relaxed);
+        self.warn(topic, message);
+    }
+
+    pub fn has_doubt(&self) -> bool {
+        self.doubted.load(Relaxed)
     }
 
     /// Call it before an answer that rests on the whole list of snapshots.

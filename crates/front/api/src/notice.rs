@@ -38,6 +38,10 @@ pub enum Topic {
     EmptyPath,
     /// Another series saved the same paths.
     OtherSeries,
+    /// A guest is saved from two places in turn, so `latest` may be a clone's.
+    GuestInTwoPlaces,
+    /// A restored guest differs from the saved one in some part.
+    GuestChanged,
     /// A snapshot that a mirror gave had been forgotten.
     ForgottenSnapshot,
     /// The snapshot's backup left out files, or they changed while it read them.

@@ -72,7 +72,7 @@ impl Which {
             Purpose::Guest(folder) => (wanted.paths, wanted.is_guest) = (std::slice::from_ref(folder), true),
             Purpose::Compare(series) => wanted.series = self.job.is_none().then_some(series),
         }
-        let Latest { chosen, is_older, others, rivals, fuller } = match mirror {
+        let Latest { chosen, is_older, others, rivals, fuller, namesake, stopped_copy } = match mirror {
             None => {
                 call.doubt_list_unless_current().await?;
                 wanted.find(&call.cluster()?, self.host.clone(), |record| credential.keys_for(record)).await?
@@ -97,6 +97,27 @@ impl Which {
             call.note(
                 Topic::OlderSnapshot,
                 format!("using snapshot {id} of {time}, since the newer ones lack what you asked for"),
+            );
+        }
+        if let Some(copy) = stopped_copy {
+            call.note(
+                Topic::OlderSnapshot,
+                format!(
+                    "using snapshot {} of the running guest, and not {copy} of a stopped copy elsewhere",
+                    chosen.id
+                ),
+            );
+        }
+        if let Some(other) = &namesake {
+            let [own, other] = [&chosen, other].map(|Candidate { id, time, private, .. }| {
+                format!("snapshot {id} of {} from {}", units::local_time(*time), escape(&private.machine))
+            });
+            call.doubt(
+                Topic::GuestInTwoPlaces,
+                format!(
+                    "this guest is saved from two places in turn, and one may be a clone. `latest` is {own}, and the other \
+                     place has {other}; name the one that you mean by its id"
+                ),
             );
         }
         if is_restore && !others.is_empty() {

@@ -28,7 +28,7 @@ use crate::{
         Days,
         signatures::{self, Signatures},
     },
-    image::{Images, Outset},
+    image::{Opened, Outset},
     profile::Stopwatch,
     read::{Limits, Pipes},
     report::{Counters, Observer},
@@ -193,14 +193,20 @@ impl passes::Source for Reading<'_> {
             survey.listed = series.backups(&self.cluster.ledger).await?;
         }
         let found = (&survey, surroundings);
-        let (public, private) =
+        let (mut public, mut private) =
             job.additions(&keys, series, (opened.writer, opened.time), details, found, flaws);
         self.observer.losses(&private.contents.losses);
-        let disks = self.request.source.as_images().map(Images::saved_disks).unwrap_or_default();
+        if let Some(images) = self.request.source.as_images() {
+            let parent = attempt.session.parent().map(|parent| &parent.snapshot);
+            let opened = Opened { writer: opened.writer, time: opened.time, parent };
+            images
+                .describe((&self.cluster.ledger, self.request), opened, (&mut public, &mut private))
+                .await?;
+        }
         let recorded = self.request.source.as_files().map(|files| files.thin_images.lock().clone());
         let has_all_thin_images = recorded.as_ref().is_some_and(|it| !it.may_lack_some);
         let thin_images = recorded.unwrap_or_default().images;
-        Ok((public, Private { disks, thin_images, has_all_thin_images, ..private }))
+        Ok((public, Private { thin_images, has_all_thin_images, ..private }))
     }
 
     async fn read(&self, attempt: &Arc<Attempt>) -> Result<Details> {

@@ -41,7 +41,7 @@ fn is_thawed(machine: &dyn Machine) -> Result<bool> {
 }
 
 pub fn may_be_frozen(scratch: &Scratch) -> bool {
-    scratch.path().join(FROZEN).exists()
+    fs::exists(scratch.path().join(FROZEN)).unwrap_or(true)
 }
 
 /// For a guest that wasn't frozen after all, or whose memory is gone.

@@ -203,6 +203,7 @@ impl Disk {
             cluster_bytes: self.node.image.cluster_bytes(),
             is_staged: self.is_staged,
             may_change: self.has_other_writers,
+            is_encrypted: self.node.image.is_encrypted(),
         })
     }
 }

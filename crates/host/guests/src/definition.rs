@@ -4,7 +4,11 @@ use cairn_core::{Result, error};
 use roxmltree::{Document, Node};
 use serde_json::Value;
 
-use crate::{direct::AGENT_PORT, stores::Unreadable};
+use crate::{
+    direct::AGENT_PORT,
+    stores::{FLOPPY, Unreadable},
+    tpm::{Source, Tpm},
+};
 
 pub struct Definition {
     pub is_running: bool,
@@ -12,6 +16,8 @@ pub struct Definition {
     pub has_io_threads: bool,
     /// The variables of its UEFI firmware.
     pub nvram: Option<Place>,
+    /// Only one that libvirt emulates. Any other is among the other stores.
+    pub tpm: Option<Tpm>,
     /// Without CD-ROMs and floppies.
     pub disks: Vec<DefinedDisk>,
     /// With those of CD-ROMs and floppies.
@@ -81,6 +87,7 @@ impl Definition {
             has_agent: devices().any(is_agent),
             has_io_threads: root.children().any(|child| child.has_tag_name("iothreads")),
             nvram,
+            tpm: devices().find_map(emulated_tpm),
             disks: devices().filter(is_disk).map(disk).collect(),
             disk_aliases: drives
                 .filter_map(|drive| Some(attribute(drive, "alias", "name")?.into()))
@@ -95,7 +102,29 @@ impl Definition {
     }
 }
 
-/// Persistent memory and SCSI devices of the hypervisor. A stopped guest's have no alias yet, unless its owner chose one.
+fn emulated_tpm(device: Node) -> Option<Tpm> {
+    let backend = child(device, "backend")
+        .filter(|it| device.has_tag_name("tpm") && it.attribute("type") == Some("emulator"))?;
+    let source = match (attribute(backend, "source", "type"), attribute(backend, "source", "path")) {
+        (Some("file"), Some(path)) => Source::File(path.into()),
+        (_, Some(path)) => Source::Folder(path.into()),
+        _ => Source::Libvirt,
+    };
+    Some(Tpm { is_version_1: backend.attribute("version") == Some("1.2"), source })
+}
+
+/// The folder in `/sys` of a PCI device that is passed through, or of a part of one.
+fn folder_in_sys(device: Node) -> Option<String> {
+    let address = child(child(device, "source")?, "address")?;
+    if let Some(uuid) = address.attribute("uuid") {
+        return Some(format!("/sys/bus/mdev/devices/{uuid}"));
+    }
+    let [domain, bus, slot, function] =
+        ["domain", "bus", "slot", "function"].map(|part| address.attribute(part)?.strip_prefix("0x"));
+    Some(format!("/sys/bus/pci/devices/{}:{}:{}.{}", domain?, bus?, slot?, function?))
+}
+
+/// The devices that may keep data and aren't saved. A stopped guest's have no alias yet, unless its owner chose one.
 fn other_devices<'a, 'x: 'a>(
     devices: impl Iterator<Item = Node<'a, 'x>>,
 ) -> impl Iterator<Item = Unreadable> {
@@ -111,6 +140,21 @@ fn other_devices<'a, 'x: 'a>(
             ("memory", _) => Unreadable::device(model, Some(&alias(&model.replace('-', "")))),
             ("hostdev", Some("scsi" | "scsi_host")) => {
                 Some(Unreadable::beside_libvirts_disks(&alias("hostdev")))
+            }
+            ("hostdev", Some("usb")) => Unreadable::device("usb-host", Some(&alias("hostdev"))),
+            ("hostdev", Some("pci" | "mdev")) => {
+                Unreadable::passed_through(&alias("hostdev"), folder_in_sys(device))
+            }
+            ("filesystem", _) => {
+                Some(Unreadable { name: alias("fs"), kind: "a folder that the hypervisor shares".into() })
+            }
+            ("tpm", _) => emulated_tpm(device).is_none().then(Unreadable::foreign_tpm),
+            ("disk", _) if device.attribute("device") == Some("floppy") => {
+                let has_medium =
+                    child(device, "source").is_some_and(|it| it.attributes().any(|it| it.name() != "index"));
+                let name = attribute(device, "target", "dev")?.into();
+                (has_medium && child(device, "readonly").is_none())
+                    .then(|| Unreadable { name, kind: FLOPPY.into() })
             }
             _ => None,
         }
@@ -132,6 +176,13 @@ fn stores_in_options(root: Node) -> Vec<Unreadable> {
             "device" => match (get("driver").or(pair[1].split(',').next())?, get("drive")) {
                 ("ide-cd" | "scsi-cd", _) => None,
                 (_, Some(drive)) => Some(Unreadable::beside_libvirts_disks(drive)),
+                ("vfio-pci", None) => {
+                    let host = get("host").map(|it| {
+                        format!("/sys/bus/pci/devices/{}{it}", if it.len() < 12 { "0000:" } else { "" })
+                    });
+                    let folder = host.as_deref().or(get("sysfsdev"));
+                    Unreadable::passed_through(get("id").unwrap_or("vfio-pci"), folder)
+                }
                 (kind, None) => Unreadable::device(kind, get("id")),
             },
             "drive" if get("if") != Some("none") && get("media") != Some("cdrom") => {
@@ -178,7 +229,8 @@ fn each_store_that_is_no_disk_is_found() {
         <os><nvram type='network'> <source protocol='nbd'/></nvram></os>
         <devices>
           <memory model='dimm'/><memory model='nvdimm'><address slot='1'/></memory><memory model='virtio-pmem'/>
-          <hostdev type='usb'/><hostdev type='scsi'/>
+          <hostdev type='usb'/><hostdev type='scsi'/><hostdev type='pci'/><filesystem/><tpm><backend type='passthrough'/></tpm>
+          <disk device='floppy'><source file='/a'/><target dev='fda'/></disk><disk device='floppy'><target dev='fdb'/></disk>
         </devices>
         <q:commandline>
           <q:arg value='-drive'/><q:arg value='file=/a,if=none,id=fast'/><q:arg value='-device'/><q:arg value='nvme,drive=fast'/>
@@ -188,6 +240,18 @@ fn each_store_that_is_no_disk_is_found() {
     )
     .unwrap();
     let stores = definition.unreadable_nvram().into_iter().chain(definition.other_stores);
-    let names = ["nvram", "nvdimm1", "virtiopmem0", "hostdev1", "fast", "far"];
+    let names = [
+        "nvram",
+        "nvdimm1",
+        "virtiopmem0",
+        "hostdev0",
+        "hostdev1",
+        "hostdev2",
+        "fs0",
+        "tpm",
+        "fda",
+        "fast",
+        "far",
+    ];
     assert_eq!(Vec::from_iter(stores.map(|store| store.name)), names);
 }

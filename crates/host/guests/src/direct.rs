@@ -74,8 +74,8 @@ impl Machine for Direct {
         Ok(self.0.peer()?.into())
     }
 
-    fn files(&self) -> Result<Files> {
-        Ok(Files::new())
+    fn files(&self, _skipped: &[String]) -> Result<(Files, Vec<Unreadable>)> {
+        Ok(Default::default())
     }
 
     fn has_agent(&self) -> Result<bool> {

@@ -109,7 +109,15 @@ pub fn devices(monitor: &dyn Monitor) -> Result<Vec<Device>> {
 }
 
 pub fn stores_without_drive(monitor: &dyn Monitor) -> Result<Vec<Unreadable>> {
-    Ok(devices(monitor)?.iter().filter_map(|it| Unreadable::device(&it.kind, it.id.as_deref())).collect())
+    let store = |Device { path, kind, id }: Device| {
+        if !kind.starts_with("vfio-pci") {
+            return Ok(Unreadable::device(&kind, id.as_deref()));
+        }
+        let folder = monitor.call("qom-get", json!({"path": path, "property": "sysfsdev"}))?;
+        let folder = folder.as_str().filter(|it| it.starts_with('/'));
+        Ok(Unreadable::passed_through(id.as_ref().unwrap_or(&kind), folder))
+    };
+    devices(monitor)?.into_iter().map(store).filter_map(Result::transpose).collect()
 }
 
 impl Drive {

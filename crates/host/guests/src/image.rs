@@ -24,6 +24,8 @@ pub struct Image {
     pub virtual_size: u64,
     cluster_size: Option<u64>,
     #[serde(default)]
+    encrypted: bool,
+    #[serde(default)]
     format_specific: Value,
     backing_image: Option<Box<Image>>,
 }
@@ -54,6 +56,11 @@ impl Image {
     /// What lies beneath it, if it is only a filter.
     pub fn take_filtered(&mut self) -> Option<Self> {
         self.backing_image.take_if(|_| FILTERS.contains(&&*self.format)).map(|image| *image)
+    }
+
+    /// Whether it or an image beneath it is.
+    pub fn is_encrypted(&self) -> bool {
+        std::iter::successors(Some(self), |it| it.backing_image.as_deref()).any(|it| it.encrypted)
     }
 
     pub fn cluster_bytes(&self) -> Option<u64> {

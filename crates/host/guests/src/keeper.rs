@@ -79,6 +79,9 @@ pub struct Moment {
     pub unreadable: Vec<Unreadable>,
     /// Whether its file systems were frozen, or why its agent failed to do that.
     pub frozen: Result<bool>,
+    /// A digest of where the guest was found, which no two guests have at once.
+    pub site: String,
+    pub is_stopped: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -96,6 +99,8 @@ pub struct Export {
     pub is_staged: bool,
     /// Other guests can write to the disk, and nothing holds their writes back.
     pub may_change: bool,
+    /// The export shows it decrypted.
+    pub is_encrypted: bool,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]

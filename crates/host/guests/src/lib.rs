@@ -33,13 +33,16 @@ mod stamps;
 mod stopped;
 mod stores;
 mod tools;
+mod tpm;
 mod virsh;
 mod witness;
 
 pub use self::{
     guest::{Address, Guest, Hypervisor},
     keeper::{Export, Keeper, Moment, Order, drop_bitmaps, remove_leftovers, serve},
+    libvirt::has_saved_memory,
     origin::Saved,
     scratch::default_scratch,
     stores::Unreadable,
+    tpm::{Offered, offer as offer_tpm},
 };

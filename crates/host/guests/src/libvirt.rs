@@ -24,17 +24,25 @@ use crate::{
     drives::{Drive, drives, stores_without_drive},
     hold,
     keeper::Files,
+    migration,
     monitor::{Monitor, nodes, outcome, parse_deep, query, wait_until},
     running::{Held, Hold, Listed, Machine, View},
     scratch::Scratch,
     staging,
-    stores::Unreadable,
+    stores::{FLOPPY, Unreadable},
     tools::random,
+    tpm,
     virsh::Virsh,
 };
 
 /// A backup of libvirt's that listens at this name is Cairn's.
 const SOCKET: &str = "cairn.sock";
+const MOST_READINGS: usize = 8;
+
+/// Whether the next start of the guest with this UUID would wake the memory that `virsh managedsave` has kept.
+pub fn has_saved_memory(uri: &Option<String>, uuid: &str) -> Result<bool> {
+    Virsh::new(uri).has_saved_memory(uuid)
+}
 
 pub struct Domain {
     pub virsh: Virsh,
@@ -57,13 +65,36 @@ impl Domain {
     }
 
     pub fn has_saved_memory(&self) -> Result<bool> {
-        Ok(self.virsh.run(&["list", "--all", "--with-managed-save", "--uuid"])?.contains(&self.uuid))
+        self.virsh.has_saved_memory(&self.uuid)
     }
 
-    /// Whether QEMU has closed the images of a paused guest that is still this machine's. It does so once it has written the
+    /// Reads a small file that libvirt makes at the guest's first start, and so returns `None` before that. Only a `folder`
+    /// above it that Cairn can see shows that the file isn't merely out of sight, as from a container.
+    fn read_state(&self, path: &Path, folder: &Path) -> Result<Option<Vec<u8>>> {
+        let mut last = match fs::read(path) {
+            Err(cause)
+                if cause.kind() == io::ErrorKind::NotFound
+                    && !self.definition.is_running
+                    && folder.is_dir() =>
+            {
+                return Ok(None);
+            }
+            read => read.context(|| format!("can't read {path:?}"))?,
+        };
+        // The guest may write it in place.
+        for _ in 0..MOST_READINGS {
+            let next = fs::read(path).context(|| format!("can't read {path:?}"))?;
+            if std::mem::replace(&mut last, next) == last {
+                return Ok(Some(last));
+            }
+        }
+        Err(error!(Io, "{path:?} keeps changing"))
+    }
+
+    /// Whether QEMU may have closed the images of a paused guest that is still this machine's. It does so once it has written the
     /// memory to a file, just as after a migration, and opens them again only when the guest resumes.
     pub fn has_let_go(&self) -> Result<bool> {
-        if query::<Value>(self, "query-status")?["status"] != "postmigrate" {
+        if !migration::may_have_closed_images(self)? {
             return Ok(false);
         }
         // libvirt ends the QEMU of a guest that it has moved. Until then it has a job, or gives one of these reasons.
@@ -82,20 +113,29 @@ impl Domain {
     /// What libvirt is doing with the guest. `None` if it was killed as it began a backup. It then can neither end that nor
     /// begin another for as long as the guest runs, so Cairn holds the disks by itself.
     fn job(&self) -> Result<Option<String>> {
-        match self.run("domjobinfo", &[]) {
-            Err(cause) if cause.message.contains("backup job data missing") => Ok(None),
-            described => described.map(Some),
+        let ask = || self.run("domjobinfo", &[]);
+        // `virsh` gives no code for an error. In that state libvirt passes commands on to QEMU, but can describe neither its job
+        // nor its backup. It is asked before and after such a command, so that its restart doesn't pass for this.
+        let is_blank = || ask().is_err() && self.run("backup-dumpxml", &[]).is_err();
+        match ask() {
+            Ok(job) => Ok(Some(job)),
+            Err(_) if is_blank() && query::<Value>(self, "query-status").is_ok() && is_blank() => Ok(None),
+            Err(_) => ask().map(Some),
         }
+    }
+
+    fn runs_backup(&self) -> Result<bool> {
+        Ok(self.job()?.is_some_and(|job| job.contains("Backup")))
     }
 
     /// The scratch folder of Cairn's backup, if libvirt is running one.
     fn held_in(&self) -> Result<Option<PathBuf>> {
-        if self.job()?.is_none_or(|job| !job.contains("Backup")) {
+        if !self.runs_backup()? {
             return Ok(None);
         }
         let xml = match self.run("backup-dumpxml", &[]) {
             // It has ended since the first question.
-            Err(cause) if cause.message.contains("no domain backup job") => return Ok(None),
+            Err(_) if !self.runs_backup()? => return Ok(None),
             described => described?,
         };
         let document = parse_xml(&xml)?;
@@ -111,7 +151,7 @@ impl Domain {
         wait_until("QEMU to let go of the scratch images", || {
             let ours = Vec::from_iter(nodes(self)?.into_iter().filter(is_ours));
             // A backup that libvirt can describe is another program's by now, and so are the jobs.
-            if ours.is_empty() || self.run("backup-dumpxml", &[]).is_ok() {
+            if ours.is_empty() || self.runs_backup()? {
                 return Ok(true);
             }
             // QEMU refuses each step until those before it have taken effect.
@@ -173,7 +213,9 @@ impl Machine for Domain {
             .filter(|it| !it.is_like_cd_rom() && !it.node.node_name.starts_with("libvirt-pflash"));
         all.extend(drives.map(|drive| Unreadable::beside_libvirts_disks(&drive.id)));
         all.retain(|store| !self.definition.disk_aliases.contains(&store.name));
-        all.extend(self.definition.unreadable_nvram());
+        all.retain(|store| store.name != tpm::NAME || self.definition.tpm.is_none());
+        let defined = self.definition.other_stores.iter().filter(|it| it.kind == FLOPPY);
+        all.extend(defined.cloned().chain(self.definition.unreadable_nvram()));
         Ok(all)
     }
 
@@ -192,17 +234,32 @@ impl Machine for Domain {
         Ok(query::<Value>(self, "query-cpus-fast")?[0]["thread-id"].as_u64().unwrap_or_default())
     }
 
-    fn files(&self) -> Result<Files> {
+    fn files(&self, skipped: &[String]) -> Result<(Files, Vec<Unreadable>)> {
         // Without its password, a restored guest's console would be open to all.
         let xml = self.run("dumpxml", &["--migratable", "--security-info"])?;
-        let mut files = Files::from([("definition.xml".into(), xml.into_bytes())]);
-        // libvirt makes the file at the guest's first start.
-        if let Some(Place::Path(path)) = &self.definition.nvram
-            && fs::exists(path).unwrap_or(true)
-        {
-            files.insert("nvram".into(), fs::read(path).context(|| format!("can't read {path:?}"))?);
+        let (mut files, mut unreadable) =
+            (Files::from([("definition.xml".into(), xml.into_bytes())]), Vec::new());
+        let mut save = |name: &str, what: &str, locate: &dyn Fn() -> Result<(PathBuf, PathBuf)>| {
+            if skipped.iter().any(|it| it == name) {
+                return;
+            }
+            match locate().and_then(|(path, folder)| self.read_state(&path, &folder)) {
+                Ok(state) => files.extend(state.map(|state| (name.into(), state))),
+                Err(cause) => {
+                    unreadable.push(Unreadable { name: name.into(), kind: format!("{what} ({cause})") })
+                }
+            }
+        };
+        if let Some(Place::Path(path)) = &self.definition.nvram {
+            let path = Path::new(path);
+            save("nvram", "a store of UEFI variables", &|| {
+                Ok((path.into(), path.parent().unwrap_or(path).into()))
+            });
         }
-        Ok(files)
+        if let Some(tpm) = &self.definition.tpm {
+            save(tpm::NAME, "the state of a TPM", &|| tpm.locate(&self.virsh, &self.uuid));
+        }
+        Ok((files, unreadable))
     }
 
     fn has_agent(&self) -> Result<bool> {

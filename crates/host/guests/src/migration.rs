@@ -22,27 +22,39 @@ const ENDS: [&str; 2] = ["cairn-bar-source", "cairn-bar-target"];
 
 /// Fails unless this QEMU has the guest, and isn't handing it over. Only a hold or a [`bar`] keeps that so.
 pub fn ensure_settled(monitor: &dyn Monitor) -> Result<()> {
-    // In this order, a migration that ends between the two is seen by the second.
-    let migration: Value = query(monitor, "query-migrate")?;
-    let run: Value = query(monitor, "query-status")?;
+    let (migration, run_state) = states(monitor)?;
     ensure!(
-        is_settled(
-            migration["status"].as_str().unwrap_or("none"),
-            run["status"].as_str().unwrap_or_default()
-        ),
+        is_settled(&migration, &run_state),
         Io,
         "the guest is migrating, or has migrated from this QEMU; back it up where it runs. If its memory was only written to a file, resume it first"
     );
     Ok(())
 }
 
-fn is_settled(migration: &str, run_state: &str) -> bool {
-    match run_state {
-        "inmigrate" | "finish-migrate" | "postmigrate" | "colo" => false,
-        // A reset leads here from `postmigrate`.
-        "prelaunch" if migration == "completed" => false,
-        _ => ["none", "completed", "failed", "cancelled"].contains(&migration),
-    }
+/// Whether QEMU has sent the guest's memory away, to another QEMU or to a file, and may not have run the guest since.
+pub fn may_have_closed_images(monitor: &dyn Monitor) -> Result<bool> {
+    states(monitor).map(|(migration, run_state)| may_have_left(&migration, &run_state))
+}
+
+/// In this order, a migration that ends between the two questions is seen by the second.
+fn states(monitor: &dyn Monitor) -> Result<(Value, String)> {
+    let migration = query(monitor, "query-migrate")?;
+    let run: Value = query(monitor, "query-status")?;
+    Ok((migration, run["status"].as_str().unwrap_or_default().into()))
+}
+
+fn may_have_left(migration: &Value, run_state: &str) -> bool {
+    // The migration that has brought the guest here is completed too, but QEMU has figures only for one outwards.
+    let has_sent = migration["status"] == "completed"
+        && ["total-time", "ram"].iter().any(|it| migration.get(it).is_some());
+    // A reset leads from `postmigrate` to `prelaunch`, and so it does from `paused`.
+    run_state == "postmigrate" || run_state == "prelaunch" && has_sent
+}
+
+fn is_settled(migration: &Value, run_state: &str) -> bool {
+    ["none", "completed", "failed", "cancelled"].contains(&migration["status"].as_str().unwrap_or("none"))
+        && !["inmigrate", "finish-migrate", "colo"].contains(&run_state)
+        && !may_have_left(migration, run_state)
 }
 
 /// Makes QEMU refuse to migrate the guest or to save its memory, until [`lift_bar`].
@@ -91,16 +103,18 @@ pub fn lift_bar(monitor: &dyn Monitor) -> Result<()> {
 
 #[test]
 fn only_a_qemu_that_has_its_guest_and_keeps_it_is_settled() {
+    let outwards = |status| json!({"status": status, "total-time": 1});
     for (migration, run_state) in [("none", "prelaunch"), ("completed", "paused"), ("failed", "running")] {
-        assert!(is_settled(migration, run_state), "{migration}, {run_state}");
+        assert!(is_settled(&outwards(migration), run_state), "{migration}, {run_state}");
     }
+    assert!(is_settled(&json!({"status": "completed"}), "prelaunch"));
     for (migration, run_state) in [
         ("active", "running"),
         ("postcopy-active", "running"),
         ("completed", "prelaunch"),
         ("none", "inmigrate"),
     ] {
-        assert!(!is_settled(migration, run_state), "{migration}, {run_state}");
+        assert!(!is_settled(&outwards(migration), run_state), "{migration}, {run_state}");
     }
 }
 

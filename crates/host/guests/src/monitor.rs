@@ -24,6 +24,10 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 const GREETING_PATIENCE: Duration = Duration::from_secs(20);
 /// The guest chooses what its agent sends.
 const MAX_ANSWER_BYTES: u64 = 1 << 20;
+/// libvirt counts its own sets of descriptors up from zero.
+const FIRST_SET: u32 = 1 << 30;
+/// QEMU may usually have 1,024.
+const MOST_STRANDED_DESCRIPTORS: usize = 64;
 
 pub trait Monitor: Sync {
     /// Sends `file` along with the command.
@@ -41,7 +45,8 @@ pub trait Monitor: Sync {
 
 /// Adds a node whose scratch `file` QEMU is handed, and so needn't be allowed to open.
 ///
-/// But QEMU closes no such descriptor while its guest is paused. So it is then first asked to open the file by itself.
+/// But an older QEMU closes no such descriptor while its guest is paused. So it is then first asked to open the file by itself,
+/// and gets no more descriptors once many are stranded.
 pub fn add_node_on(monitor: &dyn Monitor, file: BorrowedFd, mut node: Value) -> Result<()> {
     // Nothing in it is of use after a crash, so the guest's flushes needn't wait for it.
     node["cache"] = json!({"no-flush": true});
@@ -49,16 +54,24 @@ pub fn add_node_on(monitor: &dyn Monitor, file: BorrowedFd, mut node: Value) -> 
         node["file"] = json!({"driver": "file", "filename": path, "locking": "off"});
         monitor.call("blockdev-add", node.clone())
     };
-    if let Some(user) = monitor.user()
-        && query::<Value>(monitor, "query-status")?["running"] == false
-        && let Ok(path) =
-            fchown(file, Some(user), None).and(fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())))
-        && add(&path.to_string_lossy()).is_ok()
-    {
-        return Ok(());
+    if query::<Value>(monitor, "query-status")?["running"] == false {
+        if let Some(user) = monitor.user()
+            && let Ok(path) = fchown(file, Some(user), None)
+                .and(fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())))
+            && add(&path.to_string_lossy()).is_ok()
+        {
+            return Ok(());
+        }
+        let sets: Vec<Value> = query(monitor, "query-fdsets")?;
+        cairn_core::ensure!(
+            sets.iter().filter(|set| set["fdset-id"].as_u64() >= Some(FIRST_SET.into())).count()
+                < MOST_STRANDED_DESCRIPTORS,
+            Invalid,
+            "the guest is paused and its QEMU can't open the scratch folder, so more backups would use up QEMU's file \
+             descriptors; resume or skip the guest, or set --scratch to a folder that QEMU can open"
+        );
     }
-    // libvirt counts its own sets up from zero.
-    let set = 1 << 30 | getrandom::u32().expect("the kernel gives random numbers") >> 2;
+    let set = FIRST_SET | getrandom::u32().expect("the kernel gives random numbers") >> 2;
     monitor.call_with("add-fd", json!({"fdset-id": set}), Some(file))?;
     let added = add(&format!("/dev/fdset/{set}"));
     added.and(monitor.call("remove-fd", json!({"fdset-id": set}))).map(drop)

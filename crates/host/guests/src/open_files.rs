@@ -7,8 +7,6 @@ use std::{
     path::{Component, Path, PathBuf},
 };
 
-use crate::tools::digest;
-
 /// The link of each descriptor of the process with this folder in `/proc`, and the path that it shows.
 fn of(process: &Path) -> impl Iterator<Item = (PathBuf, PathBuf)> + use<> {
     let links = fs::read_dir(process.join("fd")).into_iter().flatten().flatten().map(|entry| entry.path());
@@ -51,15 +49,6 @@ impl Qemu {
 
     pub fn daemon(process: u32) -> Self {
         Self { is_daemon: true, ..Self::with_id(process.into()) }
-    }
-
-    /// A short digest that no other QEMU has, on any machine or at any time. `None` if Cairn can't see the one that runs the guest.
-    pub fn life(&self) -> Option<String> {
-        self.open.first().filter(|_| !self.is_daemon)?;
-        let status = fs::read_to_string(self.process.join("stat")).ok()?;
-        let began = status.rsplit_once(") ")?.1.split(' ').nth(19)?;
-        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-        Some(digest(&(boot, &self.process, began))[..12].into())
     }
 
     /// A way to the file that QEMU has opened under this path.

@@ -15,9 +15,6 @@ use crate::{
     tools::digest,
 };
 
-/// Each note has them, and may have 1 KiB in all.
-const MOST_LIVES: usize = 4;
-
 /// What a snapshot of the guest's series says of itself.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Saved {
@@ -51,15 +48,6 @@ pub struct Origin {
     written: Option<Duration>,
     #[serde(default)]
     is_stopped: bool,
-    /// The [life](Qemu::life) of the QEMU that ran the guest.
-    #[serde(default)]
-    life: Option<String>,
-    /// The last few that the series has seen, with this one, in the order of their first backups.
-    #[serde(default)]
-    lives: Vec<String>,
-    /// Those of clones: an earlier QEMU was saved again after them, which one that a guest has left never is.
-    #[serde(default)]
-    clones: Vec<String>,
 }
 
 impl Origin {
@@ -76,21 +64,18 @@ impl Origin {
             }
         };
         let written = file.and_then(|it| it.modified().ok()?.duration_since(UNIX_EPOCH).ok());
-        let (guest, life) = (order.guest.name.clone(), qemu.life());
-        let earlier = Vec::from_iter(latest(order).flat_map(Origins::into_values));
-        let mut lives = distinct(earlier.iter().flat_map(|it| &it.lives).chain(&life));
-        let outlasted = lives.iter().skip_while(|it| Some(*it) != life.as_ref()).skip(1);
-        let mut clones = distinct(earlier.iter().flat_map(|it| &it.clones).chain(outlasted));
-        lives.retain(|it| !clones.contains(it));
-        clones.drain(..clones.len().saturating_sub(MOST_LIVES));
-        lives.drain(..lives.len().saturating_sub(MOST_LIVES));
-        Self { guest, member, place, written, is_stopped: qemu.is_daemon, life, lives, clones }
+        Self { guest: order.guest.name.clone(), member, place, written, is_stopped: qemu.is_daemon }
     }
 }
 
-fn distinct<'a>(all: impl Iterator<Item = &'a String>) -> Vec<String> {
-    let mut seen = BTreeSet::new();
-    all.filter(|it| seen.insert(*it)).cloned().collect()
+/// A digest of where the guest was found, which no two guests have at once.
+pub fn site(order: &Order, own: &Origins) -> String {
+    let address = match &order.guest.address {
+        Address::Libvirt { uri } => digest(uri),
+        Address::Qmp { socket } => digest(&socket.as_os_str()),
+    };
+    let places = BTreeSet::from_iter(own.values().filter_map(|disk| disk.place.as_ref()));
+    digest(&(&order.member, address, places))
 }
 
 /// By the names of the disks' files in a snapshot.
@@ -109,14 +94,6 @@ fn latest(order: &Order) -> impl Iterator<Item = Origins> {
 
 /// A guest may get another name or other disks. With both at once, nothing tells it from a clone.
 pub fn check_is_same_guest(order: &Order, own: &Origins) -> Result<()> {
-    let is_rival =
-        |saved: Origin| own.values().flat_map(|disk| &disk.life).any(|life| saved.clones.contains(life));
-    ensure!(
-        !latest(order).flat_map(Origins::into_values).any(is_rival),
-        Invalid,
-        "another guest with its UUID runs at the same time, and the two would expire each other's snapshots; give one of \
-         them a UUID or a job of its own. If the other has gone, back this one up once with --force"
-    );
     let saved = noted(&order.notes);
     let Some(Origin { guest: other, .. }) = saved.values().next() else { return Ok(()) };
     let is_known = |disk: &Origin| disk.place.is_some() && saved.values().any(|it| it.place == disk.place);

@@ -39,8 +39,8 @@ pub trait Machine: Monitor {
     fn add_small_node(&self, file: File, node: Value) -> Result<()>;
     /// The id of QEMU's process, or of one of its threads.
     fn process(&self) -> Result<u64>;
-    /// What is saved beside the disks.
-    fn files(&self) -> Result<Files>;
+    /// What is saved beside the disks, and what should be but can't be read.
+    fn files(&self, skipped: &[String]) -> Result<(Files, Vec<Unreadable>)>;
     /// Whether a program in the guest has opened the agent's port.
     fn has_agent(&self) -> Result<bool>;
     fn ask_agent(&self, command: &str, patience: Duration) -> Result<Value>;
@@ -136,8 +136,9 @@ fn show(
     scratch: &Scratch,
     backup: &mut Backup,
 ) -> Result<bool> {
-    let unreadable = order.without_skipped(machine.unreadable()?);
-    let (files, hold) = (machine.files()?, machine.prepare(disks, scratch)?);
+    let (files, mut unreadable) = machine.files(&order.skipped_disks)?;
+    unreadable.extend(order.without_skipped(machine.unreadable()?));
+    let hold = machine.prepare(disks, scratch)?;
     let frozen = if order.is_dry_run || !order.freezes { Ok(false) } else { agent::freeze(machine, scratch) };
     // The new bitmaps begin before the moment, and the old ones are copied after it. So each errs only by marking too much.
     let actions = Vec::from_iter(disks.iter().filter(|_| !order.is_dry_run).flat_map(Disk::add_bitmap));
@@ -166,7 +167,8 @@ fn show(
         };
         let exports = disks.iter().zip(&views).map(export).collect::<Result<_>>()?;
         relay::during(&socket, scratch, |socket| {
-            let moment = Moment { socket, exports, files, unreadable, frozen };
+            let site = origin::site(order, &disks.iter().filter_map(Disk::origin).collect());
+            let moment = Moment { socket, exports, files, unreadable, frozen, site, is_stopped: false };
             let thaw_again = || agent::thaw(machine, scratch).is_ok();
             let fill = |name: &str, bytes| stages[name].fill(machine, scratch, bytes);
             if !repeating(THAW_AGAIN_EVERY, thaw_again, || backup.read(&moment, fill))?? {

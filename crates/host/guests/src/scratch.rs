@@ -72,9 +72,13 @@ impl Scratch {
         Self::try_lock(parent, guest)?.ok_or_else(busy)
     }
 
-    /// Fails if `folder` is the scratch folder of another backup that is still running.
+    /// Fails if `folder` may be the scratch folder of another backup that is still running.
     pub fn check_abandoned(&self, folder: &Path) -> Result<()> {
-        let is_held = folder != self.path && File::open(folder).is_ok_and(|open| open.try_lock().is_err());
+        let is_held = folder != self.path
+            && File::open(folder).map_or_else(
+                |cause| cause.kind() != io::ErrorKind::NotFound,
+                |open| open.try_lock().is_err(),
+            );
         if is_held { Err(busy()) } else { Ok(()) }
     }
 

@@ -100,7 +100,8 @@ fn open(domain: &Domain, line: &Line, disk: &DefinedDisk) -> Result<Node> {
 fn is_ours_alone(image: &Path) -> bool {
     use FileSystem::{Local, Memory, Overlay, Zfs};
     let is_local = |open: File| matches!(FileSystem::of(open.as_fd()), Local(_) | Zfs | Overlay | Memory);
-    let serves_nfs = fs::read_to_string("/proc/fs/nfsd/threads").is_ok_and(|count| count.trim() != "0");
+    let serves_nfs = fs::read_to_string("/proc/fs/nfsd/threads")
+        .map_or_else(|cause| cause.kind() != std::io::ErrorKind::NotFound, |count| count.trim() != "0");
     image.is_file() && File::open(image).is_ok_and(is_local) && !serves_nfs && !open_files::is_open(image)
 }
 
@@ -186,8 +187,10 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
     origin::check_is_same_guest(order, &origins)?;
     origin::check_is_current(order, &origins)?;
     let others = domain.definition.other_stores.iter().cloned().chain(domain.definition.unreadable_nvram());
-    let (files, unreadable) = (domain.files()?, order.without_skipped(others.collect()));
-    let moment = Moment { socket: scratch.socket(SERVER), exports, files, unreadable, frozen: Ok(false) };
+    let (files, mut unreadable) = domain.files(&order.skipped_disks)?;
+    unreadable.extend(order.without_skipped(others.collect()));
+    let (socket, site) = (scratch.socket(SERVER), origin::site(order, &origins));
+    let moment = Moment { socket, exports, files, unreadable, frozen: Ok(false), site, is_stopped: true };
     if backup.read(&moment, |_, _| unreachable!("none of these disks is staged"))? {
         let is_at_rest = !domain.definition_now()?.is_running || domain.has_let_go()?;
         ensure!(is_at_rest, Io, "the guest was started during its backup");

@@ -67,6 +67,13 @@ impl Virsh {
         command
     }
 
+    pub fn has_saved_memory(&self, uuid: &str) -> Result<bool> {
+        Ok(self
+            .run(&["list", "--all", "--with-managed-save", "--uuid"])?
+            .lines()
+            .any(|line| line.trim() == uuid))
+    }
+
     /// Guests are then named by their UUIDs, since `virsh` would take a name such as `101` for another guest's number.
     pub fn guests(&self) -> Result<Vec<Guest>> {
         let guest = |line: &str| {

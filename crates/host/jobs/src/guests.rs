@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 use cairn_backup::{
     Source,
-    image::{Address, Disk, Disks, Moment},
+    image::{Address, Disk, Disks, Moment, Whereabouts},
     series::GuestSeries,
 };
 use cairn_core::{Error, ErrorCode, Result, ensure};
@@ -90,20 +90,25 @@ impl Disks for GuestsDisks {
         let moment = self.keeper.lock().insert(keeper).moment()?;
         *self.was_frozen.lock() = moment.frozen == Ok(true);
         futures::executor::block_on(self.env.step("guest.held"));
-        let disk = |Export { file_name, name, bitmap, note, cluster_bytes, is_staged, may_change }| Disk {
-            name: file_name,
-            address: Address::unix(&moment.socket, name),
-            bitmap,
-            note,
-            cluster_bytes,
-            is_staged,
-            may_change,
-        };
+        let disk =
+            |Export { file_name, name, bitmap, note, cluster_bytes, is_staged, may_change, is_encrypted }| {
+                Disk {
+                    name: file_name,
+                    address: Address::unix(&moment.socket, name),
+                    bitmap,
+                    note,
+                    cluster_bytes,
+                    is_staged,
+                    may_change,
+                    is_encrypted,
+                }
+            };
         Ok(Moment {
             disks: moment.exports.into_iter().map(disk).collect(),
             files: Vec::from_iter(moment.files),
             unreadable: moment.unreadable.into_iter().map(|store| (store.name, store.kind)).collect(),
             failed_freeze: moment.frozen.err(),
+            whereabouts: Some(Whereabouts { site: moment.site, is_stopped: moment.is_stopped }),
         })
     }
 
@@ -249,7 +254,7 @@ impl Runner<'_> {
 }
 
 /// Whether another member has saved a stopped copy of the guest since the run began. That may have been left behind when
-/// the guest moved here, and would be `latest`.
+/// the guest moved here. Below format level 7 its record doesn't say that it was stopped, so it would be `latest`.
 async fn is_overtaken(run: &Run<'_>) -> Result<bool> {
     let Some(here) = identity::member(run)?.filter(|_| !run.job.options.dry_run) else { return Ok(false) };
     let newest = identity::recent_of_guest(run).await?.pop();

@@ -31,6 +31,9 @@ pub struct Args {
     /// Restore only this disk, such as vda. May be repeated
     #[arg(long)]
     disk: Vec<String>,
+    /// The URI of the libvirt that is to run the guest [default: that of virsh]
+    #[arg(long, value_name = "URI")]
+    connect: Option<String>,
     /// Show no progress
     #[arg(short, long)]
     quiet: bool,
@@ -54,6 +57,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             Format::Qcow2 => guest::Format::Qcow2,
         },
         disks: args.disk,
+        uri: args.connect,
     };
     let restored = guest::restore(context, &request, Terminal::new(context, Meter::new(args.quiet))).await?;
     context.print(&restored, || text(&restored))?;

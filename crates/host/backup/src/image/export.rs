@@ -47,8 +47,9 @@ impl Disks for Export {
             is_staged: false,
             // An export of the marked blocks alone is a view of one moment.
             may_change: !self.is_marked_only,
+            is_encrypted: false,
         };
-        Ok(Moment { disks: vec![disk], files: Vec::new(), unreadable: Vec::new(), failed_freeze: None })
+        Ok(Moment { disks: vec![disk], ..Moment::default() })
     }
 
     /// The second reading shows whether it held still.

@@ -14,6 +14,7 @@ mod blocks;
 mod disk;
 mod export;
 mod old;
+mod place;
 mod report;
 mod scan;
 mod section;
@@ -29,19 +30,22 @@ use std::{
 
 use cairn_core::{Context, Error, Level, Result, ensure};
 use cairn_format::{
-    snapshot::{Details, Private, SavedDisk},
+    snapshot::{Details, Private, Public, SavedDisk},
     tree::{Extent, Kind},
 };
+use cairn_ledger::LedgerClient;
 pub use cairn_nbd::client::Address;
 use cairn_source::trust::SpotCheck;
 use parking_lot::Mutex;
 
+pub(crate) use self::place::Opened;
 use self::{disk::DiskPass, old::OldImage};
 pub use self::{
     export::Export,
+    place::Whereabouts,
     report::{DiskReport, Reason},
 };
-use crate::{report::Flaw, series::Finder, stages::Stages};
+use crate::{report::Flaw, run::Request, series::Finder, stages::Stages};
 
 /// Every node keeps a snapshot's record in memory.
 const MAX_NOTE_BYTES: usize = 1024;
@@ -66,6 +70,7 @@ pub trait Disks: Send + Sync {
 }
 
 /// What one snapshot holds, all in one folder.
+#[derive(Default)]
 pub struct Moment {
     pub disks: Vec<Disk>,
     /// The names and contents of small files.
@@ -74,6 +79,8 @@ pub struct Moment {
     pub unreadable: Vec<(String, String)>,
     /// Why the guest's agent didn't freeze its file systems. That is a flaw too.
     pub failed_freeze: Option<Error>,
+    /// Only a guest has them.
+    pub whereabouts: Option<Whereabouts>,
 }
 
 pub struct Disk {
@@ -90,6 +97,8 @@ pub struct Disk {
     pub is_staged: bool,
     /// Nothing is known to hold it still, so what is saved of it is read twice.
     pub may_change: bool,
+    /// Its export shows it decrypted, which a restore must say.
+    pub is_encrypted: bool,
 }
 
 /// What a pass must know besides its [`Stages`].
@@ -103,12 +112,19 @@ pub(crate) struct Outset {
     pub spot_check: SpotCheck,
 }
 
+#[derive(Clone, Default)]
+struct Saved {
+    disks: Vec<(SavedDisk, DiskReport)>,
+    encrypted: Vec<String>,
+    whereabouts: Option<Whereabouts>,
+}
+
 pub(crate) struct Images {
     disks: Arc<dyn Disks>,
     /// It is set before each pass.
     pub outset: Mutex<Outset>,
     /// From the last pass.
-    saved: Mutex<Vec<(SavedDisk, DiskReport)>>,
+    saved: Mutex<Saved>,
 }
 
 impl Images {
@@ -117,12 +133,28 @@ impl Images {
     }
 
     pub fn reports(&self) -> Vec<DiskReport> {
-        self.saved.lock().iter().map(|(_, report)| report.clone()).collect()
+        self.saved.lock().disks.iter().map(|(_, report)| report.clone()).collect()
     }
 
-    /// For the snapshot's record.
     pub fn saved_disks(&self) -> Vec<SavedDisk> {
-        self.saved.lock().iter().map(|(disk, _)| disk.clone()).collect()
+        self.saved.lock().disks.iter().map(|(disk, _)| disk.clone()).collect()
+    }
+
+    /// Adds what the last pass has saved to the record of its snapshot.
+    pub async fn describe(
+        &self,
+        (ledger, request): (&LedgerClient, &Request),
+        opened: Opened<'_>,
+        (public, private): (&mut Public, &mut Private),
+    ) -> Result<()> {
+        let Saved { disks, encrypted, whereabouts } = self.saved.lock().clone();
+        let has_bitmaps = disks.iter().all(|(_, report)| report.read_whole.is_none());
+        private.disks = self.saved_disks();
+        if let Some(found) = whereabouts.filter(|_| request.series.level >= Level::SEVENTH) {
+            public.place = Some(place::find(ledger, request, opened, &found, has_bitmaps).await?);
+            (private.is_of_stopped_guest, private.encrypted_disks) = (found.is_stopped, encrypted);
+        }
+        Ok(())
     }
 
     /// The bytes of data of those of the parent's disks that are `wanted`, by the paths that they have in `folder`. Call it before [`Self::save`].
@@ -145,11 +177,6 @@ impl Images {
 
     /// Returns the entries of `folder`, sorted by name.
     pub fn save<'a>(&self, stages: &'a Stages<'a>, folder: &Path) -> Result<Vec<(Vec<u8>, Kind)>> {
-        ensure!(
-            stages.cutter.level >= Level::FIFTH,
-            Invalid,
-            "hosts can't write format level 5 yet, which a disk image needs; ask the admin to see `cairn level`"
-        );
         let outset = std::mem::take(&mut *self.outset.lock());
         let noted = outset
             .parent
@@ -185,7 +212,7 @@ impl Images {
         self.disks.confirm()?;
         for (name, kind) in &moment.unreadable {
             let reason =
-                format!("it is {kind}; save it from inside the guest, and leave it out with --skip-disk");
+                format!("it is {kind}; save it in another way, and leave it out with --skip-disk {name}");
             stages.report.flaw(&folder.join(name), Flaw::Unreadable(std::io::Error::other(reason)));
         }
         if let Some(cause) = &moment.failed_freeze {
@@ -196,7 +223,9 @@ impl Images {
             entries.insert(name, stages.reader.read_stream(&mut outbox, None, &mut &bytes[..], false)?);
         }
         stages.report.count(entries.len() as u64, 0);
-        *self.saved.lock() = saved;
+        let encrypted =
+            moment.disks.iter().filter(|disk| disk.is_encrypted).map(|disk| disk.name.clone()).collect();
+        *self.saved.lock() = Saved { disks: saved, encrypted, whereabouts: moment.whereabouts.clone() };
         Ok(entries.into_iter().map(|(name, content)| (name.as_bytes().into(), Kind::File(content))).collect())
     }
 }

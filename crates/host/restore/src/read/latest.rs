@@ -8,10 +8,10 @@ use std::{
 };
 
 use cairn_client::{ChunkReader, Cluster};
-use cairn_core::{ErrorKind, Result, SnapshotId, SourceId, error};
+use cairn_core::{ErrorKind, Result, SnapshotId, SourceId, WriterId, error};
 use cairn_format::{
     keys::HostKeys,
-    series::is_called,
+    series::{Place, is_called},
     snapshot::{Details, Private, SnapshotRecord},
     surroundings::{Omissions, Surroundings},
     tree::{Entry, Kind},
@@ -45,6 +45,10 @@ pub struct Candidate {
     pub is_complete: bool,
     /// Whether it holds a command's output. Level 1 didn't say, so there a single file is taken for one.
     pub is_stream: bool,
+    place: Option<Place>,
+    writer: WriterId,
+    /// The last backup of its series that had ended when it began.
+    last_seen: WriterId,
     surroundings: Surroundings,
     keys: HostKeys,
 }
@@ -64,6 +68,10 @@ pub struct Latest {
     /// The newest snapshot of each other series that saved the same paths, and may be the one that was meant: it has
     /// more of them, or comes from another machine.
     pub rivals: Vec<Candidate>,
+    /// The newest snapshot from another place, if the chosen one's guest is saved from both in turn. Either may be a clone's.
+    pub namesake: Option<Candidate>,
+    /// A later snapshot of a stopped copy of the guest, whose backup overlapped the chosen one's.
+    pub stopped_copy: Option<SnapshotId>,
     /// Each of several paths that is an empty folder in the chosen one, with the newest snapshot that has files there.
     pub fuller: Vec<(SnapshotPath, SnapshotId)>,
 }
@@ -113,11 +121,11 @@ impl Held {
     }
 }
 
-/// Whether `other` has files at one of the paths, and `own` none.
+/// Whether `other` may have files at one of the paths, and `own` none.
 async fn fills_any(other: &Saved, own: &Saved, paths: Vec<SnapshotPath>) -> bool {
     let fills = async |path| {
-        Held::at(own, &path).await.is_ok_and(|held| !held.has_files())
-            && Held::at(other, &path).await.is_ok_and(|held| held.has_files())
+        !Held::at(own, &path).await.is_ok_and(|held| held.has_files())
+            && !Held::at(other, &path).await.is_ok_and(|held| !held.has_files())
     };
     stream::iter(paths).map(fills).buffer_unordered(PATHS_AT_ONCE).any(std::future::ready).await
 }
@@ -159,7 +167,7 @@ impl Wanted<'_> {
                 let is_piped =
                     details.paths.iter().all(|path| names_a_descriptor(Path::new(OsStr::from_bytes(path))));
                 let is_stream = is_piped || private.as_ref().map_or(is_single, |private| private.is_stream);
-                let (private, is_complete) = (private.unwrap_or_default(), snapshot.public().is_complete());
+                let (private, public) = (private.unwrap_or_default(), snapshot.public());
                 let (id, surroundings) = (snapshot.id, private.surroundings.clone().unwrap_or_default());
                 Ok(Candidate {
                     id,
@@ -167,8 +175,11 @@ impl Wanted<'_> {
                     time,
                     details,
                     private,
-                    is_complete,
+                    is_complete: public.is_complete(),
                     is_stream,
+                    place: public.place,
+                    writer: snapshot.record.writer,
+                    last_seen: public.comparison.map(|comparison| comparison.with).unwrap_or_default(),
                     surroundings,
                     keys,
                 })
@@ -241,7 +252,12 @@ impl Wanted<'_> {
                 }
             }
         }
-        let chosen = best.map_or(newest, |(_, candidate)| candidate);
+        let mut chosen = best.map_or(newest, |(_, candidate)| candidate);
+        let (is_older, mut stopped_copy) = (chosen.id != newest_id, None);
+        if let Some(running) = chosen.overlapped_running_guest(candidates().flatten()) {
+            stopped_copy = Some(std::mem::replace(&mut chosen, running).id);
+        }
+        let namesake = chosen.namesake(candidates().flatten());
         let (mut seen, given, own_tree) =
             (HashSet::from([chosen.source]), Given::by(&chosen), tree_of(&chosen));
         let is_asked = |path: &SnapshotPath| {
@@ -267,7 +283,7 @@ impl Wanted<'_> {
                 && (omissions.is_none() || *omissions != other.surroundings.omissions);
             let shared = self.paths.iter().filter(|path| other.covers(path)).cloned().chain(asked());
             let (own, its_tree) = (&own_tree.tree, &tree_of(&other).tree);
-            let lacks = async |path| lacks_any(own, its_tree, &path).await == Ok(true);
+            let lacks = async |path| lacks_any(own, its_tree, &path).await != Ok(false);
             let lacks = stream::iter(BTreeSet::from_iter(shared.filter(|_| leaves_more_out))).map(lacks);
             if self.may_mean(&other, &chosen, &given)
                 || lacks.buffer_unordered(PATHS_AT_ONCE).any(std::future::ready).await
@@ -289,7 +305,7 @@ impl Wanted<'_> {
                 }
             }
         }
-        Ok(Latest { is_older: chosen.id != newest_id, others, rivals, fuller, chosen })
+        Ok(Latest { is_older, namesake, stopped_copy, others, rivals, fuller, chosen })
     }
 
     /// Whether `other` saved some of the paths, and is larger than `chosen` or comes from another machine.
@@ -317,6 +333,29 @@ impl Candidate {
     /// Whether its backup was given this path, or a folder above it, perhaps through a symlink.
     pub fn covers(&self, path: &SnapshotPath) -> bool {
         self.given().any(|given| given.contains(path))
+    }
+
+    /// Those of its series, among `all`, that have a place and its guest's folder.
+    fn of_same_guest(&self, all: impl Iterator<Item = Self>) -> impl Iterator<Item = (Place, Self)> {
+        let same =
+            all.filter(|other| other.source == self.source && other.details.paths == self.details.paths);
+        same.filter_map(|other| Some((other.place?, other)))
+    }
+
+    /// The snapshot of a guest that ran at another site while this one's stopped copy was saved. `all` has the newest first.
+    fn overlapped_running_guest(&self, all: impl Iterator<Item = Self>) -> Option<Self> {
+        let own = self.place.filter(|_| self.private.is_of_stopped_guest)?;
+        let mut unseen = self.of_same_guest(all).take_while(|(_, other)| other.writer > self.last_seen);
+        let found =
+            unseen.find(|(place, other)| place.site != own.site && !other.private.is_of_stopped_guest);
+        found.map(|(_, other)| other)
+    }
+
+    /// See [`Latest::namesake`].
+    fn namesake(&self, all: impl Iterator<Item = Self>) -> Option<Self> {
+        let own = self.place.filter(Place::alternates)?;
+        let (_, other) = self.of_same_guest(all).find(|(place, _)| place.id != own.id)?;
+        (self.time.since(other.time) <= Place::LONGEST_TURN).then_some(other)
     }
 
     /// Only a walk of the host's folders records what it left out.

@@ -58,7 +58,7 @@ use cairn_source::patterns::Patterns;
 pub use self::{
     attributes::for_another_group,
     detour::leads_elsewhere,
-    disks::{Format, NewFile, restore_disks},
+    disks::{Definition, Format, NewFile, read_small, restore_disks},
     folder::{draft_name, is_abandoned_draft, remove_draft},
     old::{Guard, Overwrite},
     owners::{Accounts, Owners},

@@ -155,12 +155,12 @@ impl Disks for Hypervisor {
             cluster_bytes,
             is_staged: false,
             may_change,
+            is_encrypted: false,
         };
         Ok(Moment {
             disks: vec![disk],
             files: vec![("definition".into(), b"text".into())],
-            unreadable: Vec::new(),
-            failed_freeze: None,
+            ..Moment::default()
         })
     }
 

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
+use cairn_core::escape;
 use roxmltree::{Document, Node};
 
-pub const NAME: &[u8] = b"definition.xml";
 /// libvirt passes no longer text.
 pub const MOST_BYTES: u64 = 4 << 20;
 
@@ -14,54 +14,178 @@ const OUTDATED: [&str; 5] = ["source", "backingStore", "mirror", "auth", "encryp
 /// The path and the format of the new file for a saved one, such as `vda.raw` or `nvram`.
 pub type FileFor<'a> = &'a dyn Fn(&str) -> Option<(String, &'static str)>;
 
-/// Has each restored disk, and the firmware's variables, come from its new file. All else stays as it was written. `None` if
-/// it isn't XML.
-pub fn fit(saved: &str, file_for: FileFor) -> Option<String> {
-    let document = Document::parse(saved).ok()?;
-    let within =
-        |part, name| children(document.root_element(), part).flat_map(move |part| children(part, name));
-    let mut edits: Vec<(Range<usize>, String)> = Vec::new();
-    for nvram in within("os", "nvram") {
-        let Some((path, _)) = file_for("nvram") else { continue };
-        edits.push((
-            nvram.range(),
-            format!("<nvram{}>{}</nvram>", attributes_but(nvram, &["type"]), escaped(&path)),
-        ));
-    }
-    for disk in within("devices", "disk") {
-        let target = children(disk, "target").find_map(|target| target.attribute("dev"));
-        let Some((path, format)) = target.and_then(|target| file_for(&format!("{target}.raw"))) else {
-            continue;
-        };
-        edits.push((disk.range(), fit_disk(disk, &path, format)));
-    }
-    edits.sort_by_key(|(range, _)| range.start);
-    let mut fitted = saved.to_owned();
-    edits.into_iter().rev().for_each(|(range, text)| fitted.replace_range(range, &text));
-    Some(fitted)
+/// What a restore must know of a guest before it writes.
+#[derive(Default)]
+pub struct Definition {
+    pub uuid: Option<String>,
+    /// The targets of the disks that other guests may write to. libvirt allows that only for a raw image.
+    pub shared: Vec<String>,
+    /// The targets of those that libvirt has decrypted for the guest.
+    pub encrypted: Vec<String>,
+    /// An emulated TPM whose state libvirt will look for in its own folder.
+    pub tpm: Option<Tpm>,
 }
 
-fn fit_disk(disk: Node, path: &str, format: &str) -> String {
+pub struct Tpm {
+    pub is_version_1: bool,
+}
+
+impl Definition {
+    pub const FILE_NAME: &[u8] = b"definition.xml";
+
+    /// What isn't XML says nothing.
+    pub fn parse(saved: &[u8]) -> Self {
+        let Some(document) = str::from_utf8(saved).ok().and_then(|saved| Document::parse(saved).ok()) else {
+            return Self::default();
+        };
+        let with = |part: &str| {
+            let has_it = |disk: &Node| disk.descendants().any(|it| it.has_tag_name(part));
+            within(&document, "devices", "disk")
+                .filter(has_it)
+                .filter_map(target_of)
+                .map(Into::into)
+                .collect()
+        };
+        let in_folder = emulators(&document).find(|backend| file_of_state(*backend).is_none());
+        Self {
+            uuid: children(document.root_element(), "uuid").find_map(|it| Some(it.text()?.trim().into())),
+            shared: with("shareable"),
+            encrypted: with("encryption"),
+            tpm: in_folder.map(|backend| Tpm { is_version_1: backend.attribute("version") == Some("1.2") }),
+        }
+    }
+}
+
+pub struct Fitted {
+    pub text: String,
+    /// A sentence for each part that is dropped or changed beyond its path, or that wasn't saved.
+    pub changes: Vec<String>,
+}
+
+/// Has each restored disk, the firmware's variables and the TPM come from their new files. All else stays as it was written.
+/// `None` if it isn't XML.
+pub fn fit(saved: &str, file_for: FileFor) -> Option<Fitted> {
+    let document = Document::parse(saved).ok()?;
+    let (mut edits, mut changes) = (Vec::<(Range<usize>, String)>::new(), Vec::new());
+    let unsaved = |name: &str| format!("this snapshot lacks {name}, so the definition keeps its old source");
+    for nvram in within(&document, "os", "nvram") {
+        match file_for("nvram") {
+            Some((path, _)) => edits.push((
+                nvram.range(),
+                format!("<nvram{}>{}</nvram>", attributes_but(nvram, &["type"]), escaped(&path)),
+            )),
+            None => changes.push(unsaved("the UEFI variables")),
+        }
+    }
+    for backend in emulators(&document) {
+        let Some((path, _)) = file_for("tpm") else {
+            changes.push("this snapshot lacks the TPM's state, so the guest gets a new TPM unless libvirt still has the old one".into());
+            continue;
+        };
+        if let Some(source) = file_of_state(backend) {
+            edits.push((source.range(), format!("<source type='file' path='{}'/>", escaped(&path))));
+        } else if let Some(source) = children(backend, "source").next() {
+            edits.push((source.range(), String::new()));
+            changes.push(
+                "the TPM's state now lies in libvirt's own folder, and the definition has lost its <source>"
+                    .into(),
+            );
+        }
+        let secrets = children(backend, "encryption").filter_map(|it| it.attribute("secret"));
+        changes.extend(secrets.map(|it| {
+            format!(
+                "the TPM's state is encrypted with libvirt's secret {}, which no snapshot has",
+                escape(it)
+            )
+        }));
+    }
+    for disk in within(&document, "devices", "disk") {
+        let Some(target) = target_of(disk) else { continue };
+        let name = format!("the disk {}", escape(target));
+        match file_for(&format!("{target}.raw")) {
+            Some((path, format)) => {
+                let (text, dropped) = fit_disk(disk, &path, format);
+                edits.push((disk.range(), text));
+                if !dropped.is_empty() {
+                    changes.push(format!(
+                        "{name} is now one plain file, and its definition has lost {}",
+                        dropped.join(", ")
+                    ));
+                }
+                if children(disk, "shareable").next().is_some() {
+                    changes.push(format!(
+                        "{name} stays raw, as it is shareable; the other guests still have the old one"
+                    ));
+                }
+            }
+            None if matches!(disk.attribute("device"), Some("cdrom" | "floppy")) => {}
+            None => changes.push(unsaved(&name)),
+        }
+    }
+    edits.sort_by_key(|(range, _)| range.start);
+    let mut text = saved.to_owned();
+    edits.into_iter().rev().for_each(|(range, new)| text.replace_range(range, &new));
+    Some(Fitted { text, changes })
+}
+
+/// Also returns what it has dropped, besides the old path.
+fn fit_disk(disk: Node, path: &str, format: &str) -> (String, Vec<String>) {
     let text_of = |node: Node| node.document().input_text()[node.range()].to_owned();
     let driver = children(disk, "driver").next();
     let tuning = driver.map(|driver| attributes_but(driver, &["name", "type"])).unwrap_or_default();
     // Only qcow2 has such a cache.
     let suits = |part: &Node| format == "qcow2" || !part.has_tag_name("metadata_cache");
-    let parts = String::from_iter(driver.iter().flat_map(Node::children).filter(suits).map(text_of));
+    let (parts, unsuited): (Vec<_>, Vec<_>) = driver.iter().flat_map(Node::children).partition(suits);
     let mut lines = vec![
         // A file can't be passed through as a SCSI device.
         format!(
             "<disk type='file' device='disk'{}>",
             attributes_but(disk, &["type", "device", "rawio", "sgio"])
         ),
-        format!("<driver name='qemu' type='{format}'{tuning}>{parts}</driver>"),
+        format!(
+            "<driver name='qemu' type='{format}'{tuning}>{}</driver>",
+            String::from_iter(parts.into_iter().map(text_of))
+        ),
         format!("<source file='{}'/>", escaped(path)),
     ];
-    let stays = |part: &Node| {
-        part.is_element() && Some(*part) != driver && !OUTDATED.contains(&part.tag_name().name())
-    };
-    lines.extend(disk.children().filter(stays).map(text_of));
-    lines.join("\n      ") + "\n    </disk>"
+    let others = disk.children().filter(|part| part.is_element() && Some(*part) != driver);
+    let (outdated, kept): (Vec<_>, Vec<_>) =
+        others.partition(|part| OUTDATED.contains(&part.tag_name().name()));
+    lines.extend(kept.into_iter().map(text_of));
+    // An empty `<backingStore/>` only says that there is none.
+    let telling = outdated
+        .into_iter()
+        .filter(|part| !part.has_tag_name("source") && (part.has_children() || part.attributes().len() > 0));
+    let of_source = children(disk, "source").flat_map(|source| source.children()).filter(Node::is_element);
+    let mut dropped = Vec::from_iter(
+        of_source.chain(telling).chain(unsuited).map(|part| format!("<{}>", part.tag_name().name())),
+    );
+    dropped.dedup();
+    dropped.extend((disk.attribute("device") == Some("lun")).then(|| "device='lun'".into()));
+    (lines.join("\n      ") + "\n    </disk>", dropped)
+}
+
+fn within<'a, 'x>(
+    document: &'a Document<'x>,
+    part: &'static str,
+    name: &'static str,
+) -> impl Iterator<Item = Node<'a, 'x>> {
+    children(document.root_element(), part).flat_map(move |part| children(part, name))
+}
+
+fn target_of<'a>(disk: Node<'a, '_>) -> Option<&'a str> {
+    children(disk, "target").find_map(|target| target.attribute("dev"))
+}
+
+/// The `<backend>` of each emulated TPM.
+fn emulators<'a, 'x>(document: &'a Document<'x>) -> impl Iterator<Item = Node<'a, 'x>> {
+    let backends = within(document, "devices", "tpm").flat_map(|tpm| children(tpm, "backend"));
+    backends.filter(|backend| backend.attribute("type") == Some("emulator"))
+}
+
+/// Its `<source>`, if that is one file. Such a file has another format than those in libvirt's folder.
+fn file_of_state<'a, 'x>(backend: Node<'a, 'x>) -> Option<Node<'a, 'x>> {
+    children(backend, "source").find(|source| source.attribute("type") == Some("file"))
 }
 
 fn children<'a, 'x>(node: Node<'a, 'x>, name: &'static str) -> impl Iterator<Item = Node<'a, 'x>> {
@@ -94,5 +218,24 @@ fn a_definition_names_the_restored_files_and_no_old_backing_file() {
          <disk type='file' device='disk'><driver name='qemu' type='qcow2' cache='none'></driver>\
          <source file='/ann&#39;s/vda.raw'/><target dev='vda'/></disk>{skipped}</devices></domain>"
     );
-    assert_eq!(String::from_iter(fitted.lines().map(str::trim)), expected);
+    assert_eq!(String::from_iter(fitted.text.lines().map(str::trim)), expected);
+    let changes = [
+        "the disk vda is now one plain file, and its definition has lost <backingStore>, device='lun'",
+        "this snapshot lacks the disk vdb, so the definition keeps its old source",
+    ];
+    assert_eq!(fitted.changes, changes);
+}
+
+#[test]
+fn a_tpms_state_never_goes_back_to_a_path_that_the_snapshot_names() {
+    let with = |source: &str| {
+        format!("<domain><devices><tpm><backend type='emulator'>{source}</backend></tpm></devices></domain>")
+    };
+    let fitted = |saved: &str| {
+        let Fitted { text, changes } = fit(saved, &|name| Some((format!("/new/{name}"), "raw"))).unwrap();
+        (text, changes.len(), Definition::parse(saved.as_bytes()).tpm.is_some())
+    };
+    assert_eq!(fitted(&with("<source type='dir' path='/old'/>")), (with(""), 1, true));
+    let own_file = with("<source type='file' path='/new/tpm'/>");
+    assert_eq!(fitted(&with("<source type='file' path='/old'/>")), (own_file, 0, false));
 }

@@ -14,6 +14,7 @@ use cairn_core::{Context, Error, Result, error, escape};
 use cairn_format::tree::Entry;
 use rustix::fs::Mode;
 
+pub use self::definition::Definition;
 use self::image::Image;
 use super::{
     Progress,
@@ -41,24 +42,31 @@ pub struct NewFile {
 /// Makes `files`, which lie in the snapshot's folder `from`, in `target`. None gets its name until all are whole and
 /// synced. None replaces an old file, as a guest may be running from that. Dropping the future removes the drafts.
 ///
-/// It blocks while it writes.
+/// It blocks while it writes, and returns a sentence for each part of the definition that it has dropped or changed.
 pub async fn restore_disks(
     tree: &Tree,
     from: &SnapshotPath,
     files: &[NewFile],
     target: &Path,
     progress: &Progress,
-) -> Result<()> {
+) -> Result<Vec<String>> {
     let enter = |opened| Folder::enter_root(&opened, &Place::root_at(from));
     let opened = Target::open(target, tree.env.random(), Some(Arc::new(Kernel)));
     let folder = opened.and_then(enter).context(|| format!("can't restore into {target:?}"))?;
     if let Some(file) = files.iter().find(|file| folder.handle(&file.name).is_ok()) {
         return Err(name_is_taken(target, file));
     }
-    let mut drafts = Vec::new();
+    let (mut drafts, mut changes) = (Vec::new(), Vec::new());
     for file in files {
-        let draft = match file.name == definition::NAME && file.entry.size() <= definition::MOST_BYTES {
-            true => write_definition(tree, from, &file.entry, files, target, &folder).await,
+        let is_definition =
+            file.entry.name == Definition::FILE_NAME && file.entry.size() <= definition::MOST_BYTES;
+        let draft = match is_definition {
+            true => write_definition(tree, from, &file.entry, files, target, &folder).await.map(
+                |(draft, named)| {
+                    changes = named;
+                    draft
+                },
+            ),
             false => write_draft(tree, from, file, &folder, progress).await,
         };
         drafts.push(draft.context(|| format!("can't restore {} into {target:?}", escape(&file.name)))?);
@@ -70,7 +78,22 @@ pub async fn restore_disks(
         }
         progress.files.fetch_add(1, Relaxed);
     }
-    folder.entered().file_system.sync_now(folder.as_fd()).context(|| format!("can't sync {target:?}"))
+    folder.entered().file_system.sync_now(folder.as_fd()).context(|| format!("can't sync {target:?}"))?;
+    Ok(changes)
+}
+
+/// The content of one of the small files in the snapshot's folder `from`. `None` if it is too large to be one.
+pub async fn read_small(tree: &Tree, from: &SnapshotPath, entry: &Entry) -> Result<Option<Vec<u8>>> {
+    if entry.size() > definition::MOST_BYTES {
+        return Ok(None);
+    }
+    let mut saved = vec![0; entry.size() as usize];
+    let keep = |offset, bytes: &[u8]| {
+        saved[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+        Ok(())
+    };
+    read_file(tree, from.clone(), entry.clone(), keep).await?;
+    Ok(Some(saved))
 }
 
 fn name_is_taken(target: &Path, file: &NewFile) -> Error {
@@ -88,13 +111,9 @@ async fn write_definition(
     files: &[NewFile],
     target: &Path,
     folder: &Folder,
-) -> Result<DraftName> {
-    let (mut saved, target) = (vec![0; entry.size() as usize], std::path::absolute(target)?);
-    let keep = |offset, bytes: &[u8]| {
-        saved[offset as usize..][..bytes.len()].copy_from_slice(bytes);
-        Ok(())
-    };
-    read_file(tree, from.clone(), entry.clone(), keep).await?;
+) -> Result<(DraftName, Vec<String>)> {
+    let (saved, target) =
+        (read_small(tree, from, entry).await?.unwrap_or_default(), std::path::absolute(target)?);
     let target = target
         .to_str()
         .ok_or_else(|| error!(Invalid, "libvirt takes only paths in UTF-8; choose another folder"))?;
@@ -106,9 +125,9 @@ async fn write_definition(
     };
     let fitted = str::from_utf8(&saved).ok().and_then(|saved| definition::fit(saved, &file_for));
     let (file, draft) = folder.create(Mode::RUSR | Mode::WUSR, 0)?;
-    file.write_all_at(fitted.as_ref().map_or(&saved[..], String::as_bytes), 0)?;
+    file.write_all_at(fitted.as_ref().map_or(&saved[..], |fitted| fitted.text.as_bytes()), 0)?;
     folder.entered().file_system.close(file, false)?;
-    Ok(draft)
+    Ok((draft, fitted.map(|fitted| fitted.changes).unwrap_or_default()))
 }
 
 async fn write_draft(
