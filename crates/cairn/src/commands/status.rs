@@ -48,6 +48,7 @@ fn label(concern: Concern) -> Option<&'static str> {
         Concern::Slow => "SLOW",
         Concern::VotersMoving => "Voters",
         Concern::DiskFailed => "FAILED",
+        Concern::LateSpotChecks => "Spot checks",
         Concern::DiskWorn => "Worn",
         Concern::LostPacks => "Lost",
         Concern::Damage => "DAMAGE",

@@ -319,3 +319,48 @@ fn the_guides_script_trusts_no_bitmap_from_before_an_external_snapshot() -> Resu
     assert!(night(&write(4))?);
     Ok(())
 }
+
+#[test]
+fn a_spot_check_that_was_stopped_gives_way_is_named_in_the_status_and_catches_up() -> Result<()> {
+    const CAIRN: &str = env!("CARGO_BIN_EXE_cairn");
+    let folder = tempfile::tempdir()?;
+    let mut image = Qcow::create(
+        folder.path().into(),
+        &format!(
+            r#"qemu-img create -q -f qcow2 -o cluster_size=4096 disk 16G
+            qemu-img bench -w -t unsafe -c 4096 -s 4096 -S 4M --pattern 7 disk
+            echo +0d >clock
+            echo '#!/bin/sh' >node
+            echo "export DONT_FAKE_MONOTONIC=1 FAKETIME_NO_CACHE=1 FAKETIME_TIMESTAMP_FILE='$PWD/clock'" >>node
+            echo 'LD_PRELOAD=/usr/\$LIB/faketime/libfaketimeMT.so.1 exec {CAIRN:?} "$@"' >>node
+            chmod +x node"#
+        ),
+    )?;
+    let cluster = LocalCluster::start(image.folder.join("node"), ClusterSpec::nodes(1))?;
+    let host = Client { binary: CAIRN.into(), ..cluster.host("hypervisor")? };
+    let admin = cluster.admin();
+    cairn_lab::harness::wait_for("a backup by the bitmap", || {
+        Ok(image.back_up(&host, Process::run)?.ok()?.json()?["disks"][0]["read_whole"]
+            .is_null()
+            .then_some(()))
+    })?;
+    image.sh("echo +20d >draft; mv draft clock")?;
+    let stopped = image.back_up(&host, |command| {
+        cluster.hooks().arm("backup.pass_begins")?;
+        let backup = Process::start(command.arg("--limit-read=1KiB"))?;
+        cluster.hooks().reached("backup.pass_begins")?;
+        backup.signal(Signal::TERM);
+        cluster.hooks().release("backup.pass_begins")?;
+        backup.wait()
+    })?;
+    assert_ne!(stopped.code, Some(0));
+    // At this rate all that is due would take minutes.
+    image.back_up(&host, |command| Process::run(command.arg("--limit-read=64KiB")))?.ok()?;
+    let late = admin.json(&["status"])?["late_spot_checks"].clone();
+    assert!(late[0]["host"] == "hypervisor" && late[0]["days_behind"].as_u64() > Some(0), "{late}");
+    assert!(admin.run(&["status"])?.stdout.contains("of hypervisor by"));
+    cairn_lab::harness::wait_for("the spot check to catch up", || {
+        image.back_up(&host, Process::run)?.ok()?;
+        Ok(admin.json(&["status"])?["late_spot_checks"][0].is_null().then_some(()))
+    })
+}

@@ -71,7 +71,14 @@ async fn a_node_refuses_each_role_all_that_it_does_not_need() -> Result<()> {
         ("monitor restore manage", &["ledger.get_status", "ledger.snapshots"][..]),
         (
             "monitor manage",
-            &["ledger.fleet", "ledger.audit", "ledger.operators", "ledger.forgotten", "ledger.running"],
+            &[
+                "ledger.fleet",
+                "ledger.late_checks",
+                "ledger.audit",
+                "ledger.operators",
+                "ledger.forgotten",
+                "ledger.running",
+            ],
         ),
         ("restore", &["store.read", "store.survey", "index.locate"]),
         ("manage", &["collect.run", "ledger.stop_backups", "ledger.hold", "ledger.raise"]),

@@ -6,7 +6,7 @@ use cairn_core::{ErrorKind, Position, Principal, Result, Timestamp, ensure, erro
 use cairn_env::Router;
 use cairn_ledger::{
     Age, ClusterMap, Command, Ledger, Lock, Outcome,
-    fleet::{GetFleet, GetSeries, ListJobs},
+    fleet::{GetFleet, GetSeries, ListJobs, ListLateChecks},
     map_pieces::{GetMapChanges, MapChanges, MapPieces, PieceName},
     messages::{
         Contend, GetReport, GetStatus, Heartbeat, LeaderRpc, Pulse, Report, Routed, Status, Submit,
@@ -83,6 +83,7 @@ impl LedgerService {
         self.on_leader(router, Self::query::<GetPosition>);
         self.on_leader(router, Self::query::<ListHosts>);
         self.on_leader(router, Self::query::<GetFleet>);
+        self.on_leader(router, Self::query::<ListLateChecks>);
         self.on_leader(router, Self::query::<ListJobs>);
         self.on_leader(router, Self::query::<ListFleetJobs>);
         self.on_leader(router, Self::query::<GetSeries>);

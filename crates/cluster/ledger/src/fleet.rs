@@ -145,6 +145,33 @@ impl Query for GetFleet {
     }
 }
 
+/// The jobs whose spot checks are over a day behind their last snapshots, the furthest first. It needs level 7.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListLateChecks;
+leader_rpc!(ListLateChecks, "ledger.late_checks", Monitors, Vec<LateCheck>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LateCheck {
+    pub host: String,
+    pub source: SourceId,
+    pub days: u64,
+}
+
+impl Query for ListLateChecks {
+    fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Self::Reply> {
+        let mut late = Vec::new();
+        for host in ledger.hosts().iter().filter(|host| !host.is_removed && !host.revoked) {
+            for (source, _) in ledger.hosts().jobs().of_host(host.id).filter(|(_, job)| !job.is_dismissed) {
+                let Some((last, public)) = ledger.last_begun(host.id, source) else { continue };
+                let days = public.checked_until.map_or(0, |it| last.record.time.since(it).as_secs() / 86_400);
+                late.extend((days > 0).then(|| LateCheck { host: host.name.clone(), source, days }));
+            }
+        }
+        late.sort_by_key(|it| std::cmp::Reverse(it.days));
+        Ok(late)
+    }
+}
+
 /// One page of a host's jobs, from the source `first` on. The page after the last is empty.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ListJobs {

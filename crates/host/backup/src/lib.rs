@@ -26,6 +26,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod thin_images;
+mod time_limit;
 mod walk;
 
 pub use cairn_client::passes::Summary;

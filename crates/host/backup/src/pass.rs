@@ -3,7 +3,7 @@
 use std::{
     path::PathBuf,
     sync::{Arc, Weak, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use cairn_client::{
@@ -12,12 +12,13 @@ use cairn_client::{
 };
 use cairn_core::{Error, Level, Result, SourceId, Timestamp, WriterId};
 use cairn_format::{
+    series,
     snapshot::{Details, Private, Public},
     surroundings::Surroundings,
 };
 use cairn_ledger::{Figures, Profile, Snapshot};
 use cairn_source::{
-    trust::{SettleTime, SpotCheck, Trust},
+    trust::{Budget, SettleTime, SpotCheck, Trust},
     unchanged::Lists,
     watch,
 };
@@ -38,6 +39,7 @@ use crate::{
     stages::Setup,
     store::{Remote, cache::FileCache},
     thin_images::Recorded,
+    time_limit::TimeLimit,
 };
 
 /// Imports have their own part of the cache, so that they neither wait for the job's next backup nor slow it down.
@@ -57,6 +59,9 @@ pub struct Reading<'a> {
     cache_folder: PathBuf,
     pipes: Arc<Pipes>,
     progress: Option<Arc<Progress>>,
+    time_limit: &'a TimeLimit,
+    /// The last pass's, with the time that its snapshot bears.
+    spot_check: Mutex<(SpotCheck, Timestamp)>,
 }
 
 /// What is noted of a backup that fails. It mustn't keep the session alive, since another pass may follow.
@@ -73,30 +78,64 @@ impl<'a> Reading<'a> {
         observer: &'a Arc<dyn Observer>,
         cache_folder: PathBuf,
         progress: Option<Arc<Progress>>,
+        time_limit: &'a TimeLimit,
     ) -> Self {
         let stopwatch = Stopwatch::start(&observer.counters().gauges);
-        let (observer, (last_pass, findings, pipes)) = (observer.clone(), Default::default());
-        Self { cluster, request, observer, stopwatch, last_pass, findings, cache_folder, pipes, progress }
+        let (observer, (last_pass, findings, pipes, spot_check)) = (observer.clone(), Default::default());
+        Self {
+            cluster,
+            request,
+            observer,
+            stopwatch,
+            last_pass,
+            findings,
+            cache_folder,
+            pipes,
+            progress,
+            time_limit,
+            spot_check,
+        }
     }
 
     /// Which of the `parent`'s stamps show that a file is unchanged.
-    fn trust(&self, attempt: &Attempt, parent: Option<&Snapshot>, level: Level) -> Result<Trust> {
+    fn trust(&self, parent: Option<&Snapshot>, level: Level) -> Result<Trust> {
         let request = self.request;
         let earlier = parent.and_then(|parent| parent.record.open_all(&request.keys).ok()?.1?.surroundings);
         let trust =
             Trust::new(request.trusted_devices.clone(), &earlier.map(|it| it.encode()).unwrap_or_default())
                 .at_level(level)
-                .checking(self.spot_check(attempt, parent))
+                .checking(self.spot_check.lock().0.clone())
                 .settling_for(SettleTime::from_environment()?)
                 .sharing_closed_folders(request.shares_closed_folders);
         Ok(request.source.inform(trust))
     }
 
-    /// It ends at the time that this snapshot will bear, where the next one begins. The host's clock has no say.
-    fn spot_check(&self, attempt: &Attempt, parent: Option<&Snapshot>) -> SpotCheck {
+    /// The check ends at the time that this snapshot will bear, where the next one begins. The host's clock has no say.
+    fn begin_spot_check(&self, attempt: &Attempt) {
+        let Request { keys, reread, ref job, ref source, .. } = *self.request;
         let now = attempt.session.lease().opened().time;
-        let parent = parent.filter(|_| !self.request.job.is_import);
-        parent.map(|parent| SpotCheck::between(parent.record.time, now)).unwrap_or_default()
+        let has_checks = !job.is_import && !reread && source.can_be_read_again();
+        let parent = attempt.session.parent().map(|parent| &parent.snapshot).filter(|_| has_checks);
+        let check = |parent: &Snapshot| {
+            let time = parent.record.time;
+            let position = parent.public().checked_until.or(self.time_limit.position_of(time));
+            let totals =
+                parent.record.open(&keys).map(|it| series::Totals { files: it.files, bytes: it.bytes });
+            let (observer, began) = (self.observer.clone(), Instant::now());
+            let progress = Box::new(move || {
+                let Counters { files, bytes, .. } = observer.counters();
+                (began.elapsed(), series::Totals { files: files.load(Relaxed), bytes: bytes.load(Relaxed) })
+            });
+            let budget = |time| Budget { time, totals: totals.unwrap_or_default(), progress };
+            SpotCheck::within(self.time_limit.budget().map(budget), position.unwrap_or(time), now)
+        };
+        *self.spot_check.lock() = (parent.map(check).unwrap_or_default(), now);
+    }
+
+    /// The time of the last pass's snapshot and the position of its spot check, if that is behind.
+    pub fn position_if_behind(&self) -> Option<(Timestamp, Timestamp)> {
+        let (check, time) = &*self.spot_check.lock();
+        check.position_if_behind().map(|position| (*time, position))
     }
 
     /// The parent, if the pass may build on it. The source is told what its record says of images.
@@ -118,7 +157,7 @@ impl<'a> Reading<'a> {
                 parent: record,
                 is_same_series,
                 is_forced: reread,
-                spot_check: self.spot_check(attempt, pinned),
+                spot_check: self.spot_check.lock().0.clone(),
             };
         }
         attempt.parent().filter(|_| !reread && has_images == source.as_images().is_some())
@@ -206,6 +245,8 @@ impl passes::Source for Reading<'_> {
         let recorded = self.request.source.as_files().map(|files| files.thin_images.lock().clone());
         let has_all_thin_images = recorded.as_ref().is_some_and(|it| !it.may_lack_some);
         let thin_images = recorded.unwrap_or_default().images;
+        let behind = self.position_if_behind().filter(|_| series.level >= Level::SEVENTH);
+        let public = Public { checked_until: behind.map(|(_, position)| position), ..public };
         Ok((public, Private { thin_images, has_all_thin_images, ..private }))
     }
 
@@ -214,6 +255,7 @@ impl passes::Source for Reading<'_> {
         let (writer, totals) = (attempt.session.lease().writer(), Totals::default());
         *self.last_pass.lock() = Some(LastPass { attempt: Arc::downgrade(attempt), writer, totals });
         let remote = Arc::new(Remote::new(attempt.clone(), self.observer.clone()));
+        self.begin_spot_check(attempt);
         let parent = self.take_parent(attempt);
         let map = self.cluster.ledger.map().await?;
         self.cluster.env.step("backup.pass_begins").await;
@@ -228,7 +270,7 @@ impl passes::Source for Reading<'_> {
         let (pipes, progress) = (self.pipes.clone(), self.progress.clone());
         let pinned = attempt.session.parent().map(|parent| &parent.snapshot);
         let mut survey = self.request.series.survey(&keys, &self.request.job, source.layout(), pinned);
-        let (trust, days) = (self.trust(attempt, pinned, level)?, self.days(pinned));
+        let (trust, days) = (self.trust(pinned, level)?, self.days(pinned));
         let is_import = self.request.job.is_import;
         let has_patches = base_cache_bytes != Some(0) && source.as_images().is_none();
         let parent_source = pinned.map(|parent| cached_as(parent.record.source, parent.record.is_import()));

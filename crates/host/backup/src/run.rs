@@ -18,6 +18,7 @@ use crate::{
     series::{Job, Series},
     source::Source,
     store::cache,
+    time_limit::TimeLimit,
 };
 
 pub struct Request {
@@ -32,6 +33,8 @@ pub struct Request {
     pub limit_bytes_per_second: Option<u64>,
     /// Counts all that is read of the source, whether it is cached or not.
     pub read_bytes_per_second: Option<u64>,
+    /// How long the backup may take by its job's hours. Its spot check keeps within that.
+    pub time_left: Option<Duration>,
     /// Reads the source and asks the index, but writes nothing to the cluster.
     pub dry_run: bool,
     /// See [`Options::verify_reuse`].
@@ -81,13 +84,21 @@ pub async fn backup(
         intent,
         ..Options::new(request.series.source)
     };
-    let reading = Reading::new(cluster, request, &observer, cache_folder, progress.clone());
+    let cached_as = cached_as(request.series.source, request.job.is_import);
+    let time_limit = TimeLimit::open(&cache_folder, cached_as, request.time_left, request.dry_run);
+    let reading = Reading::new(cluster, request, &observer, cache_folder, progress.clone(), &time_limit);
     let queue = cluster.queued_behind.subscribe();
     let is_queued = || !reading.follow_pass() && queue.has_changed().unwrap_or(false);
     let summary = tokio::select! {
         summary = passes::back_up(cluster, request.keys, options, &reading, interrupt) => summary,
         never = reading.stopwatch.run(is_queued) => match never {},
+        never = time_limit.follow() => match never {},
     };
+    match summary {
+        Ok(_) => time_limit.note_commit(reading.position_if_behind()),
+        Err(_) if observer.is_interrupted() => time_limit.note_stop(),
+        Err(_) => time_limit.note_failure(),
+    }
     if let (Err(error), false) = (&summary, request.dry_run) {
         reading.note_failed_run(error).await;
     }

@@ -224,22 +224,29 @@ impl Runner<'_> {
             verbosity: if given.verbosity == Verbosity::Normal { Verbosity::Quiet } else { given.verbosity },
             ..given
         };
-        let each = &Job { options, ..job.clone() };
-        let save = |(guest, is_clone): (Guest, bool)| async move {
+        let (each, began, count) = (&Job { options, ..job.clone() }, jiff::Timestamp::now(), found.len());
+        let save = |(number, (guest, is_clone)): (usize, (Guest, bool))| async move {
+            let (mut each, rounds) = (each.clone(), (count - number).div_ceil(GUESTS_AT_ONCE));
+            each.options.share_ends =
+                each.options.share_ends.and_then(|end| crate::clock::end_of_share(began, end, rounds));
             let name = guest.name.clone();
             let own = guests
                 .skipped
                 .iter()
                 .filter_map(|it| Some(it.strip_prefix(&name)?.strip_prefix('/')?.into()));
             let holding = Holding { skipped_disks: own.collect(), ..guests.holding.clone() };
-            let saved = self.back_up_guest(each, (guest, is_clone), &holding, stop.clone()).await;
+            let saved = self.back_up_guest(&each, (guest, is_clone), &holding, stop.clone()).await;
             let outcome = Outcome::of(job.label().into(), saved);
             self.listener
                 .job_ended(&Outcome { job: format!("{}, {name:?}", job.label()), ..outcome.clone() });
             GuestOutcome { guest: name, outcome }
         };
-        let mut guests: Vec<_> =
-            futures::stream::iter(found).map(save).buffer_unordered(GUESTS_AT_ONCE).collect().await;
+        let mut guests: Vec<_> = futures::stream::iter(found)
+            .enumerate()
+            .map(save)
+            .buffer_unordered(GUESTS_AT_ONCE)
+            .collect()
+            .await;
         guests.sort_by(|one, other| one.guest.cmp(&other.guest));
         let unsaved = guests.iter().filter(|guest| guest.outcome.backup.is_none()).count();
         Outcome {

@@ -84,6 +84,8 @@ pub struct Dump {
 pub struct Options {
     pub machine: Option<String>,
     pub stop_at: Option<StopTime>,
+    /// When its spot check must have given way to the backups that follow it. This is no option of the user's.
+    pub share_ends: Option<jiff::Timestamp>,
     /// The date of an import.
     pub time: Option<Timestamp>,
     pub accept_loss: Vec<PathBuf>,

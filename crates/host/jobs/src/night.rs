@@ -6,7 +6,10 @@ use cairn_core::{Error, Result, error};
 use futures::FutureExt;
 use jiff::{Timestamp, Zoned, tz::TimeZone};
 
-use crate::{Ending, Job, Notice, Outcome, Runner, StopTime, Timetable, save::Run, stop_at, tries::Tries};
+use crate::{
+    Ending, Job, Notice, Outcome, Runner, StopTime, Timetable, clock::end_of_share, save::Run, stop_at,
+    tries::Tries,
+};
 
 /// How long a run that was told to stop goes on telling the cluster of the jobs that it leaves undone.
 const LAST_WORDS: Duration = Duration::from_secs(5);
@@ -75,7 +78,7 @@ impl Night<'_> {
             }
         };
         let (mut outcomes, mut may_mend) = (Vec::new(), false);
-        for job in &self.jobs {
+        for (number, job) in self.jobs.iter().enumerate() {
             let claim = self.timetable.as_mut().map(|timetable| timetable.claim(job, &Zoned::now()));
             if matches!(claim, Some(None)) {
                 continue;
@@ -110,12 +113,16 @@ impl Night<'_> {
                     self.timetable
                         .iter_mut()
                         .for_each(|timetable| timetable.note(job, began, false, listener));
+                    let share_ends = end_of_share(tries.began(), end, self.jobs.len() - number);
                     // One guest that keeps failing mustn't have all the others frozen and saved again at each try.
                     let saved_guests =
                         self.timetable.as_mut().and_then(|timetable| timetable.saved_guests(job));
                     let saved_guests =
                         saved_guests.unwrap_or(tries.saved_guests.entry(name.clone()).or_default());
-                    let rest = job.without_guests(saved_guests);
+                    let mut rest = job.without_guests(saved_guests);
+                    rest.options.share_ends = share_ends;
+                    // With `ignores_hours` it limits nothing, and otherwise `end` includes it.
+                    rest.options.stop_at = None;
                     let outcome = runner.run(&rest, self.state_dir, stop_at(signal.clone(), Some(end))).await;
                     saved_guests.extend(
                         outcome.guests.iter().filter(|it| it.outcome.is_saved()).map(|it| it.guest.clone()),

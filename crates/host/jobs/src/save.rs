@@ -165,6 +165,7 @@ impl<'a> Run<'a> {
             base_cache_bytes: options.base_cache,
             limit_bytes_per_second: options.limit_upload,
             read_bytes_per_second: options.limit_read,
+            time_left: crate::clock::time_left(options),
             dry_run: options.dry_run,
             reread: options.force,
             shares_closed_folders: options.share_closed_folders,

@@ -65,6 +65,8 @@ pub enum Concern {
     Damage,
     /// Snapshots rest on copies that nobody has verified.
     Unverified,
+    /// Jobs have too little time to compare all their unchanged data in 28 days.
+    LateSpotChecks,
     /// The cluster needs more nodes or disks soon.
     LowSpace,
     /// The last push to the mirror failed.
@@ -77,9 +79,11 @@ impl Finding {
     pub(super) fn new(concern: Concern, message: String) -> Self {
         let severity = match concern {
             Concern::Redundancy | Concern::Sites | Concern::Waiting | Concern::MoreWaiting => Severity::Info,
-            Concern::LedgerMargin | Concern::GoneNodes | Concern::VotersMoving | Concern::DiskWorn => {
-                Severity::Note
-            }
+            Concern::LedgerMargin
+            | Concern::LateSpotChecks
+            | Concern::GoneNodes
+            | Concern::VotersMoving
+            | Concern::DiskWorn => Severity::Note,
             _ => Severity::Warning,
         };
         Self { concern, severity, message }

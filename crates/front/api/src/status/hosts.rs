@@ -1,9 +1,17 @@
 //! Which hosts need a look.
 
-use cairn_format::snapshot::Uploaded;
-use cairn_ledger::{Host, fleet::Trouble};
+use cairn_core::escape;
+use cairn_format::{series::short_id, snapshot::Uploaded};
+use cairn_ledger::{
+    Host,
+    fleet::{LateCheck, Trouble},
+};
 use serde::Serialize;
 use utoipa::ToSchema;
+
+use super::{Concern, Finding};
+
+const JOBS_NAMED: usize = 5;
 
 /// Names of hosts. A host whose backups have been failing for long is in two lists.
 #[derive(Default, Serialize, ToSchema)]
@@ -26,5 +34,29 @@ impl Attention {
             old: names(|_, trouble| trouble.is_old),
             never: names(|host, _| host.last_success.is_none()),
         }
+    }
+}
+
+/// A job whose hours don't let its spot check go round in 28 days.
+#[derive(Serialize, ToSchema)]
+pub struct LateSpotCheck {
+    pub host: String,
+    /// Its id, since only its host and the admin can read its name.
+    pub job: String,
+    pub days_behind: u64,
+}
+
+impl LateSpotCheck {
+    pub(super) fn of(LateCheck { host, source, days }: LateCheck) -> Self {
+        Self { host, job: short_id(source), days_behind: days }
+    }
+
+    pub(super) fn finding(all: &[Self]) -> Option<Finding> {
+        let name = |it: &Self| format!("job {} of {} by {} d", it.job, escape(&it.host), it.days_behind);
+        let mut names = Vec::from_iter(all.iter().take(JOBS_NAMED).map(name));
+        names.extend((all.len() > JOBS_NAMED).then(|| format!("{} more", all.len() - JOBS_NAMED)));
+        let advice = "if that lasts, give the job longer hours, or run it once with `cairn run --now`";
+        let message = format!("behind their 28 days: {}; {advice}", names.join(", "));
+        (!all.is_empty()).then(|| Finding::new(Concern::LateSpotChecks, message))
     }
 }

@@ -14,7 +14,7 @@ use cairn_core::{Code, Epoch, Error, Level, Result, Timestamp, error, escape};
 use cairn_env::Access;
 use cairn_ledger::{
     LedgerClient, Node,
-    fleet::{Age, GetFleet},
+    fleet::{Age, GetFleet, ListLateChecks},
     messages::{GetStatus, Status},
     queries::{GetMirroring, ListAwaited},
 };
@@ -25,7 +25,7 @@ use utoipa::ToSchema;
 use self::redundancy::Redundancy;
 pub use self::{
     findings::{Concern, Finding},
-    hosts::Attention,
+    hosts::{Attention, LateSpotCheck},
     mirror::{MirrorStanding, lag_seconds},
     node_row::NodeRow,
     outlook::{Addition, Outlook, Transfer, TransferKind},
@@ -98,6 +98,7 @@ pub struct Health {
     pub nodes: Vec<NodeRow>,
     /// `None` for a host, which mustn't learn the names of others.
     pub hosts: Option<Attention>,
+    pub late_spot_checks: Vec<LateSpotCheck>,
     #[serde(skip)]
     pub host_count: u64,
 }
@@ -117,11 +118,17 @@ pub async fn status(call: &Call, request: Request) -> Result<Health> {
     // A leader of an earlier release doesn't know the question.
     let knows_mirror = hosts.is_some() && status.map.level >= Level::THIRD;
     let (mirroring, lag) = if knows_mirror { ledger.ask(GetMirroring).await? } else { Default::default() };
+    let knows_checks = hosts.is_some() && status.map.level >= Level::SEVENTH;
+    let late_checks = if knows_checks { ledger.ask(ListLateChecks).await? } else { Vec::new() };
+    let late_spot_checks = Vec::from_iter(late_checks.into_iter().map(LateSpotCheck::of));
     let (redundancy, outlook) = (Redundancy { status: &status, awaited }, Outlook::of(&status));
     let (map, summary) = (&status.map, &status.summary);
     Ok(Health {
         healthy: status.is_healthy(),
-        findings: findings::all(&redundancy, &outlook, &mirroring),
+        findings: findings::all(&redundancy, &outlook, &mirroring)
+            .into_iter()
+            .chain(LateSpotCheck::finding(&late_spot_checks))
+            .collect(),
         leader: map.node(status.leader).map(|node| node.spec.name.clone()),
         code: map.settings.code,
         epoch: summary.epoch,
@@ -153,6 +160,7 @@ pub async fn status(call: &Call, request: Request) -> Result<Health> {
         mirror: MirrorStanding::of(mirroring, lag, ledger.env().wall_clock()),
         nodes: NodeRow::all(&status),
         hosts,
+        late_spot_checks,
         host_count: summary.hosts,
     })
 }

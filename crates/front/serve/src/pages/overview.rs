@@ -112,6 +112,7 @@ pub async fn home(caller: Caller) -> Reply<Response> {
 fn words_of(finding: &Finding) -> String {
     let subject = match finding.concern {
         Concern::LostPacks => "lost: ",
+        Concern::LateSpotChecks => "spot checks are ",
         Concern::MirrorFailed => "the last push to the mirror failed ",
         Concern::DiskFailed | Concern::DiskWorn | Concern::Slow | Concern::LedgerDiffers => "node ",
         _ => "",

@@ -1,7 +1,6 @@
 //! Saves one disk: by its bitmap if nothing speaks against that, and otherwise by reading all of it.
 
 use std::{
-    ops::Range,
     sync::{atomic::Ordering::Relaxed, mpsc},
     thread,
     time::Duration,
@@ -13,7 +12,7 @@ use cairn_format::{
     tree::{BLOCK_BYTES, Extent, ImageBuilder, PrintKey, SECTION_BYTES},
 };
 use cairn_nbd::{client::Client, protocol::context};
-use cairn_source::trust::SpotCheck;
+use cairn_source::trust::{SpotCheck, Stripes};
 
 use super::{
     Disk, DiskReport, Disks, Reason,
@@ -37,7 +36,7 @@ pub struct DiskPass<'a> {
     pub holder: &'a dyn Disks,
     /// The parent's version, which is `None` if that was empty. The error says why the parent has none.
     pub earlier: Result<Option<Extent>, Reason>,
-    pub spot_check: SpotCheck,
+    pub spot_check: &'a SpotCheck,
     pub can_read_unmarked: bool,
 }
 
@@ -55,8 +54,7 @@ impl DiskPass<'_> {
             "it has {bytes} bytes, and a disk may have {MAX_TEBIBYTES} TiB at most"
         );
         let mut report = DiskReport { name, bytes, read_whole, ..DiskReport::default() };
-        let stripes =
-            Vec::from_iter(self.spot_check.stripes(0, bytes, SECTION_BYTES).filter(|_| may_read_all));
+        let stripes = may_read_all.then(|| self.spot_check.stripes(0, bytes, SECTION_BYTES));
         let counters = self.stages.report.observer.counters();
         let bytes_before = counters.bytes.load(Relaxed);
         let image = loop {
@@ -67,7 +65,7 @@ impl DiskPass<'_> {
                     "{reason}, and only marked blocks can be read; back up without a bitmap"
                 );
             }
-            match self.attempt(&mut client, &stripes, &mut report)? {
+            match self.attempt(&mut client, stripes, &mut report)? {
                 Ok(image) => break image,
                 Err(reason) => {
                     assert!(report.read_whole.replace(reason).is_none(), "a whole read leaves no doubt")
@@ -122,7 +120,7 @@ impl DiskPass<'_> {
     fn attempt(
         &self,
         client: &mut Client,
-        stripes: &[Range<u64>],
+        stripes: Option<Stripes>,
         report: &mut DiskReport,
     ) -> Result<Attempt> {
         let uses_bitmap = report.read_whole.is_none();
@@ -144,7 +142,7 @@ impl DiskPass<'_> {
             self.stages.report.verdict().map(|()| built)
         })?;
         if let Some(first) = first_reading.filter(|_| built.is_ok()) {
-            let choice = if uses_bitmap { Choice::MarkedAnd(&[]) } else { Choice::All };
+            let choice = if uses_bitmap { Choice::MarkedAnd(None) } else { Choice::All };
             let mut second = blake3::Hasher::new();
             self.check(client, choice, report, |batch| {
                 batch.sum_marked(&mut second);
@@ -252,5 +250,8 @@ impl DiskPass<'_> {
         counters.bytes_read.fetch_add(read, Relaxed);
         counters.bytes_checked.fetch_add(checked, Relaxed);
         self.stages.report.count(0, section.len);
+        if section.has_turn {
+            self.spot_check.note_checked(&(section.start..section.start + section.len));
+        }
     }
 }

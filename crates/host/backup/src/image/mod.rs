@@ -186,7 +186,7 @@ impl Images {
         let moment = self.disks.open(&noted.map(|disk| (disk.name.clone(), disk.note.clone())).collect())?;
         moment.check()?;
         let (mut entries, mut saved) = (BTreeMap::new(), Vec::new());
-        let (spot_check, can_read_unmarked) = (outset.spot_check, self.disks.can_read_unmarked());
+        let (spot_check, can_read_unmarked) = (&outset.spot_check, self.disks.can_read_unmarked());
         for disk @ Disk { name, note, .. } in &moment.disks {
             stages.report.observer.reading(&|| folder.join(name));
             let pass = DiskPass {

@@ -5,6 +5,7 @@ use std::{mem, ops::Range};
 use cairn_core::Result;
 use cairn_format::tree::{BLOCK_BYTES, SECTION_BLOCKS, SECTION_BYTES};
 use cairn_nbd::{client::Client, protocol::context};
+use cairn_source::trust::Stripes;
 
 use super::{Disk, Disks, blocks::Blocks};
 use crate::{cut::is_zero, read::Pace};
@@ -72,8 +73,8 @@ impl Batch {
 /// Which blocks a scan reads.
 pub enum Choice<'a> {
     All,
-    /// Those that the bitmap marks, and the spot check's sorted ranges. A section belongs to the range in which it starts.
-    MarkedAnd(&'a [Range<u64>]),
+    /// Those that the bitmap marks, and the stripes that are due. A section belongs to the stripe in which it starts.
+    MarkedAnd(Option<Stripes<'a>>),
     UnmarkedIn(Range<u64>),
 }
 
@@ -175,8 +176,7 @@ impl Choice<'_> {
         match self {
             Self::All => (section.marked, section.wanted) = (all, all),
             Self::MarkedAnd(stripes) => {
-                let stripe = stripes.get(stripes.partition_point(|stripe| stripe.end <= start));
-                section.has_turn = stripe.is_some_and(|stripe| stripe.contains(&start));
+                section.has_turn = stripes.is_some_and(|stripes| stripes.is_due_at(start));
                 section.wanted = if section.has_turn { all } else { section.marked };
             }
             Self::UnmarkedIn(range) => {

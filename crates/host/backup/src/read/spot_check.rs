@@ -8,7 +8,7 @@ use std::{
 };
 
 use cairn_format::tree::{Content, Entry, Kind};
-use cairn_source::{inspect::Status, page_cache::Medium, unchanged::list};
+use cairn_source::{inspect::Status, page_cache::Medium, trust::Stripes, unchanged::list};
 
 use super::{content::FileContent, reader::Reader};
 
@@ -21,32 +21,37 @@ const PAGE_SIZES: [usize; 3] = [4 << 10, 16 << 10, 64 << 10];
 const QUOTA_MAGICS: [u32; 3] = [0xd9c0_1f11, 0xd9c0_1927, 0xd9c0_3f14];
 
 impl Reader<'_> {
-    /// What this backup compares of an unchanged file.
-    pub fn stripes_to_check(&self, status: &Status) -> Vec<Range<u64>> {
-        self.trust.stripes_to_check(status, (STRIPE_CHUNKS * self.cutter.chunker.mean_bytes()) as u64)
+    /// The pieces in which an unchanged file is compared.
+    pub fn stripes(&self, status: &Status) -> Stripes<'_> {
+        self.trust.stripes(status, (STRIPE_CHUNKS * self.cutter.chunker.mean_bytes()) as u64)
+    }
+
+    pub fn is_to_be_checked(&self, status: &Status) -> bool {
+        self.stripes(status).due().next().is_some()
     }
 
     /// Whether it is this file's turn to be checked, and it has other bytes than `old` under the same stamp.
-    /// A file that can't be read keeps its saved version.
+    /// A file that can't be compared keeps its saved version, and the next backup reads it or names it.
     pub fn finds_unseen_change(
         &self,
         status: &Status,
         old: &Entry,
-        open: impl FnOnce() -> Option<OwnedFd>,
+        open: impl FnOnce() -> io::Result<OwnedFd>,
     ) -> bool {
         let Kind::File(saved) = &old.kind else { return false };
-        let stripes = self.stripes_to_check(status);
-        if stripes.is_empty() {
+        if !self.is_to_be_checked(status) {
             return false;
         }
         if let Some(&differs) = self.checked_links.lock().get(&status.identity()) {
             return differs;
         }
-        let differs = open().is_some_and(|file| {
-            self.differs(file, status, saved, &stripes).unwrap_or_else(|error| {
-                tracing::warn!(%error, inode = status.stamp.inode, "an unchanged file can no longer be read");
-                false
-            })
+        let compared = open().and_then(|file| self.differs(file, status, saved));
+        let differs = compared.unwrap_or_else(|error| {
+            tracing::debug!(%error, inode = status.stamp.inode, "an unchanged file couldn't be compared");
+            if !self.trust.note_unchecked(status) {
+                self.trust.spot_check.hold();
+            }
+            false
         });
         if status.has_other_names {
             self.checked_links.lock().insert(status.identity(), differs);
@@ -54,13 +59,7 @@ impl Reader<'_> {
         differs
     }
 
-    fn differs(
-        &self,
-        file: OwnedFd,
-        status: &Status,
-        saved: &Content,
-        stripes: &[Range<u64>],
-    ) -> io::Result<bool> {
+    fn differs(&self, file: OwnedFd, status: &Status, saved: &Content) -> io::Result<bool> {
         let has_stamp = |file: &dyn AsFd| {
             Status::fresh_of(file.as_fd())
                 .is_ok_and(|now| now.device == status.device && now.is_unchanged_since(status))
@@ -72,11 +71,15 @@ impl Reader<'_> {
         file.has_own_pages = self.trust.has_own_pages(status.device);
         let mut content = FileContent::new(self, file, status, status.size, true);
         content.is_read_whole = false;
-        let mut verdicts = stripes.iter().map(|stripe| self.stripe_differs(&content, saved, stripe));
+        let mut verdicts = self.stripes(status).due().map(|stripe| {
+            let verdict = self.stripe_differs(&content, saved, &stripe);
+            self.trust.spot_check.note_checked(&stripe);
+            verdict
+        });
         // An ordinary write may have come meanwhile. The next backup saves that.
         verdicts
             .find(|verdict| !matches!(verdict, Ok(false)))
-            .filter(|_| !is_written_by_kernel(&content, status.size) && has_stamp(&*content.file))
+            .filter(|_| !self.is_written_by_kernel(&content, status.size) && has_stamp(&*content.file))
             .unwrap_or(Ok(false))
     }
 
@@ -101,11 +104,14 @@ impl Reader<'_> {
             }
         };
         let mut regions = Vec::new();
-        self.cutter.parent.visit_extents(extent, stripe.clone(), |offset, region| {
+        let is_listed = self.cutter.parent.visit_extents(extent, stripe.clone(), |offset, region| {
             if stripe.contains(&offset) && region.node().is_none() && region.content_id().is_some() {
                 regions.push((offset, region.clone()));
             }
         });
+        if !is_listed {
+            return Err(io::Error::other("the list of its saved chunks can't be read"));
+        }
         for batch in regions.chunks(STRIPE_CHUNKS).take_while(|_| !self.report.is_stopped()) {
             let mut stretches = Vec::new();
             batch
@@ -122,14 +128,16 @@ impl Reader<'_> {
         }
         Ok(false)
     }
-}
 
-/// The kernel writes to swap files and quota files all day, and moves no timestamp. They are known by their headers,
-/// which show in a volume's snapshot and after `swapoff` too.
-fn is_written_by_kernel(content: &FileContent, size: u64) -> bool {
-    let mut head = vec![0; size.min(PAGE_SIZES[2] as u64) as usize];
-    let stretch = 0..head.len() as u64;
-    let was_read = content.read(&[stretch], || false, |bytes| bytes.read_exact(&mut head)).is_ok();
-    let is_swap = PAGE_SIZES.iter().filter_map(|&len| head.get(..len)).any(|page| page.ends_with(SWAP_MAGIC));
-    was_read && (is_swap || QUOTA_MAGICS.iter().any(|magic| head.starts_with(&magic.to_le_bytes())))
+    /// The kernel writes to swap files and quota files all day, and moves no timestamp. They are known by their headers,
+    /// which show in a volume's snapshot and after `swapoff` too.
+    fn is_written_by_kernel(&self, content: &FileContent, size: u64) -> bool {
+        let mut head = vec![0; size.min(PAGE_SIZES[2] as u64) as usize];
+        let stretch = 0..head.len() as u64;
+        self.report.observer.counters().bytes_checked.fetch_add(stretch.end, Relaxed);
+        let was_read = content.read(&[stretch], || false, |bytes| bytes.read_exact(&mut head)).is_ok();
+        let is_swap =
+            PAGE_SIZES.iter().filter_map(|&len| head.get(..len)).any(|page| page.ends_with(SWAP_MAGIC));
+        was_read && (is_swap || QUOTA_MAGICS.iter().any(|magic| head.starts_with(&magic.to_le_bytes())))
+    }
 }

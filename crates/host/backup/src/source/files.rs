@@ -97,7 +97,7 @@ impl Files {
             Some(((own.dev(), own.ino()), real.file_name()?.as_bytes().into()))
         });
         let scope = self.scope(own_cache);
-        stages.reader.thin_images.inherit(&self.thin_images.lock(), stages.cutter.level);
+        stages.reader.thin_images.inherit(&self.thin_images.lock(), stages.parent);
         let walked = walk::walk(stages, &scope, cores)?;
         if !stages.only_counts() {
             self.look_back(survey, walked.held_still, stages.report);
@@ -107,13 +107,8 @@ impl Files {
                     Some(Some(Kind::File(_)))
                 )
             };
-            *self.thin_images.lock() = stages.reader.thin_images.judge(
-                is_saved,
-                &self.ways,
-                &self.mounts,
-                stages.report,
-                stages.cutter.level,
-            );
+            *self.thin_images.lock() =
+                stages.reader.thin_images.judge(is_saved, &self.ways, &self.mounts, stages.report);
             // A rollback leaves these in the places of nested subvolumes.
             self.met.stubs().for_each(|path| survey.add_part(path));
             self.met.keys().for_each(|path| survey.pass_over(&path));

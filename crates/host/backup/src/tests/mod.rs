@@ -23,6 +23,7 @@ mod settling;
 mod shapes;
 mod share;
 mod spot_checks;
+mod stopping;
 mod subvolumes;
 mod trusting;
 mod two_reads;
@@ -191,6 +192,7 @@ struct Outcome {
     /// The files and bytes that the snapshot's record would claim.
     totals: (u64, u64),
     bytes_read: u64,
+    bytes_checked: u64,
     made_inventory: bool,
 }
 
@@ -325,6 +327,7 @@ impl Host {
             totals,
             made_inventory,
             bytes_read: record.counters.bytes_read.load(Relaxed),
+            bytes_checked: record.counters.bytes_checked.load(Relaxed),
             read,
             flaws: record.flaws.into_inner(),
             left_out: record.left_out.into_inner(),

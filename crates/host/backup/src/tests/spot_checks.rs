@@ -1,7 +1,7 @@
 //! A write that no timestamp shows is found, named and saved within one cycle of the calendar.
 
 use cairn_core::Timestamp;
-use cairn_source::trust::SpotCheck;
+use cairn_source::trust::{Budget, SpotCheck};
 
 use super::{rig::Rig, *};
 
@@ -85,4 +85,80 @@ fn a_write_that_a_trusted_share_hides_is_saved_and_named_within_28_days() {
     write("new");
     assert_eq!(cycle().flat_map(night).count(), 1);
     assert_eq!(host.content(&host.entry(&host.path("file"))), b"new");
+}
+
+fn write_image(host: &Host, name: &str, backing_file: &Path) {
+    let backing_file = backing_file.as_os_str().as_bytes();
+    let words = [3, 0, 200, backing_file.len() as u32].map(u32::to_be_bytes).concat();
+    let mut bytes = [b"QFI\xfb", &words[..]].concat();
+    bytes.resize(200, 0);
+    host.write(name, [&bytes, backing_file, name.as_bytes(), &[0; 500]].concat());
+}
+
+/// Makes a backup that carries on from `recorded`, and puts its own record there.
+fn back_up_images(host: &mut Host, recorded: &mut thin_images::Recorded, check: SpotCheck) -> Outcome {
+    let source = Source::files(&[host.path("homes")], Filter::default()).unwrap();
+    let images = &source.as_files().unwrap().thin_images;
+    *images.lock() = recorded.clone();
+    host.trust = Some(Trust::new(Vec::new(), &host.uptime).checking(check));
+    let outcome = host.try_back_up(&source).unwrap();
+    *recorded = images.lock().clone();
+    outcome
+}
+
+#[test]
+fn a_parent_whose_record_may_lack_images_has_them_found_in_turn_and_costs_no_other_reading() {
+    let (mut host, mut recorded) = (Host::new(), Default::default());
+    host.write("base", "left out");
+    write_image(&host, "homes/a/disk.img", &host.path("base"));
+    (0..200).for_each(|number| host.write(&format!("homes/b/{number}"), noise(number, 1000)));
+    next_tick();
+    assert_eq!(back_up_images(&mut host, &mut recorded, SpotCheck::default()).flaws.len(), 1);
+    recorded = thin_images::Recorded { images: Vec::new(), may_lack_some: true };
+    assert_eq!(back_up_images(&mut host, &mut recorded, SpotCheck::default()).bytes_checked, 0);
+    let nights = Vec::from_iter(cycle().map(|check| back_up_images(&mut host, &mut recorded, check)));
+    assert!(nights.iter().skip_while(|it| it.flaws.is_empty()).all(|it| it.flaws.len() == 1));
+    assert_eq!(nights[27].flaws.len(), 1);
+    // Each file is read once for its header, and once to compare it.
+    let bytes = host.saved().values().map(Entry::size).sum::<u64>();
+    assert_eq!(nights.iter().map(|it| it.bytes_checked).sum::<u64>(), 2 * bytes);
+}
+
+#[test]
+fn images_that_overflow_the_record_cost_other_homes_no_reading_and_hide_none_of_theirs() {
+    let (mut host, mut recorded) = (Host::new(), Default::default());
+    host.write("base", "left out");
+    let deep = vec!["x".repeat(250); 12].join("/");
+    for number in 0..12 {
+        write_image(&host, &format!("homes/a/{deep}/{number}/index.php"), Path::new("gone"));
+    }
+    write_image(&host, "homes/b/vm/disk.img", &host.path("base"));
+    host.write("homes/b/index.php", noise(1, 1000));
+    next_tick();
+    back_up_images(&mut host, &mut recorded, SpotCheck::default());
+    assert!(recorded.may_lack_some);
+    fs::rename(host.path("homes/b/vm"), host.path("homes/b/moved")).unwrap();
+    for _ in 0..2 {
+        let outcome = back_up_images(&mut host, &mut recorded, SpotCheck::default());
+        assert_eq!((outcome.bytes_checked, outcome.flaws.len()), (0, 1));
+    }
+}
+
+#[test]
+fn a_backup_that_is_out_of_time_leaves_the_rest_of_its_share_to_the_next() {
+    let mut host = Host::new();
+    (0..1000).for_each(|number| host.write(&format!("{}/{number}", number / 50), noise(number, 300)));
+    next_tick();
+    host.back_up();
+    let (mut position, now) = (Some(Timestamp(1_800_000_000_000)), Timestamp(1_802_419_200_000));
+    let mut checked = Vec::new();
+    for time in [Some(Duration::ZERO), Some(Duration::ZERO), None] {
+        let budget = |time| Budget { time, totals: Default::default(), progress: Box::new(Default::default) };
+        let check = SpotCheck::within(time.map(budget), position.unwrap(), now);
+        host.trust = Some(Trust::new(Vec::new(), &host.uptime).checking(check.clone()));
+        checked.push(host.back_up().bytes_checked);
+        position = check.position_if_behind();
+    }
+    assert!(checked[2] > checked[0] + checked[1], "{checked:?}");
+    assert_eq!((position, checked.iter().sum()), (None, 300_000));
 }

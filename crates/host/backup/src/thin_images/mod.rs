@@ -1,15 +1,16 @@
 //! Finds the images in a plain backup whose backing or data files it leaves out. Such an image can't be booted after a restore.
 //!
-//! Headers are seen as their bytes go by. The parent's record speaks for the files that aren't read.
+//! Headers are seen as their bytes go by. The parent's record speaks for the files that aren't read. If it may lack some
+//! images, the spot check's rotation finds them.
 
 mod head;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     ffi::OsStr,
     fs::File,
     io::{self, Read},
-    os::unix::ffi::OsStrExt,
+    os::{fd::OwnedFd, unix::ffi::OsStrExt},
     path::{Path, PathBuf},
     sync::{
         OnceLock,
@@ -17,22 +18,27 @@ use std::{
     },
 };
 
-use cairn_core::Level;
-use cairn_format::snapshot::ThinImage;
-use cairn_source::mounts::Mounts;
+use cairn_core::ChunkId;
+use cairn_format::{
+    snapshot::ThinImage,
+    tree::{Entry, Kind},
+};
+use cairn_source::{inspect::Status, mounts::Mounts};
 use parking_lot::RwLock;
 
 use self::head::HEAD_BYTES;
 pub use self::head::Head;
 use crate::{
     mount_points::Ways,
+    read::Reader,
     report::{Flaw, Report},
+    series::Finder,
+    store::ParentSnapshot,
 };
 
 /// Every node keeps a snapshot's record in memory.
 const MOST_RECORD_BYTES: usize = 32 << 10;
-/// The header of a file with such a name is read even if the file is unchanged, since below level 6 no record tells
-/// whether it has all images.
+/// If the record may lack images, the header of a file with such a name is read in every backup that has the time.
 const ENDINGS: [&[u8]; 4] = [b".qcow2", b".qcow", b".qed", b".vmdk"];
 
 /// What a snapshot's record keeps.
@@ -46,20 +52,30 @@ pub struct Recorded {
 pub struct ThinImages {
     /// The names of the files that each one needs, by its path in the snapshot.
     needs: RwLock<BTreeMap<PathBuf, Vec<PathBuf>>>,
-    /// The last names of the parent's.
-    inherited_names: OnceLock<BTreeSet<Vec<u8>>>,
-    /// Whether the header of every unchanged file is read, since the parent's record may lack images.
-    reads_all: AtomicBool,
+    /// The same for the parent's images, by their content, since their folders may have moved.
+    inherited: OnceLock<BTreeMap<ChunkId, Vec<PathBuf>>>,
+    may_lack_some: AtomicBool,
 }
 
 impl ThinImages {
-    pub fn inherit(&self, Recorded { images, may_lack_some }: &Recorded, level: Level) {
-        self.reads_all.store(*may_lack_some && level >= Level::SIXTH, Relaxed);
+    pub fn inherit(&self, Recorded { images, may_lack_some }: &Recorded, parent: &ParentSnapshot) {
+        let Some(root) = parent.parent.map(|parent| parent.root) else { return };
+        let mut needs = self.needs.write();
         for image in images {
-            self.needs.write().entry(to_path(&image.path)).or_default().push(to_path(&image.backing_file));
+            needs.entry(to_path(&image.path)).or_default().push(to_path(&image.backing_file));
         }
-        let name = |image: &ThinImage| Some(to_path(&image.path).file_name()?.as_bytes().into());
-        self.inherited_names.get_or_init(|| images.iter().filter_map(name).collect());
+        let (mut finder, mut inherited, mut lacks_some) =
+            (Finder::new(root), BTreeMap::new(), *may_lack_some);
+        for (path, files) in needs.iter() {
+            let content = match finder.find(&|node| parent.old_node(node), path) {
+                Some(Some(Kind::File(content))) => content.extent().and_then(|extent| extent.chunk),
+                _ => None,
+            };
+            lacks_some |= content.is_none();
+            inherited.extend(content.map(|chunk| (chunk.id, files.clone())));
+        }
+        self.may_lack_some.store(lacks_some, Relaxed);
+        self.inherited.get_or_init(|| inherited);
     }
 
     /// Takes in the start of a file. Most hosts have no such images, and never build its path.
@@ -71,25 +87,31 @@ impl ThinImages {
         };
     }
 
-    /// For a file that is unchanged, and so may be one of the parent's images in a folder that has moved. Its header is read
-    /// if it has the name of one, or one of the [`ENDINGS`]. Returns `false` if that fails.
+    /// For a file that is unchanged since `old`. Returns `false` if its header is due to be read, and that fails.
     pub fn follow(
         &self,
-        name: &[u8],
+        reader: &Reader,
+        (name, status, old): (&[u8], &Status, &Entry),
         path: impl Fn() -> PathBuf,
-        open: impl FnOnce() -> Option<File>,
+        open: impl FnOnce() -> io::Result<OwnedFd>,
     ) -> bool {
-        let is_known = self
-            .inherited_names
-            .get()
-            .is_some_and(|names| names.contains(name) || ENDINGS.iter().any(|it| name.ends_with(it)));
-        if !(is_known || self.reads_all.load(Relaxed)) || self.has(&path) {
+        let Some(content) = old.chunk() else { return true };
+        if let Some(files) = self.inherited.get().and_then(|inherited| inherited.get(&content.id)) {
+            self.needs.write().insert(path(), files.clone());
             return true;
         }
-        open().is_some_and(|file| {
-            let mut head = Head::new(file.take(HEAD_BYTES as u64), true);
-            io::copy(&mut head, &mut io::sink()).map(|_| self.note(path, &head)).is_ok()
-        })
+        let is_due = || {
+            reader.stripes(status).is_due_at(0)
+                || ENDINGS.iter().any(|it| name.ends_with(it)) && !reader.trust.spot_check.is_out_of_time()
+        };
+        if !(self.may_lack_some.load(Relaxed) && is_due()) {
+            return true;
+        }
+        let read = open().and_then(|file| {
+            let mut head = Head::new(reader.pace.of(File::from(file)).take(HEAD_BYTES as u64), true);
+            io::copy(&mut head, &mut io::sink()).inspect(|_| self.note(path, &head))
+        });
+        read.map(|bytes| reader.report.observer.counters().bytes_checked.fetch_add(bytes, Relaxed)).is_ok()
     }
 
     pub fn has(&self, path: impl FnOnce() -> PathBuf) -> bool {
@@ -104,65 +126,51 @@ impl ThinImages {
         ways: &Ways,
         mounts: &Mounts,
         report: &Report,
-        level: Level,
     ) -> Recorded {
-        let (mut flawed, mut sound) = (Vec::new(), Vec::new());
-        let needs = self.needs.read();
-        let saved = needs.iter().filter(|(path, _)| is_saved(path));
-        for (path, name) in saved.flat_map(|(path, names)| names.iter().map(move |name| (path, name))) {
-            let named = path.with_file_name(name);
-            // As in QEMU, a colon before the first slash ends the name of a protocol.
-            let is_remote = name.iter().next().is_some_and(|first| first.as_bytes().contains(&b':'));
-            let is_left_out = is_remote
-                || !is_saved(&named)
-                    && match mounts
-                        .ensure_all_answer([&named].into_iter())
-                        .and_then(|()| named.canonicalize())
-                    {
-                        Ok(real) => {
-                            !is_saved(&real) && !ways.through_links(&real).any(|path| is_saved(&path))
-                        }
-                        // The image is as broken here as in the snapshot.
-                        Err(cause) => cause.kind() != io::ErrorKind::NotFound,
-                    };
-            if is_left_out {
-                report.flaw(path, Flaw::BackingFileLeftOut(if is_remote { name.clone() } else { named }));
-            }
-            let [path, backing_file] = [path, name].map(|path| path.as_os_str().as_bytes().to_vec());
-            if is_left_out { &mut flawed } else { &mut sound }.push(ThinImage { path, backing_file });
-        }
-        let mut bytes = 0;
-        let fits = |image: &ThinImage| {
-            bytes += image.path.len() + image.backing_file.len();
-            bytes <= MOST_RECORD_BYTES
+        let is_left_out = |named: &PathBuf| {
+            !is_saved(named)
+                && match mounts.ensure_all_answer([named].into_iter()).and_then(|()| named.canonicalize()) {
+                    Ok(real) => !is_saved(&real) && !ways.through_links(&real).any(|path| is_saved(&path)),
+                    // The image is as broken here as in the snapshot.
+                    Err(cause) => cause.kind() != io::ErrorKind::NotFound,
+                }
         };
-        let images = flawed.into_iter().chain(sound).take_while(fits).collect();
-        Recorded { images, may_lack_some: bytes > MOST_RECORD_BYTES || level < Level::SIXTH }
+        let mut judged = Vec::new();
+        for (path, names) in self.needs.read().iter().filter(|(path, _)| is_saved(path)) {
+            let mut is_sound = true;
+            for name in names {
+                let named = path.with_file_name(name);
+                // As in QEMU, a colon before the first slash ends the name of a protocol.
+                let is_remote = name.iter().next().is_some_and(|first| first.as_bytes().contains(&b':'));
+                if is_remote || is_left_out(&named) {
+                    is_sound = false;
+                    report.flaw(path, Flaw::BackingFileLeftOut(if is_remote { name.clone() } else { named }));
+                }
+            }
+            let bytes = |path: &Path| path.as_os_str().as_bytes().to_vec();
+            let rows = Vec::from_iter(
+                names.iter().map(|name| ThinImage { path: bytes(path), backing_file: bytes(name) }),
+            );
+            let size: usize = rows.iter().map(|row| row.path.len() + row.backing_file.len()).sum();
+            judged.push((is_sound, size, rows));
+        }
+        // Flawed images come first, and a few long paths mustn't take the room of many others.
+        judged.sort_by_key(|(is_sound, size, _)| (*is_sound, *size));
+        let mut recorded = Recorded { images: Vec::new(), may_lack_some: self.may_lack_some.load(Relaxed) };
+        let mut room = MOST_RECORD_BYTES;
+        for (_, size, rows) in judged {
+            match room.checked_sub(size) {
+                Some(rest) => {
+                    room = rest;
+                    recorded.images.extend(rows);
+                }
+                None => recorded.may_lack_some = true,
+            }
+        }
+        recorded
     }
 }
 
 fn to_path(bytes: &[u8]) -> PathBuf {
     OsStr::from_bytes(bytes).into()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn assert_looks_at_an_odd_name(level: Level) {
-        let images = ThinImages::default();
-        images.inherit(&Recorded { images: Vec::new(), may_lack_some: true }, level);
-        assert!(!images.follow(b"disk.img", || "/disk.img".into(), || None), "it isn't opened");
-    }
-
-    #[test]
-    fn an_image_that_the_record_may_lack_is_opened_whatever_its_name() {
-        assert_looks_at_an_odd_name(Level::SIXTH);
-    }
-
-    #[test]
-    #[should_panic(expected = "it isn't opened")]
-    fn at_level_5_an_image_is_opened_whatever_its_name() {
-        assert_looks_at_an_odd_name(Level::FIFTH);
-    }
 }

@@ -92,8 +92,8 @@ impl<'a> Worker<'_, 'a> {
             (_, Look::First) => {
                 old.stamp.is_some()
                     && matches!(&see(), Sight::Seen(seen) if seen.status.has_owner_mode_and_links_of(old)
-                        && sight::is_unchanged(self.stages, site, &old.name, seen, Some(old))
-                        && self.stages.reader.stripes_to_check(&seen.status).is_empty())
+                        && !self.stages.reader.is_to_be_checked(&seen.status)
+                        && sight::is_unchanged(self.stages, site, &old.name, seen, Some(old)))
             }
         }
     }

@@ -88,7 +88,7 @@ pub fn is_unchanged(stages: &Stages, site: &Site, name: &[u8], seen: &Seen, old:
             && !stages.cutter.must_cut_again(old, access())
             && (status.file_type != FileType::RegularFile
                 || ground.still_has_flags(site.directory, location(name, seen), old)
-                    && images.follow(name, path, || open(site, name, seen)))
+                    && images.follow(stages.reader, (name, status, old), path, || open(site, name, seen)))
     })
 }
 
@@ -96,15 +96,13 @@ fn location<'n>(name: &'n [u8], seen: &'n Seen) -> &'n [u8] {
     seen.standing.stand_in().map_or(name, |path| path.as_os_str().as_encoded_bytes())
 }
 
-fn open(site: &Site, name: &[u8], seen: &Seen) -> Option<std::fs::File> {
-    inspect::open_file(site.directory, location(name, seen), seen.standing.follows_symlink)
-        .ok()
-        .map(Into::into)
+fn open(site: &Site, name: &[u8], seen: &Seen) -> io::Result<OwnedFd> {
+    Ok(inspect::open_file(site.directory, location(name, seen), seen.standing.follows_symlink)?)
 }
 
 /// Whether a file that seems unchanged is found to have other bytes than `old`, which is then named as a flaw.
 pub fn fails_spot_check(stages: &Stages, site: &Site, name: &[u8], seen: &Seen, old: Option<&Entry>) -> bool {
-    let (status, open) = (&seen.status, || open(site, name, seen).map(Into::into));
+    let (status, open) = (&seen.status, || open(site, name, seen));
     let fails =
         !stages.only_counts() && old.is_some_and(|old| stages.reader.finds_unseen_change(status, old, open));
     if fails {

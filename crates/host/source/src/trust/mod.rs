@@ -10,7 +10,7 @@
 //! Any other new mount counts as a crash. A volume's snapshot that Cairn made counts as its origin, as of just before
 //! it was made.
 //!
-//! Each backup also compares a share of the stamped files with its parent. The calendar chooses the share.
+//! Each backup also compares a share of the stamped files with its parent, as far as its time allows.
 
 mod clock;
 mod file_system;
@@ -23,7 +23,6 @@ mod zfs;
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
-    ops::Range,
     os::fd::{AsFd, BorrowedFd},
     sync::Arc,
     time::{Duration, Instant},
@@ -40,7 +39,12 @@ use rustix::{fs::OFlags, thread::CapabilitySet};
 
 use self::server_clock::ServerClocks;
 pub(crate) use self::volume::btrfs_uuid;
-pub use self::{clock::Clock, file_system::FileSystem, settle::SettleTime, spot_check::SpotCheck};
+pub use self::{
+    clock::Clock,
+    file_system::FileSystem,
+    settle::SettleTime,
+    spot_check::{Budget, SpotCheck, Stripes},
+};
 use super::{
     inspect::{self, Status},
     stand_ins::{Origin, StandIns},
@@ -129,7 +133,7 @@ pub struct Trust {
     volumes: Mutex<BTreeMap<u64, Volume>>,
     unchecked: Mutex<BTreeSet<u64>>,
     settle_time: SettleTime,
-    spot_check: SpotCheck,
+    pub spot_check: SpotCheck,
     zfs_swaps: Mutex<zfs::Swaps>,
     server_clocks: ServerClocks,
     /// As the folders show them. Anyone can set those times on some shares, so no file's stamp rests on them.
@@ -163,11 +167,9 @@ impl Trust {
         Self { spot_check, ..self }
     }
 
-    /// What is to be read of a file whose stamp is unchanged.
-    pub fn stripes_to_check(&self, status: &Status, stripe_bytes: u64) -> Vec<Range<u64>> {
-        self.spot_check
-            .stripes(status.stamp.inode / INODES_CHECKED_TOGETHER, status.size, stripe_bytes)
-            .collect()
+    /// The pieces in which a file is checked while its stamp is unchanged.
+    pub fn stripes(&self, status: &Status, stripe_bytes: u64) -> Stripes<'_> {
+        self.spot_check.stripes(status.stamp.inode / INODES_CHECKED_TOGETHER, status.size, stripe_bytes)
     }
 
     /// Like [`Assurance::has_own_pages`], for a device that the pass has met.

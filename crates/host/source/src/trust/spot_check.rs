@@ -1,44 +1,154 @@
 //! Chooses the unchanged data that a backup reads anyway, since nothing else shows a write to the raw disk.
 //!
-//! Each piece has a fixed moment in a cycle of the calendar, and a backup checks the pieces whose moments have come
-//! since its parent began. So nothing is stored, and a backup that fails or is left out skips no piece.
-//! Nothing here does I/O. See `journal/spot-checks.md`.
+//! Each piece has a fixed moment in a cycle of the calendar. A job's *position* is the moment up to which its pieces have been
+//! compared, and a backup checks those from there to its own time. If that would outlast its [`Budget`], it draws the end of
+//! its share nearer. The end never moves the other way, so every piece before its last place has been compared, in whatever
+//! order the backup met them. Nothing here does I/O. See `journal/spot-checks.md`.
 
-use std::ops::Range;
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use cairn_core::Timestamp;
+use cairn_format::series::Totals;
+use parking_lot::Mutex;
 
 const HOUR_MILLISECONDS: u64 = 3_600_000;
 /// Every piece is due once in this time, however often the job runs.
 const CYCLE_MILLISECONDS: u64 = 28 * 24 * HOUR_MILLISECONDS;
+/// A backup checks this much of the cycle whatever its budget, if that much is due.
+const LEAST_SHARE_MILLISECONDS: u64 = HOUR_MILLISECONDS;
 /// Larger files get longer stripes, which bounds the time that choosing takes.
 const MOST_STRIPES: u64 = 4096;
+/// What opening a file costs, in bytes read.
+const OPENING_BYTES: u64 = 64 << 10;
+/// A backup's speed is judged over this part of its budget.
+const LAPS: u32 = 16;
 
-/// What one backup checks. The default checks nothing.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct SpotCheck {
-    /// These are in milliseconds.
+/// How long a backup may take before its spot check must give way.
+pub struct Budget {
+    pub time: Duration,
+    /// What the backup is expected to go through.
+    pub totals: Totals,
+    /// Tells how long the backup has run, and what it has gone through.
+    pub progress: Box<dyn Fn() -> (Duration, Totals) + Send + Sync>,
+}
+
+/// What one pass checks. The default checks nothing.
+#[derive(Clone, Default)]
+pub struct SpotCheck(Arc<Share>);
+
+#[derive(Default)]
+struct Share {
+    /// These three are in milliseconds.
     since: u64,
-    gap: u64,
+    due: u64,
+    width: AtomicU64,
+    is_held: AtomicBool,
+    budget: Option<Budget>,
+    lap: Mutex<Lap>,
+}
+
+/// The stretch of the backup since its speed was last judged. The parts are fractions of the whole backup.
+#[derive(Default)]
+struct Lap {
+    began: Duration,
+    part_at_start: f64,
+    /// The part that the checked pieces stand for. It moves also within one large file, which the backup counts only at its end.
+    part_sampled: f64,
+}
+
+/// The pieces of one file or disk.
+#[derive(Clone, Copy)]
+pub struct Stripes<'a> {
+    share: &'a Share,
+    seed: u64,
+    size: u64,
+    stripe_bytes: u64,
 }
 
 impl SpotCheck {
-    /// `parent` is when the last backup began. If the clock has been set back since, nothing is due.
-    pub fn between(parent: Timestamp, now: Timestamp) -> Self {
-        Self { since: parent.0, gap: now.0.saturating_sub(parent.0) }
+    /// Checks all that has come due, however long that takes.
+    pub fn between(position: Timestamp, now: Timestamp) -> Self {
+        Self::within(None, position, now)
     }
 
-    /// The stripes that are due, of something with `size` bytes. `subject` must be the same in every backup.
-    pub fn stripes(self, subject: u64, size: u64, least_bytes: u64) -> impl Iterator<Item = Range<u64>> {
+    pub fn within(budget: Option<Budget>, position: Timestamp, now: Timestamp) -> Self {
+        // A position in the future comes from a wrong clock, and would stop all checks until then.
+        let behind = now.0.checked_sub(position.0).unwrap_or(LEAST_SHARE_MILLISECONDS.min(now.0));
+        // Pieces keep their moments when whole cycles are dropped.
+        let due = behind - (behind / CYCLE_MILLISECONDS).saturating_sub(1) * CYCLE_MILLISECONDS;
+        let has_no_time = budget.as_ref().is_some_and(|budget| budget.time.is_zero());
+        let width = due.min(if has_no_time { LEAST_SHARE_MILLISECONDS } else { CYCLE_MILLISECONDS }).into();
+        Self(Arc::new(Share { since: now.0 - due, due, width, budget, ..Share::default() }))
+    }
+
+    /// `subject` must be the same in every backup.
+    pub fn stripes(&self, subject: u64, size: u64, least_bytes: u64) -> Stripes<'_> {
         let stripe_bytes = size.div_ceil(MOST_STRIPES).max(least_bytes);
-        (0..size.div_ceil(stripe_bytes))
-            .filter(move |&stripe| self.is_due(scatter(scatter(subject) ^ stripe)))
-            .map(move |stripe| stripe * stripe_bytes..size.min((stripe + 1).saturating_mul(stripe_bytes)))
+        Stripes { share: &self.0, seed: scatter(subject), size, stripe_bytes }
     }
 
-    fn is_due(&self, moment: u64) -> bool {
+    /// Follows each piece that was read, and halves the share if the backup wouldn't end in time at its present speed.
+    pub fn note_checked(&self, piece: &Range<u64>) {
+        let (Share { width, budget, lap, .. }, least) = (&*self.0, LEAST_SHARE_MILLISECONDS);
+        let Some(budget) = budget.as_ref().filter(|_| width.load(Relaxed) > least) else { return };
+        let weight = |Totals { files, bytes }| files as f64 * OPENING_BYTES as f64 + bytes as f64;
+        let part_of = |totals| weight(totals) / weight(budget.totals).max(1.0);
+        let mut lap = lap.lock();
+        let ((now, passed), share) = ((budget.progress)(), width.load(Relaxed));
+        let read = Totals { files: (piece.start == 0).into(), bytes: piece.end - piece.start };
+        lap.part_sampled += part_of(read) * CYCLE_MILLISECONDS as f64 / share as f64;
+        let lap_time = now.saturating_sub(lap.began);
+        if now >= budget.time {
+            width.fetch_min(least, Relaxed);
+        } else if lap_time >= budget.time / LAPS {
+            let part = part_of(passed).max(lap.part_at_start + lap.part_sampled);
+            let time_needed = lap_time.as_secs_f64() * (1.0 - part) / (part - lap.part_at_start);
+            if time_needed > (budget.time - now).as_secs_f64() {
+                width.fetch_min(least.max(share / 2), Relaxed);
+            }
+            *lap = Lap { began: now, part_at_start: part, part_sampled: 0.0 };
+        }
+    }
+
+    /// Whether the budget is used up.
+    pub fn is_out_of_time(&self) -> bool {
+        self.0.budget.as_ref().is_some_and(|budget| (budget.progress)().0 >= budget.time)
+    }
+
+    /// Keeps the position where it is, since a piece that was due couldn't be compared.
+    pub fn hold(&self) {
+        self.0.is_held.store(true, Relaxed);
+    }
+
+    /// The new position, once the pass has ended well. `None` if all that was due has been checked.
+    pub fn position_if_behind(&self) -> Option<Timestamp> {
+        let Share { since, due, width, is_held, .. } = &*self.0;
+        let checked = if is_held.load(Relaxed) { 0 } else { width.load(Relaxed) };
+        (checked < CYCLE_MILLISECONDS.min(*due)).then_some(Timestamp(since + checked))
+    }
+}
+
+impl Stripes<'_> {
+    /// Each is judged only when it is asked for, as the share may shrink meanwhile.
+    pub fn due(self) -> impl Iterator<Item = Range<u64>> {
+        let starts = (0..self.size.div_ceil(self.stripe_bytes)).map(move |stripe| stripe * self.stripe_bytes);
+        starts
+            .filter(move |&start| self.is_due_at(start))
+            .map(move |start| start..self.size.min(start.saturating_add(self.stripe_bytes)))
+    }
+
+    /// Whether the stripe with this byte is due.
+    pub fn is_due_at(self, offset: u64) -> bool {
         // With its top bit set, the moment lies after any date.
-        self.gap > 0 && (moment | 1 << 63).wrapping_sub(self.since) % CYCLE_MILLISECONDS < self.gap
+        let moment = scatter(self.seed ^ (offset / self.stripe_bytes)) | 1 << 63;
+        moment.wrapping_sub(self.share.since) % CYCLE_MILLISECONDS < self.share.width.load(Relaxed)
     }
 }
 
@@ -58,12 +168,18 @@ fn every_stripe_is_checked_within_28_days_and_each_backup_checks_only_its_share(
         while now < start + 28 * 24 * HOUR_MILLISECONDS {
             let gap = 1 + scatter(now) % (most_hours * HOUR_MILLISECONDS);
             let check = SpotCheck::between(Timestamp(now), Timestamp(now + gap));
-            let due = check.stripes(7, 4096, 1).inspect(|stripe| checks[stripe.start as usize] += 1).count();
+            let due = check.stripes(7, 4096, 1).due().inspect(|it| checks[it.start as usize] += 1).count();
             assert!((due as u64) < 30 + 5000 * gap / CYCLE_MILLISECONDS, "{due} stripes after {gap} ms");
+            assert_eq!(check.position_if_behind(), None);
             now += gap;
         }
         assert!(!checks.contains(&0), "with gaps of up to {most_hours} hours");
     }
-    let after_a_step_back = SpotCheck::between(Timestamp(u64::MAX), Timestamp(9));
-    assert_eq!(after_a_step_back.stripes(7, u64::MAX, 1).count(), 0);
+}
+
+#[test]
+fn a_position_in_the_future_leaves_the_least_share() {
+    let check = SpotCheck::between(Timestamp(u64::MAX), Timestamp(1_800_000_000_000));
+    assert!((1..20).contains(&check.stripes(7, u64::MAX, 1).due().count()));
+    assert_eq!(check.position_if_behind(), None);
 }

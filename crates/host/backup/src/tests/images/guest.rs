@@ -207,7 +207,7 @@ impl Guest {
             parent: self.record.clone(),
             is_same_series: true,
             is_forced: false,
-            spot_check: self.spot_check,
+            spot_check: self.spot_check.clone(),
         };
         self.drive.lock().served_bytes = 0;
         let mut setup = Setup::new(KEYS, CHUNK_BYTES, &observer);

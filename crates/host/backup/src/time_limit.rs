@@ -1,0 +1,133 @@
+//! Works out how long a backup may take before its spot check gives way.
+//!
+//! A job's hours say so if it has any. But a job may also be ended from outside, by `timeout` or a nightly shutdown. So each
+//! backup notes in the cache how long it has run, and one that never ended sets a limit for those that follow.
+//! See `journal/spot-checks.md`.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use cairn_core::{SourceId, Timestamp, envelope::Envelope};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+const FORMAT: Envelope = Envelope { name: "note of stopped backups", magic: *b"CRNH", version: 1 };
+/// Each further stop halves the budget, up to this many.
+const MOST_STOPS: u32 = 6;
+
+/// What a job has learnt from its backups that were stopped.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stops {
+    /// The longest that any of them ran, for as long as that is believed.
+    limit: Option<Duration>,
+    count: u32,
+    /// How many backups have fallen behind for this limit since the last stop.
+    curbed_backups: u32,
+}
+
+impl Stops {
+    /// `hours` is the time that the job has left by its own settings. A quarter is kept for the uploads and the commit.
+    pub fn budget(self, hours: Option<Duration>) -> Option<Duration> {
+        let learnt = self.limit.map(|limit| limit / (1 << (self.count.clamp(1, MOST_STOPS) - 1)));
+        hours.into_iter().chain(learnt).min().map(|time| time / 4 * 3)
+    }
+
+    pub fn after_stop(self, ran: Duration) -> Self {
+        Self { limit: self.limit.max(Some(ran)), count: MOST_STOPS.min(self.count + 1), curbed_backups: 0 }
+    }
+
+    /// A stop may have been an accident. So its limit is dropped once a backup has outlasted it, or after it has curbed
+    /// four backups, which is 16 after a second stop and 64 after more.
+    pub fn after_commit(self, ran: Duration, is_behind: bool) -> Self {
+        let curbed_backups = self.curbed_backups + u32::from(is_behind);
+        match self.limit {
+            None => self,
+            Some(limit) if ran > limit => Self::default(),
+            Some(_) if curbed_backups < 4u32.pow(self.count.min(3)) => Self { curbed_backups, ..self },
+            // The count stays, so that another stop is believed for longer.
+            Some(_) => Self { limit: None, curbed_backups: 0, ..self },
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Note {
+    stops: Stops,
+    /// How long the backup that wrote this had run, unless it ended by itself.
+    ran: Option<Duration>,
+    /// A snapshot's time and its spot check's position, which a record below level 7 has no place for.
+    behind: Option<(Timestamp, Timestamp)>,
+}
+
+/// The time that one backup has.
+pub struct TimeLimit {
+    /// `None` for a backup that must leave no note.
+    path: Option<PathBuf>,
+    began: Instant,
+    hours: Option<Duration>,
+    note: Note,
+    has_checks: Mutex<bool>,
+}
+
+impl TimeLimit {
+    pub fn open(cache_folder: &Path, source: SourceId, hours: Option<Duration>, is_dry_run: bool) -> Self {
+        // Under this name it is erased with the file cache, and swept away like that once it is abandoned.
+        let path = cache_folder.join(format!("trees-{source}.stops"));
+        let mut note: Note = fs::read(&path).ok().and_then(|it| FORMAT.decode(&it).ok()).unwrap_or_default();
+        if let Some(ran) = note.ran.take() {
+            note.stops = note.stops.after_stop(ran);
+        }
+        let path = (!is_dry_run).then_some(path);
+        Self { path, began: Instant::now(), hours, note, has_checks: false.into() }
+    }
+
+    /// What is left for a pass that begins now, and has a spot check to make.
+    pub fn budget(&self) -> Option<Duration> {
+        *self.has_checks.lock() = true;
+        self.note.stops.budget(self.hours).map(|time| time.saturating_sub(self.began.elapsed()))
+    }
+
+    /// The position of the spot check that made the snapshot of this time, if it was behind.
+    pub fn position_of(&self, snapshot: Timestamp) -> Option<Timestamp> {
+        self.note.behind.filter(|(time, _)| *time == snapshot).map(|(_, position)| position)
+    }
+
+    /// Keeps the note current, for the case that the backup is killed.
+    pub async fn follow(&self) -> std::convert::Infallible {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1).max(self.began.elapsed() / 16)).await;
+            self.note_stop();
+        }
+    }
+
+    /// A backup without a spot check, such as a job's first, says nothing of how much of one fits.
+    pub fn note_stop(&self) {
+        if *self.has_checks.lock() {
+            self.write(Note { ran: Some(self.began.elapsed()), ..self.note });
+        }
+    }
+
+    pub fn note_failure(&self) {
+        self.write(self.note);
+    }
+
+    pub fn note_commit(&self, behind: Option<(Timestamp, Timestamp)>) {
+        let stops = self.note.stops.after_commit(self.began.elapsed(), behind.is_some());
+        self.write(Note { stops, ran: None, behind });
+    }
+
+    fn write(&self, note: Note) {
+        let Some(path) = &self.path else { return };
+        if note == Note::default() {
+            fs::remove_file(path).ok();
+            return;
+        }
+        let draft = path.with_extension("stops-draft");
+        if let Err(error) = fs::write(&draft, FORMAT.encode(&note)).and_then(|()| fs::rename(&draft, path)) {
+            tracing::debug!(%error, "the next backup won't know how long this one ran");
+        }
+    }
+}
