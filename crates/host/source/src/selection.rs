@@ -42,30 +42,14 @@ pub const REFUSED_SYMLINK: &str =
 const MAX_DEPTH: usize = 2048;
 
 impl Selection {
-    /// Also returns the paths, absolute and sorted. It fails if none exists. The filter learns where its exact paths with `..` lead.
+    /// Also returns the paths, absolute and sorted. It fails if none exists. The filter's exact paths are [resolved](resolve).
     pub fn of(
         paths: &[PathBuf],
         stand_ins: &StandIns,
         filter: &mut Filter,
         mounts: &Mounts,
     ) -> Result<(Self, Vec<PathBuf>)> {
-        let mut resolved = Vec::new();
-        for path in paths {
-            let has_dots = path.components().any(|part| part == Component::ParentDir);
-            let answers = mounts.ensure_all_answer(has_dots.then_some(path).into_iter());
-            let absolute = answers.and_then(|()| absolute(path)).context(|| about(path))?;
-            ensure!(
-                absolute.iter().count() <= MAX_DEPTH,
-                Invalid,
-                "a path is deeper than {MAX_DEPTH} folders"
-            );
-            if has_dots && std::path::absolute(path).is_ok_and(|listed| filter.exact.contains(&listed)) {
-                filter.exact.insert(absolute.clone());
-            }
-            resolved.push(absolute);
-        }
-        resolved.sort();
-        resolved.dedup();
+        let resolved = resolve(paths, filter, mounts)?;
         // If a mount is silent, the walk will name it.
         let located: Vec<_> = resolved.iter().map(|path| stand_ins.locate(path)).collect();
         let answers = mounts.ensure_all_answer(located.iter()).is_ok();
@@ -152,6 +136,23 @@ impl Selection {
         let names = path.iter().skip(1).map(|name| name.as_bytes().to_vec());
         names.fold(self, |node, name| node.children.entry(name).or_default())
     }
+}
+
+/// Makes the paths absolute and sorted, and only then decides which of them are exact. A path that is also named by itself is
+/// meant as such, however either is spelt. `filter.exact` must have the listed ones as they were typed.
+fn resolve(paths: &[PathBuf], filter: &mut Filter, mounts: &Mounts) -> Result<Vec<PathBuf>> {
+    let mut are_exact = BTreeMap::new();
+    for path in paths {
+        let has_dots = path.components().any(|part| part == Component::ParentDir);
+        let answers = mounts.ensure_all_answer(has_dots.then_some(path).into_iter());
+        let resolved = answers.and_then(|()| absolute(path)).context(|| about(path))?;
+        ensure!(resolved.iter().count() <= MAX_DEPTH, Invalid, "a path is deeper than {MAX_DEPTH} folders");
+        let is_listed = std::path::absolute(path).is_ok_and(|typed| filter.exact.contains(&typed));
+        *are_exact.entry(resolved).or_insert(true) &= is_listed;
+    }
+    filter.exact =
+        are_exact.iter().filter(|(_, is_exact)| **is_exact).map(|(path, _)| path.clone()).collect();
+    Ok(are_exact.into_keys().collect())
 }
 
 /// Whether a backup follows all the symlinks that this named path has.

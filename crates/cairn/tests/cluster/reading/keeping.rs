@@ -167,16 +167,16 @@ fn nothing_is_deleted_for_the_scrambled_names_of_a_locked_folder() -> Result<()>
 fn a_pipe_or_a_device_that_find_has_listed_is_saved_as_a_node() -> Result<()> {
     script(
         r#"put srv/status; mkfifo srv/orders; mknod srv/disk b 0 0; exec 7<>srv/orders; echo restart >&7
-        find srv -print0 >../all; find srv -type p -print0 >../pipes
-        for list in all pipes; do
+        find srv -print0 >../all; find srv/ -print0 >../slashed; find srv -type p -print0 >../pipes
+        for list in all slashed pipes; do
             "$0" backup --job $list --files-from ../$list 7>&- 2>../said; fails grep -i 'a pipe' ../said
             cairn restore latest $list --job $list --strip-prefix $W/srv; [ -p $list/orders ]
         done
-        [ -b all/disk ]; read -r order <&7; [ $order = restart ]; exec 7>&-
+        [ -b all/disk ]; [ -b slashed/disk ]; read -r order <&7; [ $order = restart ]; exec 7>&-
         # What was asked for by itself is read.
         head -c 1M /dev/urandom >../image; disk=$(losetup --find --show ../image); trap "losetup -d $disk" EXIT
-        rm srv/disk; cp -a $disk srv/disk; printf '%s\0' srv/disk srv/orders >../both; echo rows >srv/orders &
-        cairn backup srv srv/orders --job both --trust-pipe --files-from ../both
+        rm srv/disk; cp -a $disk srv/disk; printf '%s\0' srv/disk srv/../srv/orders >../both; echo rows >srv/orders &
+        cairn backup srv/orders --job both --trust-pipe --files-from ../both
         cairn dump latest $W/srv/disk --job both | cmp - ../image; cairn dump latest $W/srv/orders --job both | grep rows"#,
     )
 }

@@ -33,8 +33,8 @@ pub struct Standing<'a> {
     inner: Option<&'a Selection>,
     /// Whether it is wanted for itself, with all that is below it.
     pub is_wanted: bool,
-    /// Whether `find` has listed the folder above it.
-    pub is_in_listed: bool,
+    /// Whether the folder above it is one of the paths.
+    pub is_in_named: bool,
     pub follows_symlink: bool,
 }
 
@@ -49,13 +49,7 @@ impl<'a> Standing<'a> {
         let follows_symlink =
             selection.is_some_and(|it| !self.is_wanted && !it.is_saved_as_link || it.stand_in.is_some());
         let inner = self.inner.and_then(|inner| inner.children.get(name));
-        Self {
-            selection,
-            inner,
-            is_wanted,
-            is_in_listed: self.selection.is_some_and(|it| it.is_exact),
-            follows_symlink,
-        }
+        Self { selection, inner, is_wanted, is_in_named: self.is_named(), follows_symlink }
     }
 
     pub fn stand_in(self) -> Option<&'a Path> {
@@ -100,7 +94,7 @@ impl<'a> Scope<'a> {
             selection: Some(self.selection),
             inner: self.selection.inner.as_deref(),
             is_wanted: self.selection.named,
-            is_in_listed: false,
+            is_in_named: false,
             follows_symlink: true,
         }
     }

@@ -63,13 +63,13 @@ pub struct Seen<'a> {
 
 impl Seen<'_> {
     /// Whoever names a volume or a pipe means its content, but `find` names all that it meets. A volume that it has listed
-    /// without its folder is read all the same, since its node would be a poor backup of it.
+    /// is read all the same unless its folder is named too, since its node would be a poor backup of it.
     pub fn is_stream(&self) -> bool {
         let is_exact = self.standing.selection.is_some_and(|selection| selection.is_exact);
         self.standing.is_named()
             && match self.status.file_type {
                 FileType::Fifo => !is_exact,
-                FileType::BlockDevice => !(is_exact && self.standing.is_in_listed),
+                FileType::BlockDevice => !(is_exact && self.standing.is_in_named),
                 _ => inspect::inherited_socket(&self.status).is_some(),
             }
     }
