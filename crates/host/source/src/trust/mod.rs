@@ -24,7 +24,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     os::fd::{AsFd, BorrowedFd},
-    sync::Arc,
+    sync::{Arc, Once},
     time::{Duration, Instant},
 };
 
@@ -225,16 +225,34 @@ impl Trust {
         }
         let file = self.origins.get(&device).map_or(file, |origin| origin.folder.as_fd());
         let kind = FileSystem::of(file);
-        let last_swap = || self.zfs_swaps.lock().last_on(Status::of(file).ok()?.device);
-        let since_swap = |volume: Volume| match (kind == FileSystem::Zfs).then(last_swap).flatten() {
-            Some(swap) => {
+        let is_vouched_for = self.vouched_for.contains(&device) && kind != FileSystem::Generated;
+        let volume = match volume::of(file) {
+            Some(volume) if kind == FileSystem::Zfs => self.since_last_swap(volume, file, is_vouched_for),
+            volume => volume.unwrap_or_default(),
+        };
+        *self.devices.write().entry(device).or_insert(Known { kind, is_vouched_for, volume })
+    }
+
+    /// Each swap of a dataset's content makes it another volume.
+    fn since_last_swap(&self, volume: Volume, file: BorrowedFd, is_vouched_for: bool) -> Volume {
+        static WARNING: Once = Once::new();
+        let device = Status::of(file).map(|status| status.device).or(Err(zfs::NoHistory));
+        match device.and_then(|device| self.zfs_swaps.lock().last_on(device)) {
+            Ok(None) => volume,
+            Ok(Some(swap)) => {
                 Volume { mount: volume::hash((volume.mount, swap)), life: volume::hash((volume.life, swap)) }
             }
-            None => volume,
-        };
-        let volume = volume::of(file).map(since_swap).unwrap_or_default();
-        let is_vouched_for = self.vouched_for.contains(&device) && kind != FileSystem::Generated;
-        *self.devices.write().entry(device).or_insert(Known { kind, is_vouched_for, volume })
+            Err(zfs::NoHistory) if is_vouched_for => volume,
+            Err(zfs::NoHistory) => {
+                WARNING.call_once(|| {
+                    tracing::warn!(
+                        "every file on ZFS is read, since `zpool history` can't be run to rule out a rollback; run as \
+                         root outside a container, or add --trust-timestamps PATH and use --force after each rollback"
+                    );
+                });
+                Volume::default()
+            }
+        }
     }
 
     /// For an open folder, which is called `name` in the one above. Above `/` lies the default ground.
