@@ -30,8 +30,8 @@ const GET_POLICY: Opcode = opcode::read_write::<[u8; 9]>(b'f', 22);
 const GET_KEY_STATUS: Opcode = opcode::read_write::<KeyStatus>(b'f', 26);
 const PRESENT: u32 = 2;
 
-/// Whether the key of an encrypted folder is away, so that it lists scrambled names.
-pub fn is_locked(folder: BorrowedFd) -> bool {
+/// Whether the key of an encrypted folder is away, so that it lists scrambled names. `None` if that can't be found out.
+pub fn is_locked(folder: BorrowedFd) -> Option<bool> {
     let mut policy = Policy { size: 24, bytes: [0; 24] };
     // SAFETY: that is the argument's layout, and the kernel writes no more than its `size`.
     let has_policy = unsafe { ioctl(folder, Updater::<GET_POLICY, _>::new(&mut policy)) }.is_ok();
@@ -43,9 +43,12 @@ pub fn is_locked(folder: BorrowedFd) -> bool {
     let is_known =
         has_policy && unsafe { ioctl(folder, Updater::<GET_KEY_STATUS, _>::new(&mut key)) }.is_ok();
     if is_known && (key.status == PRESENT || !is_first_version) {
-        return key.status != PRESENT;
+        return Some(key.status != PRESENT);
     }
     // The first version's key may be in any process's keyring, so only its use tells. This file never gets a name.
     let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::EXCL | OFlags::CLOEXEC;
-    openat(folder, ".", flags, Mode::empty()).is_err_and(|errno| errno == Errno::NOKEY)
+    match openat(folder, ".", flags, Mode::empty()) {
+        Ok(_) => Some(false),
+        Err(errno) => (errno == Errno::NOKEY).then_some(true),
+    }
 }

@@ -222,7 +222,28 @@ pub fn check_has_true_names(folder: BorrowedFd) -> Result<()> {
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
     let is_encrypted = ask(|| fs::statx(folder, c"", flags, fs::StatxFlags::empty()))
         .is_ok_and(|found| found.stx_attributes.contains(fs::StatxAttributes::ENCRYPTED));
-    if is_encrypted && cairn_sys::fscrypt::is_locked(folder) { Err(Errno::NOKEY) } else { Ok(()) }
+    let is_locked =
+        || cairn_sys::fscrypt::is_locked(folder).unwrap_or_else(|| has_only_scrambled_names(folder));
+    if is_encrypted && is_locked() { Err(Errno::NOKEY) } else { Ok(()) }
+}
+
+/// Without the key, each name is at least 16 bytes in Base64, and no regular file can be opened.
+fn has_only_scrambled_names(folder: BorrowedFd) -> bool {
+    let mut has_both_cases = false;
+    for entry in fs::Dir::read_from(folder).into_iter().flatten().map_while(Result::ok) {
+        let name = entry.file_name().to_bytes();
+        if matches!(name, b"." | b"..") {
+            continue;
+        }
+        let is_base64 = name.iter().all(|byte| byte.is_ascii_alphanumeric() || b"+,-_".contains(byte));
+        let opens = || entry.file_type() == FileType::RegularFile && open_file(folder, name, false).is_ok();
+        if name.len() < 22 || !is_base64 || opens() {
+            return false;
+        }
+        // Programs name folders by hashes and UUIDs, which keep to one case.
+        has_both_cases |= name.iter().any(u8::is_ascii_uppercase) && name.iter().any(u8::is_ascii_lowercase);
+    }
+    has_both_cases
 }
 
 /// Whether something is mounted on `name`. Kernels before 5.8 don't tell.
@@ -350,4 +371,18 @@ fn xattrs(
     }
     found.sort();
     Ok(found)
+}
+
+#[test]
+fn only_a_folder_whose_names_all_look_scrambled_is_taken_for_locked() {
+    let is_taken = |folders: &[&str], files: &[&str]| {
+        let top = tempfile::tempdir().unwrap();
+        folders.iter().for_each(|name| std::fs::create_dir(top.path().join(name)).unwrap());
+        files.iter().for_each(|name| std::fs::write(top.path().join(name), "").unwrap());
+        has_only_scrambled_names(std::os::fd::AsFd::as_fd(&std::fs::File::open(top.path()).unwrap()))
+    };
+    let (scrambled, other) = ("AAAAAAAAAAB0x-4Qk_2nVd9eLr7TzWmc", "q3Zr,8LmP0aYt+vB2cXeKD");
+    assert!(is_taken(&[scrambled, other], &[]));
+    assert!(!is_taken(&[], &[]) && !is_taken(&[scrambled, "docs"], &[]) && !is_taken(&[scrambled], &[other]));
+    assert!(!is_taken(&["d41d8cd98f00b204e9800998ecf8427e"], &[]));
 }

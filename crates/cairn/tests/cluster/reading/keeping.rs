@@ -164,6 +164,18 @@ fn nothing_is_deleted_for_the_scrambled_names_of_a_locked_folder() -> Result<()>
 }
 
 #[test]
+fn a_locked_folder_is_named_even_if_it_has_no_files_and_may_not_be_written_to() -> Result<()> {
+    let body = r#"mkdir homes/ann/docs; ln -s docs homes/ann/link; lock; mount -o remount,ro homes
+        cairn --json backup homes >../night || [ $? = 3 ]; holds '.flawed_files == 1' <../night
+        unlock; cairn backup homes"#;
+    if !std::path::Path::new("/sys/fs/ext4/features/encryption").exists() {
+        eprintln!("skipped: it takes a kernel with fscrypt");
+        return Ok(());
+    }
+    script(&["version=1\n", ENCRYPTED_HOME, body].concat())
+}
+
+#[test]
 fn a_pipe_or_a_device_that_find_has_listed_is_saved_as_a_node() -> Result<()> {
     script(
         r#"put srv/status; mkfifo srv/orders; mknod srv/disk b 0 0; exec 7<>srv/orders; echo restart >&7
