@@ -16,7 +16,7 @@ use rustix::{
     io::{Errno, Result, retry_on_intr},
 };
 
-use crate::mounts::calls::timed;
+use crate::{mounts::calls::timed, trust::first_sight};
 
 mod leases;
 
@@ -125,7 +125,8 @@ impl Status {
 
     /// Whether nothing shows that a file has changed. That is no proof, and is only for reports.
     pub fn resembles(&self, old: &Entry) -> bool {
-        (old.size(), old.mtime) == (self.size, self.mtime) && old.stamp.is_none_or(|was| was == self.stamp)
+        (old.size(), old.mtime) == (self.size, self.mtime)
+            && old.stamp.is_none_or(|was| first_sight::unmarked(was) == self.stamp)
     }
 
     pub fn special(&self) -> Option<Special> {

@@ -81,7 +81,8 @@ fn a_write_that_a_trusted_share_hides_is_saved_and_named_within_28_days() {
         host.trust = Some(Trust::new(vec![device], &host.uptime).checking(check));
         host.back_up().flaws
     };
-    night(SpotCheck::default());
+    // The stamp counts from the second.
+    (0..2).for_each(|_| drop(night(SpotCheck::default())));
     write("new");
     assert_eq!(cycle().flat_map(night).count(), 1);
     assert_eq!(host.content(&host.entry(&host.path("file"))), b"new");

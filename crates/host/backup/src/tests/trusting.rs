@@ -252,3 +252,28 @@ fn a_file_on_a_server_that_is_hours_behind_gets_a_stamp_only_once_its_second_is_
     status.stamp.ctime = server_time();
     assert!(!trust.has_left_tick(&status));
 }
+
+/// The server's clock has been set back since it stamped `ahead`, so that time is no sign that the tick of `file` is over.
+#[test]
+fn a_stamp_on_a_trusted_share_counts_only_once_two_backups_have_seen_it() {
+    let (mut host, served) = (Host::new(), tempfile::tempdir().unwrap());
+    let write = |name, text, year| {
+        change_by(
+            served.path(),
+            &format!("printf {text} >{name}; touch -d '{year}-01-01 0:0:0.123456789' {name}"),
+        )
+    };
+    write("ahead", "any", 2021);
+    write("file", "one", 2020);
+    let server = share::Server { has_ctimes: false, ..share::Server::of(served.path(), Duration::ZERO) };
+    let Some(_mounted) = server.mount(host.source.path()) else { return };
+    let device = host.path("").metadata().unwrap().dev();
+    let mut night = || {
+        host.trust = Some(Trust::new(vec![device], &host.uptime));
+        let is_read = host.back_up().read.contains(&"file".into());
+        (is_read, host.content(&host.entry(&host.path("file"))))
+    };
+    night();
+    write("file", "two", 2020);
+    assert_eq!([night(), night()], [(true, b"two".into()), (false, b"two".into())]);
+}

@@ -234,8 +234,10 @@ impl<'a> Worker<'_, 'a> {
             self.note_left_out(&above, &name, old_top, reason);
         }
         let is_unchanged = |old: &Entry| self.stages.trust.is_unchanged(&folder.ground(), &status, old);
+        let earlier = self.earlier_stamp(old.as_ref());
         let old = old.filter(is_unchanged);
-        let stamp = old.as_ref().and_then(|old| old.stamp).unwrap_or(status.stamp);
+        let new_stamp = || self.stages.trust.stamp_to_keep(status.device, status.stamp, earlier);
+        let stamp = old.as_ref().and_then(|old| old.stamp).unwrap_or_else(new_stamp);
         let (xattrs, stamped) = match old {
             Some(old) => (old.xattrs, true),
             None => self.read_xattrs(&above, &name, &status, standing.is_wanted, || {
@@ -472,6 +474,7 @@ impl<'a> Worker<'_, 'a> {
         run: &mut Run<'a>,
     ) -> Option<Job<'a>> {
         let (is_stream, Seen { standing, status }) = (seen.is_stream(), seen);
+        self.stages.trust.await_second_sight(self.earlier_stamp(old.as_ref()));
         // Only a folder may keep them.
         let old_xattrs = old.as_mut().map(|old| mem::take(&mut old.xattrs)).unwrap_or_default();
         let found = Found { folder: site.folder.clone(), name, status, old, similar, standing };

@@ -10,7 +10,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use cairn_format::tree::{Entry, Extent, Kind};
+use cairn_format::tree::{Entry, Extent, Kind, Stamp};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
@@ -43,7 +43,7 @@ fn wanted(Found { folder, name, status, standing, .. }: &Found, old: Option<Exte
 impl<'a> Worker<'_, 'a> {
     /// A symlink or a special file.
     pub fn read_other(&self, found: Found, directory: BorrowedFd) -> Option<Entry> {
-        let Found { folder, name, status, standing, .. } = found;
+        let Found { folder, name, status, standing, old, .. } = found;
         let _subject = self.attend(&folder, &name);
         let full_path = || folder.location_of(&name).into_os_string().into_vec();
         let (xattrs, stamped) = self
@@ -61,7 +61,17 @@ impl<'a> Worker<'_, 'a> {
         }
         let entry = folder.tell_from_clones(status.entry(name, kind, xattrs, stamped));
         self.note_saved(&folder, &status, &entry);
-        Some(entry)
+        Some(self.with_stamp_to_keep(entry, &status, old.as_ref()))
+    }
+
+    /// The stamp that an earlier backup saw. A later look's `old` is of this very pass.
+    pub fn earlier_stamp(&self, old: Option<&Entry>) -> Option<Stamp> {
+        old?.stamp.filter(|_| self.moves.look == Look::First)
+    }
+
+    fn with_stamp_to_keep(&self, entry: Entry, status: &Status, old: Option<&Entry>) -> Entry {
+        let keep = |stamp| self.stages.trust.stamp_to_keep(status.device, stamp, self.earlier_stamp(old));
+        Entry { stamp: entry.stamp.map(keep), ..entry }
     }
 
     /// Notes what a later look needs, to tell whether the file has moved.
@@ -107,7 +117,7 @@ impl<'a> Worker<'_, 'a> {
         archives::note(self.stages, name, versions, || folder.path_of(name));
         self.stages.report.count(1, entry.size().saturating_sub(counted_bytes));
         self.note_saved(folder, file.status(), &entry);
-        Some(folder.tell_from_clones(entry))
+        Some(self.with_stamp_to_keep(folder.tell_from_clones(entry), file.status(), found.old.as_ref()))
     }
 
     /// For a file that failed once it was open. A server may know nothing more of one that has been removed or renamed, and
@@ -136,7 +146,7 @@ impl<'a> Worker<'_, 'a> {
         let entry = (!standing.follows_symlink).then(|| self.readings.take(folder, name, status))??;
         self.stages.report.count(1, entry.size());
         self.note_saved(folder, status, &entry);
-        Some(folder.tell_from_clones(entry))
+        Some(self.with_stamp_to_keep(folder.tell_from_clones(entry), status, None))
     }
 
     fn open_file(&self, found: &Found) -> Option<OpenFile<'a>> {

@@ -100,7 +100,8 @@ fn is_owners(old: &Entry, status: &Status) -> bool {
 
 /// The number of a removed inode is soon used again. A wrong answer costs only time.
 fn is_same_file(old: &Entry, status: &Status, born: Option<Time>) -> bool {
-    old.mtime == status.mtime() || born.zip(old.stamp).is_some_and(|(born, stamp)| born <= stamp.ctime)
+    let stamp = old.stamp.map(cairn_source::trust::first_sight::unmarked);
+    old.mtime == status.mtime() || born.zip(stamp).is_some_and(|(born, stamp)| born <= stamp.ctime)
 }
 
 /// Whether the path with these names, the last one first, lies in the same mount as `folder`. A stamp doesn't name

@@ -486,6 +486,7 @@ impl Moves {
     pub fn stamp_of(&self, folder: &Folder, entry: &Entry) -> Option<Stamp> {
         entry
             .stamp
+            .map(cairn_source::trust::first_sight::unmarked)
             .or_else(|| self.state.lock().unstamped.rows.get(&self.place(folder, &entry.name)).copied())
     }
 

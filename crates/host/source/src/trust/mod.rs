@@ -8,12 +8,13 @@
 //! A file gets a stamp only if it had rested for five minutes when it was read, and every later write will move the
 //! stamp. A *seal* is proof, taken after the unmount, that a mount ended cleanly and that this is the very next one.
 //! Any other new mount counts as a crash. A volume's snapshot that Cairn made counts as its origin, as of just before
-//! it was made.
+//! it was made. On a trusted share, a stamp counts only once two backups, a tick apart, have seen it.
 //!
 //! Each backup also compares a share of the stamped files with its parent, as far as its time allows.
 
 mod clock;
 mod file_system;
+pub mod first_sight;
 mod server_clock;
 mod settle;
 mod spot_check;
@@ -31,7 +32,7 @@ use std::{
 use cairn_core::Level;
 use cairn_format::{
     surroundings::{Surroundings, Volume},
-    tree::Entry,
+    tree::{Entry, Stamp},
 };
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
@@ -297,6 +298,21 @@ impl Trust {
                 parent.privileges == self.privileges && !parent.unchecked.contains(&status.stamp.inode)
             })
             && scope(ground.known.volume).is_some_and(|now| Some(now) == scope(ground.then))
+    }
+
+    /// Comes before a name is read whose entry in the parent has this stamp. It waits at most one tick in a whole pass.
+    pub fn await_second_sight(&self, earlier: Option<Stamp>) {
+        if let Some(stamp) = earlier.filter(|stamp| first_sight::is_marked(*stamp)) {
+            self.server_clocks.wait_a_tick_from_start(first_sight::unmarked(stamp).ctime);
+        }
+    }
+
+    /// What an entry on this device may keep of its `stamp`. `earlier` is the one that [was awaited](Self::await_second_sight).
+    pub fn stamp_to_keep(&self, device: u64, stamp: Stamp, earlier: Option<Stamp>) -> Stamp {
+        let is_first_sight = self.is_vouched_for(device)
+            && self.devices.read().get(&device).is_some_and(Known::has_server_clock)
+            && earlier.map(first_sight::unmarked) != Some(stamp);
+        if is_first_sight { first_sight::marked(stamp) } else { stamp }
     }
 
     /// Has the next backup open this file whatever its stamp, which also says where it has moved. False if there is no room.

@@ -1,6 +1,7 @@
 //! Decides whether a file server's clock has left the tick of a ctime, however far that clock is from ours.
 //!
 //! It can't be read without writing there. But it has reached every ctime that was seen, and has run on since.
+//! That fails if it was set back, so no later backup relies on this alone: see [`super::first_sight`].
 
 use std::{
     collections::BTreeMap,
@@ -8,6 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use cairn_format::tree::Time;
 use parking_lot::Mutex;
 
 use super::clock::{MILLISECOND, nanoseconds, resolution};
@@ -64,6 +66,13 @@ impl ServerClocks {
         Duration::from_nanos((resolution(ctime) + LONGEST_STEP - passed).max(0) as u64)
     }
 
+    /// Returns once the clock has left the tick of a ctime that was seen before this pass began.
+    pub fn wait_a_tick_from_start(&self, ctime: Time) {
+        thread::sleep(
+            Duration::from_nanos((resolution(ctime) + LONGEST_STEP - self.elapsed()).max(0) as u64),
+        );
+    }
+
     pub fn has_left(&self, status: &Status) -> bool {
         self.rest_of_tick(status).is_zero()
     }
@@ -87,15 +96,4 @@ impl ServerClocks {
         thread::sleep(rest);
         true
     }
-}
-
-/// A known issue: the server's clock has been set back by a day since it stamped another file.
-#[test]
-#[should_panic(expected = "a second write may get this ctime")]
-fn a_tick_is_not_over_just_because_an_older_file_has_a_later_time() {
-    let (clocks, mut status) = (ServerClocks::default(), Status::at(rustix::fs::CWD, b"/", false).unwrap());
-    clocks.note(&status);
-    status.stamp.ctime.seconds -= 86_400;
-    clocks.note(&status);
-    assert!(!clocks.has_left(&status), "a second write may get this ctime");
 }
