@@ -42,6 +42,8 @@ pub enum Flaw {
     Unreadable(io::Error),
     /// It is saved, in a state that it may never have had.
     ChangedWhileRead,
+    /// It is saved, but another of its hard links may have another version.
+    NamesDiffer,
     /// It is saved without them.
     XattrsUnreadable(io::Error),
     /// It, or something in it, may be left out.
@@ -103,6 +105,9 @@ impl fmt::Display for Flaw {
             Self::CameAfterSnapshot => f.write_str(
                 "it isn't saved: it came after its volume's snapshot was made, and may have been moved from a disk that \
                  was read later; run the job again",
+            ),
+            Self::NamesDiffer => f.write_str(
+                "it changed between the turns of its hard links, so they may be restored as separate files; back up again",
             ),
             Self::VolumeSnapshot(cause) => cause.fmt(f),
             Self::ChangedWhileRead => f.write_str("changed while it was read"),

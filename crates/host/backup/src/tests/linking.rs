@@ -169,20 +169,44 @@ fn a_file_whose_mode_changes_between_its_names_stays_one_file() {
     assert!(are_joined(&first, &second) && first.permissions == 0o700);
 }
 
-/// A known issue.
-#[test]
-#[should_panic(expected = "restored as two files")]
-fn a_changing_file_with_a_private_and_a_shared_name_stays_one_file() {
+/// The names of such a file share no chunks, so neither can take the other's version.
+fn flaws_after_a_change_between_a_private_and_a_shared_name(change: &'static str) -> usize {
     let mut host = Host::open_to_all();
     ["closed/other", "open/file"].iter().for_each(|name| host.write_public(name, 5000));
     fs::hard_link(host.path("open/file"), host.path("closed/link")).unwrap();
     host.set_mode("closed", 0o700);
-    let (top, opened) = (host.path(""), host.last_opened.clone());
+    let (top, opened, mut is_done) = (host.path(""), host.last_opened.clone(), false);
     host.on_open = Some(Box::new(move || {
-        (*opened.lock() == "other").then(|| change_by(&top, "chmod 444 open/file"));
+        (*opened.lock() == "other" && !std::mem::replace(&mut is_done, true))
+            .then(|| change_by(&top, change));
     }));
     host.walks_in_order = true;
-    host.back_up();
+    let flaws = host.back_up().flaws;
     let [private, shared] = ["closed/link", "open/file"].map(|name| host.entry(&host.path(name)));
-    assert!(are_joined(&private, &shared), "restored as two files");
+    assert_eq!(are_joined(&private, &shared), flaws.is_empty(), "{change}: {flaws:?}");
+    flaws.len()
+}
+
+#[test]
+fn a_changing_file_with_a_private_and_a_shared_name_stays_one_file_or_is_named() {
+    assert_eq!(flaws_after_a_change_between_a_private_and_a_shared_name("chmod 444 open/file"), 2);
+    flaws_after_a_change_between_a_private_and_a_shared_name("echo more >>open/file");
+    assert_eq!(flaws_after_a_change_between_a_private_and_a_shared_name("ln open/file open/new"), 0);
+}
+
+#[test]
+fn a_file_that_is_made_during_the_backup_and_changes_between_its_names_stays_one_file_or_is_named() {
+    let mut host = Host::new();
+    ["a/trigger", "b/middle"].iter().for_each(|name| host.write(name, "old"));
+    let (top, opened) = (host.path(""), host.last_opened.clone());
+    host.on_open = Some(Box::new(move || match opened.lock().as_str() {
+        "trigger" => change_by(&top, "[ -e b/first ] || { echo new >b/first; ln b/first b/second; }"),
+        "middle" => change_by(&top, "echo more >>b/first"),
+        "second" => change_by(&top, "echo more >>b/middle"),
+        _ => {}
+    }));
+    host.walks_in_order = true;
+    let flaws = host.back_up().flaws;
+    let [first, second] = ["b/first", "b/second"].map(|name| host.entry(&host.path(name)));
+    assert_eq!(are_joined(&first, &second), flaws.is_empty(), "{flaws:?}");
 }

@@ -75,7 +75,7 @@ impl<'a> Worker<'_, 'a> {
     }
 
     /// Notes what a later look needs, to tell whether the file has moved.
-    fn note_saved(&self, folder: &Folder, status: &Status, entry: &Entry) {
+    fn note_saved(&self, folder: &Arc<Folder>, status: &Status, entry: &Entry) {
         if entry.stamp.is_none() {
             self.moves.note_unstamped(folder, &entry.name, status.stamp);
         }
@@ -87,6 +87,12 @@ impl<'a> Worker<'_, 'a> {
             if is_local_link && !Moment::now().is_far_before(status.stamp.ctime) {
                 if !self.moves.is_flawed(folder, &entry.name) {
                     self.moves.links.note_saved(folder, status, entry);
+                }
+                let birth = |open: Arc<OwnedFd>| self.moves.pass_start.birth_of(open.as_fd(), &entry.name);
+                let is_old = folder.descriptor().map(birth) == Ok(Birth::Before);
+                if !self.moves.links.note_changed(status, is_old) && self.moves.may_have_moved(status.mtime())
+                {
+                    self.flaw(folder, &entry.name, crate::report::Flaw::NamesDiffer);
                 }
                 if self.moves.look == Look::First {
                     self.moves.note_disturbed(folder);

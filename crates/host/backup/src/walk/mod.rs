@@ -144,6 +144,7 @@ pub fn walk<'a>(stages: &'a Stages<'a>, scope: &'a Scope<'a>, cores: usize) -> R
     walk.old_trees.begin_later_look();
     let walked = Walked { root, held_still: look == Look::First, dumps: Vec::new(), trees: walk.old_trees };
     walk.moves.crossings.name_missing(stages, scope, &walked);
+    walk.moves.links.name_split_files(&walked, stages.report);
     Ok(walked)
 }
 
