@@ -6,10 +6,13 @@ use std::{
 };
 
 use cairn_core::{Result, ensure};
-use cairn_jobs::{FileOfJobs, Job, Listener, Night, NightReport, Notice, Options, Timetable, Verdict, file};
+use cairn_jobs::{
+    FileOfJobs, Job, Listener, Night, NightReport, Notice, Options, Runner, Timetable, Verdict, file,
+};
+use cairn_source::seal;
 
 use super::backup::{Console, HostOptions, signalled};
-use crate::{context::Context, exit::Exit, logging};
+use crate::{context::Context, exit::Exit, logging, output};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,6 +37,9 @@ pub struct Args {
     /// Only release the guests, and remove the snapshots of volumes, that a killed run has left. Every run begins with that
     #[arg(long, conflicts_with_all = ["names", "check"])]
     clean: bool,
+    /// After a restart with seals, compare all the jobs' files with their last snapshots, and save nothing
+    #[arg(long, conflicts_with_all = ["names", "check", "clean", "now", "nightly", "due", "tries"])]
+    confirm_seals: bool,
     /// Note there which jobs are saved, and pass over those when run again
     #[arg(long, value_name = "FILE")]
     tries: Option<PathBuf>,
@@ -67,7 +73,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         ]
         .concat()
     };
-    let leftovers = if args.check { Vec::new() } else { clean() };
+    let leftovers = if args.check || args.confirm_seals { Vec::new() } else { clean() };
     let is_clean = leftovers.is_empty();
     leftovers.into_iter().for_each(|cause| console.hear(Notice::Trouble(cause)));
     if args.clean {
@@ -83,7 +89,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         Err(cause) => {
             logging::report_failure(&cause);
             // The timer for `--due` also runs on hosts that make their backups in another way.
-            if is_unattended && !args.check && (!args.due || args.jobs.exists()) {
+            if is_unattended && !args.check && !args.confirm_seals && (!args.due || args.jobs.exists()) {
                 file.note_unread(&runner, &cause).await;
             }
             return Ok(Exit::WrongUsage);
@@ -94,6 +100,9 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     };
     if args.check {
         return report_check(&jobs, &console, context);
+    }
+    if args.confirm_seals {
+        return confirm_seals(&runner, &jobs).await;
     }
     let timetable = args.due.then(|| runner.keys().map(|keys| Timetable::read(&args.state_dir, &keys)));
     let night = Night {
@@ -114,6 +123,21 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         Verdict::TryAgain => Ok(Exit::Failed),
         Verdict::GivenUp => Ok(Exit::OutOfTime),
     }
+}
+
+async fn confirm_seals(runner: &Runner<'_>, jobs: &[Job]) -> Result<Exit> {
+    if !seal::awaits_comparison() {
+        output::note("no seal awaits a comparison");
+    } else if runner.compare(jobs, signalled()).await? {
+        seal::confirm()?;
+    } else {
+        seal::withdraw()?;
+        output::note(
+            "a file differs from its snapshot or can't be compared, so the next backup reads every file",
+        );
+        return Ok(Exit::Incomplete);
+    }
+    Ok(Exit::Complete)
 }
 
 fn chosen_jobs(mut jobs: Vec<Job>, args: &Args) -> Result<Vec<Job>> {

@@ -117,6 +117,9 @@ impl<'a> Reading<'a> {
         let has_checks = !job.is_import && !reread && source.can_be_read_again();
         let parent = attempt.session.parent().map(|parent| &parent.snapshot).filter(|_| has_checks);
         let check = |parent: &Snapshot| {
+            if self.request.checks_all {
+                return SpotCheck::between(Timestamp(0), now);
+            }
             let time = parent.record.time;
             let position = parent.public().checked_until.or(self.time_limit.position_of(time));
             let totals =

@@ -195,6 +195,8 @@ pub struct Counters {
     /// What the spot check read of unchanged data. It is no part of `bytes_read`.
     pub bytes_checked: AtomicU64,
     pub flawed_files: AtomicU64,
+    /// The files that the spot check found to differ, or couldn't compare.
+    pub failed_checks: AtomicU64,
     pub gauges: Gauges,
 }
 

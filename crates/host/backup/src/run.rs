@@ -41,6 +41,8 @@ pub struct Request {
     pub verify_reuse: bool,
     /// Reads every file, whatever its timestamps say, and keeps nothing of earlier snapshots in the cache.
     pub reread: bool,
+    /// Its spot check covers everything, however long that takes.
+    pub checks_all: bool,
     /// The devices of file systems whose timestamps the user vouches for.
     pub trusted_devices: Vec<u64>,
     /// See [`cairn_source::trust::Trust::sharing_closed_folders`].

@@ -3,6 +3,7 @@
 //! Nothing here parses a command line or prints. Results are values, and whatever happens on the way goes to a [`Listener`].
 
 mod clock;
+mod compare;
 mod dumps;
 pub mod file;
 mod guests;

@@ -49,6 +49,9 @@ pub struct Report {
     /// Whether a guest's file systems were frozen. Any other backup lacks it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub frozen: Option<bool>,
+    /// The files that its spot check found to differ, or couldn't compare.
+    #[serde(skip)]
+    pub failed_checks: u64,
     /// Whether the snapshot has all that its source has.
     #[serde(skip)]
     pub is_complete: bool,
@@ -166,6 +169,7 @@ impl<'a> Run<'a> {
             limit_bytes_per_second: options.limit_upload,
             read_bytes_per_second: options.limit_read,
             time_left: crate::clock::time_left(options),
+            checks_all: options.checks_all,
             dry_run: options.dry_run,
             reread: options.force,
             shares_closed_folders: options.share_closed_folders,
@@ -212,6 +216,7 @@ impl<'a> Run<'a> {
             self.tell(Notice::CostlyArchives(costly_archives.clone()));
         }
         Report {
+            failed_checks: watcher.counters().failed_checks.load(Relaxed),
             costly_archives,
             snapshot: snapshot.map(|id| id.to_string()),
             job: job_name(request.job.name.as_deref(), request.series.source),

@@ -3,10 +3,11 @@
 use std::{
     ffi::OsStr,
     fs,
-    os::unix::ffi::OsStrExt,
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Path, PathBuf},
 };
 
+use cairn_core::{Result, ensure};
 pub use cairn_sys::extents;
 
 /// The kernel's name for a block device, such as `sda1`.
@@ -28,6 +29,24 @@ pub fn is_own(folder: &Path) -> bool {
         true => OWN_KINDS.iter().any(|kind| name.starts_with(kind)),
         false => !SHARED_BUSES.iter().any(|bus| path.contains(bus)),
     }
+}
+
+/// Fails if another machine or user may write to the disk or partition with this folder in sysfs, or to any beneath it.
+pub fn ensure_no_other_writer(folder: &Path) -> Result<()> {
+    let folder = if folder.join("partition").exists() { folder.parent().unwrap_or(folder) } else { folder };
+    let name = folder.file_name().unwrap_or_default().display();
+    ensure!(is_own(folder), Invalid, "{name} may be written by another machine or program");
+    let is_only_for_root = |image: fs::Metadata| image.uid() == 0 && image.mode() & 0o022 == 0;
+    ensure!(
+        image_of(folder).is_none_or(|image| image.metadata().is_ok_and(is_only_for_root)),
+        Invalid,
+        "{name} shows a file that others than root may write to"
+    );
+    // LVM adds and removes devices beneath a volume for each snapshot and move, so one that has just gone is no fault.
+    let beneath = fs::read_dir(folder.join("slaves")).into_iter().flatten().flatten();
+    beneath
+        .filter_map(|link| link.path().canonicalize().ok())
+        .try_for_each(|disk| ensure_no_other_writer(&disk))
 }
 
 /// Whether the kernel counts the writes to the disk or partition with this folder in sysfs.

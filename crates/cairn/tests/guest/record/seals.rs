@@ -91,3 +91,27 @@ fn only_volumes_that_were_unmounted_cleanly_and_left_alone_keep_their_stamps() -
     assert_eq!(folders_read(&host)?, FOLDERS);
     Ok(())
 }
+
+#[test]
+fn a_write_to_the_unmounted_disk_is_found_by_the_comparison_after_the_restart() -> Result<()> {
+    let Some(host) = host_with_units()? else { return Ok(()) };
+    format_for_good(&host, "ext4", "/dev/vdb", "/srv")?;
+    host.sh("head -c 40960 /dev/urandom >/srv/file; sync")?;
+    assert_eq!(back_up_exactly(&host, "/srv", "")?, 40960);
+    let compared = "systemctl start cairn-seal; [ $(systemctl show -P SubState cairn-seal-confirm) = dead ]";
+    host.restart()?;
+    host.wait_until(&format!("{compared} && [ -e /run/cairn-seals/confirmed ]"))?;
+    assert_eq!(back_up_exactly(&host, "/srv", "")?, 0);
+
+    // Its end comes after the seal has been made.
+    host.sh(
+        r#"block=$(debugfs -R 'bmap /file 0' /dev/vdb)
+        systemd-run --remain-after-exit -p DefaultDependencies=no -p Conflicts=shutdown.target \
+            -p 'Before=shutdown.target cairn-seal-unmounted.service' \
+            -p "ExecStop=/usr/bin/dd if=/dev/zero of=/dev/vdb bs=4096 count=1 seek=$block conv=fsync" true"#,
+    )?;
+    host.restart()?;
+    host.wait_until("journalctl -b -u cairn-seal-confirm | grep -q 'next backup reads every file'")?;
+    assert_eq!(back_up_exactly(&host, "/srv", "")?, 40960);
+    Ok(())
+}

@@ -46,6 +46,8 @@ impl Reader<'_> {
             return differs;
         }
         let compared = open().and_then(|file| self.differs(file, status, saved));
+        let has_failed = !matches!(compared, Ok(false));
+        self.report.observer.counters().failed_checks.fetch_add(has_failed.into(), Relaxed);
         let differs = compared.unwrap_or_else(|error| {
             tracing::debug!(%error, inode = status.stamp.inode, "an unchanged file couldn't be compared");
             if !self.trust.note_unchecked(status) {

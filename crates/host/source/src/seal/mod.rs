@@ -6,6 +6,8 @@
 //! 2. Once they are unmounted, [`close`] seals each that is clean. The seal has a hash of what any mount would change.
 //! 3. At boot, [`check`] compares each volume with its seal, before anything mounts it.
 //! 4. [`open`] gives each volume that passed, and has been mounted just once since, its old life.
+//! 5. A seal can't show a write to the unmounted device. So the jobs' files are compared with their snapshots in the background.
+//!    The old lives end five hours after the boot unless that has [confirmed](confirm) them, and at once if it [ends](withdraw) them.
 //!
 //! The root is never seen unmounted, so [`close_root`] puts its seal inside it. See `journal/seals.md`.
 
@@ -39,6 +41,9 @@ const NOTED: &str = "/run/cairn-seals/noted";
 const CLOSED: &str = "/run/cairn-seals/closed";
 const CHECKED: &str = "/run/cairn-seals/checked";
 const LIVES: &str = "/run/cairn-seals/lives";
+const CONFIRMED: &str = "/run/cairn-seals/confirmed";
+/// An hourly job then begins to read everything within six hours of the boot.
+const TIME_TO_CONFIRM: Duration = Duration::from_secs(5 * 3600);
 const PAUSE: Duration = Duration::from_millis(20);
 /// ext4 writes its superblock a moment after it has left sysfs. A volume that isn't clean after this many pauses is let go.
 const MOST_TRIES: u32 = 100;
@@ -95,6 +100,12 @@ impl Sighting {
         Some(Self { log_position: kernel_log::position()?, label: Label::of(&device)?, device, life })
     }
 
+    /// Another machine may mount a shared XFS and crash before it has logged anything, which leaves the seal as it was.
+    fn has_other_writers(&self) -> bool {
+        let folder = Path::new("/sys/class/block").join(&self.device).canonicalize();
+        !folder.is_ok_and(|folder| device::ensure_no_other_writer(&folder).is_ok())
+    }
+
     /// That includes a mount in another namespace, and one that is detached but still in use.
     fn is_mounted(&self) -> bool {
         ["ext4", "xfs"].iter().any(|kind| Path::new("/sys/fs").join(kind).join(&self.device).exists())
@@ -130,7 +141,26 @@ impl Sighting {
 
 /// The life that the volume in this mount has taken over from its last mount.
 pub(crate) fn life_of(mount: u64) -> Option<u64> {
-    load::<BTreeMap<u64, u64>>(LIVES).get(&mount).copied()
+    load::<BTreeMap<u64, u64>>(LIVES).get(&mount).copied().filter(|_| load(CONFIRMED) || may_be_confirmed())
+}
+
+fn may_be_confirmed() -> bool {
+    (rustix::time::clock_gettime(rustix::time::ClockId::Boottime).tv_sec as u64) < TIME_TO_CONFIRM.as_secs()
+}
+
+/// Whether any volume has its old life for now, and would lose it.
+pub fn awaits_comparison() -> bool {
+    !load::<BTreeMap<u64, u64>>(LIVES).is_empty() && !load::<bool>(CONFIRMED) && may_be_confirmed()
+}
+
+/// All the jobs' files are as their snapshots have them. Once the time is up, backups may have recorded the new lives.
+pub fn confirm() -> Result<()> {
+    if awaits_comparison() { store(CONFIRMED, &true) } else { Ok(()) }
+}
+
+/// Has the next backup of each job read every file.
+pub fn withdraw() -> Result<()> {
+    store(LIVES, &BTreeMap::<u64, u64>::new())
 }
 
 pub fn note() -> Result<()> {
@@ -212,6 +242,7 @@ pub fn open() -> Result<Vec<(String, Option<&'static str>)>> {
             if holds_seals(&now.device) { seals.root.clone() } else { load(checked_path(&now.device)) };
         let was_sealed = seals.unmounted.iter().any(|(sealed, _)| sealed.label.uuid == now.label.uuid);
         let life = match before {
+            _ if now.has_other_writers() => Err("another machine or user may write to its disk"),
             Some(before) if before.is_followed_by(&now) => Ok(before.life),
             Some(_) => Err("it may have had another mount, or a full check, since it was sealed"),
             None if was_sealed => Err("it wasn't seen to match its seal before it was mounted"),
@@ -274,4 +305,25 @@ fn store(path: impl AsRef<Path>, value: &impl Serialize) -> Result<()> {
         file.sync_all()
     };
     write().context(|| format!("can't write {path:?}, so the next backup will read every file"))
+}
+
+#[test]
+fn no_seal_holds_on_a_disk_that_others_may_write_to() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let image = tempfile::NamedTempFile::new().unwrap();
+    image.as_file().set_len(1 << 20).unwrap();
+    let attached = Command::new("losetup").args(["--find", "--show"]).arg(image.path()).output();
+    let Some(attached) = attached.ok().filter(|it| it.status.success()) else {
+        return eprintln!("skipped: it takes a loop device");
+    };
+    let path = str::from_utf8(&attached.stdout).unwrap().trim();
+    let label = Label { uuid: 0, kind: Kind::Xfs };
+    let volume = Sighting { device: path["/dev/".len()..].into(), label, log_position: 0, life: 0 };
+    let verdicts = [0o600, 0o660].map(|mode| {
+        image.as_file().set_permissions(fs::Permissions::from_mode(mode)).unwrap();
+        volume.has_other_writers()
+    });
+    Command::new("losetup").args(["--detach", path]).status().unwrap();
+    assert_eq!(verdicts, [false, true]);
 }

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
@@ -44,7 +44,7 @@ impl Disk {
             Invalid,
             "{name} is a multipath device, or of a kind whose writes can't be traced"
         );
-        ensure_no_other_writer(&folder)?;
+        device::ensure_no_other_writer(&folder)?;
         ensure!(text("queue/zoned").is_err() || text("queue/zoned")? == "none", Invalid, "{name} is zoned");
         ensure!(
             device::counts_writes(&folder),
@@ -62,26 +62,6 @@ impl Disk {
     pub fn is_still_there(&self) -> bool {
         Self::under(&self.folder).is_ok_and(|(now, _)| now == *self)
     }
-}
-
-/// Another's writes to this disk, or to any beneath it, would reach neither the trace nor the count.
-fn ensure_no_other_writer(folder: &Path) -> Result<()> {
-    let name = folder.file_name().unwrap_or_default().display();
-    ensure!(device::is_own(folder), Invalid, "{name} may be written by another machine or program");
-    let is_only_for_root = |image: fs::Metadata| image.uid() == 0 && image.mode() & 0o022 == 0;
-    ensure!(
-        device::image_of(folder).is_none_or(|image| image.metadata().is_ok_and(is_only_for_root)),
-        Invalid,
-        "{name} shows a file that others than root may write to"
-    );
-    // LVM adds and removes devices beneath a volume for each snapshot and move, so one that has just gone is no fault.
-    let beneath = fs::read_dir(folder.join("slaves")).into_iter().flatten().flatten();
-    beneath.filter_map(|link| link.path().canonicalize().ok()).try_for_each(|mut disk| {
-        if disk.join("partition").exists() {
-            disk.pop();
-        }
-        ensure_no_other_writer(&disk)
-    })
 }
 
 /// The sectors written and discarded, from a disk's open `stat` file.
