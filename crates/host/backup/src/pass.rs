@@ -129,16 +129,16 @@ impl<'a> Reading<'a> {
                 let Counters { files, bytes, .. } = observer.counters();
                 (began.elapsed(), series::Totals { files: files.load(Relaxed), bytes: bytes.load(Relaxed) })
             });
-            let budget = |time| Budget { time, totals: totals.unwrap_or_default(), progress };
+            let speed = self.time_limit.speed();
+            let budget = |time| Budget { time, speed, totals: totals.unwrap_or_default(), progress };
             SpotCheck::within(self.time_limit.budget().map(budget), position.unwrap_or(time), now)
         };
         *self.spot_check.lock() = (parent.map(check).unwrap_or_default(), now);
     }
 
-    /// The time of the last pass's snapshot and the position of its spot check, if that is behind.
-    pub fn position_if_behind(&self) -> Option<(Timestamp, Timestamp)> {
+    pub fn note_commit(&self) {
         let (check, time) = &*self.spot_check.lock();
-        check.position_if_behind().map(|position| (*time, position))
+        self.time_limit.note_commit(check, *time);
     }
 
     /// The parent, if the pass may build on it. The source is told what its record says of images.
@@ -248,8 +248,9 @@ impl passes::Source for Reading<'_> {
         let recorded = self.request.source.as_files().map(|files| files.thin_images.lock().clone());
         let has_all_thin_images = recorded.as_ref().is_some_and(|it| !it.may_lack_some);
         let thin_images = recorded.unwrap_or_default().images;
-        let behind = self.position_if_behind().filter(|_| series.level >= Level::SEVENTH);
-        let public = Public { checked_until: behind.map(|(_, position)| position), ..public };
+        let checked_until =
+            self.spot_check.lock().0.position_if_behind().filter(|_| series.level >= Level::SEVENTH);
+        let public = Public { checked_until, ..public };
         Ok((public, Private { thin_images, has_all_thin_images, ..private }))
     }
 

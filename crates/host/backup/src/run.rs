@@ -97,7 +97,7 @@ pub async fn backup(
         never = time_limit.follow() => match never {},
     };
     match summary {
-        Ok(_) => time_limit.note_commit(reading.position_if_behind()),
+        Ok(_) => reading.note_commit(),
         Err(_) if observer.is_interrupted() => time_limit.note_stop(),
         Err(_) => time_limit.note_failure(),
     }

@@ -11,10 +11,11 @@ use std::{
 };
 
 use cairn_core::{SourceId, Timestamp, envelope::Envelope};
+use cairn_source::trust::{Speed, SpotCheck};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-const FORMAT: Envelope = Envelope { name: "note of stopped backups", magic: *b"CRNH", version: 1 };
+const FORMAT: Envelope = Envelope { name: "note of stopped backups", magic: *b"CRST", version: 1 };
 /// Each further stop halves the budget, up to this many.
 const MOST_STOPS: u32 = 6;
 
@@ -56,6 +57,7 @@ impl Stops {
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Note {
     stops: Stops,
+    speed: Option<Speed>,
     /// How long the backup that wrote this had run, unless it ended by itself.
     ran: Option<Duration>,
     /// A snapshot's time and its spot check's position, which a record below level 7 has no place for.
@@ -90,6 +92,10 @@ impl TimeLimit {
         self.note.stops.budget(self.hours).map(|time| time.saturating_sub(self.began.elapsed()))
     }
 
+    pub fn speed(&self) -> Option<Speed> {
+        self.note.speed
+    }
+
     /// The position of the spot check that made the snapshot of this time, if it was behind.
     pub fn position_of(&self, snapshot: Timestamp) -> Option<Timestamp> {
         self.note.behind.filter(|(time, _)| *time == snapshot).map(|(_, position)| position)
@@ -114,9 +120,10 @@ impl TimeLimit {
         self.write(self.note);
     }
 
-    pub fn note_commit(&self, behind: Option<(Timestamp, Timestamp)>) {
-        let stops = self.note.stops.after_commit(self.began.elapsed(), behind.is_some());
-        self.write(Note { stops, ran: None, behind });
+    pub fn note_commit(&self, check: &SpotCheck, snapshot: Timestamp) {
+        let (ran, behind) = (self.began.elapsed(), check.position_if_behind().map(|it| (snapshot, it)));
+        let stops = self.note.stops.after_commit(ran, behind.is_some());
+        self.write(Note { stops, speed: check.speed_after(self.note.speed, ran), ran: None, behind });
     }
 
     fn write(&self, note: Note) {

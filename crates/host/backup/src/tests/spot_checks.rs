@@ -154,7 +154,12 @@ fn a_backup_that_is_out_of_time_leaves_the_rest_of_its_share_to_the_next() {
     let (mut position, now) = (Some(Timestamp(1_800_000_000_000)), Timestamp(1_802_419_200_000));
     let mut checked = Vec::new();
     for time in [Some(Duration::ZERO), Some(Duration::ZERO), None] {
-        let budget = |time| Budget { time, totals: Default::default(), progress: Box::new(Default::default) };
+        let budget = |time| Budget {
+            time,
+            speed: None,
+            totals: Default::default(),
+            progress: Box::new(Default::default),
+        };
         let check = SpotCheck::within(time.map(budget), position.unwrap(), now);
         host.trust = Some(Trust::new(Vec::new(), &host.uptime).checking(check.clone()));
         checked.push(host.back_up().bytes_checked);

@@ -22,6 +22,7 @@ struct Host {
     /// What a backup takes without any check.
     walk: Duration,
     stops: Stops,
+    speed: Option<f64>,
     position: Timestamp,
 }
 
@@ -37,7 +38,8 @@ impl Host {
         let totals = Totals { files: self.sizes.len() as u64, bytes: self.sizes.iter().sum() };
         let progress = Arc::new(Mutex::new((Duration::ZERO, Totals::default())));
         let seen = progress.clone();
-        let budget = |time| Budget { time, totals, progress: Box::new(move || *seen.lock()) };
+        let budget =
+            |time| Budget { time, speed: self.speed, totals, progress: Box::new(move || *seen.lock()) };
         let time = self.stops.budget(self.knows_hours.then_some(self.hours));
         let (check, mut compared) = (SpotCheck::within(time.map(budget), self.position, now), Vec::new());
         for (file, &size) in (0..).zip(&self.sizes) {
@@ -61,7 +63,7 @@ impl Host {
         assert!(dropped_cycles || passed.iter().all(|piece| compared.binary_search(piece).is_ok()));
         assert!(position.0 >= self.position.0 + DAY / 24, "every backup checks the least share");
         self.stops = self.stops.after_commit(progress.lock().0, position < now);
-        self.position = position;
+        (self.position, self.speed) = (position, check.speed_after(self.speed, progress.lock().0));
         true
     }
 }
@@ -78,7 +80,8 @@ fn a_job_that_is_stopped_every_night_saves_its_snapshots_and_passes_only_what_it
         let keeps_up = seed % 3 > 0;
         let hours = cycle * period / 28 * if keeps_up { 16 } else { 3 } / 4;
         let (walk, mut now) = (hours * rng.u32(..30) / 100, Timestamp(1_800_000_000_000));
-        let mut host = Host { sizes, hours, knows_hours, walk, stops: Stops::default(), position: now };
+        let mut host =
+            Host { sizes, hours, knows_hours, walk, stops: Stops::default(), speed: None, position: now };
         let mut failed = 0;
         for run in 0..60 {
             now.0 += DAY * (u64::from(period) + if run == 5 { rng.u64(5..40) } else { 0 });

@@ -44,7 +44,7 @@ pub use self::{
     clock::Clock,
     file_system::FileSystem,
     settle::SettleTime,
-    spot_check::{Budget, SpotCheck, Stripes},
+    spot_check::{Budget, Speed, SpotCheck, Stripes},
 };
 use super::{
     inspect::{self, Status},

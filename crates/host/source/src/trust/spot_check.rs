@@ -1,9 +1,9 @@
 //! Chooses the unchanged data that a backup reads anyway, since nothing else shows a write to the raw disk.
 //!
 //! Each piece has a fixed moment in a cycle of the calendar. A job's *position* is the moment up to which its pieces have been
-//! compared, and a backup checks those from there to its own time. If that would outlast its [`Budget`], it draws the end of
-//! its share nearer. The end never moves the other way, so every piece before its last place has been compared, in whatever
-//! order the backup met them. Nothing here does I/O. See `journal/spot-checks.md`.
+//! compared, and a backup checks those from there to its own time. With a [`Budget`], it takes only as much as the
+//! last one's speed lets fit, and falls back to the least share if it is late all the same. Every piece before the final end of
+//! its share has then been compared, in whatever order the backup met them. Nothing here does I/O. See `journal/spot-checks.md`.
 
 use std::{
     ops::Range,
@@ -16,7 +16,6 @@ use std::{
 
 use cairn_core::Timestamp;
 use cairn_format::series::Totals;
-use parking_lot::Mutex;
 
 const HOUR_MILLISECONDS: u64 = 3_600_000;
 /// Every piece is due once in this time, however often the job runs.
@@ -27,12 +26,20 @@ const LEAST_SHARE_MILLISECONDS: u64 = HOUR_MILLISECONDS;
 const MOST_STRIPES: u64 = 4096;
 /// What opening a file costs, in bytes read.
 const OPENING_BYTES: u64 = 64 << 10;
-/// A backup's speed is judged over this part of its budget.
-const LAPS: u32 = 16;
+/// A backup plans for this part of its budget, so that a slower night needn't fall back.
+const PLANNED_PART: f64 = 0.85;
+/// The parts of its budget after which a backup is late, if it has done none of its work, or nearly all. Falling back wastes
+/// what it has checked, so near its end it may use some of the time that the budget has kept free.
+const LATE_AT_START: f64 = 0.7;
+const LATE_AT_END: f64 = 1.15;
+
+/// The milliseconds of the cycle that a backup has checked for each second that it took, all its other work included.
+pub type Speed = f64;
 
 /// How long a backup may take before its spot check must give way.
 pub struct Budget {
     pub time: Duration,
+    pub speed: Option<Speed>,
     /// What the backup is expected to go through.
     pub totals: Totals,
     /// Tells how long the backup has run, and what it has gone through.
@@ -45,22 +52,15 @@ pub struct SpotCheck(Arc<Share>);
 
 #[derive(Default)]
 struct Share {
-    /// These three are in milliseconds.
+    /// These four are in milliseconds.
     since: u64,
     due: u64,
+    planned: u64,
     width: AtomicU64,
     is_held: AtomicBool,
+    /// In bytes, with the cost of opening each file.
+    checked: AtomicU64,
     budget: Option<Budget>,
-    lap: Mutex<Lap>,
-}
-
-/// The stretch of the backup since its speed was last judged. The parts are fractions of the whole backup.
-#[derive(Default)]
-struct Lap {
-    began: Duration,
-    part_at_start: f64,
-    /// The part that the checked pieces stand for. It moves also within one large file, which the backup counts only at its end.
-    part_sampled: f64,
 }
 
 /// The pieces of one file or disk.
@@ -83,9 +83,18 @@ impl SpotCheck {
         let behind = now.0.checked_sub(position.0).unwrap_or(LEAST_SHARE_MILLISECONDS.min(now.0));
         // Pieces keep their moments when whole cycles are dropped.
         let due = behind - (behind / CYCLE_MILLISECONDS).saturating_sub(1) * CYCLE_MILLISECONDS;
-        let has_no_time = budget.as_ref().is_some_and(|budget| budget.time.is_zero());
-        let width = due.min(if has_no_time { LEAST_SHARE_MILLISECONDS } else { CYCLE_MILLISECONDS }).into();
-        Self(Arc::new(Share { since: now.0 - due, due, width, budget, ..Share::default() }))
+        let fitting = |budget: &Budget| match budget.speed {
+            Some(speed) => (speed * budget.time.as_secs_f64() * PLANNED_PART) as u64,
+            None if budget.time.is_zero() => 0,
+            None => u64::MAX,
+        };
+        let planned = budget
+            .as_ref()
+            .map_or(u64::MAX, fitting)
+            .clamp(LEAST_SHARE_MILLISECONDS, CYCLE_MILLISECONDS)
+            .min(due);
+        let width = planned.into();
+        Self(Arc::new(Share { since: now.0 - due, due, planned, width, budget, ..Share::default() }))
     }
 
     /// `subject` must be the same in every backup.
@@ -94,26 +103,33 @@ impl SpotCheck {
         Stripes { share: &self.0, seed: scatter(subject), size, stripe_bytes }
     }
 
-    /// Follows each piece that was read, and halves the share if the backup wouldn't end in time at its present speed.
+    /// Follows each piece that was read. It falls back to the least share if the backup is late.
     pub fn note_checked(&self, piece: &Range<u64>) {
-        let (Share { width, budget, lap, .. }, least) = (&*self.0, LEAST_SHARE_MILLISECONDS);
-        let Some(budget) = budget.as_ref().filter(|_| width.load(Relaxed) > least) else { return };
-        let weight = |Totals { files, bytes }| files as f64 * OPENING_BYTES as f64 + bytes as f64;
-        let part_of = |totals| weight(totals) / weight(budget.totals).max(1.0);
-        let mut lap = lap.lock();
-        let ((now, passed), share) = ((budget.progress)(), width.load(Relaxed));
-        let read = Totals { files: (piece.start == 0).into(), bytes: piece.end - piece.start };
-        lap.part_sampled += part_of(read) * CYCLE_MILLISECONDS as f64 / share as f64;
-        let lap_time = now.saturating_sub(lap.began);
-        if now >= budget.time {
-            width.fetch_min(least, Relaxed);
-        } else if lap_time >= budget.time / LAPS {
-            let part = part_of(passed).max(lap.part_at_start + lap.part_sampled);
-            let time_needed = lap_time.as_secs_f64() * (1.0 - part) / (part - lap.part_at_start);
-            if time_needed > (budget.time - now).as_secs_f64() {
-                width.fetch_min(least.max(share / 2), Relaxed);
-            }
-            *lap = Lap { began: now, part_at_start: part, part_sampled: 0.0 };
+        let Share { planned, width, budget: Some(budget), checked, .. } = &*self.0 else { return };
+        let weight = |Totals { files, bytes }| files.saturating_mul(OPENING_BYTES).saturating_add(bytes);
+        let read = weight(Totals { files: (piece.start == 0).into(), bytes: piece.end - piece.start });
+        let (checked, (now, passed)) = (checked.fetch_add(read, Relaxed) + read, (budget.progress)());
+        let part = |some: u64, all: u64| some as f64 / all.max(1) as f64;
+        // A large file counts as passed only at its end, but the checked pieces are a sample of the whole.
+        let done = (part(checked, weight(budget.totals)) * part(CYCLE_MILLISECONDS, *planned))
+            .max(part(weight(passed), weight(budget.totals)))
+            .max(part(passed.files, budget.totals.files));
+        if now >= budget.time.mul_f64(LATE_AT_START + (LATE_AT_END - LATE_AT_START) * done.min(1.0)) {
+            width.fetch_min(LEAST_SHARE_MILLISECONDS, Relaxed);
+        }
+    }
+
+    /// What the next backup may count on, once this one has ended well after running for `time`.
+    pub fn speed_after(&self, earlier: Option<Speed>, time: Duration) -> Option<Speed> {
+        let Share { due, planned, ref width, .. } = *self.0;
+        let speed = planned as f64 / time.as_secs_f64().max(0.001);
+        if width.load(Relaxed) < planned {
+            Some(speed / 4.0)
+        } else if planned < due.min(CYCLE_MILLISECONDS) {
+            Some(speed)
+        } else {
+            // With little to check, a backup seems slower than it is.
+            (planned >= LEAST_SHARE_MILLISECONDS).then(|| speed.max(earlier.unwrap_or(0.0))).or(earlier)
         }
     }
 
