@@ -23,3 +23,40 @@ Each stripe has a fixed moment, and is due when that moment, modulo the cycle, l
 - A difference is a flaw, since the disk may have rotted. Saving it silently would let the good version expire.
 
 **Cost.** A nightly host reads a 28th of its unchanged data, and a monthly one all of it. The walk waits for these reads, and they aren't put in the disk's order.
+
+## Giving way to the backup
+
+The calendar alone had no bound, so [a job with hours could stop saving for good](bugs/spot-check-stops-job-for-good.md). The last two of these options were built.
+
+| Option | Why not, or why |
+|---|---|
+| A fixed most, such as a 134th in each backup | A nightly host needs 134 days |
+| Note each checked piece in the log for resuming | The snapshot still waits for the whole check |
+| A path as the position, and a phase of its own after the walk | A stop could simply end that phase, and it visits only the files that are due. But a renamed folder can dodge the position for ever, a difference needs a second walk, and disks need another design |
+| Halve a stored share after each stop, and let it grow again | Each growth loses a night. Computed, that is 3 of the first 10 after a missed week |
+| A moment as the position, and a share that narrows by projection during the backup | Built first, in the commit "Give the spot check a budget and a stored position". The seeded test left a job 33 days behind whose hours allowed four shares. One slow stretch narrows the share for good |
+| **The same, with a share that is planned from the last backup's speed** | It works in any order of files, on any number of threads, and for disks |
+
+The share is the stretch of the cycle from the position to now. Its end only ever moves nearer, so all pieces before its last place were compared, whenever the walk met them. What was read beyond that place is wasted.
+The plan is the last backup's share, scaled by 85% of the budget over that backup's whole time. As the time includes the walk, the plan approaches what fits from below. A backup that is late all the same falls back to an hour of the cycle,
+and the next plans a quarter as much. The line for being late rises with the work done, from 70% of the budget to 115%.
+
+A prototype's model ran 40 hosts with small files and one large one, for 100 backups after 5 to 40 missed days. No backup overran its hours. This many hosts had caught up:
+
+| Rule | Hours for 2 shares | 3 | 4 |
+|---|---|---|---|
+| Halve by projection | 0 | 0 | 9 |
+| Narrow in proportion to the projection | 0 | 4 | 17 |
+| Plan, and be late from 50% to 100% | 0 | 17 | 35 |
+| **Plan, and be late from 70% to 115%** | 0 | 28 | 40 |
+
+With the walk and the reserve, hours for two shares leave room for about one, and so catch up on nothing.
+
+The budget is three quarters of the job's hours. Jobs and guests of one run each get an equal part of what is left, or the first half of the whole if that is more.
+
+An end from outside can be known only by meeting it. So a backup notes in the cache how long it has run, and one that never ended sets the limit. That costs one snapshot. A stop may be an accident, so the limit goes once a backup outlasts
+it, or has curbed 4 backups, then 16, then 64. A job that is always cut off, and can never keep up, so loses one snapshot in 65. Each further stop halves the budget, for work that comes late in the walk, which the projection can't foresee.
+
+The record holds the position only while it is behind, in the clear for `status`. Below level 7 the cache holds it. A piece that can't be compared has its file opened by the next backup, so one rotten file doesn't hold the position.
+
+A backup that skips unchanged folders needn't visit them to find what is due, since a moment follows from the inode and size in the parent's listings. It does need to read those listings, or an index of them by moment.

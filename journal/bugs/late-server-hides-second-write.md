@@ -18,5 +18,4 @@ The first version always waited, which cost a backup of one small file 2 s. **St
 future but the host's past, as after the server's clock was set back, makes the bound too high. Spot checks now cover trusted shares, and find
 such a write within 28 days (`a_write_that_a_trusted_share_hides_is_saved_and_named_within_28_days`).
 
-No fix can exist while `--trust-timestamps` skips anything. Under a clock that can be set back, a write at any later time can get the ctime, mtime and size that the file has already. The backup then gets the same answers as from
-a file that nobody touched. Waiting out a whole tick for every file, or stamping only what two backups have seen alike, would close just this one timing of it, at two seconds a file or by reading everything twice.
+[A later fix](set-back-server-hides-second-write.md) closed that timing. What is left is [a limit](../limits-of-reading.md).

@@ -10,6 +10,4 @@
 
 **Test.** `reading::keeping::a_pipe_or_a_device_that_find_has_listed_is_saved_as_a_node`.
 
-**Open.** A folder doesn't count as listed if its entry ends in a slash, or if it is also named by itself. A block device in it is then read whole, as in 0.5.0. An independent test, by a model, found that.
-The script is `listed-device-is-read-after-trailing-slash`.
-A pipe that is named by itself is still skipped if the list spells its path differently, with `..`. The script is `named-pipe-is-skipped-if-listed-with-dots`.
+Two spellings were still misjudged, until [a later fix](listed-path-is-misjudged-by-its-spelling.md).

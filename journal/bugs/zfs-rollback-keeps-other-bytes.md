@@ -10,9 +10,9 @@
 
 Denying stamps to the files that changed in the hour before any existing snapshot would need no privilege. But it would read a bulk load again in every backup, for as long as the snapshot after it is kept.
 
-**Cost.** One `zpool history -i` for each pool in each backup, which takes longer the longer the history is. **Still so** where that command can't be run, as without root. The spot check bounds it there.
+**Cost.** One `zpool history -i` for each pool in each backup, which takes longer the longer the history is.
 
 **Test.** `what_changes_without_a_timestamp_is_read_again` in `crates/cairn/tests/guest/zfs.rs`, and `the_last_swap_follows_its_dataset_through_renames`.
 
-**Where no fix can exist.** Without the pool's history, a backup sees only the mounted dataset. A rollback keeps its id and mount, and the file's inode, generation, size and times. So it gets the same answers as from a file that
-nobody touched. Nor does `.zfs/snapshot` tell: it lists the same snapshot with or without a rollback to it, and one that brings the other bytes may be received later and destroyed at once. Only reading would tell, so every backup in a container on ZFS would have to read everything.
+**Where the history can't be read,** a missing or refused command at first passed for a history without swaps. Without the pool's history, a backup sees only the mounted dataset. A rollback keeps its id and mount, and the file's inode, generation, size and times. So it gets the same answers as from a file that
+nobody touched. Nor does `.zfs/snapshot` tell: it lists the same snapshot with or without a rollback to it, and one that brings the other bytes may be received later and destroyed at once. Only reading would tell, so every backup in a container on ZFS now reads everything, unless it has `--trust-timestamps`. As on a share, such a backup doesn't resume its reading. The test is `a_history_that_is_refused_or_missing_does_not_pass_for_one_without_swaps`.
