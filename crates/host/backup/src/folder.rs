@@ -199,12 +199,12 @@ impl Folder {
         }
     }
 
-    pub fn xattrs(self: &Arc<Self>, level: cairn_core::Level) -> Result<Vec<Xattr>> {
+    pub fn xattrs(self: &Arc<Self>) -> Result<Vec<Xattr>> {
         let (descriptor, full_path) =
             (self.descriptor()?, || self.location_of(b".").into_os_string().into_vec());
         match self.flags.contains(OFlags::PATH) {
             true => inspect::xattrs_at(descriptor.as_fd(), b".", full_path),
-            false => inspect::xattrs_and_flags_of(descriptor.as_fd(), level),
+            false => inspect::xattrs_and_flags_of(descriptor.as_fd()),
         }
     }
 

@@ -98,12 +98,11 @@ impl<'a> Reading<'a> {
     }
 
     /// Which of the `parent`'s stamps show that a file is unchanged.
-    fn trust(&self, parent: Option<&Snapshot>, level: Level) -> Result<Trust> {
+    fn trust(&self, parent: Option<&Snapshot>) -> Result<Trust> {
         let request = self.request;
         let earlier = parent.and_then(|parent| parent.record.open_all(&request.keys).ok()?.1?.surroundings);
         let trust =
             Trust::new(request.trusted_devices.clone(), &earlier.map(|it| it.encode()).unwrap_or_default())
-                .at_level(level)
                 .checking(self.spot_check.lock().0.clone())
                 .settling_for(SettleTime::from_environment()?)
                 .sharing_closed_folders(request.shares_closed_folders);
@@ -274,7 +273,7 @@ impl passes::Source for Reading<'_> {
         let (pipes, progress) = (self.pipes.clone(), self.progress.clone());
         let pinned = attempt.session.parent().map(|parent| &parent.snapshot);
         let mut survey = self.request.series.survey(&keys, &self.request.job, source.layout(), pinned);
-        let (trust, days) = (self.trust(pinned, level)?, self.days(pinned));
+        let (trust, days) = (self.trust(pinned)?, self.days(pinned));
         let is_import = self.request.job.is_import;
         let has_patches = base_cache_bytes != Some(0) && source.as_images().is_none();
         let parent_source = pinned.map(|parent| cached_as(parent.record.source, parent.record.is_import()));

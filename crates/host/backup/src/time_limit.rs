@@ -16,8 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 const FORMAT: Envelope = Envelope { name: "note of stopped backups", magic: *b"CRST", version: 1 };
-/// Each further stop halves the budget, up to this many.
-const MOST_STOPS: u32 = 6;
+const MOST_HALVINGS: u32 = 5;
 
 /// What a job has learnt from its backups that were stopped.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -25,25 +24,28 @@ pub struct Stops {
     /// The longest that any of them ran, for as long as that is believed.
     limit: Option<Duration>,
     count: u32,
-    /// How many backups have fallen behind for this limit since the last stop.
+    /// How many were stopped although they knew the limit. Each halves the budget.
+    halvings: u32,
+    /// How many backups have lost ground for this limit since the last stop.
     curbed_backups: u32,
 }
 
 impl Stops {
     /// `hours` is the time that the job has left by its own settings. A quarter is kept for the uploads and the commit.
     pub fn budget(self, hours: Option<Duration>) -> Option<Duration> {
-        let learnt = self.limit.map(|limit| limit / (1 << (self.count.clamp(1, MOST_STOPS) - 1)));
+        let learnt = self.limit.map(|limit| limit / (1 << self.halvings.min(MOST_HALVINGS)));
         hours.into_iter().chain(learnt).min().map(|time| time / 4 * 3)
     }
 
     pub fn after_stop(self, ran: Duration) -> Self {
-        Self { limit: self.limit.max(Some(ran)), count: MOST_STOPS.min(self.count + 1), curbed_backups: 0 }
+        let halvings = self.limit.map_or(0, |_| self.halvings + 1);
+        Self { limit: self.limit.max(Some(ran)), count: self.count + 1, halvings, curbed_backups: 0 }
     }
 
-    /// A stop may have been an accident. So its limit is dropped once a backup has outlasted it, or after it has curbed
-    /// four backups, which is 16 after a second stop and 64 after more.
-    pub fn after_commit(self, ran: Duration, is_behind: bool) -> Self {
-        let curbed_backups = self.curbed_backups + u32::from(is_behind);
+    /// A stop may have been an accident. So its limit is dropped once a backup has outlasted it, or once four
+    /// backups have lost ground for it, which is 16 after a second stop and 64 after more.
+    pub fn after_commit(self, ran: Duration, has_lost_ground: bool) -> Self {
+        let curbed_backups = self.curbed_backups + u32::from(has_lost_ground);
         match self.limit {
             None => self,
             Some(limit) if ran > limit => Self::default(),
@@ -122,7 +124,9 @@ impl TimeLimit {
 
     pub fn note_commit(&self, check: &SpotCheck, snapshot: Timestamp) {
         let (ran, behind) = (self.began.elapsed(), check.position_if_behind().map(|it| (snapshot, it)));
-        let stops = self.note.stops.after_commit(ran, behind.is_some());
+        let lag =
+            |behind: Option<(Timestamp, Timestamp)>| behind.map(|(time, position)| time.since(position));
+        let stops = self.note.stops.after_commit(ran, lag(behind) > lag(self.note.behind));
         self.write(Note { stops, speed: check.speed_after(self.note.speed, ran), ran: None, behind });
     }
 

@@ -5,7 +5,6 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use cairn_core::Level;
 use cairn_format::{
     flags,
     tree::{DirectoryBuilder, Entry, HardLink, Kind, Special, Stamp, Time, Xattr},
@@ -305,13 +304,11 @@ pub fn xattrs_of(file: BorrowedFd) -> Result<Vec<Xattr>> {
     )
 }
 
-/// The xattrs of a file or folder, and among them its `chattr` flags if that level may have those.
-pub fn xattrs_and_flags_of(file: BorrowedFd, level: Level) -> Result<Vec<Xattr>> {
+/// The xattrs of a file or folder, and among them its `chattr` flags.
+pub fn xattrs_and_flags_of(file: BorrowedFd) -> Result<Vec<Xattr>> {
     let mut found = xattrs_of(file)?;
-    if level >= Level::THIRD {
-        found.extend(flags::to_xattr(flags_of(file)));
-        found.sort();
-    }
+    found.extend(flags::to_xattr(flags_of(file)));
+    found.sort();
     Ok(found)
 }
 

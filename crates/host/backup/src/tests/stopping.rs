@@ -24,6 +24,8 @@ struct Host {
     stops: Stops,
     speed: Option<f64>,
     position: Timestamp,
+    /// How far the last snapshot's check was behind.
+    lag: u64,
 }
 
 impl Host {
@@ -62,7 +64,8 @@ impl Host {
         let dropped_cycles = now.0 - self.position.0 >= 56 * DAY;
         assert!(dropped_cycles || passed.iter().all(|piece| compared.binary_search(piece).is_ok()));
         assert!(position.0 >= self.position.0 + DAY / 24, "every backup checks the least share");
-        self.stops = self.stops.after_commit(progress.lock().0, position < now);
+        self.stops = self.stops.after_commit(progress.lock().0, now.0 - position.0 > self.lag);
+        self.lag = now.0 - position.0;
         (self.position, self.speed) = (position, check.speed_after(self.speed, progress.lock().0));
         true
     }
@@ -80,8 +83,16 @@ fn a_job_that_is_stopped_every_night_saves_its_snapshots_and_passes_only_what_it
         let keeps_up = seed % 3 > 0;
         let hours = cycle * period / 28 * if keeps_up { 16 } else { 3 } / 4;
         let (walk, mut now) = (hours * rng.u32(..30) / 100, Timestamp(1_800_000_000_000));
-        let mut host =
-            Host { sizes, hours, knows_hours, walk, stops: Stops::default(), speed: None, position: now };
+        let mut host = Host {
+            sizes,
+            hours,
+            knows_hours,
+            walk,
+            stops: Stops::default(),
+            speed: None,
+            position: now,
+            lag: 0,
+        };
         let mut failed = 0;
         for run in 0..60 {
             now.0 += DAY * (u64::from(period) + if run == 5 { rng.u64(5..40) } else { 0 });

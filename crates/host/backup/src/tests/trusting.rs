@@ -212,16 +212,6 @@ fn the_page_cache_keeps_what_it_had_and_nothing_that_the_backup_read() {
 }
 
 #[test]
-fn every_file_is_read_once_when_the_level_lets_flags_be_saved() {
-    let mut host = Host::new();
-    host.write("file", [1; 5000]);
-    for (level, read) in [(Level::SECOND, 1), (Level::SECOND, 0), (Level::THIRD, 1), (Level::FOURTH, 0)] {
-        host.trust = Some(Trust::new(Vec::new(), &host.uptime).at_level(level));
-        assert_eq!(host.back_up().read.len(), read);
-    }
-}
-
-#[test]
 fn a_dump_to_a_device_clears_what_its_cache_takes_for_zeros() {
     let Some(rig) = Rig::with("losetup") else { return };
     let device = rig.run("truncate -s 1M image; losetup --find --show image");

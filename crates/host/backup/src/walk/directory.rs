@@ -240,9 +240,7 @@ impl<'a> Worker<'_, 'a> {
         let stamp = old.as_ref().and_then(|old| old.stamp).unwrap_or_else(new_stamp);
         let (xattrs, stamped) = match old {
             Some(old) => (old.xattrs, true),
-            None => self.read_xattrs(&above, &name, &status, standing.is_wanted, || {
-                folder.xattrs(self.stages.cutter.level)
-            }),
+            None => self.read_xattrs(&above, &name, &status, standing.is_wanted, || folder.xattrs()),
         };
         // A folder on the way to a path can't be asked for its flags, so no later backup may take it from this one.
         let stamped = stamped && standing.is_wanted;

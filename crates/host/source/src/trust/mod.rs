@@ -29,7 +29,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use cairn_core::Level;
 use cairn_format::{
     surroundings::{Surroundings, Volume},
     tree::{Entry, Stamp},
@@ -150,11 +149,6 @@ impl Trust {
             vouched_for,
             ..Self::default()
         }
-    }
-
-    /// Below level 3 a snapshot has no `chattr` flags, so its stamps don't vouch for those of a later one.
-    pub fn at_level(self, level: Level) -> Self {
-        Self { privileges: self.privileges ^ (u64::from(level < Level::THIRD) << 1), ..self }
     }
 
     /// No stamp counts across a change of this time, since a shorter one may have let a write through.

@@ -361,7 +361,7 @@ impl<'a> OpenFile<'a> {
 
     /// `parts` cover the file, in order. The caller counts the file and reports its flaw, if it keeps the entry.
     pub fn finish(&self, outbox: &mut Outbox<'a>, parts: &[Part]) -> io::Result<(Entry, Option<Flaw>)> {
-        let xattrs = inspect::xattrs_and_flags_of(self.content.file.as_fd(), self.reader.cutter.level);
+        let xattrs = inspect::xattrs_and_flags_of(self.content.file.as_fd());
         let find_miss = |unchanged: &Unchanged| {
             unchanged.find_miss(&self.content.file, || self.folder.path_of(&self.name))
         };

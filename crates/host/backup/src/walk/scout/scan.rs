@@ -192,7 +192,7 @@ impl<'a> Scout<'_, 'a> {
         let xattrs =
             match old.as_ref().filter(|old| self.stages.trust.is_unchanged(&ground, &folder.status, old)) {
                 Some(old) => old.xattrs.clone(),
-                None => folder.xattrs(self.stages.cutter.level).ok()?,
+                None => folder.xattrs().ok()?,
             };
         folder.public.get_or_init(|| {
             access::is_public_folder(self.stages.trust, above, &folder, &xattrs, standing.may_be_detour())
