@@ -143,6 +143,15 @@ pub async fn schedule(
     ensure!(every >= Duration::from_secs(1), Invalid, "--every must be at least 1s; --off ends the schedule");
     let (Terms { delay, limit_upload: bytes_per_second }, ledger) = (terms, call.ledger()?);
     let earlier = ledger.ask(GetMirroring).await?.0.schedule;
+    if let Some((address, other)) = address.as_ref().zip(earlier.as_ref()) {
+        ensure!(
+            other.url == address.to_string(),
+            Invalid,
+            "{} is scheduled already, and a cluster has one schedule; run `cairn mirror push` for the second mirror from a \
+             timer of your own, or end the first one's pushes with `cairn mirror schedule --off`",
+            escape(&other.url)
+        );
+    }
     let schedule = address.map(|address| address.to_string()).map(|url| {
         let delay = delay.or(earlier.filter(|earlier| earlier.url == url).and_then(|earlier| earlier.delay));
         MirrorSchedule { url, every, delay, bytes_per_second }
