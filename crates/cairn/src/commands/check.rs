@@ -119,7 +119,10 @@ pub fn text(report: &Report) -> String {
                 .to_owned()
         }
         0 => "problems found, but every snapshot is whole".to_owned(),
-        count => format!("{count} snapshots are damaged; back up the same data again, or forget them"),
+        count => format!(
+            "{count} snapshots are damaged; bring back any missing nodes and disks, or back up the same data again. Their \
+             other files still restore"
+        ),
     });
     lines.join("\n")
 }

@@ -25,7 +25,7 @@ fn text(report: &Report, bad: &[BadObject]) -> String {
         lines.push(format!("object {name} is bad: {}", output::escape(&error.message)));
         lines.extend(why_unreported.iter().map(|cause| {
             format!(
-                "  remove it, since the next push can't be told of it: {}",
+                "  move it out of the mirror, since the next push can't be told of it: {}",
                 output::escape(&cause.message)
             )
         }));

@@ -165,7 +165,8 @@ async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result
          again. Repeat each revocation and `cairn erase` that this mirror wasn't told of, unless a complete push \
          followed."
     } else {
-        "Backups, restores and pushes work, but nothing is deleted yet. Mend or forget what is damaged, and run `cairn mirror fill` again."
+        "Backups, restores and pushes work, but nothing is deleted yet. Put back what the mirror lacks, or use another mirror, \
+         and run `cairn mirror fill` again. If nothing mends a snapshot, restore what you need of it before you forget it."
     };
     context.print(&filled, || format!("{}\n{verdict}", check::text(report)))?;
     check::exit(report).map(|_| Exit::complete_if(filled.ok))

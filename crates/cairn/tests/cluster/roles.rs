@@ -256,3 +256,20 @@ fn a_backup_leaves_out_the_credential_that_it_runs_with() -> Result<()> {
     assert!(named.stderr.contains("credential.toml is left out"), "{named:?}");
     Ok(())
 }
+
+#[test]
+fn host_add_for_a_known_name_never_advises_removing_the_host() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (source, out) = (cluster.path("source"), cluster.path("new.toml"));
+    write(&source.join("file"), b"text")?;
+    cluster.host("web")?.snapshot(&source)?;
+    let again = ["host", "add", "web", "--out", text(&out)];
+    for role in ["manage", "enrol"] {
+        let refusal = add(&cluster, role, &["--role", role])?.run(&again)?;
+        assert!(refusal.code == Some(1) && !out.exists(), "{refusal:?}");
+        assert!(!refusal.stderr.contains("remove") && !refusal.stderr.contains("reads its"), "{refusal:?}");
+    }
+    let warning = cluster.admin().run(&again)?.ok()?.stderr;
+    assert!(warning.contains("reads its 1 snapshots") && !warning.contains("remove"), "{warning}");
+    Ok(())
+}

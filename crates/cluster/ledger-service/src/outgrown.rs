@@ -153,7 +153,7 @@ impl LedgerService {
                 let notes = [(WRITERS_FILE, WRITERS.encode(&writers)), (GIVEN_UP_FILE, note)];
                 let noted = notes.iter().try_for_each(|(name, note)| service.disk.lock().replace(name, note));
                 if let Err(error) = noted.map_err(Into::into).and_then(|()| service.raft.discard_log()) {
-                    return tracing::error!(%error, "stop this node, and remove its data/ledger/ and its milestone");
+                    return tracing::error!(%error, "stop this node, and move its data/ledger/ and its milestone away");
                 }
             }
             service.has_successor.send_replace(true);

@@ -396,7 +396,7 @@ fn already_running(NodeSpec { name, address, .. }: &NodeSpec) -> Error {
     error!(
         Invalid,
         "node {name} is already running at {address}, so this folder is a copy of its own; stop the other first to move \
-         the node here, or empty this folder and see `cairn node invite` to add a node"
+         the node here, or see `cairn node invite` to add a node in a new folder"
     )
 }
 

@@ -61,7 +61,7 @@ impl<T: Serialize + DeserializeOwned> Records<T> {
             Err(error) if error.kind() == NotFound => return Ok(None),
             read => read.context(|| escape_path(&file))?,
         };
-        let damaged = |cause| error!(Corrupt, "{} is damaged ({cause}); remove it", escape_path(&file));
+        let damaged = |cause| error!(Corrupt, "{} is damaged ({cause}); move it away", escape_path(&file));
         let Versioned { version, record } = serde_json::from_slice(&bytes).map_err(damaged)?;
         ensure!(version <= VERSION, Newer, "a later release wrote {}; upgrade Cairn", escape_path(&file));
         serde_json::from_value(record).map(Some).map_err(damaged)

@@ -115,7 +115,7 @@ impl Eraser {
         ensure!(
             !paths.contains(&SnapshotPath::root()),
             Invalid,
-            "/ can't be erased; to erase all of a host's snapshots, use `cairn host remove`"
+            "/ can't be erased; name the folders that must go. Only if the host and all its snapshots must, see `cairn host remove`"
         );
         Ok(Self { cluster, admin, host, paths: versions::outermost(paths) })
     }

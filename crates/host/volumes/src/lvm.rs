@@ -148,7 +148,8 @@ impl Volume {
         ensure!(
             Device::of(self.device).is_thin()?,
             Invalid,
-            "LVM wouldn't freeze it, since it is a thin volume with a cache or with a snapshot that isn't thin; remove that"
+            "LVM wouldn't freeze it, since it is a thin volume with a cache or with a snapshot that isn't thin; back it up \
+             without `snapshot`, or detach the cache, or wait until that snapshot is no longer needed"
         );
         ensure!(
             !self.is_merging,

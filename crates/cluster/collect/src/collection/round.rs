@@ -113,8 +113,8 @@ impl Round<'_> {
         let error = error!(
             Invalid,
             "a tree can't be read ({cause}), so collection kept all that may lie below it. It belongs to {}. \
-             Back that data up again to heal it, or drop what is named with `cairn forget` and the admin's \
-             `cairn gc --grace 0s`. That takes any lock or hold on it to have ended; see `cairn undelete --list`",
+             Bring back any missing nodes and disks, or back that data up again to heal it. Failing that, restore what you \
+             need of it, and then drop it with `cairn forget`; it goes once its grace period, lock and holds have ended",
             assessment::name(&ledger, &broken)
         );
         self.attempt.broken.note(&ledger, &broken, &error);

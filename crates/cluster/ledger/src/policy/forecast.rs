@@ -109,8 +109,7 @@ impl Forecast {
         ensure!(
             lacking == 0 || is_retreat,
             Full,
-            "the nodes lack {} MiB to hold what is stored under code {code}; add nodes or disks first, or forget \
-             snapshots and run `cairn gc --grace 0s`",
+            "the nodes lack {} MiB to hold what is stored under code {code}; add nodes or disks first",
             lacking.div_ceil(1 << 20)
         );
         let must_borrow = code.data > old.data && map.active().filter(|node| !node.full).count() < width;
@@ -119,7 +118,7 @@ impl Forecast {
             return Err(error!(
                 Full,
                 "{} has used over half of its reserve, so nothing could be rewritten under code {code}; add nodes or \
-                 disks first, or forget snapshots and run `cairn gc --grace 0s`",
+                 disks first",
                 spent.spec.name
             ));
         }

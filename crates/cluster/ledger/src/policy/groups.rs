@@ -184,7 +184,7 @@ impl Placer<'_> {
         ensure!(
             !lacks_parity,
             StoreFull,
-            "the store is full; add a node, or forget snapshots and run `cairn gc --grace 0s`"
+            "the store is full; add a node or a disk, or run `cairn gc` to free what has expired"
         );
         let needed = if self.parity() == 0 { 1 } else { 2 };
         ensure!(

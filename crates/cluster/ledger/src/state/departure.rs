@@ -173,8 +173,8 @@ impl Ledger {
             removed.is_none_or(|host| self.snapshots.of_host(host.id).next().is_none()),
             Invalid,
             "host {name} was removed, but a fill or a recovery has listed its snapshots again, and no `cairn gc` frees \
-             those; choose another name, or first run `cairn host remove {name}` again. If it is the same host, run \
-             `cairn undelete --host {name}` instead"
+             those; choose another name, or if it is the same host, run `cairn undelete --host {name}`. Only if they are \
+             to be forgotten, run `cairn host remove {name}` again"
         );
         Ok(())
     }

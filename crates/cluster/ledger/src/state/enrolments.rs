@@ -77,6 +77,11 @@ impl Host {
         self.enrolment.keys().last().flatten().map_or(0, |key| key.group)
     }
 
+    /// The operator who drew its newest key, or 0 for the admin.
+    pub fn issuer(&self) -> u32 {
+        self.enrolment.keys().last().flatten().map_or(0, |key| key.issuer)
+    }
+
     /// Whether it has a key that doesn't follow from its name. It then writes records of level 5, whatever other hosts may write.
     pub fn has_own_key(&self) -> bool {
         !self.enrolment.has_only_key_of_name()

@@ -155,8 +155,8 @@ impl Ledger {
         ensure!(
             used.saturating_add(bytes) <= quota,
             OverQuota,
-            "this backup would pass the host's quota of {}; the admin can raise it with `cairn host set`, or free space \
-             with `cairn forget` and `cairn gc --grace 0s`",
+            "this backup would pass the host's quota of {}; the admin can raise it with `cairn host set`, or run \
+             `cairn gc` to free what has expired",
             bytesize::ByteSize(quota).display().iec()
         );
         Ok(())

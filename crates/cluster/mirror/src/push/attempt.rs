@@ -489,7 +489,7 @@ impl Attempt<'_> {
         ensure!(
             old.number >= own.filter(|&it| it > 0 && !self.options.anew).unwrap_or(self.least_manifest),
             Invalid,
-            "{address} lacks pushes that it once had, so it may not be mounted; to go on from what is there, run `cairn mirror push --anew`"
+            "{address} lacks pushes that it once had, so it may not be mounted; mount it, or if those pushes are lost for good, run `cairn mirror push --anew`"
         );
         ensure!(
             old.number < LAST_MANIFEST,
@@ -548,8 +548,8 @@ impl Attempt<'_> {
         let Some(example) = unknown.first() else { return Ok(()) };
         Err(error!(
             Invalid,
-            "{} has {} snapshots that this cluster never had, such as {example}, and a push would let them expire; restore \
-             what you need with --mirror, and then push with --anew too, or push to another place",
+            "{} has {} snapshots that this cluster never had, such as {example}, and a push would let them expire; push to \
+             another place, or restore what you need with --mirror, and then push with --anew too",
             self.site.address,
             unknown.len()
         ))
@@ -726,7 +726,7 @@ fn check_is_indexed(unindexed: &BTreeSet<ObjectId>) -> Result<()> {
         Corrupt,
         "all was sent, but the mirror keeps failing to give {} packs, such as {}, so its index may lack their chunks, and \
          snapshots that the cluster has forgotten or lost may not restore from it; push again once they can be read, or \
-         remove them if they are lost for good",
+         move them out of the mirror if they are lost for good",
         unindexed.len(),
         Name::Object(Kind::Pack, example)
     ))

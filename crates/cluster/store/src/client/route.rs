@@ -209,5 +209,5 @@ fn is_well(granted: &Group, map: &ClusterMap) -> bool {
 }
 
 fn full() -> Error {
-    error!(StoreFull, "the store is full; add a node, or forget snapshots and run `cairn gc --grace 0s`")
+    error!(StoreFull, "the store is full; add a node or a disk, or run `cairn gc` to free what has expired")
 }

@@ -41,8 +41,17 @@ impl Label {
 
     /// A node would sweep another's shards away, and could take another cluster's for its own.
     pub fn check_owner(&self, cluster: u64, node: NodeId) -> Result<()> {
-        ensure!(self.cluster == cluster, Denied, "it belongs to another cluster; empty it to use it here");
-        ensure!(self.node == node, Denied, "it belongs to node {}; move it there, or empty it", self.node);
+        ensure!(
+            self.cluster == cluster,
+            Denied,
+            "it belongs to another cluster, and may hold its backups; use an empty disk here"
+        );
+        ensure!(
+            self.node == node,
+            Denied,
+            "it belongs to node {}; move it there, and use an empty disk here",
+            self.node
+        );
         Ok(())
     }
 }

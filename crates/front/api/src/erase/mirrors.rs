@@ -85,7 +85,7 @@ pub(super) async fn are_all_known(call: &Call) -> Result<bool> {
             Topic::Erasure,
             format!(
                 "the recovery may have lost track of a mirror, which would still show the paths; push to each mirror, if there \
-                 are any, then run `cairn hold release {LOST_LEDGER_HOLD}`, and run this again"
+                 are any, set the old holds, lock and rules again, then run `cairn hold release {LOST_LEDGER_HOLD}`, and run this again"
             ),
         );
     }

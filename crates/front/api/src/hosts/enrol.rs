@@ -45,10 +45,12 @@ pub struct AddPlan {
 
 /// For a name that is known, the credential is another one to the same backups, and there is a warning if it has any.
 pub async fn plan_add(call: &Call, name: String) -> Result<AddPlan> {
-    call.credential()?.require(Access::Monitors)?;
+    call.credential()?.enroller()?;
     check_name(&name)?;
     let known = call.ledger()?.ask(ListHosts).await?.into_iter().find(|host| host.name == name);
-    let hands_over_backups = match known.as_ref().filter(|host| !host.is_removed) {
+    // The ledger refuses all others a host that has backed up, and nothing is handed over then.
+    let is_admin = call.credential()?.admin().is_ok();
+    let hands_over_backups = match known.as_ref().filter(|host| is_admin && !host.is_removed) {
         Some(host) => warn_of_handover(call, host).await?,
         None => false,
     };
@@ -98,7 +100,7 @@ pub async fn import(
     out_dir: &Path,
     group: Option<u32>,
 ) -> Result<Enrolled> {
-    call.credential()?.require(Access::Monitors)?;
+    call.credential()?.enroller()?;
     names.iter().try_for_each(|name| check_name(name))?;
     let mut known = call.ledger()?.ask(ListHosts).await?;
     known.retain(|host| names.contains(&host.name));
@@ -238,7 +240,7 @@ async fn warn_of_handover(call: &Call, Host { name, revoked, .. }: &Host) -> Res
     let snapshots = call.ledger()?.snapshots(Some(name.clone()), ANY_ID).await?;
     let Some((newest, _)) = snapshots.last() else { return Ok(false) };
     call.warn(Topic::Handover, format!("{name} is a {} host, and this credential reads its {} snapshots, the last of {}. For someone else, \
-         choose another name, or run `cairn host remove {name}` first",
+         choose another name",
         if *revoked { "revoked" } else { "known" },
         snapshots.len(),
         units::local_time(newest.record.time)

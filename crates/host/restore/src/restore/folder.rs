@@ -235,7 +235,7 @@ impl Folder {
             },
         };
         Err(io::Error::other(format!(
-            "not restored: the target has a {kind} here. Write through it with `cairn dump`, or remove it first"
+            "not restored: the target has a {kind} here. Write through it with `cairn dump`, or move it away first"
         )))
     }
 
