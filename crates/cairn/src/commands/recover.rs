@@ -53,13 +53,29 @@ pub async fn run(
         })?;
         return Ok(Exit::Complete);
     };
+    if let count @ 1.. = new.pending_snapshots.len() {
+        let pending = format!(
+            "{count} snapshots are pending, since the fill may have yet to bring them from the mirror"
+        );
+        let has_damage = !new.check.damaged_snapshots.is_empty();
+        let findings = if has_damage { check::text(&new.check) + "\n" } else { String::new() };
+        let list =
+            String::from_iter(new.pending_snapshots.iter().map(|id| format!("snapshot {id} is pending\n")));
+        context.print(&recovered, || format!("{findings}{list}Backups work, but nothing is deleted yet."))?;
+        return Err(error!(
+            NeedsRecovery,
+            "{pending}; run `cairn mirror fill` again, and until then restore them with --mirror. If that mirror is gone, \
+             `cairn check` names what they lack"
+        ));
+    }
     let verdict = if new.ok {
         "Recovered. Drain the nodes that are gone, and revoke again any host that was revoked lately."
     } else {
-        "Backups and restores work, but nothing is deleted yet. Bring missing nodes back, or mend or forget what is \
+        "Backups and restores work, but nothing is deleted yet. Bring missing nodes back, or mend what is \
          damaged, and run `cairn recover --yes` again. If a node was slow or lacked a disk the first time, add --anew. \
-         If an erasure or its undo was killed, try `cairn erase --host NAME --mend` before you forget anything. \
-         If a fill from a mirror was under way, run that again first, since it brings what is missing."
+         If an erasure or its undo was killed, try `cairn erase --host NAME --mend`. \
+         If a fill from a mirror was under way, run that again first, since it brings what is missing. \
+         Forget a damaged snapshot only if all that fails, and once you have restored what you need of it."
     };
     context.print(&recovered, || format!("{}\n{verdict}", check::text(&new.check)))?;
     check::exit(&new.check).map(|_| Exit::complete_if(!new.may_lack_snapshots))

@@ -164,6 +164,13 @@ impl LedgerClient {
         !asking.is_empty()
             && timeout(MAKERS_PATIENCE, select_ok(asking)).await.is_ok_and(|found| found.is_ok())
     }
+
+    /// Whether the cluster was made from a mirror. The nodes' certificates say so, which outlast any loss of the ledger.
+    pub async fn was_made_for_fill(&self) -> Result<bool> {
+        let ask = async |node: Endpoint| self.env().call(&node, &WhichOrigin(Vec::new())).await;
+        let asking = Vec::from_iter(self.map().await?.members().map(|node| Box::pin(ask(node.endpoint()))));
+        Ok(!asking.is_empty() && select_ok(asking).await?.0.is_some())
+    }
 }
 
 /// `node` is one of the `filled` cluster's.

@@ -2,13 +2,13 @@
 //!
 //! Like the check that ends it, a recovery needs a thread of its own.
 
-use std::{cell::Cell, sync::OnceLock};
+use std::{cell::Cell, collections::BTreeSet, sync::OnceLock};
 
 use cairn_core::{Code, Error, Level, Result, SnapshotId, ensure, error};
 use cairn_credentials::settings_file::Address;
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{
-    FillStage, LOST_LEDGER_HOLD, LedgerClient, Settings,
+    FillStage, LOST_LEDGER_HOLD, LedgerClient, Lineage, Settings,
     keeping::GetRetention,
     messages::GetStatus,
     queries::{GetMirroring, GetRecovery, ListHosts},
@@ -18,7 +18,7 @@ use cairn_recovery::{Adopted, Plan, Step, Wish, adopt, end, take_over};
 use cairn_units as units;
 use serde::Serialize;
 
-use crate::{Call, Topic, check};
+use crate::{Call, Topic, check, json::as_text, mirrors::ANY_ID};
 
 const RESUMING: &str = "A recovery is under way. It will be finished, and if its check passes, whatever it hasn't found is deleted.";
 const MAY_LACK_SNAPSHOTS: &str = "Too many nodes are away or have lost shards, or a snapshot's record can't be read, and no node is sure to have the latest list of snapshots; or the store had never run at format level 6. So \
@@ -79,6 +79,9 @@ pub struct NewLedger {
     pub may_lack_snapshots: bool,
     pub ledger: String,
     pub unverified_snapshots: u64,
+    /// The snapshots that an unfinished fill has yet to bring from its mirror. The check doesn't count them as damaged.
+    #[serde(serialize_with = "as_text")]
+    pub pending_snapshots: Vec<SnapshotId>,
     pub check: check::Report,
 }
 
@@ -125,7 +128,8 @@ pub async fn recover(call: &Call, request: &Request) -> Result<Recovered> {
     // Only from level 3 can a ledger mark the snapshots that it can't vouch for.
     let read_share = if map.level < Level::THIRD { 1.0 } else { request.read_share };
     let how = check::Request { read_share, ..Default::default() };
-    let report = check::examine(call, &cluster, how).await?;
+    let mut report = check::examine(call, &cluster, how).await?;
+    let pending_snapshots = take_pending(&cluster.ledger, &mut report).await?;
     let has_ended = report.ok && end(&cluster, |cause| call.warn(Topic::LostData, cause)).await?;
     let may_lack_snapshots = may_lack_snapshots || report.ok && !has_ended;
     let unverified = cluster.ledger.ask(GetStatus).await?.summary.unverified_snapshots;
@@ -151,6 +155,7 @@ pub async fn recover(call: &Call, request: &Request) -> Result<Recovered> {
         may_lack_snapshots,
         ledger,
         unverified_snapshots: unverified,
+        pending_snapshots,
         check: report,
     })))
 }
@@ -185,6 +190,24 @@ async fn begin(
     };
     let wish = Wish { anew: request.anew, gone: request.gone.clone() };
     take_over(&env, seeds.collect(), &wish, |known| request.over(known), propose).await
+}
+
+/// If the old ledger may have been lost in a fill, takes the snapshots that came from the mirror out of the damaged ones. Only the fill can
+/// tell whether they are, and nobody should forget one that is whole in the mirror.
+async fn take_pending(ledger: &LedgerClient, report: &mut check::Report) -> Result<Vec<SnapshotId>> {
+    if report.damaged_snapshots.is_empty() || !ledger.was_made_for_fill().await? {
+        return Ok(Vec::new());
+    }
+    // The fill's stage may be lost too. But no push is allowed until it has copied everything.
+    let (mirroring, _) = ledger.ask(GetMirroring).await?;
+    if mirroring.fill.is_none() && mirroring.to_take_over.is_none() && mirroring.url.is_some() {
+        return Ok(Vec::new());
+    }
+    let listed = ledger.snapshots(None, ANY_ID).await?.into_iter().map(|(snapshot, _)| snapshot);
+    // A fill stores each record again, under a writer of a later ledger than the one that made it.
+    let copied = listed.filter(|it| Lineage::is_earlier(it.record.writer, it.object.id.writer()));
+    let copied = BTreeSet::from_iter(copied.map(|snapshot| snapshot.id));
+    Ok(report.damaged_snapshots.extract_if(.., |it| copied.contains(&it.id)).map(|it| it.id).collect())
 }
 
 /// Says which hosts a merge has given other labels.

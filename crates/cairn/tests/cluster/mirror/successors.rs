@@ -477,7 +477,8 @@ fn a_ledger_that_is_lost_during_a_fill_loses_neither_the_new_backups_nor_the_fil
 
     let recovery = new.admin().run(&["recover", "--yes"])?;
     assert!(recovery.code == Some(1) && recovery.stdout.contains(&old), "{recovery:?}");
-    assert!(recovery.stdout.contains("If a fill from a mirror"), "{recovery:?}");
+    assert!(recovery.stdout.contains("is pending") && !recovery.stdout.contains("damaged"), "{recovery:?}");
+    assert!(recovery.stderr.contains("run `cairn mirror fill` again"), "{recovery:?}");
     new.admin().run(&["mirror", "fill", &url])?.ok()?;
     new.admin().run(&["gc", "--purge"])?.ok()?;
     web.expect_restores(&old, &files)?;
