@@ -233,9 +233,8 @@ impl Site {
 
     /// `None` if there is neither manifest `first` nor the next.
     pub(crate) async fn newest_from(&self, first: u32) -> Result<Option<Manifest>> {
-        let len_of = async |name| self.len(name).await?.ok_or_else(|| error!(NotFound, "{name} is missing"));
         let exists = async |number| {
-            let [original, copy] = Manifest::names(number).map(len_of);
+            let [original, copy] = Manifest::names(number).map(|name| self.len_if_there(name));
             match either_copy(original, copy, Duration::ZERO).await {
                 Err(error) if error.is(ErrorKind::NotFound) => Ok(false),
                 found => found.map(|_| true),
@@ -247,13 +246,18 @@ impl Site {
             number += 1;
             (is_there, has_next) = (true, exists(number + 1).await?);
         }
-        if !is_there {
-            return Ok(None);
-        }
+        if is_there { self.manifest(number).await.map(Some) } else { Ok(None) }
+    }
+
+    async fn len_if_there(&self, name: Name) -> Result<u32> {
+        self.len(name).await?.ok_or_else(|| error!(NotFound, "{name} is missing"))
+    }
+
+    pub(crate) async fn manifest(&self, number: u32) -> Result<Manifest> {
         let read = async |name| {
-            let manifest = Manifest::decode(&self.read(name, len_of(name).await?).await?)?;
+            let manifest = Manifest::decode(&self.read(name, self.len_if_there(name).await?).await?)?;
             ensure!(manifest.number == number, Corrupt, "{name} is another manifest");
-            Ok(Some(manifest))
+            Ok(manifest)
         };
         let [original, copy] = Manifest::names(number);
         match either_copy(read(original), read(copy), HEAD_START).await {

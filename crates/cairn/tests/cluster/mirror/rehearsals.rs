@@ -181,33 +181,36 @@ fn a_take_over_names_a_revocation_that_another_filled_cluster_makes_during_its_c
     second.hooks().release("mirror.catalogued")?;
     let taken = taking.wait()?;
     assert!(taken.code == Some(1) && taken.stderr.contains("revocation of host web"), "{taken:?}");
-    push(second.admin(), &url, &["--take-over"]).map(drop)
+    expect_no_push_until_web_is_revoked(&second, &url)
+}
+
+fn expect_no_push_until_web_is_revoked(cluster: &LocalCluster, url: &str) -> Result<()> {
+    for options in [&[][..], &["--take-over"]] {
+        let refusal = cluster.admin().run(&[&["mirror", "push", url], options].concat())?;
+        assert!(refusal.code == Some(1) && refusal.stderr.contains("revocation of host web"), "{refusal:?}");
+    }
+    cluster.admin().run(&["host", "revoke", "web"])?.ok()?;
+    push(cluster.admin(), url, &[]).map(drop)
 }
 
 #[test]
-#[should_panic(expected = "the revocation is dropped unsaid")]
-fn a_take_over_that_was_killed_after_its_commit_names_another_filled_clusters_revocation() {
-    let second_run = || -> Result<_> {
-        let cluster = crate::start(ClusterSpec::nodes(1))?;
-        let (_, (_, url)) = (cluster.host("web")?, in_folder(&cluster));
-        let (first, mut second) = (filled_from(&cluster)?, filled_from(&cluster)?);
-        let take_over = ["mirror", "push", &url, "--take-over"];
-        first.admin().run(&take_over)?.ok()?;
-        ["mirror.catalogued", "mirror.committed"].iter().try_for_each(|step| second.hooks().arm(step))?;
-        let taking = Process::start(&mut second.admin().command(&take_over))?;
-        second.hooks().reached("mirror.catalogued")?;
-        first.admin().run(&["host", "revoke", "web"])?.ok()?;
-        second.hooks().release("mirror.catalogued")?;
-        second.hooks().reached("mirror.committed")?;
-        drop(taking);
-        second.kill(0)?;
-        second.restart(0)?;
-        second.admin().run(&take_over)
-    };
-    assert!(
-        second_run().unwrap().stderr.contains("revocation of host web"),
-        "the revocation is dropped unsaid"
-    );
+fn a_take_over_that_was_killed_after_its_commit_names_another_filled_clusters_revocation() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (_, (_, url)) = (cluster.host("web")?, in_folder(&cluster));
+    let (first, mut second) = (filled_from(&cluster)?, filled_from(&cluster)?);
+    let take_over = ["mirror", "push", &url, "--take-over"];
+    first.admin().run(&take_over)?.ok()?;
+    ["mirror.catalogued", "mirror.committed"].iter().try_for_each(|step| second.hooks().arm(step))?;
+    let taking = Process::start(&mut second.admin().command(&take_over))?;
+    second.hooks().reached("mirror.catalogued")?;
+    first.admin().run(&["host", "revoke", "web"])?.ok()?;
+    second.hooks().release("mirror.catalogued")?;
+    second.hooks().reached("mirror.committed")?;
+    drop(taking);
+    second.kill(0)?;
+    second.hooks().release("mirror.committed")?;
+    second.restart(0)?;
+    expect_no_push_until_web_is_revoked(&second, &url)
 }
 
 #[test]

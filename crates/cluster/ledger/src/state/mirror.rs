@@ -118,7 +118,9 @@ impl Remnant {
     ) -> BTreeSet<String> {
         let hosts = hosts.iter().filter(|host| {
             let mut numbers = host.members().map(|(number, _)| number).chain([host.credential]);
-            numbers.any(|credential| self.has_revoked(Principal::Host { id: host.id, credential }))
+            // Two ledgers raise a host's number by different steps, so one that both have revoked may still have a lower one.
+            !host.revoked
+                && numbers.any(|credential| self.has_revoked(Principal::Host { id: host.id, credential }))
         });
         let mut missed =
             BTreeSet::from_iter(hosts.map(|host| format!("the revocation of host {}", host.name)));

@@ -116,6 +116,7 @@ impl Attempt<'_> {
             // A rehearsal may have tried out a purge.
             old.delay = old.delay.max(DEFAULT_DELAY);
         }
+        self.finish_earlier_take_over(owner, &old).await?;
         self.check_erases_no_protection(&old).await?;
         let (mut old_snapshots, _) = self.read_list::<SnapshotRow>(&old.snapshots).await?;
         let (mut old_packs, has_lost_packs) = self.read_list::<PackRow>(&old.packs).await?;
@@ -360,8 +361,9 @@ impl Attempt<'_> {
             "objects of this push have vanished from the mirror"
         );
         site.commit(&manifest).await?;
-        if options.take_over && replica.read().mirroring().is_rehearsal {
-            cluster.ledger.submit(Command::TakeOverMirror(None)).await?;
+        self.take_in_late_note(number, &snapshots).await?;
+        if options.take_over {
+            self.finish_take_over(owner, &old).await?;
         }
         if aim == Aim::Send {
             let pushed = Pushed { manifest: number, began: now, position: view.position, left_out };
@@ -370,12 +372,6 @@ impl Attempt<'_> {
             self.note_revised(number, view.position, left_out).await?;
         }
         lease.close().await?;
-        self.take_in_late_note(number, &snapshots).await?;
-        if options.take_over {
-            // This names a late note that can't be taken in.
-            let named = self.take_over(owner, &old, &[]).await;
-            named.context(|| "the mirror is taken over, but it had news meanwhile")?;
-        }
 
         let was_there: BTreeSet<_> = old.objects().collect();
         let written = manifest.objects().filter(|object| !was_there.contains(object));

@@ -1,7 +1,7 @@
 //! Whose a mirror is. It belongs to the cluster that pushed last, through all of that cluster's recoveries. A cluster that was
 //! filled is another one, and may be a rehearsal beside the original, so it gets the mirror only when the admin says so.
 
-use cairn_core::{Error, LedgerId, Result, ensure, error};
+use cairn_core::{Context, Error, ErrorKind, LedgerId, Result, ensure, error};
 use cairn_ledger::{Command, Replica};
 
 use super::attempt::Attempt;
@@ -76,6 +76,38 @@ impl Owner {
 }
 
 impl Attempt<'_> {
+    /// The second look, after the commit. It names a note that the `owner` of the `old` manifest has left meanwhile, and that
+    /// can't be taken in. The ledger hears of the push only after this.
+    pub(super) async fn finish_take_over(&self, owner: Owner, old: &Manifest) -> Result<()> {
+        if self.replica.read().mirroring().is_rehearsal {
+            self.cluster.ledger.submit(Command::TakeOverMirror(None)).await?;
+        }
+        let looked = self.take_over(owner, old, &[]).await;
+        looked.context(|| "the mirror is taken over, but it had news meanwhile")
+    }
+
+    /// A manifest of this cluster's that the ledger hasn't heard of may be a take-over's that ended before its second look. No
+    /// push may follow it until that is done, since it would remove the note.
+    pub(super) async fn finish_earlier_take_over(&self, owner: Owner, newest: &Manifest) -> Result<()> {
+        let Self { replica, site, options, .. } = *self;
+        let (own, known) = {
+            let ledger = replica.read();
+            (ledger.id(), ledger.known_mirror(&options.name()).manifest)
+        };
+        if owner != Owner::ThisCluster || newest.ledger != own || newest.number <= known.max(1) {
+            return Ok(());
+        }
+        let before = match site.manifest(newest.number - 1).await {
+            // The admin may have moved it away, and no note can be judged without it.
+            Err(error) if error.is(ErrorKind::NotFound) || is_damage(&error) => return Ok(()),
+            before => before?,
+        };
+        match Owner::of(site, &before, replica, self.founding).await? {
+            Owner::ThisCluster | Owner::Stranger => Ok(()),
+            former => self.finish_take_over(former, &before).await,
+        }
+    }
+
     /// A push replaces the owner's only record of whom it has revoked, and of what it has protected and erased since this
     /// cluster's fill. So that is taken in first. What can't be, only `--anew` gives up.
     pub(super) async fn take_over(&self, owner: Owner, old: &Manifest, rows: &[SnapshotRow]) -> Result<()> {
