@@ -30,7 +30,7 @@ use cairn_restore::read::SnapshotPath;
 use tokio::time::sleep;
 
 pub use self::{
-    mirrored::Search,
+    mirrored::{Search, Verdict},
     undo::{Pending, mend, pending},
 };
 use self::{output::Output, rewrite::Rewriter, survey::Survey, versions::Version};

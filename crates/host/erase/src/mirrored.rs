@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_client::ChunkReader;
-use cairn_core::{ChunkId, Result, SourceId};
+use cairn_core::{ChunkId, Result, SourceId, WriterId};
 use cairn_ledger::{Snapshot, Wholeness, versions::SnapshotVersion};
 use rustc_hash::FxHashSet;
 
@@ -14,12 +14,24 @@ use crate::{Eraser, Report, scan::Scan, survey::Survey, twins, versions::Version
 pub struct Traces {
     listings: FxHashSet<ChunkId>,
     guests: BTreeSet<SourceId>,
+    /// The last erasure of the paths whose former version is purged, and with it the listings to know them by.
+    purged: Option<WriterId>,
+}
+
+/// What the search says of one snapshot.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Verdict {
+    Clean,
+    HasPaths,
+    /// It may have an erased folder under another name, which nothing can tell any more.
+    Unknown,
 }
 
 impl Traces {
     pub(crate) fn add(&mut self, survey: &Survey) {
         self.listings.extend(&survey.listings);
         self.guests.extend(&survey.guests);
+        self.purged = self.purged.max(survey.purged);
     }
 }
 
@@ -37,18 +49,28 @@ impl<'a> Search<'a> {
         Self { eraser, report, reader, scans: BTreeMap::new() }
     }
 
-    /// Whether the snapshot has one of the paths, a second view that went with them, or an erased folder under another name.
-    pub async fn finds_in(&mut self, snapshot: Snapshot) -> Result<bool> {
-        let Self { eraser, report: Report { views, traces, .. }, reader, scans } = self;
+    pub async fn judge(&mut self, snapshot: Snapshot) -> Result<Verdict> {
         let kept = SnapshotVersion { snapshot, in_trash: None, hold: None, wholeness: Wholeness::Whole };
-        let version = Version::open(&eraser.admin, kept)?;
+        let version = Version::open(&self.eraser.admin, kept)?;
+        if self.finds_in(&version).await? {
+            return Ok(Verdict::HasPaths);
+        }
+        let is_older = self.report.traces.purged.is_some_and(|erasure| version.record().writer < erasure);
+        let own = version.private.erasure.as_ref().filter(|_| version.public.revision.is_some());
+        let was_searched = own.is_some_and(|erasure| erasure.paths == self.eraser.stored_paths());
+        Ok(if is_older && !was_searched { Verdict::Unknown } else { Verdict::Clean })
+    }
+
+    /// Whether the snapshot has one of the paths, a second view that went with them, or an erased folder under another name.
+    async fn finds_in(&mut self, version: &Version) -> Result<bool> {
+        let Self { eraser, report: Report { views, traces, .. }, reader, scans } = self;
         let (tree, places) = (version.tree(reader), version.places_of(&eraser.paths));
         for path in places.iter().chain(views) {
             if tree.kind_at(path).await?.is_some() {
                 return Ok(true);
             }
         }
-        if twins::renamed_guest(&version, &traces.guests, &places).is_some() {
+        if twins::renamed_guest(version, &traces.guests, &places).is_some() {
             return Ok(true);
         }
         if traces.listings.is_empty() {

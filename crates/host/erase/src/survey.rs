@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_client::ChunkReader;
-use cairn_core::{ChunkId, Error, Result, SnapshotId, SourceId};
+use cairn_core::{ChunkId, Error, Result, SnapshotId, SourceId, WriterId};
 use cairn_format::{
     chunk::{Chunk, ChunkKind, ChunkRef},
     series::Totals,
@@ -35,6 +35,8 @@ pub struct Survey {
     pub guests: BTreeSet<SourceId>,
     /// The snapshots that lack one of the paths only by an erasure of other paths, which could still be undone.
     pub hidden: BTreeSet<SnapshotId>,
+    /// The last writer to have erased some of the paths from a snapshot whose former version is gone.
+    pub purged: Option<WriterId>,
     found: BTreeMap<SnapshotId, Vec<(SnapshotPath, Totals)>>,
     /// The paths that some record has, or may have below a listing that can't be read.
     known: BTreeSet<SnapshotPath>,
@@ -43,6 +45,12 @@ pub struct Survey {
 
 pub fn data_in(chunks: impl IntoIterator<Item = ChunkRef>) -> impl Iterator<Item = u64> {
     chunks.into_iter().filter(|chunk| chunk.kind == ChunkKind::Data).map(|chunk| chunk.id.prefix())
+}
+
+/// Whether one of the `stored` paths lies at, above or below one of the others.
+fn overlap(stored: &[Vec<u8>], paths: &[SnapshotPath]) -> bool {
+    let mut stored = stored.iter().filter_map(|path| SnapshotPath::parse(path).ok());
+    stored.any(|one| paths.iter().any(|other| one.contains(other) || other.contains(&one)))
 }
 
 impl Survey {
@@ -69,6 +77,9 @@ impl Survey {
         let (history, wanted) = (History::recorded(versions), stored(paths));
         for version in versions {
             let erasures = history.erasures_of(version);
+            if erasures.iter().any(|(erased, former)| former.is_none() && overlap(erased, paths)) {
+                survey.purged = survey.purged.max(version.record().revised_by());
+            }
             let mut formers = erasures.iter().filter_map(|(_, former)| *former);
             if erasures.iter().all(|(paths, _)| *paths != wanted)
                 && formers.any(|it| !survey.found_in(it).is_empty())
@@ -188,4 +199,14 @@ impl Survey {
             self.pointers.extend(named.map(|named| (named, link.real.clone())));
         }
     }
+}
+
+#[test]
+fn an_earlier_erasure_concerns_the_paths_at_above_and_below_its_own() {
+    let erased = [b"/home/acme".to_vec()];
+    let concerns = |path: &str| overlap(&erased, &[SnapshotPath::parse(path.as_bytes()).unwrap()]);
+    assert_eq!(
+        ["/home", "/home/acme", "/home/acme/mail", "/home/acme2"].map(concerns),
+        [true, true, true, false]
+    );
 }

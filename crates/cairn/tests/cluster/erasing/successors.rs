@@ -244,7 +244,6 @@ fn an_erasure_names_a_snapshot_of_the_mirror_that_has_the_folder_under_its_forme
 }
 
 #[test]
-#[should_panic(expected = "the second run passes over it")]
 fn an_erasure_names_the_former_name_in_a_mirror_after_a_purge_too() {
     assert!(names_the_former_name_in_run(2).unwrap(), "the second run passes over it");
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cairn_core::{Result, SnapshotId, ensure, escape};
-use cairn_erase::{Eraser, Report, Search};
+use cairn_erase::{Eraser, Report, Search, Verdict};
 use cairn_ledger::{LOST_LEDGER_HOLD, keeping::GetRetention};
 use cairn_mirror::push::{self, ListMirrors, Listed};
 use futures::future::join_all;
@@ -97,7 +97,7 @@ impl Revised {
     pub async fn what_stays(&self, call: &Call, eraser: &Eraser, report: &Report) -> Vec<Unfinished> {
         let mut all = Vec::new();
         for (name, ids) in self.only_in_mirror.iter().filter(|(_, ids)| !ids.is_empty()) {
-            let mut left = ids.clone();
+            let (mut left, mut unknown) = (ids.clone(), BTreeSet::new());
             let searching = async {
                 let mirror = mirrors::open(call, &push::address_in(name)?).await?;
                 let rows = mirror.snapshots(|row| ids.contains(&row.record.id())).await?;
@@ -109,19 +109,29 @@ impl Revised {
                 );
                 for row in rows {
                     let id = row.record.id();
-                    if !search.finds_in(row.into()).await? {
-                        left.remove(&id);
+                    match search.judge(row.into()).await? {
+                        Verdict::Clean => _ = left.remove(&id),
+                        Verdict::Unknown => _ = unknown.insert(id),
+                        Verdict::HasPaths => {}
                     }
                 }
                 Ok(())
             };
             let outcome: Result<()> = searching.await;
             let doubt = outcome.err().map(|cause| format!(", and it couldn't be searched ({cause})"));
-            let reason = format!(
-                "only the mirror {name} has it{}; it goes when the mirror's delay ends, or with a purge of the mirror",
-                doubt.unwrap_or_default()
-            );
-            all.extend(left.into_iter().map(|id| Unfinished { id, reason: reason.clone() }));
+            let unfinished = |id| {
+                let doubt = match unknown.contains(&id) {
+                    true => {
+                        ", and since a purge nothing tells whether it has an erased folder under another name"
+                    }
+                    false => doubt.as_deref().unwrap_or_default(),
+                };
+                let reason = format!(
+                    "only the mirror {name} has it{doubt}; it goes when the mirror's delay ends, or with a purge of the mirror"
+                );
+                Unfinished { id, reason }
+            };
+            all.extend(left.into_iter().map(unfinished));
         }
         all
     }
