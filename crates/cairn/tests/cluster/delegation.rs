@@ -98,10 +98,23 @@ fn an_enroller_adds_new_hosts_and_gains_nothing_of_known_ones() -> Result<()> {
     );
     assert_eq!(admin.json(&["audit", "--by", "robot"])?[0]["action"], "host add");
 
-    admin.run(&["operator", "revoke", "robot"])?.ok()?;
+    let revoked = admin.run(&["operator", "revoke", "robot"])?;
+    assert!(revoked.code == Some(3) && revoked.stderr.trim_end().ends_with(": web, web2"), "{revoked:?}");
     assert!(refusal(made(&robot, "host add web4")).contains("revoked"));
     web.snapshot(&data)?;
-    made(&admin, "host rotate web")?.expect_restores(&id, &data)
+    made(&admin, "host rotate web")?.expect_restores(&id, &data)?;
+    assert!(admin.run(&["operator", "revoke", "robot"])?.stderr.trim_end().ends_with(": web2"));
+    made(&admin, "host rotate web2")?;
+    admin.run(&["operator", "revoke", "robot"])?.ok().map(drop)
+}
+
+#[test]
+fn the_revocation_of_a_member_names_the_host_to_rotate() -> Result<()> {
+    let (cluster, _) = start()?;
+    made(cluster.admin(), "host add pool --member hv1")?;
+    let revoked = cluster.admin().run(&["host", "revoke", "pool", "--member", "hv1"])?;
+    assert!(revoked.code == Some(3) && revoked.stderr.contains("`cairn host rotate pool`"), "{revoked:?}");
+    Ok(())
 }
 
 #[test]

@@ -161,7 +161,7 @@ fn a_series_and_its_bitmap_follow_a_guest_that_migrates_within_a_group() -> Resu
     target.io("a", &["write -P 2 2M 4k"])?;
 
     rig.sh("mv there.qmp g.qmp")?;
-    rig.cluster.admin().run(&["host", "revoke", "pool", "--member=here"])?.ok()?;
+    assert_eq!(rig.cluster.admin().run(&["host", "revoke", "pool", "--member=here"])?.code, Some(3));
     assert!(here.run(&["snapshots"])?.stderr.contains("revoked"));
     rig.host = there;
     let second = rig.back_up("g", &["--machine=there"])?;

@@ -80,6 +80,8 @@ pub enum Topic {
     NameReused,
     /// A host has a new key, which some credential lacks.
     KeyRotated,
+    /// A revoked credential still has the key of some hosts, until that is rotated.
+    KeyKept,
     /// The audit record may lack a change.
     NotAudited,
     /// What a recovery does, and how far it has come.

@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use cairn_core::{Level, OperatorRole, Result, Timestamp, check_name, ensure};
+use cairn_core::{Level, OperatorRole, Principal, Result, Timestamp, check_name, ensure, escape};
 use cairn_credentials::{credential, settings_file};
 use cairn_env::Access;
 use cairn_format::snapshot::seal_note;
@@ -13,7 +13,7 @@ use cairn_restore::read::{SnapshotPath, excerpts};
 use serde::Serialize;
 
 use crate::{
-    Call,
+    Call, Topic,
     host_labels::HostLabels,
     hosts::{self, Revoked},
     json::as_text,
@@ -135,8 +135,25 @@ pub async fn add(call: &Call, Add { name, role, valid_for, out }: Add) -> Result
 
 pub async fn revoke(call: &Call, name: String) -> Result<Revoked> {
     call.credential()?.require(Access::Managers)?;
-    call.ledger()?.submit(Command::RevokeOperator(name.clone())).await?;
-    Ok(Revoked { revoked: name, is_complete: pass_on_revocation(call).await })
+    let ledger = call.ledger()?;
+    ledger.submit(Command::RevokeOperator(name.clone())).await?;
+    let is_told = pass_on_revocation(call).await;
+    // A name may have had several credentials, and each has a number of its own.
+    let (operators, _) = ledger.ask(ListOperators).await?;
+    let enrollers = Vec::from_iter(operators.iter().filter_map(|(operator, _)| match operator.principal() {
+        Principal::Operator { id, role: OperatorRole::Enrol(_) } if operator.spec.name == name => Some(id),
+        _ => None,
+    }));
+    let mut exposed = if enrollers.is_empty() { Vec::new() } else { ledger.ask(ListHosts).await? };
+    exposed.retain(|host| !host.revoked && enrollers.contains(&host.issuer()));
+    if !exposed.is_empty() {
+        let hosts = Vec::from_iter(exposed.iter().map(|host| &*host.name)).join(", ");
+        let warning = format!(
+            "{name} can still act as each host that it has enrolled, until the admin runs `cairn host rotate` for it: {hosts}"
+        );
+        call.warn(Topic::KeyKept, escape(warning));
+    }
+    Ok(Revoked { revoked: name, is_complete: is_told && exposed.is_empty() })
 }
 
 pub async fn list(call: &Call) -> Result<Vec<Listed>> {

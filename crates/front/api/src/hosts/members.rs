@@ -8,7 +8,7 @@ use cairn_env::Access;
 use cairn_ledger::{Command, HostMember, Outcome, queries::ListHosts};
 
 use super::{Enrolled, Revoked, Written, enrol::enrol_in_ledger};
-use crate::{Call, mirrors::pass_on_revocation};
+use crate::{Call, Topic, mirrors::pass_on_revocation};
 
 /// Enrols the host too, if it is new. For a known member, the credential is another one, and they are revoked together.
 pub async fn add_member(
@@ -39,10 +39,16 @@ pub async fn add_member(
     Ok(Enrolled { written: vec![Written { name: shown, file }], is_complete: true })
 }
 
-/// The host's other members, and its own credential, go on.
+/// The host's other members, and its own credential, go on. They share one key with this member, so it is never complete.
 pub async fn revoke_member(call: &Call, host: String, name: String) -> Result<Revoked> {
     call.credential()?.require(Access::Monitors)?;
     let revoked = format!("{host}/{name}");
-    call.ledger()?.submit(Command::RevokeHostMember { host, name }).await?;
-    Ok(Revoked { revoked, is_complete: pass_on_revocation(call).await })
+    call.ledger()?.submit(Command::RevokeHostMember { host: host.clone(), name }).await?;
+    pass_on_revocation(call).await;
+    let warning = format!(
+        "{revoked} is shut out, but has the key of the later snapshots of {host} too. Unless that machine was wiped, have the admin \
+         run `cairn host rotate {host}`, and add the other members again"
+    );
+    call.warn(Topic::KeyKept, warning);
+    Ok(Revoked { revoked, is_complete: false })
 }

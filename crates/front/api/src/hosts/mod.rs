@@ -70,7 +70,7 @@ pub struct Settings {
 #[derive(Serialize)]
 pub struct Revoked {
     pub revoked: String,
-    /// False if a mirror or a recovery may not learn of it.
+    /// False if a mirror or a recovery may not learn of it, or if the credential keeps a key that hosts still use.
     #[serde(skip)]
     pub is_complete: bool,
 }
