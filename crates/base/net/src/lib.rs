@@ -17,6 +17,7 @@ mod refusal;
 mod server;
 mod serving;
 mod signing;
+mod strangers;
 mod tls;
 
 pub use identity::{Authority, Identity};

@@ -15,8 +15,13 @@ use tokio::{
 };
 
 use crate::{
-    Identity, TcpNetwork, addresses, budget::ServerBudget, first_release::Refusal, places::Places, refusal,
-    serving, tls,
+    Identity, TcpNetwork, addresses,
+    budget::ServerBudget,
+    first_release::Refusal,
+    places::Places,
+    refusal, serving,
+    strangers::{Stranger, Strangers},
+    tls,
 };
 
 /// Nine each for 3,000 hosts at their busiest, and five for 1,000 nodes. Further callers wait in the backlog.
@@ -77,18 +82,22 @@ impl Server {
         let budget = Arc::new(ServerBudget::new());
         // The rest are for nodes, the admin, and callers that have yet to say who they are.
         let places = Places::new(self.most_connections - self.most_connections / 4);
-        let mut connections = JoinSet::new();
+        let (mut connections, mut strangers) = (JoinSet::new(), Strangers::default());
         loop {
-            while connections.try_join_next().is_some() {}
-            if connections.len() >= self.most_connections {
-                connections.join_next().await;
-            }
             // The listeners take turns at being first, so that a crowd at one can't shut out the others.
             self.listeners.rotate_left(1);
             match select_all(self.listeners.iter().map(|listener| Box::pin(listener.accept()))).await.0 {
                 Ok((socket, address)) => {
+                    while connections.try_join_next().is_some() {}
+                    while connections.len() >= self.most_connections {
+                        tokio::select! {
+                            _ = connections.join_next() => {}
+                            // It may prove who it is in that very instant, and stay.
+                            () = strangers.dismiss_oldest() => drop(timeout(ACCEPT_PAUSE, connections.join_next()).await),
+                        }
+                    }
                     let serving = serve_socket(
-                        socket,
+                        (socket, strangers.admit()),
                         self.acceptor.clone(),
                         handler.clone(),
                         budget.clone(),
@@ -110,19 +119,23 @@ impl Server {
 }
 
 async fn serve_socket(
-    socket: TcpStream,
+    (socket, mut stranger): (TcpStream, Stranger),
     acceptor: tls::Acceptor,
     handler: Arc<dyn Handler>,
     budget: Arc<ServerBudget>,
     places: Arc<Places>,
     intake: Arc<Mutex<Intake>>,
 ) -> io::Result<Infallible> {
-    let (stream, peer) = timeout(STRANGER_LIMIT, tls::accept(&acceptor, socket)).await??;
+    let (stream, peer) =
+        stranger.unless_dismissed(timeout(STRANGER_LIMIT, tls::accept(&acceptor, socket))).await???;
     let handler = if tls::is_first_release(&stream) { Arc::new(Refusal) } else { handler };
     let serve = |stream| serving::serve(stream, peer, handler, budget.for_peer(peer), intake);
+    if peer == Principal::Stranger {
+        return stranger.unless_dismissed(timeout(STRANGER_LIMIT, serve(stream))).await??;
+    }
+    drop(stranger);
     match peer {
-        Principal::Admin | Principal::Node(_) => serve(stream).await,
-        Principal::Stranger => timeout(STRANGER_LIMIT, serve(stream)).await?,
+        Principal::Admin | Principal::Node(_) | Principal::Stranger => serve(stream).await,
         // Operators share the place of host 0, unless they restore for a host.
         Principal::Host { .. } | Principal::Operator { .. } => match places.take(peer.host()) {
             None => refusal::refuse(stream, &Error::crowded()).await,

@@ -44,3 +44,28 @@ async fn when_open_files_are_short_the_hosts_enrolled_first_get_them_and_nodes_s
     service.open.send_replace(true);
     try_join_all(held).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_full_server_drops_its_oldest_silent_callers_and_no_others() {
+    use tokio::{io::AsyncReadExt, net::TcpStream};
+    // This leaves 16 connections.
+    let server = Server::bind("127.0.0.1:0", &authority().issue(NODE)).await.unwrap().with_open_files(80);
+    let to = Endpoint { address: server.address().unwrap().to_string().into(), node: None };
+    let service = Arc::<Service>::default();
+    tokio::spawn(server.serve(service.clone()));
+    let host = network(HOST);
+    let held = host.call(&to, "hold", bulk(0));
+    service.held.subscribe().wait_for(|&held| held == 1).await.unwrap();
+    let mut silent = Vec::new();
+    for _ in 0..15 {
+        silent.push(TcpStream::connect(&*to.address).await.unwrap());
+    }
+
+    network(NODE).call(&to, "echo", bulk(1)).await.unwrap();
+    assert_eq!(silent[0].read(&mut [0]).await.unwrap(), 0);
+    // Had the node waited for their time to run out, this one would have gone too.
+    let still_open = silent.pop().unwrap().into_std().unwrap().peek(&mut [0]).unwrap_err();
+    assert_eq!(still_open.kind(), std::io::ErrorKind::WouldBlock);
+    service.open.send_replace(true);
+    held.await.unwrap();
+}
