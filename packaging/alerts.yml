@@ -108,31 +108,31 @@ groups:
         for: 2h
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.host }} has a job whose last run failed. See `cairn job list --host {{ $labels.host }}`."
+          summary: '{{ or $labels.host "A host" }} has a job whose last run failed. See `cairn job list{{ with $labels.host }} --host {{ . }}{{ end }}`.'
       - alert: CairnHostLate
         expr: max by (host) (last_over_time(cairn_host_trouble{trouble="old"}[15m])) > 0
         for: 2h
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.host }} has a job that has stopped making snapshots. See `cairn job list --host {{ $labels.host }}`."
+          summary: '{{ or $labels.host "A host" }} has a job that has stopped making snapshots. See `cairn job list{{ with $labels.host }} --host {{ . }}{{ end }}`.'
       - alert: CairnHostIncomplete
         expr: max by (host) (last_over_time(cairn_host_trouble{trouble="incomplete"}[15m])) > 0
         for: 2h
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.host }} has a job whose last snapshot lacks files, or is damaged. See `cairn job list --host {{ $labels.host }}`."
+          summary: '{{ or $labels.host "A host" }} has a job whose last snapshot lacks files, or is damaged. See `cairn job list{{ with $labels.host }} --host {{ . }}{{ end }}`.'
       - alert: CairnHostNeverBackedUp
         expr: max by (host) (last_over_time(cairn_host_trouble{trouble="never"}[15m])) > 0
         for: 26h
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.host }} is enrolled, and has never made a backup."
+          summary: '{{ or $labels.host "A host" }} is enrolled, and has never made a backup.'
       - alert: CairnTestRestoreFailed
         expr: max by (host) (last_over_time(cairn_host_trouble{trouble="test_failed"}[15m])) > 0
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.host }} has a job whose test restore failed. See `cairn job list --host {{ $labels.host }}`."
+          summary: '{{ or $labels.host "A host" }} has a job whose test restore failed. See `cairn job list{{ with $labels.host }} --host {{ . }}{{ end }}`.'
       - alert: CairnSalvageStuck
         expr: max(cairn_backups_awaiting_salvage) > 0
         for: 2h

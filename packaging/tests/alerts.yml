@@ -13,6 +13,18 @@ tests:
           - exp_labels: { severity: page }
             exp_annotations:
               summary: Some packs can't be read. Bring missing nodes back, and run `cairn check` to see what is hit.
+  - name: a host fails, and the scraper has no token
+    interval: 1m
+    input_series:
+      - { series: 'cairn_host_trouble{trouble="failed",instance="n1"}', values: 2x200 }
+    alert_rule_test:
+      - { eval_time: 1h, alertname: CairnHostFailed, exp_alerts: [] }
+      - eval_time: 3h
+        alertname: CairnHostFailed
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: A host has a job whose last run failed. See `cairn job list`.
   - name: a replica differs
     interval: 1m
     input_series:

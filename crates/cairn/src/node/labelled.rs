@@ -72,7 +72,10 @@ const HOST: &[Column<Option<Timestamp>>] =
         Some(time.map_or(0, seconds))
     })];
 
-const TROUBLE: &[Column<()>] = &[("host_trouble", "Present while a host has this trouble", |()| Some(1))];
+const TROUBLE: &[Column<u64>] =
+    &[("host_trouble", "Present while a host has this trouble. With no `host`, how many have", |count| {
+        Some(*count)
+    })];
 
 const JOB: &[Column<ListedJob>] = &[
     ("job_failed", "Whether its last run made no snapshot", |job| Some(job.trouble.failed.is_some().into())),
@@ -101,7 +104,8 @@ pub fn describe_disks(registry: &mut Registry, disks: &[DiskReport]) {
     register(registry, DISK, disks.iter().map(|disk| (vec![("disk", disk.path.clone())], disk.clone())));
 }
 
-pub fn describe_fleet(registry: &mut Registry, ledger: &Ledger, now: Timestamp) {
+/// Unless it `names_hosts`, it only counts the hosts with each trouble, which is enough for the alerts to fire.
+pub fn describe_fleet(registry: &mut Registry, ledger: &Ledger, now: Timestamp, names_hosts: bool) {
     let age = Age { now, old_after: OLD_AFTER };
     let Attention { failed, incomplete, old, never } = Attention::of(&ledger.fleet(age));
     let hosts: Vec<_> = ledger.hosts().iter().filter(|host| !host.revoked).collect();
@@ -123,13 +127,19 @@ pub fn describe_fleet(registry: &mut Registry, ledger: &Ledger, now: Timestamp) 
             |listed: &ListedJob| vec![("host", host.name.clone()), ("job_id", short_id(listed.source))];
         shown.extend(jobs.into_iter().map(|listed| (labels(&listed), listed)));
     }
-    register(registry, JOB, shown);
-    register(registry, HOST, hosts.iter().map(|host| (vec![("host", host.name.clone())], host.last_success)));
-    registry.register(
-        "jobs_left_out",
-        "Jobs that have no series of their own",
-        ConstGauge::new(left_out as u64),
-    );
+    if names_hosts {
+        register(registry, JOB, shown);
+        register(
+            registry,
+            HOST,
+            hosts.iter().map(|host| (vec![("host", host.name.clone())], host.last_success)),
+        );
+        registry.register(
+            "jobs_left_out",
+            "Jobs that have no series of their own",
+            ConstGauge::new(left_out as u64),
+        );
+    }
 
     let mut troubles = Vec::new();
     for (trouble, name, help, hosts) in [
@@ -150,8 +160,12 @@ pub fn describe_fleet(registry: &mut Registry, ledger: &Ledger, now: Timestamp) 
         ("test_failed", "hosts_test_failed", "Hosts with a job whose last test restore failed", test_failed),
     ] {
         registry.register(name, help, ConstGauge::new(hosts.len() as u64));
-        troubles
-            .extend(hosts.into_iter().map(|host| (vec![("host", host), ("trouble", trouble.into())], ())));
+        let label = || ("trouble", trouble.to_owned());
+        if names_hosts {
+            troubles.extend(hosts.into_iter().map(|host| (vec![("host", host), label()], 1)));
+        } else if !hosts.is_empty() {
+            troubles.push((vec![label()], hosts.len() as u64));
+        }
     }
     register(registry, TROUBLE, troubles);
 }

@@ -13,7 +13,10 @@ use cairn_ledger::{
 use cairn_node::Node;
 use futures::future::BoxFuture;
 use hyper::{
-    Request, Response, StatusCode, body::Incoming, header::CONTENT_TYPE, server::conn::http1,
+    Request, Response, StatusCode,
+    body::Incoming,
+    header::{AUTHORIZATION, CONTENT_TYPE},
+    server::conn::http1,
     service::service_fn,
 };
 use hyper_util::rt::TokioIo;
@@ -49,6 +52,8 @@ type ByMethod = [(&'static str, &'static str); 1];
 pub struct Metrics {
     node: Arc<Node>,
     requests: Arc<Requests>,
+    /// Of the token that opens the series which name hosts. Two hashes take the same time to compare wherever they differ.
+    token: Option<blake3::Hash>,
 }
 
 struct Requests {
@@ -81,14 +86,14 @@ impl Handler for Metrics {
 }
 
 impl Metrics {
-    pub fn new(node: Arc<Node>) -> Self {
+    pub fn new(node: Arc<Node>, token: Option<&str>) -> Self {
         let requests = Requests {
             seconds: Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 4.0, 8))),
             failures: Family::default(),
             received_bytes: Counter::default(),
             sent_bytes: Counter::default(),
         };
-        Self { node, requests: Arc::new(requests) }
+        Self { node, requests: Arc::new(requests), token: token.map(|it| blake3::hash(it.as_bytes())) }
     }
 
     /// Binds the address, and returns the task that serves it.
@@ -122,6 +127,11 @@ impl Metrics {
         if request.uri().path() != "/metrics" {
             return Response::builder().status(StatusCode::NOT_FOUND).body("see /metrics\n".into());
         }
+        // A wrong token still gets the counts, so that a mistake in it silences no alert.
+        let shown =
+            request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+        let shown = shown.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+        let names_hosts = shown.is_some_and(|(_, token)| self.token == Some(blake3::hash(token.as_bytes())));
         let mut registry = Registry::with_prefix("cairn");
         self.describe_node(&mut registry);
         let mut ledger = None;
@@ -134,7 +144,7 @@ impl Metrics {
         // A large fleet takes a while, for which neither commits nor the node's other tasks may wait.
         let page = tokio::task::spawn_blocking(move || {
             if let Some(ledger) = ledger {
-                describe_fleet(&mut registry, &ledger, OsRuntime::current().wall_clock());
+                describe_fleet(&mut registry, &ledger, OsRuntime::current().wall_clock(), names_hosts);
             }
             let mut text = String::new();
             prometheus_text::encode(&mut text, &registry).expect("a string takes any text");

@@ -63,7 +63,7 @@ pub async fn run(dir: &Path) -> Result<()> {
         node = Node::start(env.clone(), settings::data_disk(dir)?, config) => node?,
         () = &mut stop => return Ok(()),
     };
-    let metrics = Arc::new(Metrics::new(node.clone()));
+    let metrics = Arc::new(Metrics::new(node.clone(), settings.metrics_token.as_deref()));
     let _exporting = match &settings.metrics {
         Some(address) => Some(env.spawn(metrics.clone().export(address).await?)),
         None => None,

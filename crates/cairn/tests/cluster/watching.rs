@@ -159,6 +159,11 @@ fn metrics_name_hosts_jobs_and_disks_and_satisfy_promtool_the_alerts_and_the_das
     }
     assert!(!page.contains(r#"cairn_host_trouble{host="db""#), "{page}");
     assert_eq!(page.matches(r#"cairn_job_failed{host="crowded""#).count(), 16);
+    for token in [None, Some("another-token-than-the-nodes")] {
+        let page = cairn_lab::harness::scrape_with(&address, token)?;
+        assert!(!page.contains("host=") && !page.contains("crowded"), "{page}");
+        assert!(page.lines().any(|line| line == r#"cairn_host_trouble{trouble="failed"} 2"#), "{page}");
+    }
 
     let dashboard = include_str!("../../../../packaging/dashboard.json");
     serde_json::from_str::<Value>(dashboard)?;

@@ -15,7 +15,7 @@ pub use self::{
     client::Client,
     cluster::{ClusterSpec, LocalCluster},
     hooks::Hooks,
-    metrics::scrape,
+    metrics::{scrape, scrape_with},
     process::{Finished, Process, Signal, signal},
     qemu::Qemu,
 };

@@ -42,6 +42,8 @@ pub struct NodeSettings {
     pub nodes: Vec<Address>,
     /// Where to serve `/metrics` over HTTP.
     pub metrics: Option<Address>,
+    /// A scraper that sends this as its bearer token also gets the series that name hosts.
+    pub metrics_token: Option<String>,
     /// Folders for shards, one for each disk. Without any, shards go to `data/`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub disks: Vec<PathBuf>,
@@ -67,6 +69,7 @@ impl NodeSettings {
             witness: is_witness,
             nodes,
             metrics: None,
+            metrics_token: None,
             disks: Vec::new(),
             capacity: None,
             repair_rate: None,
@@ -82,6 +85,12 @@ impl NodeSettings {
             settings_file::check_seeds(&settings.nodes)?;
             check_disks(&settings.disks).context(|| "`disks`")?;
             settings.scrub_period()?;
+            let is_token = |text: &String| text.len() >= 16 && text.bytes().all(|it| it.is_ascii_graphic());
+            ensure!(
+                settings.metrics_token.as_ref().is_none_or(is_token),
+                Invalid,
+                "`metrics_token` needs 16 or more characters of ASCII, and no spaces; `openssl rand -hex 16` makes one"
+            );
             check_name(&settings.name).and(check_domain(&settings.domain)).and(settings.id())
         };
         check().context(|| escape_path(&path))?;
