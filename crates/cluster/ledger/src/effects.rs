@@ -99,6 +99,7 @@ impl Command {
             | Self::Verified { .. }
             | Self::SetSlow { .. }
             | Self::ScheduleMirror(_)
+            | Self::EndMirrorSchedule(_)
             | Self::NotePush { .. }
             | Self::KnowMirror { .. }
             | Self::NoteRottenInMirror(_)

@@ -66,6 +66,7 @@ impl Command {
             | Self::InviteNode(_)
             | Self::Verified { .. }
             | Self::ScheduleMirror(_)
+            | Self::EndMirrorSchedule(_)
             | Self::Fill { .. }
             | Self::FillSnapshots { .. }
             | Self::AdvanceFill(_)
@@ -135,6 +136,7 @@ impl Command {
                 Self::Adopt { .. }
                     | Self::EndRecovery
                     | Self::ScheduleMirror(_)
+                    | Self::EndMirrorSchedule(_)
                     | Self::Fill { .. }
                     | Self::FillSnapshots { .. }
                     | Self::Revise(_)

@@ -399,6 +399,8 @@ pub enum Command {
         credential: u32,
         unreached: std::collections::BTreeSet<String>,
     },
+    /// From level 7. Ends one mirror's schedule, and leaves the others.
+    EndMirrorSchedule(String),
 }
 
 impl Command {

@@ -46,6 +46,9 @@ pub struct Mirroring {
     /// From level 6, in a cluster that was filled.
     #[n(11)]
     pub(crate) taken_in: Option<TakenIn>,
+    /// From level 7, the scheduled mirrors after the first.
+    #[n(12)]
+    pub others: Vec<super::ScheduledMirror>,
 }
 
 /// A script may push to a new place every night.
@@ -197,6 +200,13 @@ impl Mirroring {
 
     fn note_push(&mut self, time: Timestamp, url: String, outcome: Result<Pushed, String>) {
         self.to_take_over.take_if(|_| outcome.is_ok());
+        if let Some(other) = self.other_mut(&url) {
+            match outcome {
+                Ok(pushed) => (other.last_push, other.failure) = (Some(pushed), None),
+                Err(reason) => other.failure = Some((time, reason)),
+            }
+            return;
+        }
         let is_another = self.url.as_ref() != Some(&url);
         // Neither a copy that was made once, nor a mistyped address, takes the place of the mirror.
         if is_another && (self.schedule.is_some() || outcome.is_err()) {
@@ -217,7 +227,8 @@ impl Mirroring {
 
     /// Positions start afresh in a successor, so all its snapshots count as waiting until it has pushed.
     pub(super) fn for_successor(mut self) -> Self {
-        self.last_push.iter_mut().for_each(|pushed| pushed.position = Position(0));
+        let others = self.others.iter_mut().flat_map(|other| &mut other.last_push);
+        self.last_push.iter_mut().chain(others).for_each(|pushed| pushed.position = Position(0));
         // A recovery has its own check, to which whatever the fill hadn't copied is damage.
         self.fill = self.fill.and(Some(super::FillStage::Checked));
         self
@@ -267,7 +278,9 @@ impl Ledger {
             known.position = if has_all { pushed.position } else { Position(0) };
         }
         self.mirroring.note_push(time, url, outcome);
-        let pushed = self.mirroring.last_push.as_ref().map_or(self.position, |pushed| pushed.position);
+        let others = self.mirroring.others.iter().flat_map(|other| &other.last_push);
+        let reached = self.mirroring.last_push.iter().chain(others).map(|pushed| pushed.position);
+        let pushed = reached.min().unwrap_or(self.position);
         self.known_mirrors.undeleted =
             self.known_mirrors.undeleted.clone().into_iter().filter(|&(_, at)| at > pushed).collect();
     }

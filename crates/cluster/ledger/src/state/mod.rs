@@ -54,6 +54,7 @@ mod reliance;
 mod retention;
 mod rows;
 mod runs;
+mod schedules;
 mod seen;
 mod segments;
 mod series;
@@ -117,6 +118,7 @@ pub use self::{
     retention::{Holds, Keeping, NamedHold, Retention, Rules, Scope},
     rows::Sums,
     runs::{Cause, Figures, Profile, Spent, TestRestore, WhyRead},
+    schedules::ScheduledMirror,
     seen::{Confirmed, Seen},
     segments::{Listing, Segments},
     settings::{Hours, Policy, Settings},
@@ -376,7 +378,8 @@ impl Ledger {
             Command::Verified { loss, snapshots } => self.snapshots.note_verified(loss, &snapshots),
             Command::Stop(writers) => self.stop(&writers),
             Command::SetSlow { node, part } => self.map.set_slow(node, part)?,
-            Command::ScheduleMirror(schedule) => self.schedule_mirror(schedule),
+            Command::ScheduleMirror(schedule) => self.schedule_mirrors(schedule)?,
+            Command::EndMirrorSchedule(url) => self.end_mirror_schedule(&url),
             Command::NotePush { url, outcome } => self.note_push(time, url, outcome),
             Command::Fill { writer, adoption } => self.fill(by, writer, adoption)?,
             Command::FillPacks { writer, batch, sources } => self.fill_packs(by, writer, batch, sources)?,

@@ -49,6 +49,11 @@ impl Ledger {
         // It may name millions of snapshots, and a recovery that needs the note makes it anew.
         keeping.holds.0.remove(LOST_LEDGER_HOLD);
         let (lock, operators) = (self.lock.clone(), self.operators.clone());
+        let without_pushes = |other: &super::ScheduledMirror| super::ScheduledMirror {
+            last_push: None,
+            failure: None,
+            ..other.clone()
+        };
         let setup = (self.level() >= Level::SIXTH).then(|| Setup {
             nodes: self.map.nodes.iter().map(|node| (node.id, node.spec.clone(), node.state)).collect(),
             settings: self.settings().clone(),
@@ -58,6 +63,7 @@ impl Ledger {
                 failure: None,
                 awaits_fill: false,
                 fill: None,
+                others: self.mirroring.others.iter().map(without_pushes).collect(),
                 ..self.mirroring.clone()
             },
             known_mirrors: KnownMirrors { undeleted: Default::default(), ..self.known_mirrors.clone() },

@@ -150,6 +150,7 @@ impl Command {
             Self::FillPacks { .. } | Self::AdvanceFill(_) => Level::FIFTH,
             Self::AddHostMember { .. } | Self::RevokeHostMember { .. } => Level::FIFTH,
             Self::NoteReach { .. } => Level::SEVENTH,
+            Self::EndMirrorSchedule(_) => Level::SEVENTH,
             Self::KeepSalvaged { .. } => Level::SIXTH,
             Self::NoteRun { figures, .. } | Self::Finish { figures: Some(figures), .. }
                 if figures.is_sequel =>

@@ -214,7 +214,8 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice) -> Option<(Principal, Comma
     let own = dice.pick(ledger.writers())?;
     let url = format!("file:///{}", dice.below(2));
     let period = std::time::Duration::from_millis(dice.below(3) as u64 * 30);
-    let command = match dice.below(69) {
+    let command = match dice.below(70) {
+        69 => Command::EndMirrorSchedule(url),
         68 => Command::NoteReach {
             host: dice.pick(ledger.hosts().iter())?.id,
             credential: dice.below(2) as u32,
