@@ -67,6 +67,8 @@ pub struct Folder {
     pub public: OnceLock<bool>,
     /// Whether that may have been so for the parent snapshot.
     pub public_before: OnceLock<bool>,
+    /// Whether it is compared with the parent's listing of another folder, such as yesterday's.
+    pub has_others_listing: OnceLock<bool>,
     /// It is set as soon as the folder is open.
     pub ground: OnceLock<Ground>,
     /// The number of its watch.
@@ -124,6 +126,7 @@ impl Folder {
             doubts_stamps: OnceLock::new(),
             public: OnceLock::new(),
             public_before: OnceLock::new(),
+            has_others_listing: OnceLock::new(),
             ground: OnceLock::new(),
             watch: OnceLock::new(),
             located_watch: OnceLock::new(),

@@ -1,4 +1,4 @@
-//! The open bugs of patches, whose bases have bytes that no listed file has.
+//! The bases of patches have bytes that no listed file has.
 
 use std::fs;
 
@@ -28,21 +28,36 @@ fn overwritten_bytes_go_with_the_last_snapshot_that_had_them() {
 }
 
 #[test]
-#[should_panic(expected = "it opens bytes of another folder's file")]
-fn a_folders_credential_opens_nothing_of_a_similar_file_elsewhere() {
-    let opened = || -> Result<_> {
+fn a_folders_credential_opens_nothing_of_a_similar_file_elsewhere() -> Result<()> {
+    for (file, is_stream) in [("db.sql", false), ("shop/db.sql", false), ("db.sql", true)] {
         let cluster = crate::start(ClusterSpec::nodes(1))?;
         let (admin, host, homes) = (cluster.admin(), cluster.host("web")?, cluster.path("home"));
         let (own, config) = (homes.join("2027-01-06"), cluster.path("restorer.toml"));
-        write(&homes.join("2027-01-05/db.sql"), &planted(1, 600_000))?;
-        host.snapshot(&homes)?;
-        write(&own.join("db.sql"), &noise(1, 600_000))?;
-        host.snapshot(&homes)?;
+        for (folder, bytes) in [(&homes.join("2027-01-05"), planted(1, 600_000)), (&own, noise(1, 600_000))] {
+            let path = folder.join(file);
+            write(&path, &bytes)?;
+            let as_stream = [
+                "backup",
+                "--json",
+                "--job=dump",
+                "--stdin-from-command",
+                "--stdin-filename",
+                text(&path),
+                "--",
+                "cat",
+                text(&path),
+            ];
+            if is_stream {
+                host.run(&as_stream)?.snapshot()?
+            } else {
+                host.snapshot(&homes)?
+            };
+        }
         let add = ["operator", "add", "restorer", "--role=restore", "--host=web", "--path", text(&own)];
         admin.run(&[&add[..], &["--out", text(&config)]].concat())?.ok()?;
-        planted_chunks(&Client { config, ..admin.clone() })
-    };
-    assert!(opened().unwrap().is_empty(), "it opens bytes of another folder's file");
+        assert!(planted_chunks(&Client { config, ..admin.clone() })?.is_empty(), "{file}, {is_stream}");
+    }
+    Ok(())
 }
 
 #[test]

@@ -208,7 +208,7 @@ impl<'a> Worker<'_, 'a> {
     }
 
     pub fn enter(&mut self, slot: Slot<'a>, found: Found<'a>, progress: Progress) {
-        let old_top = self.forerunners().old_listing(&found);
+        let (old_top, is_others) = self.forerunners().old_listing(&found);
         let Found { folder: above, name, status, old, standing, .. } = found;
         let old_stamp = old.as_ref().and_then(|old| self.moves.stamp_of(&above, old));
         let subject = self.attend_folder(&above, &name, &status);
@@ -228,6 +228,7 @@ impl<'a> Worker<'_, 'a> {
             }
         };
         let (folder, status) = (&opened.folder, opened.folder.status);
+        folder.has_others_listing.get_or_init(|| is_others);
         folder.public_before.get_or_init(|| access::was_public_folder(&above, old.as_ref()));
         if !opened.is_listed && standing.selection.is_none() {
             let reason = if standing.is_wanted { LeftOut::Tagged } else { LeftOut::Mounted };

@@ -35,20 +35,24 @@ impl Forerunners<'_> {
         let may_have_parts = size > self.stages.cutter.chunker.mean_bytes() as u64 / 2;
         let renamed = if may_have_parts { self.renamed(found) } else { Vec::new() };
         let similar = || found.similar.as_deref().filter(|old| (size / 2..size * 2).contains(&old.size()));
-        let mut entries = renamed.iter().map(|old| &old.entry).chain(&found.old).chain(similar());
+        // A folder's credential opens the bases of its patches, so those must not come from another folder's file.
+        let is_own = found.folder.has_others_listing.get() != Some(&true);
+        let listed = found.old.iter().chain(similar()).filter(|_| is_own);
+        let mut entries = renamed.iter().map(|old| &old.entry).chain(listed);
         entries.find_map(|old| old.kind.extent().filter(|_| is_owners(old, &found.status)))
     }
 
-    /// The parent's listing that a folder should be compared with.
-    pub fn old_listing(&self, found: &Found) -> Option<ChunkRef> {
+    /// The parent's listing that a folder should be compared with, and whether that was another folder's.
+    pub fn old_listing(&self, found: &Found) -> (Option<ChunkRef>, bool) {
         let Found { folder: above, status, standing, .. } = found;
         let by_name = found
             .old
             .as_ref()
             .filter(|old| !self.is_first_look || is_owners(old, status))
             .and_then(listing_of);
+        let is_below_other = above.has_others_listing.get() == Some(&true);
         if status.device != above.status.device || !standing.is_wanted {
-            return by_name;
+            return (by_name, is_below_other);
         }
         let moved = self.renamed(found).into_iter().find_map(|old| {
             listing_of(&old.entry).filter(|_| is_owners(&old.entry, status)).filter(|_| {
@@ -58,7 +62,8 @@ impl Forerunners<'_> {
                     .is_some_and(|path| shares_mount(above, &path) == Some(true))
             })
         });
-        moved.or(by_name).or_else(|| {
+        let is_others = moved.is_none() && (by_name.is_none() || is_below_other);
+        let listing = moved.or(by_name).or_else(|| {
             let similar = found.similar.as_deref().filter(|_| self.is_first_look)?;
             let is_gone = || {
                 above
@@ -71,7 +76,8 @@ impl Forerunners<'_> {
             listing_of(similar).filter(|_| {
                 is_owners(similar, status) && stays_in_mount(above, &similar.name) && is_successor()
             })
-        })
+        });
+        (listing, is_others && listing.is_some())
     }
 
     /// The parent's entries for this very file or folder, unless it has kept its name.

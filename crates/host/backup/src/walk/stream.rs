@@ -115,15 +115,15 @@ fn folder(stages: &Stages, trees: &OldTrees, outbox: &mut Outbox, entries: Vec<(
 
 fn old_kind(stages: &Stages, trees: &OldTrees, names: &[&[u8]]) -> Option<Kind> {
     let mut kind = Kind::Directory(stages.parent.parent?.root);
-    for name in names {
+    for (depth, name) in (1..).zip(names) {
         let Kind::Directory(listing) = kind else { return None };
-        // The parent of a stream has one name in each folder. It may well have had another date in it.
         let mut old = OldListing::new(Some(listing));
         let first = old.pop(trees)?;
-        kind = match old.peek(trees) {
-            Some(_) if first.name != *name => old.take(trees, name)?.kind,
-            _ => first.kind,
-        };
+        // A lone file may well have had another date in its name. Another folder's files are no bases, since this one's
+        // credential would open them.
+        let is_lone_file =
+            depth == names.len() && matches!(first.kind, Kind::File(_)) && old.peek(trees).is_none();
+        kind = if first.name == *name || is_lone_file { first.kind } else { old.take(trees, name)?.kind };
     }
     Some(kind)
 }

@@ -201,7 +201,8 @@ impl<'a> Scout<'_, 'a> {
             folder.close_when_idle();
         }
         let progress = self.scope.filter.patterns.as_ref().map(|patterns| patterns.enter(progress, name));
-        let old = self.forerunners().old_listing(found);
+        let (old, is_others) = self.forerunners().old_listing(found);
+        folder.has_others_listing.get_or_init(|| is_others);
         Some(Unlisted::new(folder, *standing, progress.unwrap_or_default(), old))
     }
 }
