@@ -1,9 +1,15 @@
-# Salvage waits without end in a full store
+# Salvage waited without end in a full store
 
-**Found** by seed 9579 of the simulation, which replays on commit 549af783.
+**Found** by seed 9579 of the simulation, which replays on commit 5c107d33.
 
 **How it showed.** After the storm, two crashed backups stayed `awaiting salvage`. The leader logged "salvage must wait", with the advice to add a node or collect garbage.
 
-**Cause.** Salvage needs room for what it writes, and found none. Nobody has traced why the reserve didn't cover that, or whether the simulation should have made room first.
+**Cause.** Both had uncommitted packs that lacked a shard, since slots had moved to nodes too small to rebuild them. Salvage copies such packs, and the originals go only once all copies are committed.
+That took more room than the store had. Each attempt filled the reserves with copies and failed, and collection can't free the packs of a writer that isn't settled.
+Real stores can get there too: a backup may have gigabytes uncommitted, and the reserve of a small node is a few hundred megabytes.
 
-**Open.** It has no scripted test.
+**Fix.** Once the store has refused the copies for two minutes, salvage adopts the packs that are whole and gives up the others. No snapshot needs those, so it costs an upload.
+
+Adopting a pack that lacks shards would need no room, and was rejected. A silent node may never have had its shard, and wouldn't know that it lacks one, so `healthy` could be wrong. It may also hold a shard of another pack of that name.
+
+**Test.** `a_crashed_backup_whose_packs_have_no_room_for_copies_does_not_keep_the_store_full` in the simulation. The seeded runs excuse the loss of such packs only where nodes have a capacity.

@@ -43,3 +43,35 @@ fn collection_neither_rewrites_what_went_round_a_full_node_nor_uses_its_reserve(
         Ok(())
     });
 }
+
+#[test]
+fn a_crashed_backup_whose_packs_have_no_room_for_copies_does_not_keep_the_store_full() {
+    let configure = |config: &mut cairn_node::Config| config.store.capacity_bytes = Some(CAPACITY_BYTES);
+    scenario(Blueprint { configure: Arc::new(configure), ..Blueprint::new(6) }, async |cluster, host| {
+        let (_process, connection) = host.connect();
+        let lease = Lease::open(&connection.ledger, Role::Backup { source: SourceId(1) }).await?;
+        let objects = ObjectWriter::new(&connection.objects, &lease, None);
+        for first in (0..).step_by(4) {
+            let mut pack = PackBuilder::default();
+            for (id, stored) in (first..first + 4).map(|file| sealed(&host, file * 8)) {
+                pack.push(id, &stored, Default::default());
+            }
+            if let Err(error) = objects.put_pack(pack).await {
+                assert!(error.is(cairn_core::ErrorKind::Full), "{error}");
+                break;
+            }
+        }
+        cluster.machine(MEMBER).process.crash();
+        lease.close().await?;
+        cluster.until("it is settled", async || cluster.ledger().is_settled(lease.writer())).await;
+        assert_eq!(cluster.world.steps()["salvage.out_of_room"], 1);
+
+        cluster.restart(MEMBER);
+        cluster.until_healthy().await;
+        cluster
+            .until("there is room", async || cluster.ledger().map().members().all(|node| !node.full))
+            .await;
+        let tree = Tree::of(0..100);
+        host.restore(host.back_up(&tree).await?, &tree).await
+    });
+}
