@@ -370,3 +370,16 @@ fn a_volume_that_is_shorter_than_its_table_says_is_missed() {
         });
     }
 }
+
+#[test]
+fn a_snapshots_record_is_refused_if_its_volumes_length_cannot_be_noted() {
+    World::run(1, async |world| {
+        let drive = world.drive();
+        let (_process, shelf) = open(&world, &drive).await;
+        let record = ShardHeader { kind: ObjectKind::SnapshotRecord, ..header(700) };
+        put(&shelf, 1).await.unwrap();
+        drive.fail_folder_syncs(1);
+        assert!(shelf.put(record, record.frame(&content(700))).await.is_err());
+        shelf.put(record, record.frame(&content(700))).await.unwrap();
+    });
+}

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io, ops::Range, sync::Arc};
 
-use cairn_core::{Context, ObjectId, Result};
+use cairn_core::{Context, ObjectId, ObjectKind, Result};
 use cairn_env::{Disk, Env, File, is_shortage};
 use parking_lot::Mutex;
 
@@ -183,13 +183,20 @@ impl Log {
             }
             table.records.extend(found);
         }
-        if is_short_of_table || tags::noted_end(&*self.folder, name).is_some_and(|end| sound_len < end) {
+        let noted_end = tags::noted_end(&*self.folder, name);
+        if is_short_of_table || noted_end.is_some_and(|end| sound_len < end) {
             tracing::warn!(
                 volume = name.file(),
                 "a part of a volume is missing or damaged, so its shards will be rebuilt"
             );
             let flag = tags::note_cut(&*self.folder, name);
             self.unmet_flags.lock().push(flag);
+        } else if let Some(end) =
+            end_of_snapshots(&table.records, sound_len).filter(|&end| Some(end) > noted_end)
+            && let Err(error) = tags::note_end(&*self.folder, name, end)
+        {
+            // A disk that takes no writes can still be read, and the next start tries again.
+            tracing::warn!(%error, volume = name.file(), "can't note a volume's length");
         }
         let mut catalog = self.catalog.lock();
         catalog.extend_volume(name, len);
@@ -245,6 +252,12 @@ impl Log {
         let mut body = vec![0; header.body_len()];
         self.body(name, offset).read_unchecked(&mut body).is_ok() && header.verify(&body).is_ok()
     }
+}
+
+/// Where the last snapshot's record ends, of those within `sound_len`. Earlier releases didn't always note that.
+fn end_of_snapshots(records: &[Record], sound_len: u64) -> Option<u64> {
+    let of_snapshots = records.iter().filter(|record| record.header.kind == ObjectKind::SnapshotRecord);
+    of_snapshots.map(Record::end).filter(|&end| end <= sound_len).max()
 }
 
 /// How many of a table's last `records` aren't in the volume. An older copy of a volume may be as long as its table

@@ -233,11 +233,8 @@ impl Log {
             }
             None => self.write_and_sync(open, &*file, batch, end).map(|()| SyncDue::No)?,
         };
-        if batch.iter().any(|append| append.header.kind == ObjectKind::SnapshotRecord)
-            && let Err(error) = tags::note_end(&*self.folder, open.name, end)
-        {
-            // The shards are safe, and a disk that is full must still take compaction's copies.
-            tracing::debug!(%error, "can't note a volume's length");
+        if batch.iter().any(|append| append.header.kind == ObjectKind::SnapshotRecord) {
+            tags::note_end(&*self.folder, open.name, end)?;
         }
         self.roll.check_open(open.name, &*file, end)?;
         Ok((file, sync_due))

@@ -2,7 +2,7 @@
 //! but a recovery may have none. Every call blocks.
 //!
 //! A volume's *tag* is made after it, and goes just before it. It says where the last snapshot's record in the volume ends. Only
-//! records need that, since a check finds any pack that a snapshot lacks.
+//! records need that, since a check finds any pack that a snapshot lacks. A record is acknowledged only once the tag covers it.
 
 use std::io;
 
