@@ -78,6 +78,12 @@ pub fn text(report: &Report) -> String {
     if *degraded_packs > 0 {
         lines.push(format!("{degraded_packs} packs are readable but short of shards; see `cairn status`"));
     }
+    if report.rotten_records > 0 {
+        let count = report.rotten_records;
+        lines.push(format!(
+            "{count} snapshots' records had a rotten copy, which the nodes replace; see `cairn status`"
+        ));
+    }
     if report.lost_packs > 0 && report.ok {
         lines.push(format!(
             "{} packs are lost, but these snapshots need none; `cairn gc` clears those that no other does",

@@ -38,6 +38,7 @@ pub struct Report {
     pub packs: u64,
     pub bytes_read: u64,
     pub degraded_packs: u64,
+    pub rotten_records: u64,
     pub lost_packs: u64,
     #[serde(serialize_with = "as_text")]
     pub index_error: Option<Error>,
@@ -197,6 +198,7 @@ impl From<cairn_check::Report> for Report {
             packs: report.packs,
             bytes_read: report.bytes_read,
             degraded_packs: report.degraded_packs,
+            rotten_records: report.rotten_records,
             lost_packs: report.lost_packs,
             index_error: report.index_error,
             unchecked_packs: report.unchecked_packs,

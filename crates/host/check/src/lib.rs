@@ -52,6 +52,8 @@ use self::{
 const PATIENCE: Duration = Duration::from_secs(30);
 /// How often a check starts, if it is evicted each time.
 const ATTEMPTS: usize = 3;
+/// Each costs its nodes a seek, and they answer only once they have read all.
+const RECORDS_AT_ONCE: usize = 256;
 
 /// Checks the snapshots that the credential may see. It blocks on the scratch disk, so give it a thread.
 pub async fn check(cluster: &Cluster, options: Options<'_>) -> Result<Report> {
@@ -85,6 +87,7 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, scope: &Scope, lease:
         let wrong = faults.iter().filter(|fault| fault.is_wrong).map(|fault| fault.pack).collect();
         rescue::rescue(&check, &mut sets, &wrong, &mut unkept.saved).await?;
     }
+    report.rotten_records = check.count_rotten_records().await?;
     report.lost_packs = check.view.packs.lost().len() as u64;
     let (at_risk, unkept_packs) = unkept.finish(&options.scratch)?;
     damage::trace(&check, &mut sets, gaps, Some(at_risk), &mut report).await?;
@@ -150,6 +153,20 @@ async fn attempt(cluster: &Cluster, options: &Options<'_>, scope: &Scope, lease:
 }
 
 impl<'a> Check<'a> {
+    /// Has the nodes read their copies of the snapshots' records, which are all that a recovery without a ledger can go by.
+    async fn count_rotten_records(&self) -> Result<u64> {
+        let share = self.options.read_share;
+        let is_drawn =
+            || share >= 1.0 || share > 0.0 && (self.cluster.env.random() as f64) < share * u64::MAX as f64;
+        let records = self.subjects.iter().map(|subject| subject.snapshot.object).filter(|_| is_drawn());
+        let mut rotten = 0;
+        for records in Vec::from_iter(records).chunks(RECORDS_AT_ONCE) {
+            let copies = self.cluster.objects.count_shards(records, true).await?;
+            rotten += copies.iter().filter(|copies| copies.rotten > copies.leaving).count() as u64;
+        }
+        Ok(rotten)
+    }
+
     /// Tells the ledger which snapshots have been read in full, so that it stops doubting the copies that outlasted a loss.
     async fn note_verified(&self, report: &Report) -> Result<()> {
         let has_read_all = self.options.is_admin

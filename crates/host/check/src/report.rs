@@ -12,6 +12,8 @@ pub struct Report {
     pub bytes_read: u64,
     /// Readable, but short of shards until repair has run or a node is back.
     pub degraded_packs: u64,
+    /// The snapshots whose records had a rotten copy on a node. The ledger has each record too, and the nodes mend them.
+    pub rotten_records: u64,
     /// The packs that the cluster had marked as lost or rejected before this check, needed or not.
     pub lost_packs: u64,
     /// Why the index couldn't be read to its end.

@@ -172,6 +172,7 @@ impl Report {
         step.bad_packs.retain(|bad| !named.contains(&bad.pack));
         self.bad_packs.extend(step.bad_packs);
         self.damaged_snapshots.extend(step.damaged_snapshots);
+        self.rotten_records += step.rotten_records;
         self.unchecked_packs += step.unchecked_packs;
         self.unchecked_snapshots.extend(step.unchecked_snapshots);
     }

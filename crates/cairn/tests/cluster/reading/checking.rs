@@ -503,3 +503,21 @@ async fn chunks_that_are_read_together_come_back_if_they_lie_in_the_shards_that_
     assert_eq!(count(&data).await?, singly);
     Ok(())
 }
+
+#[test]
+fn reading_data_finds_a_rotten_copy_of_a_snapshots_record_and_has_it_replaced() -> Result<()> {
+    let scene = Scene::new()?;
+    scene.write("file", b"content")?;
+    scene.back_up()?;
+    let sealed = tokio::runtime::Runtime::new()?.block_on(async {
+        let cluster = rogue::connect(&fs::read_to_string(&scene.host.config)?.parse()?)?;
+        let all = cairn_core::SnapshotId(0)..=cairn_core::SnapshotId(u64::MAX);
+        anyhow::Ok(cluster.ledger.snapshots(None, all).await?.remove(0).0.record.sealed)
+    })?;
+    assert!(rot(&scene.cluster.node_dir(0).join("data/store"), &sealed[..16])? > 0);
+    let rotten = |options: &[&str]| {
+        anyhow::Ok(scene.host.json(&[&["check"], options].concat())?["rotten_records"].clone())
+    };
+    assert_eq!((rotten(&[])?, rotten(&["--read-data"])?), (json!(0), json!(1)));
+    cairn_lab::harness::wait_for("the repair", || Ok((rotten(&["--read-data"])? == 0).then_some(())))
+}
