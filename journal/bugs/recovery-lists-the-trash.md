@@ -1,6 +1,6 @@
 # A recovery without a current voter lists the trash again
 
-Found by an independent test of recoveries, by a model. Open.
+Found by an independent test of recoveries, by a model. It is a limit.
 
 **How it shows.** A snapshot that was forgotten is listed again, and can be `latest`.
 
@@ -17,4 +17,6 @@ put a wanted snapshot back in the trash, where collection destroys it. To be saf
 
 So no fix covers every case. The last way would cover the loss of the voters' SSDs alone, and hasn't been tried.
 
-**Test.** `a_forgotten_snapshot_stays_off_the_list_though_the_ledger_is_lost` in the simulation is expected to fail.
+**Detection.** Every snapshot that such a recovery lists is under the hold `lost-ledger`. `latest` exits 3 if it chooses one of those, and still restores it. The host's next backup ends that, and so does the hold's release.
+
+**Tests.** `latest_is_doubted_while_it_may_be_a_snapshot_that_was_forgotten_before_the_ledger_was_lost`. `a_forgotten_snapshot_stays_off_the_list_though_the_ledger_is_lost` in the simulation is expected to fail.

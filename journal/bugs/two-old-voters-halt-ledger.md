@@ -22,3 +22,7 @@ Open. `two-old-voters-drop-confirmed-backup` shows it. Three more ways were weig
 | The log counts each voter's starts, so that an old disk shows itself | The witnesses that are left were down, and know only the starts before that. An image of a running machine has the present count anyway |
 | A voter that has stopped cleanly needs fewer witnesses | An image has that mark too |
 | A backup needs four of five voters | Backups would fail while two nodes are down, which is promised to work |
+
+**Detection.** Each node keeps the set of members that no leader has heard from since that node started. `latest` and listings exit 3 while the silent members, with two nodes that have one of them in that set, are most of the members.
+The leader's own memory wouldn't do: the node that dies is often the leader, and its successor would take every earlier restart for a later one. Nor would the log, which is what went back.
+The question is a new request, and not part of `IsCurrent`, because `cairn serve` refuses `latest` on that answer, and a node may stay dead for weeks. The tests are in the simulation's `unmet`.

@@ -149,6 +149,10 @@ impl Running {
             {
                 Ending::Succeeded
             }
+            // So does one while a node is down and others have restarted without it.
+            (Some(3), Ok(_)) if self.may_doubt_list && log.contains("restarted without hearing from") => {
+                Ending::Succeeded
+            }
             (Some(3), Ok(_)) if !message.is_empty() => Ending::Flawed,
             (Some(0), Err(error)) => Ending::Broke(format!("its output isn't as documented: {error}")),
             (Some(1), _) if self.stopped_with.is_some() && message.contains("interrupted") => Ending::Killed,

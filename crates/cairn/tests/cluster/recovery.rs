@@ -130,6 +130,7 @@ fn pack_headers_and_snapshot_records_are_enough_and_the_hosts_stay_enrolled() ->
             Ok((0..3).all(|node| plan.contains(cluster.node_name(node))).then_some(()))
         })?;
         admin.run(&["recover", "--yes", "--gone", "all-others"])?.ok()?;
+        admin.run(&["hold", "release", "lost-ledger"])?.ok()?;
         old.expect_restores("latest", &path)?;
     }
     fs::remove_file(&old.config)?;
@@ -429,4 +430,39 @@ fn without_most_of_the_nodes_only_a_snapshot_that_is_named_by_its_id_is_beyond_d
     let latest = host.run(&["restore", "latest", text(&cluster.path("out"))])?;
     assert!(latest.code == Some(3) && latest.stderr.contains("newer snapshots"), "{latest:?}");
     host.expect_restores(&snapshot, &path)
+}
+
+#[test]
+fn after_a_power_cut_with_a_dead_node_latest_is_restored_and_doubted_until_that_node_is_back() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(5))?;
+    let (host, path) = (cluster.host("web")?, source(&cluster, 1, 1)?);
+    let snapshot = host.snapshot(&path)?;
+    cluster.kill_all()?;
+    (1..5).try_for_each(|node| cluster.restart(node))?;
+    let doubt = format!("without hearing from {},", cluster.node_name(0));
+    wait_for("the doubt", || Ok(host.run(&["snapshots"])?.stderr.contains(&doubt).then_some(())))?;
+    let latest = host.run(&["restore", "latest", text(&cluster.path("out"))])?;
+    assert!(latest.code == Some(3) && latest.stderr.contains(&doubt), "{latest:?}");
+    assert!(cluster.path("out").join(path.strip_prefix("/")?).exists());
+    host.expect_restores(&snapshot, &path)?;
+    cluster.restart(0)?;
+    wait_for("its end", || Ok((host.run(&["snapshots"])?.code == Some(0)).then_some(())))
+}
+
+#[test]
+fn latest_is_doubted_while_it_may_be_a_snapshot_that_was_forgotten_before_the_ledger_was_lost() -> Result<()>
+{
+    let mut cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, host, path) = (cluster.admin().clone(), cluster.host("web")?, source(&cluster, 1, 1)?);
+    let (kept, forgotten) = (host.snapshot(&path)?, host.snapshot(&path)?);
+    admin.run(&["forget", &forgotten])?.ok()?;
+    lose_ledger(&mut cluster, 0..1)?;
+    await_plan(&admin, 0)?;
+    admin.run(&["recover", "--yes"])?.ok()?;
+    let latest = host.run(&["restore", "latest", text(&cluster.path("out"))])?;
+    assert!(latest.code == Some(3) && latest.stderr.contains("may have been forgotten"), "{latest:?}");
+    assert!(cluster.path("out").join(path.strip_prefix("/")?).exists());
+    host.expect_restores(&kept, &path)?;
+    host.snapshot(&path)?;
+    host.expect_restores("latest", &path)
 }

@@ -39,6 +39,7 @@ mod senders;
 mod slowness;
 mod succession;
 mod supervision;
+mod unmet;
 mod unreadable;
 mod voters;
 mod vouching;
@@ -252,6 +253,7 @@ impl LedgerService {
         service.env.spawn(service.clone().keep_trying_large_packets()).detach();
         service.env.spawn(service.clone().keep_reporting()).detach();
         service.env.spawn(service.clone().keep_acknowledging()).detach();
+        service.env.spawn(service.clone().keep_meeting_members()).detach();
         service.env.spawn(service.clone().keep_metering()).detach();
         service.env.spawn(service.clone().keep_comparing()).detach();
         service.env.spawn(service.clone().halt_once_contradicted()).detach();
@@ -292,6 +294,7 @@ impl LedgerService {
     async fn keep_reporting(self: Arc<Self>) {
         self.raft.catch_up().await;
         self.halt_if_short_of_milestone().await;
+        self.note_all_unmet();
         self.caught_up.send_replace(true);
 
         let mut log_worked = Instant::now();

@@ -22,7 +22,7 @@ use crate::{
 pub(crate) const MOST_NODES_ASKED: usize = 32;
 const RECOUNT_PAUSE: Duration = Duration::from_millis(10);
 /// How long a request waits while too few nodes are up. Its sender then asks again.
-const PATIENCE_WITH_THE_DOWN: Duration = Duration::from_secs(2);
+pub(crate) const PATIENCE_WITH_THE_DOWN: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(30);
 /// An error names no more nodes than this.
 const MOST_NAMES: usize = 12;
@@ -106,18 +106,10 @@ impl LedgerService {
         }
     }
 
-    /// A node that a recovery has sealed acknowledges nothing. A new leader has yet to hear the nodes' reports.
+    /// A new leader has yet to hear the nodes' reports.
     pub(crate) async fn is_current(self: Arc<Self>, _: Principal, _: IsCurrent) -> Result<bool> {
         let began = Instant::now();
-        let follows = |node| {
-            node == self.settings.node
-                || self
-                    .liveness
-                    .lock()
-                    .report(node, REPORT_LIFE)
-                    .is_some_and(|report| report.acknowledged > Position(0))
-        };
-        while self.needs_most_members() && !self.electorate().1.is_most(follows) {
+        while self.needs_most_members() && !self.electorate().1.is_most(|node| self.follows(node)) {
             ensure!(self.status().leading.is_some(), Unavailable, "the ledger's leader has changed");
             if began.elapsed() > PATIENCE_WITH_THE_DOWN {
                 return Ok(false);

@@ -3,13 +3,17 @@
 //! Raft sees no such fault, since the leader makes all of its calls, and only to voters. But a node that can't report counts
 //! as down, and serves no host.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use cairn_core::{NodeId, Principal, Result};
+use cairn_core::{Level, NodeId, Principal, Result};
 use cairn_env::{Endpoint, rpc};
 use cairn_ledger::{
-    Node,
-    messages::{Status, WhoLeads},
+    Command, Node,
+    messages::{ReportReach, Status, WhoLeads},
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -152,6 +156,29 @@ impl LedgerService {
             (reached.unwrap_or_default() != [true]).then_some([from, to])
         };
         join_all(paths.into_iter().map(try_path)).await.into_iter().flatten().collect()
+    }
+
+    /// It costs a commit only if the host's paths have changed. Of a site that is down, the last word stands.
+    pub(crate) async fn report_reach(self: Arc<Self>, peer: Principal, tried: ReportReach) -> Result<()> {
+        let Principal::Host { id: host, credential } = peer else { return Ok(()) };
+        let unreached = {
+            let ledger = self.replica.read();
+            let noted = ledger.hosts().get(host).and_then(|host| host.unreached_sites.get(&credential));
+            let (noted, sites) = (noted.cloned().unwrap_or_default(), ledger.map().sites());
+            let is_unreached = |site: &&&str| match tried.0.iter().find(|(name, _)| name == **site) {
+                Some(&(_, is_reached)) if is_reached || sites[**site].iter().any(|node| node.up) => {
+                    !is_reached
+                }
+                _ => noted.contains(**site),
+            };
+            let unreached = BTreeSet::from_iter(sites.keys().filter(is_unreached).map(|&site| site.into()));
+            if unreached == noted || ledger.level() < Level::SEVENTH {
+                return Ok(());
+            }
+            unreached
+        };
+        let command = Command::NoteReach { host, credential, unreached };
+        self.propose(Principal::Node(self.settings.node), command).await?.map(drop)
     }
 
     /// Empty if `caller` doesn't say.

@@ -67,6 +67,10 @@ impl LedgerService {
         self.on_leader(router, Self::change);
         self.on_leader(router, Self::is_lasting);
         self.on_leader(router, Self::is_current);
+        self.on_leader(router, Self::which_are_silent);
+        self.on_leader(router, Self::who_may_know_more);
+        self.on_leader(router, Self::query::<cairn_ledger::keeping::MayHaveBeenForgotten>);
+        self.on_leader(router, Self::report_reach);
         self.on_leader(router, Self::heartbeat);
         self.on_leader(router, Self::contend);
         self.on_leader(router, Self::report_activity);
@@ -350,9 +354,12 @@ impl LedgerService {
         Ok(())
     }
 
-    async fn get_status(self: Arc<Self>, _: Principal, _: GetStatus) -> Result<Status> {
+    async fn get_status(self: Arc<Self>, peer: Principal, _: GetStatus) -> Result<Status> {
         self.raft.confirm().await?;
         let mut status = self.status_as_reported(self.read_copy(Summary::of).await);
+        if status.map.has_sites() && peer.sees_all_hosts() {
+            status.cut_off_hosts = self.read_copy(Ledger::cut_off_hosts).await;
+        }
         let ask = async |node: &cairn_ledger::Node| {
             let report = timeout(REPORT_LIFE, self.env.call(&node.endpoint(), &GetReport)).await;
             Some((node.id, report.ok()?.ok()?))
@@ -403,6 +410,7 @@ impl LedgerService {
             growth,
             declared_gone,
             broken_paths: Vec::new(),
+            cut_off_hosts: Default::default(),
         }
     }
 }

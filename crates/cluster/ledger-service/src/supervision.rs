@@ -63,6 +63,12 @@ enum Chore {
     Record(Command),
 }
 
+/// What it takes on each node to store this many more bytes, parity included.
+fn share_of_each_node(map: &ClusterMap, bytes: u64) -> u64 {
+    let (code, nodes) = (map.settings.code, map.storage_nodes().count().max(1));
+    bytes.saturating_mul(code.width() as u64) / u64::from(code.data) / nodes as u64
+}
+
 impl LedgerService {
     pub(crate) async fn keep_supervising(self: Arc<Self>) {
         loop {
@@ -143,10 +149,16 @@ impl LedgerService {
                 || (ledger.level() >= Level::FIFTH
                     && !electorate.can_spare(node, |it| ledger.map().is_up(it)))
         };
+        let claimed_bytes = ledger
+            .harmful_loss()
+            .map_or(0, |_| share_of_each_node(ledger.map(), self.replica.claimed_bytes()));
+        let lacks_room = |report: &NodeReport| {
+            report.usable_bytes.is_some_and(|usable| usable.saturating_sub(report.used_bytes) < claimed_bytes)
+        };
         for node in ledger.map().members().chain(ledger.map().gone()) {
             let health = |up, full| Command::SetNodeHealth { node: node.id, up, full };
             // Jobs hold back while any node is full, and nothing is written to a witness.
-            let is_full = |report: &NodeReport| report.full && !node.spec.is_witness;
+            let is_full = |report: &NodeReport| (report.full || lacks_room(report)) && !node.spec.is_witness;
             let chore = match liveness.report(node.id, SUSPICIOUS_SILENCE / 2) {
                 _ if is_just_seated && ledger.is_drained(node.id) && !is_needed(node.id) => {
                     chores.push((Subject::Membership(node.id), Chore::Record(Command::Remove(node.id))));

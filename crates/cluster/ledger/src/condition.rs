@@ -157,6 +157,12 @@ impl Ledger {
         !waiting.is_empty() && self.groups_in_use().any(|id| waiting.contains(&id))
     }
 
+    /// The epoch of the last loss, while some snapshot needs a pack that is lost.
+    pub fn harmful_loss(&self) -> Option<cairn_core::Epoch> {
+        let has_harmed = !self.packs().lost().is_empty() && !self.snapshots().damaged().is_empty();
+        (has_harmed && self.recovery().is_none()).then(|| self.snapshots().last_loss())
+    }
+
     /// Whether the object isn't known to be unreadable.
     pub fn is_in_reach(&self, object: ObjectRef) -> bool {
         !self.packs().lost().contains(&object.id)

@@ -1,9 +1,9 @@
 //! Questions about what is kept for whom: rules, holds and each host's usage.
 
-use cairn_core::{HostId, Principal, Result};
+use cairn_core::{HostId, Principal, Result, SnapshotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Ledger, Retention, leader_rpc, queries::Query};
+use crate::{LOST_LEDGER_HOLD, Ledger, Retention, leader_rpc, queries::Query};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetRetention;
@@ -12,6 +12,19 @@ leader_rpc!(GetRetention, "ledger.retention", Monitors, Retention);
 impl Query for GetRetention {
     fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Retention> {
         Ok(ledger.retention())
+    }
+}
+
+/// Asks whether a recovery has listed this snapshot without knowing whether it was in the trash.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct MayHaveBeenForgotten(pub SnapshotId);
+leader_rpc!(MayHaveBeenForgotten, "ledger.may_have_been_forgotten", Members, bool);
+
+impl Query for MayHaveBeenForgotten {
+    fn answer(&self, ledger: &Ledger, peer: Principal) -> Result<bool> {
+        let is_visible = ledger.snapshots().get(self.0).is_some_and(|snapshot| snapshot.is_visible_to(peer));
+        let hold = ledger.holds().0.get(LOST_LEDGER_HOLD);
+        Ok(is_visible && hold.is_some_and(|hold| hold.snapshots.contains(&self.0)))
     }
 }
 

@@ -281,6 +281,11 @@ leader_rpc!(Supersede, "ledger.supersede", Writers, Position);
 pub struct Report(pub NodeReport);
 leader_rpc!(Report, "ledger.report", Nodes, ());
 
+/// A backup says which sites it has tried, and whether it reached each. Hosts accept no calls, so nobody else can find out.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReportReach(pub Vec<(String, bool)>);
+leader_rpc!(ReportReach, "ledger.report_reach", Writers, ());
+
 /// Asks a node how it stands now.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetReport;
@@ -329,6 +334,9 @@ pub struct Status {
     /// In a cluster with sites, nodes that both answer the leader, though the first can't call the second.
     #[serde(default)]
     pub broken_paths: Vec<[NodeId; 2]>,
+    /// For each site, the hosts whose last backups couldn't reach it. Only a caller that sees all hosts is told.
+    #[serde(default)]
+    pub cut_off_hosts: BTreeMap<String, Vec<String>>,
 }
 
 impl Status {

@@ -1,6 +1,6 @@
 //! What a node tells the leader of itself.
 
-use cairn_core::{GroupId, Level, Position, WriterId};
+use cairn_core::{GroupId, Level, NodeId, Position, WriterId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -49,6 +49,9 @@ pub struct NodeReport {
     /// How far it has applied the ledger and noted its members, unless it has left that ledger (rule 43).
     #[serde(default)]
     pub acknowledged: Position,
+    /// The members that no leader has heard from since this node started. If its disk is old, they may have what it has forgotten.
+    #[serde(default)]
+    pub unmet: Vec<NodeId>,
 }
 
 /// One of a node's folders for shards. The ledger itself knows nothing of them.

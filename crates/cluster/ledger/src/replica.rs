@@ -36,6 +36,7 @@ struct Shared {
     digests: Digests,
     /// Each round of collection that this node is running holds a clone.
     rounds: Arc<()>,
+    claimed_bytes: Mutex<u64>,
     views: Views,
     waits: Waits,
     meters: Meters,
@@ -54,6 +55,7 @@ impl Replica {
             report: Mutex::default(),
             digests: Digests::default(),
             rounds: Arc::default(),
+            claimed_bytes: Mutex::default(),
             views: Views::default(),
             waits: Waits::default(),
             meters: Meters::default(),
@@ -224,6 +226,16 @@ impl Replica {
 
     pub fn is_collecting(&self) -> bool {
         Arc::strong_count(&self.0.rounds) > 1
+    }
+
+    /// While this node leads and a loss [is harmful](Ledger::harmful_loss), backups leave room to copy this many bytes out of
+    /// lost packs.
+    pub fn claim_room(&self, bytes: u64) {
+        *self.0.claimed_bytes.lock() = bytes;
+    }
+
+    pub fn claimed_bytes(&self) -> u64 {
+        *self.0.claimed_bytes.lock()
     }
 
     /// Changes what this node next tells the leader about itself.

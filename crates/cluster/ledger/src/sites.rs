@@ -5,10 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_core::NodeId;
+use cairn_core::{NodeId, Principal};
 use serde::Serialize;
 
-use crate::{ClusterMap, Counting, Electorate, Layout, Node, NodeState, messages::Status, policy};
+use crate::{ClusterMap, Counting, Electorate, Layout, Ledger, Node, NodeState, messages::Status, policy};
 
 /// A site of up to this many nodes has no majority once one of them is down.
 const SMALL_SITE_NODES: usize = 2;
@@ -19,7 +19,7 @@ const SMALL_SITE_NODES: usize = 2;
 pub enum SiteLoss {
     /// All data stays readable, and backups and restores go on.
     Borne,
-    /// Too few nodes with room would be left to write to.
+    /// Too few nodes with room would be left to write to, or some host has no path to them.
     StopsBackups,
     /// Too few voters or members would be left.
     StopsLedger,
@@ -94,6 +94,23 @@ impl Electorate {
     }
 }
 
+impl Ledger {
+    /// See [`Status::cut_off_hosts`].
+    pub fn cut_off_hosts(&self) -> BTreeMap<String, Vec<String>> {
+        let (mut cut_off, sites) = (BTreeMap::<_, Vec<_>>::new(), self.map().sites());
+        for host in self.hosts().iter() {
+            let is_admitted = |credential| self.admit(Principal::Host { id: host.id, credential }).is_ok();
+            let noted = host.unreached_sites.iter().filter(|(credential, _)| is_admitted(**credential));
+            for site in BTreeSet::from_iter(noted.flat_map(|(_, sites)| sites)) {
+                if sites.contains_key(site.as_str()) {
+                    cut_off.entry(site.clone()).or_default().push(host.name.clone());
+                }
+            }
+        }
+        cut_off
+    }
+}
+
 impl Status {
     /// What it would cost to lose this site now, on top of all that is down or incomplete already.
     pub fn loss_of_site(&self, site: &str) -> SiteLoss {
@@ -101,7 +118,11 @@ impl Status {
         // A node that can't reach the next leader keeps its data, but counts as down. The ledger's margin allows for the voters' paths.
         let ends = self.broken_paths.iter().filter(|ends| !ends.iter().any(|&end| is_lost(end))).flatten();
         let cut_off = BTreeSet::from_iter(ends.filter(|end| !self.voters.contains(end)));
-        let loss = self.loss_of_nodes(is_lost);
+        let mut loss = self.loss_of_nodes(is_lost);
+        // Hosts never call the witness, so they don't miss it.
+        if self.map.sites().contains_key(site) && self.cut_off_hosts.keys().any(|other| other != site) {
+            loss = loss.max(SiteLoss::StopsBackups);
+        }
         if cut_off.is_empty() {
             return loss;
         }

@@ -24,6 +24,12 @@ rpc!(WhichPredecessors, "ledger.predecessors", Members, BTreeSet<LedgerId>);
 pub struct IsCurrent;
 crate::leader_rpc!(IsCurrent, "ledger.is_current", Members, bool);
 
+/// Asks for the names of the silent members that may have confirmed snapshots which this ledger lacks, since others have
+/// restarted without them. Mostly there are none.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct WhoMayKnowMore;
+crate::leader_rpc!(WhoMayKnowMore, "ledger.who_may_know_more", Members, Vec<String>);
+
 /// What a node tells a recovery of its part in a ledger.
 #[derive(Serialize, Deserialize)]
 pub struct Membership {

@@ -8,9 +8,14 @@ use std::{
     },
 };
 
-use cairn_core::{Level, Result, ensure};
+use cairn_core::{ErrorKind, Level, Result, SnapshotId, ensure, escape};
 use cairn_credentials::Connection;
-use cairn_ledger::LedgerClient;
+use cairn_ledger::{
+    LOST_LEDGER_HOLD, LedgerClient,
+    keeping::MayHaveBeenForgotten,
+    messages::LeaderRpc,
+    successors::{IsCurrent, WhoMayKnowMore},
+};
 use cairn_reader::Cluster;
 
 use crate::{Notice, Severity, Topic};
@@ -22,20 +27,21 @@ pub struct Call {
     connection: Arc<Connection>,
     listener: Arc<dyn Fn(Notice) + Send + Sync>,
     fragile: Arc<AtomicBool>,
-    stale: Arc<AtomicBool>,
-    doubted: Arc<AtomicBool>,
+    doubts: Arc<Doubts>,
+}
+
+/// Why an answer may be wrong. The call has warned of each.
+#[derive(Default)]
+struct Doubts {
+    is_replaced: AtomicBool,
+    has_gone_back: AtomicBool,
+    has_other: AtomicBool,
 }
 
 impl Call {
     /// `listener` gets each notice as it arises, so also those of an operation that then fails. It must not block.
     pub fn new(connection: Arc<Connection>, listener: impl Fn(Notice) + Send + Sync + 'static) -> Self {
-        Self {
-            connection,
-            listener: Arc::new(listener),
-            fragile: Arc::default(),
-            stale: Arc::default(),
-            doubted: Arc::default(),
-        }
+        Self { connection, listener: Arc::new(listener), fragile: Arc::default(), doubts: Arc::default() }
     }
 
     /// The same call, with another listener.
@@ -56,31 +62,58 @@ impl Call {
 
     /// Whether this call has gone by a list of snapshots that may lack the newest. It has warned of that.
     pub fn may_be_stale(&self) -> bool {
-        self.stale.load(Relaxed)
+        self.may_be_replaced() || self.doubts.has_gone_back.load(Relaxed)
+    }
+
+    /// Whether that is because half of the nodes are away. The other cause takes only one dead node, and may last for weeks.
+    pub fn may_be_replaced(&self) -> bool {
+        self.doubts.is_replaced.load(Relaxed)
     }
 
     /// Warns that the result may not be what the person wants, which a command then also says by its exit code.
     pub fn doubt(&self, topic: Topic, message: String) {
-        self.doubted.store(true, Relaxed);
+        self.doubts.has_other.store(true, Relaxed);
         self.warn(topic, message);
     }
 
     pub fn has_doubt(&self) -> bool {
-        self.doubted.load(Relaxed)
+        self.doubts.has_other.load(Relaxed)
     }
 
     /// Call it before an answer that rests on the whole list of snapshots.
     pub async fn doubt_list_unless_current(&self) -> Result<()> {
-        let is_current = match self.ledger()?.ask(cairn_ledger::successors::IsCurrent).await {
-            // A leader of the previous release can't tell.
-            Err(error) if error.is(cairn_core::ErrorKind::Newer) => true,
-            answer => answer?,
-        };
-        if !is_current && !self.stale.swap(true, Relaxed) {
+        let ledger = self.ledger()?;
+        let (is_current, silent) =
+            tokio::try_join!(ledger.ask(IsCurrent), ask_if_known(&ledger, WhoMayKnowMore))?;
+        if !is_current && !self.doubts.is_replaced.swap(true, Relaxed) {
             self.warn(
                 Topic::StaleList,
                 "half of the nodes or more don't answer the leader, and if they have been recovered without it, they may have newer \
                  snapshots; see `cairn status`",
+            );
+        }
+        if is_current && !silent.is_empty() && !self.doubts.has_gone_back.swap(true, Relaxed) {
+            self.warn(
+                Topic::StaleList,
+                format!(
+                    "nodes have restarted without hearing from {}, so if their disks were put back to older copies, newer \
+                     snapshots may be missing; start each node that is down, or drain it if it is gone for good",
+                    escape(silent.join(", "))
+                ),
+            );
+        }
+        Ok(())
+    }
+
+    /// Call it with the snapshot that `latest` has come to mean.
+    pub async fn doubt_choice_if_forgotten(&self, id: SnapshotId) -> Result<()> {
+        if ask_if_known(&self.ledger()?, MayHaveBeenForgotten(id)).await? {
+            self.doubt(
+                Topic::ForgottenSnapshot,
+                format!(
+                    "`latest` is snapshot {id}, which may have been forgotten before the ledger was lost; name it by its id if \
+                     it is the right one, and have the admin review the list and run `cairn hold release {LOST_LEDGER_HOLD}`"
+                ),
             );
         }
         Ok(())
@@ -120,6 +153,14 @@ impl Call {
 
     pub(crate) fn warn(&self, topic: Topic, message: impl Into<String>) {
         (self.listener)(Notice { severity: Severity::Warning, topic, message: message.into() });
+    }
+}
+
+/// A leader of the previous release doesn't know the question, and so has no doubts.
+async fn ask_if_known<R: LeaderRpc<Reply: Default>>(ledger: &LedgerClient, question: R) -> Result<R::Reply> {
+    match ledger.ask(question).await {
+        Err(error) if error.is(ErrorKind::Newer) => Ok(Default::default()),
+        answer => answer,
     }
 }
 

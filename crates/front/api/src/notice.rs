@@ -42,7 +42,7 @@ pub enum Topic {
     GuestInTwoPlaces,
     /// A restored guest differs from the saved one in some part.
     GuestChanged,
-    /// A snapshot that a mirror gave had been forgotten.
+    /// A snapshot that a mirror gave had been forgotten, or one that a recovery has listed may have been.
     ForgottenSnapshot,
     /// The snapshot's backup left out files, or they changed while it read them.
     IncompleteSnapshot,

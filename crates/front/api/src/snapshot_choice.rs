@@ -79,6 +79,9 @@ impl Which {
             }
             Some(mirror) => mirrors::find_latest(call, mirror, &wanted, self.host.as_deref()).await?,
         };
+        if mirror.is_none() {
+            call.doubt_choice_if_forgotten(chosen.id).await?;
+        }
         let is_restore = matches!(purpose, Purpose::Restore(_));
         let is_for_all = wanted.paths.iter().all(|path| *path == SnapshotPath::root());
         // Whoever rebuilds a host this way would get a database dump and nothing else.

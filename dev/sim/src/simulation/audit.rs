@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cairn_core::{ChunkId, GroupId, NodeId, ObjectId, Result};
-use cairn_ledger::{Command, LOST_LEDGER_HOLD, Policy, keeping::GetRetention};
+use cairn_ledger::{Command, LOST_LEDGER_HOLD, Policy, keeping::GetRetention, successors::WhoMayKnowMore};
 use cairn_store::{Redundancy, ShardHeader};
 use futures::future::join_all;
 
@@ -83,7 +83,12 @@ async fn check_that_nothing_is_lost(run: &Run) {
     until_sound(run).await;
     run.until_planner_rests().await;
     let indexed = check_index(cluster).await.expect("P2: the index and every pack that it lists can be read");
-    for host in run.hosts.iter().filter(|_| !run.scenario.collects) {
+    let was_out_of_room = cluster.world.steps().contains_key("salvage.out_of_room");
+    assert!(
+        !was_out_of_room || run.scenario.sizes.is_some(),
+        "P3: salvage gave packs up in a store with room"
+    );
+    for host in run.hosts.iter().filter(|_| !run.scenario.collects && !was_out_of_room) {
         let missing = &(&host.stored_chunks() - &indexed) - &run.out_of_recovery.lock();
         assert!(missing.is_empty(), "P3: {} stored {missing:?}, which the index lacks", host.name);
     }
@@ -147,6 +152,8 @@ async fn check_that_garbage_goes(run: &Run) {
     }
     assert_eq!(cluster.ledger().packs().count(), 0, "packs stay live with no snapshot left");
     cluster.until_healthy().await;
+    let unheard = cluster.admin.ledger.ask(WhoMayKnowMore).await;
+    assert_eq!(unheard, Ok(Vec::new()), "P7: a healthy cluster doubts its list of snapshots");
     let ledger = cluster.ledger();
     for node in ledger.map().members() {
         for store in Store::all_of(&cluster.machine(node.id)) {

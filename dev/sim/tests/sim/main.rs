@@ -32,6 +32,7 @@ mod sites;
 mod slow;
 mod successors;
 mod uncommitted;
+mod unmet;
 mod upgrade;
 
 use cairn_sim::{Blueprint, TestCluster, Tree, World, features_of, simulate};

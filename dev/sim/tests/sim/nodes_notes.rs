@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cairn_core::{ErrorKind, Level, NodeId};
-use cairn_ledger::{Command, LOST_SNAPSHOTS_HOLD, MirrorSchedule, NodeState};
+use cairn_ledger::{Command, LOST_SNAPSHOTS_HOLD, MirrorSchedule, NodeState, keeping::MayHaveBeenForgotten};
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use tokio::time::sleep;
 
@@ -243,7 +243,12 @@ fn a_forgotten_snapshot_stays_off_the_list_though_the_ledger_is_lost() {
         lose_ledger(&cluster, &[1]);
         start(&cluster, &[1]).await;
         assert_eq!(cluster.recover(false).await, Ok(vec![]));
-        assert!(cluster.ledger().snapshots().get(snapshot).is_none(), "open bug recovery-lists-the-trash");
+        let is_listed = cluster.ledger().snapshots().get(snapshot).is_some();
+        assert_eq!(
+            cluster.reconnected().admin.ledger.ask(MayHaveBeenForgotten(snapshot)).await,
+            Ok(is_listed)
+        );
+        assert!(!is_listed, "open bug recovery-lists-the-trash");
     });
 }
 
@@ -253,9 +258,8 @@ fn a_recovery_doubts_its_list_if_a_volume_was_cut_short() {
 }
 
 #[test]
-#[should_panic = "open bug shortened-volume-hides-missing-snapshots"]
 fn a_recovery_doubts_its_list_if_a_volume_of_the_release_before_was_cut_short() {
-    assert!(doubts_after_a_cut(false), "open bug shortened-volume-hides-missing-snapshots");
+    assert!(doubts_after_a_cut(false));
 }
 
 fn doubts_after_a_cut(is_length_noted: bool) -> bool {
@@ -265,12 +269,18 @@ fn doubts_after_a_cut(is_length_noted: bool) -> bool {
         host.back_up(&Tree::of(0..8)).await.unwrap();
         let (image, files) = (drive.image(), drive.files());
         let snapshot = host.back_up(&Tree::of(8..16)).await.unwrap();
+        let volumes = || files.iter().map(|(path, _)| path).filter(|path| path.ends_with(".volume"));
+        if !is_length_noted {
+            // The upgrade, and the first start of this release.
+            stop(&cluster, &[1]);
+            volumes().for_each(|path| drive.lose_file(&path.replace(".volume", ".expected")));
+            start(&cluster, &[1]).await;
+        }
         lose_ledger(&cluster, &[1]);
-        for (path, _) in files.iter().filter(|(path, _)| path.ends_with(".volume")) {
+        for path in volumes() {
             drive.put_back(path, &image);
-            if !is_length_noted {
-                drive.lose_file(&path.replace(".volume", ".expected"));
-            }
+            // A table that covers the lost end would show the cut too.
+            drive.lose_file(&path.replace(".volume", ".table"));
         }
         start(&cluster, &[1]).await;
         assert_eq!(cluster.recover(false).await, Ok(vec![]));

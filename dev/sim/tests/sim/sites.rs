@@ -524,13 +524,29 @@ fn a_site_cannot_be_lost_while_a_node_of_the_other_has_no_path_to_its_neighbours
 }
 
 #[test]
-#[should_panic = "open bug site-borne-without-hosts-paths"]
 fn a_site_cannot_be_lost_while_a_host_has_no_path_to_the_other() {
     World::run(1, async |world| {
         let cluster = start(&world, &[3, 3], "3+3").await;
-        cluster.enrol("web").await;
-        world.net().partition(&["web.*".to_owned()], &names(&nodes_of(&cluster, "dc2")));
-        let loss = status(&cluster).await.loss_of_site("dc1");
-        assert_ne!(loss, SiteLoss::Borne, "open bug site-borne-without-hosts-paths");
+        let (host, other) = (cluster.enrol("web").await, cluster.enrol("db").await);
+        let leads_in_first = nodes_of(&cluster, "dc1").contains(&cluster.leader().unwrap().id);
+        let (near, far) = if leads_in_first { ("dc1", "dc2") } else { ("dc2", "dc1") };
+        world.net().partition(&["web.*".to_owned()], &names(&nodes_of(&cluster, far)));
+        // An empty backup leaves no data whose redundancy could explain the answer.
+        let (_process, connection) = host.connect();
+        let options = cairn_client::Options::new(cairn_core::SourceId(1));
+        drop(cairn_client::Session::open(&connection, host.keys, options).await.unwrap());
+        other.back_up(&Tree::of(0..4)).await.unwrap();
+        let cut_off = std::collections::BTreeMap::from([(far.to_owned(), vec!["web".to_owned()])]);
+        let cut = status(&cluster).await;
+        assert_eq!([near, far].map(|site| cut.loss_of_site(site)), [SiteLoss::StopsBackups, SiteLoss::Borne]);
+        assert_eq!(cut.cut_off_hosts, cut_off);
+        assert!(connection.ledger.ask(GetStatus).await.unwrap().cut_off_hosts.is_empty());
+
+        cluster.restart(cluster.leader().unwrap().id);
+        world.net().heal();
+        cluster.until_healthy().await;
+        assert_eq!(status(&cluster).await.cut_off_hosts, cut_off);
+        host.back_up(&Tree::of(0..4)).await.unwrap();
+        assert_eq!(status(&cluster).await.loss_of_site(near), SiteLoss::Borne);
     });
 }

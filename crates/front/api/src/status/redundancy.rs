@@ -93,6 +93,7 @@ impl Redundancy<'_> {
         lines.extend(self.domains().map(|text| (Concern::Domains, text)));
         lines.extend(sites::findings(&SiteRow::all(status)));
         lines.extend(sites::broken_paths(status));
+        lines.extend(sites::cut_off_hosts(status));
         let silent = map.members().filter(|node| node.state == NodeState::Draining && !node.up);
         lines.extend(silent.map(|node| {
             let name = escape(&node.spec.name);

@@ -9,6 +9,8 @@ use utoipa::ToSchema;
 
 use super::Concern;
 
+const HOSTS_NAMED: usize = 10;
+
 #[derive(Serialize, ToSchema)]
 pub struct SiteRow {
     pub name: String,
@@ -56,7 +58,9 @@ pub(super) fn findings(sites: &[SiteRow]) -> Vec<(Concern, String)> {
         let cost = match site.loss {
             SiteLoss::Borne => continue,
             _ if site.nodes_up == 0 => continue,
-            SiteLoss::StopsBackups => "would stop backups, since too few other nodes can take writes",
+            SiteLoss::StopsBackups => {
+                "would stop backups, since too few other nodes can take writes, or be reached"
+            }
             SiteLoss::StopsLedger => "may stop backups and restores, since too few other nodes could vote",
             SiteLoss::LosesData => "may lose data, since some has too few shards elsewhere",
         };
@@ -78,5 +82,15 @@ pub(super) fn broken_paths(status: &Status) -> Option<(Concern, String)> {
     let paths = Vec::from_iter(status.broken_paths.iter().filter_map(describe)).join(", ");
     (!paths.is_empty()).then(|| {
         (Concern::SiteAtRisk, format!("no call gets through from {paths}; check their firewalls and routes"))
+    })
+}
+
+pub(super) fn cut_off_hosts(status: &Status) -> impl Iterator<Item = (Concern, String)> {
+    status.cut_off_hosts.iter().map(|(site, hosts)| {
+        let named = escape(hosts[..hosts.len().min(HOSTS_NAMED)].join(", "));
+        let (more, site) = (hosts.len().saturating_sub(HOSTS_NAMED), escape(site));
+        let others = if more > 0 { format!(" and {more} more hosts") } else { String::new() };
+        let advice = "check their firewalls and routes, and back up again";
+        (Concern::SiteAtRisk, format!("the last backups of {named}{others} couldn't reach {site}; {advice}"))
     })
 }

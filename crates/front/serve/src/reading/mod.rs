@@ -98,7 +98,11 @@ impl Scope {
 
     /// For what has no place for a warning, or would overwrite newer files before anyone had read it.
     pub fn ensure_not_stale(&self) -> Result<()> {
-        ensure!(!self.may_be_stale(), Unavailable, "{STALE}; choose a backup by its id, or try again later");
+        ensure!(
+            !self.call.may_be_replaced(),
+            Unavailable,
+            "{STALE}; choose a backup by its id, or try again later"
+        );
         Ok(())
     }
 

@@ -29,6 +29,7 @@ mod packer;
 mod reach;
 mod reuse;
 mod revising;
+mod sites;
 mod verify;
 mod work;
 
@@ -230,6 +231,9 @@ impl Session {
         if ledger.map().await?.settings.policy.max_backups > 0 {
             // It may have waited for hours since.
             doubts = ledger.ask(GetDoubts(Vec::new())).await?;
+        }
+        if !options.dry_run {
+            sites::report_reach(cluster).await?;
         }
         let opened = lease.opened();
         let mut parent = opened.parent.clone();
