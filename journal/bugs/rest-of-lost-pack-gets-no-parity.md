@@ -12,7 +12,7 @@ like any that rests on a copy which no host has checked. Rejected packs are stil
 
 Copying during the assessment was rejected. Commits wait for that, it has no batches to fit the free space, and a shelf that is unplugged for a minute would have half the store copied.
 
-**Cost.** The host pays for the pack, and [not for the copies](remnant-copies-stop-backups.md). Every round tries the missing chunks again. The copies are skipped where they would take the last room of backups.
+**Cost.** The host pays for the pack, and [not for the copies](remnant-copies-stop-backups.md). Every round tries the missing chunks again. The copies were at first skipped in a nearly full store, and [now go before backups](../room-after-a-loss.md).
 If a pack that collection wrote has lost its header, its chunks are charged to their host only if the ledger shows that one host had them all.
 
 **No fix closes the rest.** Fewer than `k` shards determine no parity, so what is left is exposed until it has been read and written anew. That takes a mark of the store, and room.

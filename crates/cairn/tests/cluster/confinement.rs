@@ -92,7 +92,7 @@ async fn a_host_can_neither_forget_nor_collect_nor_act_as_the_admin_or_a_node() 
     for method in [
         "collect.inspect",
         "collect.run",
-        "collection.v2.enlist",
+        "collection.v3.enlist",
         "index.consolidate",
         "ledger.hosts",
         "ledger.report",

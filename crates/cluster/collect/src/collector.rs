@@ -10,7 +10,7 @@ use std::{
 
 use cairn_core::{ErrorKind, NodeId, Principal, Result, error};
 use cairn_env::{Access, Backoff, Disk, Router};
-use cairn_ledger::{Command, Ledger, Replica, queries::GetLostChunks, waits::Purpose};
+use cairn_ledger::{Command, Ledger, Replica, messages::GetStatus, queries::GetLostChunks, waits::Purpose};
 use cairn_mark::Worker;
 use cairn_reader::Cluster;
 use cairn_upkeep::{
@@ -42,6 +42,8 @@ const RESUME_DELAY: Duration = Duration::from_secs(5);
 const BOOKMARK_DELAY: Duration = Duration::from_secs(1);
 /// Packs that stay lost for this long get a round. Disks that were only unplugged or reset may be back sooner.
 const LASTING_LOSS: Duration = Duration::from_secs(5 * 60);
+/// How often to look whether there is room now for what is left of lost packs. It doubles after each round that doesn't end the wait.
+const ROOM_PAUSES: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(30 * 60)];
 
 /// Every job first finishes a round that was interrupted.
 #[derive(Clone, Copy, PartialEq)]
@@ -226,6 +228,7 @@ impl Collector {
             options,
             is_retry: false,
             only_resumes: goal == Goal::OnlyResume,
+            is_takeover: goal != Goal::OwnRound,
             is_cramped: false,
             has_advanced: false,
             enlistment: Default::default(),
@@ -301,21 +304,49 @@ impl Collector {
         job.outcome().await.ok().map(|()| *job.progress.figures.borrow())
     }
 
-    /// A round copies what is left of lost packs, and that mustn't wait for a schedule or an admin.
+    /// A round copies what is left of lost packs, and that mustn't wait for a schedule or an admin. Until it has, backups leave
+    /// the room for that.
     async fn collect_after_losses(self: &Arc<Self>) {
-        let harmful_loss = |ledger: &Ledger| {
-            let has_harmed = !ledger.packs().lost().is_empty() && !ledger.snapshots().damaged().is_empty();
-            (has_harmed && ledger.recovery().is_none()).then(|| ledger.snapshots().last_loss())
-        };
-        let mut dealt_with = None;
+        let (mut dealt_with, mut pause) = (None, ROOM_PAUSES[0]);
         loop {
-            self.replica.until(|ledger| harmful_loss(ledger) > dealt_with).await;
-            let has_ended = self.replica.until(|ledger| harmful_loss(ledger).is_none());
-            if timeout(LASTING_LOSS, has_ended).await.is_err() {
-                dealt_with = harmful_loss(&self.replica.read());
-                self.collect_unasked(Goal::OwnRound).await;
+            let is_news = self.replica.until(|ledger| ledger.harmful_loss() > dealt_with);
+            if timeout(pause, is_news).await.is_ok() {
+                // After a round's first fence the copies may all have been made, and a new leader mustn't stop backups for
+                // those. One that has only been elected again keeps its claim.
+                let ledger = self.replica.copy();
+                let is_untouched = ledger.epoch() == ledger.snapshots().last_loss();
+                if is_untouched {
+                    self.claim_room_for_loss(ledger).await;
+                }
+                let is_overdue = !is_untouched && self.replica.claimed_bytes() > 0;
+                let has_ended = self.replica.until(|ledger| ledger.harmful_loss().is_none());
+                if timeout(if is_overdue { ROOM_PAUSES[0] } else { LASTING_LOSS }, has_ended).await.is_ok() {
+                    continue;
+                }
+                (dealt_with, pause) = (self.replica.read().harmful_loss(), ROOM_PAUSES[0]);
+            } else if self.has_room_for_claim().await {
+                pause = (pause * 2).min(ROOM_PAUSES[1]);
+            } else {
+                continue;
             }
+            self.collect_unasked(Goal::OwnRound).await;
         }
+    }
+
+    /// Only a mark can tell how much is left. Until then the lost packs count in full.
+    async fn claim_room_for_loss(&self, ledger: Ledger) {
+        let Ok(status) = self.cluster.ledger.ask(GetStatus).await else { return };
+        let lost_bytes = self.cluster.env.compute(move || collection::lost_bytes(&ledger, &status)).await;
+        self.replica.claim_room(lost_bytes);
+    }
+
+    async fn has_room_for_claim(&self) -> bool {
+        let bytes = self.replica.claimed_bytes();
+        let is_due =
+            bytes > 0 && !self.replica.is_collecting() && self.replica.read().harmful_loss().is_some();
+        is_due
+            && (self.cluster.ledger.ask(GetStatus).await)
+                .is_ok_and(|status| collection::has_room_for_remnants(&status, bytes))
     }
 
     /// Takes over a round that an earlier leader left with a bookmark, or with packs condemned.

@@ -15,7 +15,7 @@ use cairn_env::{Disk, File};
 use serde::{Deserialize, Serialize};
 
 /// Raise the version whenever a set, a record or the coordinator's notes change. The round then starts over.
-const FRAME: Envelope = Envelope { name: "bookmark", magic: *b"CBMK", version: 7 };
+const FRAME: Envelope = Envelope { name: "bookmark", magic: *b"CBMK", version: 8 };
 const PREFIX: &str = "bookmark-";
 /// An empty file that is there from the start of a round to its end.
 const UNFINISHED: &str = "bookmark-unfinished";

@@ -124,6 +124,14 @@ impl Slice {
         share.new_marks.read().between(*self.prefixes.start(), *self.prefixes.end())
     }
 
+    /// Those of the marks that are trees, in order.
+    pub fn trees<J: Job>(&self, share: &Share<J>) -> Result<Vec<u64>> {
+        let mut seen = share.trees.seen.lock();
+        seen.sort();
+        let trees = seen.between(*self.prefixes.start(), *self.prefixes.end())?;
+        Ok(trees.iter().map(cairn_env::sorter::Record::key).collect())
+    }
+
     /// The copies of each chunk, and whether it has one of the sorted `marks`.
     pub fn chunks<'a>(&'a self, marks: &'a [u64]) -> impl Iterator<Item = (&'a [Entry], bool)> {
         let mut marks = marks.iter().peekable();

@@ -4,7 +4,7 @@
 //!
 //! # Rule 45: Trees lie in closed packs
 //!
-//! This holds for every tree that is written from level 5 on.
+//! This holds for every tree that is written from level 5 on. Collection rewrites the older packs that hold one.
 
 use std::{sync::Arc, time::Duration};
 

@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cairn_core::{ErrorKind, Level, Result};
+use cairn_core::{ErrorKind, Level, Result, error};
 use cairn_ledger::{Lease, Ledger, Replica, Role, Settings};
 use cairn_reader::Cluster;
 use cairn_upkeep::clock::agreed_time;
@@ -106,7 +106,19 @@ async fn run(
         has_unsaved_work: false,
         is_spoilt: false,
     };
-    let outcome = round.run().await.and_then(|()| round.attempt.broken.verdict());
+    let outcome = match round.coordinator.load::<Notes>().await {
+        // Whoever began that round may have cancelled it, so only a caller that asks for the same may finish it.
+        Ok(Some(notes)) if notes.nominate.grace < round.notes.nominate.grace => {
+            if round.attempt.is_takeover {
+                // Its caller may yet come, and go on from this bookmark.
+                return Ok(round.attempt.ticket);
+            }
+            round.is_spoilt = true;
+            Err(error!(Stale, "the round that was interrupted had a shorter grace period, and is given up"))
+        }
+        Ok(notes) => round.run(notes).await.and_then(|()| round.attempt.broken.verdict()),
+        Err(error) => Err(error),
+    };
     // Whoever began the round goes by its ending, also if another job has finished it.
     let is_anothers_purge = round.notes.nominate.is_purge && round.notes.ticket != round.attempt.ticket;
     if is_anothers_purge || purges_uploads(&replica.read(), round.attempt.options) {
@@ -179,6 +191,7 @@ async fn rules_for(
         collector: lease.writer(),
         spared,
         settling,
+        grace,
         erasure: Erasure::new(now, policy.collect_every, options.purge || has_lost_dates),
         is_purge: options.purge,
         note_garbage_as_of: notes_garbage.then_some(now),
@@ -188,8 +201,8 @@ async fn rules_for(
 }
 
 impl Round<'_> {
-    async fn run(&mut self) -> Result<()> {
-        self.begin_or_resume().await?;
+    async fn run(&mut self, bookmarked: Option<Notes>) -> Result<()> {
+        self.begin_or_resume(bookmarked).await?;
         self.progress.send_modify(|progress| progress.epoch = self.view.epoch);
         self.set_pace().await?;
         loop {
@@ -215,9 +228,9 @@ impl Round<'_> {
         }
     }
 
-    async fn begin_or_resume(&mut self) -> Result<()> {
+    async fn begin_or_resume(&mut self, bookmarked: Option<Notes>) -> Result<()> {
         // Later attempts leave newer roots to the fence, or the first mark would chase the backups for ever.
-        let Some(notes) = self.coordinator.load().await? else {
+        let Some(notes) = bookmarked else {
             self.mark_lost_chunks().await?;
             let newest = self.roots_of(0).await;
             let snapshots = self.replica.read().snapshots().clone();

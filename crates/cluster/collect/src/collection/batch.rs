@@ -16,7 +16,7 @@ use super::{
     notes::{Batch, Notes, Stage},
     plan::{BeginBatch, Plan, Scope},
     progress::{Phase, Retired},
-    room,
+    remnants, room,
     round::Round,
     victims::{self, Candidate, Condition},
 };
@@ -31,6 +31,15 @@ const REPORTS_PATIENCE: Duration = Duration::from_millis(500);
 impl Round<'_> {
     pub async fn take_batch(&mut self) -> Result<Stage> {
         let is_cramped = std::mem::take(&mut self.attempt.is_cramped);
+        self.notes.batch = match self.take_remnants(is_cramped).await? {
+            Some(remnants) => remnants,
+            None => self.take_victims(is_cramped).await?,
+        };
+        self.coordinator.perform(&BeginBatch).await?;
+        Ok(self.begin_plan(Scope::AllMarks))
+    }
+
+    async fn take_victims(&mut self, is_cramped: bool) -> Result<Batch> {
         let status = self.cluster.ledger.ask(GetStatus).await?;
         let room_bytes = if is_cramped {
             0
@@ -48,11 +57,10 @@ impl Round<'_> {
             ledger.snapshots().kept().map(|made| (made.object.id.writer(), made.record.source)).collect()
         };
         let series = self.cluster.env.compute(series).await;
+        let remnants = Vec::from_iter(self.notes.victims.extract_if(.., |victim| victim.is_remnant()));
         let victims = victims::next_batch(&mut self.notes.victims, room_bytes, status.map.level, &series);
-        self.notes.batch = Batch { victims, ..Batch::default() };
-        self.skip_remnants_unless_they_fit(&status, is_cramped);
-        self.coordinator.perform(&BeginBatch).await?;
-        Ok(self.begin_plan(Scope::AllMarks))
+        self.notes.victims.extend(remnants);
+        Ok(Batch { victims, ..Batch::default() })
     }
 
     /// Copies that were committed after the last bookmark are made again, so a run of crashes piles them up. Once that has
@@ -61,15 +69,26 @@ impl Round<'_> {
         let Notes { stage: Stage::Carry(Scope::AllMarks), batch, nominate, .. } = &self.notes else {
             return Ok(());
         };
-        let room_bytes = room::bytes(&self.status_with_reports().await?, nominate.target, &batch.victims);
-        if room_bytes < batch.victims.iter().map(|victim| victim.live_bytes).sum::<u64>() / 2 {
+        let status = self.status_with_reports().await?;
+        let is_cramped = match remnants::bytes_of(&batch.victims) {
+            0 => {
+                let bytes = batch.victims.iter().map(|victim| victim.live_bytes).sum::<u64>();
+                room::bytes(&status, nominate.target, &batch.victims) < bytes / 2
+            }
+            // These have no margin, since nothing would give the reserve back.
+            bytes => {
+                let room = remnants::Room::find(&status, bytes);
+                room.bytes < bytes || room.barred != batch.barred
+            }
+        };
+        if is_cramped {
             self.notes.take_batch_anew();
         }
         Ok(())
     }
 
     /// A new leader has no reports at first, which would pass for no room.
-    async fn status_with_reports(&self) -> Result<Status> {
+    pub async fn status_with_reports(&self) -> Result<Status> {
         let began = Instant::now();
         loop {
             let status = self.cluster.ledger.ask(GetStatus).await?;
@@ -148,7 +167,12 @@ impl Round<'_> {
     pub async fn carry(&mut self, scope: Scope) -> Result<Stage> {
         self.enter(scope.phase());
         let mut has_more = false;
-        for carried in self.coordinator.perform(&Carry(self.view.position, self.budget())).await? {
+        let carry = Carry {
+            position: self.view.position,
+            budget: self.budget(),
+            barred: self.notes.batch.barred.clone(),
+        };
+        for carried in self.coordinator.perform(&carry).await? {
             self.has_unsaved_work |= !(carried.relied_on.is_empty() && carried.stuck.is_empty());
             self.notes.batch.relied_on.extend(carried.relied_on);
             self.spare(|victim| carried.stuck.contains(&victim.pack.id));
@@ -160,6 +184,7 @@ impl Round<'_> {
             return Ok(Stage::Carry(scope));
         }
         self.notes.batch.victims.retain(|victim| !victim.is_remnant());
+        self.lower_claim();
         self.cluster
             .env
             .step(if scope == Scope::AllMarks { "collect.copied" } else { "collect.rescued" })

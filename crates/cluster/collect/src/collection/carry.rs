@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_core::{Entry, ErrorKind, HostId, ObjectId, ObjectRef, Place, Position, Result};
+use cairn_core::{Entry, ErrorKind, HostId, NodeId, ObjectId, ObjectRef, Place, Position, Result};
 use cairn_env::Task;
 use cairn_format::{
     chunk::is_tree,
@@ -34,7 +34,12 @@ const CHECKPOINT_ENTRIES: usize = 1 << 17;
 const CHECKPOINT_PACKS: usize = 128;
 
 #[derive(Serialize, Deserialize)]
-pub struct Carry(pub Position, pub Duration);
+pub struct Carry {
+    pub position: Position,
+    pub budget: Duration,
+    /// The nodes that are to get none of the copies.
+    pub barred: Vec<NodeId>,
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Carried {
@@ -53,11 +58,11 @@ impl Step<Collection> for Carry {
 
     async fn run(self, share: Arc<Share<Collection>>) -> Result<Carried> {
         // The replica says which host wrote each victim.
-        share.replica.reach(self.0).await;
-        let reader = ChunkReader::new(&share.cluster, self.0);
-        let mut carrier = Carrier::new(share.clone());
+        share.replica.reach(self.position).await;
+        let reader = ChunkReader::new(&share.cluster, self.position);
+        let mut carrier = Carrier::new(share.clone(), self.barred);
         let mut wave = Wave::take(&share, |share| &share.job.moves).await?;
-        let (budget, mut undone) = (Budget::new(self.1), Vec::new());
+        let (budget, mut undone) = (Budget::new(self.budget), Vec::new());
         while undone.is_empty()
             && let Some(moves) = wave.next_page().await?
         {
@@ -212,6 +217,7 @@ type Write = Task<Result<(ObjectRef, Pack)>>;
 
 struct Carrier {
     share: Arc<Share<Collection>>,
+    barred: Vec<NodeId>,
     /// Opened for the first pack. Most rescues have none.
     writer: Option<ObjectWriter>,
     /// One for each layer of marks, so that what dies together lies together.
@@ -233,11 +239,12 @@ struct Carrier {
 }
 
 impl Carrier {
-    fn new(share: Arc<Share<Collection>>) -> Self {
+    fn new(share: Arc<Share<Collection>>, barred: Vec<NodeId>) -> Self {
         let (data, trees, writes, uncommitted, charges, entries, report) = Default::default();
         let large_pack_bytes = wear::pack_bytes(share.replica.read().settings().code);
         Self {
             share,
+            barred,
             writer: None,
             data,
             trees,
@@ -286,7 +293,9 @@ impl Carrier {
             Some(writer) => writer,
             None => {
                 let lease = Lease::open(&cluster.ledger, Role::Maintenance).await?;
-                self.writer.insert(ObjectWriter::new(&cluster.objects, &lease, None))
+                let writer = ObjectWriter::new(&cluster.objects, &lease, None);
+                writer.keep_off(self.barred.clone()).await;
+                self.writer.insert(writer)
             }
         };
         let (share, writer, len) = (self.share.clone(), writer.clone(), pack.len());

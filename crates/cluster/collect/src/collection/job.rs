@@ -28,7 +28,7 @@ pub struct Records {
 
 impl Job for Collection {
     /// The name changes with the records and the notes, so that a round's workers are all of its leader's kind.
-    const METHODS: Methods = methods!("collection.v2");
+    const METHODS: Methods = methods!("collection.v3");
     const RECALLS_TREES: bool = true;
     type Records = Records;
 

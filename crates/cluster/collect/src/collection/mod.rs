@@ -49,6 +49,7 @@ mod lifetimes;
 mod moves;
 mod nominate;
 mod notes;
+mod open_trees;
 mod plan;
 mod progress;
 mod remnants;
@@ -68,6 +69,7 @@ pub(crate) use self::{
     attempt::collect,
     job::Collection,
     progress::{Ending, Retired},
+    remnants::{has_room as has_room_for_remnants, lost_bytes},
     round::{Attempt, Notices},
 };
 

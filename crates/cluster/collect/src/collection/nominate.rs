@@ -1,6 +1,6 @@
 //! Each worker judges the packs that it is keeper of, by their tallies.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{Code, HostId, Level, ObjectRef, Result, Timestamp, WriterId};
 use cairn_ledger::{Command, Ledger};
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     erasure::Erasure,
     job::Collection,
+    open_trees,
     usage::Usage,
     victims::{Candidate, Condition, Nominees},
 };
@@ -26,6 +27,8 @@ pub struct Nominate {
     pub spared: BTreeSet<WriterId>,
     /// The unsettled ones that will make no snapshot: crashed backups, and the copiers of an interrupted round.
     pub settling: BTreeSet<WriterId>,
+    /// The period that `spared` was judged by.
+    pub grace: Duration,
     pub erasure: Erasure,
     pub is_purge: bool,
     /// `None` for a dry run, and below level 3.
@@ -99,7 +102,7 @@ impl Step<Collection> for Nominate {
 
     async fn run(self, share: Arc<Share<Collection>>) -> Result<Nominees> {
         share.replica.until(|ledger| ledger.has_issued(self.collector)).await;
-        let seen = self.note_garbage_as_of;
+        let (seen, open_trees) = (self.note_garbage_as_of, open_trees::find(&share).await?);
         let nominate = move |share: &Share<Collection>| {
             let (usage, ledger) =
                 (std::mem::take(&mut *share.job.usage.lock()).0, share.replica.read().clone());
@@ -108,6 +111,7 @@ impl Step<Collection> for Nominate {
             let tallied = || usage.values().filter(|usage| !ledger.packs().is_omitted(usage.pack));
             let mut candidates: Vec<_> =
                 tallied().filter_map(|usage| self.candidate(&ledger, usage)).collect();
+            candidates.iter_mut().for_each(|pack| pack.is_due |= open_trees.contains(&pack.pack.id));
             // A pack that is wholly dead is chosen in every round, and needs no date.
             let may_stay = candidates.iter().filter(|pack| pack.live_bytes > 0).map(|pack| pack.pack.id);
             let mut news: Vec<_> = may_stay

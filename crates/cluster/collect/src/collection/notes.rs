@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cairn_core::{Epoch, ObjectId};
+use cairn_core::{Epoch, NodeId, ObjectId};
 use cairn_ledger::{Ledger, PackSet};
 use cairn_mark::Stretch;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,8 @@ pub struct Notes {
     pub victims: Vec<Candidate>,
     /// The last loss when they were chosen.
     pub chosen_after_loss: Epoch,
+    /// Of the remnants for which there was no room.
+    pub uncopied_bytes: u64,
     pub batch: Batch,
     pub progress: Progress,
     pub retired: Retired,
@@ -46,6 +48,8 @@ pub enum Stage {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Batch {
     pub victims: Vec<Candidate>,
+    /// The nodes that are to get none of its copies.
+    pub barred: Vec<NodeId>,
     pub relied_on: PackSet,
     /// The segments that earlier plans have read in full.
     pub joined: BTreeSet<ObjectId>,
@@ -70,6 +74,7 @@ impl Notes {
             stage: Stage::Mark(0),
             victims,
             chosen_after_loss: Epoch(0),
+            uncopied_bytes: 0,
             batch,
             progress,
             retired,

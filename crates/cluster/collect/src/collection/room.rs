@@ -35,14 +35,6 @@ pub fn suffices_for_wear(status: &Status) -> bool {
     status.reports.values().filter(|report| report.failure().is_none()).all(has_room_for_two_batches)
 }
 
-/// The same for the copies of remnants, which can't wait for every node to have room.
-pub fn suffices_for_remnants(status: &Status, target: Code) -> bool {
-    let nodes = status.map.storage_nodes().filter_map(|node| status.reports.get(&node.id));
-    let reports = Vec::from_iter(nodes.filter(|report| report.failure().is_none()));
-    reports.iter().filter(|report| has_room_for_two_batches(report)).count()
-        >= target.width().min(reports.len())
-}
-
 fn has_room_for_two_batches(report: &NodeReport) -> bool {
     let filled_bytes = report.used_bytes.saturating_add(report.free_bytes / ROOM_DIVISOR * 2);
     report.usable_bytes.is_none_or(|usable_bytes| filled_bytes <= usable_bytes)
@@ -84,7 +76,7 @@ pub fn bytes(status: &Status, target: Code, victims: &[Candidate]) -> u64 {
         .reports
         .iter()
         .filter(|(node, report)| report.failure().is_none() && (uses_reserve || !is_full(**node)));
-    let room = Vec::from_iter(takers.map(|(_, report)| room_on(report)));
+    let room = Vec::from_iter(takers.map(|(&node, report)| room_on(report, is_full(node))));
     // All of a batch may go to one group, and what grows is not given back afterwards.
     let slot_bytes = match victims.iter().any(|victim| would_grow(victim, target)) {
         true => room.into_iter().min().unwrap_or(0),
@@ -93,11 +85,11 @@ pub fn bytes(status: &Status, target: Code, victims: &[Candidate]) -> u64 {
     slot_bytes * u64::from(target.data)
 }
 
-fn room_on(report: &NodeReport) -> u64 {
+fn room_on(report: &NodeReport, is_full: bool) -> u64 {
     let most = report.free_bytes / ROOM_DIVISOR;
     let for_backups = report.usable_bytes.map(|usable_bytes| usable_bytes.saturating_sub(report.used_bytes));
     // Where backups are refused already, the largest batches end that soonest.
-    for_backups.filter(|_| !report.full).map_or(most, |bytes| (bytes / BACKUPS_ROOM_DIVISOR).min(most))
+    for_backups.filter(|_| !is_full).map_or(most, |bytes| (bytes / BACKUPS_ROOM_DIVISOR).min(most))
 }
 
 /// How many bytes of shards fit on nodes with this much `room`, if each pack needs `width` different nodes. The roomiest
@@ -147,5 +139,5 @@ fn a_node_whose_free_space_is_mostly_its_reserve_has_no_room_for_wear() {
 fn a_batch_leaves_backups_some_of_their_last_room() {
     let report =
         NodeReport { used_bytes: 745, free_bytes: 255, usable_bytes: Some(750), ..NodeReport::default() };
-    assert_eq!([room_on(&report), room_on(&NodeReport { full: true, ..report })], [1, 63]);
+    assert_eq!([room_on(&report, false), room_on(&report, true)], [1, 63]);
 }

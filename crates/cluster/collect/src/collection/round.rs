@@ -36,6 +36,8 @@ pub struct Attempt {
     pub is_retry: bool,
     /// It begins no round, unless most nodes say that one was interrupted.
     pub only_resumes: bool,
+    /// Nobody has asked for it: a new leader has found a round unfinished.
+    pub is_takeover: bool,
     /// Whether an earlier attempt ran out of space.
     pub is_cramped: bool,
     /// Set by an attempt that leaves a newer bookmark than it found.

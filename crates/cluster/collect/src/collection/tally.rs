@@ -26,13 +26,14 @@ struct Sum {
     listed_bytes: u32,
     kept_bytes: u32,
     current_bytes: u32,
-    /// The pack's length, and the two flags. No pack is long enough to need their bits.
+    /// The pack's length, and the three flags. No pack is long enough to need their bits.
     len: u32,
 }
 
 const IS_LISTED: u32 = 1 << 31;
 const HAS_GARBAGE: u32 = 1 << 30;
-const LEN: u32 = HAS_GARBAGE - 1;
+const HAS_TREES: u32 = 1 << 29;
+const LEN: u32 = HAS_TREES - 1;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Worth {
@@ -46,7 +47,7 @@ enum Worth {
 }
 
 impl Sum {
-    fn add(&mut self, entry: &Entry, worth: Worth) {
+    fn add(&mut self, entry: &Entry, (worth, is_tree): (Worth, bool)) {
         let bytes = entry.place.len.saturating_add(cairn_format::pack::ROW_BYTES);
         self.listed_bytes = self.listed_bytes.saturating_add(bytes);
         self.kept_bytes = self.kept_bytes.saturating_add(if matches!(worth, Worth::Current | Worth::Kept) {
@@ -57,7 +58,7 @@ impl Sum {
         self.current_bytes =
             self.current_bytes.saturating_add(if worth == Worth::Current { bytes } else { 0 });
         let flags = self.len & !LEN | IS_LISTED | if worth == Worth::Garbage { HAS_GARBAGE } else { 0 };
-        self.len = flags | entry.place.pack.len.min(LEN);
+        self.len = flags | if is_tree { HAS_TREES } else { 0 } | entry.place.pack.len.min(LEN);
     }
 
     fn usage(self, pack: ObjectId) -> Option<Usage> {
@@ -68,6 +69,7 @@ impl Sum {
             kept_bytes: self.kept_bytes.into(),
             current_bytes: self.current_bytes.into(),
             has_garbage: self.len & HAS_GARBAGE != 0,
+            has_trees: self.len & HAS_TREES != 0,
         })
     }
 }
@@ -83,7 +85,7 @@ impl Step<Collection> for Tally {
         share.note_mark_ended();
         if share.table().count() > MOST_PACKS_IN_ARRAY {
             let send = |share: &Share<Collection>, slice: Slice, parcels: &mut [Parcel<Collection>]| {
-                let worths = worths(&slice, slice.marks(share)?, &share.table());
+                let worths = worths(&slice, slice.marks(share)?, &slice.trees(share)?, &share.table());
                 address(share, parcels, single_usages(slice.entries(), worths));
                 Ok(())
             };
@@ -93,7 +95,7 @@ impl Step<Collection> for Tally {
         let shared_sums = sums.clone();
         let tally = move |share: &Share<Collection>, slice: Slice, _: &mut [Parcel<Collection>]| {
             // This comes first, so that the loop that misses the cache is short, and its misses overlap.
-            let worths = worths(&slice, slice.marks(share)?, &share.table());
+            let worths = worths(&slice, slice.marks(share)?, &slice.trees(share)?, &share.table());
             let mut sums = shared_sums.lock();
             for ((entry, &number), worth) in slice.entries().iter().zip(slice.numbers()).zip(worths) {
                 sums[number as usize].add(entry, worth);
@@ -117,7 +119,7 @@ impl Step<Collection> for Tally {
 }
 
 /// What each entry adds to its pack's usage.
-fn single_usages(entries: &[Entry], worths: Vec<Worth>) -> impl Iterator<Item = Usage> {
+fn single_usages(entries: &[Entry], worths: Vec<(Worth, bool)>) -> impl Iterator<Item = Usage> {
     entries.iter().zip(worths).filter_map(|(entry, worth)| {
         let mut sum = Sum::default();
         sum.add(entry, worth);
@@ -133,8 +135,8 @@ fn address(
     usages.into_iter().for_each(|usage| parcels[share.roster().keeper(usage.pack)].job.usage.push(usage));
 }
 
-/// One for each of the slice's entries.
-fn worths(slice: &Slice, layers: Layers, table: &PackTable) -> Vec<Worth> {
+/// One for each of the slice's entries, with whether it is one of the `trees`.
+fn worths(slice: &Slice, layers: Layers, trees: &[u64], table: &PackTable) -> Vec<(Worth, bool)> {
     let standing = |pack| if table.is_lost(pack) { Standing::Lost } else { Standing::Offered };
     let mut worths = Vec::with_capacity(slice.entries().len());
     let (current, marks) = (layers.layer(0).to_vec(), layers.merged());
@@ -149,7 +151,8 @@ fn worths(slice: &Slice, layers: Layers, table: &PackTable) -> Vec<Worth> {
             })),
         }
     }
-    worths
+    let are_trees = slice.chunks(trees).flat_map(|(copies, is_tree)| copies.iter().map(move |_| is_tree));
+    worths.into_iter().zip(are_trees).collect()
 }
 
 #[cfg(test)]
@@ -162,7 +165,7 @@ proptest::proptest! {
         let pack = ObjectRef { id: ObjectId(7), group: GroupId(0), len: 64 << 20 };
         let describe = |(len, worth): (u32, usize)| {
             let entry = Entry { chunk: ChunkId([0; 32]), place: Place { pack, offset: 0, len } };
-            (entry, [Worth::Current, Worth::Kept, Worth::Spare, Worth::Garbage][worth])
+            (entry, ([Worth::Current, Worth::Kept, Worth::Spare, Worth::Garbage][worth], len % 7 == 0))
         };
         let (entries, worths): (Vec<_>, Vec<_>) = chunks.into_iter().map(describe).unzip();
         let (mut sum, mut keeper) = (Sum::default(), super::usage::Usages::default());

@@ -17,11 +17,21 @@ pub struct Usage {
     pub current_bytes: u64,
     /// Whether it holds a chunk that isn't marked. A second copy of a marked one is only waste.
     pub has_garbage: bool,
+    /// Whether it holds a copy of a marked tree.
+    pub has_trees: bool,
 }
 
 impl Usage {
     pub fn new(pack: ObjectId, len: u32) -> Self {
-        Self { pack, len, listed_bytes: 0, kept_bytes: 0, current_bytes: 0, has_garbage: false }
+        Self {
+            pack,
+            len,
+            listed_bytes: 0,
+            kept_bytes: 0,
+            current_bytes: 0,
+            has_garbage: false,
+            has_trees: false,
+        }
     }
 
     /// Gives the live chunks their share of the pack's header.
@@ -42,6 +52,7 @@ impl Usages {
             sum.kept_bytes += part.kept_bytes;
             sum.current_bytes += part.current_bytes;
             sum.has_garbage |= part.has_garbage;
+            sum.has_trees |= part.has_trees;
         }
     }
 }

@@ -38,6 +38,8 @@ pub struct Route {
     /// The nodes that `grant` was asked to leave out, and the version of the map then.
     basis: (Vec<NodeId>, u64),
     shunned: BTreeMap<NodeId, Shun>,
+    /// Unlike the shunned, these get no other chance.
+    pub barred: Vec<NodeId>,
     /// It goes with `grant`.
     spread: Option<Spread>,
     objects_until_spread: u64,
@@ -52,6 +54,7 @@ impl Route {
             last_copies: lease.opened().grant.as_ref().map(|grant| grant.copies.clone()),
             basis: (Vec::new(), version),
             shunned: BTreeMap::new(),
+            barred: Vec::new(),
             spread: None,
             objects_until_spread: SPREAD_AFTER_OBJECTS,
             wide_objects: 0,
@@ -136,7 +139,7 @@ impl Route {
     /// It fails as `Stale` while the store is full and shards are moving to nodes with room.
     pub async fn grant(&mut self, lease: &Lease) -> Result<Grant> {
         let mut map = self.review_shunned(lease).await?;
-        let avoid: Vec<NodeId> = self.shunned.keys().copied().collect();
+        let avoid: Vec<NodeId> = self.shunned.keys().chain(&self.barred).copied().collect();
         let is_current = |grant: &Grant| {
             self.basis.0 == avoid
                 && (self.basis.1 == map.version || is_ideal(&grant.wide, &map))

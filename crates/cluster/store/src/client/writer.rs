@@ -115,6 +115,11 @@ impl ObjectWriter {
         }))
     }
 
+    /// Leaves these nodes out of the groups of all later objects.
+    pub async fn keep_off(&self, nodes: Vec<cairn_core::NodeId>) {
+        self.0.route.lock().await.barred = nodes;
+    }
+
     pub fn lease(&self) -> &Lease {
         &self.0.lease
     }

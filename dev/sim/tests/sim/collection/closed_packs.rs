@@ -1,11 +1,11 @@
 //! Packs of trees, which show the shapes of folders, and so are closed to other hosts.
 
 use cairn_client::ChunkReader;
-use cairn_core::{ChunkId, Entry, ErrorKind, Level, Place, Result};
+use cairn_core::{ChunkId, Entry, ErrorKind, Place, Result};
 use cairn_ledger::queries::GetPosition;
-use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
+use cairn_sim::{Blueprint, Host, TestCluster, Tree};
 
-use super::{leave_garbage, places, places_of_file, scenario, start_collection};
+use super::{leave_garbage, places, places_of_file, plant, scenario, sealed, start_collection};
 
 /// Checks that `other` gets no byte of a tree of `owner` without its name. Returns the tree's place.
 async fn assert_closed(cluster: &TestCluster, owner: &Host, other: &Host, tree: &Tree) -> Result<Place> {
@@ -74,23 +74,23 @@ fn a_tree_that_is_read_by_name_comes_back_despite_a_wrong_shard() {
     }
 }
 
+/// Below level 5, no pack was closed, and a small backup's trees lay among its data.
 #[test]
-#[should_panic = "open bug old-trees-stay-open"]
-fn a_tree_from_below_level_5_is_closed_once_the_level_has_risen() {
-    World::run(1, async |world| {
-        let (upgrade, build) = tokio::sync::watch::channel(Level::FOURTH);
-        let configure = move |config: &mut cairn_node::Config| config.ledger.newest_level = *build.borrow();
-        let blueprint = Blueprint { configure: std::sync::Arc::new(configure), ..Blueprint::new(1) };
-        let cluster = TestCluster::start_at(Level::FOURTH, &world, blueprint).await;
-        let (owner, other, tree) = (cluster.enrol("web").await, cluster.enrol("other").await, Tree::of(0..4));
-        owner.back_up(&tree).await.unwrap();
-        upgrade.send_replace(Level::NEWEST);
-        cluster.restart(cairn_core::NodeId(1));
-        cluster.until("the level rises", async || cluster.ledger().map().client_level == Level::NEWEST).await;
-        cluster.collect().await.unwrap();
-        let place = places(&cluster, tree.folders(&owner.keys)[0].0.id()).await.unwrap()[0];
-        let (_process, connection) = other.connect();
-        let read = connection.objects.read(place.pack, place.range()).await;
-        assert!(read.is_err(), "open bug old-trees-stay-open");
+fn a_round_closes_the_trees_of_an_open_pack_and_leaves_packs_of_data_alone() {
+    scenario(Blueprint::new(6), async |cluster, owner| {
+        let (other, tree) = (cluster.enrol("other").await, Tree::of([8, 16]));
+        let (folder, mut stored) = (tree.folders(&owner.keys).remove(0).0, Vec::new());
+        folder.seal_into(&mut stored)?;
+        let mixed = plant(cluster, &owner, &[sealed(&owner, 8), (folder.id(), stored)]).await?;
+        let of_data = plant(cluster, &owner, &[sealed(&owner, 16)]).await?;
+        let snapshot = owner.back_up(&tree).await?;
+        assert_eq!(Vec::from_iter(places(cluster, folder.id()).await?.iter().map(|it| it.pack.id)), [mixed]);
+
+        cluster.collect().await?;
+        let packs = cluster.ledger().packs().clone();
+        assert!(!packs.is_live(mixed) && packs.is_live(of_data));
+        assert_closed(cluster, &owner, &other, &tree).await?;
+        assert_eq!(cluster.collect().await?.packs_retired, 0);
+        owner.restore(snapshot, &tree).await
     });
 }

@@ -6,12 +6,16 @@ use cairn_collect::{Options, Update, collect};
 use cairn_core::SourceId;
 use cairn_ledger::{Command, Lease, Policy, Role};
 use cairn_sim::{Blueprint, Tree, World};
+use cairn_upkeep::tasks::{CancelTask, ListTasks};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
 };
 
-use super::{leave_garbage, scenario, start_collection};
+use super::{
+    damage::until_damaged_are, leave_garbage, places_of_file, plant, scenario, sealed, start_collection,
+    start_shaken,
+};
 use crate::health::unreadable::{backed_up, one_too_many, switch_off};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -142,6 +146,63 @@ fn neither_collecting_by_hand_nor_changing_the_policy_puts_off_expiry() {
             cluster.admin.ledger.submit(Command::SetPolicy(Policy { max_backups, ..policy })).await?;
         }
         assert!(cluster.ledger().snapshots().get(old).is_none());
+        Ok(())
+    });
+}
+
+#[test]
+fn only_a_caller_that_asks_for_no_grace_finishes_a_round_that_had_none() {
+    for (is_leader_lost, asks_again) in [(false, false), (true, false), (true, true)] {
+        scenario(Blueprint::new(6), async |cluster, host| {
+            let (ledger, upload) =
+                (&cluster.admin.ledger, plant(cluster, &host, &[sealed(&host, 800)]).await?);
+            leave_garbage(cluster, &host).await?;
+            let mut stop = cluster.world.stop_at("collect.condemned");
+            let mistake = start_shaken(cluster).await;
+            stop.reached().await;
+            ledger.ask(CancelTask(ledger.ask(ListTasks).await?[0].id)).await?;
+            assert!(mistake.await.is_err());
+            drop(stop);
+            if is_leader_lost {
+                cluster.restart(cluster.leader().unwrap().id);
+                sleep(SECOND * 60).await;
+                assert!(cluster.ledger().packs().is_offered(upload));
+            }
+            let resumed = || cluster.world.steps().get("collect.resumed").copied();
+            let (before, grace) = (resumed(), asks_again.then_some(Duration::ZERO));
+            assert!(
+                collect(ledger, Options { grace, ..Options::default() }, |_| {}).await?.packs_retired > 0
+            );
+            assert_eq!(cluster.ledger().packs().is_live(upload), !asks_again);
+            assert_eq!(resumed() > before, asks_again);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_host_that_a_loss_has_hit_keeps_its_older_trash_until_its_damage_is_dealt_with() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        let (ledger, other) = (&cluster.admin.ledger, cluster.enrol("db").await);
+        ledger.submit(Command::SetPolicy(Policy { grace: Some(SECOND * 10), ..Policy::default() })).await?;
+        let (intact, elsewhere) =
+            (host.back_up(&Tree::of([8])).await?, other.back_up(&Tree::of([24])).await?);
+        let (broken, damaged) =
+            (host.back_up(&Tree::of([16, 1])).await?, host.back_up(&Tree::of([16])).await?);
+        ledger.submit(Command::Reject(vec![places_of_file(cluster, &host, 16).await?[0].pack.id])).await?;
+        until_damaged_are(cluster, &[broken, damaged]).await;
+        let later = host.back_up(&Tree::of([32])).await?;
+        let trash_after_forgetting = async |snapshots| -> cairn_core::Result<_> {
+            ledger.submit(Command::Forget(snapshots)).await?;
+            sleep(SECOND * 30).await;
+            collect(ledger, Options::default(), |_| {}).await?;
+            Ok(Vec::from_iter(cluster.ledger().snapshots().forgotten().map(|old| old.snapshot.id)))
+        };
+        assert_eq!(trash_after_forgetting(vec![intact, elsewhere, broken, later]).await?, [intact]);
+        assert!(cluster.ledger().discardable(Duration::ZERO).eq([intact]));
+        ledger.submit(Command::Undelete(vec![intact])).await?;
+        host.restore(intact, &Tree::of([8])).await?;
+        assert_eq!(trash_after_forgetting(vec![intact, damaged]).await?, []);
         Ok(())
     });
 }

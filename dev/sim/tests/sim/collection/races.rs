@@ -77,7 +77,7 @@ fn a_member_that_loses_its_marks_makes_the_round_start_over() {
             sleep(Duration::from_secs(1)).await;
             drop(stop);
             collection.await?;
-            assert_eq!(cluster.world.net().calls()["collection.v2.probe"], 2 * 6, "at {step}");
+            assert_eq!(cluster.world.net().calls()["collection.v3.probe"], 2 * 6, "at {step}");
             assert!(places_of_file(cluster, &host, 160).await?.is_empty(), "at {step}");
             host.restore(new, &tree).await
         });

@@ -3,7 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use cairn_client::ChunkReader;
-use cairn_core::ObjectRef;
+use cairn_core::{ErrorKind, ObjectRef};
+use cairn_ledger::messages::GetStatus;
 
 use super::{damage::until_damaged_are, *};
 
@@ -27,6 +28,11 @@ async fn destroy(cluster: &TestCluster, pack: ObjectRef, slots: &[usize]) {
 }
 
 async fn readable(cluster: &TestCluster, host: &Host) -> Result<BTreeSet<u64>> {
+    readable_of(cluster, host, &Vec::from_iter(files())).await
+}
+
+async fn readable_of(cluster: &TestCluster, host: &Host, files: &[u64]) -> Result<BTreeSet<u64>> {
+    let files = || files.iter().copied();
     let reader = ChunkReader::new(&cluster.admin, cluster.admin.ledger.ask(GetPosition).await?);
     let references = Vec::from_iter(files().map(|file| Tree::file(&host.keys, file).reference));
     let chunks = reader.read(&host.keys, &references).await?;
@@ -35,8 +41,12 @@ async fn readable(cluster: &TestCluster, host: &Host) -> Result<BTreeSet<u64>> {
 
 /// The files that have a copy in a pack which isn't lost.
 async fn safe(cluster: &TestCluster, host: &Host) -> Result<BTreeSet<u64>> {
+    safe_of(cluster, host, &Vec::from_iter(files())).await
+}
+
+async fn safe_of(cluster: &TestCluster, host: &Host, files: &[u64]) -> Result<BTreeSet<u64>> {
     let mut safe = BTreeSet::new();
-    for file in files() {
+    for &file in files {
         let places = places_of_file(cluster, host, file).await?;
         safe.extend(places.iter().any(|it| cluster.ledger().packs().is_sound(it.pack.id)).then_some(file));
     }
@@ -132,13 +142,96 @@ fn a_snapshot_that_needs_only_what_was_copied_is_no_longer_damaged_but_unverifie
     });
 }
 
+/// Of which a quarter is the reserve.
+const CAPACITY_BYTES: u64 = 4 << 20;
+
+fn files_of(night: usize) -> impl Iterator<Item = u64> {
+    files().map(move |file| file + night as u64 * 120)
+}
+
+/// Backs up a pack a night until the nodes have no room for another, and then destroys every other node's shards.
+async fn fill_and_lose(cluster: &TestCluster, host: &Host) -> Result<Vec<SnapshotId>> {
+    let mut snapshots = Vec::new();
+    while used_bytes(cluster).await?.iter().all(|used| used + 300_000 < CAPACITY_BYTES / 4 * 3) {
+        snapshots.push(host.back_up(&Tree::of(files_of(snapshots.len()))).await?);
+        sleep(Duration::from_secs(5)).await;
+    }
+    destroy(cluster, places_of_file(cluster, host, 8).await?[0].pack, &[1, 3, 5]).await;
+    until_damaged_are(cluster, &snapshots).await;
+    assert!(cluster.ledger().packs().lost().len() >= 10);
+    Ok(snapshots)
+}
+
+/// How many files of these nights have been copied, and how many others can still be read.
+async fn copied_and_exposed(cluster: &TestCluster, host: &Host, nights: usize) -> Result<(usize, usize)> {
+    let files = Vec::from_iter((0..nights).flat_map(files_of));
+    let (readable, safe) = (readable_of(cluster, host, &files).await?, safe_of(cluster, host, &files).await?);
+    Ok((safe.len(), (&readable - &safe).len()))
+}
+
+async fn used_bytes(cluster: &TestCluster) -> Result<Vec<u64>> {
+    let reports = cluster.admin.ledger.ask(GetStatus).await?.reports;
+    Ok(reports.values().map(|report| report.used_bytes).collect())
+}
+
+fn small_store() -> Blueprint {
+    let configure = |config: &mut cairn_node::Config| config.store.capacity_bytes = Some(CAPACITY_BYTES);
+    Blueprint { configure: Arc::new(configure), ..Blueprint::new(6) }
+}
+
 #[test]
-fn the_copies_never_take_the_last_room_that_backups_have() {
-    let configure = |config: &mut cairn_node::Config| config.store.capacity_bytes = Some(400 << 10);
-    scenario(Blueprint { configure: Arc::new(configure), ..Blueprint::new(6) }, async |cluster, host| {
-        lose_a_quarter(cluster, &host).await?;
-        assert_eq!(cluster.collect().await?.packs_unreadable, 1);
-        assert!(safe(cluster, &host).await?.is_empty());
-        Ok(())
+fn the_copies_get_the_free_room_before_backups_and_a_full_store_still_collects() {
+    scenario(small_store(), async |cluster, host| {
+        let (snapshots, other) = (fill_and_lose(cluster, &host).await?, cluster.enrol("db").await);
+        let (before, tree) = (used_bytes(cluster).await?, Tree::of(files_of(100)));
+        // The three empty nodes could take two such backups. This one may get what the copies don't need.
+        let _ = other.back_up(&Tree::of(files_of(101))).await;
+        sleep(Duration::from_secs(5)).await;
+        assert!(other.back_up(&tree).await.is_err_and(|error| error.is(ErrorKind::Full)));
+
+        sleep(Duration::from_secs(6 * 60)).await;
+        let (copied, exposed) = copied_and_exposed(cluster, &host, snapshots.len()).await?;
+        assert!(copied >= 15 && exposed > 0, "{copied} files are copied, and {exposed} aren't");
+        for (before, after) in before.into_iter().zip(used_bytes(cluster).await?) {
+            assert!(after <= (CAPACITY_BYTES / 4 * 3).max(before + 50_000), "from {before} to {after}");
+        }
+
+        cluster.forget(snapshots[3..].to_vec()).await?;
+        assert!(cluster.collect().await?.packs_retired >= snapshots.len() as u64 - 3);
+        assert_eq!(copied_and_exposed(cluster, &host, 3).await?.1, 0);
+        cluster
+            .until("there is room", async || cluster.ledger().map().members().all(|node| !node.full))
+            .await;
+        other.restore(other.back_up(&tree).await?, &tree).await
     });
+}
+
+#[test]
+fn what_had_no_room_is_copied_unasked_once_there_is_some() {
+    for adds_nodes in [false, true] {
+        let (capacity, bytes) = tokio::sync::watch::channel(CAPACITY_BYTES);
+        let configure =
+            move |config: &mut cairn_node::Config| config.store.capacity_bytes = Some(*bytes.borrow());
+        scenario(Blueprint { configure: Arc::new(configure), ..Blueprint::new(6) }, async |cluster, host| {
+            let nights = fill_and_lose(cluster, &host).await?.len();
+            cluster.collect().await?;
+            sleep(Duration::from_secs(if adds_nodes { 6 * 60 } else { 0 })).await;
+            let (copied, exposed) = copied_and_exposed(cluster, &host, nights).await?;
+            assert!(exposed > 0);
+
+            capacity.send_replace(CAPACITY_BYTES * 8);
+            let leader = cluster.leader().unwrap().id;
+            for machine in cluster.machines().iter().filter(|machine| machine.id != leader).take(3) {
+                if adds_nodes {
+                    cluster.add_node().await?;
+                } else {
+                    cluster.restart(machine.id);
+                }
+                sleep(Duration::from_secs(5)).await;
+            }
+            sleep(Duration::from_secs(2 * 60)).await;
+            assert_eq!(copied_and_exposed(cluster, &host, nights).await?, (copied + exposed, 0));
+            host.back_up(&Tree::of(files_of(100))).await.map(drop)
+        });
+    }
 }
