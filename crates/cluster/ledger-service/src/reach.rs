@@ -158,27 +158,33 @@ impl LedgerService {
         join_all(paths.into_iter().map(try_path)).await.into_iter().flatten().collect()
     }
 
-    /// It costs a commit only if the host's paths have changed. Of a site that is down, the last word stands.
+    /// It costs a commit only if the host's paths have changed.
     pub(crate) async fn report_reach(self: Arc<Self>, peer: Principal, tried: ReportReach) -> Result<()> {
-        let Principal::Host { id: host, credential } = peer else { return Ok(()) };
-        let unreached = {
-            let ledger = self.replica.read();
-            let noted = ledger.hosts().get(host).and_then(|host| host.unreached_sites.get(&credential));
-            let (noted, sites) = (noted.cloned().unwrap_or_default(), ledger.map().sites());
-            let is_unreached = |site: &&&str| match tried.0.iter().find(|(name, _)| name == **site) {
-                Some(&(_, is_reached)) if is_reached || sites[**site].iter().any(|node| node.up) => {
-                    !is_reached
-                }
-                _ => noted.contains(**site),
-            };
-            let unreached = BTreeSet::from_iter(sites.keys().filter(is_unreached).map(|&site| site.into()));
-            if unreached == noted || ledger.level() < Level::SEVENTH {
-                return Ok(());
-            }
-            unreached
+        let (Principal::Host { id: host, credential }, ledger) = (peer, self.replica.copy()) else {
+            return Ok(());
         };
+        let noted = ledger.hosts().get(host).and_then(|host| host.unreached_sites.get(&credential));
+        let (noted, mut unreached) = (noted.cloned().unwrap_or_default(), BTreeSet::new());
+        for (site, nodes) in ledger.map().sites() {
+            let is_unreached = match tried.0.iter().find(|(name, _)| name == site) {
+                Some((_, true)) => false,
+                // A site that has only just failed is still marked up, and says nothing about the host's paths.
+                Some((_, false)) if !noted.contains(site) => self.do_most_answer(nodes).await,
+                _ => noted.contains(site),
+            };
+            unreached.extend(is_unreached.then(|| site.to_owned()));
+        }
+        if unreached == noted || ledger.level() < Level::SEVENTH {
+            return Ok(());
+        }
         let command = Command::NoteReach { host, credential, unreached };
         self.propose(Principal::Node(self.settings.node), command).await?.map(drop)
+    }
+
+    async fn do_most_answer(&self, nodes: Vec<&Node>) -> bool {
+        let answers =
+            join_all(nodes.iter().take(SAMPLE_NODES).map(|node| self.is_answered_by(node.id))).await;
+        answers.iter().filter(|&&has_answered| has_answered).count() * 2 > answers.len()
     }
 
     /// Empty if `caller` doesn't say.
