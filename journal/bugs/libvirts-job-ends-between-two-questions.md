@@ -11,4 +11,4 @@ On a bare QEMU that hung at once with a silent client, once in 6,276 tries with 
 **Fix.** That answer now means that the job has ended. The relay, and the look for a server that was left behind, wait until QEMU has hung up, so a backup that fails or is killed leaves no such client.
 `relay::the_server_has_hung_up_on_every_client_once_the_work_is_over` tests the first. The test waits for the abort's end before it lets the backup go on, as the one for I/O threads does.
 
-**Still so.** Cairn can't keep an abort from outside apart from its own connecting, so that hang of QEMU's remains possible. The same goes for a release for lack of scratch room in that instant.
+**Still so.** Cairn can't keep an abort from outside apart from its own connecting, so that hang of QEMU's remains possible. Its own release for lack of scratch room now closes the relay first, which `relay::a_relay_that_is_closed_during_the_work_leaves_the_server_no_client_and_brings_it_none` tests.

@@ -10,7 +10,7 @@ Open.
 
 | Option | Why not |
 |---|---|
-| Have QEMU give the backup up, by `on-cbw-error` | QEMU 7.2 refuses that parameter of `blockdev-backup`, and libvirt 9.0 doesn't pass it on |
+| Have QEMU give the backup up, by `on-cbw-error` | QEMU 7.2 refuses that parameter of `blockdev-backup`, and libvirt 9.0 doesn't pass it on. Where QEMU has it, it would [save wrong bytes](../limits-of-guests.md#a-full-scratch-disk) |
 | Write zeros ahead of the image's end | ZFS takes new room for each overwrite, also beneath NFS |
 | Refuse such a folder | A hypervisor that has only ZFS could save no running guest |
 

@@ -14,6 +14,7 @@ use std::{
 };
 
 use cairn_core::{Context, Result};
+use parking_lot::Mutex;
 
 use crate::scratch::Scratch;
 
@@ -21,29 +22,62 @@ const SOCKET: &str = "relay";
 const PIECE_BYTES: usize = 256 << 10;
 const HANG_UP_PATIENCE: Duration = Duration::from_secs(30);
 
-/// Gives `work` a socket that leads to `server`. Afterwards that has no client left.
-pub fn during<T>(server: &Path, scratch: &Scratch, work: impl FnOnce(PathBuf) -> Result<T>) -> Result<T> {
-    let listener = scratch.listen(SOCKET)?;
-    let ((is_open, all_closed), mut joined) = (mpsc::channel(), Vec::new());
-    let serve = || {
-        listener.incoming().map_while(Result::ok).try_for_each(|backup| {
-            let ends = Arc::new((backup, UnixStream::connect(server)?));
-            joined.push(Arc::downgrade(&ends));
-            join(ends, is_open.clone())
-        })
-    };
-    let done = thread::scope(|scope| {
-        let serving = thread::Builder::new().spawn_scoped(scope, serve)?;
-        let done = work(scratch.socket(SOCKET));
-        // This ends the wait for another connection.
-        rustix::net::shutdown(&listener, rustix::net::Shutdown::Both).expect("it is a socket");
-        let served = serving.join().expect("the relay doesn't panic");
-        served.context(|| format!("can't connect to QEMU's NBD server at {server:?}")).and(done)
-    });
-    joined.iter().filter_map(Weak::upgrade).for_each(|ends| _ = ends.1.shutdown(Shutdown::Write));
-    drop(is_open);
-    let _ = all_closed.recv_timeout(HANG_UP_PATIENCE);
-    done
+pub struct Relay(Mutex<Clients>);
+
+struct Clients {
+    joined: Vec<Weak<(UnixStream, UnixStream)>>,
+    /// Each connection to QEMU has a copy. It is `None` once the relay is closed.
+    is_open: Option<mpsc::Sender<()>>,
+    all_closed: mpsc::Receiver<()>,
+}
+
+impl Relay {
+    pub fn new() -> Self {
+        let (is_open, all_closed) = mpsc::channel();
+        Self(Mutex::new(Clients { joined: Vec::new(), is_open: Some(is_open), all_closed }))
+    }
+
+    /// Gives `work` a socket that leads to `server`, and then [closes](Self::close) the relay.
+    pub fn during<T>(
+        &self,
+        server: &Path,
+        scratch: &Scratch,
+        work: impl FnOnce(PathBuf) -> Result<T>,
+    ) -> Result<T> {
+        let listener = scratch.listen(SOCKET)?;
+        let serve = || {
+            listener.incoming().map_while(Result::ok).try_for_each(|backup| {
+                let mut clients = self.0.lock();
+                let Some(is_open) = clients.is_open.clone() else { return Ok(()) };
+                let ends = Arc::new((backup, UnixStream::connect(server)?));
+                clients.joined.push(Arc::downgrade(&ends));
+                join(ends, is_open)
+            })
+        };
+        let done = thread::scope(|scope| {
+            let serving = thread::Builder::new().spawn_scoped(scope, serve)?;
+            let done = work(scratch.socket(SOCKET));
+            // This ends the wait for another connection.
+            rustix::net::shutdown(&listener, rustix::net::Shutdown::Both).expect("it is a socket");
+            let served = serving.join().expect("the relay doesn't panic");
+            served.context(|| format!("can't connect to QEMU's NBD server at {server:?}")).and(done)
+        });
+        self.close();
+        done
+    }
+
+    /// Afterwards the server has no client left, and gets no new one. Call it before the server is stopped.
+    pub fn close(&self) {
+        let mut clients = self.0.lock();
+        if clients.is_open.take().is_some() {
+            clients
+                .joined
+                .iter()
+                .filter_map(Weak::upgrade)
+                .for_each(|ends| _ = ends.1.shutdown(Shutdown::Write));
+            let _ = clients.all_closed.recv_timeout(HANG_UP_PATIENCE);
+        }
+    }
 }
 
 /// For a server that is about to be stopped. It leaves no client there.
@@ -99,6 +133,26 @@ fn the_server_has_hung_up_on_every_client_once_the_work_is_over() {
         let mut stream = UnixStream::connect(socket)?;
         Ok(stream.read_exact(&mut [0]).map(|()| stream)?)
     };
-    let _in_its_handshake = during(&scratch.socket("server"), &scratch, greet).unwrap();
+    let _in_its_handshake = Relay::new().during(&scratch.socket("server"), &scratch, greet).unwrap();
     assert!(has_ended.load(SeqCst));
+}
+
+#[test]
+fn a_relay_that_is_closed_during_the_work_leaves_the_server_no_client_and_brings_it_none() {
+    let folder = tempfile::tempdir().unwrap();
+    let guest = crate::Guest::new("g".into(), crate::Address::Libvirt { uri: None });
+    let (scratch, relay) = (Scratch::lock(folder.path(), &guest).unwrap(), Relay::new());
+    let server = scratch.listen("server").unwrap();
+    let work = |socket: PathBuf| {
+        let _in_its_handshake = UnixStream::connect(&socket)?;
+        let (mut client, (tell, has_ended)) = (server.accept()?.0, mpsc::channel());
+        thread::spawn(move || tell.send(io::copy(&mut client, &mut io::sink()).is_ok()));
+        relay.close();
+        assert_eq!(has_ended.try_recv(), Ok(true));
+        assert_eq!(UnixStream::connect(&socket)?.read(&mut [0])?, 0);
+        server.set_nonblocking(true)?;
+        assert!(server.accept().is_err());
+        Ok(())
+    };
+    relay.during(&scratch.socket("server"), &scratch, work).unwrap();
 }

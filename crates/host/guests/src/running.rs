@@ -20,7 +20,8 @@ use crate::{
     migration,
     monitor::{Monitor, query},
     open_files::Qemu,
-    origin, relay,
+    origin,
+    relay::Relay,
     scratch::Scratch,
     staging::Stage,
     stores::Unreadable,
@@ -144,7 +145,8 @@ fn show(
     let actions = Vec::from_iter(disks.iter().filter(|_| !order.is_dry_run).flat_map(Disk::add_bitmap));
     let held = machine.call("transaction", json!({"actions": actions})).and_then(|_| hold());
     let Held { socket, views } = held.inspect_err(|_| _ = agent::thaw(machine, scratch))?;
-    watching_room(machine, disks, &views, scratch, || {
+    let relay = Relay::new();
+    watching_room(machine, disks, &views, scratch, &relay, || {
         let thawed = agent::thaw(machine, scratch);
         migration::lift_bar(machine)?;
         // No migration can end while the hold stands, but one may have ended just before.
@@ -166,7 +168,7 @@ fn show(
             disk.export(machine, &shown, disk.trusted().as_ref().map(std::slice::from_ref))
         };
         let exports = disks.iter().zip(&views).map(export).collect::<Result<_>>()?;
-        relay::during(&socket, scratch, |socket| {
+        relay.during(&socket, scratch, |socket| {
             let site = origin::site(order, &disks.iter().filter_map(Disk::origin).collect());
             let moment = Moment { socket, exports, files, unreadable, frozen, site, is_stopped: false };
             let thaw_again = || agent::thaw(machine, scratch).is_ok();
@@ -202,6 +204,7 @@ fn watching_room<T>(
     disks: &[Disk],
     views: &[View],
     scratch: &Scratch,
+    relay: &Relay,
     work: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
     let shortage = OnceLock::<Error>::new();
@@ -210,6 +213,7 @@ fn watching_room<T>(
     let look = || {
         if let Err(cause) = disks.iter().zip(views).try_for_each(reserve) {
             shortage.get_or_init(|| cause);
+            relay.close();
         }
         let is_released = shortage.get().is_some() && machine.release(scratch).is_ok();
         if is_released {
