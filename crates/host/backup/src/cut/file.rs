@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use cairn_core::Level;
 use cairn_format::tree::{Content, Extent, FileBuilder};
 
 use super::{cutter::Cutter, digest::FileDigest, patches::FilePatches, section::Section, sharing::Privacy};
@@ -22,12 +21,9 @@ impl<'a> FileCut<'a> {
         Self { cutter, old, privacy, patches: FilePatches::new(cutter, old, privacy), digest: None }
     }
 
-    /// Makes [`Self::digest`] known, if the file has other names and the level has room for that.
+    /// Makes [`Self::digest`] known, if the file has other names.
     pub fn with_other_names(self, has_other_names: bool) -> Self {
-        Self {
-            digest: (has_other_names && self.cutter.level >= Level::THIRD).then(FileDigest::default),
-            ..self
-        }
+        Self { digest: has_other_names.then(FileDigest::default), ..self }
     }
 
     /// Of the sections that have been finished.

@@ -18,29 +18,27 @@ fn unstamped(entry: &Entry) -> Entry {
 
 #[test]
 fn a_private_and_a_shared_name_of_one_file_are_restored_as_one() {
-    for level in [Level::SECOND, Level::THIRD] {
-        let mut host = Host { level, ..Host::open_to_all() };
-        ["closed/other", "open/file", "open/other"].iter().for_each(|name| host.write_public(name, 5000));
-        host.write("open/other", noise(1, 5000));
-        fs::hard_link(host.path("open/file"), host.path("closed/file")).unwrap();
-        fs::hard_link(host.path("open/other"), host.path("open/another")).unwrap();
-        host.set_mode("closed", 0o700);
-        host.back_up();
-        // The second night takes the entries from the first.
-        assert_eq!(host.back_up().read, [""; 0]);
+    let mut host = Host::open_to_all();
+    ["closed/other", "open/file", "open/other"].iter().for_each(|name| host.write_public(name, 5000));
+    host.write("open/other", noise(1, 5000));
+    fs::hard_link(host.path("open/file"), host.path("closed/file")).unwrap();
+    fs::hard_link(host.path("open/other"), host.path("open/another")).unwrap();
+    host.set_mode("closed", 0o700);
+    host.back_up();
+    // The second night takes the entries from the first.
+    assert_eq!(host.back_up().read, [""; 0]);
 
-        let [private, shared, other] =
-            ["closed/file", "open/file", "open/other"].map(|name| host.entry(&host.path(name)));
-        assert!(private.chunk().unwrap().is_private() && !shared.chunk().unwrap().is_private());
-        assert!(are_joined(&private, &shared) && are_joined(&shared, &unstamped(&shared)));
-        assert_eq!(are_joined(&unstamped(&private), &shared), level == Level::THIRD);
+    let [private, shared, other] =
+        ["closed/file", "open/file", "open/other"].map(|name| host.entry(&host.path(name)));
+    assert!(private.chunk().unwrap().is_private() && !shared.chunk().unwrap().is_private());
+    assert!(are_joined(&private, &shared) && are_joined(&shared, &unstamped(&shared)));
+    assert!(are_joined(&unstamped(&private), &shared));
 
-        // Another file may have been given the inode, with the same length and mtime.
-        let digest = other.hard_link.unwrap().digest;
-        let mut successor = Entry { kind: other.kind, ..shared.clone() }.with_link_digest(digest);
-        successor.stamp.as_mut().unwrap().ctime.seconds += 1;
-        assert!(!are_joined(&shared, &successor) && !are_joined(&unstamped(&shared), &unstamped(&successor)));
-    }
+    // Another file may have been given the inode, with the same length and mtime.
+    let digest = other.hard_link.unwrap().digest;
+    let mut successor = Entry { kind: other.kind, ..shared.clone() }.with_link_digest(digest);
+    successor.stamp.as_mut().unwrap().ctime.seconds += 1;
+    assert!(!are_joined(&shared, &successor) && !are_joined(&unstamped(&shared), &unstamped(&successor)));
 }
 
 #[test]
