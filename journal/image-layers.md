@@ -54,7 +54,17 @@ That reads nothing more, and costs at most a third of the changes. The benchmark
 | Added over the changes, with 100 bytes a chunk for packs and index | 1.09 | 1.21 | 1.22 | 1.18 |
 | What the newest snapshot needs, over its size | 1.79 | 1.96 | 1.85 | 1.95 |
 
-Renewing every partly overwritten chunk at its turn would bound the life of deleted bytes, as patches do. It would add about 1.6 times the changes (calculated), so it isn't done.
+That left no limit on the life of deleted bytes, where patches have 60 days. So at every second turn a section now stores again what is left of *every* partly overwritten chunk, and merges its layers, since a lower one keeps
+the chunks that an upper one hides. A disk that is read whole does so on the same days. The same test gives, for each of its four months:
+
+| A section is swept | Added over the changes | What the newest snapshot needs, over its size | Deleted bytes live for |
+|---|---|---|---|
+| Never | 1.09 to 1.22 | 1.79 to 1.96 | Ever |
+| **At every second turn** | 1.58 to 1.60 | 1.50 to 1.53 | 56 days |
+| At every turn | 2.05 to 2.09 | 1.15 to 1.16 | 28 days |
+
+The turns are fixed moments of the calendar, so nothing need be stored to know the second. A quieter disk pays more for each change, and less in all: a chunk with one overwritten block costs 15, and no disk more than its size in 56 days.
+Under `--marked-only` the rest of a chunk can't be read from the disk, so nothing is swept there.
 
 ## The cache
 

@@ -126,7 +126,7 @@ impl DiskPass<'_> {
         let uses_bitmap = report.read_whole.is_none();
         (report.bytes_marked, report.bytes_changed, report.bytes_of_data) = (uses_bitmap.then_some(0), 0, 0);
         let disk_bytes = client.size_bytes();
-        let choice = if uses_bitmap { Choice::MarkedAnd(stripes) } else { Choice::All };
+        let choice = if uses_bitmap { Choice::MarkedAnd(stripes) } else { Choice::All(stripes) };
         let (scan, (sender, batches)) = (self.scan(client, choice), mpsc::sync_channel(1));
         let mut first_reading = self.disk.may_change.then(blake3::Hasher::new);
         let built = thread::scope(|scope| {
@@ -142,7 +142,7 @@ impl DiskPass<'_> {
             self.stages.report.verdict().map(|()| built)
         })?;
         if let Some(first) = first_reading.filter(|_| built.is_ok()) {
-            let choice = if uses_bitmap { Choice::MarkedAnd(None) } else { Choice::All };
+            let choice = if uses_bitmap { Choice::MarkedAnd(None) } else { Choice::All(None) };
             let mut second = blake3::Hasher::new();
             self.check(client, choice, report, |batch| {
                 batch.sum_marked(&mut second);

@@ -32,6 +32,8 @@ pub struct Section {
     pub wanted: Blocks,
     /// Whether the spot check reads all of it.
     pub has_turn: bool,
+    /// Whether all of it is read, and it is time to let go of every block that was overwritten.
+    pub is_swept: bool,
 }
 
 impl Section {
@@ -72,7 +74,8 @@ impl Batch {
 
 /// Which blocks a scan reads.
 pub enum Choice<'a> {
-    All,
+    /// The stripes only say which sections are swept.
+    All(Option<Stripes<'a>>),
     /// Those that the bitmap marks, and the stripes that are due. A section belongs to the stripe in which it starts.
     MarkedAnd(Option<Stripes<'a>>),
     UnmarkedIn(Range<u64>),
@@ -142,7 +145,7 @@ impl Scan<'_> {
                 }
             })?;
             // Zeros that aren't marked are compared with the parent's, and so are never believed.
-            if !matches!(self.choice, Choice::All)
+            if !matches!(self.choice, Choice::All(_))
                 && marked.iter().zip(&data).all(|(marked, data)| marked.without(data).is_empty())
             {
                 break;
@@ -150,7 +153,8 @@ impl Scan<'_> {
         }
         let sections = starts.into_iter().zip(marked).zip(data).map(|((start, marked), data)| {
             let (len, none) = (SECTION_BYTES.min(window.end - start), Blocks::default());
-            let mut section = Section { start, len, marked, zeros: none, wanted: none, has_turn: false };
+            let mut section =
+                Section { start, len, marked, zeros: none, wanted: none, has_turn: false, is_swept: false };
             self.choice.apply(&mut section);
             if self.client.has_context(ALLOCATION) {
                 section.zeros = section.all().without(&data);
@@ -174,9 +178,14 @@ impl Choice<'_> {
     fn apply(&self, section: &mut Section) {
         let (start, all) = (section.start, section.all());
         match self {
-            Self::All => (section.marked, section.wanted) = (all, all),
+            Self::All(stripes) => {
+                (section.marked, section.wanted) = (all, all);
+                section.is_swept = stripes.is_some_and(|stripes| stripes.is_due_at_second_turn(start));
+            }
             Self::MarkedAnd(stripes) => {
                 section.has_turn = stripes.is_some_and(|stripes| stripes.is_due_at(start));
+                section.is_swept =
+                    section.has_turn && stripes.is_some_and(|stripes| stripes.is_due_at_second_turn(start));
                 section.wanted = if section.has_turn { all } else { section.marked };
             }
             Self::UnmarkedIn(range) => {

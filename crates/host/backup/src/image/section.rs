@@ -104,7 +104,9 @@ impl Saver<'_> {
             (layer.map.slots[number], layer.prints[number]) = (Slot::Zeros, print.unwrap_or_default());
             blocks.extend(content.map(|content| (number, content)));
         }
-        let must_flatten = renewed.contains(&true) || !self.parent.trusts_parent();
+        // A lower layer keeps the chunks of the blocks that an upper one hides.
+        let may_hide = section.is_swept && chain.layer(&mut self.old, 1)?.is_some();
+        let must_flatten = renewed.contains(&true) || may_hide || !self.parent.trusts_parent();
         if !must_flatten && layer.map.slots.iter().all(|&slot| slot == Slot::Below) {
             return Ok(old);
         }
@@ -117,15 +119,23 @@ impl Saver<'_> {
     }
 
     /// For each of the old chunks, whether its blocks are stored again although they haven't changed. That frees a chunk
-    /// which is mostly overwritten, and replaces one that may be lost (rule 18). Both happen only when all blocks were read.
+    /// which is partly overwritten, and replaces one that may be lost (rule 18). Both happen only when all blocks were read.
     fn chunks_to_renew(&self, known: &Layer, section: &Section) -> Vec<bool> {
         let chunks = &known.map.chunks;
         let held =
             FxHashSet::from_iter(self.parent.reusable(chunks.iter().map(|chunk| chunk.reference).collect()));
-        let mut live_blocks = vec![0; chunks.len()];
-        known.map.slots.iter().filter_map(|slot| slot.chunk()).for_each(|chunk| live_blocks[chunk] += 1);
-        // Each block that is stored again has thus been paid for by more than three changed ones.
-        let is_worn = |chunk: &BlockChunk, live: usize| section.has_turn && live * 4 < chunk.blocks.into();
+        let (mut live_blocks, mut seen) = (vec![0; chunks.len()], FxHashSet::default());
+        for slot in &known.map.slots {
+            if let Slot::Data { chunk, block } = *slot {
+                live_blocks[usize::from(chunk)] += usize::from(seen.insert((chunk, block)));
+            }
+        }
+        let is_worn = |chunk: &BlockChunk, live: usize| match section.is_swept {
+            // Deleted bytes must not live on for ever.
+            true => live < chunk.blocks.into(),
+            // Each block that is stored again has been paid for by more than three changed ones.
+            false => section.has_turn && live * 4 < chunk.blocks.into(),
+        };
         let is_due = |(chunk, live)| is_worn(chunk, live) || !held.contains(&chunk.reference.id);
         chunks.iter().zip(live_blocks).map(is_due).collect()
     }

@@ -162,9 +162,19 @@ impl Stripes<'_> {
 
     /// Whether the stripe with this byte is due.
     pub fn is_due_at(self, offset: u64) -> bool {
+        self.is_due_within(CYCLE_MILLISECONDS, offset)
+    }
+
+    /// The same, but only at every second of its turns. A job that runs as seldom as once in a cycle has them all.
+    pub fn is_due_at_second_turn(self, offset: u64) -> bool {
+        self.share.width.load(Relaxed) >= CYCLE_MILLISECONDS
+            || self.is_due_within(2 * CYCLE_MILLISECONDS, offset)
+    }
+
+    fn is_due_within(self, cycle: u64, offset: u64) -> bool {
         // With its top bit set, the moment lies after any date.
         let moment = scatter(self.seed ^ (offset / self.stripe_bytes)) | 1 << 63;
-        moment.wrapping_sub(self.share.since) % CYCLE_MILLISECONDS < self.share.width.load(Relaxed)
+        moment.wrapping_sub(self.share.since) % cycle < self.share.width.load(Relaxed)
     }
 }
 

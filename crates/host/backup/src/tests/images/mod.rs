@@ -2,6 +2,8 @@
 
 mod guest;
 
+use std::collections::HashSet;
+
 use cairn_core::Timestamp;
 use cairn_format::tree::{BLOCK_BYTES, MAX_DEPTH};
 use cairn_source::trust::SpotCheck;
@@ -59,7 +61,7 @@ fn every_history_of_writes_failures_losses_and_collections_restores() {
             if fastrand::u32(..4) == 0 {
                 guest.cache = tempfile::tempdir().unwrap();
             }
-            guest.spot_check = spot_check(fastrand::u64(..168));
+            guest.spot_check = spot_check(fastrand::u64(..2 * 168));
             assert_eq!(guest.back_up().is_err(), is_torn, "seed {seed}");
             if !is_torn {
                 assert_eq!(guest.flaws, [""; 0], "seed {seed}");
@@ -71,7 +73,7 @@ fn every_history_of_writes_failures_losses_and_collections_restores() {
 }
 
 #[test]
-fn scattered_writes_cost_little_more_than_their_bytes_however_old_the_image_is() {
+fn scattered_writes_cost_less_than_twice_their_bytes_however_old_the_image_is() {
     const BLOCKS: usize = 16 * MIB / BLOCK_BYTES;
     fastrand::seed(1);
     let mut guest = Guest::new(16 * MIB);
@@ -85,7 +87,7 @@ fn scattered_writes_cost_little_more_than_their_bytes_however_old_the_image_is()
                 .for_each(|block| guest.drive.lock().write(block..block + 1));
             let marked_bytes =
                 guest.drive.lock().marked.iter().filter(|&&is_marked| is_marked).count() * BLOCK_BYTES;
-            guest.spot_check = spot_check(round);
+            guest.spot_check = spot_check(month * 168 + round);
             let checked_bytes = guest.back_up().unwrap().bytes_checked;
             assert_eq!(guest.drive.lock().served_bytes - checked_bytes, marked_bytes as u64);
             changed_bytes += marked_bytes;
@@ -105,8 +107,44 @@ fn scattered_writes_cost_little_more_than_their_bytes_however_old_the_image_is()
         eprintln!(
             "month {month}: added {added:.2} times the changes; the snapshot holds {kept:.2} times its size"
         );
-        assert!(added < 1.5 && kept < 2.0);
+        assert!(added < 1.7 && kept < 1.6);
         assert!(guest.compare() <= 2 + usize::from(MAX_DEPTH));
+    }
+}
+
+#[test]
+fn no_snapshot_keeps_a_block_that_was_overwritten_56_days_before() {
+    for (seed, lacks_bitmap) in [(0, false), (1, false), (2, true)] {
+        fastrand::seed(seed);
+        let (mut guest, first_day) = (saved_guest(24 * MIB), fastrand::u64(..1000));
+        let day =
+            |day: u64| SpotCheck::between(Timestamp(day * 86_400_000), Timestamp((day + 4) * 86_400_000));
+        // Single blocks leave their chunks in use, and whole chunks stay hidden in a lower layer.
+        let (mut drive, mut gone) = (guest.drive.lock(), HashSet::new());
+        for blocks in [5..6, 700..703, 1024..1040, 2050..2051] {
+            gone.extend(
+                drive.bytes[blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES]
+                    .chunks(BLOCK_BYTES)
+                    .map(<[u8]>::to_vec),
+            );
+            if blocks.len() == 3 { drive.zero(blocks, true) } else { drive.write(blocks) }
+        }
+        drive.lacks_bitmap = lacks_bitmap;
+        drop(drive);
+        let mut kept_after = |days: Option<u64>| {
+            guest.spot_check = days.map(day).unwrap_or_default();
+            guest.back_up().unwrap();
+            guest.collect();
+            let chunks = guest.store.chunks.lock();
+            let data = chunks.values().filter(|chunk| chunk.reference.kind == ChunkKind::Data);
+            data.flat_map(|chunk| chunk.content.chunks(BLOCK_BYTES))
+                .filter(|block| gone.contains(*block))
+                .count()
+        };
+        assert!(kept_after(None) >= 5);
+        let kept = Vec::from_iter((first_day..first_day + 56).step_by(4).map(|day| kept_after(Some(day))));
+        assert_eq!(kept.last(), Some(&0), "seed {seed}: {kept:?}");
+        guest.compare();
     }
 }
 
