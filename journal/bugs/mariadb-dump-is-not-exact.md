@@ -11,4 +11,4 @@ The loss of a small database is no longer flagged, as it has no file of its own.
 
 A second independent test found that a restored table with a `DATA DIRECTORY` still linked to its live file. The steps now delete those links.
 
-**Test.** `databases::the_mariadb_recipe_gives_back_the_bytes_that_were_there`.
+**Test.** `databases::mariadb::restoring::the_whole_server_gets_back_the_bytes_that_were_there`.

@@ -8,4 +8,4 @@ Found by an independent test of jobs and recipes, by a model.
 
 **Fix.** The recipe raises it to 1 GB.
 
-**Test.** `databases::the_mariadb_recipe_gives_back_the_bytes_that_were_there`.
+**Test.** `databases::mariadb::restoring::the_whole_server_gets_back_the_bytes_that_were_there`.

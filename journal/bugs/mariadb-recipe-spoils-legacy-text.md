@@ -17,4 +17,4 @@ independent test broke it: a table that was created in between made the dump unl
 An `ENUM` label that the server itself prints with `?` was still lost, and UTF-16 text whose bytes spell an IP address was marked
 wrongly. So the recipe [now uses `mariadb-backup`](mariadb-dump-is-not-exact.md).
 
-**Test.** `databases::the_mariadb_recipe_gives_back_the_bytes_that_were_there`.
+**Test.** `databases::mariadb::restoring::the_whole_server_gets_back_the_bytes_that_were_there`.

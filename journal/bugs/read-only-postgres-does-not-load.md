@@ -8,4 +8,4 @@ Found by an independent test of jobs and recipes, by a model.
 
 **Fix.** The command overrides that setting for its own sessions.
 
-**Test.** `databases::the_postgresql_recipe_loads_a_database_that_is_read_only`.
+**Test.** `databases::postgres::a_new_server_gets_every_role_and_database_even_one_that_is_read_only`.

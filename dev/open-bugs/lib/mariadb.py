@@ -6,7 +6,7 @@ import re
 from lib.case import SOURCE, Started, W, attempt, put, sh, wait_for
 
 
-def serve(more_keys: str = "") -> None:
+def serve() -> None:
     """Starts the server for `mariadb`, and writes the recipe into the file of jobs."""
     options = f"--no-defaults --user=root --datadir={W}/mysql --tmpdir={W} --innodb-log-file-size=16M"
     sh(f"mariadb-install-db {options} --skip-test-db")
@@ -15,4 +15,4 @@ def serve(more_keys: str = "") -> None:
     os.environ["HOME"] = W
     wait_for("MariaDB", lambda: attempt("mariadb -e 'select 1'").returncode == 0)
     (recipe,) = (block for block in re.findall(r"```toml\n(.*?)```", open(f"{SOURCE}/docs/run.md").read(), re.S) if "mariadb-backup" in block)
-    put("jobs.toml", (recipe.replace("/var/tmp", W) + more_keys).encode())
+    put("jobs.toml", recipe.replace("/var/tmp", W).encode())
