@@ -33,14 +33,44 @@ pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
         // The library quotes a value of the wrong kind.
         let mut words = cause.message().split(|c: char| !c.is_ascii_alphanumeric() && !"+/".contains(c));
         let may_show_key = words.any(|word| word.len() >= SHORTEST_KEY_TEXT);
-        let cause =
+        let fallback =
             if may_show_key { "this setting is damaged, or in the wrong place" } else { cause.message() };
+        let cause =
+            mishap(&text, before.unwrap_or_default().matches('\n').count()).unwrap_or(fallback.into());
         error!(Invalid, "{name}{}: {cause}", line.unwrap_or_default())
     })?;
     if metadata.is_file() && metadata.permissions().mode() & 0o007 != 0 {
         tracing::warn!("{name} holds keys, but every user can reach it; run `chmod 600` on it");
     }
     Ok(settings)
+}
+
+/// What copying or saving has done to a file that can't be read, if it is plain to see. The parser stopped at `line`, which
+/// counts from zero.
+fn mishap(text: &str, line: usize) -> Option<String> {
+    let is_blank = |line: &str| line.trim().is_empty() || line.trim_start().starts_with('#');
+    if text.trim_start_matches('\u{feff}').lines().all(is_blank) {
+        return Some("this file has no settings; copy it again from its original".into());
+    }
+    let is_unseen = |c: &char| !c.is_ascii() && (c.is_whitespace() || ('\u{200b}'..='\u{200d}').contains(c));
+    let stopped_at = text.lines().nth(line).filter(|line| !is_blank(line) || line.trim().is_empty());
+    if let Some(unseen) = stopped_at.and_then(|line| line.chars().find(is_unseen)) {
+        let code = u32::from(unseen);
+        return Some(format!(
+            "this line has a non-breaking or invisible space (U+{code:04X}), as text from a web page may; replace it with a plain one"
+        ));
+    }
+    // A bad value within a table may be reported at the table's heading.
+    let mut rest =
+        text.lines().skip(line).enumerate().take_while(|(at, line)| *at == 0 || !line.starts_with('['));
+    let is_heading = stopped_at.is_some_and(|line| line.starts_with('['));
+    let name = rest.find_map(|(at, line)| {
+        let (name, value) = line.split_once('=').filter(|_| at == 0 || is_heading)?;
+        let is_name =
+            name.len() < SHORTEST_KEY_TEXT && name.trim().chars().all(|c| c.is_ascii_lowercase() || c == '_');
+        (is_name && ["", "\"\"", "''"].contains(&value.trim())).then_some(name.trim())
+    })?;
+    Some(format!("`{name}` is empty; copy the file again from its original"))
 }
 
 pub fn render(notice: &str, settings: &impl Serialize) -> String {
@@ -160,4 +190,24 @@ pub fn seeds(map: &ClusterMap) -> Vec<Address> {
 pub fn check_seeds(seeds: &[Address]) -> Result<()> {
     ensure!(!seeds.is_empty(), Invalid, "`nodes` is empty; list the address of at least one node");
     Ok(())
+}
+
+#[test]
+fn a_file_that_was_spoilt_in_copying_is_told_how() {
+    #[derive(Debug, Deserialize)]
+    struct Settings {
+        #[serde(with = "hex", rename = "key")]
+        _key: [u8; 2],
+    }
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for (text, cause) in [
+        ("", "has no settings"),
+        ("# A credential.\n\n", "has no settings"),
+        ("# A credential.\nkey = \"\"", "line 2: `key` is empty"),
+        ("# A credential.\nkey =\u{a0}\"abcd\"", "line 2: this line has a non-breaking"),
+    ] {
+        fs::write(&file, text).unwrap();
+        let said = read::<Settings>(file.path()).unwrap_err().message;
+        assert!(said.contains(cause), "{said}");
+    }
 }
