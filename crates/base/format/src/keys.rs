@@ -187,6 +187,10 @@ impl Keyring {
         self.0.iter().copied().find(|keys| keys.key_id() == wanted).unwrap_or(**self)
     }
 
+    pub fn open_paths(&self, sealed: &[u8]) -> Option<Vec<Vec<u8>>> {
+        self.0.iter().rev().find_map(|keys| crate::snapshot::open_paths(keys, sealed))
+    }
+
     /// A note doesn't name its key, so each is tried.
     pub fn open_note(&self, sealed: &[u8]) -> Option<String> {
         self.0

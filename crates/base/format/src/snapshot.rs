@@ -193,6 +193,20 @@ pub fn open_note(keys: &HostKeys, sealed: &[u8]) -> Option<String> {
     String::from_utf8(decrypt(keys.note_key(), &[], sealed)?).ok()
 }
 
+/// Encrypts the paths of an erasure for their host. Unlike a note, they are never cut short.
+pub fn seal_paths(keys: &HostKeys, context: u64, paths: &[Vec<u8>]) -> Bytes {
+    let (keys, encoded) = (keys.for_paths(), envelope::encode(&paths));
+    let digest = keys.host.derive("paths nonce", &[&context.to_le_bytes(), &encoded[..]].concat());
+    encrypt(keys.note_key(), digest, PATHS_CONTEXT, encoded).into()
+}
+
+pub fn open_paths(keys: &HostKeys, sealed: &[u8]) -> Option<Vec<Vec<u8>>> {
+    envelope::decode(&decrypt(keys.for_paths().note_key(), PATHS_CONTEXT, sealed)?, "erased paths").ok()
+}
+
+/// Keeps a note from passing for a list of paths.
+const PATHS_CONTEXT: &[u8] = b"erased paths";
+
 /// `digest` is a keyed hash of all that is protected, so the nonce repeats only when that does.
 fn encrypt(key: Key, digest: Key, clear: &[u8], mut secret: Vec<u8>) -> Vec<u8> {
     let nonce = *digest.0.first_chunk::<NONCE_LEN>().expect("a hash is longer than a nonce");

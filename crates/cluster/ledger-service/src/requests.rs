@@ -101,6 +101,7 @@ impl LedgerService {
         self.on_leader(router, Self::query::<ListForgotten>);
         self.on_leader(router, Self::query::<cairn_ledger::versions::ListVersions>);
         self.on_leader(router, Self::query::<cairn_ledger::versions::ListOpenBackups>);
+        self.on_leader(router, Self::query::<cairn_ledger::versions::ListErasures>);
         self.on_leader(router, Self::query::<GetAudit>);
         self.on_leader(router, Self::get_retention);
         self.on_leader(router, Self::query::<cairn_ledger::keeping::GetUsage>);

@@ -1,9 +1,9 @@
-//! What an erasure asks: every record that the ledger keeps for a host.
+//! What an erasure asks: every record that the ledger keeps for a host. And what that host asks of its erasures.
 
 use cairn_core::{Principal, Result, SnapshotId, Timestamp, WriterId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Age, Ledger, Snapshot, Wholeness, leader_rpc, queries::Query};
+use crate::{Age, ErasureNotice, Ledger, Snapshot, Wholeness, leader_rpc, queries::Query};
 
 /// Keeps a page well inside one message.
 const PAGE_BYTES: usize = 4 << 20;
@@ -78,5 +78,19 @@ impl Query for ListOpenBackups {
         let open =
             ledger.writers().filter(|writer| writer.closed.is_none() && writer.series().is_some_and(is_own));
         Ok(open.map(|writer| writer.id).collect())
+    }
+}
+
+/// The asking host's erasures and their undos, oldest first. Each comes with whether it is final: its grace period, lock
+/// and hold are over, or it has been purged.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListErasures;
+leader_rpc!(ListErasures, "ledger.erasures", Writers, Vec<(ErasureNotice, bool)>);
+
+impl Query for ListErasures {
+    fn answer(&self, ledger: &Ledger, peer: Principal) -> Result<Self::Reply> {
+        ledger.check_not_halted()?;
+        let told = |notice: &ErasureNotice| (notice.clone(), !ledger.must_keep_in_trash(notice.former));
+        Ok(ledger.erasure_notices(peer.host()).map(told).collect())
     }
 }

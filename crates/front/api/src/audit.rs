@@ -1,10 +1,16 @@
 //! Who enrolled, revoked, forgot, read or changed what, and when.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    time::Duration,
+};
 
 use cairn_core::{HostId, OperatorRole, Result, Timestamp, escape};
+use cairn_format::snapshot::open_note;
 use cairn_ledger::{
-    Actor, ClusterMap, Command, Event, MirrorSchedule, Policy, Role, queries::ListHosts, team::GetAudit,
+    Actor, ClusterMap, Command, Event, MirrorSchedule, Policy, Role,
+    queries::ListHosts,
+    team::{GetAudit, ListOperators},
 };
 use cairn_units as units;
 use serde::Serialize;
@@ -78,6 +84,10 @@ pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
     }
     events.sort_by_key(|(.., event)| event.position);
     let by_name: HashMap<_, _> = hosts.iter().map(|host| (&host.name, host)).collect();
+    let (operators, _) = ledger.ask(ListOperators).await?;
+    let groups =
+        BTreeSet::from_iter(operators.iter().filter_map(|(operator, _)| operator.spec.role.host_group()));
+    let refusals = Vec::from_iter(groups.into_iter().filter_map(|group| credential.keys_for_refusals(group)));
     let listed = |(kind, name, event): (ActorKind, &str, &Event)| {
         let (action, mut details) = describe(event, &map);
         let sealed = match &event.command {
@@ -88,7 +98,8 @@ pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
         };
         if let Some((path, place)) = sealed {
             let host = host_of(event).and_then(|name| by_name.get(name)).copied();
-            details.splice(place..place, credential.keyring_if_any(host).open_note(path));
+            let of_refusal = || refusals.iter().find_map(|keys| open_note(&keys.for_paths(), path));
+            details.splice(place..place, credential.keyring_if_any(host).open_note(path).or_else(of_refusal));
         }
         Listed { time: event.time, by: name.into(), kind, action, host: host_of(event).cloned(), details }
     };

@@ -5,10 +5,13 @@ use std::{collections::HashSet, pin::pin, sync::Arc, time::Duration};
 use cairn_backup::series::job_name;
 use cairn_core::{Result, SnapshotId, Timestamp, ensure, error};
 use cairn_format::{series::is_called, snapshot::Private};
-use cairn_ledger::{Lease, Role, Snapshot, Wholeness, queries::GetPosition};
+use cairn_ledger::{
+    FillStage, Lease, Role, Snapshot, Wholeness,
+    queries::{GetMirroring, GetPosition},
+};
 use cairn_reader::ChunkReader;
 use cairn_restore::read::{self, SnapshotPath, Version};
-use cairn_source::patterns::Patterns;
+use cairn_source::patterns::{Patterns, normal_forms};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -35,6 +38,9 @@ pub struct Request {
     pub since: Option<Duration>,
     /// Only in the snapshots that were made at this time or later.
     pub not_before: Timestamp,
+    /// The caller names the `host` in the audit record. Otherwise the search is recorded as one that may have read any.
+    /// It takes a credential that may watch the fleet.
+    pub is_audited_by_caller: bool,
 }
 
 #[derive(Default)]
@@ -82,12 +88,18 @@ pub struct Found {
 }
 
 pub async fn find(call: &Call, request: &Request) -> Result<Report> {
-    let patterns = Patterns::new(std::slice::from_ref(&request.pattern), &[] as &[&str])?;
+    // A name that came from a Mac has its accents decomposed, and keyboards give them composed.
+    let (folders, name) = request.pattern.split_at(request.pattern.rfind('/').map_or(0, |slash| slash + 1));
+    let spellings = normal_forms(name).into_iter().filter(|form| form != name).chain([name.into()]);
+    let patterns =
+        Patterns::new(&Vec::from_iter(spellings.map(|name| format!("{folders}{name}"))), &[] as &[&str])?;
     let patterns = patterns.filter(|_| !request.pattern.starts_with('!'));
     let patterns = patterns.ok_or_else(|| error!(Invalid, "write \\! for a name that begins with !"))?;
     let (patterns, ledger) = (Arc::new(patterns), call.ledger()?);
-    // This puts the search in the audit record.
-    Lease::open(&ledger, Role::Reader { snapshot: None }).await?.close().await?;
+    // The lease puts the search in the audit record, and is refused while a fill has yet to copy the snapshots.
+    if !request.is_audited_by_caller || ledger.ask(GetMirroring).await?.0.fill == Some(FillStage::Copying) {
+        Lease::open(&ledger, Role::Reader { snapshot: None }).await?.close().await?;
+    }
     call.doubt_list_unless_current().await?;
     let list = || ledger.snapshots(request.host.clone(), ANY_ID);
     // Pinning would cost more than a small search does. Instead a search that collection has disturbed is made again.

@@ -25,7 +25,7 @@ use crate::{
     failure::{Failure, is_api},
     listening::Peer,
     reading::{Customer, Scope},
-    tokens::{Grant, Role},
+    tokens::{Grant, Role, Stored},
 };
 
 pub const COOKIE: &str = "cairn_token";
@@ -39,7 +39,9 @@ pub struct Caller {
     pub server: Arc<Shared>,
     pub grant: Grant,
     /// `None` for a local user who is known by the socket alone.
-    pub secret: Option<String>,
+    pub token_id: Option<String>,
+    /// The path and query of the page that was asked for.
+    pub address: String,
     account: Option<Account>,
     _places: Arc<Vec<Place>>,
 }
@@ -57,7 +59,13 @@ impl FromRequestParts<Arc<Shared>> for Caller {
                 lines.iter().flat_map(|line| line.split(';')).filter_map(|pair| pair.trim().split_once('='));
             let (_, secret) =
                 cookies.find(|(name, _)| *name == COOKIE).ok_or_else(|| error!(BadToken, ""))?;
-            return Ok(Self::with_token(server, secret)?);
+            let address = parts.uri.path_and_query().map_or("/", |address| address.as_str()).into();
+            // Customers' cookies hold their tokens, which end with the visit.
+            let stored = match secret.contains('.') {
+                true => server.tokens.check_session(secret, &server.secret)?,
+                false => server.tokens.check(secret)?,
+            };
+            return Ok(Self { address, ..Self::with_token(server, stored)? });
         }
         let lacking =
             || error!(BadToken, "send a token, as `Authorization: Bearer TOKEN`; see `cairn serve token`");
@@ -66,7 +74,7 @@ impl FromRequestParts<Arc<Shared>> for Caller {
                 let words = line.to_str().ok().and_then(|line| line.split_once(' '));
                 let (_, secret) =
                     words.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).ok_or_else(lacking)?;
-                Self::with_token(server, secret.trim())?
+                Self::with_token(server, server.tokens.check(secret.trim())?)?
             }
             (None, Some(&Peer::Local { uid })) => Self::local(server, uid)?,
             (None, _) => return Err(lacking().into()),
@@ -75,8 +83,7 @@ impl FromRequestParts<Arc<Shared>> for Caller {
 }
 
 impl Caller {
-    pub fn with_token(server: &Arc<Shared>, secret: &str) -> Result<Self> {
-        let stored = server.tokens.check(secret)?;
+    pub fn with_token(server: &Arc<Shared>, stored: Stored) -> Result<Self> {
         let grant = stored.token.grant;
         let account = grant.account.as_deref().map(|name| server.accounts.find(name)).transpose()?.flatten();
         let account = account.filter(|account| Some(&account.tenure) == stored.tenure.as_ref());
@@ -85,7 +92,7 @@ impl Caller {
             BadToken,
             "this token's account was removed or has changed hands; get a new token"
         );
-        Self::new(server, grant, account, Some(secret.into()))
+        Self::new(server, grant, account, Some(stored.token.id))
     }
 
     /// Root and the server's own user could read its credential anyway.
@@ -108,7 +115,7 @@ impl Caller {
         server: &Arc<Shared>,
         grant: Grant,
         account: Option<Account>,
-        secret: Option<String>,
+        token_id: Option<String>,
     ) -> Result<Self> {
         let limits = match &account {
             Some(account) => vec![
@@ -121,7 +128,14 @@ impl Caller {
         let places = places.ok_or_else(|| {
             error!(Busy, "too many requests or downloads are under way; try again when one has ended")
         })?;
-        Ok(Self { server: server.clone(), grant, secret, account, _places: Arc::new(places) })
+        Ok(Self {
+            server: server.clone(),
+            grant,
+            token_id,
+            address: String::new(),
+            account,
+            _places: Arc::new(places),
+        })
     }
 
     /// See [`Account::tenure`].

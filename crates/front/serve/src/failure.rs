@@ -17,7 +17,7 @@ use crate::{Shared, caller::Caller, pages};
 
 /// Until the head of the reply. A download may then take longer.
 const TIME_LIMIT: Duration = Duration::from_secs(60);
-/// No page has a script, or loads anything from elsewhere.
+/// No page has a script within it, or loads anything from elsewhere.
 const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'self'; img-src data:; form-action 'self'; base-uri 'none'; frame-ancestors 'none'";
 
 pub type Reply<T> = Result<T, Failure>;

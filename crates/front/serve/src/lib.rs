@@ -30,6 +30,8 @@ pub use crate::{listening::Tls, tasks::UndoLimits};
 const MAX_BODY_BYTES: usize = 256 << 10;
 /// How often expired tokens, tasks and undo points are removed.
 const SWEEP_EVERY: Duration = Duration::from_secs(600);
+/// How often a server that has undo points asks for its host's erasures.
+const ERASURES_EVERY: Duration = Duration::from_secs(60);
 
 pub struct Settings {
     /// Holds the accounts, tokens, tasks and undo points.
@@ -134,7 +136,16 @@ impl Server {
                 tokio::time::sleep(SWEEP_EVERY).await;
             }
         };
+        let erasures = async {
+            loop {
+                if let Err(error) = shared.tasks.heed_erasures(&shared.call).await {
+                    tracing::warn!(error = %shared.heed(error), "can't tell whether undo points hold erased files");
+                }
+                tokio::time::sleep(ERASURES_EVERY).await;
+            }
+        };
         tokio::select! {
+            () = erasures => {}
             () = self.listeners.serve(router) => {}
             () = sweep => {}
             () = stop => {}

@@ -72,6 +72,16 @@ pub(crate) struct Stored {
     pub token: Token,
     /// See [`Account::tenure`](crate::accounts::Account::tenure).
     pub tenure: Option<String>,
+    /// How often its holder has signed out. That ends all the sessions that were begun with it.
+    #[serde(default)]
+    sign_outs: u64,
+}
+
+impl Stored {
+    /// What a browser keeps in place of the token. `key` is a secret that the state folder lacks.
+    pub fn session(&self, key: &str) -> String {
+        format!("{}.{}", self.token.id, digest(&("session", key, &self.token.id, self.sign_outs)))
+    }
 }
 
 /// A request that has made a token. It outlasts a revocation, so that a late repeat revives nothing.
@@ -88,6 +98,8 @@ struct Receipt {
 pub struct Tokens {
     tokens: Records<Stored>,
     receipts: Mutex<Records<Receipt>>,
+    /// Keeps a sign-out from writing back a token that has just been revoked. It is taken after `receipts`.
+    changing: Mutex<()>,
 }
 
 fn secret_of(bytes: [u8; 32]) -> String {
@@ -99,6 +111,7 @@ impl Tokens {
         Ok(Self {
             tokens: Records::open(state_dir.join("tokens"))?,
             receipts: Records::open(state_dir.join("token-requests"))?.into(),
+            changing: Mutex::default(),
         })
     }
 
@@ -170,12 +183,31 @@ impl Tokens {
             "there are {MAX_TOKENS} tokens; revoke some, or let them expire"
         );
         let token = Token { id: digest(&secret), grant, expires: Time::now().after(valid_for) };
-        self.tokens.put(&token.id, &Stored { token: token.clone(), tenure })?;
+        self.tokens.put(&token.id, &Stored { token: token.clone(), tenure, sign_outs: 0 })?;
         Ok(Issued { token: secret, about: token })
     }
 
     pub(crate) fn check(&self, secret: &str) -> Result<Stored> {
-        let found = self.tokens.get(&digest(&secret))?.filter(|stored| Time::now() < stored.token.expires);
+        self.valid(&digest(&secret))
+    }
+
+    pub(crate) fn check_session(&self, session: &str, key: &str) -> Result<Stored> {
+        let ended = || error!(BadToken, "this session has ended; sign in again");
+        let id = session.split_once('.').map(|(id, _)| id);
+        let stored =
+            self.valid(id.filter(|id| id.len() == 32 && hex::decode(id).is_ok()).ok_or_else(ended)?)?;
+        // Hashes are compared, so that the time taken tells nothing.
+        (digest(&stored.session(key)) == digest(&session)).then_some(stored).ok_or_else(ended)
+    }
+
+    pub(crate) fn end_sessions(&self, id: &str) -> Result<()> {
+        let _turn = self.changing.lock();
+        let Some(stored) = self.tokens.get(id)? else { return Ok(()) };
+        self.tokens.put(id, &Stored { sign_outs: stored.sign_outs + 1, ..stored })
+    }
+
+    fn valid(&self, id: &str) -> Result<Stored> {
+        let found = self.tokens.get(id)?.filter(|stored| Time::now() < stored.token.expires);
         found
             .ok_or_else(|| error!(BadToken, "this token is wrong, has expired or was revoked; get a new one"))
     }
@@ -185,6 +217,7 @@ impl Tokens {
     }
 
     pub(crate) fn revoke(&self, id: &str) -> Result<()> {
+        let _turn = self.changing.lock();
         self.tokens.remove(id)
     }
 

@@ -9,6 +9,7 @@ mod access;
 mod archives;
 mod coverage;
 mod cut;
+mod erased;
 mod folder;
 pub mod image;
 mod mount_points;

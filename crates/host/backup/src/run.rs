@@ -11,7 +11,7 @@ use cairn_env::OsDisk;
 use cairn_format::keys::HostKeys;
 
 use crate::{
-    cut::signatures,
+    erased,
     pass::{Reading, cached_as},
     report::Observer,
     resume::Progress,
@@ -60,7 +60,7 @@ pub async fn backup(
     let cache_folder = cache::folder_in(&request.cache_dir);
     if request.reread
         && !request.dry_run
-        && let Err(error) = cache::erase(&cache_folder).and(signatures::erase(&cache_folder))
+        && let Err(error) = erased::clear_cache(&cache_folder)
     {
         tracing::warn!(%error, folder = ?cache_folder, "the cache may still hold deleted files; remove it");
     }
@@ -88,7 +88,8 @@ pub async fn backup(
     };
     let cached_as = cached_as(request.series.source, request.job.is_import);
     let time_limit = TimeLimit::open(&cache_folder, cached_as, request.time_left, request.dry_run);
-    let reading = Reading::new(cluster, request, &observer, cache_folder, progress.clone(), &time_limit);
+    let reading =
+        Reading::new(cluster, request, &observer, cache_folder.clone(), progress.clone(), &time_limit);
     let queue = cluster.queued_behind.subscribe();
     let is_queued = || !reading.follow_pass() && queue.has_changed().unwrap_or(false);
     let summary = tokio::select! {
@@ -105,5 +106,11 @@ pub async fn backup(
         reading.note_failed_run(error).await;
     }
     progress.inspect(|progress| if summary.is_ok() { progress.discard() } else { progress.save() });
+    if summary.is_ok()
+        && !request.dry_run
+        && let Err(error) = erased::clear_cache_if_due(cluster, &cache_folder).await
+    {
+        tracing::warn!(%error, folder = ?cache_folder, "the cache may hold erased files; the next backup looks again");
+    }
     summary
 }

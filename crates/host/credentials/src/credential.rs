@@ -329,6 +329,15 @@ impl Credential {
         if let Keys::Group(keys) = &self.keys { Some(keys.group) } else { None }
     }
 
+    /// For what a group's support has asked of a host outside it, whose keys they lack. The admin has these too.
+    pub fn keys_for_refusals(&self, group: u32) -> Option<HostKeys> {
+        match &self.keys {
+            Keys::Admin(secret) => Some(GroupKeys::new(&Key(secret.0), group, &[]).for_refusals()),
+            Keys::Group(keys) if keys.group == group => Some(keys.for_refusals()),
+            _ => None,
+        }
+    }
+
     /// Whether it decrypts jobs' names and reasons.
     pub fn reads_notes(&self) -> bool {
         self.has_keys() || matches!(self.keys, Keys::Notes(_))

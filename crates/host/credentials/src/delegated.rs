@@ -38,6 +38,11 @@ impl GroupKeys {
         Self { fleet: fleet_of(admin), group, key: Secret(admin.of_group(group).0), named: named.collect() }
     }
 
+    /// See [`Credential::keys_for_refusals`].
+    pub fn for_refusals(&self) -> HostKeys {
+        HostKeys::new(Key(self.fleet.0), Key(self.key.0).derive("refusals", &[]))
+    }
+
     /// `None` if the key is of another group.
     pub fn keys_for(&self, host_name: &str, owner: Option<Owner>) -> Option<HostKeys> {
         let (enrolment, key) = owner.map(|owner| (owner.enrolment, owner.key)).unwrap_or_default();

@@ -1,13 +1,13 @@
 //! Storing new chunks and committing new records, under one of the host's keys.
 
 use cairn_client::{Draft, Options, Session};
-use cairn_core::{Result, SnapshotId};
+use cairn_core::{Level, Result, SnapshotId};
 use cairn_format::{
     chunk::{Chunk, ChunkKind},
     keys::HostKeys,
     revision::Revision,
     series::Totals,
-    snapshot::{Public, SnapshotRecord, seal_note},
+    snapshot::{Public, SnapshotRecord, seal_note, seal_paths},
 };
 use cairn_ledger::{ERASURE_SOURCE, Revisions};
 
@@ -99,7 +99,12 @@ impl<'a> Output<'a> {
         if let Some(session) = &self.session {
             let names = Vec::from_iter(self.eraser.paths.iter().map(ToString::to_string)).join(" ");
             let paths = seal_note(&self.keys.for_paths(), session.lease().writer().0, &names);
-            let terms = Revisions { is_last, is_undo: self.is_undo, paths, ..Revisions::default() };
+            let tells_host = !self.eraser.paths.is_empty()
+                && self.eraser.cluster.ledger.map().await?.level >= Level::SEVENTH;
+            let for_host = || seal_paths(&self.keys, session.lease().writer().0, &self.eraser.stored_paths());
+            let paths_for_host = tells_host.then(for_host).unwrap_or_default();
+            let terms =
+                Revisions { is_last, is_undo: self.is_undo, paths, paths_for_host, ..Revisions::default() };
             let digests = Vec::from_iter(self.drafts.iter().map(|draft| draft.record.digest()));
             session.commit_revisions(std::mem::take(&mut self.drafts), terms).await?;
             progress.settled.extend(digests);

@@ -87,8 +87,23 @@ impl Browser {
         self.post("/window", json!({ "handle": first })).map(drop)
     }
 
+    pub fn reload(&self) -> Result<()> {
+        self.post("/refresh", json!({})).map(drop)
+    }
+
+    pub fn allow_scripts(&self, is_allowed: bool) -> Result<()> {
+        self.devtools("Emulation.setScriptExecutionDisabled", json!({ "value": !is_allowed })).map(drop)
+    }
+
+    /// Makes all of its requests fail, as if the server were down.
+    pub fn cut_off(&self, is_cut_off: bool) -> Result<()> {
+        self.devtools("Network.enable", json!({}))?;
+        self.devtools("Network.setBlockedURLs", json!({ "urls": Vec::from_iter(is_cut_off.then_some("*")) }))
+            .map(drop)
+    }
+
     pub fn go_back(&self) -> Result<()> {
-        self.post("/back", json!({})).and_then(|_| self.post("/refresh", json!({}))).map(drop)
+        self.post("/back", json!({})).and_then(|_| self.reload())
     }
 
     /// For a button that lies behind hundreds of controls.
@@ -117,6 +132,14 @@ impl Browser {
     /// The control that has the keyboard's focus. A page that is loaded again has other ones.
     pub fn focused(&self) -> Result<String> {
         Ok(word(&self.get("/element/active")?[ELEMENT]))
+    }
+
+    pub fn focused_label(&self) -> Result<String> {
+        Ok(word(&self.get(&format!("/element/{}/computedlabel", self.focused()?))?))
+    }
+
+    pub fn cookie(&self, name: &str) -> Result<String> {
+        Ok(word(&self.get(&format!("/cookie/{name}"))?["value"]))
     }
 
     pub fn source(&self) -> Result<String> {

@@ -2,10 +2,12 @@
 
 mod access;
 mod browser;
+mod erased;
 mod guide;
 mod pages;
 mod protocol;
 mod restoring;
+mod truth;
 mod undoing;
 
 use std::{

@@ -113,6 +113,15 @@ impl Ledger {
         !self.lock.in_force(self.age).is_zero() || self.age < self.last_unlocking
     }
 
+    /// Whether it is in the trash, and within its grace period, its lock or a hold.
+    pub fn must_keep_in_trash(&self, id: SnapshotId) -> bool {
+        let end = |old: &Forgotten| old.since.after(self.settings().policy.grace()).max(old.locked_until);
+        self.snapshots
+            .trash
+            .get(&id)
+            .is_some_and(|old| self.age < end(old) || self.holds().on(&old.snapshot).is_some())
+    }
+
     /// The forgotten snapshots that a collection with this grace period would let go.
     pub fn discardable(&self, grace: Duration) -> impl Iterator<Item = SnapshotId> {
         let is_due = move |old: &&Forgotten| self.age >= old.since.after(grace).max(old.locked_until);

@@ -62,6 +62,7 @@ pub fn job_badges(job: &Job) -> Html {
         (job.incomplete, "warn", "incomplete"),
         (job.old, "warn", "late"),
         (job.mixed, "warn", "mixed"),
+        (job.runs.is_empty(), "warn", "no backup yet"),
         (job.dismissed, "", "dismissed"),
     ])
 }

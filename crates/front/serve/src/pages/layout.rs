@@ -23,6 +23,16 @@ pub enum Reload {
     EachMinute,
 }
 
+impl Reload {
+    fn seconds(self) -> Option<u32> {
+        match self {
+            Self::Never => None,
+            Self::Soon | Self::News => Some(3),
+            Self::EachMinute => Some(60),
+        }
+    }
+}
+
 pub fn page(caller: Option<&Caller>, title: &str, reload: Reload, content: Html) -> Page {
     let markup = html! {
         (DOCTYPE)
@@ -30,12 +40,11 @@ pub fn page(caller: Option<&Caller>, title: &str, reload: Reload, content: Html)
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                @if reload == Reload::Soon { meta http-equiv="refresh" content="3"; }
-                @if reload == Reload::News {
-                    script src="/follow.js" defer {}
-                    noscript { meta http-equiv="refresh" content="3"; }
+                @if let (Some(seconds), Some(caller)) = (reload.seconds(), caller) {
+                    script src="/follow.js" data-seconds=(seconds) defer {}
+                    // Without an address, a browser that has followed a link within the page only jumps there again.
+                    noscript { meta http-equiv="refresh" content={ (seconds) "; url=" (caller.address) }; }
                 }
-                @if reload == Reload::EachMinute { meta http-equiv="refresh" content="60"; }
                 title { (title) " – Cairn" }
                 link rel="icon" href="data:,";
                 link rel="stylesheet" href="/style.css";

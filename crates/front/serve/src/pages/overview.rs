@@ -218,8 +218,13 @@ pub struct Paging {
 
 pub async fn troubled_jobs(caller: Caller, Query(Paging { skip }): Query<Paging>) -> Reply<Page> {
     let title = "Failed and late jobs";
-    let Some(jobs) = caller.server.jobs.get(caller.fleet()?).await.transpose()? else {
-        return Ok(page(Some(&caller), title, Reload::Soon, loading()));
+    let jobs = match caller.server.jobs.get(caller.fleet()?).await {
+        Some(Ok(jobs)) => jobs,
+        Some(Err(error)) => {
+            let failure = or_failure(Err(caller.server.heed(error)));
+            return Ok(page(Some(&caller), title, Reload::Soon, failure));
+        }
+        None => return Ok(page(Some(&caller), title, Reload::Soon, loading())),
     };
     let shown = window(skip, JOBS_PER_PAGE, jobs.troubled.len());
     let content = html! {

@@ -22,6 +22,8 @@ use crate::{
     tasks::{Mode, Restore, State, Task, Undo},
 };
 
+const TASKS_SHOWN: usize = 10;
+
 /// Each with its field's value, its name and what it does. The first is the default.
 const MODES: [(Mode, &str, &str, &str); 4] = [
     (
@@ -155,8 +157,10 @@ fn standing(task: &Task) -> (&'static str, String) {
     (tone, format!("{} {words}", if task.undoes.is_some() { "Undo" } else { "Restore" }))
 }
 
+/// The newest, and all that can still be undone.
 pub fn list(scope: &Scope, tasks: &[Task]) -> Html {
-    let rows = tasks.iter().take(10).map(|task| {
+    let shown = tasks.iter().enumerate().filter(|(place, task)| *place < TASKS_SHOWN || task.can_undo);
+    let rows = shown.map(|(_, task)| {
         let (tone, words) = standing(task);
         let what = html! {
             @for path in task.paths.iter().take(1) { (path.0) }
@@ -180,9 +184,17 @@ fn news(scope: &Scope, task: &Task) -> Html {
         @if let Some(reason) = &progress.error { p.note.bad role="alert" { (sentence(&reason.message)) } }
         @if is_broken_off && progress.has_written { p.note.warn {
             @if progress.target.is_some() { "The copy is incomplete. Your other files weren't changed." }
-            @else { "It stopped partway, so some files may have been changed already. Run it again to finish it." }
+            @else { "It stopped partway, so some files may have been changed or removed already. Run it again to finish it." }
             @if progress.files > 0 { " At least " (count(progress.files, "file")) " had been put in place." }
+            @if progress.deleted > 0 { " At least " (count(progress.deleted, "item")) " had been removed." }
         } }
+        @if task.is_erased {
+            p.note.warn {
+                "Files that its undo point held have been erased from the backups. "
+                @if task.can_undo { "The point will be removed once that erasure is final, so undo it now if you need them." }
+                @else { "So the point has been removed." }
+            }
+        }
         @if let Some(undo) = &task.undone_by {
             p.note.warn { "This has been undone since. " a href=(task_link(scope, undo)) { "See the undo" } }
         }
@@ -218,21 +230,39 @@ fn news(scope: &Scope, task: &Task) -> Html {
     }
 }
 
+/// Undoes `task`, if its point is still kept.
+fn undo_form(scope: &Scope, task: &Task, label: &str, effect: &str) -> Html {
+    html! { @if task.can_undo {
+        form method="post" action={ "/tasks/" (task.id) "/undo" } {
+            (form::fields_of(scope))
+            p.quiet { (effect) }
+            div.actions { button { (label) } }
+            (without_undo())
+        }
+    } }
+}
+
 pub async fn task(caller: Caller, Path(id): Path<String>, Query(query): Query<ForAccount>) -> Reply<Page> {
     let scope = caller.scope(query.account.as_deref()).await?;
     let task = caller.server.tasks.get(scope.customer()?, &id)?;
+    let first = task.undoes.as_ref().and_then(|id| caller.server.tasks.get(scope.customer().ok()?, id).ok());
     let (progress, may_change) = (&task.progress, !caller.grant.read_only);
     let content = html! {
         div id=[(!progress.has_ended()).then_some("news")] { (news(&scope, &task)) }
         @if may_change && !progress.has_ended() {
             form method="post" action={ "/tasks/" (task.id) "/cancel" } { (form::fields_of(&scope)) button { "Cancel" } }
         }
-        @if may_change && task.can_undo {
-            form method="post" action={ "/tasks/" (task.id) "/undo" } {
-                (form::fields_of(&scope))
-                p.quiet { "An undo leaves the files that have changed since, and names them." }
-                div.actions { button { "Undo this" } }
-                (without_undo())
+        @if may_change && progress.has_ended() {
+            @if let Some(first) = &first {
+                @if let Some(later) = first.undone_by.as_ref().filter(|undo| **undo != task.id) {
+                    p.note.good { "Another undo has done the rest. " a href=(task_link(&scope, later)) { "See that undo" } }
+                }
+                (undo_form(&scope, first, "Undo again", "This goes on with what the undo has left."))
+            }
+            @if task.undoes.is_some() {
+                (undo_form(&scope, &task, "Take back this undo", "This returns the files to how they were before the undo. It leaves those that have changed since, and names them."))
+            } @else {
+                (undo_form(&scope, &task, "Undo this", "An undo leaves the files that have changed since, and names them."))
             }
         }
         p { a href=(link(&scope, "/points", &[])) { "Back to the backups" } }

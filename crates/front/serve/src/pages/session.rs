@@ -52,17 +52,22 @@ pub async fn log_in(
     Extension(peer): Extension<Peer>,
     Form(login): Form<Login>,
 ) -> Reply<Response> {
-    let secret = login.token.trim();
-    Caller::with_token(&server, secret)?;
+    let stored = server.tokens.check(login.token.trim())?;
+    let is_customer = stored.token.grant.role == Role::Customer;
+    let secret = if is_customer { login.token.trim().into() } else { stored.session(&server.secret) };
+    Caller::with_token(&server, stored)?;
     let secure = if peer == Peer::Encrypted { "; Secure" } else { "" };
     let cookie = format!("{COOKIE}={secret}; Path=/; HttpOnly; SameSite=Lax{secure}");
     Ok(([(header::SET_COOKIE, cookie)], Redirect::to("/")).into_response())
 }
 
 pub async fn log_out(Posted { caller, .. }: Posted) -> Reply<Response> {
-    // A customer's token was made for this visit.
+    let (tokens, id) = (&caller.server.tokens, caller.token_id.as_deref().unwrap_or_default());
+    // A customer's token was made for this visit. Staff sign in with theirs again.
     if caller.grant.role == Role::Customer {
-        caller.server.tokens.revoke(&crate::text::digest(&caller.secret))?;
+        tokens.revoke(id)?
+    } else {
+        tokens.end_sessions(id)?
     }
     Ok(([(header::SET_COOKIE, format!("{COOKIE}=; Path=/; Max-Age=0"))], Redirect::to("/login"))
         .into_response())

@@ -1,5 +1,6 @@
 //! Reading snapshots for a caller. Every read goes through a [`Scope`], which confines it and puts it in the audit record.
 
+mod audit;
 mod download;
 mod lacks;
 mod listing;
@@ -14,9 +15,9 @@ use cairn_api::{
     snapshot_choice::{Purpose, Which},
 };
 use cairn_backup::series::this_machine;
-use cairn_core::{ErrorCode, Level, Result, SnapshotId, ensure, error, escape};
-use cairn_format::{snapshot::seal_note, tree::Entry};
-use cairn_ledger::{Command, Snapshot, Wholeness, queries::GetPosition};
+use cairn_core::{Result, ensure, error, escape};
+use cairn_format::tree::Entry;
+use cairn_ledger::{Snapshot, Wholeness, queries::GetPosition};
 use cairn_reader::ChunkReader;
 use cairn_restore::{
     read::{Choice, Pinned, SnapshotPath, Tree, Wanted},
@@ -24,6 +25,7 @@ use cairn_restore::{
 };
 use parking_lot::Mutex;
 
+use self::audit::is_refusal;
 pub use self::{
     lacks::Lacks,
     listing::{Folder, MAX_PAGE},
@@ -198,18 +200,14 @@ impl Scope {
         path: &SnapshotPath,
     ) -> Result<(Opened, Option<Entry>)> {
         let found = self.pin_and_find(which, path).await;
-        let (opened, entry) =
-            self.noting_refusal(action, &format!("{path} in {}", escape(&which.snapshot)), found).await?;
+        if is_refusal(&found) {
+            let (meant, what) =
+                (self.snapshot_meant(which).await, format!("{path} in {}", escape(&which.snapshot)));
+            self.record_refusal(action, meant.as_ref(), &what).await;
+        }
+        let (opened, entry) = found?;
         self.record(action, Some(&opened.snapshot), &path.to_string()).await?;
         Ok((opened, entry))
-    }
-
-    async fn noting_refusal<T>(&self, action: &str, what: &str, outcome: Result<T>) -> Result<T> {
-        if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Denied) {
-            // The log has it even if the cluster refuses this too.
-            let _ = self.record(&format!("refused {action}"), None, what).await;
-        }
-        outcome
     }
 
     async fn pin_and_find(&self, which: &Which, path: &SnapshotPath) -> Result<(Opened, Option<Entry>)> {
@@ -227,42 +225,4 @@ impl Scope {
         };
         Ok((opened, entry))
     }
-
-    /// Names the person and the path in the log, and from level 5 in the cluster's audit record. What can't be recorded
-    /// isn't done.
-    pub async fn record(&self, action: &str, snapshot: Option<&Snapshot>, path: &str) -> Result<()> {
-        let (credential, ledger, person) =
-            (self.call.credential()?, self.call.ledger()?, &self.caller.grant.person);
-        let id: Option<SnapshotId> = snapshot.map(|snapshot| snapshot.id);
-        tracing::info!(person, path, snapshot = id.map(tracing::field::display), "{action}");
-        if ledger.map().await?.level < Level::FIFTH {
-            return Ok(());
-        }
-        let keys = match snapshot {
-            Some(snapshot) => credential.keys_for(&snapshot.record)?,
-            None => *credential.keyring_if_any(None),
-        };
-        // Without a host's key to seal it with, the path stays out, as the nodes mustn't learn it.
-        let path = if keys.is_for_excerpts() {
-            Default::default()
-        } else {
-            seal_note(&keys.for_paths(), ledger.env().random(), &shortened(path))
-        };
-        ledger
-            .submit(Command::NoteAccess { person: person.clone(), action: action.into(), snapshot: id, path })
-            .await?;
-        Ok(())
-    }
-}
-
-/// A note has room for 484 bytes, and a file's name comes last.
-fn shortened(path: &str) -> String {
-    if path.len() <= 484 {
-        return path.into();
-    }
-    format!(
-        "{}…{}",
-        &path[..path.floor_char_boundary(240)],
-        &path[path.ceil_char_boundary(path.len() - 240)..]
-    )
 }

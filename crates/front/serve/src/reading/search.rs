@@ -5,13 +5,12 @@ use std::collections::HashMap;
 use cairn_api::find::{self, Found};
 use cairn_core::{ErrorKind, Result, ensure};
 use cairn_env::Access;
-use cairn_ledger::Snapshot;
 use cairn_restore::read::Choice;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 use utoipa::ToSchema;
 
-use super::{Scope, rights};
+use super::{Scope, audit::is_refusal, rights};
 use crate::{accounts::Owner, text::literal_pattern};
 
 const MAX_MATCHES: usize = 200;
@@ -33,7 +32,7 @@ pub struct Matches {
 }
 
 impl Scope {
-    /// `name` is plain text, and no pattern.
+    /// In `name`, `*` stands for any text and `?` for any one character, and all else for itself.
     pub async fn search(&self, name: &str, host: Option<String>) -> Result<Matches> {
         let is_name =
             (1..=255).contains(&name.len()) && !name.contains(|next: char| next == '/' || next.is_control());
@@ -46,19 +45,29 @@ impl Scope {
         );
         let top = self.top();
         let folder = literal_pattern(top.to_json().trim_end_matches('/'));
+        let in_pattern = |next: char| match next {
+            '*' | '?' => next.to_string(),
+            _ => literal_pattern(&next.to_string()),
+        };
         let request = find::Request {
-            pattern: format!("{folder}/**/*{}*", literal_pattern(name)),
+            is_audited_by_caller: host.is_some() && self.call.credential()?.may(Access::Monitors),
+            pattern: format!("{folder}/**/*{}*", String::from_iter(name.chars().map(in_pattern))),
             host,
             not_before: self.owner().map(|owner| owner.since.0).unwrap_or_default(),
             ..find::Request::default()
         };
         let _turn = SEARCHES.acquire().await;
         let what = format!("{name} in {top}");
-        self.record("search", self.any_snapshot_of(&request.host).await?.as_ref(), &what).await?;
-        let what =
-            request.host.iter().fold(what, |what, host| format!("{what} of {}", cairn_core::escape(host)));
-        let find::Report { mut found, mut problems } =
-            self.noting_refusal("search", &what, find::find(&self.call, &request).await).await?;
+        let (snapshot, report) = (
+            self.any_snapshot(request.host.clone(), Choice::Latest).await?,
+            find::find(&self.call, &request).await,
+        );
+        if is_refusal(&report) {
+            self.record_refusal("search", snapshot.as_ref(), &what).await;
+        } else {
+            self.record("search", snapshot.as_ref(), &what).await?;
+        }
+        let find::Report { mut found, mut problems } = report?;
         found.retain(|found| top.contains(&found.path));
         put_newest_versions_first(&mut found);
         if let Some(owner) = self.owner() {
@@ -70,16 +79,6 @@ impl Scope {
         let incomplete = !problems.is_empty() || self.may_be_stale();
         problems.truncate(if self.customer.is_some() { 0 } else { MAX_PROBLEMS });
         Ok(Matches { found, truncated, incomplete, problems })
-    }
-
-    /// One that the credential opens. It gives the audit record its host, and the key for the words.
-    async fn any_snapshot_of(&self, host: &Option<String>) -> Result<Option<Snapshot>> {
-        let credential = self.call.credential()?;
-        if !credential.opens_many_hosts() {
-            return Ok(None);
-        }
-        let listed = self.call.ledger()?.snapshots(host.clone(), Choice::Latest.ids()).await?;
-        Ok(listed.into_iter().map(|(it, _)| it).rfind(|it| credential.keys_for(&it.record).is_ok()))
     }
 
     /// The first matches whose folders the owner could list.

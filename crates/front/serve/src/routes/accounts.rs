@@ -144,7 +144,7 @@ async fn issue(
     if role != Role::Customer {
         // Or a token that has leaked could outlast its revocation by a year.
         ensure!(
-            caller.secret.is_none(),
+            caller.token_id.is_none(),
             Denied,
             "a token can make only customers' tokens; use `cairn serve token`"
         );

@@ -51,7 +51,7 @@ impl Place {
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 pub struct Search {
-    /// A part of a file's or folder's name, as plain text. Case counts.
+    /// A part of a file's or folder's name. `*` stands for any text, and `?` for any one character. Case counts.
     pub name: String,
     /// Search as this account. A customer may leave it out.
     pub account: Option<String>,

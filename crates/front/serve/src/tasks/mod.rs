@@ -1,5 +1,6 @@
 //! The restores that are under way or have ended, and the bounds on them and on their undo points.
 
+mod erased;
 mod model;
 mod running;
 mod starting;

@@ -119,6 +119,9 @@ pub struct Task {
     pub undone_by: Option<String>,
     /// Whether its undo point is still kept.
     pub can_undo: bool,
+    /// Whether files that its undo point held have since been erased. The point goes once that erasure is final.
+    #[serde(default)]
+    pub is_erased: bool,
     #[serde(flatten)]
     pub progress: Progress,
 }

@@ -53,6 +53,7 @@ impl Scope {
             undoes: None,
             undone_by: None,
             can_undo: false,
+            is_erased: false,
             progress: Progress { target, ..Progress::default() },
         };
         self.begin(ticket, task, Some(&snapshot), !without_undo && mode != Mode::Beside).await
@@ -81,6 +82,7 @@ impl Scope {
             created: Time::now(),
             undoes: Some(id.into()),
             can_undo: false,
+            is_erased: false,
             progress: Progress::default(),
             ..done
         };

@@ -79,6 +79,14 @@ impl UndoPoint {
             || judge(former::ENDINGS, |list| list.ends_with(former::END))
     }
 
+    /// Whether it has saved anything at or below these paths. One of 0.5.0, or one that can't be read, gives no answer.
+    pub fn holds_any_of(&self, paths: &[SnapshotPath]) -> Option<bool> {
+        let (_, records): List = LIST.decode(&fs::read(&self.files(ENDINGS)[0]).ok()?).ok()?;
+        let saved = records.iter().filter(|(_, record)| record.before.is_some());
+        let mut saved = saved.filter_map(|(path, _)| SnapshotPath::parse(path).ok());
+        Some(saved.any(|saved| paths.iter().any(|path| path.contains(&saved))))
+    }
+
     pub fn bytes(&self) -> u64 {
         self.all_files().filter_map(|file| file.metadata().ok()).map(|found| found.len()).sum()
     }
