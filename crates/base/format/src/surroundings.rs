@@ -42,6 +42,15 @@ pub struct Surroundings {
     /// By a hash of each path whose losses were accepted lately, the last backup that did so.
     #[n(14)]
     pub accepted: BTreeMap<u64, WriterId>,
+    /// From level 7, the [`link_hash`] of each named path that was a symlink which the backup followed.
+    #[n(15)]
+    pub followed: BTreeSet<u64>,
+}
+
+/// Stands for the symlink with this `text` at an absolute `path`. It holds no name, so an erasure needn't revise it.
+pub fn link_hash(path: &[u8], text: &[u8]) -> u64 {
+    let hash = blake3::hash(&[path, b"\0", text].concat());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 /// A mount at or above a lost path, which the snapshot that is held for the loss didn't have. Its going takes nothing away.
