@@ -156,10 +156,7 @@ fn summarise(done: &Pushed) -> String {
 async fn fill(context: &Context, address: &Address, how: &check::Args) -> Result<Exit> {
     let filled = mirroring::fill(context, address, how.request().read_share).await?;
     let report = &filled.check;
-    let verdict = if report.ok && !filled.ok {
-        "Backups and restores work, but nothing is deleted yet. Below format level 4 a fill can't take over what \
-         is named above. Set that by hand, or let the level rise, and run `cairn mirror fill` again before any push."
-    } else if report.ok {
+    let verdict = if report.ok {
         "Filled. Put the new nodes' addresses in the hosts' credentials. Unless this is a rehearsal, take the mirror \
          over with `cairn mirror push URL --take-over`, and set the policy and the mirror's schedule \
          again. Repeat each revocation and `cairn erase` that this mirror wasn't told of, unless a complete push \

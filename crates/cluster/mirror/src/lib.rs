@@ -17,7 +17,7 @@ mod unindexed;
 
 pub use self::{
     bucket::{Access, Address, Bucket, Buckets, ObjectLock, Secret},
-    fill::{Filled, Filler, as_task, fill, missed_protections, note_checked, top_up},
+    fill::{Filled, Filler, as_task, fill, inherit_protections, note_checked, top_up},
     manifest::{Condition, Manifest, PackRow, Part, SnapshotRow},
     name::{Kind, Name},
     reader::Mirror,

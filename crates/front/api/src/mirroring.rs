@@ -1,6 +1,6 @@
 //! Keeping a second copy in S3 or a folder, and filling a new cluster from one. All of this is for the admin.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use cairn_buckets::RealBuckets;
 use cairn_core::{Level, Result, Timestamp, ensure, escape};
@@ -68,8 +68,6 @@ pub struct Scheduled {
 pub struct Filled {
     /// The fill has ended. Otherwise nothing is deleted until it has been run again.
     pub ok: bool,
-    /// The mirror's protections that the cluster lacks, in words.
-    pub missed: BTreeSet<String>,
     pub over_quota: Vec<String>,
     /// Snapshots that had been forgotten, and are in the trash.
     pub forgotten: u64,
@@ -229,13 +227,7 @@ async fn fill_and_check(
             report = check::examine(call, cluster, how).await?;
         }
     }
-    let missed = cairn_mirror::missed_protections(cluster, mirror).await?;
-    for protection in &missed {
-        call.warn(
-            Topic::ProtectionMissed,
-            format!("the mirror has {}, and this cluster doesn't", escape(protection)),
-        );
-    }
+    cairn_mirror::inherit_protections(cluster, mirror).await?;
     let mut over_quota = cluster.ledger.ask(GetUsage).await?;
     let forgotten: u64 = over_quota.iter().map(|host| host.forgotten).sum();
     if forgotten > 0 {
@@ -254,9 +246,9 @@ async fn fill_and_check(
     if report.ok || report.has_damage {
         cairn_mirror::note_checked(cluster).await?;
     }
-    let ok = report.ok && missed.is_empty();
+    let ok = report.ok;
     if ok {
         cluster.ledger.submit(Command::EndRecovery).await?;
     }
-    Ok(Filled { ok, missed, over_quota, forgotten, bytes_copied: bytes, damaged_packs, check: report })
+    Ok(Filled { ok, over_quota, forgotten, bytes_copied: bytes, damaged_packs, check: report })
 }

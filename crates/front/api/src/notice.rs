@@ -68,8 +68,6 @@ pub enum Topic {
     NamesEncrypted,
     /// How far a fill has come.
     FillProgress,
-    /// A mirror has a hold, a lock or a revocation that the filled cluster hasn't taken over.
-    ProtectionMissed,
     /// A host can't back up, as it is over its quota.
     OverQuota,
     /// A new credential reads the backups that a host has made already.

@@ -626,3 +626,25 @@ fn a_backup_that_is_made_during_a_fill_can_be_pushed() {
     };
     attempt().unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fill_that_an_early_release_left_among_the_packs_goes_on() -> Result<()> {
+    use cairn_core::ObjectId;
+    use cairn_ledger::{Adoption, Command, Lease, Role};
+
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let ((_, url), files) = (in_folder(&cluster), source(&cluster, 1, 2)?);
+    let snapshot = cluster.host("web")?.snapshot(&files)?;
+    push(cluster.admin(), &url, &[])?;
+    let new = made_for(&url, cluster.admin())?;
+    let (config, cache) = (new.admin().config.clone(), new.path("cache"));
+    let ledger = cairn_credentials::Connection::new(Some(config), Some(cache), |_| {}).ledger()?;
+    let lease = Lease::open(&ledger, Role::Maintenance).await?;
+    let (first, next) = (ObjectId(0), Some(ObjectId(u64::MAX)));
+    let adoption = Adoption { batch: Default::default(), snapshots: Vec::new(), first, next };
+    ledger.submit(Command::Fill { writer: lease.writer(), adoption }).await?;
+    lease.close().await?;
+
+    new.admin().run(&["mirror", "fill", &url, "--read-data"])?.ok()?;
+    new.admin().expect_restores(&snapshot, &files)
+}

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use cairn_core::{Entry, ErrorKind, HostId, IdRange, Level, ObjectId, ObjectRef, Result};
+use cairn_core::{Entry, ErrorKind, HostId, IdRange, ObjectId, ObjectRef, Result};
 use cairn_format::pack::{Listed, PackBuilder, TARGET_BYTES, decode_header};
 use cairn_ledger::{Batch, Command, Lease, Role, WriterPacks};
 use cairn_reader::Cluster;
@@ -79,7 +79,7 @@ pub(super) async fn copy_packs(
         }
     }
     let ledger = &copier.cluster.ledger;
-    if !charges.is_empty() && ledger.map().await?.level >= Level::FOURTH {
+    if !charges.is_empty() {
         ledger.submit(Command::Charge(charges)).await?;
     }
     batch.segments = cairn_index::write_segments(output, entries, IdRange::ALL).await?;
@@ -125,9 +125,7 @@ async fn copy_pack(copier: Arc<Copier>, output: ObjectWriter, row: PackRow) -> R
     if read.as_ref().is_err_and(|error| error.is(ErrorKind::Corrupt))
         && let Err(error) = site.suspect(Kind::Pack, row.id).await
     {
-        if cluster.ledger.map().await?.level >= Level::SIXTH {
-            cluster.ledger.submit(Command::NoteRottenInMirror(row.id)).await?;
-        }
+        cluster.ledger.submit(Command::NoteRottenInMirror(row.id)).await?;
         tracing::warn!(%error, "can't note a damaged pack in the mirror; `cairn check --mirror --read-data` does that");
     }
     let Some((mut listed, body)) =

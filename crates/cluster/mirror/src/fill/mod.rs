@@ -1,7 +1,6 @@
 //! Copying a mirror into a cluster that was made for it. The admin's process drives it, and the ledger remembers how far it has come.
 //!
-//! From level 5 the protections and the list of snapshots go first. Backups then work, while all [`nodes`] copy packs in the
-//! order of a [`plan`]. Below that level this process copies the packs in the order of their ids, and the snapshots go last.
+//! The protections and the list of snapshots go first. Backups then work, while all [`nodes`] copy packs in the order of a [`plan`].
 
 mod copier;
 mod nodes;
@@ -39,7 +38,7 @@ pub struct Filled {
     pub snapshots: u64,
     /// None of their chunks is taken, since without a key nobody can tell the good ones.
     pub damaged_packs: u64,
-    /// From level 5, the packs that have yet to be copied.
+    /// The packs that have yet to be copied.
     pub packs_left: u64,
     /// And the jobs whose newest snapshot isn't known to be whole yet.
     pub jobs_left: u64,
@@ -101,51 +100,27 @@ async fn go_on(
         "a later release wrote this mirror; upgrade Cairn"
     );
     let Some((lineage, recovery)) = recovery else { return Ok(()) };
-    let mut first = match recovery {
-        Recovery::Adopting { next } if mirroring.awaits_fill => next,
-        _ if mirroring.fill == Some(FillStage::Copying) => ObjectId(0),
+    // A release before 0.5.0 copied the packs in order, and may have left some that the ledger doesn't know as copied.
+    let has_unlisted_copies = match recovery {
+        Recovery::Adopting { next } if mirroring.awaits_fill => next != ObjectId(0),
+        _ if mirroring.fill == Some(FillStage::Copying) => false,
         _ => return Ok(()),
     };
+    let pass = if has_unlisted_copies { Pass::TopUp } else { Pass::First };
     // The old cluster may have revoked, locked and pushed since `cairn init --mirror` read its hosts and settings.
-    let level = ledger.refresh_map().await?.level;
-    if level >= Level::FOURTH {
-        inherit(cluster, site, &manifest).await?;
-    }
+    inherit(cluster, site, &manifest).await?;
     check_has_keys(cluster, site, &manifest).await?;
-    if level >= Level::FIFTH && first == ObjectId(0) {
-        filled.snapshots += list_snapshots(cluster, site, &manifest).await?;
-        advance(cluster, FillStep::Begin).await?;
-        spreading::copy_all(cluster, mirror, lent, &lineage, filled, &mut show).await?;
-        // The old cluster may still be pushing, as in a drill. The fill catches up once, since it might otherwise never end.
-        if mirror.has_moved_past(manifest.number).await? {
-            inherit(cluster, site, &mirror.manifest()).await?;
-            filled.snapshots += list_snapshots(cluster, site, &mirror.manifest()).await?;
-            spreading::copy_all(cluster, mirror, lent, &lineage, filled, &mut show).await?;
-        }
-        cluster.env.step("mirror.all_copied").await;
-        return advance(cluster, FillStep::Copied).await;
+    filled.snapshots += list_snapshots(cluster, site, &manifest).await?;
+    advance(cluster, FillStep::Begin).await?;
+    spreading::copy_all(cluster, mirror, (lent, pass), &lineage, filled, &mut show).await?;
+    // The old cluster may still be pushing, as in a drill. The fill catches up once, since it might otherwise never end.
+    if mirror.has_moved_past(manifest.number).await? {
+        inherit(cluster, site, &mirror.manifest()).await?;
+        filled.snapshots += list_snapshots(cluster, site, &mirror.manifest()).await?;
+        spreading::copy_all(cluster, mirror, (lent, pass), &lineage, filled, &mut show).await?;
     }
-    let (copier, mut parts) =
-        (Copier::new(cluster, mirror, Pass::First).await?, site.rows::<PackRow>(&manifest.packs));
-    while let Some(mut packs) = parts.try_next().await? {
-        packs.retain(|pack| pack.id >= first);
-        for packs in packs.chunks(PACKS_A_STEP) {
-            let output = open_writer(cluster).await?;
-            let batch = filled.count(copy_packs(&copier, &output, packs).await?);
-            let next = ObjectId(packs[packs.len() - 1].id.0.saturating_add(1));
-            commit(&output, Adoption { batch, snapshots: Vec::new(), first, next: Some(next) }).await?;
-            first = next;
-            show(*filled);
-        }
-    }
-    let mut parts = site.rows::<SnapshotRow>(&manifest.snapshots);
-    while let Some(rows) = parts.try_next().await? {
-        filled.snapshots += rows.len() as u64;
-        copy_records(cluster, rows, first, Some(first)).await?;
-        show(*filled);
-    }
-    let last = Adoption { batch: Batch::default(), snapshots: Vec::new(), first, next: None };
-    commit(&open_writer(cluster).await?, last).await
+    cluster.env.step("mirror.all_copied").await;
+    advance(cluster, FillStep::Copied).await
 }
 
 /// Takes in what the mirror has and the cluster lacks, once [`fill`] has ended and until a check has passed.
@@ -164,11 +139,7 @@ async fn take_the_rest(
     filled: &mut Filled,
     mut show: impl FnMut(Filled),
 ) -> Result<()> {
-    let (ledger, site, manifest) = (&cluster.ledger, &mirror.site, mirror.manifest());
-    if ledger.refresh_map().await?.level < Level::FOURTH {
-        tracing::warn!("below format level 4 a fill can't take what it has left out; see `cairn level`");
-        return Ok(());
-    }
+    let (site, manifest) = (&mirror.site, mirror.manifest());
     inherit(cluster, site, &manifest).await?;
     let copier = Copier::new(cluster, mirror, Pass::TopUp).await?;
     let mut parts = site.rows::<PackRow>(&manifest.packs);
@@ -178,8 +149,8 @@ async fn take_the_rest(
             let output = open_writer(cluster).await?;
             let batch = filled.count(copy_packs(&copier, &output, packs).await?);
             let is_news = !batch.packs.is_empty();
-            commit(&output, Adoption { batch, snapshots: Vec::new(), first: ObjectId(0), next: None })
-                .await?;
+            let adoption = Adoption { batch, snapshots: Vec::new(), first: ObjectId(0), next: None };
+            end_step(&output, Command::Fill { writer: output.lease().writer(), adoption }).await?;
             if is_news {
                 show(*filled);
             }
@@ -210,11 +181,11 @@ async fn list_snapshots(cluster: &Cluster, site: &Site, manifest: &Manifest) -> 
         rows.retain(|row| lineage.as_ref().is_none_or(|lineage| lineage.has_inherited(row.record.writer)));
         offered.extend(rows.iter().map(|row| row.record.digest()));
         trash.push(Vec::from_iter(rows.extract_if(.., |row| row.forgotten.is_some())));
-        copy_records(cluster, rows, ObjectId(0), None).await?;
+        copy_records(cluster, rows).await?;
     }
     // The ledger recalls a job's run only if the first version that it gets of an erased snapshot is the listed one.
     for rows in trash.into_iter().filter(|rows| !rows.is_empty()) {
-        copy_records(cluster, rows, ObjectId(0), None).await?;
+        copy_records(cluster, rows).await?;
     }
     Ok(if has_list { listed().await?.intersection(&offered).count() } else { offered.len() } as u64)
 }
@@ -231,17 +202,9 @@ pub async fn note_checked(cluster: &Cluster) -> Result<()> {
     if is_due { advance(cluster, FillStep::Checked).await } else { Ok(()) }
 }
 
-/// What the mirror protects, and a fill couldn't take over because the cluster was below level 4. Ask it last, since the level may
-/// have risen meanwhile.
-pub async fn missed_protections(cluster: &Cluster, mirror: &Mirror) -> Result<BTreeSet<String>> {
-    let compare = async || {
-        let (site, manifest) = (&mirror.site, mirror.manifest());
-        if cluster.ledger.refresh_map().await?.level >= Level::FOURTH {
-            return inherit(cluster, site, &manifest).await.map(|()| BTreeSet::new());
-        }
-        protections_lacked(cluster, site, &manifest, &legacy(cluster, site, &manifest).await?).await
-    };
-    beside_pushes(mirror, compare).await
+/// Takes over what the mirror protects by now. Call it last, since the old cluster may have revoked or locked during the fill.
+pub async fn inherit_protections(cluster: &Cluster, mirror: &Mirror) -> Result<()> {
+    beside_pushes(mirror, async || inherit(cluster, &mirror.site, &mirror.manifest()).await).await
 }
 
 /// The last that the mirror has heard from the cluster's predecessors.
@@ -255,8 +218,8 @@ async fn check_has_keys(cluster: &Cluster, site: &Site, manifest: &Manifest) -> 
     ensure!(
         !hosts.iter().any(|host| old.get(host.id).is_some_and(|original| host.has_lost_keys_of(original))),
         Invalid,
-        "an older release of Cairn made this cluster, and left out the keys of the mirror's hosts; upgrade the nodes, \
-         empty them, and run this release's `cairn init --mirror`"
+        "an older release of Cairn made this cluster, and left out the keys of the mirror's hosts; make it again in \
+         new folders, with this release's `cairn init --mirror`"
     );
     Ok(())
 }
@@ -281,14 +244,7 @@ pub(crate) async fn protections_lacked(
     Ok(remnant.protections_beyond(&hosts, &operators, &lock, &retention, &series))
 }
 
-/// `first` and `next` are those of an [`Adoption`], which stands in below level 5. It has no place for a row's host, and lists
-/// forgotten snapshots again.
-async fn copy_records(
-    cluster: &Cluster,
-    rows: Vec<SnapshotRow>,
-    first: ObjectId,
-    next: Option<ObjectId>,
-) -> Result<()> {
+async fn copy_records(cluster: &Cluster, rows: Vec<SnapshotRow>) -> Result<()> {
     let output = open_writer(cluster).await?;
     let store = async |SnapshotRow { record, host, bytes, forgotten }| {
         let stored = Bytes::from(record.encode());
@@ -296,16 +252,7 @@ async fn copy_records(
         Result::<_>::Ok(MirroredSnapshot { record, object, bytes, host, forgotten })
     };
     let snapshots: Vec<_> = stream::iter(rows).map(store).buffered(RECORDS_AT_ONCE).try_collect().await?;
-    if cluster.ledger.refresh_map().await?.level >= Level::FIFTH {
-        return end_step(&output, Command::FillSnapshots { writer: output.lease().writer(), snapshots })
-            .await;
-    }
-    let snapshots = snapshots.into_iter().map(|it| (it.record, it.object, it.bytes)).collect();
-    commit(&output, Adoption { batch: Batch::default(), snapshots, first, next }).await
-}
-
-async fn commit(output: &ObjectWriter, adoption: Adoption) -> Result<()> {
-    end_step(output, Command::Fill { writer: output.lease().writer(), adoption }).await
+    end_step(&output, Command::FillSnapshots { writer: output.lease().writer(), snapshots }).await
 }
 
 async fn end_step(output: &ObjectWriter, command: Command) -> Result<()> {

@@ -56,7 +56,7 @@ struct Spreading<'a> {
 pub(super) async fn copy_all(
     cluster: &Cluster,
     mirror: &Arc<Mirror>,
-    lent: Option<&Access>,
+    (lent, pass): (Option<&Access>, Pass),
     lineage: &Lineage,
     filled: &mut Filled,
     show: &mut dyn FnMut(Filled),
@@ -68,13 +68,14 @@ pub(super) async fn copy_all(
     // Another mirror has the same chunks in other packs, and to copy them all again could take twice the room. But then the
     // index decides what is copied, and its word makes no snapshot whole.
     let is_another_mirror = packs.iter().filter(|pack| copied.contains(&pack.id)).count() * 2 < copied.len();
-    newest.retain(|_| !is_another_mirror);
+    let pass = if is_another_mirror { Pass::TopUp } else { pass };
+    newest.retain(|_| pass == Pass::First);
     let source = Source {
         run: cluster.env.random(),
         address: mirror.site.address.clone(),
         lent: lent.cloned(),
         manifest: (manifest.ledger, manifest.number),
-        pass: if is_another_mirror { Pass::TopUp } else { Pass::First },
+        pass,
     };
     let (plan, map) = (Plan::new(newest, packs, copied), cluster.ledger.refresh_map().await?);
     (filled.packs_left, filled.damaged_packs) = (plan.packs_left() as u64, 0);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cairn_core::{Level, Result};
+use cairn_core::Result;
 use cairn_reader::Cluster;
 use tokio::{
     sync::watch,
@@ -15,16 +15,13 @@ const REPORT_PAUSE: Duration = Duration::from_secs(1);
 /// A leader that doesn't hear of the end drops the task by itself.
 const LAST_REPORT_PATIENCE: Duration = Duration::from_secs(5);
 
-/// Drops `work` if the task is cancelled. Below level 5 there are no tasks, and it only does the work.
+/// Drops `work` if the task is cancelled.
 pub async fn as_task<T>(
     cluster: &Cluster,
     figures: watch::Receiver<Filled>,
     work: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     let (ledger, run) = (cluster.ledger.clone(), cluster.env.random());
-    if ledger.refresh_map().await?.level < Level::FIFTH {
-        return work.await;
-    }
     let reporting = cluster.env.spawn(async move {
         loop {
             let figures = *figures.borrow();

@@ -15,7 +15,7 @@ use cairn_core::{
     ensure, error,
 };
 use cairn_index::MAX_SEGMENT_ENTRIES;
-use cairn_ledger::{Command, Horizon, Host, KnownMirror, Lease, Ledger, Pushed, Replica, Role, View};
+use cairn_ledger::{Command, Horizon, KnownMirror, Lease, Ledger, Pushed, Replica, Role, View};
 use cairn_mark::{Coordinator, ENDLESS, Enlistment, GiveWay};
 use cairn_reader::Cluster;
 use cairn_upkeep::clock::agreed_time;
@@ -335,17 +335,11 @@ impl Attempt<'_> {
             .drop_rules_of_empty_series(&mut remnant, snapshots.iter().map(|row| (row.host, &row.record)));
         remnant.horizon = Some(horizon);
         remnant.note_manifest(&url, number);
-        // Hosts of 0.4.0 keep the clients' level down, but its fill would take these hosts' snapshots for damaged.
-        let has_own_keys = remnant.hosts.iter().any(Host::has_own_key);
         let manifest = Manifest {
             number,
             ledger: remnant.map.ledger,
             last_writer,
-            client_level: remnant.map.client_level.max(if has_own_keys {
-                Level::FIFTH
-            } else {
-                Level::FIRST
-            }),
+            client_level: remnant.map.client_level.max(Level::FLOOR),
             time: Timestamp(now.0 + age.until(remnant.age).as_millis() as u64),
             delay,
             index,
@@ -407,9 +401,6 @@ impl Attempt<'_> {
 
     /// Tells the ledger that this manifest has the revisions up to `position`, unless some were left out.
     async fn note_revised(&self, manifest: u32, position: Position, left_out: u64) -> Result<()> {
-        if self.replica.read().level() < Level::SIXTH {
-            return Ok(());
-        }
         let name = self.options.name();
         let known = self.replica.read().known_mirror(&name);
         let position = if left_out == 0 { position } else { known.position };
@@ -420,8 +411,7 @@ impl Attempt<'_> {
     /// The mirror is whole without it, and the next push tries again.
     async fn renew_lock(&self, manifest: &Manifest, packs: &[PackRow]) {
         let renewing = async {
-            let level = self.replica.read().level();
-            locking::renew(self.site, manifest, packs, agreed_time(&self.cluster.ledger).await?, level).await
+            locking::renew(self.site, manifest, packs, agreed_time(&self.cluster.ledger).await?).await
         };
         match renewing.await {
             Ok(until) => self.progress.send_modify(|progress| progress.locked_until = until),
@@ -474,11 +464,6 @@ impl Attempt<'_> {
         ledger.check_not_adopting()?;
         ledger.check_fill_is_checked()?;
         ledger.check_not_halted()?;
-        ensure!(
-            ledger.level() >= Level::THIRD,
-            LevelTooLow,
-            "a mirror needs format level 3; see `cairn level`"
-        );
         owner.refusal(address, self.options.take_over).map_or(Ok(()), Err)?;
         // Another mirror may have had the address since this one's last push.
         let own = id.map(|id| ledger.known_mirror(&identity::displaced(&self.options.name(), id)).manifest);
@@ -495,8 +480,7 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// A push replaces the only record of what a predecessor protected. A fill takes that over only from level 4, and only
-    /// as it stood then.
+    /// A push replaces the only record of what a predecessor protected. A fill takes that over only as it stood then.
     async fn check_erases_no_protection(&self, old: &Manifest) -> Result<()> {
         let Self { cluster, site, .. } = *self;
         let is_taking_over = {
@@ -522,7 +506,7 @@ impl Attempt<'_> {
             lacked.is_empty(),
             Invalid,
             "the mirror has {lacked}, and this cluster doesn't; set that first, or end the recovery, or run `cairn mirror \
-             fill` again at format level 4"
+             fill` again"
         );
         Ok(())
     }

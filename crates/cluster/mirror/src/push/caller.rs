@@ -38,11 +38,6 @@ impl Options {
         Self { address, access, delay, bytes_per_second, purge, anew, take_over, is_namesake, revising: None }
     }
 
-    /// A node of 0.5.0 would skip these options, and make a plain push.
-    pub(super) fn are_new(&self) -> bool {
-        self.take_over || self.revising.is_some()
-    }
-
     /// What the ledger knows the mirror by.
     pub(super) fn name(&self) -> String {
         if let Some(revising) = &self.revising {
@@ -110,7 +105,7 @@ pub(super) struct Push {
 }
 leader_rpc!(Push, "mirror.push", Admin, (Progress, Option<Result<()>>));
 
-/// The same under a name that a leader of 0.5.0 refuses.
+/// The same for a take-over or a revision. A leader of 0.5.0 refuses this name, and would otherwise make a plain push.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct PushWithNewOptions(pub Push);
 leader_rpc!(PushWithNewOptions, "mirror.push_with_new_options", Admin, (Progress, Option<Result<()>>));
@@ -125,7 +120,7 @@ pub async fn push(
     ledger.map().await?;
     let request = Push { ticket: ledger.env().random(), options };
     loop {
-        let (progress, outcome) = match request.options.are_new() {
+        let (progress, outcome) = match request.options.take_over || request.options.revising.is_some() {
             true => ledger.ask(PushWithNewOptions(request.clone())).await?,
             false => ledger.ask(request.clone()).await?,
         };

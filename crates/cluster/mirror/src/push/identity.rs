@@ -3,7 +3,7 @@
 //! Each gets a random id from its next push. The ledger knows the one that was pushed to last by the address, and any other as
 //! `ADDRESS?id=ID`.
 
-use cairn_core::{Level, Result, ensure, error};
+use cairn_core::{Result, ensure, error};
 use cairn_ledger::{Command, KnownMirror, Ledger, LedgerClient, Replica};
 
 use super::{Pusher, namesakes};
@@ -50,11 +50,8 @@ pub async fn record(
     client: &LedgerClient,
     replica: &Replica,
 ) -> Result<()> {
-    let (known, level) = {
-        let ledger = replica.read();
-        (ledger.known_mirror(name), ledger.level())
-    };
-    if level < Level::SIXTH || found.is_some() && found == known.id {
+    let known = replica.read().known_mirror(name);
+    if found.is_some() && found == known.id {
         return Ok(());
     }
     let id = found.unwrap_or_else(|| site.env.random());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cairn_core::{Context, ErrorKind, Level, Result, Timestamp};
+use cairn_core::{Context, ErrorKind, Result, Timestamp};
 use futures::{StreamExt, stream};
 
 use crate::{Manifest, Name, PackRow, Site};
@@ -20,7 +20,6 @@ pub async fn renew(
     manifest: &Manifest,
     packs: &[PackRow],
     now: Timestamp,
-    level: Level,
 ) -> Result<Option<Timestamp>> {
     let lock = match site.patience.ask(None, || site.bucket.object_lock()).await {
         // Narrow keys are common, and no cause for alarm unless there is a lock that pushes have kept up.
@@ -39,7 +38,6 @@ pub async fn renew(
     // An older note may stay where the bucket forbids removal. It says nothing of what was written under another period.
     if let Some(&Name::Locked(1.., until)) = notes.iter().max()
         && is_recent(&until)
-        && level >= Level::SIXTH
     {
         return Ok(Some(until));
     }
@@ -59,8 +57,7 @@ pub async fn renew(
     if let Some(failure) = failures.take(MAX_FAILURES).collect::<Vec<_>>().await.into_iter().next() {
         return Err(failure);
     }
-    // Below level 6 a leader of 0.5.0 may push next, under another period, and would leave a numbered note standing.
-    let note = Name::Locked(if level >= Level::SIXTH { manifest.number } else { 0 }, until);
+    let note = Name::Locked(manifest.number, until);
     site.create(note, Vec::new()).await?;
     // The bucket may forbid that.
     let _ = site.bucket.remove(notes.iter().filter(|&&old| old != note).map(Name::to_string).collect()).await;

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{Error, ErrorKind, Level, NodeId, ObjectId, Principal, Result};
+use cairn_core::{Error, ErrorKind, NodeId, ObjectId, Principal, Result};
 use cairn_env::{Endpoint, rpc};
 use cairn_ledger::{queries::GetPosition, waits::Purpose};
 use futures::future::join_all;
@@ -111,10 +111,6 @@ impl Pusher {
         least_manifest: u32,
         progress: &watch::Sender<Progress>,
     ) -> Option<Result<()>> {
-        // Until then another node may run 0.5.0.
-        if options.are_new() && self.replica.read().level() < Level::SIXTH {
-            return None;
-        }
         let able = self.nodes_that_reach(&options).await;
         // The outage has just ended, so it wasn't this node's own.
         if able.iter().any(|(node, _)| *node == self.replica.node()) {

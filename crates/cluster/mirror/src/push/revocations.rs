@@ -2,7 +2,7 @@
 //!
 //! A push may take days, so the word goes in a note of its own, which the next push removes.
 
-use cairn_core::{Level, Result, error};
+use cairn_core::{Result, error};
 use cairn_env::wire;
 use cairn_ledger::{Command, Ledger, LedgerClient, Remnant, leader_rpc};
 use futures::TryStreamExt;
@@ -64,7 +64,7 @@ impl Attempt<'_> {
     /// Every push of a filled cluster looks, since the take-over may have been killed just then.
     pub(super) async fn take_in_late_note(&self, manifest: u32, rows: &[SnapshotRow]) -> Result<()> {
         let Self { cluster, replica, site, .. } = *self;
-        if self.founding.is_none() || replica.read().level() < Level::SIXTH {
+        if self.founding.is_none() {
             return Ok(());
         }
         let own = self.ledger()?.remnant();
