@@ -31,7 +31,7 @@ pub enum Args {
         #[arg(long)]
         take_over: bool,
     },
-    /// Have the cluster push by itself. The nodes use their own keys to S3
+    /// Have the cluster push to a mirror by itself, beside any others. The nodes use their own keys to S3
     Schedule {
         #[arg(value_parser = mirrors::AddressParser, required_unless_present = "off")]
         url: Option<Address>,
@@ -40,8 +40,8 @@ pub enum Args {
         every: Duration,
         #[command(flatten)]
         terms: Terms,
-        /// Stop pushing, and stop watching the lag. The mirror stays as it is
-        #[arg(long, conflicts_with_all = ["url", "every", "terms"])]
+        /// Stop pushing to this mirror, or to the only one, and stop watching its lag. The mirror stays as it is
+        #[arg(long, conflicts_with_all = ["every", "terms"])]
         off: bool,
     },
     /// Stop telling a mirror that no longer exists of erasures and revocations. It deletes nothing
@@ -80,11 +80,16 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         Args::Push { url, terms, purge, anew, take_over } => {
             push(context, Push { address: url, terms: terms.into(), purge, anew, take_over }).await
         }
-        Args::Schedule { url, every, terms, .. } => {
-            let reply = mirroring::schedule(context, url, every, terms.into()).await?;
-            context.print(&reply, || match &reply.schedule {
-                Some(schedule) => format!("pushing {schedule}; see `cairn status`"),
-                None => "no mirror is scheduled".into(),
+        Args::Schedule { url, every, terms, off } => {
+            let reply = match url {
+                Some(url) if !off => mirroring::schedule(context, url, every, terms.into()).await?,
+                url => mirroring::end_schedule(context, url).await?,
+            };
+            context.print(&reply, || {
+                let own = reply.schedule.iter().map(|it| format!("pushing {it}; see `cairn status`"));
+                let lines =
+                    Vec::from_iter(own.chain(reply.others.iter().map(|it| format!("still pushing {it}"))));
+                if lines.is_empty() { "no mirror is scheduled".into() } else { lines.join("\n") }
             })?;
             Ok(Exit::Complete)
         }

@@ -138,7 +138,8 @@ fn text(policy: &Shown) -> String {
         true => period,
         false => format!("{in_force} for another {wait}, and then {period}"),
     };
-    let mirror = policy.mirror.as_ref().map(|schedule| format!("\nmirror   {schedule}")).unwrap_or_default();
+    let mirrors = policy.mirror.iter().chain(&policy.other_mirrors);
+    let mirror = String::from_iter(mirrors.map(|schedule| format!("\nmirror   {schedule}")));
     format!(
         "keep     {keep}\ncollect  {collect}\ngrace    {grace}\nlock     {lock}\nbackups  {backups}{mirror}"
     )

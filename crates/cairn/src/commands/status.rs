@@ -149,7 +149,12 @@ fn rounded(seconds: u64) -> humantime::FormattedDuration {
 }
 
 fn mirror_lines(health: &Health) -> Vec<(&'static str, String)> {
-    let Some(mirror) = &health.mirror else { return Vec::new() };
+    let mirrors = health.mirror.iter().chain(&health.other_mirrors).map(|it| ("Mirror", describe_mirror(it)));
+    let failures = health.findings.iter().filter(|finding| finding.concern == Concern::MirrorFailed);
+    mirrors.chain(failures.map(|finding| ("  failed", finding.message.clone()))).collect()
+}
+
+fn describe_mirror(mirror: &cairn_api::status::MirrorStanding) -> String {
     let by_hand = || format!("to {} by hand", output::escape(&mirror.url));
     let place = mirror.schedule.as_ref().map_or_else(by_hand, ToString::to_string);
     let last = mirror
@@ -162,8 +167,7 @@ fn mirror_lines(health: &Health) -> Vec<(&'static str, String)> {
             format!("lacks {count} snapshots, the first of {}", units::local_time(since))
         }
     };
-    let failed = message_on(health, Concern::MirrorFailed).map(|reason| ("  failed", reason));
-    [("Mirror", format!("{place}; {last}; {lag}"))].into_iter().chain(failed).collect()
+    format!("{place}; {last}; {lag}")
 }
 
 pub fn node_table(nodes: &[NodeRow]) -> String {

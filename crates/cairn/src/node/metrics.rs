@@ -2,10 +2,11 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use cairn_core::{Build, Context, Principal, Result};
+use cairn_api::status::lag_seconds;
+use cairn_core::{Build, Context, Principal, Result, Timestamp};
 use cairn_env::{Handler, OsRuntime, Payload, Runtime};
 use cairn_ledger::{
-    PackCondition,
+    Ledger, MirrorLag, PackCondition,
     messages::{GetStatus, Status},
     policy::capacity::Capacity,
     slowness::Part,
@@ -287,19 +288,31 @@ impl Metrics {
         if let Some(time) = summary.last_collected {
             gauge("last_collection_timestamp_seconds", "When a collection last ended", time.0 / 1000);
         }
-        let (mirroring, lag) = {
-            let ledger = self.node.replica().read();
-            (ledger.mirroring().clone(), ledger.mirror_lag())
-        };
+        let (is_failing, (interval, lag)) = mirror_most_overdue(&self.node.replica().read(), now);
         gauge(
             "mirror_lag_seconds",
-            "The age of the first snapshot that the mirror lacks",
-            cairn_api::status::lag_seconds(&lag, now),
+            "The age of the first snapshot that the most overdue mirror lacks",
+            lag_seconds(&lag, now),
         );
-        gauge("mirror_snapshots_behind", "Snapshots that the mirror lacks", lag.snapshots);
-        gauge("mirror_failing", "Whether the last push failed", mirroring.failure.is_some().into());
-        let interval = mirroring.schedule.map_or(0, |schedule| schedule.every.as_secs());
-        gauge("mirror_interval_seconds", "How often the cluster is to push, if at all", interval);
+        gauge("mirror_snapshots_behind", "Snapshots that this mirror lacks", lag.snapshots);
+        gauge("mirror_failing", "Whether the last push to any mirror failed", is_failing.into());
+        gauge(
+            "mirror_interval_seconds",
+            "How often the cluster is to push to this mirror, if at all",
+            interval,
+        );
         gauge("hosts", "Hosts that are enrolled and not revoked", summary.hosts);
     }
+}
+
+/// Whether any mirror's last push failed, and the interval and the lag of the one that is behind by the most intervals. So one
+/// pair of series makes the alerts fire for any of them.
+fn mirror_most_overdue(ledger: &Ledger, now: Timestamp) -> (bool, (u64, MirrorLag)) {
+    let mirroring = ledger.mirroring();
+    let first = (mirroring.schedule.as_ref().map_or(0, |it| it.every.as_secs()), ledger.mirror_lag());
+    let others = ledger.other_mirrors().into_iter().map(|(other, lag)| (other.schedule.every.as_secs(), lag));
+    let intervals = |(every, lag): &(u64, MirrorLag)| lag_seconds(lag, now) as f64 / (*every).max(1) as f64;
+    let worst =
+        others.fold(first, |worst, other| if intervals(&other) > intervals(&worst) { other } else { worst });
+    (mirroring.failure.is_some() || mirroring.others.iter().any(|other| other.failure.is_some()), worst)
 }

@@ -54,6 +54,7 @@ impl LedgerService {
         self.on_leader(router, Self::query::<GetRecovery>);
         self.on_leader(router, Self::query::<cairn_ledger::queries::ListCopied>);
         self.on_leader(router, Self::query::<GetMirroring>);
+        self.on_leader(router, Self::query::<cairn_ledger::queries::ListOtherMirrors>);
         router.on(self, Self::get_levels);
         router.on(self, Self::get_voters);
         router.on(self, Self::hold);

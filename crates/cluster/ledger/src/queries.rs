@@ -226,6 +226,26 @@ impl Query for GetRecovery {
     }
 }
 
+/// Asks for the scheduled mirrors after the first. Only a leader of level 7 knows the question, or has any.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListOtherMirrors;
+leader_rpc!(
+    ListOtherMirrors,
+    "ledger.other_mirrors",
+    Monitors,
+    Vec<(crate::ScheduledMirror, crate::MirrorLag)>
+);
+
+impl Query for ListOtherMirrors {
+    fn answer(
+        &self,
+        ledger: &Ledger,
+        _: Principal,
+    ) -> Result<Vec<(crate::ScheduledMirror, crate::MirrorLag)>> {
+        Ok(ledger.other_mirrors())
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetMirroring;
 leader_rpc!(GetMirroring, "ledger.mirroring", Monitors, (crate::Mirroring, crate::MirrorLag));

@@ -194,6 +194,7 @@ fn describe(event: &Event, map: &ClusterMap) -> (String, Vec<String>) {
         Command::ScheduleMirror(schedule) => {
             ("mirror schedule", schedule.as_ref().map_or(vec!["--off".into()], options_of_schedule))
         }
+        Command::EndMirrorSchedule(url) => ("mirror schedule", vec![url.clone(), "--off".into()]),
         Command::SetCode(code) => ("code set", vec![code.to_string()]),
         Command::InviteNode(spec) => ("node invite", vec![spec.name.clone(), spec.address.to_string()]),
         Command::Drain(id) => ("node drain", node(id)),

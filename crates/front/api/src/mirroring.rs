@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cairn_buckets::RealBuckets;
-use cairn_core::{Level, Result, Timestamp, ensure, escape};
+use cairn_core::{Level, Result, Timestamp, ensure, error, escape};
 use cairn_ledger::{Command, MirrorSchedule, keeping::GetUsage, queries::GetMirroring};
 pub use cairn_mirror::push::{Phase, Progress};
 use cairn_mirror::{Address, Buckets, push};
@@ -62,6 +62,8 @@ pub struct Pushed {
 #[derive(Serialize)]
 pub struct Scheduled {
     pub schedule: Option<Schedule>,
+    /// The schedules of the other mirrors, which go on.
+    pub others: Vec<Schedule>,
 }
 
 #[derive(Serialize)]
@@ -129,33 +131,46 @@ pub async fn push(
     })
 }
 
-/// Has the cluster push by itself. Without an address it stops doing so.
-pub async fn schedule(
-    call: &Call,
-    address: Option<Address>,
-    every: Duration,
-    terms: Terms,
-) -> Result<Scheduled> {
+/// Has the cluster push to this mirror by itself, beside any others.
+pub async fn schedule(call: &Call, address: Address, every: Duration, terms: Terms) -> Result<Scheduled> {
     call.credential()?.admin()?;
     terms.check()?;
     ensure!(every >= Duration::from_secs(1), Invalid, "--every must be at least 1s; --off ends the schedule");
     let (Terms { delay, limit_upload: bytes_per_second }, ledger) = (terms, call.ledger()?);
-    let earlier = ledger.ask(GetMirroring).await?.0.schedule;
-    if let Some((address, other)) = address.as_ref().zip(earlier.as_ref()) {
+    let (url, (earlier, _)) = (address.to_string(), ledger.ask(GetMirroring).await?);
+    let others = Vec::from_iter(earlier.schedules().filter(|other| other.url != url).cloned());
+    if let Some(other) = others.first() {
         ensure!(
-            other.url == address.to_string(),
-            Invalid,
-            "{} is scheduled already, and a cluster has one schedule; run `cairn mirror push` for the second mirror from a \
-             timer of your own, or end the first one's pushes with `cairn mirror schedule --off`",
+            ledger.refresh_map().await?.level >= Level::SEVENTH,
+            LevelTooLow,
+            "{} is scheduled already, and a second schedule needs format level 7; see `cairn level`, and until then run \
+             `cairn mirror push` for this mirror from a timer of your own",
             escape(&other.url)
         );
     }
-    let schedule = address.map(|address| address.to_string()).map(|url| {
-        let delay = delay.or(earlier.filter(|earlier| earlier.url == url).and_then(|earlier| earlier.delay));
-        MirrorSchedule { url, every, delay, bytes_per_second }
-    });
-    ledger.submit(Command::ScheduleMirror(schedule.clone())).await?;
-    Ok(Scheduled { schedule: schedule.map(Into::into) })
+    let delay = delay.or(earlier.schedule_of(&url).and_then(|earlier| earlier.delay));
+    let schedule = MirrorSchedule { url, every, delay, bytes_per_second };
+    ledger.submit(Command::ScheduleMirror(Some(schedule.clone()))).await?;
+    Ok(Scheduled { schedule: Some(schedule.into()), others: others.into_iter().map(Into::into).collect() })
+}
+
+/// Ends this mirror's schedule. Without an address it ends the only one.
+pub async fn end_schedule(call: &Call, address: Option<Address>) -> Result<Scheduled> {
+    call.credential()?.admin()?;
+    let (ledger, url) = (call.ledger()?, address.map(|address| address.to_string()));
+    let all = Vec::from_iter(ledger.ask(GetMirroring).await?.0.schedules().cloned());
+    let names = escape(Vec::from_iter(all.iter().map(|it| &*it.url)).join(", "));
+    ensure!(url.is_some() || all.len() <= 1, Invalid, "name the mirror whose schedule is to end: {names}");
+    let (mut ended, others): (Vec<_>, Vec<_>) =
+        all.into_iter().partition(|it| url.as_ref().is_none_or(|url| it.url == *url));
+    ledger
+        .submit(match ended.pop() {
+            _ if others.is_empty() => Command::ScheduleMirror(None),
+            Some(schedule) => Command::EndMirrorSchedule(schedule.url),
+            None => return Err(error!(NotFound, "only these mirrors are scheduled: {names}")),
+        })
+        .await?;
+    Ok(Scheduled { schedule: None, others: others.into_iter().map(Into::into).collect() })
 }
 
 #[derive(Serialize)]
@@ -177,9 +192,9 @@ pub async fn forget(call: &Call, name: &str) -> Result<Forgotten> {
         escape(known.join(", "))
     );
     ensure!(
-        ledger.ask(GetMirroring).await?.0.schedule.is_none_or(|schedule| schedule.url != name),
+        ledger.ask(GetMirroring).await?.0.schedule_of(&name).is_none(),
         Invalid,
-        "that mirror has a schedule; end it first with `cairn mirror schedule --off`"
+        "that mirror has a schedule; end it first with `cairn mirror schedule URL --off`"
     );
     ledger.submit(Command::KnowMirror { name: name.clone(), known: None }).await?;
     Ok(Forgotten { forgotten: name })

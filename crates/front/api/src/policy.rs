@@ -72,6 +72,8 @@ pub struct Shown {
     pub lock_changes_in: Duration,
     pub max_backups: u32,
     pub mirror: Option<Schedule>,
+    /// The schedules after the first.
+    pub other_mirrors: Vec<Schedule>,
     /// Whether any of the rules lets a snapshot go.
     #[serde(skip)]
     pub can_expire: bool,
@@ -92,7 +94,7 @@ pub async fn show(call: &Call) -> Result<Shown> {
     let policy = ledger.refresh_map().await?.settings.policy;
     let has_lock = ledger.map().await?.level >= Level::THIRD;
     let (retention, hosts) = (retention::stored(&ledger).await?, ledger.ask(ListHosts).await?);
-    let mirror = if has_lock { ledger.ask(GetMirroring).await?.0.schedule } else { None };
+    let (mirroring, _) = ledger.ask(GetMirroring).await?;
     let (lock, now) = if has_lock { ledger.ask(GetLock).await? } else { Default::default() };
     let names = BTreeMap::from_iter(hosts.iter().map(|host| (Some(host.id), host.name.as_str())));
     let own = |(&scope, rules): (&Scope, &Rules)| OwnRules {
@@ -111,7 +113,8 @@ pub async fn show(call: &Call) -> Result<Shown> {
         lock_in_force: lock.in_force(now),
         lock_changes_in: lock.wait(now),
         max_backups: policy.max_backups,
-        mirror: mirror.map(Schedule::from),
+        mirror: mirroring.schedule.map(Schedule::from),
+        other_mirrors: mirroring.others.into_iter().map(|other| other.schedule.into()).collect(),
         can_expire: retention.can_expire(),
     })
 }

@@ -102,3 +102,42 @@ fn a_push_keeps_to_its_rate_and_refuses_a_folder_that_has_emptied() -> Result<()
     assert_eq!(push(admin, &url, &["--anew"])?["snapshots"], 1);
     Ok(())
 }
+
+#[test]
+fn each_mirror_follows_its_own_schedule_and_fails_by_itself() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (metrics, admin) = (cluster.serve_metrics(0)?, cluster.admin().clone());
+    let [offsite, archive] =
+        ["offsite", "archive"].map(|name| format!("file://{}", cluster.path(name).display()));
+    let (host, files) = (cluster.host("web")?, source(&cluster, 1, 1)?);
+    let first = host.snapshot(&files)?;
+    admin.run(&["mirror", "schedule", &archive, "--every", "30d", "--delay", "7years"])?.ok()?;
+    let said = admin.run(&["mirror", "schedule", &offsite, "--every", "1s"])?.ok()?.stdout;
+    assert!(
+        said.contains(&archive) && admin.run(&["policy"])?.stdout.matches("\nmirror ").count() == 2,
+        "{said}"
+    );
+    admin.wait_for_status("the archive's push", |status| status["mirror"]["last_push"].is_string())?;
+    let second = host.snapshot(&files)?;
+    admin.wait_for_status("both lags", |status| {
+        status["mirror"]["snapshots_behind"] == 1 && status["other_mirrors"][0]["snapshots_behind"] == 0
+    })?;
+    assert_eq!(super::listed(&admin, &archive)?, [&*first]);
+    assert_eq!(super::listed(&admin, &offsite)?, [first, second]);
+
+    std::fs::rename(cluster.path("offsite"), cluster.path("away"))?;
+    admin.wait_for_status("the failure", |status| status["other_mirrors"][0]["failure"].is_string())?;
+    assert!(admin.json(&["status"])?["mirror"]["failure"].is_null());
+    assert!(admin.run(&["status"])?.stdout.contains(&format!("{offsite} at ")));
+    assert!(cairn_lab::harness::scrape(&metrics)?.contains("\ncairn_mirror_failing 1\n"));
+
+    assert_eq!(admin.run(&["mirror", "schedule", "--off"])?.code, Some(1));
+    assert_eq!(admin.run(&["mirror", "schedule", "file:///mistyped", "--off"])?.code, Some(1));
+    crate::recovery::lose_ledger(&mut cluster, 0..1)?;
+    crate::recovery::await_plan(&admin, 0)?;
+    admin.run(&["recover", "--yes"])?;
+    assert_eq!(admin.json(&["mirror", "schedule", &archive, "--off"])?["others"][0]["url"], offsite);
+    let status = admin.json(&["status"])?;
+    assert!(status["mirror"]["url"] == offsite && status["other_mirrors"][0].is_null(), "{status}");
+    Ok(())
+}

@@ -387,8 +387,8 @@ impl Ledger {
     }
 
     /// Whether a credential has been revoked or a path erased since the last push. A fill from the mirror might undo that.
-    pub fn is_push_urgent(&self) -> bool {
-        self.mirroring.last_push.as_ref().is_some_and(|pushed| self.has_news_for_mirror(pushed.position))
+    pub fn is_push_urgent(&self, url: &str) -> bool {
+        self.mirroring.last_push_to(url).is_some_and(|pushed| self.has_news_for_mirror(pushed.position))
     }
 
     /// The same since any position.
@@ -410,12 +410,19 @@ impl Ledger {
     }
 
     pub fn mirror_lag(&self) -> MirrorLag {
-        if self.mirroring.url.is_none() {
-            return MirrorLag::default();
-        }
-        let (position, began, left_out) = (self.mirroring.last_push.as_ref())
+        self.mirroring.url.as_ref().map(|url| self.lag_of(url)).unwrap_or_default()
+    }
+
+    /// Each scheduled mirror after the first.
+    pub fn other_mirrors(&self) -> Vec<(super::ScheduledMirror, MirrorLag)> {
+        self.mirroring.others.iter().map(|other| (other.clone(), self.lag_of(&other.schedule.url))).collect()
+    }
+
+    fn lag_of(&self, url: &str) -> MirrorLag {
+        let (position, began, left_out) = (self.mirroring.last_push_to(url))
             .map_or_else(Default::default, |pushed| (pushed.position, pushed.began, pushed.left_out));
-        let undeleted = self.known_mirrors.undeleted.keys().filter_map(|&id| self.snapshots.get(id));
+        let since_push = self.known_mirrors.undeleted.iter().filter(|&(_, &at)| at > position);
+        let undeleted = since_push.filter_map(|(&id, _)| self.snapshots.get(id));
         let older = undeleted.filter(|snapshot| snapshot.committed <= position);
         let waiting = Vec::from_iter(self.snapshots.committed_after(position).chain(older));
         // An imported snapshot is dated long before it came.

@@ -35,7 +35,7 @@ impl Pusher {
         }
         let (is_known, was_namesake, is_scheduled) = {
             let (ledger, url) = (self.replica.read(), address.to_string());
-            let is_scheduled = ledger.mirroring().schedule.as_ref().is_some_and(|it| it.url == url);
+            let is_scheduled = ledger.mirroring().schedule_of(&url).is_some();
             let knows = |name: &str| ledger.known_mirror(name).manifest > 0;
             (knows(&url), knows(&name_of(address, lent)), is_scheduled)
         };

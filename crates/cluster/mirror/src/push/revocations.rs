@@ -19,7 +19,7 @@ leader_rpc!(TellMirrors, "mirror.tell", Managers, Vec<Untold>);
 #[derive(Serialize, Deserialize)]
 pub struct Untold {
     pub url: String,
-    /// It is the one that `cairn status` shows. Any other may be a copy that was made once.
+    /// It is one that `cairn status` shows. Any other may be a copy that was made once.
     pub is_watched: bool,
     pub reason: String,
 }

@@ -1,4 +1,4 @@
-//! A node's part in mirroring. Every node sends; the leader coordinates, and follows the schedule.
+//! A node's part in mirroring. Every node sends; the leader coordinates, and follows the schedules.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -131,12 +131,12 @@ impl Pusher {
     async fn lead_when_elected(self: Arc<Self>) {
         loop {
             self.replica.until_leader_is(true).await;
-            let schedule = self.replica.read().mirroring().schedule.clone();
+            let schedules = Vec::from_iter(self.replica.read().mirroring().schedules().cloned());
             tokio::select! {
                 biased;
                 () = self.replica.until_leader_is(false) => {}
-                () = self.replica.until(|ledger| ledger.mirroring().schedule != schedule) => {}
-                () = async { self.follow(schedule.as_ref().expect("it is polled only with one")).await }, if schedule.is_some() => {}
+                () = self.replica.until(|ledger| ledger.mirroring().schedules().ne(&schedules)) => {}
+                _ = join_all(Vec::from_iter(schedules.iter().map(|it| self.follow(it)))), if !schedules.is_empty() => {}
             }
         }
     }
@@ -160,12 +160,12 @@ impl Pusher {
     async fn tell_mirrors(self: Arc<Self>, peer: Principal, request: TellMirrors) -> Result<Vec<Untold>> {
         let lent = request.0.filter(|_| peer == Principal::Admin);
         self.catch_up().await?;
-        let (urls, watched) = {
+        let (urls, mirroring) = {
             let ledger = self.replica.read();
-            (ledger.known_mirrors(), ledger.mirroring().url.clone())
+            (ledger.known_mirrors(), ledger.mirroring().clone())
         };
         let tell = async |url: String| {
-            let is_watched = watched.as_ref() == Some(&url);
+            let is_watched = mirroring.url.as_ref() == Some(&url) || mirroring.schedule_of(&url).is_some();
             let told = timeout(TELLING_PATIENCE, self.tell(&url, lent.clone())).await;
             let error = told.unwrap_or_else(|_| Err(error!(Unavailable, "it doesn't answer"))).err()?;
             Some(Untold { url, is_watched, reason: error.message })
@@ -184,10 +184,12 @@ impl Pusher {
     }
 
     async fn follow(self: &Arc<Self>, schedule: &MirrorSchedule) {
-        let began = |ledger: &Ledger| ledger.mirroring().last_push.as_ref().map(|pushed| pushed.began);
+        let began =
+            |ledger: &Ledger| ledger.mirroring().last_push_to(&schedule.url).map(|pushed| pushed.began);
+        let is_urgent = |ledger: &Ledger| ledger.is_push_urgent(&schedule.url);
         loop {
             let last = began(&self.replica.read());
-            let last = last.filter(|_| !self.replica.read().is_push_urgent());
+            let last = last.filter(|_| !is_urgent(&self.replica.read()));
             let Ok(now) = agreed_time(&self.cluster.ledger).await else {
                 sleep(schedule.every.min(LONGEST_PAUSE)).await;
                 continue;
@@ -195,7 +197,7 @@ impl Pusher {
             // A date in the future says nothing, so it costs a whole interval.
             let wait = last.map_or(Duration::ZERO, |last| schedule.every.saturating_sub(now.since(last)));
             if !wait.is_zero() && last.is_some_and(|last| last <= now) {
-                let _ = timeout(wait.min(LONGEST_NAP), self.until_urgent(Ledger::is_push_urgent)).await;
+                let _ = timeout(wait.min(LONGEST_NAP), self.until_urgent(is_urgent)).await;
                 continue;
             }
             sleep(wait).await;
@@ -232,7 +234,7 @@ impl Pusher {
             }
             options.access = self.open_known(&url, options.access.take()).await?.1;
         }
-        if let Some(schedule) = self.replica.read().mirroring().schedule.as_ref().filter(|it| it.url == url) {
+        if let Some(schedule) = self.replica.read().mirroring().schedule_of(&url) {
             options.delay = options.delay.or(schedule.delay);
             options.bytes_per_second = options.bytes_per_second.or(schedule.bytes_per_second);
         }

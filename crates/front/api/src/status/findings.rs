@@ -211,8 +211,14 @@ pub(super) fn all(redundancy: &Redundancy, outlook: &Outlook, mirroring: &Mirror
     if let Some(addition) = &outlook.add {
         add(Concern::LowSpace, addition.advice.clone());
     }
-    if let (Some(_), Some((time, reason))) = (&mirroring.url, &mirroring.failure) {
-        add(Concern::MirrorFailed, format!("at {}: {}", cairn_units::local_time(*time), escape(reason)));
+    let first = mirroring.url.as_ref().zip(mirroring.failure.as_ref());
+    let others = mirroring.others.iter().filter_map(|it| Some((&it.schedule.url, it.failure.as_ref()?)));
+    for (url, (time, reason)) in first.into_iter().chain(others) {
+        let which = if mirroring.others.is_empty() { String::new() } else { format!("{} ", escape(url)) };
+        add(
+            Concern::MirrorFailed,
+            format!("{which}at {}: {}", cairn_units::local_time(*time), escape(reason)),
+        );
     }
     if let Some(url) = mirroring.to_take_over.as_ref().map(escape) {
         add(

@@ -1,7 +1,7 @@
 //! How far the cluster's mirror is behind.
 
 use cairn_core::Timestamp;
-use cairn_ledger::{MirrorLag, Mirroring};
+use cairn_ledger::{MirrorLag, Mirroring, ScheduledMirror};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -37,6 +37,18 @@ impl MirrorStanding {
             behind_since: lag.since,
             failure: mirroring.failure.map(|(_, reason)| reason),
         })
+    }
+
+    pub(super) fn of_other((other, lag): (ScheduledMirror, MirrorLag), now: Timestamp) -> Self {
+        Self {
+            url: other.schedule.url.clone(),
+            schedule: Some(other.schedule.into()),
+            last_push: other.last_push.map(|pushed| pushed.began),
+            snapshots_behind: lag.snapshots,
+            lag_seconds: lag_seconds(&lag, now),
+            behind_since: lag.since,
+            failure: other.failure.map(|(_, reason)| reason),
+        }
     }
 }
 

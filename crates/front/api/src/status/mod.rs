@@ -16,7 +16,7 @@ use cairn_ledger::{
     LedgerClient, Node,
     fleet::{Age, GetFleet, ListLateChecks},
     messages::{GetStatus, Status},
-    queries::{GetMirroring, ListAwaited},
+    queries::{GetMirroring, ListAwaited, ListOtherMirrors},
 };
 use cairn_node::RollCall;
 use serde::Serialize;
@@ -95,6 +95,8 @@ pub struct Health {
     #[schema(value_type = Option<String>)]
     pub last_collected: Option<Timestamp>,
     pub mirror: Option<MirrorStanding>,
+    /// The scheduled mirrors after the first.
+    pub other_mirrors: Vec<MirrorStanding>,
     pub nodes: Vec<NodeRow>,
     /// `None` for a host, which mustn't learn the names of others.
     pub hosts: Option<Attention>,
@@ -121,6 +123,8 @@ pub async fn status(call: &Call, request: Request) -> Result<Health> {
     let knows_checks = hosts.is_some() && status.map.level >= Level::SEVENTH;
     let late_checks = if knows_checks { ledger.ask(ListLateChecks).await? } else { Vec::new() };
     let late_spot_checks = Vec::from_iter(late_checks.into_iter().map(LateSpotCheck::of));
+    let others = if mirroring.others.is_empty() { Vec::new() } else { ledger.ask(ListOtherMirrors).await? };
+    let now = ledger.env().wall_clock();
     let (redundancy, outlook) = (Redundancy { status: &status, awaited }, Outlook::of(&status));
     let (map, summary) = (&status.map, &status.summary);
     Ok(Health {
@@ -157,7 +161,8 @@ pub async fn status(call: &Call, request: Request) -> Result<Health> {
         halted: summary.halted,
         collecting: summary.collecting,
         last_collected: summary.last_collected,
-        mirror: MirrorStanding::of(mirroring, lag, ledger.env().wall_clock()),
+        mirror: MirrorStanding::of(mirroring, lag, now),
+        other_mirrors: others.into_iter().map(|other| MirrorStanding::of_other(other, now)).collect(),
         nodes: NodeRow::all(&status),
         hosts,
         late_spot_checks,

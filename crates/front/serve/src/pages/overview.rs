@@ -137,13 +137,13 @@ fn summary(health: &Health) -> Html {
             div { dt { "Snapshots" } dd { (health.snapshots) } }
             div { dt { "Backups running" } dd { (health.open_backups) } }
             div { dt { "Backups waiting" } dd { (health.waiting_backups) } }
-            @if let Some(mirror) = &health.mirror { div { dt { "Mirror" } dd {
+            @for mirror in health.mirror.iter().chain(&health.other_mirrors) { div { dt { "Mirror" } dd {
                 @if mirror.snapshots_behind == 0 { (badge("good", "Up to date")) }
                 @else { (badge("warn", &format!("Lacks {}", count(mirror.snapshots_behind, "snapshot")))) }
             } } }
         }
-        @if let Some(mirror) = &health.mirror { p.quiet {
-            "Last push to the mirror: " (mirror.last_push.map_or("never".into(), moment)) "."
+        @for mirror in health.mirror.iter().chain(&health.other_mirrors) { p.quiet {
+            "Last push to the mirror" @if !health.other_mirrors.is_empty() { " " (mirror.url) } ": " (mirror.last_push.map_or("never".into(), moment)) "."
             @if let Some(since) = mirror.behind_since { " The first snapshot that it lacks is of " (moment(since)) "." }
         } }
         @for node in health.nodes.iter().filter(|node| node.state == "down") {
