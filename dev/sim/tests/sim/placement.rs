@@ -154,6 +154,10 @@ fn an_observer_that_gets_a_seat_takes_the_catalog_and_the_voter_that_it_replaced
             .until("the observer has the whole ledger", async || split.observed() == cluster.ledger())
             .await;
         split.host.back_up(&Tree::of(4..8)).await.unwrap();
+        // The catalog comes before the seat. A voter that returned in between would keep its own.
+        let is_seated =
+            async || cluster.admin.ledger.ask(GetStatus).await.is_ok_and(|it| !it.voters.contains(&old));
+        cluster.until("the observer has the seat", is_seated).await;
 
         split.observer = old;
         cluster.restart(old);

@@ -29,26 +29,31 @@ struct Released {
     _turn: UdpSocket,
 }
 
+/// `prepare` gets each node's folder.
+fn unpack(name: &str, cluster: &LocalCluster, prepare: impl Fn(&Path) -> Result<()>) -> Result<()> {
+    fs::remove_dir_all(cluster.path("cluster"))?;
+    let archive = format!("{}/tests/fixtures/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    Process::run(Command::new("tar").args(["-xpf", &archive, "-C"]).arg(cluster.path("")))?.ok()?;
+    // A node's disks are named by their whole paths.
+    for node in fs::read_dir(cluster.path("cluster"))? {
+        let path = node?.path().join("node.toml");
+        if let Ok(settings) = fs::read_to_string(&path) {
+            fs::write(&path, settings.replace("FIXTURE/", crate::text(&cluster.path(""))))?;
+            prepare(&path.with_file_name(""))?;
+        }
+    }
+    Ok(())
+}
+
 impl Released {
     fn open(name: &str) -> Result<Self> {
         Self::open_after(name, |_| Ok(()))
     }
 
-    /// `prepare` gets each node's folder.
     fn open_after(name: &str, prepare: impl Fn(&Path) -> Result<()>) -> Result<Self> {
         let mut cluster = crate::start(ClusterSpec::nodes(1))?;
         cluster.kill_all()?;
-        fs::remove_dir_all(cluster.path("cluster"))?;
-        let archive = format!("{}/tests/fixtures/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
-        Process::run(Command::new("tar").args(["-xpf", &archive, "-C"]).arg(cluster.path("")))?.ok()?;
-        // A node's disks are named by their whole paths.
-        for node in fs::read_dir(cluster.path("cluster"))? {
-            let path = node?.path().join("node.toml");
-            if let Ok(settings) = fs::read_to_string(&path) {
-                fs::write(&path, settings.replace("FIXTURE/", crate::text(&cluster.path(""))))?;
-                prepare(&path.with_file_name(""))?;
-            }
-        }
+        unpack(name, &cluster, prepare)?;
         let first: toml::Table = fs::read_to_string(cluster.path("cluster/node1/node.toml"))?.parse()?;
         let address = first["address"].as_str().unwrap_or_default();
         let _turn = wait_for(address, || Ok(UdpSocket::bind(address).ok()))?;
@@ -56,6 +61,35 @@ impl Released {
         let host = Client { config: cluster.path("web.toml"), ..cluster.admin().clone() };
         let expected = serde_json::from_slice(&fs::read(cluster.path("expected.json"))?)?;
         Ok(Self { cluster, host, expected, _turn })
+    }
+
+    /// Starts the nodes on the fixture again, and doesn't wait for them to serve.
+    fn go_back(&mut self, name: &str, prepare: impl Fn(&Path) -> Result<()>) -> Result<()> {
+        self.cluster.kill_all()?;
+        unpack(name, &self.cluster, prepare)?;
+        (0..self.cluster.node_count()).try_for_each(|node| self.cluster.restart(node))
+    }
+
+    /// Returns the exit code, and what it said.
+    fn recover(&self) -> Result<(Option<i32>, String)> {
+        let (admin, nodes) = (self.cluster.admin(), 0..self.cluster.node_count());
+        // The credential names only the first node.
+        let mut words = vec!["recover".to_owned()];
+        for node in nodes.clone() {
+            let settings: toml::Table =
+                fs::read_to_string(self.cluster.node_dir(node).join("node.toml"))?.parse()?;
+            words.push(format!("--node={}", settings["address"].as_str().unwrap_or_default()));
+        }
+        let words = Vec::from_iter(words.iter().map(String::as_str));
+        wait_for("every node to answer", || {
+            let plan = admin.run(&words)?.stdout;
+            let answering = plan.lines().find(|line| line.contains("shards are on")).unwrap_or_default();
+            Ok(nodes.clone().all(|node| answering.contains(self.cluster.node_name(node))).then_some(()))
+        })?;
+        let done = admin.run(&[&words[..], &["--yes", "--read-data", "--gone", "all-others"]].concat())?;
+        assert!(done.stdout.contains("Recovered."), "{done:?}");
+        assert!(admin.json(&["level"])?["client_level"].as_u64() >= Some(6));
+        Ok((done.code, done.stderr))
     }
 
     /// The listing holds exactly the expected ids, and each whole snapshot restores from an empty cache.
@@ -68,6 +102,10 @@ impl Released {
         listed.sort();
         ids.sort();
         assert_eq!(listed, ids);
+        self.expect_files()
+    }
+
+    fn expect_files(&self) -> Result<()> {
         for Expected { id, source, files, .. } in self.expected.values().filter(|snapshot| snapshot.whole) {
             let target = tempfile::tempdir_in(self.cluster.path(""))?;
             let (folder, _) = self.host.restore(id, source, target.path())?;
@@ -174,6 +212,87 @@ fn the_same_holds_for_a_cluster_of_level_5_and_its_erasure_stays() -> Result<()>
     let db = Client { config: released.cluster.path("db.toml"), ..released.host.clone() };
     let [kept, erased] = ["kept", "erased"].map(|name| db.run(&["find", name]));
     assert!(kept?.stdout.contains("homes/kept") && !erased?.stdout.contains("homes/erased"));
+    Ok(())
+}
+
+#[test]
+fn the_same_holds_for_a_cluster_of_level_6() -> Result<()> {
+    expect_guards_outlast_the_rise("level6-noted", 6)
+}
+
+#[test]
+fn a_store_of_level_6_stays_there_while_it_is_held() -> Result<()> {
+    let hold = |node: &Path| Ok(fs::write(node.join("data/ledger/held-level"), "?")?);
+    let mut released = Released::open_after("level6-noted", hold)?;
+    released.expected.remove("trashed");
+    let admin = released.cluster.admin().clone();
+    admin.run(&["level", "hold"])?.ok()?;
+    let added = released.host.snapshot(&released.cluster.path("mirror"))?;
+    released.expect_restores(&[&added])?;
+    admin.wait_healthy()?;
+    // This byte is what makes the release before refuse a disk.
+    for node in 0..released.cluster.node_count() {
+        assert_eq!(fs::read(released.cluster.node_dir(node).join("data/ledger/identity"))?[4], 6);
+    }
+    admin.run(&["level", "release"])?.ok()?;
+    admin.wait_upgraded()
+}
+
+/// The fixtures that have lost no data, with their levels.
+const WHOLE: [(&str, u8); 6] = [
+    ("level1-recovered", 1),
+    ("level2-moving", 2),
+    ("level3-guarded", 3),
+    ("level4-dumps", 4),
+    ("level5-erased", 5),
+    ("level6-noted", 6),
+];
+const NEVER_AT_LEVEL_6: &str = "Nothing shows that this store has run at format level 6";
+
+#[test]
+fn a_ledger_of_any_release_that_halts_before_its_migration_is_recovered_at_level_6() -> Result<()> {
+    for (name, level) in WHOLE {
+        let mut released = Released::open(name)?;
+        // The nodes remember a future that their ledger then lacks.
+        let (milestone, source) =
+            (released.cluster.node_dir(0).join("milestone"), released.cluster.path("expected.json"));
+        released.host.snapshot(&source)?;
+        let before = fs::read(&milestone)?;
+        released.host.snapshot(&source)?;
+        let later =
+            wait_for("a later milestone", || Ok(Some(fs::read(&milestone)?).filter(|now| *now != before)))?;
+        released.go_back(name, |node| Ok(fs::write(node.join("milestone"), &later)?))?;
+        let admin = released.cluster.admin().clone();
+        admin.wait_for_status("the halt", |status| status["halted"] == true)?;
+        assert_eq!(admin.json(&["level"])?["level"], level, "{name}");
+
+        let (code, said) = released.recover()?;
+        assert_eq!(
+            (code, said.contains(NEVER_AT_LEVEL_6)),
+            (Some(if level < 6 { 3 } else { 0 }), level < 6),
+            "{name}: {said}"
+        );
+        released.expected.remove("trashed");
+        released.expect_files()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_store_that_lost_its_ledger_before_it_ran_at_level_6_is_recovered_with_exit_3() -> Result<()> {
+    for (name, level) in WHOLE {
+        let mut released = Released::open(name)?;
+        released.go_back(name, |node| Ok(fs::remove_dir_all(node.join("data/ledger"))?))?;
+        let (code, said) = released.recover()?;
+        assert_eq!(
+            (code, said.contains(NEVER_AT_LEVEL_6)),
+            (Some(if level < 6 { 3 } else { 0 }), level < 6),
+            "{name}: {said}"
+        );
+        released.host = released.cluster.admin().clone();
+        released.expected.remove("trashed");
+        released.expect_files()?;
+    }
     Ok(())
 }
 
