@@ -47,7 +47,7 @@ pub struct Error {
     pub code: ErrorCode,
 }
 
-/// An error inside a peer's reply. Release 0.4.0 sends no code, and skips ours.
+/// An error inside a peer's reply. Releases before 0.5.0 send no code.
 #[derive(Deserialize)]
 struct Received {
     kind: ErrorKind,
@@ -74,7 +74,7 @@ impl Error {
 
     /// An error as a peer sent it, with the name of its code, which may be empty.
     pub fn received(kind: ErrorKind, message: String, code: &str) -> Self {
-        Self { kind, code: ErrorCode::received(code, kind, &message), message }
+        Self { kind, code: ErrorCode::received(code, kind), message }
     }
 
     pub fn is(&self, kind: ErrorKind) -> bool {

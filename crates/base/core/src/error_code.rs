@@ -122,20 +122,6 @@ codes! {
     Removed = "removed", Removed;
 }
 
-/// Release 0.4.0 sends no codes, so these errors of its nodes are known by their text. It decides by the first four texts
-/// itself, so they must stay as they are for as long as it may run beside this release.
-const SENT_BY_0_4: [(ErrorCode, &str); 9] = [
-    (ErrorCode::Crowded, "has as many connections as it may have open files"),
-    (ErrorCode::Stopped, "the admin stopped this backup with `cairn host stop`"),
-    (ErrorCode::SpentNonce, "this request was answered long ago"),
-    (ErrorCode::MirrorFull, "to the mirror"),
-    (ErrorCode::NoSuchSnapshot, "there is no snapshot "),
-    (ErrorCode::NoSuchHost, "no host is called "),
-    (ErrorCode::Revoked, "this credential was revoked"),
-    (ErrorCode::OverQuota, "would pass the host's quota"),
-    (ErrorCode::Held, "is under the hold "),
-];
-
 impl ErrorCode {
     /// The code of an error about which only its kind is known.
     pub fn of_kind(kind: ErrorKind) -> Self {
@@ -155,15 +141,8 @@ impl ErrorCode {
     }
 
     /// The code of an error that a peer sent under the name `name`. A later release may send a name that is new.
-    pub(crate) fn received(name: &str, kind: ErrorKind, message: &str) -> Self {
-        let code = match name {
-            "" => SENT_BY_0_4
-                .iter()
-                .find(|(code, text)| code.kind() == kind && message.contains(text))
-                .map(|known| known.0),
-            _ => Self::ALL.iter().copied().find(|code| code.name() == name),
-        };
-        code.unwrap_or(Self::of_kind(kind))
+    pub(crate) fn received(name: &str, kind: ErrorKind) -> Self {
+        Self::ALL.iter().copied().find(|code| code.name() == name).unwrap_or(Self::of_kind(kind))
     }
 }
 

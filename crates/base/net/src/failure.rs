@@ -1,6 +1,7 @@
 //! An error as the payload of a frame.
 //!
-//! Release 0.4.0 refuses a head with anything after the message, and ignores the bulk. So the code goes in the bulk.
+//! Every release must be able to read that it has to be upgraded. The early ones refuse a head with anything after the
+//! message, so the code goes in the bulk.
 
 use cairn_core::{Error, ErrorKind, envelope, error};
 use cairn_env::Payload;
@@ -36,7 +37,7 @@ mod tests {
     }
 
     #[test]
-    fn a_code_survives_context_and_both_ways_of_sending_it_and_the_last_release_reads_both() {
+    fn a_code_survives_context_and_both_ways_of_sending_it_and_an_early_release_reads_both() {
         let error = Err::<(), _>(error!(NoSuchJob, "none")).context(|| "can't look").unwrap_err();
         let released = || Released { kind: ErrorKind::NotFound, message: "can't look: none".into() };
         assert_eq!(decode(&encode(&error)).code, ErrorCode::NoSuchJob);
@@ -45,23 +46,6 @@ mod tests {
         let reply = wire::encode(&(vec![Err::<(), _>(error.clone()); 2], 7u8));
         assert_eq!(wire::decode(&reply, "test"), Ok((vec![Err::<(), _>(error); 2], 7u8)));
         assert_eq!(wire::decode(&reply, "test"), Ok((vec![Err::<(), _>(released()), Err(released())], 7u8)));
-    }
-
-    #[test]
-    fn an_error_of_the_last_release_gets_the_code_that_callers_decide_by() {
-        let crowded =
-            "a node has as many connections as it may have open files; raise its limit, such as LimitNOFILE";
-        assert_eq!(Error::crowded().message, crowded, "hosts of 0.4.0 know it by its text");
-        for (kind, message, code) in [
-            (ErrorKind::Unavailable, crowded, ErrorCode::Crowded),
-            (ErrorKind::Full, "can't write pack to the mirror: no room", ErrorCode::MirrorFull),
-            (ErrorKind::Unavailable, "can't write pack to the mirror: no answer", ErrorCode::Unavailable),
-        ] {
-            let released = Released { kind, message: message.into() };
-            let frame = Payload { head: envelope::encode(&released).into(), bulk: "".into() };
-            assert_eq!(decode(&frame).code, code);
-            assert_eq!(wire::decode::<Error>(&wire::encode(&released), "test").unwrap().code, code);
-        }
     }
 
     #[test]

@@ -46,15 +46,13 @@ pub async fn run(
     Ok(Exit::Complete)
 }
 
-fn text(Forgot { dry_run, snapshots, has_trash }: &Forgot) -> String {
+fn text(Forgot { dry_run, snapshots }: &Forgot) -> String {
     let count = snapshots.iter().filter(|snapshot| snapshot.reasons.is_empty()).count();
-    let for_good = if *has_trash { "" } else { " for good: `cairn undelete` needs format level 3" };
     match dry_run {
         true => {
             let table = output::table(["ID", "HOST", "TIME", "VERDICT"], snapshots.iter().map(row));
-            format!("{table}would forget {count} snapshots{for_good}")
+            format!("{table}would forget {count} snapshots")
         }
-        false if !has_trash => format!("forgot {count} snapshots{for_good}"),
         false => format!(
             "forgot {count} snapshots; `cairn undelete` brings them back, until a collection after the grace period frees their space"
         ),

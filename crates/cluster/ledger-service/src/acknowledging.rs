@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{LedgerId, Level, Position, Principal, Result, ensure, envelope::Envelope, numbered};
+use cairn_core::{LedgerId, Position, Principal, Result, ensure, envelope::Envelope, numbered};
 use cairn_env::{Disk, rpc};
 use cairn_ledger::{
     Electorate,
@@ -101,7 +101,6 @@ impl LedgerService {
     pub(crate) async fn keep_acknowledging(self: Arc<Self>) {
         // Until then the replica may be behind the note.
         self.raft.catch_up().await;
-        self.replica.until(|ledger| ledger.level() >= Level::FIFTH).await;
         loop {
             let (position, electorate) = self.electorate();
             if let Err(error) = self.note_electorate(electorate).await {

@@ -59,7 +59,7 @@ impl LedgerService {
             let usage = Arc::new(usage);
             *self.usage.lock() = usage.clone();
             let mut commands = Vec::new();
-            if ledger.level() > Level::FIRST && ledger.recovery().is_none() {
+            if ledger.level() >= Level::FLOOR && ledger.recovery().is_none() {
                 let is_tidying = restart_if_over(&mut tidied, TIDY_EVERY);
                 if is_tidying {
                     commands.extend(self.sample_growth(&ledger, &usage));
@@ -138,8 +138,7 @@ fn dissolve(ledger: &Ledger, is_any_due: bool) -> Option<Command> {
 }
 
 fn narrow(ledger: &Ledger) -> Option<Command> {
-    let is_due = ledger.level() >= Level::THIRD
-        && ledger.map().standing_groups().any(|group| group.is_too_wide(ledger.settings().code));
+    let is_due = ledger.map().standing_groups().any(|group| group.is_too_wide(ledger.settings().code));
     let groups = Vec::from_iter(is_due.then(|| ledger.groups_to_narrow())?);
     (!groups.is_empty()).then_some(Command::Narrow(groups))
 }

@@ -7,7 +7,7 @@
 //! delete. The leader's replica is confirmed in the same way before a collection uses its second mark. A worker uses
 //! its own list of the live packs only if that list has the leader's digest.
 //!
-//! From level 5, a digest has one sum for the placement and one for the catalog, and a node compares those that it has.
+//! A digest has one sum for the placement and one for the catalog, and a node compares those that it has.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

@@ -68,7 +68,7 @@ impl LedgerService {
             .then(|| (ledger.level(), ledger.map().members().map(|node| node.endpoint()).collect()))
     }
 
-    /// A halted ledger answers questions at any level, so that the admin can see it and recover it.
+    /// A halted ledger is served at any level, so that the admin can see it and recover it.
     pub(crate) fn check_is_migrated(&self) -> Result<()> {
         let ledger = self.replica.read();
         ensure!(
@@ -78,15 +78,6 @@ impl LedgerService {
             ledger.level()
         );
         Ok(())
-    }
-
-    pub(crate) fn check_level_allows(&self, command: &Command) -> Result<()> {
-        let is_exempt = matches!(command, Command::RaiseLevel { .. } | Command::Halt);
-        if is_exempt || self.replica.read().level() >= Level::FLOOR {
-            return Ok(());
-        }
-        self.replica.read().check_not_halted()?;
-        self.check_is_migrated()
     }
 }
 
@@ -170,4 +161,26 @@ fn list<'a>(names: impl Iterator<Item = &'a String>) -> String {
     let names = std::collections::BTreeSet::from_iter(names.map(String::as_str));
     let more = (names.len() > MOST_NAMES).then_some("...");
     Vec::from_iter(names.into_iter().take(MOST_NAMES).chain(more)).join(", ")
+}
+
+#[test]
+fn a_node_that_waits_names_the_older_nodes_the_hold_the_hosts_and_the_next_step() {
+    let obstacle = |level, newest, held, old_hosts: &[&str]| {
+        let (support, members) = (cairn_ledger::level::Support { newest, held }, Vec::new());
+        let old_hosts = old_hosts.iter().map(ToString::to_string).collect();
+        let answers = vec![Levels { level, client_level: level, support, members, old_hosts }];
+        Survey { level, older: [("node2".into(), newest)].into(), answers }
+            .obstacle()
+            .map(|error| error.message)
+    };
+    assert_eq!(obstacle(Level::FLOOR, Level::FLOOR, Some(Level::FLOOR), &[]), None);
+    let held = obstacle(Level::FOURTH, Level::FLOOR, Some(Level::FOURTH), &["web", "db"]).unwrap();
+    for words in ["level 4", "node2.", "is held", "db, web.", "serving, run `cairn level raise --clients`"] {
+        assert!(held.contains(words), "{held}");
+    }
+    let skipped = obstacle(Level::FIFTH, Level::FIFTH, None, &[]).unwrap();
+    assert!(
+        skipped.contains("to 0.6.0 and then run `cairn level raise`") && !skipped.contains("held"),
+        "{skipped}"
+    );
 }

@@ -157,7 +157,7 @@ impl Machine for Applier {
     fn is_too_large_for_observers(&self) -> bool {
         let ledger = self.replica.read();
         ledger.records().count() > self.snapshots_on_every_node
-            && ledger.level() >= Level::FIFTH
+            && ledger.level() >= Level::FLOOR
             && ledger.map().members().count() > MOST_VOTERS
     }
 

@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cairn_core::{Error, Level, NodeId, Position, Principal, Result, ensure, error};
+use cairn_core::{Error, NodeId, Position, Principal, Result, ensure, error};
 use cairn_env::Endpoint;
 use cairn_ledger::{Command, Electorate, Ledger, successors::IsCurrent};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -61,17 +61,11 @@ impl Majority {
 }
 
 impl LedgerService {
-    /// Below level 5 some nodes acknowledge nothing, and the admin can't declare any gone.
-    fn needs_most_members(&self) -> bool {
-        self.replica.read().level() >= Level::FIFTH
-    }
-
     /// Call it before a command that will need [`Self::until_confirmed`], so that a minority doesn't even apply it.
     pub(crate) async fn check_most_are_up(&self) -> Result<()> {
         let began = Instant::now();
         // A halted ledger has a better reason to refuse.
-        while self.needs_most_members()
-            && !self.replica.read().is_halted()
+        while !self.replica.read().is_halted()
             && let Some(error) = self.lack_of_members()
         {
             if began.elapsed() > PATIENCE_WITH_THE_DOWN {
@@ -84,9 +78,6 @@ impl LedgerService {
 
     /// Waits until most of the members have acknowledged all that this leader has applied.
     pub(crate) async fn until_confirmed(&self) -> Result<()> {
-        if !self.needs_most_members() {
-            return Ok(());
-        }
         let (wanted, began) = (self.replica.read().position(), Instant::now());
         loop {
             let mut confirmed = self.majority.confirmed.lock().await;
@@ -109,7 +100,7 @@ impl LedgerService {
     /// A new leader has yet to hear the nodes' reports.
     pub(crate) async fn is_current(self: Arc<Self>, _: Principal, _: IsCurrent) -> Result<bool> {
         let began = Instant::now();
-        while self.needs_most_members() && !self.electorate().1.is_most(|node| self.follows(node)) {
+        while !self.electorate().1.is_most(|node| self.follows(node)) {
             ensure!(self.status().leading.is_some(), Unavailable, "the ledger's leader has changed");
             if began.elapsed() > PATIENCE_WITH_THE_DOWN {
                 return Ok(false);
@@ -121,17 +112,14 @@ impl LedgerService {
 
     /// Makes the electorate change by one node at a time, each step known to most of the nodes before the next. A recovery that
     /// has sealed most of the last electorate that it knows has then sealed enough of any that this ledger can still reach.
-    pub(crate) async fn turn_to_change_electorate(&self) -> Result<Option<tokio::sync::MutexGuard<'_, ()>>> {
-        if !self.needs_most_members() {
-            return Ok(None);
-        }
+    pub(crate) async fn turn_to_change_electorate(&self) -> Result<tokio::sync::MutexGuard<'_, ()>> {
         let turn = self.majority.changing_electorate.lock().await;
         self.check_most_are_up().await?;
         // The last step may still be on its way, if its caller has gone. This empty command commits after it.
         let empty = Command::MarkFound(Vec::new());
         let _ = Box::pin(self.propose(Principal::Node(self.settings.node), empty)).await?;
         self.until_confirmed().await?;
-        Ok(Some(turn))
+        Ok(turn)
     }
 
     /// One round, which serves every commit up to now. Returns what most of the members have acknowledged after it.

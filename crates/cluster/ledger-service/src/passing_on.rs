@@ -1,6 +1,6 @@
 //! Passing a request on to the leader, for a caller that can't reach it.
 
-use cairn_core::{ErrorKind, Level, Principal, Result};
+use cairn_core::{ErrorKind, Principal, Result};
 use cairn_ledger::messages::{LeaderRpc, Routed, ToLeader};
 
 use crate::LedgerService;
@@ -16,10 +16,8 @@ impl LedgerService {
         if !call.request.access().admits(peer) {
             return Some(Err(cairn_core::error!(Denied, "this credential may not do that")));
         }
-        // A leader of an earlier release would take the request for this node's own, with this node's rights.
-        let is_understood = self.replica.read().level() >= Level::THIRD;
         let is_allowed = call.signed.is_some() && call.may_be_passed_on_for(peer);
-        if !is_understood || !is_allowed || call.is_passed_on {
+        if !is_allowed || call.is_passed_on {
             return None;
         }
         (call.unreachable, call.is_passed_on) = (None, true);

@@ -61,6 +61,9 @@ impl LedgerService {
         link: Option<Link>,
         ticket: Option<Ticket>,
     ) -> Result<Result<Applied>> {
+        if !matches!(command, Command::RaiseLevel { .. } | Command::Halt) {
+            self.check_is_migrated()?;
+        }
         let _turn = match command {
             Command::AddNode(_)
             | Command::Drain(_)
@@ -69,13 +72,12 @@ impl LedgerService {
             _ => None,
         };
         let may_change_electorate = self.replica.read().may_change_electorate(&command);
-        let _step = if may_change_electorate { self.turn_to_change_electorate().await? } else { None };
+        let _step = if may_change_electorate { Some(self.turn_to_change_electorate().await?) } else { None };
         let count = &self.under_way.opening;
         let opening = matches!(command, Command::Open { .. } | Command::OpenBackup { .. })
             .then(|| (count.fetch_add(1, Ordering::Relaxed), Opening(count)));
         let ahead = opening.as_ref().map_or(0, |(ahead, _)| *ahead);
 
-        self.check_level_allows(&command)?;
         // The leader's own changes end with its term, so no successor is asked for them again.
         let ticket = ticket.filter(|_| !matches!(by, Principal::Node(_)));
         let mut proposal = Proposal { link, ticket, ..Proposal::new(by, self.env.wall_clock(), command) };
@@ -118,15 +120,13 @@ impl LedgerService {
             Command::RaiseLevel { level, .. } => level.max(ledger.level()),
             _ => ledger.level(),
         };
-        match &mut proposal.command {
-            Command::MarkFound(packs) => packs.retain(|&pack| !ledger.awaits_rejection(pack)),
-            Command::AddHold { name, .. } => ledger.check_room_for_hold(name)?,
-            _ => {}
+        if let Command::MarkFound(packs) = &mut proposal.command {
+            packs.retain(|&pack| !ledger.awaits_rejection(pack));
         }
         if level >= Level::FLOOR {
             proposal.age = age;
         } else {
-            // This halts a store before its migration. The entries of those levels may have no place for either.
+            // Such a store has halted, or is about to. The entries of those levels may have no place for either.
             (proposal.age, proposal.ticket) = (ledger.age(), None);
         }
         proposal.decision = policy::decide(&ledger, &usage, proposal.by, &proposal.command, opening)?;

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use cairn_core::{Level, NodeId, Principal, Result, ensure, error};
+use cairn_core::{NodeId, Principal, Result, ensure, error};
 use cairn_env::Access;
 use cairn_ledger::{Command, NodeState, Role, asking::IsAsking};
 
@@ -23,11 +23,7 @@ impl LedgerService {
                 self.replica.read().check_recovery_may_end()
             }
             // The lock then keeps the pack.
-            Principal::Admin
-                if matches!(command, Command::Reject(_)) && self.replica.read().level() >= Level::FOURTH =>
-            {
-                Ok(())
-            }
+            Principal::Admin if matches!(command, Command::Reject(_)) => Ok(()),
             // A fill.
             Principal::Admin
                 if matches!(command, Command::Charge(_) | Command::FillPacks { .. })

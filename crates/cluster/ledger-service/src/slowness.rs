@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{Level, NodeId, Principal, Result, ensure, error};
+use cairn_core::{NodeId, Principal, Result, ensure, error};
 use cairn_env::Intake;
 use cairn_ledger::{
     Command, Node,
@@ -107,7 +107,7 @@ impl LedgerService {
             sleep(JUDGING_INTERVAL).await;
             let changes = {
                 let ledger = self.replica.read();
-                if ledger.level() < Level::THIRD || ledger.is_halted() {
+                if ledger.is_halted() {
                     continue;
                 }
                 self.liveness.lock().judge.judge(ledger.map(), began.elapsed())

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cairn_core::{Level, NodeId, Principal, WriterId};
+use cairn_core::{NodeId, Principal, WriterId};
 use cairn_env::Endpoint;
 use cairn_ledger::{
     Age, ClusterMap, Command, Ledger, NodeState,
@@ -144,11 +144,8 @@ impl LedgerService {
         // Every entry carries the age, and this one nothing else.
         chores.extend(is_age_due.then(|| (Subject::Age, Chore::Record(Command::MarkFound(Vec::new())))));
         // A removed node is switched off. A restarted voter may need every other one (rule 20), and a backup most members (rule 43).
-        let is_needed = |node| {
-            voters.contains(node)
-                || (ledger.level() >= Level::FIFTH
-                    && !electorate.can_spare(node, |it| ledger.map().is_up(it)))
-        };
+        let is_needed =
+            |node| voters.contains(node) || !electorate.can_spare(node, |it| ledger.map().is_up(it));
         let claimed_bytes = ledger
             .harmful_loss()
             .map_or(0, |_| share_of_each_node(ledger.map(), self.replica.claimed_bytes()));

@@ -1,4 +1,4 @@
-//! Requests about the backups that run, and those that wait for their turn (rule 32). All need level 3.
+//! Requests about the backups that run, and those that wait for their turn (rule 32).
 
 use std::time::Duration;
 
@@ -77,7 +77,7 @@ pub struct Running {
     /// It has no parent, and so reads everything.
     pub is_first: bool,
     pub is_stopping: bool,
-    /// `None` until its first heartbeat, and from a host of an earlier release.
+    /// `None` until its first heartbeat.
     pub activity: Option<Activity>,
 }
 

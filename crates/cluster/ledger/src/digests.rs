@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use cairn_core::{Level, Position, Result, error};
+use cairn_core::{Position, Result, error};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -36,14 +36,10 @@ pub struct Mark {
 }
 
 impl Mark {
-    /// The first call reads the rows that differ from those of the mark that was hashed last. Below level 5 it hashes the
-    /// whole stored form, as the releases of those levels do.
+    /// The first call reads the rows that differ from those of the mark that was hashed last.
     pub fn digest(&self) -> Digest {
         *self.digest.get_or_init(|| {
             let state = self.state.lock().take().expect("it is taken once");
-            if state.level() < Level::FIFTH && self.has_catalog {
-                return blake3::hash(&state.encode()).into();
-            }
             let mut last = self.last_hashed.lock();
             let sums = state.sums(last.as_ref().map(|(state, sums)| (state, *sums)));
             *last = Some((state, sums));

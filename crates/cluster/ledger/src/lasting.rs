@@ -1,7 +1,7 @@
 //! A change that protects data counts as made only once it would outlast the old disks that the cluster promises to bear
 //! (rule 20). A bare majority of the voters commits it, and two old disks and one absence could then undo it unnoticed.
 
-use cairn_core::{ErrorKind, Result};
+use cairn_core::Result;
 use serde::{Deserialize, Serialize};
 
 use crate::{Command, LedgerClient, leader_rpc};
@@ -31,12 +31,7 @@ impl Command {
 impl LedgerClient {
     /// For a command that finds its protection already in place. An earlier run may have left that fragile.
     pub async fn check_is_lasting(&self) -> Result<()> {
-        let is_lasting = match self.ask(IsLasting).await {
-            // A leader of the previous release can't tell.
-            Err(error) if error.is(ErrorKind::Newer) => false,
-            answer => answer?,
-        };
-        self.note_protection(is_lasting);
+        self.note_protection(self.ask(IsLasting).await?);
         Ok(())
     }
 }

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Epoch, Error, ErrorKind, Level, NodeId, Result, SourceId, WriterId, error};
+use cairn_core::{Epoch, Error, ErrorKind, NodeId, Result, SourceId, WriterId, error};
 use cairn_env::Task;
 use tokio::{
     sync::{Notify, oneshot, watch},
@@ -58,11 +58,8 @@ impl Lease {
         Self::open_by(ledger, Command::Open { nonce: ledger.env().random(), role }).await
     }
 
-    /// For a reader that was evicted. From level 4 its snapshot may have gone to the trash meanwhile.
+    /// For a reader that was evicted. Its snapshot may have gone to the trash meanwhile.
     pub async fn read_on(ledger: &LedgerClient, snapshot: cairn_core::SnapshotId) -> Result<Self> {
-        if ledger.refresh_map().await?.level < cairn_core::Level::FOURTH {
-            return Self::open(ledger, Role::Reader { snapshot: Some(snapshot) }).await;
-        }
         Self::open_by(ledger, Command::ReadOn { nonce: ledger.env().random(), snapshot }).await
     }
 
@@ -254,8 +251,7 @@ async fn beat(
 ) {
     loop {
         sleep(interval).await;
-        let is_understood = ledger.known_map().is_some_and(|map| map.level >= Level::THIRD);
-        let answer = match backup.activity.get().filter(|_| is_understood) {
+        let answer = match backup.activity.get() {
             Some(activity) => ledger.ask(ReportActivity(writer, activity())).await,
             None => ledger.ask(Heartbeat(writer)).await,
         };

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_core::{Level, NodeId};
+use cairn_core::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, Counting, Electorate, Group, NodeCondition, Slot, messages::Status, policy};
@@ -81,12 +81,9 @@ impl Status {
         })
     }
 
-    /// What the ledger can lose now, and still confirm backups. From level 5 that takes most of all members too (rule 43).
+    /// What the ledger can lose now, and still confirm backups. That takes most of all members too (rule 43).
     pub fn ledger_margin(&self) -> Option<Margin> {
         let of_voters = self.voters_margin()?;
-        if self.map.level < Level::FIFTH {
-            return Some(of_voters);
-        }
         let electorate = self.electorate();
         let answers = |node: &NodeId| self.reports.contains_key(node);
         let by_nodes = || {

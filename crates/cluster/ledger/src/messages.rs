@@ -183,7 +183,7 @@ pub struct Succeed {
     pub offset: u64,
     pub piece: bytes::Bytes,
     pub is_last: bool,
-    /// The highest level that the sender knows. 0.4.0 doesn't say.
+    /// The highest level that the sender knows. Releases before 0.5.0 don't say.
     #[serde(default)]
     pub sender_level: Level,
 }
@@ -263,7 +263,7 @@ pub struct Pulse {
     pub is_contended: bool,
 }
 
-/// From level 5, an index server says that others wait for chunks that these writers have claimed. Each hears of it with
+/// An index server says that others wait for chunks that these writers have claimed. Each hears of it with
 /// its next heartbeat. The answer says for how long each has sent none.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Contend(pub Vec<WriterId>);
@@ -307,7 +307,7 @@ pub struct Doubts {
     pub await_counts: bool,
 }
 
-/// From level 3: whether this snapshot may need something in a group that is in doubt.
+/// Whether this snapshot may need something in a group that is in doubt.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct IsInDoubt(pub SnapshotId);
 leader_rpc!(IsInDoubt, "ledger.is_in_doubt", Readers, bool);

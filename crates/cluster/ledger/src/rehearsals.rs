@@ -110,7 +110,7 @@ impl Rehearsals {
             Err(error) if error.is(ErrorKind::Unavailable) || error.code == ErrorCode::WrongCluster => {
                 return Err(error);
             }
-            // A node of 0.5.0 doesn't know the question, and any other refusal meets the caller's own request too.
+            // Any other refusal meets the caller's own request too.
             Ok(None) | Err(_) => return Ok(None),
         };
         let is_new =

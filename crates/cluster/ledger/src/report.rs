@@ -20,7 +20,7 @@ pub struct ListFleetJobs {
     /// Runs that ended earlier are left out, but for each job's last.
     pub since: Timestamp,
     pub age: Age,
-    /// The first host that isn't wanted. A leader of 0.4.0 passes over this.
+    /// The first host that isn't wanted.
     #[serde(default)]
     pub end: Option<HostId>,
 }

@@ -1,4 +1,4 @@
-//! Keeping a ledger that has been replaced from confirming anything. From level 5 the seals on most of its members do that. A host's
+//! Keeping a ledger that has been replaced from confirming anything. The seals on most of its members do that. A host's
 //! own guard covers the earlier levels, and nodes that run although the admin has declared them gone.
 
 use std::{collections::BTreeSet, time::Duration};

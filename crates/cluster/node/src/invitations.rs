@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cairn_core::{ErrorKind, Principal, Result, ensure, error};
+use cairn_core::{Principal, Result, ensure, error};
 use cairn_env::{Endpoint, Env, Router, rpc};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -35,11 +35,7 @@ struct GetFounding;
 rpc!(GetFounding, "node.founding", Admin, u64);
 
 pub async fn founding_of(env: &Env, node: &Endpoint) -> Result<u64> {
-    match env.call(node, &GetFounding).await {
-        // The previous release founded no cluster with another.
-        Err(error) if error.is(ErrorKind::Newer) => Ok(0),
-        answer => answer,
-    }
+    env.call(node, &GetFounding).await
 }
 
 #[derive(Serialize, Deserialize)]

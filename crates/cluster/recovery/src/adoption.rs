@@ -7,7 +7,7 @@ use std::{
 };
 
 use cairn_core::{
-    Context, Entry, Error, ErrorCode, ErrorKind, IdRange, Level, ObjectId, ObjectKind, ObjectRef, Result,
+    Context, Entry, Error, ErrorCode, ErrorKind, IdRange, ObjectId, ObjectKind, ObjectRef, Result,
 };
 use cairn_env::Backoff;
 use cairn_format::{
@@ -134,9 +134,7 @@ pub async fn adopt(
 
 /// It may have been a confirmed snapshot's, unless the plan has shown that it knows them all. The note outlasts this run.
 async fn note_lost_record(Cluster { ledger, .. }: &Cluster) -> Result<()> {
-    if ledger.map().await?.level >= Level::THIRD
-        && ledger.ask(GetRetention).await?.holds.0.contains_key(LOST_LEDGER_HOLD)
-    {
+    if ledger.ask(GetRetention).await?.holds.0.contains_key(LOST_LEDGER_HOLD) {
         ledger
             .submit(Command::AddHold { name: LOST_SNAPSHOTS_HOLD.into(), host: None, snapshots: Vec::new() })
             .await?;
@@ -187,8 +185,7 @@ pub async fn may_lack_snapshots(cluster: &Cluster) -> Result<bool> {
 }
 
 async fn has_doubting_hold(Cluster { ledger, .. }: &Cluster) -> Result<bool> {
-    Ok(ledger.map().await?.level >= Level::THIRD
-        && ledger.ask(GetRetention).await?.holds.note_lost_snapshots())
+    Ok(ledger.ask(GetRetention).await?.holds.note_lost_snapshots())
 }
 
 /// The next packs and snapshot records that have shards enough, and where the ones after them start.
@@ -240,11 +237,10 @@ async fn read(cluster: &Cluster, kind: ObjectKind, object: ObjectRef) -> Result<
         }
     };
     // A fill from a mirror stores the records of earlier generations, and a change of the code those of earlier writers.
-    let moves_records = cluster.ledger.map().await?.level >= Level::FOURTH;
     let may_have_stored = |writer| {
         writer == object.id.writer()
             || Lineage::is_earlier(writer, object.id.writer())
-            || (moves_records && writer < object.id.writer() && object.len as usize > SMALL_OBJECT_BYTES)
+            || (writer < object.id.writer() && object.len as usize > SMALL_OBJECT_BYTES)
     };
     match BACKOFF.retry(ATTEMPTS, attempt).await {
         Ok(Find::Snapshot(record)) if !may_have_stored(record.revised_by().unwrap_or(record.writer)) => {

@@ -1,15 +1,10 @@
-//! At level 3 the hold `lost-ledger` is on hosts, and an adoption enrols hosts that it doesn't know yet.
+//! A recovery that began at level 3 has put the hold `lost-ledger` on hosts, and an adoption enrols hosts that it doesn't know yet.
 
-use cairn_core::{HostId, Level, Result};
+use cairn_core::{HostId, Result};
 use cairn_ledger::{Command, LOST_LEDGER_HOLD, LedgerClient, keeping::GetRetention, queries::ListHosts};
 
-/// It takes commands that every node of that level applies alike.
 pub(super) async fn hold_recalled_hosts(ledger: &LedgerClient) -> Result<()> {
-    if ledger.map().await?.level < Level::THIRD {
-        return Ok(());
-    }
     let holds = ledger.ask(GetRetention).await?.holds;
-    // The level may have risen since the hold was made.
     let Some(hold) = holds.0.get(LOST_LEDGER_HOLD).filter(|hold| hold.hosts.contains(&HostId(0))) else {
         return Ok(());
     };

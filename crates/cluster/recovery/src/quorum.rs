@@ -15,7 +15,7 @@ const SEAL_ATTEMPTS: u32 = 10;
 pub const ALL_OTHERS: &str = "all-others";
 
 impl Inquest {
-    /// The latest electorate. `None` if no node has one, or only a node of the previous release has the newest copy of the ledger.
+    /// The latest electorate. `None` if no node has one, or the newest copy of the ledger is later.
     pub(super) fn electorate(&self) -> Option<&Electorate> {
         let known =
             self.testimonies.values().filter_map(|said| said.membership.as_ref()?.electorate.as_ref());

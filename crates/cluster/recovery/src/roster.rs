@@ -1,4 +1,4 @@
-//! Every node's own note of the hosts and the [`Protections`], from level 5. Only voters keep the ledger on disk, and without
+//! Every node's own note of the hosts and the [`Protections`]. Only voters keep the ledger on disk, and without
 //! this a recovery that lacks them would know neither the revocations, the lock and the holds, nor the hosts that have yet to back up.
 
 use std::{
@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{LedgerId, Level, Numbered, Position, envelope::Envelope, numbered};
+use cairn_core::{LedgerId, Numbered, Position, envelope::Envelope, numbered};
 use cairn_env::{Disk, Endpoint, Env};
 use cairn_ledger::{Host, Hosts, Ledger, NodeState, Protections, Remnant, Replica};
 use cairn_store::Disks;
@@ -102,9 +102,7 @@ impl RosterNote {
         // The disks keep their copies when `data/` is emptied to join another ledger.
         let is_of_another = saved.ledger != ledger.id() && !ledger.is_halted();
         // A ledger that has gone back knows less than the note.
-        let is_news = ledger.level() >= Level::FIFTH
-            && (saved.position < position || is_of_another)
-            && !saved.says_as_much_as(ledger);
+        let is_news = (saved.position < position || is_of_another) && !saved.says_as_much_as(ledger);
         (
             position,
             is_news.then(|| Roster {
@@ -168,9 +166,7 @@ impl Inquest {
         // The latest ledger's labels count.
         newest.sort_by_key(|noted| std::cmp::Reverse(noted.position));
         for noted in newest {
-            if successor.level() >= Level::FIFTH
-                && !copies().any(|copy| copy.knows(noted.ledger, noted.position))
-            {
+            if !copies().any(|copy| copy.knows(noted.ledger, noted.position)) {
                 successor.include_hosts(&noted.hosts);
                 if copies()
                     .max_by_key(|copy| copy.position)

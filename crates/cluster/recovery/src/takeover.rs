@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cairn_core::{LedgerId, Level, Result, ensure, error};
+use cairn_core::{LedgerId, Result, ensure, error};
 use cairn_env::{Endpoint, Env};
 use cairn_ledger::{
     ClusterMap, Command, LedgerClient, Remnant, Settings,
@@ -68,7 +68,7 @@ pub async fn take_over(
     approve(Step::Replace(&draft))?;
     draft.check_enough_answer()?;
     env.step("recovery.approved").await;
-    // The seals stop only its confirmations. The halt also stops its nodes that don't answer, and a ledger below level 5.
+    // The seals stop only its confirmations. The halt also stops its nodes that don't answer.
     halt_those_that_work(env, &inquest).await?;
     env.step("recovery.halt_asked").await;
     inquest = inquest.seal(env, &seeds).await?;
@@ -93,9 +93,6 @@ async fn declare_gone(
     approve: impl Fn(Step) -> Result<()>,
 ) -> Result<bool> {
     let gone = inquest.silent_of(map, &wish.gone)?;
-    if map.level < Level::FIFTH {
-        return Ok(false);
-    }
     let nodes = || gone.iter().filter_map(|&node| map.node(node));
     let answers_leader = |node| reports.contains_key(&node);
     if let Some(node) = nodes().find(|node| answers_leader(node.id)) {

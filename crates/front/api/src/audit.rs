@@ -54,7 +54,7 @@ pub enum ActorKind {
 
 /// Oldest first.
 pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
-    let ledger = call.ledger_of_third_level().await?;
+    let ledger = call.ledger()?;
     let (audit, map, now) = (ledger.ask(GetAudit).await?, ledger.map().await?, ledger.env().wall_clock());
     let (credential, hosts) = (call.credential()?, ledger.ask(ListHosts).await?);
     let host_id = hosts.iter().find(|host| Some(&host.name) == request.host.as_ref()).map(|host| host.id);

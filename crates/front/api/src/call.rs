@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use cairn_core::{ErrorKind, Level, Result, SnapshotId, ensure, escape};
+use cairn_core::{ErrorKind, Result, SnapshotId, escape};
 use cairn_credentials::Connection;
 use cairn_ledger::{
     LOST_LEDGER_HOLD, LedgerClient,
@@ -125,22 +125,6 @@ impl Call {
 
     pub fn cluster(&self) -> Result<Cluster> {
         Ok(Cluster::over(self.ledger()?))
-    }
-
-    /// For questions that a leader of an earlier release doesn't know.
-    pub(crate) async fn ledger_of_third_level(&self) -> Result<LedgerClient> {
-        self.ledger_of_level(Level::THIRD).await
-    }
-
-    pub(crate) async fn ledger_of_level(&self, needed: Level) -> Result<LedgerClient> {
-        let ledger = self.ledger()?;
-        let level = ledger.map().await?.level;
-        ensure!(
-            level >= needed,
-            LevelTooLow,
-            "this needs format level {needed}, and the cluster is at {level}; see `cairn level`"
-        );
-        Ok(ledger)
     }
 
     pub(crate) fn inform(&self, topic: Topic, message: impl Into<String>) {

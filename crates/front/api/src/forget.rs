@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use cairn_core::{Level, Result, SnapshotId, Timestamp, ensure, error};
+use cairn_core::{Result, SnapshotId, Timestamp, ensure, error};
 use cairn_format::series::is_called;
 use cairn_ledger::{LedgerClient, Rules, Wholeness};
 use cairn_restore::read::Choice;
@@ -45,8 +45,6 @@ pub struct Forgot {
     pub dry_run: bool,
     /// By host, series and age.
     pub snapshots: Vec<Judged>,
-    /// Whether what is forgotten can be undeleted.
-    pub has_trash: bool,
 }
 
 #[derive(Serialize)]
@@ -65,8 +63,6 @@ pub struct Judged {
 pub async fn forget(call: &Call, &Request { ref what, dry_run }: &Request) -> Result<Forgot> {
     call.credential()?.require(cairn_env::Access::Managers)?;
     let ledger = call.ledger()?;
-    // The level never falls, so what is forgotten after this goes to the trash.
-    let has_trash = ledger.map().await?.level >= Level::THIRD;
     let labels = HostLabels::of_cluster(call).await?;
     let verdicts = match what {
         What::Expired(selection) if dry_run => by_rules(selection, call, &ledger).await?,
@@ -87,7 +83,7 @@ pub async fn forget(call: &Call, &Request { ref what, dry_run }: &Request) -> Re
         reasons: reasons.iter().map(ToString::to_string).collect(),
         is_damaged: *wholeness == Wholeness::Damaged,
     };
-    Ok(Forgot { dry_run, snapshots: verdicts.iter().map(judged).collect(), has_trash })
+    Ok(Forgot { dry_run, snapshots: verdicts.iter().map(judged).collect() })
 }
 
 /// All are looked up first, so that one mistyped id changes nothing.

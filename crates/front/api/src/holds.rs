@@ -30,7 +30,7 @@ pub struct Hold {
 pub async fn add(call: &Call, Add { name, ids, host }: Add) -> Result<Vec<Hold>> {
     check_name(&name)?;
     ensure!(!ids.is_empty() || host.is_some(), Invalid, "name a snapshot or a host to hold");
-    let ledger = call.ledger_of_third_level().await?;
+    let ledger = call.ledger()?;
     let mut snapshots = Vec::new();
     for id in ids {
         let choice: Choice = id.parse()?;
@@ -42,7 +42,7 @@ pub async fn add(call: &Call, Add { name, ids, host }: Add) -> Result<Vec<Hold>>
 }
 
 pub async fn release(call: &Call, name: String) -> Result<Vec<Hold>> {
-    let ledger = call.ledger_of_third_level().await?;
+    let ledger = call.ledger()?;
     let is_known = ledger.ask(GetRetention).await?.holds.0.contains_key(&name);
     ensure!(is_known, NoSuchHold, "no hold is called {name:?}; see `cairn hold list`");
     ledger.submit(Command::ReleaseHold(name)).await?;
@@ -50,7 +50,7 @@ pub async fn release(call: &Call, name: String) -> Result<Vec<Hold>> {
 }
 
 pub async fn list(call: &Call) -> Result<Vec<Hold>> {
-    let ledger = call.ledger_of_third_level().await?;
+    let ledger = call.ledger()?;
     let (holds, hosts) = (ledger.ask(GetRetention).await?.holds.0, ledger.ask(ListHosts).await?);
     let name_of = |id| hosts.iter().find(|host| host.id == id).map_or(Hosts::ADMIN, |host| &host.name);
     let hold = |(name, hold): (&String, &NamedHold)| Hold {

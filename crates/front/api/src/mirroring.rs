@@ -98,13 +98,10 @@ pub async fn push(
     call.credential()?.admin()?;
     terms.check()?;
     let (ledger, url) = (call.ledger()?, address.to_string());
-    // From level 6 the leader adds the schedule's terms, since only it can tell whether this is the scheduled mirror.
-    let adds_terms = ledger.map().await?.level < Level::SIXTH;
-    let scheduled = ledger.ask(GetMirroring).await?.0.schedule.filter(|it| adds_terms && it.url == url);
     let options = push::Options {
         access: if matches!(address, Address::S3 { .. }) { RealBuckets.own_access()? } else { None },
-        delay: terms.delay.or(scheduled.as_ref().and_then(|schedule| schedule.delay)),
-        bytes_per_second: terms.limit_upload.or(scheduled.and_then(|schedule| schedule.bytes_per_second)),
+        delay: terms.delay,
+        bytes_per_second: terms.limit_upload,
         purge,
         anew,
         take_over,
@@ -181,7 +178,7 @@ pub struct Forgotten {
 /// Stops telling a mirror that no longer exists of erasures and revocations.
 pub async fn forget(call: &Call, name: &str) -> Result<Forgotten> {
     call.credential()?.admin()?;
-    let ledger = call.ledger_of_level(Level::SIXTH).await?;
+    let ledger = call.ledger()?;
     let name = name.parse::<Address>().map_or_else(|_| name.into(), |address| address.to_string());
     let known = Vec::from_iter(ledger.ask(push::ListMirrors).await?.into_iter().map(|mirror| mirror.name));
     ensure!(!known.is_empty(), NotFound, "the cluster knows no mirror");

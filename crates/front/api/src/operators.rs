@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use cairn_core::{Level, OperatorRole, Principal, Result, Timestamp, check_name, ensure, escape};
+use cairn_core::{OperatorRole, Principal, Result, Timestamp, check_name, ensure, escape};
 use cairn_credentials::{credential, settings_file};
 use cairn_env::Access;
 use cairn_format::snapshot::seal_note;
@@ -88,12 +88,9 @@ pub async fn add(call: &Call, Add { name, role, valid_for, out }: Add) -> Result
     );
     credential::check_is_not_admins(&out)?;
     let (own, cluster) = (call.credential()?, call.cluster()?);
-    let (admin, ledger) = (own.admin()?, call.ledger_of_third_level().await?);
+    let (admin, ledger) = (own.admin()?, call.ledger()?);
     let reads_notes =
         matches!(role, Role::Monitor { reads_reasons: true } | Role::Manage { reads_reasons: true });
-    if reads_notes || matches!(role, Role::Support { .. } | Role::Enrol { .. }) {
-        call.ledger_of_level(Level::FIFTH).await?;
-    }
     settings_file::check_writable(&out)?;
     let (role, known, path) = match role {
         Role::Support { group } => (OperatorRole::Support(group), None, None),
@@ -157,7 +154,7 @@ pub async fn revoke(call: &Call, name: String) -> Result<Revoked> {
 }
 
 pub async fn list(call: &Call) -> Result<Vec<Listed>> {
-    let (credential, ledger) = (call.credential()?, call.ledger_of_third_level().await?);
+    let (credential, ledger) = (call.credential()?, call.ledger()?);
     let hosts = HostLabels::of_cluster(call).await?;
     let (operators, age) = ledger.ask(ListOperators).await?;
     let state = |operator: &Operator| match operator.revoked {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cairn_core::{Level, Result, ensure, error};
+use cairn_core::{Result, ensure, error};
 use cairn_env::Access;
 use cairn_format::series::short_id;
 use cairn_ledger::{
@@ -92,10 +92,9 @@ pub async fn show(call: &Call) -> Result<Shown> {
     call.credential()?.require(Access::Monitors)?;
     let ledger = call.ledger()?;
     let policy = ledger.refresh_map().await?.settings.policy;
-    let has_lock = ledger.map().await?.level >= Level::THIRD;
     let (retention, hosts) = (retention::stored(&ledger).await?, ledger.ask(ListHosts).await?);
     let (mirroring, _) = ledger.ask(GetMirroring).await?;
-    let (lock, now) = if has_lock { ledger.ask(GetLock).await? } else { Default::default() };
+    let (lock, now) = ledger.ask(GetLock).await?;
     let names = BTreeMap::from_iter(hosts.iter().map(|host| (Some(host.id), host.name.as_str())));
     let own = |(&scope, rules): (&Scope, &Rules)| OwnRules {
         host: names.get(&scope.host()).copied().unwrap_or(Hosts::ADMIN).into(),
@@ -160,7 +159,7 @@ impl Whose {
     /// Where the rules are stored, each with the scope whose rules they begin as.
     async fn scopes(&self, call: &Call) -> Result<Vec<(Scope, Scope)>> {
         let Some(name) = self.host.clone() else { return Ok(vec![(Scope::Fleet, Scope::Fleet)]) };
-        let hosts = call.ledger_of_third_level().await?.ask(ListHosts).await?;
+        let hosts = call.ledger()?.ask(ListHosts).await?;
         let host = hosts.iter().find(|host| host.name == name && !host.is_removed).map(|host| host.id);
         let host = host.or((name == Hosts::ADMIN).then(Default::default));
         let host =
@@ -168,8 +167,7 @@ impl Whose {
         let Some(job) = &self.job else { return Ok(vec![(Scope::Host(host), Scope::Host(host))]) };
         let (series, name) = jobs::series_called(call, name, job).await?;
         // The ledger may not know yet that these series have that name, which their successors will go by.
-        let takes_names = call.ledger()?.map().await?.level >= Level::FOURTH;
-        let of_name = name.filter(|_| takes_names).zip(series.last().copied());
+        let of_name = name.zip(series.last().copied());
         let all = series.into_iter().map(|source| (source, source)).chain(of_name);
         Ok(all.map(|(source, base)| (Scope::Job(host, source), Scope::Job(host, base))).collect())
     }
@@ -236,14 +234,10 @@ async fn plan_set(
         if scope == Scope::Fleet {
             policy = new.put_counts_in(stored);
         }
-        // A change of only the policy's own counts works at every level.
+        // The policy has its own counts.
         if scope != Scope::Fleet || new != old.clone().with_counts_of(&policy) {
             new_rules.push(Command::SetRules { scope, rules: Some(new) });
         }
-    }
-    // A leader of an earlier release would store the rest without a word.
-    if has_hours || max_backups.is_some_and(|count| count > 0) || lock.is_some() || !new_rules.is_empty() {
-        call.ledger_of_third_level().await?;
     }
     let policy = Policy {
         collect_every: collect_every
@@ -255,9 +249,6 @@ async fn plan_set(
         ..policy
     };
     let mut commands = Vec::from_iter(lock.map(Command::SetLock));
-    if daily_floor.is_some() {
-        call.ledger_of_level(Level::FIFTH).await?;
-    }
     commands.extend(daily_floor.filter(|&days| days >= before.daily_floor).map(Command::SetDailyFloor));
     if !new_rules.is_empty() && policy.grace() > stored.grace() {
         commands.push(Command::SetPolicy(Policy { grace, ..stored }));

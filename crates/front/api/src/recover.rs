@@ -2,9 +2,9 @@
 //!
 //! Like the check that ends it, a recovery needs a thread of its own.
 
-use std::{cell::Cell, collections::BTreeSet, sync::OnceLock};
+use std::{collections::BTreeSet, sync::OnceLock};
 
-use cairn_core::{Code, Error, Level, Result, SnapshotId, ensure, error};
+use cairn_core::{Code, Error, Result, SnapshotId, ensure, error};
 use cairn_credentials::settings_file::Address;
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{
@@ -75,7 +75,7 @@ pub struct NewLedger {
     pub ok: bool,
     /// The old ledger's protections may not all be known, so its snapshots are on hold.
     pub on_hold: bool,
-    /// As in the [`Proposal`]. Below level 5, only the call that made the ledger knows it.
+    /// As in the [`Proposal`].
     pub may_lack_snapshots: bool,
     pub ledger: String,
     pub unverified_snapshots: u64,
@@ -98,9 +98,7 @@ pub async fn plan(call: &Call, request: &Request) -> Result<Proposal> {
 
 /// It can be stopped and run again.
 pub async fn recover(call: &Call, request: &Request) -> Result<Recovered> {
-    let may_lack_snapshots = Cell::new(false);
     let approve = |proposal: Proposal| {
-        may_lack_snapshots.set(proposal.may_lack_snapshots);
         call.inform(Topic::RecoveryProgress, proposal.description);
         Ok(())
     };
@@ -119,15 +117,12 @@ pub async fn recover(call: &Call, request: &Request) -> Result<Recovered> {
         credential.keys_for(record).and_then(|keys| record.open(&keys)).ok().map(|details| details.bytes)
     };
     adopt(&cluster, size_of, show).await?;
-    let is_noted = cairn_recovery::may_lack_snapshots(&cluster).await?;
-    let may_lack_snapshots = is_noted || may_lack_snapshots.get();
+    let may_lack_snapshots = cairn_recovery::may_lack_snapshots(&cluster).await?;
     check_is_no_fill(&cluster.ledger).await?;
     let map = cluster.ledger.map().await?;
     name_relabelled(call, &cluster.ledger).await?;
 
-    // Only from level 3 can a ledger mark the snapshots that it can't vouch for.
-    let read_share = if map.level < Level::THIRD { 1.0 } else { request.read_share };
-    let how = check::Request { read_share, ..Default::default() };
+    let how = check::Request { read_share: request.read_share, ..Default::default() };
     let mut report = check::examine(call, &cluster, how).await?;
     let pending_snapshots = take_pending(&cluster.ledger, &mut report).await?;
     let has_ended = report.ok && end(&cluster, |cause| call.warn(Topic::LostData, cause)).await?;
@@ -138,8 +133,7 @@ pub async fn recover(call: &Call, request: &Request) -> Result<Recovered> {
              everything, unless `cairn check --read-data` has done so first."
         ));
     }
-    let is_on_hold = map.level >= Level::THIRD
-        && cluster.ledger.ask(GetRetention).await?.holds.0.contains_key(LOST_LEDGER_HOLD);
+    let is_on_hold = cluster.ledger.ask(GetRetention).await?.holds.0.contains_key(LOST_LEDGER_HOLD);
     if is_on_hold {
         call.inform(Topic::OnHold, format!("The old ledger's holds, lock and rules may not all be known, so its snapshots are on hold. Set those again, \
              and then run `cairn hold release {LOST_LEDGER_HOLD}`. Snapshots that were forgotten may be listed again."
@@ -224,7 +218,7 @@ async fn name_relabelled(call: &Call, ledger: &LedgerClient) -> Result<()> {
     Ok(())
 }
 
-/// Only the fill knows what its mirror protects. Below level 5 nothing records which of the two a ledger was made for, but a fill stores
+/// Only the fill knows what its mirror protects. A ledger from below level 5 doesn't record which of the two it was made for, but a fill stores
 /// each snapshot's record again, and a recovery adopts them where they lie.
 async fn check_is_no_fill(ledger: &LedgerClient) -> Result<()> {
     let Some((lineage, _)) = ledger.ask(GetRecovery).await? else { return Ok(()) };

@@ -45,13 +45,13 @@ pub async fn list(call: &Call) -> Result<Vec<Backup>> {
         bytes_sent: backup.activity.map(|activity| activity.bytes_sent),
         waits_for: backup.activity.map(|activity| activity.waits_for),
     };
-    Ok(call.ledger_of_third_level().await?.ask(ListRunning).await?.into_iter().map(listed).collect())
+    Ok(call.ledger()?.ask(ListRunning).await?.into_iter().map(listed).collect())
 }
 
 /// Returns once they have ended. Asking again also catches one that was between two passes.
 pub async fn stop(call: &Call, host: String) -> Result<Stopped> {
     call.credential()?.require(Access::Monitors)?;
-    let ledger = call.ledger_of_third_level().await?;
+    let ledger = call.ledger()?;
     let mut count = 0;
     while let left @ 1.. = ledger.ask(StopBackups(host.clone())).await? {
         count = count.max(left);

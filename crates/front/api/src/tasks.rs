@@ -1,6 +1,6 @@
 //! Listing and cancelling the cluster's long tasks: collections, pushes and fills.
 
-use cairn_core::{Level, Result, error, escape};
+use cairn_core::{Result, error, escape};
 use cairn_env::Access;
 use cairn_upkeep::tasks::{CancelTask, ListTasks, ListedTask};
 use serde::Serialize;
@@ -27,13 +27,13 @@ pub async fn list(call: &Call) -> Result<Vec<Task>> {
         age_seconds: age.as_secs(),
         progress: escape(&progress).to_string(),
     };
-    Ok(call.ledger_of_level(Level::FIFTH).await?.ask(ListTasks).await?.into_iter().map(task).collect())
+    Ok(call.ledger()?.ask(ListTasks).await?.into_iter().map(task).collect())
 }
 
 /// Returns once the task has ended, with those that are left.
 pub async fn cancel(call: &Call, id: &str) -> Result<Vec<Task>> {
     call.credential()?.require(Access::Managers)?;
     let id = u64::from_str_radix(id, 16).map_err(|_| error!(Invalid, "give an id from `cairn task list`"))?;
-    call.ledger_of_level(Level::FIFTH).await?.ask(CancelTask(id)).await?;
+    call.ledger()?.ask(CancelTask(id)).await?;
     list(call).await
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cairn_core::{Level, Result, SnapshotId, Timestamp, ensure};
+use cairn_core::{Result, SnapshotId, Timestamp, ensure};
 use cairn_env::Access;
 use cairn_ledger::{
     Command, Forgotten, LedgerClient,
@@ -100,7 +100,7 @@ pub async fn undelete(call: &Call, request: Request) -> Result<Undeleted> {
 }
 
 async fn read_trash(call: &Call, host: Option<&str>) -> Result<(LedgerClient, Vec<Forgotten>, HostLabels)> {
-    let ledger = call.ledger_of_third_level().await?;
+    let ledger = call.ledger()?;
     let mut trash = ledger.ask(ListForgotten).await?;
     let labels = HostLabels::of_cluster(call).await?;
     trash.retain(|old| host.is_none_or(|host| labels.of(&old.snapshot) == host));
@@ -115,11 +115,5 @@ async fn listed_though_removed(ledger: &LedgerClient, name: String) -> Result<Ve
         return Ok(Vec::new());
     }
     let listed = ledger.snapshots(Some(name.clone()), SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
-    let own = Vec::from_iter(listed.iter().filter(|(it, _)| it.host == host.id).map(|(it, _)| it.id));
-    ensure!(
-        own.is_empty() || ledger.refresh_map().await?.level >= Level::FOURTH,
-        Invalid,
-        "below format level 4, first run `cairn host remove {name}` again, and then this command"
-    );
-    Ok(own)
+    Ok(listed.iter().filter(|(it, _)| it.host == host.id).map(|(it, _)| it.id).collect())
 }

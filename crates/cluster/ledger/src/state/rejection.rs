@@ -6,13 +6,11 @@
 //! Level 3 has no place for such a rejection, and its commands can't change. There the verdict is an empty hold that is named after the
 //! pack. Nodes then leave the pack lost and keep it, and the rise to level 4 makes a rejection of it.
 
-use cairn_core::{Level, Numbered, ObjectId, Principal, Result, ensure};
+use cairn_core::{Level, Numbered, ObjectId, Principal};
 
-use super::{Age, Ledger, retention::MAX_HOLDS};
+use super::{Age, Ledger};
 
 const VERDICT: &str = "wrong-bytes-in-pack-";
-/// One host can write any number of wrong packs, and their verdicts must not keep people from placing a hold.
-const HOLDS_LEFT_TO_PEOPLE: usize = 16;
 
 /// The admin's rejection of a pack under a lock.
 #[derive(Clone, Copy, Debug, PartialEq, Numbered)]
@@ -32,19 +30,6 @@ impl Ledger {
         self.level() < Level::FOURTH
             && self.packs.may_be_found(pack)
             && self.holds().0.contains_key(&verdict_on(pack))
-    }
-
-    /// The leader asks before it proposes a hold. No command may go by this either.
-    pub fn check_room_for_hold(&self, name: &str) -> Result<()> {
-        let holds = &self.holds().0;
-        ensure!(
-            !name.starts_with(VERDICT)
-                || holds.contains_key(name)
-                || holds.len() < MAX_HOLDS - HOLDS_LEFT_TO_PEOPLE,
-            Invalid,
-            "at format level 3 each pack with wrong bytes takes a hold, and too few are left; let the level rise"
-        );
-        Ok(())
     }
 
     /// Whether the pack is lost, and won't be found even if it can be read.

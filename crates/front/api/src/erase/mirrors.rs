@@ -29,11 +29,10 @@ pub(super) async fn revise(call: &Call, request: &Request) -> Result<Revised> {
     };
     let all = match ledger.ask(ListMirrors).await {
         Ok(all) => all,
-        // A leader of 0.5.0 doesn't know the question.
         Err(cause) => {
             warn(format!(
                 "the leader didn't say which mirrors there are ({}), so none was told; push to each, if there are any, or \
-                 run this again once the nodes are upgraded",
+                 run this again",
                 escape(&cause.message)
             ));
             Vec::new()

@@ -4,7 +4,7 @@ mod mirrors;
 
 use std::time::Duration;
 
-use cairn_core::{Level, Result, SnapshotId, Timestamp, ensure, escape};
+use cairn_core::{Result, SnapshotId, Timestamp, escape};
 use cairn_erase::{Eraser, Report};
 use cairn_ledger::team::ListOperators;
 use cairn_restore::read::SnapshotPath;
@@ -145,7 +145,6 @@ pub async fn undo(call: &Call, request: &Request) -> Result<Erased> {
 /// Takes damaged snapshots back to a version that is whole. The request's paths don't count.
 pub async fn mend(call: &Call, request: &Request) -> Result<Erased> {
     let admin = call.credential()?.admin()?.key;
-    call.ledger_of_level(Level::FIFTH).await?;
     let report = cairn_erase::mend(call.cluster()?, admin, request.host.clone(), request.dry_run).await?;
     let mut mended = reply(request, &[], report);
     mended.is_complete &= mirrors::revise(call, request).await?.are_all_told;
@@ -155,7 +154,6 @@ pub async fn mend(call: &Call, request: &Request) -> Result<Erased> {
 /// Oldest first.
 pub async fn list(call: &Call, host: &str) -> Result<Vec<Pending>> {
     let admin = call.credential()?.admin()?.key;
-    call.ledger_of_level(Level::FIFTH).await?;
     let listed = |pending: cairn_erase::Pending| Pending {
         paths: pending.paths.iter().map(SnapshotPath::to_json).collect(),
         snapshots: pending.snapshots,
@@ -170,12 +168,7 @@ pub async fn list(call: &Call, host: &str) -> Result<Vec<Pending>> {
 async fn eraser(call: &Call, request: &Request) -> Result<Eraser> {
     let admin = call.credential()?.admin()?.key;
     let eraser = Eraser::new(call.cluster()?, admin, request.host.clone(), request.paths.clone())?;
-    let level = call.ledger_of_level(Level::FIFTH).await?.map().await?.client_level;
-    ensure!(
-        level >= Level::FIFTH,
-        LevelTooLow,
-        "hosts of an earlier release couldn't read the snapshots afterwards; upgrade them, and see `cairn level`"
-    );
+    call.ledger()?.level_to_write().await?;
     Ok(eraser)
 }
 

@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use cairn_core::{Context, Level, Result, check_name, ensure, error, escape, escape_path};
+use cairn_core::{Context, Result, check_name, error, escape, escape_path};
 use cairn_credentials::{credential, settings_file};
 use cairn_env::Access;
 use cairn_ledger::{Command, Host, LedgerClient, Outcome, queries::ListHosts, team::ListOperators};
@@ -67,13 +67,7 @@ impl AddPlan {
         let Self { name, known, .. } = self;
         let purpose =
             if known.as_ref().is_some_and(|host| host.revoked) { Purpose::Readmit } else { Purpose::Add };
-        let (ledger, is_reused) = (call.ledger()?, known.is_some_and(|host| host.is_removed));
-        ensure!(
-            !is_reused || ledger.refresh_map().await?.level >= Level::FIFTH,
-            Invalid,
-            "host {name} was removed, and below format level 5 its credential would open the next {name}'s backups; \
-                 choose another name, or see `cairn level`. If it is the same host, run `cairn undelete --host {name}` first"
-        );
+        let is_reused = known.is_some_and(|host| host.is_removed);
         let written = enrol(call, vec![(name.clone(), out)], purpose, group).await?;
         if is_reused {
             call.note(Topic::NameReused, format!("this is a new host, which reads nothing of the {name} that was removed; lists call that one \
@@ -147,38 +141,23 @@ pub(super) async fn enrol_in_ledger(
     group: Option<u32>,
     rotate: bool,
 ) -> Result<Vec<Host>> {
-    let level = ledger.refresh_map().await?.level;
-    let outcome = if level >= Level::FIFTH {
-        let (listed, mut hosts) = (ledger.ask(ListHosts).await?, Vec::new());
-        let listed: HashMap<_, _> =
-            listed.iter().filter(|host| !host.is_removed).map(|host| (&host.name, host)).collect();
-        for name in &names {
-            let known = listed.get(name).copied();
-            let stays_in = known.filter(|host| !rotate && !host.revoked).map(Host::group);
-            if let Some((own, _)) = stays_in.zip(group).filter(|(own, wanted)| own != wanted) {
-                return Err(error!(
-                    Invalid,
-                    "host {name} is in group {own}; move it with `cairn host rotate --group`"
-                ));
-            }
-            hosts.push(enroller.request(name.clone(), known, group, rotate));
+    ledger.refresh_map().await?;
+    let (listed, mut hosts) = (ledger.ask(ListHosts).await?, Vec::new());
+    let listed: HashMap<_, _> =
+        listed.iter().filter(|host| !host.is_removed).map(|host| (&host.name, host)).collect();
+    for name in &names {
+        let known = listed.get(name).copied();
+        let stays_in = known.filter(|host| !rotate && !host.revoked).map(Host::group);
+        if let Some((own, _)) = stays_in.zip(group).filter(|(own, wanted)| own != wanted) {
+            return Err(error!(
+                Invalid,
+                "host {name} is in group {own}; move it with `cairn host rotate --group`"
+            ));
         }
-        ledger.submit(Command::EnrolHosts(hosts)).await?
-    } else {
-        ensure!(
-            !rotate && group.is_none(),
-            LevelTooLow,
-            "this needs format level 5, and the cluster is at {level}; see `cairn level`"
-        );
-        ledger.submit(Command::AddHosts(names.clone())).await?
-    };
-    match outcome {
+        hosts.push(enroller.request(name.clone(), known, group, rotate));
+    }
+    match ledger.submit(Command::EnrolHosts(hosts)).await? {
         Outcome::Enrolled(hosts) => Ok(hosts),
-        Outcome::Hosts(ids) => Ok(names
-            .into_iter()
-            .zip(ids)
-            .map(|(name, (id, credential))| Host { credential, ..Host::new(id, name) })
-            .collect()),
         _ => Err(error!(Corrupt, "the ledger gave no host ids")),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use cairn_core::{Level, Result, check_name, ensure, error};
+use cairn_core::{Result, check_name, ensure, error};
 use cairn_credentials::{credential, settings_file};
 use cairn_env::Access;
 use cairn_ledger::{Command, HostMember, Outcome, queries::ListHosts};
@@ -23,7 +23,6 @@ pub async fn add_member(
     credential::check_is_not_admins(&file)?;
     settings_file::check_writable(&file)?;
     let map = ledger.refresh_map().await?;
-    ensure!(map.level >= Level::FIFTH, LevelTooLow, "members need format level 5; see `cairn level`");
     ensure!(
         !ledger.ask(ListHosts).await?.iter().any(|known| known.name == host && known.revoked),
         Invalid,

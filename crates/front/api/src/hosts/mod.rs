@@ -116,7 +116,7 @@ pub async fn list(call: &Call) -> Result<Vec<Listed>> {
 /// How much one host or each has in the store, most first.
 pub async fn usage(call: &Call, name: Option<&str>) -> Result<Vec<HostUsage>> {
     call.credential()?.require(Access::Monitors)?;
-    let mut hosts = call.ledger_of_third_level().await?.ask(GetUsage).await?;
+    let mut hosts = call.ledger()?.ask(GetUsage).await?;
     hosts.retain(|host| name.is_none_or(|name| host.name == name));
     hosts.sort_by_key(|host| std::cmp::Reverse(host.stored_bytes));
     Ok(hosts)
@@ -145,7 +145,7 @@ pub async fn revoke(call: &Call, name: String) -> Result<Revoked> {
 
 pub async fn plan_removal(call: &Call, name: String) -> Result<RemovalPlan> {
     call.credential()?.require(Access::Monitors)?;
-    let snapshots = call.ledger_of_third_level().await?.snapshots(Some(name.clone()), ANY_ID).await?.len();
+    let snapshots = call.ledger()?.snapshots(Some(name.clone()), ANY_ID).await?.len();
     Ok(RemovalPlan { name, snapshots })
 }
 

@@ -39,7 +39,7 @@ pub async fn fetch(call: &Call, host: Option<String>, since: Timestamp) -> Resul
         (means_fleet(call, host.as_deref())?, Arc::new(HostLabels::of_cluster(call).await?));
     let mut jobs = Vec::new();
     if is_fleet {
-        call.ledger_of_third_level().await?;
+        call.ledger()?;
         let start = |(after, end)| {
             ledger.env().spawn(fetch_some_hosts(
                 call.clone(),

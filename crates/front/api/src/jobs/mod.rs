@@ -10,7 +10,7 @@ mod window;
 
 use std::time::Duration;
 
-use cairn_core::{Level, Result, SourceId, Timestamp, ensure};
+use cairn_core::{Result, SourceId, Timestamp, ensure};
 use cairn_ledger::{Command, fleet::ListedJob};
 use serde::Serialize;
 
@@ -97,7 +97,7 @@ pub async fn show(call: &Call, host: Option<String>, job: &str) -> Result<Job> {
 /// Says that all dumps of a mixed job are one thing, so that they expire each other again.
 pub async fn confirm(call: &Call, host: Option<String>, job: String) -> Result<Confirmed> {
     let called = of_one_host(call, host, &job).await?;
-    let ledger = call.ledger_of_level(Level::FIFTH).await?;
+    let ledger = call.ledger()?;
     for Found { listed, .. } in &called {
         ledger.submit(Command::ConfirmJob { host: listed.host, source: listed.source }).await?;
     }

@@ -41,7 +41,7 @@ pub async fn test(call: &Call, host: Option<String>, request: &TestRequest) -> R
     ensure!(credential.may(Access::Writers), Denied, "only a host or the admin may record a test restore");
     ensure!(request.size > 0, Invalid, "a test of 0 bytes would show nothing; raise --size");
     ensure!(request.files > 0, Invalid, "a test of no files would show nothing");
-    let (ledger, cluster) = (call.ledger_of_third_level().await?, call.cluster()?);
+    let (ledger, cluster) = (call.ledger()?, call.cluster()?);
     let mut snapshots = ledger.snapshots(host, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
     snapshots.sort_by_key(|(snapshot, _)| snapshot.record.time);
     let newest: HashMap<_, _> =

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cairn_core::{Level, NodeId, Result, error};
+use cairn_core::{NodeId, Result, error};
 use cairn_ledger::{Command, LedgerClient, NodeState, messages::WhoLeads, policy::forecast};
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -83,10 +83,9 @@ impl DrainPlan {
     /// Returns once the drain has begun.
     pub async fn carry_out(self, call: &Call) -> Result<Draining> {
         let (Self { name, node, is_down, forecast, .. }, ledger) = (self, call.ledger()?);
-        let gives_up = is_down && ledger.map().await?.level >= Level::SECOND;
         ledger
             .change(
-                [Command::Drain(node)].into_iter().chain(gives_up.then_some(Command::GiveUp(node))).collect(),
+                [Command::Drain(node)].into_iter().chain(is_down.then_some(Command::GiveUp(node))).collect(),
             )
             .await?;
         Ok(Draining { draining: Some(name), gone: ledger.map().await?.is_gone(node), plan: forecast })

@@ -7,7 +7,7 @@ mod token;
 
 use std::{path::Path, time::Duration};
 
-use cairn_core::{Context, Level, Principal, Result, check_domain, check_name, ensure, error};
+use cairn_core::{Context, Principal, Result, check_domain, check_name, ensure, error};
 use cairn_credentials::{credential::random_secret, settings_file};
 use cairn_env::{Env, OsRuntime};
 use cairn_ledger::{Command, NodeSpec, Outcome};
@@ -49,13 +49,6 @@ pub async fn invite(call: &Call, spec: NodeSpec, valid_for: Duration) -> Result<
     let authority = call.credential()?.admin()?.authority;
     let ledger = call.ledger()?;
     let status = status::fetch(&ledger).await?;
-    // A leader of the previous release would pass over the flag, and invite a storage node.
-    ensure!(
-        !spec.is_witness || status.map.level >= Level::FIFTH,
-        LevelTooLow,
-        "a witness needs format level 5, and the cluster is at {}; see `cairn level`",
-        status.map.level
-    );
     // Two live processes under one id would each answer for the other's shards and votes.
     for node in status.map.members() {
         let NodeSpec { name, address, .. } = &node.spec;

@@ -1,6 +1,6 @@
 //! What an operator should know of a cluster, and what to do about it.
 
-use cairn_core::{Level, escape};
+use cairn_core::escape;
 use cairn_ledger::{Mirroring, messages::DiskReport, slowness::Part};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -114,7 +114,7 @@ pub(super) fn all(redundancy: &Redundancy, outlook: &Outlook, mirroring: &Mirror
     }
     // The leader knows that a node is silent before the ledger says so.
     let (electorate, answers) = (status.electorate(), |node| status.reports.contains_key(&node));
-    if status.map.level >= Level::FIFTH && !electorate.is_most(answers) {
+    if !electorate.is_most(answers) {
         let members = electorate.nodes.len();
         let up = members - electorate.names_of_others(answers).len();
         let place =

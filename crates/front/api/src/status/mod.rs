@@ -117,10 +117,8 @@ pub async fn status(call: &Call, request: Request) -> Result<Health> {
         false => None,
     };
     let awaited = if hosts.is_some() { ledger.ask(ListAwaited).await? } else { Vec::new() };
-    // A leader of an earlier release doesn't know the question.
-    let knows_mirror = hosts.is_some() && status.map.level >= Level::THIRD;
-    let (mirroring, lag) = if knows_mirror { ledger.ask(GetMirroring).await? } else { Default::default() };
-    let knows_checks = hosts.is_some() && status.map.level >= Level::SEVENTH;
+    let (mirroring, lag) = if hosts.is_some() { ledger.ask(GetMirroring).await? } else { Default::default() };
+    let knows_checks = hosts.is_some() && status.map.level >= cairn_core::Level::SEVENTH;
     let late_checks = if knows_checks { ledger.ask(ListLateChecks).await? } else { Vec::new() };
     let late_spot_checks = Vec::from_iter(late_checks.into_iter().map(LateSpotCheck::of));
     let others = if mirroring.others.is_empty() { Vec::new() } else { ledger.ask(ListOtherMirrors).await? };

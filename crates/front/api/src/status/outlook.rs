@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use cairn_core::Level;
 use cairn_ledger::{
     Node,
     messages::Status,
@@ -58,9 +57,8 @@ pub enum TransferKind {
 impl Outlook {
     pub(super) fn of(status: &Status) -> Self {
         let (map, usage) = (&status.map, status.usage());
-        let planned = (map.level > Level::FIRST).then(|| Plan::of(map, &usage, |_| true).bytes_by_taker());
-        let planned =
-            |node: &Node| planned.as_ref().and_then(|bytes| bytes.get(&node.id)).copied().unwrap_or(0);
+        let planned = Plan::of(map, &usage, |_| true).bytes_by_taker();
+        let planned = |node: &Node| planned.get(&node.id).copied().unwrap_or(0);
         let transfers = map.members().filter_map(|node| Transfer::to(node, status, &usage, planned(node)));
         let capacity = Capacity::of(map, &usage, status.growth);
         let addition = |lack: &Shortfall| Addition {
