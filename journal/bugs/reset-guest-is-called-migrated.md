@@ -8,13 +8,14 @@
 
 **Fix.** QEMU gives figures only for a migration outwards, which tells the two apart. After one outwards, libvirt is asked whether the guest is still its own, as [for a paused guest](paused-guest-is-called-migrated.md).
 
-A search for errors that pass for an answer found six more:
+A search for errors that pass for an answer found seven more:
 
 | Error | Was taken for | Now |
 |---|---|---|
 | Two of libvirt's messages, by their text | A job without data; a backup that has ended | The state is asked for again |
 | Any failure of `backup-dumpxml` | No other program's backup is running | Only libvirt's description of its job counts |
 | Another user's scratch folder can't be opened | Its backup has died | Only a missing folder counts |
+| A process's open files can't be listed | It doesn't have a stopped guest's image open | The kernel is asked for writers too |
 | The UEFI variables aren't there | The guest has never run | Only if it is off, and their folder is there |
 | An NBD server falls silent under `--marked-only` | It refuses to map unmarked blocks, so a cut goes unchecked | Only its own error counts |
 | `latest` can't read another job's tree | That job has nothing more | The job is named |

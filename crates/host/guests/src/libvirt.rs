@@ -79,6 +79,12 @@ impl Domain {
             {
                 return Ok(None);
             }
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound && !self.definition.is_running => {
+                return Err(error!(
+                    NotFound,
+                    "{folder:?} is missing; if the guest has never run, its first start mends that"
+                ));
+            }
             read => read.context(|| format!("can't read {path:?}"))?,
         };
         // The guest may write it in place.

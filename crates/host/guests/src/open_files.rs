@@ -19,9 +19,15 @@ fn identity(path: &Path) -> Option<(u64, u64)> {
     Some(if found.file_type().is_block_device() { (found.rdev(), 0) } else { (found.dev(), found.ino()) })
 }
 
-/// Only files of that name are looked at, since any other may lie on a share that doesn't answer.
-pub fn is_open(path: &Path) -> bool {
-    let Ok(real) = path.canonicalize() else { return true };
+/// Only files of that name are looked at, since any other may lie on a share that doesn't answer. The kernel also knows of
+/// writers under other names and in processes that this one can't see, but tells only root and the file's owner.
+pub fn may_be_open(path: &Path) -> bool {
+    let (Ok(real), Ok(file)) = (path.canonicalize(), fs::File::open(path)) else { return true };
+    let user = rustix::process::geteuid();
+    let is_told = user.is_root() || file.metadata().is_ok_and(|found| found.uid() == user.as_raw());
+    if !is_told || cairn_sys::has_writers(file.into()) {
+        return true;
+    }
     let mut all =
         fs::read_dir("/proc").into_iter().flatten().flatten().flat_map(|process| of(&process.path()));
     all.any(|(link, shown)| shown.file_name() == real.file_name() && identity(&link) == identity(&real))
@@ -75,4 +81,15 @@ impl Qemu {
         }
         alike.pop_first().filter(|_| alike.is_empty()).map(|(_, link)| link.clone())
     }
+}
+
+#[test]
+fn a_writer_that_no_list_of_open_files_shows_by_that_name_counts() {
+    let folder = tempfile::tempdir().unwrap();
+    let [image, other] = ["image", "other"].map(|name| folder.path().join(name));
+    let writer = fs::File::create(&other).unwrap();
+    fs::hard_link(&other, &image).unwrap();
+    assert!(may_be_open(&image));
+    drop(writer);
+    assert!(!may_be_open(&image));
 }

@@ -102,7 +102,7 @@ fn is_ours_alone(image: &Path) -> bool {
     let is_local = |open: File| matches!(FileSystem::of(open.as_fd()), Local(_) | Zfs | Overlay | Memory);
     let serves_nfs = fs::read_to_string("/proc/fs/nfsd/threads")
         .map_or_else(|cause| cause.kind() != std::io::ErrorKind::NotFound, |count| count.trim() != "0");
-    image.is_file() && File::open(image).is_ok_and(is_local) && !serves_nfs && !open_files::is_open(image)
+    image.is_file() && File::open(image).is_ok_and(is_local) && !serves_nfs && !open_files::may_be_open(image)
 }
 
 /// This locks the image while it runs, which takes some milliseconds.
