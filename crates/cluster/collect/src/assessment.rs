@@ -18,7 +18,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Level, Result, SnapshotId};
+use cairn_core::{Result, SnapshotId};
 use cairn_ledger::{Command, Lease, Ledger, PackSet, Packs, Replica, Role, View};
 use cairn_mark::{Coordinator, Enlistment};
 use cairn_reader::Cluster;
@@ -115,16 +115,10 @@ async fn assess(
     lost_chunks: &LostChunks,
 ) -> Result<()> {
     let (lease, view, mut coordinator) = begin(cluster, replica, enlistment).await?;
-    // Workers of 0.4.0 lack this step.
-    if replica.read().level() >= Level::FIFTH {
-        lost_chunks.list(&mut coordinator, &view).await?;
-    }
+    lost_chunks.list(&mut coordinator, &view).await?;
     coordinator.mark(&view).await?;
     // It goes by the view, which may have a loss that came after this assessment began.
-    let is_new_loss = {
-        let ledger = replica.read();
-        ledger.level() >= Level::THIRD && ledger.snapshots().assessed_loss() < view.last_loss
-    };
+    let is_new_loss = replica.read().snapshots().assessed_loss() < view.last_loss;
     blame::find_missing(&mut coordinator, &view).await?;
     let damaged = blame::blame(&mut coordinator, &view).await?;
     if !damaged.is_empty() {
@@ -158,7 +152,7 @@ fn healed_by_others(ledger: &Ledger, damaged: &[SnapshotId]) -> Vec<SnapshotId> 
         last.is_none_or(|last| last.checked_loss < snapshots.last_loss())
     };
     let healed = snapshots.damaged().iter().filter(|id| !damaged.contains(id)).copied();
-    healed.filter(|id| ledger.level() >= Level::THIRD && has_no_backup_since(id)).collect()
+    healed.filter(has_no_backup_since).collect()
 }
 
 /// A node can't tell whether the copy that outlasted a loss is forged, so the hosts that need it must verify it. This

@@ -1,6 +1,6 @@
 //! Asking the cluster for a collection.
 
-use cairn_core::{Level, Result};
+use cairn_core::Result;
 use cairn_ledger::{Command, LedgerClient, leader_rpc};
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +48,7 @@ pub async fn collect(
 ) -> Result<Progress> {
     // The wait may outlast every node that the credential names.
     let map = ledger.refresh_map().await?;
-    if !options.dry_run && map.level >= Level::THIRD {
+    if !options.dry_run {
         // Once, and now. A round may begin much later, or again, when more has been forgotten.
         ledger.submit(Command::Discard { grace: options.grace(&map.settings.policy) }).await?;
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cairn_core::{Level, Result, Timestamp};
+use cairn_core::{Result, Timestamp};
 use cairn_ledger::{Actor, Command, Event, Ledger, LedgerClient, Replica};
 use cairn_upkeep::{clock::agreed_time, hours, retention};
 use tokio::time::{Instant, timeout};
@@ -62,7 +62,7 @@ pub async fn follow<F: Future>(client: &LedgerClient, replica: &Replica, collect
     }
 }
 
-/// When something last expired, or the policy was last set. Below level 3 nothing records that.
+/// When something last expired, or the policy was last set.
 fn last_expired(ledger: &Ledger) -> Option<Timestamp> {
     let trails = ledger.audit().trails.iter().filter(|(actor, _)| !matches!(actor, Actor::Host(_)));
     let latest = trails.filter_map(|(actor, trail)| {
@@ -94,7 +94,7 @@ async fn expire(client: &LedgerClient, replica: &Replica) -> Result<()> {
 async fn discard(client: &LedgerClient, replica: &Replica) -> Result<()> {
     let grace = {
         let ledger = replica.read();
-        let has_trash = ledger.level() >= Level::THIRD && ledger.snapshots().forgotten().next().is_some();
+        let has_trash = ledger.snapshots().forgotten().next().is_some();
         has_trash.then(|| ledger.settings().policy.grace())
     };
     let Some(grace) = grace else { return Ok(()) };

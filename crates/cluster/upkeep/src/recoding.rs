@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use cairn_core::{Code, GroupId, Level, ObjectId, ObjectKind, Result, WriterId};
+use cairn_core::{Code, GroupId, ObjectId, ObjectKind, Result, WriterId};
 use cairn_ledger::{Command, Lease, Ledger, LedgerClient, Replica, Role, Snapshot, policy::groups};
 use cairn_store::{ObjectWriter, Objects, SMALL_OBJECT_BYTES};
 use tokio::time::{Instant, sleep};
@@ -107,7 +107,7 @@ async fn what_is_left(ledger: &Ledger, objects: &Objects, code: Code, last_old_w
     let is_coded = |id| map.group(id).is_some_and(|group| group.data_shards > 1 && group.is_too_wide(code));
     let records = ledger.snapshots().kept().filter(|snapshot| is_coded(snapshot.object.group));
     let records = Vec::from_iter(records.take(RECORDS_AT_ONCE).cloned());
-    if !records.is_empty() && ledger.level() >= Level::FOURTH && has_room_for(ledger, code) {
+    if !records.is_empty() && has_room_for(ledger, code) {
         return Left::Records(records);
     }
     // Plain copies may be of an earlier code, or just small. The ledger doesn't know how long they are.

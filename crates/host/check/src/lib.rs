@@ -174,7 +174,7 @@ impl<'a> Check<'a> {
             && report.index_error.is_none()
             && report.unchecked_packs == 0;
         let ledger = &self.cluster.ledger;
-        if !has_read_all || self.view.last_loss.0 == 0 || ledger.map().await?.level < Level::THIRD {
+        if !has_read_all || self.view.last_loss.0 == 0 {
             return Ok(());
         }
         let flawed = report.damaged_snapshots.iter().chain(&report.unchecked_snapshots);
@@ -203,7 +203,7 @@ impl<'a> Check<'a> {
             "an erasure has changed snapshots just as the check began; run it again"
         );
         let reader = ChunkReader::with_patience(cluster, view.position, PATIENCE);
-        let rejected = verdicts::rejected(&cluster.ledger, &view.packs, options.is_admin).await?;
+        let rejected = verdicts::rejected(&view.packs);
         Ok(Self { cluster, options, scope, view, rejected, reading: Reading::of(due, options, reader)? })
     }
 }

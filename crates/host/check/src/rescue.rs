@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 
 use bytes::Bytes;
-use cairn_core::{ErrorKind, HostId, IdRange, Level, Result};
+use cairn_core::{ErrorKind, HostId, IdRange, Result};
 use cairn_format::pack::PackBuilder;
 use cairn_ledger::{Batch, Command, Lease, PackSet, Role};
 use cairn_store::ObjectWriter;
@@ -84,13 +84,11 @@ async fn save(
     };
     let (stored, pack) = output.put_pack(pack).await?;
     let segments = cairn_index::write_segments(output, pack.entries(stored).collect(), IdRange::ALL).await?;
-    if cluster.ledger.map().await?.level >= Level::THIRD {
-        let charges = pack.bytes_by_origin().into_iter().map(|(host, bytes)| (stored.id, host, bytes));
-        match cluster.ledger.submit(Command::Charge(charges.collect())).await {
-            // Under a lock only nodes may charge a host.
-            Err(error) if error.is(ErrorKind::Denied) => {}
-            outcome => drop(outcome?),
-        }
+    let charges = pack.bytes_by_origin().into_iter().map(|(host, bytes)| (stored.id, host, bytes));
+    match cluster.ledger.submit(Command::Charge(charges.collect())).await {
+        // Under a lock only nodes may charge a host.
+        Err(error) if error.is(ErrorKind::Denied) => {}
+        outcome => drop(outcome?),
     }
     let (writer, batch) = (output.lease().writer(), Batch { packs: vec![stored], segments });
     cluster.ledger.submit(Command::Checkpoint { writer, batch, acknowledge: None }).await.map(|_| saved)

@@ -10,7 +10,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{Error, ErrorCode, ErrorKind, Level, Result, SnapshotId, SourceId, WriterId, error};
+use cairn_core::{Error, ErrorCode, ErrorKind, Result, SnapshotId, SourceId, WriterId, error};
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
     keys::HostKeys,
@@ -172,7 +172,7 @@ pub async fn note_figures(
     writer: Option<WriterId>,
     figures: Figures,
 ) {
-    if ledger.known_map().is_some_and(|map| map.level >= Level::THIRD) {
+    if ledger.known_map().is_some() {
         let note = ledger.submit(Command::NoteRun { source, writer, figures });
         let _ = tokio::time::timeout(NOTE_PATIENCE, note).await;
     }

@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cairn_core::{ErrorKind, Level, Result, error};
+use cairn_core::{ErrorKind, Result, error};
 use cairn_ledger::{Lease, Ledger, Replica, Role, Settings};
 use cairn_reader::Cluster;
 use cairn_upkeep::clock::agreed_time;
@@ -178,10 +178,8 @@ async fn rules_for(
     let unsettled: Vec<_> = ledger.writers().map(|writer| writer.id).collect();
     let settling = ledger.writers().filter(|writer| writer.closed.is_some() || !writer.is_backup());
     let settling = settling.map(|writer| writer.id).collect();
-    let notes_garbage = !options.dry_run && ledger.level() >= Level::THIRD;
     // A recovery that found no dates can't tell how old the garbage is.
-    let has_lost_dates = ledger.level() >= Level::THIRD
-        && !ledger.lineage().predecessors.is_empty()
+    let has_lost_dates = !ledger.lineage().predecessors.is_empty()
         && ledger.last_collected().is_none()
         && *ledger.garbage() == Default::default();
     let judge = move || (grace::spared_writers(&ledger, now, grace), unpushed::first_writer(&ledger, now));
@@ -194,7 +192,7 @@ async fn rules_for(
         grace,
         erasure: Erasure::new(now, policy.collect_every, options.purge || has_lost_dates),
         is_purge: options.purge,
-        note_garbage_as_of: notes_garbage.then_some(now),
+        note_garbage_as_of: (!options.dry_run).then_some(now),
         target: lease.opened().grant.as_ref().map_or(code, |grant| grant.wide.code()),
         first_unpushed,
     })

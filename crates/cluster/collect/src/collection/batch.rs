@@ -58,7 +58,7 @@ impl Round<'_> {
         };
         let series = self.cluster.env.compute(series).await;
         let remnants = Vec::from_iter(self.notes.victims.extract_if(.., |victim| victim.is_remnant()));
-        let victims = victims::next_batch(&mut self.notes.victims, room_bytes, status.map.level, &series);
+        let victims = victims::next_batch(&mut self.notes.victims, room_bytes, &series);
         self.notes.victims.extend(remnants);
         Ok(Batch { victims, ..Batch::default() })
     }

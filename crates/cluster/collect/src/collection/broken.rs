@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use cairn_core::{ChunkId, Epoch, Error, HostId, Level, ObjectId, Result, SnapshotId};
+use cairn_core::{ChunkId, Epoch, Error, HostId, ObjectId, Result, SnapshotId};
 use cairn_ledger::{Ledger, View};
 use cairn_mark::{ENDLESS, Join, Share, Slice, Step};
 use serde::{Deserialize, Serialize};
@@ -28,10 +28,6 @@ pub struct Broken {
 
 impl Broken {
     pub fn note(&mut self, ledger: &Ledger, snapshots: &[SnapshotId], error: &Error) {
-        // Below this level nothing records what a host relies on.
-        if ledger.level() < Level::FOURTH {
-            return;
-        }
         for snapshot in snapshots.iter().filter_map(|&id| ledger.snapshots().get_kept(id)) {
             self.has_news |= self.snapshots.insert(snapshot.id, snapshot.host).is_none();
             self.hosts.push(snapshot.host);

@@ -231,9 +231,6 @@ struct Carrier {
     uncommitted: Batch,
     /// Whose bytes those packs hold.
     charges: Vec<(ObjectId, HostId, u32)>,
-    /// What has come out of lost packs, for which its hosts still pay. Below level 6 the ledger doesn't allow for that, so it is
-    /// taken off their next charges.
-    paid_bytes: BTreeMap<HostId, u64>,
     entries: Vec<Entry>,
     report: Carried,
 }
@@ -252,7 +249,6 @@ impl Carrier {
             writes,
             uncommitted,
             charges,
-            paid_bytes: BTreeMap::new(),
             entries,
             report,
         }
@@ -264,9 +260,6 @@ impl Carrier {
                 self.rely_on(survivor.pack.id)
             }
             (Some(stored), _) => {
-                if is_lost && self.share.replica.read().level() < cairn_core::Level::SIXTH {
-                    *self.paid_bytes.entry(origin).or_default() += stored.len() as u64;
-                }
                 let (pack, full_bytes) = match layer {
                     _ if is_tree(&stored) => (&mut self.trees[layer.min(1)], TARGET_BYTES),
                     0 => (&mut self.data[0], self.large_pack_bytes),
@@ -316,12 +309,7 @@ impl Carrier {
         self.report.copied_bytes += u64::from(stored.len);
         self.rely_on(stored.id);
         self.uncommitted.packs.push(stored);
-        for (host, bytes) in pack.bytes_by_origin() {
-            let paid_bytes = self.paid_bytes.entry(host).or_default();
-            let waived = u64::from(bytes).min(*paid_bytes);
-            *paid_bytes -= waived;
-            self.charges.push((stored.id, host, bytes - waived as u32));
-        }
+        self.charges.extend(pack.bytes_by_origin().into_iter().map(|(host, bytes)| (stored.id, host, bytes)));
         self.entries.extend(pack.entries(stored));
         if self.entries.len() >= CHECKPOINT_ENTRIES || self.uncommitted.packs.len() >= CHECKPOINT_PACKS {
             self.commit().await?;
@@ -333,10 +321,7 @@ impl Carrier {
         let Some(writer) = self.writer.as_ref().filter(|_| !self.entries.is_empty()) else { return Ok(()) };
         let mut batch = std::mem::take(&mut self.uncommitted);
         batch.segments.push(cairn_index::write_delta(writer, std::mem::take(&mut self.entries)).await?);
-        let charges = std::mem::take(&mut self.charges);
-        if self.share.replica.read().level() >= cairn_core::Level::THIRD {
-            self.share.cluster.ledger.submit(Command::Charge(charges)).await?;
-        }
+        self.share.cluster.ledger.submit(Command::Charge(std::mem::take(&mut self.charges))).await?;
         let checkpoint = Command::Checkpoint { writer: writer.lease().writer(), batch, acknowledge: None };
         self.share.cluster.ledger.submit(checkpoint).await.map(drop)
     }

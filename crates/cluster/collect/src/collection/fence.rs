@@ -1,6 +1,6 @@
 //! The collector's dealings with the ledger: condemn, drain, mark, retire (rules 12-15).
 
-use cairn_core::{Epoch, Level, Result, WriterId, ensure};
+use cairn_core::{Epoch, Result, WriterId, ensure};
 use cairn_ledger::{Command, Lease, Outcome, PackSet, Replica, View, unexpected};
 use futures::future::try_join_all;
 
@@ -17,12 +17,8 @@ pub struct Fence<'a> {
 
 impl<'a> Fence<'a> {
     pub async fn condemn(lease: &'a Lease, replica: &'a Replica, victims: PackSet) -> Result<Self> {
-        let (collector, level) = (lease.writer(), replica.read().level());
-        let condemn = if level >= Level::THIRD {
-            Command::CondemnListed { collector, victims: victims.iter().copied().collect() }
-        } else {
-            Command::Condemn { collector, victims: victims.clone() }
-        };
+        let condemn =
+            Command::CondemnListed { collector: lease.writer(), victims: victims.iter().copied().collect() };
         let Outcome::Epoch(epoch) = lease.ledger().submit(condemn).await? else { return Err(unexpected()) };
         Ok(Self { lease, replica, victims, epoch })
     }
@@ -78,7 +74,7 @@ impl<'a> Fence<'a> {
             relied_on.retain(|pack| {
                 ours.packs().of_writer(pack.writer()).is_none_or(|packs| packs.host.is_some())
             });
-            (ours.level() >= Level::THIRD).then_some(relied_on)
+            Some(relied_on)
         };
         let outcome = ledger
             .submit(Command::Retire { collector: self.lease.writer(), epoch: self.epoch, survivors })

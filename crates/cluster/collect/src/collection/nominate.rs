@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cairn_core::{Code, HostId, Level, ObjectRef, Result, Timestamp, WriterId};
+use cairn_core::{Code, HostId, ObjectRef, Result, Timestamp, WriterId};
 use cairn_ledger::{Command, Ledger};
 use cairn_mark::{Share, Step};
 use serde::{Deserialize, Serialize};
@@ -31,7 +31,7 @@ pub struct Nominate {
     pub grace: Duration,
     pub erasure: Erasure,
     pub is_purge: bool,
-    /// `None` for a dry run, and below level 3.
+    /// `None` for a dry run.
     pub note_garbage_as_of: Option<Timestamp>,
     /// The code that copies will get.
     pub target: Code,
@@ -57,7 +57,7 @@ impl Nominate {
     fn candidate(&self, ledger: &Ledger, usage: &Usage) -> Option<Candidate> {
         let writer = usage.pack.writer();
         // No backup can reuse a pack that is withdrawn, so it has no use for grace.
-        let has_lost_grace = ledger.level() >= Level::FOURTH && ledger.packs().is_withdrawn(usage.pack);
+        let has_lost_grace = ledger.packs().is_withdrawn(usage.pack);
         let is_spared = writer >= self.collector || (self.spared.contains(&writer) && !has_lost_grace);
         self.describe(ledger, usage).filter(|_| !is_spared)
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use cairn_core::{ErrorKind, GroupId, HostId, IdRange, Level, ObjectId, ObjectRef, Result, ensure};
+use cairn_core::{ErrorKind, GroupId, HostId, IdRange, ObjectId, ObjectRef, Result, ensure};
 use cairn_format::pack::{self, Pack, PackBuilder};
 use cairn_ledger::{Batch, Command, Lease, Ledger, Replica, Role};
 use cairn_reader::Cluster;
@@ -24,7 +24,7 @@ type Packs = Vec<(ObjectId, GroupId)>;
 /// What can't be copied now keeps its grace, and waits for a later round.
 pub async fn recode(cluster: &Cluster, replica: &Replica, grace: Duration) -> Result<()> {
     let ledger = replica.read().clone();
-    if ledger.level() < Level::FOURTH || !ledger.map().is_recoding {
+    if !ledger.map().is_recoding {
         return Ok(());
     }
     let now = agreed_time(&cluster.ledger).await?;

@@ -1,6 +1,6 @@
 //! Which packs are worth retiring (rule 11), and in which batches. No I/O.
 
-use cairn_core::{Code, HostId, Level, ObjectRef, SourceId, WriterId};
+use cairn_core::{Code, HostId, ObjectRef, SourceId, WriterId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +20,6 @@ const MIN_SMALL_PACKS: usize = 32;
 const MAX_NOMINEES: usize = 500_000;
 /// Keeps the command that condemns a batch to a few megabytes. A night at 400 TB has about two million victims.
 const MAX_BATCH_PACKS: usize = 4_000_000;
-/// The same below level 3, whose command takes seven bytes for each.
-const MAX_LEVEL_2_BATCH_PACKS: usize = 200_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
@@ -183,12 +181,10 @@ pub fn spare_unless_wider(victims: &mut Vec<Candidate>, data_shards: u8) {
 pub fn next_batch(
     victims: &mut Vec<Candidate>,
     room_bytes: u64,
-    level: Level,
     series: &FxHashMap<WriterId, SourceId>,
 ) -> Vec<Candidate> {
-    let most_packs = if level >= Level::THIRD { MAX_BATCH_PACKS } else { MAX_LEVEL_2_BATCH_PACKS };
     let mut copied_bytes = 0;
-    let fitting = victims.iter().take(most_packs).take_while(|victim| {
+    let fitting = victims.iter().take(MAX_BATCH_PACKS).take_while(|victim| {
         copied_bytes += victim.live_bytes;
         copied_bytes <= room_bytes
     });
@@ -326,7 +322,7 @@ mod tests {
         let packs = vec![pack(1, 100, 50), pack(2, 100, 0), pack(3, 100, 10), pack(4, 100, 0)];
         let mut victims = choose(packs, WIDE);
         let batches: Vec<_> =
-            (0..4).map(|_| ids(&next_batch(&mut victims, 0, Level::THIRD, &FxHashMap::default()))).collect();
+            (0..4).map(|_| ids(&next_batch(&mut victims, 0, &FxHashMap::default()))).collect();
         assert_eq!(batches, [vec![2, 4], vec![3], vec![1], vec![]]);
     }
 }

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{ChunkId, Epoch, IdRange, Level, Position, WriterId};
+use cairn_core::{ChunkId, Epoch, IdRange, Position, WriterId};
 use cairn_ledger::{ClusterMap, Node};
 use futures::future::{join, join_all, maybe_done};
 use tokio::time::{Instant, timeout};
@@ -93,20 +93,10 @@ fn claiming(writer: WriterId, keys: Vec<[u8; 16]>) -> Lookup {
 }
 
 impl IndexClient {
-    /// Whether a writer with claims must call [`Self::is_contended`] every second or sooner. From level 5 its heartbeats do.
-    pub fn needs_polls(&self) -> bool {
-        self.ledger.known_map().is_none_or(|map| map.level < Level::FIFTH)
-    }
-
     /// Call it when a heartbeat says that another writer waits. It repeats the writer's claims at the second servers.
     pub async fn note_contended(&self, writer: WriterId) {
         self.stakes.lock().of(writer).last_sign = Some(Instant::now());
         self.share(writer, &[]).await;
-    }
-
-    /// Whether the writer may hold claims.
-    pub fn has_claims(&self, writer: WriterId) -> bool {
-        self.stakes.lock().0.get(&writer).is_some_and(Stake::has_claims)
     }
 
     /// [`Lookups::contended`] for a writer that has nothing to look up. It also keeps its claims in force.

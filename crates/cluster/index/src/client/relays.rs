@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use cairn_core::{Level, NodeId};
+use cairn_core::NodeId;
 use cairn_ledger::{ClusterMap, Node};
 
 /// In a cluster of up to this many nodes, connections to all cost less than a second hop for every lookup.
@@ -38,7 +38,6 @@ impl Relays {
             self.servers.extend(servers);
         }
         if self.servers.len() <= MOST_DIRECT_SERVERS
-            || map.level < Level::FIFTH
             || map.storage_nodes().count() <= MOST_NODES_WITHOUT_RELAYS
         {
             return None;

@@ -6,8 +6,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cairn_core::{IdRange, Level, ObjectId, SegmentRef};
-use cairn_ledger::ClusterMap;
+use cairn_core::{IdRange, ObjectId, SegmentRef};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -28,7 +27,7 @@ const TINY_ENTRIES: u64 = 4096;
 /// Bounds a swap in the ledger's log.
 pub(super) const MAX_INPUTS: usize = 1 << 14;
 /// Deltas are gathered once there are this many, or this many entries. Servers keep them in RAM till then.
-const GATHER_DELTAS: usize = 1024;
+pub(super) const GATHER_DELTAS: usize = 1024;
 const GATHER_ENTRIES: u64 = 1 << 18;
 /// They are also gathered when the first has waited this long, so that a quiet index has none.
 pub(super) const GATHER_AFTER: Duration = Duration::from_secs(3);
@@ -41,14 +40,6 @@ const RANGES_PER_NODE: usize = 8;
 /// The more ranges there are, the more servers each read every delta, until slicers do that for them.
 pub(crate) fn delta_backlog_limit(range_bits: u8) -> usize {
     (16 * GATHER_DELTAS) >> range_bits.min(SHARED_BITS)
-}
-
-/// How many deltas are gathered without waiting. Servers of 0.4.0 bear only a short backlog in an index of many ranges.
-pub(super) fn deltas_to_gather(map: &ClusterMap) -> usize {
-    match map.level >= Level::FIFTH {
-        true => GATHER_DELTAS,
-        false => ((16 * GATHER_DELTAS) >> map.range_bits).clamp(32, GATHER_DELTAS),
-    }
 }
 
 /// How many bits the servers' ranges should have, for an index of this size.

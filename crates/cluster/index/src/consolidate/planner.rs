@@ -152,8 +152,7 @@ impl<'a> Planner<'a> {
 
         let (deltas, mut others) = by_level(sound);
         let is_overdue = self.gather_at.is_some_and(|at| at <= Instant::now());
-        let enough = plan::deltas_to_gather(&situation.map);
-        self.start(situation, Lane::Gather, plan::gather(&deltas, enough, is_overdue));
+        self.start(situation, Lane::Gather, plan::gather(&deltas, plan::GATHER_DELTAS, is_overdue));
         let any_waits = deltas.iter().any(|delta| !self.busy.contains(&delta.object.id));
         self.gather_at = any_waits.then(|| self.gather_at.unwrap_or(Instant::now() + GATHER_AFTER));
 

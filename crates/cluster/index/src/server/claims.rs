@@ -1,6 +1,6 @@
 //! Claims: who means to upload which chunk. They are advice, so losing or confusing one costs only time.
 //!
-//! From level 5 a claimant needn't call here to keep its claims. When another writer meets one, the server tells the leader,
+//! A claimant needn't call here to keep its claims. When another writer meets one, the server tells the leader,
 //! and learns from it whether the claimant still sends heartbeats. So claims that nobody meets cost nothing.
 
 use std::{
@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{Level, Position, WriterId};
+use cairn_core::{Position, WriterId};
 use cairn_ledger::Ledger;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
@@ -117,12 +117,11 @@ impl Turn<'_> {
             && let Some(claimant) = claimants.get_mut(&holder)
         {
             let is_closed = self.ledger.writer(holder).is_none_or(|writer| writer.closed.is_some());
-            let is_silent = self.now - claimant.heard >= LAPSE
-                && (claimant.has_no_heartbeat || self.ledger.map().level < Level::FIFTH);
+            let is_silent = self.now - claimant.heard >= LAPSE && claimant.has_no_heartbeat;
             if is_closed || is_silent {
                 claimant.ended.get_or_insert(self.ledger.position());
             }
-            if !is_closed && self.ledger.map().level >= Level::FIFTH {
+            if !is_closed {
                 contended.insert(holder);
             }
             // A claimant that is done has most likely stored the chunk, in a delta that is on its way here.

@@ -15,7 +15,7 @@ use std::{
 
 use bytes::Bytes;
 use cairn_core::{
-    Context, Error, ErrorKind, Level, NodeId, ObjectId, ObjectKind, ObjectRef, Result, Spares, ensure, error,
+    Context, Error, ErrorKind, NodeId, ObjectId, ObjectKind, ObjectRef, Result, Spares, ensure, error,
 };
 use cairn_env::{Backoff, Env};
 use cairn_format::pack::{Pack, PackBuilder, TEST_MEMORY};
@@ -163,12 +163,9 @@ impl ObjectWriter {
         patience: Duration,
     ) -> Result<(ObjectRef, Pack, OnItsWay<'_>)> {
         let (len, mut pack) = (pack.len(), pack.finish());
-        let level = self.0.lease.ledger().map().await?.client_level;
-        if level >= Level::FOURTH {
-            pack.add_checksum();
-        }
+        pack.add_checksum();
         let (advice, body) = (Advice { trees_from: pack.trees_from(), patience }, pack.take_body());
-        let (pack, is_closed) = (Arc::new(pack), level >= Level::FIFTH && advice.trees_from == Some(0));
+        let (pack, is_closed) = (Arc::new(pack), advice.trees_from == Some(0));
         let contents = Contents { kind: ObjectKind::Pack, advice, pack: Some(pack.clone()), is_closed };
         let (stored, on_its_way) = self.put_after(contents, len, body, |id| pack.encode(id)).await?;
         Ok((stored, Arc::unwrap_or_clone(pack), on_its_way))

@@ -208,7 +208,7 @@ fn rule(ledger: &Ledger, node: NodeId, peer: Principal, header: &ShardHeader) ->
         Denied,
         "writer {id} belongs to another ledger; run the backup again"
     );
-    if !ledger.has_issued(id) || header.is_closed && ledger.level() < cairn_core::Level::FIFTH {
+    if !ledger.has_issued(id) {
         return Ok(None);
     }
     let writer = ledger.open_writer(peer, id)?;

@@ -16,7 +16,7 @@ mod verdict;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cairn_core::{Entry, ErrorKind, HostId, IdRange, Level, ObjectRef, Result, WriterId, ensure, error};
+use cairn_core::{Entry, ErrorKind, HostId, IdRange, ObjectRef, Result, WriterId, ensure, error};
 use cairn_format::pack::{self, PackBuilder};
 use cairn_ledger::{Batch, Command, Group, Lease, Ledger, LedgerClient, NodeState, Replica, Role, Writer};
 use cairn_store::{Listing, ObjectWriter, Objects, Scrutiny};
@@ -133,7 +133,7 @@ impl Salvager {
             return self.keep(writer, rest, true).await.map(drop);
         }
         let packs = Vec::from_iter(packs.filter(|(pack, _)| !tried.contains_key(pack)));
-        if !packs.is_empty() && self.replica.read().level() >= Level::SIXTH {
+        if !packs.is_empty() {
             tried.extend(self.keep(writer, packs, false).await?);
         }
         Err(error!(Unavailable, "nodes that are down may hold some of its packs"))

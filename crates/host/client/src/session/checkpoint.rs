@@ -166,7 +166,7 @@ impl Shared {
             self.work.unless_failed(futures::future::try_join(self.write_delta(), put_record)).await?;
         self.cluster.env.step("backup.record_stored").await;
         let (mut checked_loss, mut refused_at, mut held_reliance) =
-            (opened.last_loss, None, self.reliance().await?);
+            (opened.last_loss, None, Some(self.reliance()));
         loop {
             self.work.unless_failed(self.await_readable(&batch.packs)).await?;
             // Only the ledger's answer counts from here: a heartbeat can't tell a finished writer from an

@@ -8,10 +8,7 @@ use cairn_format::chunk::Chunk;
 use cairn_index::LONGEST_CLAIM;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::{
-    sync::Notify,
-    time::{Instant, sleep_until},
-};
+use tokio::{sync::Notify, time::Instant};
 
 use super::{Nature, Origin, Shared, dedup::Verdict, verify::Met, work::Unfinished};
 
@@ -20,9 +17,6 @@ const MAX_PUT_OFF: usize = 65_536;
 /// How long to wait while no claim at all is honoured. It outlasts any claim that isn't renewed: a server passes
 /// that to one waiter, whereas all of them lose patience together, and would swamp a cluster that is only slow.
 const PATIENCE: Duration = LONGEST_CLAIM.saturating_add(Duration::from_secs(5));
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(400);
-/// Rounds of keep-alives in flight. They span longer than a claim takes to lapse.
-const MAX_KEEP_ALIVES: usize = 16;
 const BACKOFF: cairn_env::Backoff =
     cairn_env::Backoff::new(Duration::from_millis(10), Duration::from_millis(400));
 /// Lookups for one request, and chunks read again in one go.
@@ -74,7 +68,6 @@ impl Shared {
     /// Publishes our chunks early when another host waits for them. The lease's heartbeats bring that news, and keep our
     /// claims in force.
     pub(super) async fn keep_claims(self: Arc<Self>) -> Result<()> {
-        self.poll_old_servers().await;
         // A slow second server mustn't keep us from hearing the next heartbeat.
         let mut sharing = FuturesUnordered::new();
         loop {
@@ -94,32 +87,6 @@ impl Shared {
     fn publish_soon(&self) {
         if self.packer.has_work() || self.checkpoints.has_work() {
             self.checkpoints.hurry();
-        }
-    }
-
-    /// Does the heartbeats' part for as long as the index servers may be of 0.4.0.
-    async fn poll_old_servers(&self) {
-        let (index, writer) = (&self.cluster.index, self.lease.writer());
-        // No round waits for the last, or one slow server would let the claims at all the others lapse.
-        let (mut rounds, mut next) = (FuturesUnordered::new(), Instant::now() + KEEP_ALIVE_INTERVAL);
-        while index.needs_polls() {
-            tokio::select! {
-                biased;
-                Some(is_contended) = rounds.next() => {
-                    if is_contended {
-                        self.publish_soon();
-                    }
-                }
-                () = sleep_until(next) => {
-                    next = Instant::now() + KEEP_ALIVE_INTERVAL;
-                    // Once all that it has claimed is published, nobody can be waiting for this backup.
-                    let is_publishing = self.checkpoints.has_work() || self.checkpoints.turn.try_lock().is_err();
-                    let may_owe = !self.work.is_idle() || self.packer.has_work() || is_publishing;
-                    if may_owe && index.has_claims(writer) && rounds.len() < MAX_KEEP_ALIVES {
-                        rounds.push(index.is_contended(writer));
-                    }
-                }
-            }
         }
     }
 

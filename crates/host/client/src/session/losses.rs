@@ -2,7 +2,7 @@
 
 use std::{pin::pin, time::Duration};
 
-use cairn_core::{Epoch, Level, Result, ensure};
+use cairn_core::{Epoch, Result, ensure};
 use cairn_format::chunk::{ChunkKind, ChunkRef};
 use cairn_ledger::{
     Reliance, Wholeness,
@@ -37,12 +37,11 @@ fn pause(began: Instant) -> Duration {
 
 impl Shared {
     /// Every chunk must be durable by now.
-    pub(super) async fn reliance(&self) -> Result<Option<Reliance>> {
-        let is_understood = self.cluster.ledger.map().await?.level >= Level::THIRD;
-        Ok(is_understood.then(|| Reliance {
+    pub(super) fn reliance(&self) -> Reliance {
+        Reliance {
             trusts_parent: self.trusted_parent().is_some(),
             writers: self.reuse.lock().relied_on().iter().map(|pack| pack.writer()).collect(),
-        }))
+        }
     }
 
     /// Waits for the cluster's verdict on the parent, and searches that meanwhile.
@@ -76,8 +75,7 @@ impl Shared {
     /// It waits for the list of the lost chunks, which may never come.
     async fn proves_parent_spared(&self, loss: Epoch) -> Result<bool> {
         let (ledger, began) = (&self.cluster.ledger, Instant::now());
-        let is_understood = ledger.map().await?.level >= Level::FIFTH;
-        let Some(parent) = self.trusted_parent().filter(|_| is_understood) else { return Ok(false) };
+        let Some(parent) = self.trusted_parent() else { return Ok(false) };
         loop {
             if let Some(lost) = ledger.ask(GetLostChunks { loss, parent: parent.snapshot.id }).await? {
                 return self.refers_to_none(parent.snapshot.record.open(&self.keys)?.root, &lost).await;

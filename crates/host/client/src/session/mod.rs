@@ -39,7 +39,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_core::{ChunkId, Level, ObjectId, Result, SnapshotId, SourceId, error};
+use cairn_core::{ChunkId, ObjectId, Result, SnapshotId, SourceId, error};
 use cairn_env::Disk;
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
@@ -241,10 +241,7 @@ impl Session {
             doubts = reach::await_counts(ledger, doubts).await?;
             if reach::is_in_doubt(ledger, parent, &doubts).await? {
                 parent.wholeness = Wholeness::Unassessed;
-            } else if parent.wholeness == Wholeness::Unassessed
-                && options.trusts_unassessed_parent
-                && ledger.map().await?.level >= Level::THIRD
-            {
+            } else if parent.wholeness == Wholeness::Unassessed && options.trusts_unassessed_parent {
                 parent.wholeness = Wholeness::Whole;
             }
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cairn_core::{ErrorKind, Level, Result};
+use cairn_core::{ErrorKind, Result};
 use cairn_ledger::{Command, queries::HoldsUpMoves};
 use tokio::time::sleep;
 
@@ -33,10 +33,9 @@ impl Shared {
         let _no_uploads = self.objects.pause_packs().await;
         let _turn = self.checkpoints.turn.lock().await;
         self.publish().await?;
-        while let Some(map_version) = ledger.ask(HoldsUpMoves(writer)).await? {
-            let is_linked = ledger.map().await?.level >= Level::THIRD;
-            let map_version = if is_linked { Command::ANY_MAP_VERSION } else { map_version };
-            match self.lease.commit(Command::Release { writer, map_version }).await {
+        while ledger.ask(HoldsUpMoves(writer)).await?.is_some() {
+            match self.lease.commit(Command::Release { writer, map_version: Command::ANY_MAP_VERSION }).await
+            {
                 Err(error) if !error.is(ErrorKind::Stale) => return Err(error),
                 _ => self.cluster.env.step("backup.released").await,
             }

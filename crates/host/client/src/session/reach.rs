@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{GroupId, Level, ObjectId, ObjectRef, Result, ensure};
+use cairn_core::{GroupId, ObjectId, ObjectRef, Result, ensure};
 use cairn_ledger::{
     LedgerClient, PackCondition, PackSet, Parent,
     admission::WaitsFor,
@@ -49,10 +49,9 @@ impl Reach {
     }
 }
 
-/// Only a bound on the packs that a parent needs is known (rule 33), and below level 3 not even that.
+/// Only a bound on the packs that a parent needs is known (rule 33).
 pub(super) async fn is_in_doubt(ledger: &LedgerClient, parent: &Parent, doubts: &Doubts) -> Result<bool> {
-    Ok(doubts.touch_stored_data
-        && (ledger.map().await?.level < Level::THIRD || ledger.ask(IsInDoubt(parent.snapshot.id)).await?))
+    Ok(doubts.touch_stored_data && ledger.ask(IsInDoubt(parent.snapshot.id)).await?)
 }
 
 /// Nodes that have just started count their shards first. Waiting for that, for a lease at most, costs a backup less than

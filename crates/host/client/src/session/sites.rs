@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use cairn_core::{ErrorKind, Result};
+use cairn_core::Result;
 use cairn_ledger::{
     Node,
     messages::{ReportReach, WhoLeads},
@@ -32,11 +32,11 @@ pub(super) async fn report_reach(cluster: &Cluster) -> Result<()> {
         Some((site.to_owned(), timeout(PATIENCE, do_most_answer(cluster, nodes)).await == Ok(true)))
     };
     let tried = join_all(map.sites().into_iter().map(try_site)).await;
-    match cluster.ledger.ask(ReportReach(tried.into_iter().flatten().collect())).await {
-        // A leader of the previous release keeps no such notes.
-        Err(error) if error.is(ErrorKind::Newer) => Ok(()),
-        reported => reported,
+    // The backup doesn't depend on this, and a leader of the previous release keeps no such notes.
+    if let Err(error) = cluster.ledger.ask(ReportReach(tried.into_iter().flatten().collect())).await {
+        tracing::debug!(%error, "can't report which sites this host reaches");
     }
+    Ok(())
 }
 
 async fn do_most_answer(cluster: &Cluster, nodes: Vec<&Node>) -> bool {
