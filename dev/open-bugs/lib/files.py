@@ -4,25 +4,15 @@ import ctypes
 import glob
 import os
 import shutil
-from contextlib import suppress
 from typing import BinaryIO
 
-from lib.case import Ended, Started, W, finish, until
+from lib.case import Ended, Started, W, finish
 from lib.nodes import argv, must
 
 
 def family(pid: int) -> list[int]:
     children = (int(child) for file in glob.glob(f"/proc/{pid}/task/*/children") for child in open(file).read().split())
     return [pid, *(member for child in children for member in family(child))]
-
-
-def wait_until_open(backup: Started, path: str) -> None:
-    def is_open() -> bool:
-        with suppress(OSError):
-            return any(os.readlink(link) == path for pid in family(backup.pid) for link in glob.glob(f"/proc/{pid}/fd/*"))
-        return False
-
-    assert until(is_open), f"the backup never opened {path}"
 
 
 def contents(snapshot: str) -> dict[str, bytes]:

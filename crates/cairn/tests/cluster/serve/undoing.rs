@@ -535,3 +535,14 @@ fn a_file_that_is_open_for_writing_does_not_make_way_for_a_folder() -> Result<()
     assert_eq!(site.shell(ANN, "cd home/ann; cat mail www/photos/cat.jpg")?, "live\ncat\n");
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_folder_that_its_owner_has_closed_is_restored_with_an_undo_point() {
+    let Some(site) = Site::start(&[]).unwrap() else { panic!("known issue: not tried") };
+    site.back_up().unwrap();
+    site.shell(ANN, "find home/ann/www -depth -exec chmod 644 {} ';'").unwrap();
+    let task = site.restore("1", "merge", "ann/www").unwrap();
+    assert!(!word(&task["error"]["message"]).contains("Permission denied"), "known issue: {task}");
+    assert_eq!(task["state"], "done");
+}
