@@ -1,18 +1,12 @@
 """Looks at what backups read and restores write."""
 
 import ctypes
-import glob
 import os
 import shutil
 from typing import BinaryIO
 
 from lib.case import Ended, Started, W, finish
 from lib.nodes import argv, must
-
-
-def family(pid: int) -> list[int]:
-    children = (int(child) for file in glob.glob(f"/proc/{pid}/task/*/children") for child in open(file).read().split())
-    return [pid, *(member for child in children for member in family(child))]
 
 
 def contents(snapshot: str) -> dict[str, bytes]:
