@@ -17,6 +17,19 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [One runner for long tasks](long-tasks.md)
 - [Waits on nodes, and who takes part in a round](waits-on-nodes.md)
 
+## Ending the known losses, and the limits that stay
+
+- [A guest is more than its disks](a-guest-is-more-than-disks.md)
+- [A schedule for each mirror](a-schedule-for-each-mirror.md)
+- [The recipes for databases fail loudly](database-recipes.md)
+- [What no backup of a guest can promise](limits-of-guests.md)
+- [What no backup of files can know](limits-of-reading.md)
+- [Four faults of the cluster that no program can end](limits-of-the-cluster.md)
+- [The limits of trust, erasure and the host's kernel](limits-of-trust.md)
+- [Each place of a guest keeps a history](places-of-a-guest.md)
+- [Who gets the free room after a loss](room-after-a-loss.md)
+- [Serving no store below level 6](the-floor.md)
+
 ## Measurements of the whole
 
 - [The baseline](baseline.md)

@@ -12,7 +12,7 @@ Most of the arguments have one form. Two histories leave a program with the same
 | A fill undoes a revocation that the mirror never got | The mirror is the same bytes whether or not the lost cluster revoked someone later | The revocation exits 3 if a mirror wasn't told |
 | A fill brings back data whose erasure the mirror never got | Likewise | The erasure exits 3 if a mirror wasn't told |
 | Erased data stays in a snapshot that only the mirror has | Its objects may be under an object lock, whose purpose is that no credential can change them | The erasure names the snapshot and exits 3. It goes with the mirror's delay |
-| A host can't tell which version of an erased snapshot is in force | Both versions were once in force and are signed. Only the nodes know which is now | Nodes are trusted by design, and the host is offered nothing but a real version of its own snapshot |
+| A host can't tell which version of an erased snapshot is in force | Both versions were once in force. Only the nodes know which is now | Nodes are trusted by design, and the host is offered nothing but a real version of its own snapshot |
 | A customer's restore holds the host's key | The worker must decrypt, and must have the customer's ids so that the kernel checks each write. It could be split into two processes, but the kernel would still be what keeps them apart | The kernel refuses to trace it |
 | A backup without root can crowd out another program's inotify watches | The kernel gives no count of a user's free watches, and can't take one back on another program's behalf | The backup takes at most half |
 | A fast writer can fill a thin pool, a Btrfs or a ZFS before the job gives up its snapshot | These stores reserve nothing for a snapshot, so any watcher runs behind the writer. Stopping the writer would harm it as much | One look of the watcher, and the time to remove the snapshot |
