@@ -79,7 +79,7 @@ pub struct Comparison {
     /// The writers of the listed snapshots that were [`bypassed`], and that it or a forebear has been compared with since.
     #[n(6)]
     pub also_with: Vec<WriterId>,
-    /// The last snapshots with sound copies of the files that it has saved with a flaw. Expiry spares them.
+    /// The last snapshots with sound copies of its flawed files. Expiry spares them.
     ///
     /// An import names other imports instead. The later of such a pair lacks a part of the earlier, which stays while it does.
     #[n(7)]

@@ -36,7 +36,9 @@ pub struct Surroundings {
     /// The last backup with `--force` among this one and those that it was built on, or 0.
     #[n(12)]
     pub last_forced: WriterId,
-    /// By a hash of each path that is saved with a flaw, the last snapshot that has it without one.
+    /// By a hash of each flawed path, the last snapshot that has it without a flaw. If several may be that one, the others follow
+    /// under the next keys. The paths that don't fit share the entries from key 0 if they are saved, or else from 2^32, and
+    /// the complement of the sum of the saved ones' hashes is a key without a value.
     #[n(13)]
     pub last_sound: BTreeMap<u64, Option<SnapshotId>>,
     /// By a hash of each path whose losses were accepted lately, the last backup that did so.
@@ -73,12 +75,12 @@ pub struct Peak {
     /// From level 6, once the part has taken a step down.
     #[n(5)]
     pub descent: Option<Descent>,
-    /// From level 6, how many backups have followed the peak, if each had less than the one before. Otherwise 0.
+    /// Only 0.6.0 used this: how many backups had followed the peak, if each had less than the one before.
     #[n(6)]
     pub falls: u32,
 }
 
-/// How a part has come down from its [`Peak`]. Each step is a snapshot that had markedly less than that of the step before.
+/// How a part has come down from its [`Peak`]. Each step is a snapshot that had less than any since the peak.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Numbered)]
 pub struct Descent {
     pub steps: u32,

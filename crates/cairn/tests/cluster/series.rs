@@ -414,11 +414,11 @@ fn a_job_whose_fifo_was_missing_for_a_night_is_cleared_by_its_next_run() -> Resu
 #[test]
 fn a_pipe_expires_nothing_until_it_is_trusted() -> Result<()> {
     for line in [
-        r#"echo $RANDOM | "$@" /dev/stdin"#,
-        r#"echo $RANDOM | "$@" srv /dev/stdin"#,
-        r#"echo $RANDOM | "$@" --stdin-from-command -- cat"#,
-        r#""$@" <(echo $RANDOM)"#,
-        r#""$@" --stdin-from-command -- cat <(echo $RANDOM) </dev/null"#,
+        r#"echo $((RANDOM + 10000)) | "$@" /dev/stdin"#,
+        r#"echo $((RANDOM + 10000)) | "$@" srv /dev/stdin"#,
+        r#"echo $((RANDOM + 10000)) | "$@" --stdin-from-command -- cat"#,
+        r#""$@" <(echo $((RANDOM + 10000)))"#,
+        r#""$@" --stdin-from-command -- cat <(echo $((RANDOM + 10000))) </dev/null"#,
     ] {
         let (cluster, host) = one_host()?;
         write(&cluster.path("srv/rows"), b"rows")?;

@@ -23,8 +23,8 @@ use crate::profile::Gauges;
 
 /// Their hashes take 9 MB.
 const MOST_FLAWS: usize = 900_000;
-/// A snapshot's record follows this many files that are saved with a flaw. The report lists one more, to show that there are others.
-pub(crate) const MOST_UNSOUND: usize = 1000;
+/// For the flawed paths themselves. It is enough for about 150,000.
+const FLAWED_PATHS_BYTES: usize = 16 << 20;
 
 /// Snapshots' records keep it, so it never changes.
 pub(crate) fn path_hash(path: &Path) -> u64 {
@@ -211,8 +211,15 @@ pub struct Report<'a> {
     failure: OnceLock<Error>,
     /// Hashes of the flawed paths, since the observer lists only the first.
     flawed: Mutex<HashSet<u64>>,
-    /// The first of the flawed paths that may be saved all the same.
-    unsound: Mutex<BTreeSet<PathBuf>>,
+    /// The paths too, while they fit, and the bytes that they would take.
+    paths: Mutex<(BTreeSet<PathBuf>, usize)>,
+}
+
+/// What expiry needs to know of a pass's flaws.
+pub(crate) struct FlawedPaths {
+    pub paths: BTreeSet<PathBuf>,
+    /// The sum of all their hashes, if some are left out.
+    pub digest_if_cut: Option<u64>,
 }
 
 impl<'a> Report<'a> {
@@ -221,7 +228,7 @@ impl<'a> Report<'a> {
         let Counters { files, bytes, flawed_files, .. } = observer.counters();
         [files, bytes, flawed_files].iter().for_each(|counter| counter.store(0, Relaxed));
         observer.begin_pass();
-        Self { observer, failure: OnceLock::new(), flawed: Mutex::default(), unsound: Mutex::default() }
+        Self { observer, failure: OnceLock::new(), flawed: Mutex::default(), paths: Mutex::default() }
     }
 
     pub fn count(&self, files: u64, bytes: u64) {
@@ -234,27 +241,23 @@ impl<'a> Report<'a> {
         if !self.is_stopped() {
             self.observer.counters().flawed_files.fetch_add(1, Relaxed);
             self.observer.flaw(path, &flaw);
-            let (mut flawed, mut unsound) = (self.flawed.lock(), self.unsound.lock());
-            if flawed.len() < MOST_FLAWS {
-                flawed.insert(path_hash(path));
-            }
-            if unsound.len() <= MOST_UNSOUND && !matches!(flaw, Flaw::Unreadable(_)) {
-                unsound.insert(path.into());
+            let (mut flawed, (paths, bytes)) = (self.flawed.lock(), &mut *self.paths.lock());
+            if flawed.len() < MOST_FLAWS && flawed.insert(path_hash(path)) {
+                *bytes += path.as_os_str().len() + 2 * size_of::<PathBuf>();
+                paths.extend((*bytes <= FLAWED_PATHS_BYTES).then(|| path.into()));
             }
         }
     }
 
     pub fn may_be_flawed(&self, path: &Path) -> bool {
-        self.may_have_flaw_at(path_hash(path))
-    }
-
-    pub(crate) fn may_have_flaw_at(&self, path_hash: u64) -> bool {
         let flawed = self.flawed.lock();
-        flawed.len() == MOST_FLAWS || flawed.contains(&path_hash)
+        flawed.len() == MOST_FLAWS || flawed.contains(&path_hash(path))
     }
 
-    pub(crate) fn unsound(&self) -> BTreeSet<PathBuf> {
-        self.unsound.lock().clone()
+    pub(crate) fn flawed_paths(&self) -> FlawedPaths {
+        let (flawed, (paths, bytes)) = (self.flawed.lock(), &*self.paths.lock());
+        let digest = || flawed.iter().copied().fold(0, u64::wrapping_add);
+        FlawedPaths { paths: paths.clone(), digest_if_cut: (*bytes > FLAWED_PATHS_BYTES).then(digest) }
     }
 
     pub fn fail(&self, error: Error) {

@@ -60,7 +60,13 @@ fn days_left(retention: &Retention, verdict: &Verdict, now: Timestamp) -> u64 {
         Reason::Parent => 0,
         Reason::Floor => retention.daily_floor.into(),
         Reason::OnHold | Reason::NoRule | Reason::Mixed | Reason::Unproven => u64::MAX,
-        Reason::Loss | Reason::Fullest | Reason::Held | Reason::Peak | Reason::Overlap | Reason::Place => 30,
+        Reason::Loss
+        | Reason::Fullest
+        | Reason::Held
+        | Reason::Peak
+        | Reason::Overlap
+        | Reason::Sound
+        | Reason::Place => 30,
     });
     days_kept
         .max()

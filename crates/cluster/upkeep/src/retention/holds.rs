@@ -79,6 +79,15 @@ fn keep_among(policy: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Sna
         // What was lost may have been torn by then.
         held.extend(history[at].spared().iter().filter_map(|id| places.get(id).copied()));
     }
+    // A record from below level 6 doesn't say where its flawed files were last sound. Any since the last flawless one may be that.
+    for last in held.clone().into_iter().chain(history.len().checked_sub(1)) {
+        let flawed = (0..=last).rev().take_while(|&at| history[at].is_flawed || history[at].is_damaged);
+        let old = Vec::from_iter(flawed.filter(|&at| history[at].is_flawed && !history[at].is_from_level_6));
+        let flawless = old.last().and_then(|&first| first.checked_sub(1));
+        for at in old.into_iter().chain(flawless) {
+            kept.entry(history[at].id).or_insert_with(|| vec![Reason::Sound]);
+        }
+    }
     // Of two runs that overlap, the second never saw the first, so only their sizes tell of a loss. Both stay until the
     // size is back, since the second is the evidence.
     for (at, [first, second]) in history.array_windows().enumerate() {
@@ -112,7 +121,7 @@ fn keep_among(policy: &Rules, history: &[Dated], now: Timestamp) -> BTreeMap<Sna
 /// The backups that were bypassed and that no later run has been compared with yet, and those that tell the host so.
 pub fn awaiting_comparison(history: &[Dated]) -> Vec<SnapshotId> {
     let backups = Vec::from_iter(history.iter().filter(|snapshot| !snapshot.is_import()));
-    let Some(Dated { minds_bypassed: true, comparison: Some(newest), .. }) = backups.last() else {
+    let Some(Dated { is_from_level_6: true, comparison: Some(newest), .. }) = backups.last() else {
         return Vec::new();
     };
     let link = |it: &&Dated| (it.writer, it.comparison.as_ref().map(|comparison| comparison.with));
@@ -137,7 +146,7 @@ mod tests {
             ..Comparison::default()
         });
         let (id, writer, time) = (SnapshotId(number), WriterId(number), Timestamp(number * DAY_MS));
-        Dated { id, writer, time, bytes: 1000, comparison, ..Dated::default() }
+        Dated { id, writer, time, bytes: 1000, comparison, is_from_level_6: true, ..Dated::default() }
     }
 
     fn kept(history: &[Dated]) -> Vec<u64> {

@@ -107,7 +107,7 @@ pub fn plan(
                 emptied_paths.max(u32::from(snapshot.record.version() == 1 && snapshot.bytes == 0));
             let (id, time, is_damaged) =
                 (snapshot.id, snapshot.record.time, *wholeness == Wholeness::Damaged);
-            let (writer, bytes, minds_bypassed) = (snapshot.record.writer, snapshot.bytes, job.is_some());
+            let (writer, bytes, is_from_level_6) = (snapshot.record.writer, snapshot.bytes, job.is_some());
             Dated {
                 id,
                 writer,
@@ -117,7 +117,7 @@ pub fn plan(
                 emptied_paths,
                 bytes,
                 comparison,
-                minds_bypassed,
+                is_from_level_6,
                 doubt,
                 place: place.map(|place| place.id),
             }

@@ -40,8 +40,8 @@ pub struct Dated {
     pub bytes: u64,
     /// `None` below level 3.
     pub comparison: Option<Comparison>,
-    /// Whether its host compares a backup with those that were bypassed, as from level 6.
-    pub minds_bypassed: bool,
+    /// Earlier records weren't compared with bypassed runs, and name no [spared](Self::spared) snapshots.
+    pub is_from_level_6: bool,
     /// Why it expires nothing.
     pub doubt: Option<Doubt>,
     /// The id of its guest's [place](cairn_format::series::Place).
@@ -111,6 +111,8 @@ pub enum Reason {
     Overlap,
     /// The rules pick it among the snapshots from its guest's place.
     Place,
+    /// It may have the last sound copy of a file that is flawed in all later ones.
+    Sound,
 }
 
 impl Reason {
@@ -169,6 +171,7 @@ impl fmt::Display for Reason {
             Self::Peak => "it has the most of something that is shrinking",
             Self::Overlap => "its run overlapped another, and none has followed",
             Self::Place => "the later ones are from another place, and may be a clone's",
+            Self::Sound => "it may have the last sound copy of a flawed file",
             Self::Daily => "daily",
             Self::Weekly => "weekly",
             Self::Monthly => "monthly",

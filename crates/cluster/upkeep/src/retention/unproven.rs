@@ -34,13 +34,27 @@ pub fn keep(
     } else if history.iter().any(|snapshot| snapshot.doubt.is_some()) {
         let proofs = Vec::from_iter(history.iter().filter(|snapshot| snapshot.doubt.is_none()).cloned());
         let others = holds::keep(rules, &proofs, now).into_keys();
-        others.chain(not_outdated(rules, history, now)).for_each(|id| spare(id, Reason::Unproven));
+        others
+            .chain(not_outdated(rules, history, now, |it| it.doubt.is_some()))
+            .for_each(|id| spare(id, Reason::Unproven));
+    }
+    // An import from below level 6 doesn't name the fuller ones before it, so only backups take the place of such a one.
+    let is_old_import = |it: &Dated| it.is_import() && !it.is_from_level_6;
+    if history.iter().any(is_old_import) {
+        not_outdated(rules, history, now, is_old_import)
+            .into_iter()
+            .for_each(|id| spare(id, Reason::Unproven));
     }
     kept
 }
 
 /// The snapshots in doubt that some rule would keep, if each were the only such one in its series.
-fn not_outdated(rules: &Rules, history: &[Dated], now: Timestamp) -> Vec<SnapshotId> {
+fn not_outdated(
+    rules: &Rules,
+    history: &[Dated],
+    now: Timestamp,
+    is_in_doubt: impl Fn(&Dated) -> bool,
+) -> Vec<SnapshotId> {
     let Some(zone) = rules::time_zone(rules.time_zone.as_deref()) else { return Vec::new() };
     let is_proof =
         |snapshot: &Dated| snapshot.doubt.is_none() && !snapshot.is_incomplete() && !snapshot.is_import();
@@ -55,7 +69,7 @@ fn not_outdated(rules: &Rules, history: &[Dated], now: Timestamp) -> Vec<Snapsho
                 let period = reason.period(snapshot, &zone);
                 periods.extend((periods.last() != Some(&period)).then_some(period));
             }
-        } else if snapshot.doubt.is_some() {
+        } else if is_in_doubt(snapshot) {
             let has_place = later.iter().any(|(reason, count, periods)| {
                 periods.len() < *count && periods.last() != Some(&reason.period(snapshot, &zone))
             });

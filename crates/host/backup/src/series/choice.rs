@@ -17,7 +17,9 @@ use cairn_ledger::{
 };
 use futures::future::try_join_all;
 
-use super::{Job, Past, Series, as_path, hash, imports::Imports, inherited, survey::is_within};
+use super::{
+    Job, Past, Series, as_path, hash, imports::Imports, inherited, survey::is_within, unsound::Notes,
+};
 use crate::similar_names::{undated, without_digits};
 
 /// The snapshots of one series, oldest first. There is at least one.
@@ -134,7 +136,7 @@ impl Job {
         let held_for_unnamed = past.iter().filter(|past| unnamed.contains(&past.id)).cloned().collect();
         let held = BTreeSet::from_iter(losses.clone().map(|loss| loss.hold.snapshot));
         let held = past.iter().filter(|past| held.contains(&past.id));
-        let held = held.map(|past| (past.id, past.surroundings.last_sound.clone())).collect();
+        let held = held.map(|past| (past.id, Notes::of(past))).collect();
         let forgotten = losses.map(|loss| loss.hold.snapshot).filter(|id| !listed.contains(id)).collect();
         let compares = level >= Level::SIXTH && !self.is_import;
         let bypassed = own.zip(parent.as_ref()).filter(|_| compares).map(bypassed_in).unwrap_or_default();

@@ -4,12 +4,11 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     os::unix::ffi::OsStrExt,
     path::Path,
-    time::Duration,
 };
 
 use cairn_core::{SnapshotId, Timestamp};
 use cairn_format::{
-    series::{FEW_FILES, Hold, Loss, Part, Totals},
+    series::{Hold, Loss, Part, Totals},
     snapshot::Details,
     surroundings::{Cover, Descent, Peak},
 };
@@ -23,15 +22,11 @@ const LARGE_DUMP_BYTES: u64 = 64 << 10;
 /// Amounts that differ by less than one part in this many are as good as each other.
 const NEAR: u64 = 16;
 
-/// A step down takes at least one part in this many of the peak.
-const STEP: u64 = 32;
-/// A part declines once it has halved, or taken this many steps. Fewer are someone tidying up.
-const STEPS_OF_A_DECLINE: u32 = 3;
-/// It also declines for as long as each backup since the peak has had less, however little, from this many on.
-const FALLS_OF_A_DECLINE: u32 = 2;
-/// A decline is no loss, and nobody is asked to accept it. So it ends this long after its last step.
-const LONGEST_PAUSE: Duration = Duration::from_secs(90 * 86_400);
-const MOST_DECLINES: usize = 8;
+/// Time is cut into quarters of this length. Each part's peaks since this quarter began, and since the last did, are followed
+/// too. One of them is at least as full as any snapshot of the last 90 days.
+const QUARTER_MS: u64 = 90 * 86_400_000;
+/// A job with a thousand parts has a peak on every night, and would otherwise expire nothing for months.
+const MOST_DECLINES: usize = 32;
 
 /// A part's bytes and its files each have their peak.
 #[derive(Clone, Copy)]
@@ -253,13 +248,18 @@ impl<'a> Judge<'a> {
             };
             let mut whole = Vec::from_iter([Measure::Bytes, Measure::Files].into_iter().filter_map(highest));
             whole.dedup();
-            judgement.peaks.extend(whole.into_iter().map(|&peak| Peak { falls: 0, ..peak.clone() }));
+            judgement.peaks.extend(whole.into_iter().map(|&peak| peak.clone()));
         }
         // What has come since the part's last loss is in no snapshot that is held, so it has a peak of its own.
         let standing =
             judgement.losses.iter().filter(|loss| loss.path == *path && loss.hold.since < hold.since);
         let starts = [None].into_iter().chain(standing.map(|loss| Some(loss.hold.since)).max());
-        for (start, measure) in starts.flat_map(|start| [(start, Measure::Bytes), (start, Measure::Files)]) {
+        let quarters =
+            [1, 0].map(|ago| Some(Timestamp(quarter(hold.since).saturating_sub(ago) * QUARTER_MS)));
+        let starts = starts.map(|start| (start, true)).chain(quarters.map(|start| (start, false)));
+        for ((start, may_be_loss), measure) in
+            starts.flat_map(|it| [(it, Measure::Bytes), (it, Measure::Files)])
+        {
             let highest = known
                 .clone()
                 .filter(|&(_, time)| Some(time) >= start)
@@ -269,14 +269,11 @@ impl<'a> Judge<'a> {
             };
             let so_far = earlier.iter().find(|peak| peak.time == time);
             let descent = descend(so_far.and_then(|peak| peak.descent), most, has, hold.since);
-            let falls = so_far.map_or(0, |peak| peak.falls);
-            let falls_on = has != had && has.bytes <= had.bytes && has.files <= had.files;
-            let falls = if falls_on && (falls > 0 || time == before.time) { falls + 1 } else { 0 };
-            let peak = Peak { path: path.clone(), most, time, left: has, descent, falls };
+            let peak = Peak { path: path.clone(), most, time, left: has, descent, falls: 0 };
             if !judgement.peaks.iter().rev().take_while(|it| it.path == *path).any(|it| *it == peak) {
                 judgement.peaks.push(peak);
             }
-            if !self.survey.has_fallen(measure.take(most, has), most) {
+            if !may_be_loss || !self.survey.has_fallen(measure.take(most, has), most) {
                 continue;
             }
             let losses = &mut judgement.losses;
@@ -347,27 +344,21 @@ pub(super) fn summed_up(losses: &[Loss]) -> Loss {
 /// The descent from `most` of a part that `has` so much `now`.
 fn descend(so_far: Option<Descent>, most: Totals, has: Totals, now: Timestamp) -> Option<Descent> {
     let (steps, low) = so_far.map_or((0, most), |descent| (descent.steps, descent.low));
-    let fall = combine(low, has, u64::saturating_sub);
-    let is_step = fall.bytes > most.bytes / STEP || most.files >= FEW_FILES && fall.files > most.files / STEP;
-    is_step.then(|| Descent { steps: steps + 1, low: combine(low, has, u64::min), time: now }).or(so_far)
+    let new_low = combine(low, has, u64::min);
+    (new_low != low).then(|| Descent { steps: steps.saturating_add(1), low: new_low, time: now }).or(so_far)
 }
 
-/// The times of the deepest of the `peaks` from which parts decline. By the time that such a fall is a loss, the rules
-/// might have expired all that had much more.
+/// The times of the `peaks` to keep, which come deepest first. A fall may become a loss however it began, and by then the rules
+/// would have expired all that had more. But it is no loss yet, and nobody is asked to accept it. So its peak stays only through
+/// the quarter after that of its last new low.
 pub(super) fn declines(peaks: &[Peak], now: Timestamp) -> Vec<Timestamp> {
-    let is_halved = |Peak { most, left, .. }: &&Peak| {
-        left.bytes.saturating_mul(2) < most.bytes
-            || most.files >= FEW_FILES && left.files.saturating_mul(2) < most.files
-    };
-    let peaks = peaks.iter().filter(|peak| !peak.left.has_fallen_from(peak.most));
-    let is_declining = |peak: &&Peak| {
-        peak.falls >= FALLS_OF_A_DECLINE
-            || peak.descent.is_some_and(|Descent { steps, time, .. }| {
-                (steps >= STEPS_OF_A_DECLINE || is_halved(peak)) && now.since(time) < LONGEST_PAUSE
-            })
-    };
-    let (times, mut seen) = (peaks.filter(is_declining).map(|peak| peak.time), BTreeSet::new());
+    let is_declining = |peak: &&Peak| peak.descent.is_some_and(|it| quarter(it.time) + 1 >= quarter(now));
+    let (times, mut seen) = (peaks.iter().filter(is_declining).map(|peak| peak.time), BTreeSet::new());
     times.filter(|&time| seen.insert(time)).take(MOST_DECLINES).collect()
+}
+
+fn quarter(time: Timestamp) -> u64 {
+    time.0 / QUARTER_MS
 }
 
 fn unnamed(path: &Path, hold: Hold) -> Loss {

@@ -289,13 +289,12 @@ impl Survey {
         if are_all_listed {
             self.report_missing(nodes, root, &flawed, report);
         }
-        self.follow_unsound(nodes, report);
+        self.follow_unsound(nodes, root, report);
     }
 
-    pub(super) fn follow_unsound(&mut self, nodes: Nodes, report: &Report) {
+    pub(super) fn follow_unsound(&mut self, nodes: Nodes, root: ChunkRef, report: &Report) {
         if let Some(before) = &self.before {
-            self.unsound =
-                Unsound::since(before, &self.held, nodes, report.unsound(), |it| report.may_have_flaw_at(it));
+            self.unsound = Unsound::since(before, &self.held, (nodes, root), report.flawed_paths());
         }
     }
 

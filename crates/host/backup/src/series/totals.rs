@@ -81,6 +81,10 @@ impl Finder {
     }
 }
 
+pub fn is_empty_folder(nodes: Nodes, kind: &Kind) -> bool {
+    matches!(kind, Kind::Directory(_)) && Listing::of(Some(kind)).next_name(nodes) == Some(None)
+}
+
 /// The totals of `new`, given that `old` has `totals`.
 pub fn count(nodes: Nodes, mut totals: Totals, old: Option<Kind>, new: Option<Kind>) -> Option<Totals> {
     // A tree may be deeper than the stack.

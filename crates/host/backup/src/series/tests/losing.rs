@@ -324,7 +324,7 @@ fn unreadable_files_leave_a_declining_part_its_peak() {
 
 #[test]
 fn a_part_that_has_halved_keeps_its_fullest_snapshot_for_a_while() {
-    for (last, nights, losses) in [(16, 1, lost("/www", 1)), (24, 90, Vec::new())] {
+    for (last, nights, losses) in [(16, 1, lost("/www", 1)), (24, 180, Vec::new())] {
         let (mut host, job) = (Host::at(Level::NEWEST), job("/www"));
         for bytes in [81, 54, 36, 24] {
             assert_eq!(host.night(&job, &found(&[("/www/a", bytes)])), []);
@@ -397,11 +397,9 @@ fn a_part_that_shrinks_every_night_keeps_its_very_peak() {
     for each_night in [2, 10, 40, 200] {
         assert!(keeps_peak((200..=1000).rev().step_by(each_night)), "{each_night} a night");
     }
-    assert!(!keeps_peak([1000, 999, 998, 998]));
 }
 
 #[test]
-#[should_panic(expected = "the peak has expired")]
 fn a_part_that_shrinks_with_pauses_keeps_its_very_peak() {
     assert!(
         keeps_peak((200..=1000).rev().step_by(40).flat_map(|size| [size; 3]).skip(2)),
@@ -410,12 +408,56 @@ fn a_part_that_shrinks_with_pauses_keeps_its_very_peak() {
 }
 
 #[test]
-fn a_part_that_wavers_or_was_tidied_once_keeps_no_extra_snapshot() {
-    for course in [[100, 60, 60, 60], [100, 90, 95, 88]] {
-        let (mut host, job) = (Host::at(Level::NEWEST), job("/www"));
-        for &bytes in course[..1].iter().chain(course[1..].iter().cycle().take(20)) {
-            host.night(&job, &found(&[("/www/a", bytes)]));
+fn however_a_part_shrinks_it_keeps_as_much_as_it_had_in_the_last_90_days() {
+    for seed in 0..8 {
+        let (mut rng, mut host, job) = (fastrand::Rng::with_seed(seed), Host::at(Level::NEWEST), job("/www"));
+        let (mut sizes, mut per_mille) = (vec![1 << 40], 1000..=1000);
+        for night in 0..300 {
+            if rng.u32(..20) == 0 {
+                per_mille =
+                    [1000..=1000, 998..=1000, 950..=1000, 980..=1020, 1000..=1040][rng.usize(..5)].clone();
+            }
+            sizes.push(sizes[night] * rng.u64(per_mille.clone()) / 1000);
+            let losses = host.night(&job, &found(&[("/www/a", sizes[night + 1])]));
+            let left = host.listed.iter().map(|(snapshot, _)| snapshot.bytes).max();
+            assert!(left.as_ref() >= sizes[1..].iter().rev().take(91).max(), "seed {seed}, night {night}");
+            let declines = host.listed.last().unwrap().0.public().comparison.unwrap().declines;
+            assert!(declines.len() <= 3 || !losses.is_empty(), "seed {seed}, night {night}: {declines:?}");
         }
-        assert_eq!(host.listed.len(), 2);
     }
+}
+
+#[test]
+fn a_part_that_was_tidied_keeps_one_more_snapshot_for_two_quarters_at_most_or_until_that_is_accepted() {
+    let (job, tidied) = (job("/www"), found(&[("/www/a", 60)]));
+    for is_accepted in [false, true] {
+        let mut host = Host::at(Level::NEWEST);
+        host.night(&job, &found(&[("/www/a", 100)]));
+        (0..3).for_each(|_| drop(host.night(&job, &tidied)));
+        assert_eq!(host.listed.len(), 3);
+        host.now.0 += if is_accepted { 0 } else { 177 * DAY_MS };
+        let accepted = Vec::from_iter(is_accepted.then(|| "/www".into()));
+        host.night(&Job { accepted, ..job.clone() }, &tidied);
+        host.night(&job, &tidied);
+        assert_eq!(host.left_by_keep_last().len(), 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the peak has expired")]
+fn a_part_keeps_its_peak_though_dozens_of_others_have_fallen_further() {
+    let paths = Vec::from_iter((0..34).map(|number| format!("/{number}")));
+    let (mut host, job) = (Host::at(Level::NEWEST), job(&paths.join(" ")));
+    for night in 0..38 {
+        let size = |number| match number {
+            _ if night <= number => 1000,
+            33 => 900,
+            _ => 500,
+        };
+        host.night(
+            &job,
+            &found(&Vec::from_iter(paths.iter().zip(0..).map(|(path, at)| (&**path, size(at))))),
+        );
+    }
+    assert!(host.listed.iter().any(|(_, past)| past.writer == WriterId(34)), "the peak has expired");
 }

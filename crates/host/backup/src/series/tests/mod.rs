@@ -15,7 +15,7 @@ use cairn_core::{ChunkId, Epoch, GroupId, HostId, ObjectId, ObjectRef, Position}
 use cairn_format::{
     chunk::ChunkRef,
     keys::Key,
-    series::Loss,
+    series::{FlawedFile, Loss},
     tree::{Content, DirectoryBuilder, Entry, Extent, Kind},
 };
 use cairn_ledger::{Retention, Rules, Wholeness};
@@ -51,6 +51,8 @@ struct Host {
     nodes: HashMap<ChunkId, Chunk>,
     /// Changes each record before it is sealed.
     tamper: Tamper,
+    /// How many of its flawed paths a record names.
+    named_flaws: usize,
 }
 
 type Tamper = Box<dyn Fn(&mut Public, &mut Private)>;
@@ -66,7 +68,15 @@ struct Saved {
 impl Host {
     fn at(level: Level) -> Self {
         let (listed, nodes) = Default::default();
-        Self { level, now: FIRST_NIGHT, writers: 0, listed, nodes, tamper: Box::new(|_, _| {}) }
+        Self {
+            level,
+            now: FIRST_NIGHT,
+            writers: 0,
+            listed,
+            nodes,
+            tamper: Box::new(|_, _| {}),
+            named_flaws: 0,
+        }
     }
 
     fn back_up(&mut self, job: &Job, found: &Found) -> Saved {
@@ -97,7 +107,7 @@ impl Host {
         let report = crate::report::Report::new(&counters);
         found.torn.iter().for_each(|path| report.flaw(path, crate::Flaw::ChangedWhileRead));
         found.unreadable.iter().for_each(|path| report.flaw(path, rustix::io::Errno::ACCESS.into()));
-        survey.follow_unsound(&|node| self.nodes.get(&node.id).cloned(), &report);
+        survey.follow_unsound(&|node| self.nodes.get(&node.id).cloned(), root, &report);
         if job.guest.is_some() {
             survey.weigh_disks(as_path(&job.paths[0]), [Vec::new(), Vec::from_iter(found.files.clone())]);
         }
@@ -107,11 +117,14 @@ impl Host {
             let [named, real] = [&pair.0, &pair.1].map(|path| path.as_os_str().as_bytes().to_vec());
             cairn_format::surroundings::Link { named, real }
         });
+        let flaw =
+            |path: &PathBuf| FlawedFile { path: path.as_os_str().as_bytes().into(), problem: String::new() };
+        let flaws = found.torn.iter().chain(&found.unreadable).take(self.named_flaws).map(flaw).collect();
         let found = (&survey, Surroundings { links: links.collect(), ..Surroundings::default() });
         self.writers += 1;
         let (writer, source) = (WriterId(self.writers), series.source);
         let (mut public, mut private) =
-            job.additions(&KEYS, &series, (writer, self.now), &details, found, Vec::new());
+            job.additions(&KEYS, &series, (writer, self.now), &details, found, flaws);
         (self.tamper)(&mut public, &mut private);
         let record = SnapshotRecord::seal_in(&KEYS, source, writer, "host".into(), self.now, &details);
         let record = record.with_additions(&KEYS, &details, &public, &private);
