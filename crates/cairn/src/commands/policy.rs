@@ -25,7 +25,7 @@ enum Action {
     /// Change the settings named, and keep the others. A count of 0 removes its rule
     #[command(arg_required_else_help = true)]
     Set(Box<Settings>),
-    /// Stop expiring and collecting. The lock, the daily floor and a longer grace period stay. With --host, only drop that host's or job's own rules
+    /// Stop expiring and collecting. Hosts' and jobs' own rules are paused. The lock, the daily floor and a longer grace period stay. With --host, only drop that host's or job's own rules
     Clear(Whose),
 }
 
@@ -116,13 +116,21 @@ fn text(policy: &Shown) -> String {
     let [period, in_force, wait] =
         [policy.lock, policy.lock_in_force, policy.lock_changes_in].map(units::period);
     let (every, grace) = (policy.collect_every.map(units::duration), units::duration(policy.grace));
-    let mut keep = describe(&policy.rules);
-    for OwnRules { host, job, rules } in &policy.own_rules {
+    let own = policy.own_rules.iter().map(|OwnRules { host, job, rules }| {
         let job = job.as_ref().map_or(String::new(), |job| format!(", job {job}"));
-        keep += &format!("\n         host {host}{job}: {}", describe(rules));
-    }
+        format!("host {host}{job}: {}", describe(rules))
+    });
+    let is_paused = policy.can_expire && every.is_none();
+    let fleet = (!is_paused || policy.rules.can_expire()).then(|| describe(&policy.rules));
+    let mut lines = Vec::from_iter(fleet.into_iter().chain(own));
     if policy.can_expire && policy.daily_floor > 0 {
-        keep += &format!("\n         and the first of each of the last {} days", policy.daily_floor);
+        lines.push(format!("and the first of each of the last {} days", policy.daily_floor));
+    }
+    let mut keep = lines.join("\n         ");
+    if is_paused {
+        keep = format!(
+            "every snapshot\npaused   {keep}\n         Only `cairn forget --policy` applies these, until you set a rule or --collect-every"
+        );
     }
     let collect = every.map_or("only by `cairn gc`".into(), |every| {
         let zone = policy.rules.time_zone.as_deref().unwrap_or("UTC");

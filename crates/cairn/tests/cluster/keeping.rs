@@ -193,3 +193,17 @@ fn a_rescued_hosts_first_rules_begin_as_the_fleets() -> Result<()> {
     assert!(shown.contains("host web: 10 last, 7 yearly"), "{shown}");
     Ok(())
 }
+
+#[test]
+fn a_cleared_policy_shows_a_hosts_own_rules_as_paused_until_a_rule_is_set() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, _db) = (cluster.admin(), cluster.host("db")?);
+    let said = |line: &str| anyhow::Ok(admin.run(&words(line))?.ok()?.stdout);
+    said("policy set --host db --keep-yearly 7")?;
+    let cleared = said("policy clear")?;
+    assert!(cleared.starts_with("keep     every snapshot\npaused   host db: 7 yearly\n"), "{cleared}");
+    assert!(said("policy set --max-backups 9")?.contains("paused"));
+    let set = said("policy set --keep-daily 3")?;
+    assert!(set.starts_with("keep     3 daily\n         host db: 7 yearly\n"), "{set}");
+    Ok(())
+}
