@@ -4,6 +4,8 @@
 //! condition of an `if` or a loop. That holds for all the commands inside it too, down through groups and functions. Such a
 //! command's failure is seen only if its status is the one that is tested, or becomes the status of the script.
 //!
+//! Where bash drops a shell's status, or a trap could replace it unwatched, only what is [known to be safe](super::safe) passes.
+//!
 //! The parser only looks. What it misreads can cost a warning, but never changes what runs.
 
 use std::{collections::BTreeMap, fmt};
@@ -18,6 +20,8 @@ use brush_parser::{
     word::{self, WordPiece, WordPieceWithSource},
 };
 
+use super::safe::Judge;
+
 /// The parser's stack grows with the depth of a script, and for `case` its time doubles with each level.
 const MOST_DEPTH: usize = 14;
 /// Without a substitution or a redirection, these do no work that could fail.
@@ -30,14 +34,13 @@ pub enum Place {
     Tested,
     Negated,
     Background,
-    /// An `exit` or an `exec` ends its subshell without running the trap.
-    DroppedExit,
+    /// The trap doesn't run if a subshell ends with `exit`, a signal or an error of bash's own.
+    DroppedStatus,
     TrapReplaced,
-    ExitInTrap,
+    UnwatchedTrap,
     OptionOff,
     Arithmetic,
     Unparsed,
-    /// Nor does the trap run if it is killed, or ends with an error of bash's own.
     ProcessSubstitution,
     FileSubstitution,
     RedirectedGroup,
@@ -50,9 +53,9 @@ impl fmt::Display for Place {
             Self::Tested => "as bash sees only the last status of what `if`, `while` or `||` tests; run it before the test",
             Self::Negated => "as bash goes on after a command with `!`; write `if`",
             Self::Background => "as bash doesn't look at how a command in the background ends; run it in the foreground",
-            Self::DroppedExit => "as bash drops the status of this substitution; assign it to a variable first",
+            Self::DroppedStatus => "as bash drops the status of this substitution; assign it to a variable first",
             Self::TrapReplaced => "as the script has an ERR trap of its own, or `set +E`; use an EXIT trap",
-            Self::ExitInTrap => "as the `exit` at the end of this trap replaces its shell's status; leave it out",
+            Self::UnwatchedTrap => "as this trap could replace its shell's status; let it run one program, on EXIT only, or set it with plain `trap` outside any subshell",
             Self::OptionOff => "as bash passes over some failures without this option; leave it on, and allow a failure with `|| true`",
             Self::Arithmetic => "as bash goes on after an error in arithmetic once `shopt` has changed its syntax; use `(( ))`",
             Self::ProcessSubstitution => "as bash doesn't look at how `<( )` ends; use a pipeline or a variable",
@@ -70,14 +73,11 @@ struct Scope {
     unguarded: Option<Place>,
     /// Whether this command's status is tested, or is passed on to something that is checked.
     status_is_seen: bool,
-    /// The same for the status of the shell or subshell that it runs in.
-    exit_is_seen: bool,
     is_subshell: bool,
 }
 
 impl Scope {
-    const OUTERMOST: Self =
-        Self { unguarded: None, status_is_seen: true, exit_is_seen: true, is_subshell: false };
+    const OUTERMOST: Self = Self { unguarded: None, status_is_seen: true, is_subshell: false };
 
     fn sees_failure(self) -> bool {
         self.unguarded.is_none() || self.status_is_seen
@@ -92,7 +92,7 @@ impl Scope {
     }
 
     fn subshell(self, is_seen: bool) -> Self {
-        Self { status_is_seen: is_seen, exit_is_seen: is_seen, is_subshell: true, ..self }
+        Self { status_is_seen: is_seen, is_subshell: true, ..self }
     }
 }
 
@@ -102,9 +102,10 @@ pub type Version = (u32, u32);
 /// The doubtful lines, counted from one.
 pub fn find(text: &str, bash: Version) -> BTreeMap<usize, Place> {
     let mut search = Search { line: 1, ..Search::default() };
-    // The first pass learns the functions, since one may call another that is defined after it.
+    // The first pass learns the functions and the modes, since a function may use what comes after it.
     for _ in 0..2 {
-        search = Search { functions: search.functions, line: 1, bash, ..Search::default() };
+        let Search { functions, modes, .. } = search;
+        search = Search { functions, modes, line: 1, bash, ..Search::default() };
         search.program(text, Scope::OUTERMOST);
     }
     if let (true, Some(line)) = (search.has_pipeline, search.ends_pipefail) {
@@ -150,8 +151,18 @@ struct Search {
     /// The line that has turned it off while failures were excused, until it is turned on again.
     pauses_pipefail: Option<usize>,
     has_pipeline: bool,
+    /// Whether the function at hand began with `local -`, so that the options which it sets end with it.
+    has_local_options: bool,
+    modes: Modes,
+}
+
+/// Those that the script may turn on anywhere.
+#[derive(Default)]
+struct Modes {
     /// No function can stand in for `trap` in POSIX's mode.
-    is_posix: bool,
+    posix: bool,
+    nounset: bool,
+    failglob: bool,
 }
 
 impl Search {
@@ -175,14 +186,8 @@ impl Search {
     fn program(&mut self, text: &str, scope: Scope) {
         let outer = (self.line, self.lines_before);
         self.lines_before = self.line - 1;
-        let parse = || Parser::new(text.as_bytes(), &ParserOptions::default()).parse_program().ok();
-        match is_shallow(text).then(parse).flatten() {
-            Some(program) => {
-                self.list(
-                    &CompoundList(program.complete_commands.into_iter().flat_map(|list| list.0).collect()),
-                    scope,
-                );
-            }
+        match parse(text) {
+            Some(list) => self.list(&list, scope),
             None => self.note(Place::Unparsed),
         }
         (self.line, self.lines_before) = outer;
@@ -257,7 +262,12 @@ impl Search {
         let outer = (self.line, self.lines_before);
         for (lines_before, FunctionBody(body, redirects)) in bodies {
             self.lines_before = lines_before;
+            let (had_local, paused) = (self.has_local_options, self.pauses_pipefail);
+            self.has_local_options = begins_with_local_options(&body);
             self.compound(&body, &redirects, scope.with_status_seen(scope.sees_failure()));
+            if std::mem::replace(&mut self.has_local_options, had_local) {
+                self.pauses_pipefail = paused;
+            }
         }
         (self.line, self.lines_before) = outer;
         self.called.insert(call, self.is_excused);
@@ -353,27 +363,26 @@ impl Search {
             (Some("trap"), Some(text)) => self.program(text, Scope::OUTERMOST),
             _ => {}
         }
-        // The script's own status is marked as it runs.
-        if name == Some("trap")
-            && (scope.is_subshell || self.is_posix)
-            && (has_word("EXIT") || has_word("0"))
-            && first.or(arguments(command).next()).is_some_and(|text| self.replaces_status(text))
-        {
-            self.note(Place::ExitInTrap);
+        if !self.is_watched_or_safe(command, scope) {
+            self.note(Place::UnwatchedTrap);
         }
         if turns_off(command, "inherit_errexit") {
             self.note(Place::OptionOff);
         }
         // `set +eo pipefail` turns all the checks off, which is allowed.
-        if turns_off(command, "pipefail") && !self.is_excused && sets_errexit(command) != Some(false) {
+        if turns_off(command, "pipefail") && self.has_local_options {
+            self.pauses_pipefail = Some(self.line);
+        } else if turns_off(command, "pipefail") && !self.is_excused && sets_errexit(command) != Some(false) {
             self.ends_pipefail.get_or_insert(self.line);
         } else if let Some(is_on) = sets_option(command, &[], "pipefail").filter(|_| !scope.is_subshell) {
             self.pauses_pipefail = (!is_on).then_some(self.line);
         }
-        self.is_posix |= sets_option(command, &[], "posix") == Some(true);
+        let is_on =
+            |option| matches!(name, Some("set" | "shopt")) && has_word(option) && !turns_off(command, option);
+        self.modes.posix |= is_on("posix") || command.to_string().contains("POSIXLY_CORRECT=");
+        self.modes.nounset |= is_on("nounset") || sets_option(command, &['u'], "nounset") == Some(true);
+        self.modes.failglob |= is_on("failglob");
         match name {
-            Some("exit") if has_word("0") => {}
-            Some("exit" | "exec") if !scope.exit_is_seen => self.note(Place::DroppedExit),
             Some("trap") if has_word("ERR") => self.replaces_trap = true,
             Some("set") if sets_option(command, &['E'], "errtrace") == Some(false) => {
                 self.replaces_trap = true
@@ -399,14 +408,36 @@ impl Search {
         }
     }
 
-    /// Whether a trap's text, or the function that it names, has one `exit`, at its end, which can't give the script's status.
-    fn replaces_status(&self, text: &str) -> bool {
-        let body =
-            self.functions.get(text).and_then(|bodies| bodies.last()).map(|(_, body)| body.to_string());
-        let words = body.as_deref().unwrap_or(text).split([' ', '\t', '\n', ';', '"', '{', '}']);
-        let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
-        let exit = words.iter().position(|word| *word == "exit");
-        exit.is_some_and(|at| matches!((at, &words[at + 1..]), (_, ["0"]) | (1.., ["$?"])))
+    fn is_safe(&self, text: &str) -> bool {
+        let judge = Judge {
+            is_function: &|name| self.functions.contains_key(name),
+            minds_unset: self.modes.nounset,
+            minds_patterns: self.modes.failglob,
+        };
+        parse(text).is_some_and(|list| judge.allows(&list))
+    }
+
+    /// Whether the command sets no trap that could replace a status unseen. The script's own status is marked as it runs.
+    fn is_watched_or_safe(&self, command: &SimpleCommand, scope: Scope) -> bool {
+        let suffix = command.suffix.iter().flat_map(|suffix| &suffix.0);
+        let suffix = suffix.filter_map(|item| if let Item::Word(word) = item { Some(word) } else { None });
+        let words = command.word_or_name.iter().chain(suffix).map(|word| &*word.value);
+        let words = Vec::from_iter(words.filter(|word| *word != "--"));
+        let bare = |word: &str| word.replace(['"', '\'', '\\'], "");
+        let prefixes = words.iter().take_while(|word| ["builtin", "command"].contains(&&*bare(word))).count();
+        match words[prefixes..] {
+            [name, text, ref signals @ ..] if bare(name) == "trap" => {
+                let is_watched = prefixes == 0 && !scope.is_subshell && !self.modes.posix;
+                let sets_none = signals.is_empty() || ["", "-", "-p", "-l"].contains(&&*bare(text));
+                let is_on_exit =
+                    signals.iter().all(|signal| ["EXIT", "0"].contains(&&*bare(signal).to_uppercase()));
+                let unquoted =
+                    |quote| text.strip_prefix(quote)?.strip_suffix(quote).filter(|it| !it.contains(quote));
+                let text = unquoted('\'').or_else(|| unquoted('"')).unwrap_or(text);
+                is_watched || sets_none || is_on_exit && self.is_safe(text)
+            }
+            _ => true,
+        }
     }
 
     fn redirect(&mut self, redirect: &IoRedirect, scope: Scope) {
@@ -473,6 +504,9 @@ impl Search {
                 WordPiece::CommandSubstitution(inner) | WordPiece::BackquotedCommandSubstitution(inner) => {
                     if !is_seen {
                         self.relies_on_trap.get_or_insert(self.line);
+                        if !self.is_safe(&inner) {
+                            self.note(Place::DroppedStatus);
+                        }
                         if inner.trim_start().starts_with('<') && self.bash < (5, 2) {
                             self.note(Place::FileSubstitution);
                         }
@@ -497,6 +531,19 @@ fn arguments(command: &SimpleCommand) -> impl Iterator<Item = &str> {
         Item::Word(word) => Some(word.value.trim_matches(['"', '\''])),
         _ => None,
     })
+}
+
+fn begins_with_local_options(body: &CompoundCommand) -> bool {
+    let CompoundCommand::BraceGroup(group) = body else { return false };
+    group.list.0.first().is_some_and(|CompoundListItem(chain, separator)| {
+        matches!(separator, SeparatorOperator::Sequence) && chain.to_string() == "local -"
+    })
+}
+
+fn parse(text: &str) -> Option<CompoundList> {
+    let parse = || Parser::new(text.as_bytes(), &ParserOptions::default()).parse_program().ok();
+    let program = is_shallow(text).then(parse)??;
+    Some(CompoundList(program.complete_commands.into_iter().flat_map(|list| list.0).collect()))
 }
 
 fn sets_errexit(command: &SimpleCommand) -> Option<bool> {

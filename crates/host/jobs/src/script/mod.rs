@@ -10,6 +10,7 @@
 //! A failure either fails the job, or lies on a line that is reported and that marks the snapshot as flawed.
 
 mod hidden;
+mod safe;
 #[cfg(test)]
 mod tests;
 

@@ -91,7 +91,7 @@ fn sound_scripts_are_not_doubted_and_print_what_bash_prints() {
         ),
         ("false || true\nfalse && echo a || echo b\necho c", "b\nc\n"),
         ("if ! grep -q x /dev/null && true; then echo a; fi\necho b", "a\nb\n"),
-        ("x=$(false) || x=a\nif y=$(false); then :; fi\necho $x $(false || echo b)", "a b\n"),
+        ("x=$(false) || x=a\nif y=$(false); then :; fi\ny=$(false || echo b)\necho $x $y", "a b\n"),
         ("x=$(cd /etc && pwd)\n(cd / && echo $x)\n{ true && echo a; } | cat\necho b", "/etc\na\nb\n"),
         ("f() { local x=$1; [ $x = a ]; }\nf b || echo no\nf a\necho on", "no\non\n"),
         ("seq 2 | while read -r x; do echo $x 2>&1; done\n[[ a && b ]]\necho $((1 && 2))", "1\n2\n1\n"),
@@ -129,9 +129,61 @@ fn only_a_plain_script_passes_over_a_failed_substitution() {
 }
 
 #[test]
-fn only_an_exit_with_zero_is_harmless_in_a_substitution() {
-    assert_eq!(script("echo $(exit 0)").doubts().len(), 0);
-    assert_eq!(script("echo $(exec pg_dump -Z 0)").doubts().len(), 1);
+fn a_substitution_whose_status_is_dropped_must_be_one_pipeline_of_programs() {
+    for text in [
+        "set -u\necho \"$(echo a; echo $none)\"",
+        "f() { echo $(echo $none); }\nset -o nounset\nf",
+        "echo $(echo a; kill -9 $BASHPID; echo b)",
+        "echo $(echo ${none:?})",
+        "echo $(echo ${none:-${none?}})",
+        "echo $(echo $((1 / 0)))",
+        "echo $(echo ${none[1/0]})",
+        "echo $(echo ${PWD:1/0})",
+        "echo $(echo ${!none})",
+        "echo $(echo ${a b})",
+        "shopt -s failglob\necho $(echo /none*)",
+        "echo $(exec false)",
+        "echo $(\\exit 3)",
+        "f() { echo ${none?}; }\nexport x=$(f)",
+    ] {
+        assert!(!script(text).doubts().is_empty(), "{text}");
+    }
+    for text in [
+        "echo $(date +%F) \"$(cat /dev/null 2>&1 | TZ=UTC tr ';' '$')\" `pwd`",
+        "echo \"$(basename \"$(dirname \"${PWD%/}\")\" ${none:-x})\"",
+        "set -u\nfor x in $(ls /); do :; done\necho $(echo \"${none-}\")\nx=$(cd /; echo $PWD)",
+    ] {
+        assert_eq!((script(text).doubts(), run(&script(text)).is_some()), (vec![], true), "{text}");
+    }
+}
+
+#[test]
+fn every_command_of_the_manual_passes() {
+    fn commands_in(table: &toml::Table, commands: &mut Vec<String>) {
+        for (key, value) in table.iter().filter(|_| !table.contains_key("plain_bash")) {
+            let is_command = ["before", "after", "after_snapshot", "dump", "for_each_from"].contains(&&**key);
+            for value in value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice) {
+                commands.extend(value.as_str().filter(|_| is_command).map(Into::into));
+                value.as_table().iter().for_each(|table| commands_in(table, commands));
+            }
+        }
+    }
+    let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..");
+    let (mut paths, mut commands) = (vec![root.join("README.md"), root.join("docs")], Vec::new());
+    while let Some(path) = paths.pop() {
+        if path.is_dir() {
+            paths.extend(path.read_dir().unwrap().map(|entry| entry.unwrap().path()));
+        } else if path.extension().is_some_and(|it| it == "md") {
+            for rest in std::fs::read_to_string(&path).unwrap().split("```toml\n").skip(1) {
+                let block = rest.split("```").next().unwrap().parse();
+                commands_in(&block.unwrap_or_else(|cause| panic!("{path:?}: {cause}")), &mut commands);
+            }
+        }
+    }
+    assert!(commands.len() >= 8, "{commands:?}");
+    for text in commands {
+        assert_eq!((script(&text).check_syntax(), script(&text).doubts()), (Ok(()), vec![]), "{text}");
+    }
 }
 
 #[test]
@@ -182,17 +234,31 @@ fn what_an_older_bash_passes_over_is_doubted_there() {
 }
 
 #[test]
-fn a_subshells_trap_is_doubted_if_it_makes_a_success_of_a_failure() {
-    for (trap, hides) in [
-        ("trap 'true; exit $?' INT TERM EXIT", true),
-        ("end() { exit 0; }\ntrap end EXIT", true),
-        ("trap 'exit $?' EXIT ERR", false),
-        ("end() { true; exit $1; }\ntrap 'end $?' EXIT", false),
-        ("end() { local -r code=$?; trap - EXIT; exit $code; }\ntrap end EXIT", false),
-        ("trap 'true; exit' EXIT\ntrap 'exit 0' TERM", false),
+fn an_unwatched_trap_must_be_one_pipeline_of_programs_on_exit() {
+    let exit = "false && echo on";
+    for (trap, failure) in [
+        ("trap 'true; exit $?' INT TERM EXIT", exit),
+        ("end() { exit 0; }\ntrap end EXIT", exit),
+        ("trap 'exec true' EXIT", exit),
+        ("trap 'code=0; exit $code' 0", exit),
+        ("\\trap -- \"exit \"0 exit", exit),
+        ("trap 'exit 0' TERM", "kill $BASHPID; echo on"),
+        ("trap true TERM", "kill $BASHPID"),
     ] {
-        let script = script(&format!("({trap}\nfalse && echo on)"));
-        assert_eq!((run(&script).is_some(), !script.doubts().is_empty()), (hides, hides), "{trap}");
+        let builtin = trap.replace("\\trap", "trap").replace("trap", "builtin trap");
+        for text in [
+            format!("({trap}\n{failure})"),
+            format!("{builtin}\n{failure}"),
+            format!("set -o posix\n{trap}\n{failure}"),
+        ] {
+            assert!(run(&script(&text)).is_some() && !script(&text).doubts().is_empty(), "{text}");
+        }
+    }
+    for trap in
+        ["trap 'rm -f \"$none\"' EXIT", "trap \"rm -f '$none'\" 0", "trap '' TERM; trap - INT EXIT; trap -p"]
+    {
+        let script = script(&format!("({trap}\n{exit})"));
+        assert_eq!((run(&script), script.doubts()), (None, vec![]), "{trap}");
     }
 }
 
@@ -260,6 +326,10 @@ fn a_line_is_doubted_if_it_turns_off_a_check_that_the_script_needs() {
         ("set -o posix\ntrap 'exit 0' EXIT\nexit 3", true),
         ("trap - ERR\necho $(false)", true),
         ("set +o pipefail\nfalse", false),
+        ("f() { local -; set +o pipefail; true; }\nf\nfalse | cat", false),
+        ("f() { local -; set +o pipefail; false | cat; }\nf", true),
+        ("g() { false | cat; }\nf() { local -; set +o pipefail; g; }\nf", true),
+        ("f() { set +o pipefail; local -; }\nf\nfalse | cat", true),
         ("set +x -o pipefail\nshopt -s inherit_errexit\nx=$(false | cat)", false),
     ] {
         assert_eq!(
@@ -269,11 +339,4 @@ fn a_line_is_doubted_if_it_turns_off_a_check_that_the_script_needs() {
         );
     }
     assert!(script("set +eo pipefail\nfalse | cat\nset -eo pipefail\ntrue").doubts().is_empty());
-}
-
-#[test]
-#[should_panic(expected = "the failure is hidden")]
-fn a_subshells_trap_that_ends_in_exec_hides_no_failure() {
-    let script = script("(trap 'exec true' EXIT; exit 3)");
-    assert!(run(&script).is_none() || !script.doubts().is_empty(), "the failure is hidden");
 }
