@@ -1,7 +1,7 @@
 //! Backups that take turns, and that the admin watches and stops.
 
 use anyhow::Result;
-use cairn_lab::harness::{Client, ClusterSpec, Process, wait_for};
+use cairn_lab::harness::{Client, ClusterSpec, Process, signal, wait_for};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -92,4 +92,45 @@ fn a_job_runs_before_only_once_it_has_a_place_and_keeps_that() -> Result<()> {
     await_running(admin, |listed| listed.iter().any(|it| it["host"] == "db" && it["state"] == "waiting"))?;
     std::fs::write(go, "")?;
     job.wait()?.ok().and(later.wait()?.ok()).map(drop)
+}
+
+#[test]
+fn a_backup_that_before_runs_gets_the_jobs_own_place() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (web, [jobs, state]) = (cluster.host("web")?, ["jobs.toml", "state"].map(|name| cluster.path(name)));
+    cluster.admin().json(&["policy", "set", "--max-backups", "1"])?;
+    let inner = web.command(&["backup", "--job", "inner", crate::text(&jobs)]);
+    let words = [inner.get_program()].into_iter().chain(inner.get_args()).map(|word| format!("{word:?}"));
+    let before = Vec::from_iter(words).join(" ");
+    std::fs::write(&jobs, format!("[[job]]\nname = 'cold'\npaths = [{jobs:?}]\nbefore = '{before}'\n"))?;
+    let mut job = web.command(&["run", "--jobs", crate::text(&jobs), "--state-dir", crate::text(&state)]);
+    let job = Process::start(&mut job)?;
+    wait_for("both are saved", || {
+        Ok((web.json(&["snapshots"])?.as_array().map(Vec::len) == Some(2)).then_some(()))
+    })?;
+    job.wait()?.ok().map(drop)
+}
+
+#[test]
+fn a_dump_is_ended_while_the_cluster_takes_none_of_its_output() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1).lease("10m"))?;
+    let db = cluster.host("db")?;
+    let [begun, go, ended, jobs, state] =
+        ["begun", "go", "ended", "jobs.toml", "state"].map(|name| cluster.path(name));
+    // It ends with 0, and yet must not pass for whole.
+    let dump = format!(
+        "trap 'touch {ended:?}; exit 0' TERM; touch {begun:?}; until [ -e {go:?} ]; do sleep .1; done; cat /dev/urandom || true"
+    );
+    let keys = "name = 'db'\nsave_as = '/db'\nplain_bash = true\ndump_stall_timeout = '5s'";
+    std::fs::write(&jobs, format!("[[job]]\n{keys}\ndump = '''{dump}'''\n"))?;
+    let mut job = db.command(&["run", "--jobs", crate::text(&jobs), "--state-dir", crate::text(&state)]);
+    let job = Process::start(&mut job)?;
+    wait_for("the dump has begun", || Ok(begun.exists().then_some(())))?;
+    signal(cluster.node_pid(0), Signal::STOP);
+    std::fs::write(go, "")?;
+    wait_for("the dump has ended", || Ok(ended.exists().then_some(())))?;
+    signal(cluster.node_pid(0), Signal::CONT);
+    let job = job.wait()?;
+    assert!(job.code == Some(1) && job.stderr.contains("`dump_stall_timeout`"), "{}", job.stderr);
+    Ok(())
 }

@@ -410,6 +410,25 @@ fn the_cluster_hears_of_a_moved_guest_that_its_new_member_cannot_reach() -> Resu
 }
 
 #[test]
+fn the_cluster_hears_of_a_member_that_cannot_list_or_reach_its_guests_until_it_can() -> Result<()> {
+    let Some(libvirt) = member_with(&["vda.raw"])? else { return Ok(()) };
+    let rig = &libvirt.rig;
+    rig.back_up("g", &["--job=guests", "--machine=old"])?;
+    rig.sh("mkdir dead; touch dead/new.qmp")?;
+    for (guests, code) in [("gone/*.qmp", 1), ("", 0), ("dead/*.qmp", 1), ("", 0)] {
+        let guests = if code == 0 { "libvirt".into() } else { rig.folder.join(guests) };
+        let job = format!("[[job]]\nname = 'guests'\nguests = {guests:?}\noptions = ['--machine=new']");
+        std::fs::write(rig.folder.join("jobs.toml"), job)?;
+        let mut command = rig.host.command(&["run", "--jobs=jobs.toml", "--state-dir=state"]);
+        let ended = Process::run(command.current_dir(&rig.folder))?;
+        let jobs = rig.host.json(&["job", "list"])?;
+        let failed = jobs.as_array().into_iter().flatten().filter(|job| job["failed"] == true);
+        assert_eq!((ended.code, failed.count()), (Some(code), code as usize), "{ended:?} {jobs}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_copy_is_refused_if_the_guest_has_moved_to_or_from_a_device() -> Result<()> {
     let Some(libvirt) = member_with(&["vda.raw"])? else { return Ok(()) };
     let rig = &libvirt.rig;

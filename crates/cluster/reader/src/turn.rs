@@ -1,7 +1,5 @@
 //! Waiting for a backup's turn, where the cluster limits how many run at once (rule 32).
 
-use std::time::Duration;
-
 use cairn_core::{ErrorCode, Result, SnapshotId, SourceId};
 use cairn_env::Task;
 use cairn_ledger::{
@@ -12,9 +10,6 @@ use futures::FutureExt;
 use tokio::time::{Instant, sleep};
 
 use crate::Cluster;
-
-/// Enough to stop a service. Whatever takes longer may itself be waiting for a place, or for nothing that will come.
-const LONGEST_KEPT: Duration = Duration::from_secs(45);
 
 /// A place that the leader has granted. It stays granted while the host goes on asking for it.
 pub struct KeptPlace {
@@ -60,15 +55,18 @@ impl Ticket {
 }
 
 impl Cluster {
-    /// Waits for a backup's turn, and keeps the place for the next session that is opened with this handle. A new leader
-    /// knows of no such place, and may have that session wait again. So may one that comes too late.
-    pub async fn keep_place(&self, source: SourceId) -> Result<()> {
+    /// Waits for a backup's turn, and keeps the place for the next session that is opened with this handle, until
+    /// `is_kept` says no. A new leader knows of no such place, and may have that session wait again.
+    pub async fn keep_place(
+        &self,
+        source: SourceId,
+        is_kept: impl Fn() -> bool + Send + 'static,
+    ) -> Result<()> {
         let (ticket, ledger) = (Ticket::new(self), self.ledger.clone());
         ticket.wait(self, source, None).await?;
         let pause = ledger.map().await?.settings.heartbeat_interval();
         let asking = self.env.spawn(async move {
-            let end = Instant::now() + LONGEST_KEPT;
-            while Instant::now() + pause < end {
+            while is_kept() {
                 sleep(pause).await;
                 if ledger
                     .ask(ticket.request(source, None))

@@ -92,7 +92,10 @@ pub fn streams(job: &Job, dump: &Dump, items: BTreeSet<OsString>, leash: &Leash)
     let output = |item: Option<&OsStr>| {
         // The item is never part of the script, so nothing in it is run.
         let child = |script| {
-            Child::of_script(script, job.label(), leash).with_argument(item).with_patience(dump.timeout)
+            Child::of_script(script, job.label(), leash)
+                .with_argument(item)
+                .with_patience(dump.timeout)
+                .with_longest_wait(dump.stall_timeout)
         };
         Output::of(job, dump.scripts.iter().map(child))
     };

@@ -7,7 +7,7 @@ use cairn_backup::{
     image::{Address, Disk, Disks, Moment, Whereabouts},
     series::GuestSeries,
 };
-use cairn_core::{Error, ErrorCode, Result, ensure};
+use cairn_core::{Error, ErrorCode, Result, ensure, error};
 use cairn_env::Env;
 use cairn_guests::{Export, Guest, Hypervisor, Keeper, Order};
 use futures::{FutureExt, StreamExt};
@@ -19,6 +19,7 @@ use crate::{
     Ending, Input, Job, Listener, Notice, Options, Outcome, Report, Runner, Verbosity, identity,
     runner::{Stop, unless_stopped},
     save::Run,
+    unlisted,
 };
 
 /// One guest reads while the other waits for its agent or its commit. More would pass a host's two cores and 256 MiB.
@@ -210,7 +211,7 @@ impl Runner<'_> {
     /// Each guest has its own series, and its own outcome. The job's is the worst of them.
     pub(crate) async fn run_guests(&self, job: &Job, guests: &Guests, stop: &Stop) -> Outcome {
         let run = Run::new(self, job);
-        let found = match unless_stopped(list(&run, guests.clone()), stop).await {
+        let (found, known) = match unless_stopped(list(&run, guests.clone()), stop).await {
             Ok(found) => found,
             Err(cause) => return Outcome::of(job.label().into(), Err(run.note(cause).await)),
         };
@@ -248,6 +249,27 @@ impl Runner<'_> {
             .collect()
             .await;
         guests.sort_by(|one, other| one.guest.cmp(&other.guest));
+        let is_unheard = |it: &&GuestOutcome| {
+            it.outcome.result == Ending::Failed && GuestSeries::named(&known, &it.guest).is_none()
+        };
+        let tell = async {
+            match guests.iter().find(is_unheard) {
+                Some(GuestOutcome { guest, outcome }) => {
+                    let reason = outcome.reason.as_deref().unwrap_or_default();
+                    unlisted::note_failure(
+                        &run,
+                        &error!(Io, "{guest:?} has never been saved here: {reason}"),
+                    )
+                    .await;
+                }
+                None => unlisted::dismiss_failure(&run).await,
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = stop.clone() => {}
+            () = tell => {}
+        }
         let unsaved = guests.iter().filter(|guest| guest.outcome.backup.is_none()).count();
         Outcome {
             job: job.label().into(),
@@ -270,11 +292,11 @@ async fn is_overtaken(run: &Run<'_>) -> Result<bool> {
 }
 
 /// The guest that has waited longest comes first, so that a job which keeps running out of time starves none. New guests
-/// come last, since a first backup may take hours.
+/// come last, since a first backup may take hours. It also returns the series of the guests that this machine has saved.
 async fn list(
     run: &Run<'_>,
     Guests { hypervisor, skipped, saved, holding }: Guests,
-) -> Result<Vec<(Guest, bool)>> {
+) -> Result<(Vec<(Guest, bool)>, Vec<GuestSeries>)> {
     let mut found = run.runner.connection.ledger()?.env().blocking(move || hypervisor.guests()).await?;
     found.retain(|guest| !skipped.contains(&guest.name));
     // A mistyped pattern or URI mustn't pass for a backup.
@@ -287,7 +309,7 @@ async fn list(
         let last_saved = GuestSeries::named(&known, &guest.name).and_then(|series| series.last_saved);
         (last_saved.is_none(), last_saved)
     });
-    Ok(found.into_iter().map(|guest| (guest.clone(), clones.contains(&guest.name))).collect())
+    Ok((found.into_iter().map(|guest| (guest.clone(), clones.contains(&guest.name))).collect(), known))
 }
 
 fn as_clone(guest: Guest) -> Guest {

@@ -27,7 +27,7 @@ use rustix::{
     fs::FileType,
 };
 
-use crate::{Files, Input, Notice, Progress, save::Run};
+use crate::{Files, Input, Notice, Progress, place, save::Run, unlisted};
 
 /// Tags are kept in the ledger, which every node holds in memory.
 const MAX_TAGS: usize = 256;
@@ -196,6 +196,7 @@ fn describe(run: &Run<'_>, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> R
 
 /// Waits until the cluster has a place for the job's backup, which then finds it kept in what this returns.
 pub async fn wait_for_place(run: &Run<'_>) -> Result<Cluster> {
+    place::ask_for_callers();
     let (keys, cluster) = (run.runner.keys()?, run.runner.connection.cluster()?);
     // The job's `before` may be what opens the way to the cluster.
     let map = tokio::time::timeout(PATIENCE_OF_A_JOB, cluster.ledger.refresh_map()).await;
@@ -204,7 +205,7 @@ pub async fn wait_for_place(run: &Run<'_>) -> Result<Cluster> {
         let _following =
             run.runner.listener.follow(Progress { cluster: &cluster, observer, source: None, verbosity });
         let series = run.series.find(&as_given(run, &cluster.env, &keys)?, &cluster.ledger, &keys).await?;
-        cluster.keep_place(series.source).await?;
+        cluster.keep_place(series.source, place::keep(&run.place_name)).await?;
     }
     Ok(cluster)
 }
@@ -252,8 +253,18 @@ fn as_given(run: &Run<'_>, env: &Env, keys: &HostKeys) -> Result<Job> {
 /// worked is more likely a slip of the hand, and isn't recorded.
 pub async fn note_failure(run: &Run<'_>, cause: &Error) {
     if let Input::Guests(_) = run.job.input {
-        return note_failure_of_guests(run, cause).await;
+        // A member's guests may have been saved only on other members so far.
+        let is_member = run.runner.connection.credential().is_ok_and(|it| it.is_of_member());
+        if note_failure_of_guests(run, cause).await.is_some_and(|series| series == 0 || is_member) {
+            unlisted::note_failure(run, cause).await;
+        }
+    } else {
+        note_own_failure(run, cause).await;
     }
+}
+
+/// For a job with a series of its own.
+pub async fn note_own_failure(run: &Run<'_>, cause: &Error) {
     let (Ok(keys), Ok(ledger)) = (&run.runner.keys(), &run.runner.connection.ledger()) else { return };
     let note = async {
         let (job, known) = (as_given(run, ledger.env(), keys).ok()?, run.series.0.lock().clone());
@@ -288,8 +299,8 @@ pub async fn series_of_guests(run: &Run<'_>) -> Result<Vec<GuestSeries>> {
 }
 
 /// For a hypervisor that couldn't say which guests it has, or who one of them is. The failure goes to the series that there
-/// are, since no later success would clear it from a new one.
-pub async fn note_failure_of_guests(run: &Run<'_>, cause: &Error) {
+/// are, since no later success would clear it from a new one. Returns how many those are, unless the cluster didn't hear.
+pub async fn note_failure_of_guests(run: &Run<'_>, cause: &Error) -> Option<usize> {
     let note = async {
         let (keys, ledger) = (run.runner.keys().ok()?, run.runner.connection.ledger().ok()?);
         let (mut all, mut job) =
@@ -309,13 +320,15 @@ pub async fn note_failure_of_guests(run: &Run<'_>, cause: &Error) {
         for GuestSeries { source, label, .. } in failed {
             passes::note_failure(&ledger, &keys, *source, label.clone(), None, cause).await.then_some(())?;
         }
-        failed.first().map(drop)
+        Some(failed.len())
     };
     let patience = if run.job.name.is_some() { PATIENCE_OF_A_JOB } else { PATIENCE };
-    if !run.job.options.dry_run
-        && tokio::time::timeout(patience, note).await != Ok(Some(()))
-        && run.job.name.is_some()
-    {
+    if run.job.options.dry_run {
+        return None;
+    }
+    let told = tokio::time::timeout(patience, note).await.ok().flatten();
+    if told.is_none() && run.job.name.is_some() {
         run.tell(Notice::FailureUnreported);
     }
+    told
 }

@@ -77,6 +77,8 @@ pub struct Dump {
     pub listers: Vec<Script>,
     /// For how long a dump may print nothing.
     pub timeout: Option<Duration>,
+    /// For how long its output may wait for the cluster.
+    pub stall_timeout: Option<Duration>,
 }
 
 /// `cairn backup --help` describes each of these.

@@ -14,7 +14,7 @@ use futures::{
 use serde::Serialize;
 
 use crate::{
-    Attendance, Input, Job, Listener, Notice, Report, Script, dumps, identity,
+    Attendance, Input, Job, Listener, Notice, Report, Script, dumps, identity, place,
     process::{Child, Leash},
     save::{self, Run},
     turn,
@@ -125,6 +125,7 @@ impl Runner<'_> {
             let turn = if has_hooks { turn::wait(job.label(), folders, &*self.listener).await } else { None };
             // No service should be down, and no volume's snapshot fill up, while the job waits for other hosts.
             if !job.before.is_empty() || job.snapshot().is_some() {
+                run.place_name = format!("cairn-place-{:016x}", self.connection.ledger()?.env().random());
                 run.place = match identity::wait_for_place(&run).await {
                     Err(cause) if cause.code == ErrorCode::Stopped => return Err(cause),
                     // `before` may be what opens the way to the cluster.
@@ -201,7 +202,8 @@ impl Run<'_> {
         let job = self.job;
         let ready = async {
             for script in &job.before {
-                unless_stopped(Child::of_script(script, job.label(), &self.leash).run(), stop).await?;
+                let child = Child::of_script(script, job.label(), &self.leash);
+                unless_stopped(child.with_variable(place::VARIABLE, &self.place_name).run(), stop).await?;
             }
             let Some(files) = job.files() else { return Ok(None) };
             let owned = files.clone();

@@ -68,6 +68,8 @@ pub struct Run<'a> {
     pub listed: Vec<PathBuf>,
     /// The connection that has reserved this backup's place in the queue.
     pub place: Option<Cluster>,
+    /// Where its commands can ask for that place.
+    pub place_name: String,
     /// A flaw that the snapshot will have, whatever it holds.
     pub doubt: Option<String>,
     /// When its commands began, which come before its volumes' snapshots.
@@ -78,8 +80,19 @@ pub struct Run<'a> {
 
 impl<'a> Run<'a> {
     pub fn new(runner: &'a Runner<'a>, job: &'a Job) -> Self {
-        let (series, listed, place, doubt, prepared, is_saved) = Default::default();
-        Self { runner, job, leash: runner.leash(), series, listed, place, doubt, prepared, is_saved }
+        let (series, listed, place, place_name, doubt, prepared, is_saved) = Default::default();
+        Self {
+            runner,
+            job,
+            leash: runner.leash(),
+            series,
+            listed,
+            place,
+            place_name,
+            doubt,
+            prepared,
+            is_saved,
+        }
     }
 
     pub fn tell(&self, notice: Notice) {
@@ -140,6 +153,7 @@ impl<'a> Run<'a> {
             (self.runner.connection, &self.runner.listener, &self.job.options);
         let (keys, ledger, mut stop) = (self.runner.keys()?, connection.ledger()?, std::pin::pin!(stop));
         let (source, place) = (Arc::new(source), self.place.take());
+        crate::place::ask_for_callers();
         let job = identity::of_source(self, ledger.env(), &keys, &source)?;
         let series = tokio::select! {
             found = identity::series_of(self, &job, &ledger, &keys) => found?,

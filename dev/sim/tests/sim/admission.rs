@@ -251,10 +251,11 @@ fn a_place_that_is_kept_and_not_used_goes_to_the_next() {
         let hosts = enrol(&cluster, 2).await;
         limit(&cluster, 1).await;
         let (_process, keeper) = hosts[0].connect();
-        keeper.keep_place(cairn_core::SourceId(7)).await.unwrap();
+        let end = tokio::time::Instant::now() + SECOND * 135;
+        keeper.keep_place(cairn_core::SourceId(7), move || tokio::time::Instant::now() < end).await.unwrap();
         let tree = Tree::of(20..24);
         let mut backup = std::pin::pin!(hosts[1].back_up(&tree));
-        assert!(timeout(SECOND * 30, &mut backup).await.is_err(), "the place is kept for a while");
+        assert!(timeout(SECOND * 120, &mut backup).await.is_err(), "the place is kept while it is wanted");
         timeout(SECOND * 60, backup).await.expect("it gets its turn").unwrap();
     });
 }

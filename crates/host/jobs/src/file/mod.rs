@@ -15,6 +15,8 @@ use crate::{Dump, Files, Input, Job, Names, Options, Script, Snapshot, values};
 
 /// One dump that hangs mustn't cost the others their snapshot. The packaged units end a run after two silent hours.
 const DUMP_TIMEOUT: Duration = Duration::from_secs(3600);
+/// A change of leader takes seconds, and a dead node or a slow line can hold one pack up for minutes.
+const DUMP_STALL_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
 type Text = Option<Spanned<String>>;
 type Texts = Vec<Spanned<String>>;
@@ -63,6 +65,7 @@ struct Written {
     after_snapshot: Commands,
     dump: Commands,
     dump_timeout: Text,
+    dump_stall_timeout: Text,
     save_as: Text,
     for_each: Texts,
     for_each_from: Commands,
@@ -194,14 +197,23 @@ impl Written {
                     timeout: value(&self.dump_timeout, cairn_units::parse_duration)?
                         .or(has_list.then_some(DUMP_TIMEOUT))
                         .filter(|timeout| !timeout.is_zero()),
+                    stall_timeout: value(&self.dump_stall_timeout, cairn_units::parse_duration)?
+                        .or(Some(DUMP_STALL_TIMEOUT))
+                        .filter(|timeout| !timeout.is_zero()),
                 })
             }
             None if files.paths.is_empty() && files.files_from.is_empty() => {
                 return Err(lacks("`paths` or `dump`"));
             }
             None => {
-                let of_dumps = spans(self.for_each.iter().chain(&self.save_as).chain(&self.dump_timeout))
-                    .chain(spans(&self.for_each_from));
+                let of_dumps = spans(
+                    self.for_each
+                        .iter()
+                        .chain(&self.save_as)
+                        .chain(&self.dump_timeout)
+                        .chain(&self.dump_stall_timeout),
+                )
+                .chain(spans(&self.for_each_from));
                 refuse(of_dumps, "this needs a `dump` command")?;
                 Input::Files(files)
             }

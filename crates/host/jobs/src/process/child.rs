@@ -22,7 +22,7 @@ use rustix::{
     process::{Pid, Signal, kill_process, set_parent_process_death_signal},
 };
 
-use super::Leash;
+use super::{Leash, backlog::Backlog};
 use crate::{
     Notice, Script,
     script::{self, Marks},
@@ -57,6 +57,9 @@ pub struct Child {
     marks: Option<Marks>,
     /// For how long it may print nothing.
     patience: Option<Duration>,
+    /// For how long its output may lie unread.
+    longest_wait: Option<Duration>,
+    backlog: Option<Backlog>,
     leash: Leash,
 }
 
@@ -73,6 +76,8 @@ impl Child {
             has_trap: false,
             marks,
             patience: None,
+            longest_wait: None,
+            backlog: None,
             leash: leash.clone(),
         }
     }
@@ -90,6 +95,11 @@ impl Child {
 
     pub fn with_patience(mut self, patience: Option<Duration>) -> Self {
         self.patience = patience;
+        self
+    }
+
+    pub fn with_longest_wait(mut self, longest_wait: Option<Duration>) -> Self {
+        self.longest_wait = longest_wait;
         self
     }
 
@@ -263,7 +273,15 @@ impl Read for Child {
             let (output, inlet) = io::pipe()?;
             cairn_sys::widen_pipe(std::os::fd::AsFd::as_fd(&output));
             self.start(Some(inlet))?;
-            self.output = Some(output);
+            let (leash, own) = (self.leash.clone(), self.process.as_ref().map(Pid::from_child));
+            let end = move || {
+                let mut state = leash.state();
+                if state.process == own {
+                    state.end_process();
+                }
+            };
+            let output = self.output.insert(output);
+            self.backlog = self.longest_wait.map(|limit| Backlog::watch(output, limit, end)).transpose()?;
         }
         let (process, output) = self.process.as_mut().zip(self.output.as_mut()).expect("it was just started");
         if let Some(patience) = self.patience.and_then(|patience| Timespec::try_from(patience).ok())
@@ -272,6 +290,15 @@ impl Read for Child {
             return Err(self.too_quiet());
         }
         let read = output.read(buffer)?;
+        if let Some(backlog) = &mut self.backlog
+            && !backlog.note_read(read, buffer.len())
+        {
+            let seconds = backlog.limit.as_secs();
+            return Err(self.failed(&format!(
+                "was ended, as its output had waited {seconds} s for the cluster, and it may hold locks; see `cairn status`, or raise \
+                 `dump_stall_timeout`"
+            )));
+        }
         if read == 0 && !buffer.is_empty() {
             let status = wait(process, self.patience)?.ok_or_else(|| self.too_quiet())?;
             self.finish(status)?;

@@ -33,6 +33,14 @@ pub struct State {
     pub lifeline: Option<PipeWriter>,
 }
 
+impl State {
+    pub fn end_process(&mut self) {
+        if let (None, Some(process)) = (self.lifeline.take(), self.process) {
+            let _ = kill_process(process, Signal::TERM);
+        }
+    }
+}
+
 impl Leash {
     /// A little more than a command gets between SIGTERM and SIGKILL.
     pub(super) const PATIENCE: Duration = Duration::from_secs(6);
@@ -50,9 +58,7 @@ impl Leash {
         {
             let mut state = self.state();
             state.is_cut = true;
-            if let (None, Some(process)) = (state.lifeline.take(), state.process) {
-                let _ = kill_process(process, Signal::TERM);
-            }
+            state.end_process();
         }
         let began = Instant::now();
         while self.state().process.is_some() && began.elapsed() < Self::PATIENCE {

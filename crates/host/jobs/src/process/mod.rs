@@ -1,5 +1,6 @@
 //! The processes that a job starts, and how they are ended.
 
+mod backlog;
 mod child;
 mod leash;
 
