@@ -78,7 +78,7 @@ impl Judge<'_> {
             | WordPiece::TildeExpansion(_) => true,
             // The parser takes a `${` that bash refuses for text.
             WordPiece::Text(text) => {
-                !text.contains('$') && !(may_match && text.contains(['*', '?', '[', '(']))
+                !(text.contains('$') || may_match && text.contains(['*', '?', '[', '(']))
             }
             WordPiece::DoubleQuotedSequence(inner) => self.are_sure(inner, true),
             // It is judged by itself.
