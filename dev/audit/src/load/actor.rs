@@ -57,12 +57,22 @@ struct RestoreReport {
 
 impl Actor {
     pub fn new(places: &Places, credential: &Path, admin: Option<&Path>) -> Result<Self> {
+        Self::recording_in(None, places, credential, admin)
+    }
+
+    /// To open a record notes a restart in it, so the host's own is opened only if no other is named.
+    fn recording_in(
+        record: Option<&str>,
+        places: &Places,
+        credential: &Path,
+        admin: Option<&Path>,
+    ) -> Result<Self> {
         let (host, keys) =
             read_credential(credential).with_context(|| format!("{credential:?} is no host's credential"))?;
         let work = std::path::absolute(places.work.join(&host))?;
         fs::create_dir_all(&work)?;
         Ok(Self {
-            recorder: Recorder::open(&places.records, &host)?,
+            recorder: Recorder::open(&places.records, record.unwrap_or(&host))?,
             host,
             work,
             places: places.clone(),
@@ -83,8 +93,7 @@ impl Actor {
 
     /// The same host, with another record.
     pub fn with_record(&self, name: &str) -> Result<Self> {
-        let recorder = Recorder::open(&self.places.records, name)?;
-        Ok(Self { recorder, ..Self::new(&self.places, &self.credential, self.admin.as_deref())? })
+        Self::recording_in(Some(name), &self.places, &self.credential, self.admin.as_deref())
     }
 
     /// Runs a command with an empty cache.
