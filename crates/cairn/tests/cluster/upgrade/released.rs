@@ -21,6 +21,18 @@ struct Expected {
     whole: bool,
 }
 
+impl Expected {
+    fn expect_in(&self, folder: &Path) -> Result<()> {
+        let sums = Process::run(Command::new("sh").args(["-c", "sha256sum *"]).current_dir(folder))?.ok()?;
+        let found = sums.stdout.lines().filter_map(|line| line.split_once("  "));
+        assert_eq!(
+            found.map(|(sum, name)| (name.into(), sum.into())).collect::<BTreeMap<_, _>>(),
+            self.files
+        );
+        Ok(())
+    }
+}
+
 struct Released {
     cluster: LocalCluster,
     host: Client,
@@ -106,16 +118,9 @@ impl Released {
     }
 
     fn expect_files(&self) -> Result<()> {
-        for Expected { id, source, files, .. } in self.expected.values().filter(|snapshot| snapshot.whole) {
+        for expected in self.expected.values().filter(|snapshot| snapshot.whole) {
             let target = tempfile::tempdir_in(self.cluster.path(""))?;
-            let (folder, _) = self.host.restore(id, source, target.path())?;
-            let sums =
-                Process::run(Command::new("sh").args(["-c", "sha256sum *"]).current_dir(folder))?.ok()?;
-            let found = sums.stdout.lines().filter_map(|line| line.split_once("  "));
-            assert_eq!(
-                &found.map(|(sum, name)| (name.into(), sum.into())).collect::<BTreeMap<_, _>>(),
-                files
-            );
+            expected.expect_in(&self.host.restore(&expected.id, &expected.source, target.path())?.0)?;
         }
         Ok(())
     }
@@ -348,6 +353,11 @@ fn expect_guards_outlast_the_rise(fixture: &str, mirrored: usize) -> Result<()> 
     let (admin, path) = (released.cluster.admin().clone(), |name| released.cluster.path(name));
     let (held, trashed) = (&*released.expected["held"].id, &*released.expected["trashed"].id);
     let url = format!("file://{}", crate::text(&path("mirror")));
+    for name in ["held", "last"] {
+        let (expected, target) = (&released.expected[name], tempfile::tempdir_in(path(""))?);
+        admin.run(&["restore", "--mirror", &url, &expected.id, crate::text(target.path())])?.ok()?;
+        expected.expect_in(&target.path().join(expected.source.strip_prefix("/")?))?;
+    }
     let options = ["--mirror", &url, "--original-is-lost", "--config", crate::text(&admin.config)]
         .map(String::from)
         .into();
