@@ -40,6 +40,7 @@ impl Storm {
             let machine = self.victim();
             // A node that has joined meanwhile has no image yet.
             let Some(images) = images.get(machine.id.0 as usize - 1) else { continue };
+            run.excuses.note_outage(run.storm_ends);
             let is_hidden = self.destroy(&machine, images).await;
             if timeout_at(run.storm_ends, self.until_mended(machine.id, is_hidden)).await.is_err() {
                 return;
@@ -53,6 +54,7 @@ impl Storm {
         let siege = async {
             let mut stop = cluster.world.stop_at("backup.pack_stored");
             stop.reached().await;
+            run.excuses.note_outage(run.storm_ends);
             for id in self.machines().iter().map(|machine| machine.id) {
                 tracing::info!(node = %id, "fault: empty disk");
                 run.judge.note_harm();

@@ -12,11 +12,16 @@ use super::Run;
 /// How long the cluster may take to learn that a fault has ended, and a command to give up.
 const AFTERMATH: Duration = Duration::from_secs(30);
 
+/// How long a node that was killed or cut off may take to serve again.
+const RETURN: Duration = Duration::from_secs(5);
+
 /// When the last fault of each kind ends.
 #[derive(Default)]
 pub struct Excuses {
     lack_of_space: Mutex<Option<Instant>>,
     evictions: Mutex<Option<Instant>>,
+    /// Of any fault that can keep a process from the nodes that it needs.
+    outage: Mutex<Option<Instant>>,
     /// Of a finale in which hosts go on backing up.
     finale: Mutex<Option<Instant>>,
 }
@@ -37,6 +42,10 @@ impl Excuses {
 
     pub fn note_evictions(&self, end: Instant) {
         extend(&self.evictions, end);
+    }
+
+    pub fn note_outage(&self, end: Instant) {
+        extend(&self.outage, end);
     }
 
     /// Runs a story whose faults may keep hosts from the cluster.
@@ -62,7 +71,9 @@ impl Run {
             // long after the faults has no such excuse.
             ErrorKind::Unavailable => {
                 let is_soon = Instant::now() < self.storm_ends + AFTERMATH || is_recent(&self.excuses.finale);
-                is_soon && says(&["can't reach the cluster"]) || self.is_beyond_the_code() || is_recovering
+                is_soon && says(&["can't reach the cluster"])
+                    || is_recovering && says(&["is being recovered"])
+                    || self.is_beyond_the_code()
             }
             ErrorKind::NotFound | ErrorKind::Corrupt | ErrorKind::Invalid => self.is_ruined(),
             ErrorKind::Denied => is_recovering && says(&["`cairn recover`", "another ledger"]),
@@ -72,17 +83,22 @@ impl Run {
     }
 
     /// The simulation's readers hold a bare lease, and don't take another if a long fault ends it.
-    pub(super) fn bear_in_reader(&self, what: &str, error: &Error) {
-        if !(error.is(ErrorKind::Fenced) && self.scenario.fault_gap.is_some()) {
+    pub(super) fn bear_in_reader(&self, what: &str, began: Instant, error: &Error) {
+        let may_have_lapsed = began.elapsed() >= self.scenario.lease && self.had_outage_since(began);
+        if !(error.is(ErrorKind::Fenced) && may_have_lapsed) {
             self.bear(what, error);
         }
     }
 
     /// Nor does a read of the segments wait for nodes to return.
-    pub(super) fn bear_in_union(&self, what: &str, error: &Error) {
-        if !(error.is(ErrorKind::Unavailable) && self.scenario.fault_gap.is_some()) {
-            self.bear_in_reader(what, error);
+    pub(super) fn bear_in_union(&self, what: &str, began: Instant, error: &Error) {
+        if !(error.is(ErrorKind::Unavailable) && self.had_outage_since(began)) {
+            self.bear_in_reader(what, began, error);
         }
+    }
+
+    fn had_outage_since(&self, began: Instant) -> bool {
+        self.excuses.outage.lock().is_some_and(|end| began < end + RETURN)
     }
 
     fn is_beyond_the_code(&self) -> bool {

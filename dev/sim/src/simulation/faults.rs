@@ -117,12 +117,14 @@ fn strike_at_steps(run: &Arc<Run>) {
         }
         run.count("fault: struck at a step");
         tracing::info!("fault: struck at {step}");
+        run.excuses.note_outage(Instant::now());
         match run.dice.below(3) {
             0 => process.crash(),
             1 => process.lose_power(),
             _ => {
                 process.pause();
                 let (process, until) = (process.clone(), run.fault_end());
+                run.excuses.note_outage(until);
                 tokio::spawn(async move {
                     sleep_until(until).await;
                     process.resume();
@@ -192,6 +194,14 @@ impl Storm {
             Fault::OutOfInodes => run.excuses.note_lack_of_space(run.storm_ends),
             Fault::Evictions => run.excuses.note_evictions(end),
             _ => {}
+        }
+        match fault {
+            Fault::CacheDamage | Fault::SplitRanges | Fault::ClientKill => {}
+            // These may leave a disk out of service until the storm ends.
+            Fault::HungDisk | Fault::FailedSync | Fault::OutOfInodes => {
+                run.excuses.note_outage(run.storm_ends)
+            }
+            _ => run.excuses.note_outage(end),
         }
         let mut cuts = Vec::new();
         match (fault, client) {
@@ -329,6 +339,7 @@ impl Storm {
             };
             for machine in self.machines().into_iter().filter(due) {
                 tracing::info!("restarting node {}", machine.id);
+                self.run.excuses.note_outage(Instant::now());
                 self.run.cluster.restart(machine.id);
             }
         }

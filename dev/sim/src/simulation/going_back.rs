@@ -63,8 +63,9 @@ pub async fn keep_going_back(run: &Run, host: usize) {
             Some(Ok(snapshot)) => {
                 run.backups.lock()[index].snapshot = Some(snapshot);
                 run.judge_backup(began, host, &tree, snapshot).await;
+                let began = tokio::time::Instant::now();
                 if let Some(Err(error)) = run.restore(index).await {
-                    run.bear_in_reader("P1: the restore of a backup that went back", &error);
+                    run.bear_in_reader("P1: the restore of a backup that went back", began, &error);
                 }
             }
             Some(Err(error)) => run.bear("a backup that went back", &error),

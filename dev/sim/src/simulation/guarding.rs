@@ -117,7 +117,7 @@ pub async fn keep_forgetting(run: &Run) {
             false => vault.bring_back(run, index).await,
         };
         if let Err(error) = outcome {
-            run.bear_in_reader("a change of the trash", &error);
+            run.bear("a change of the trash", &error);
         }
     }
 }

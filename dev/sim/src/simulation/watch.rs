@@ -81,6 +81,7 @@ pub async fn index(run: &Run) {
     let mut first_seen = Index::new();
     while run.is_stormy() {
         sleep(run.dice.up_to(Duration::from_secs(8))).await;
+        let began = tokio::time::Instant::now();
         match read_index(&run.cluster.admin).await {
             Ok(_) if run.is_ruined() => {}
             Ok(index) => {
@@ -91,7 +92,7 @@ pub async fn index(run: &Run) {
                 }
                 run.count("unions during faults");
             }
-            Err(error) => run.bear_in_union("P4: a read of the union", &error),
+            Err(error) => run.bear_in_union("P4: a read of the union", began, &error),
         }
     }
 }

@@ -190,13 +190,14 @@ pub async fn keep_backing_up(run: &Run, host: usize, goes_on: impl Fn() -> bool)
 async fn keep_reading(run: &Run) {
     while run.is_stormy() {
         sleep(run.dice.up_to(SECOND * 3)).await;
+        let began = tokio::time::Instant::now();
         let (event, outcome) = match run.dice.pick(run.complete_backups()) {
             Some(index) if run.dice.chance(0.7) => ("restores during faults", run.restore(index).await),
             _ => ("probes of the index", probe(run).await),
         };
         match outcome {
             Some(Ok(())) => run.count(event),
-            Some(Err(error)) => run.bear_in_reader(&format!("P1, P2: one of the {event}"), &error),
+            Some(Err(error)) => run.bear_in_reader(&format!("P1, P2: one of the {event}"), began, &error),
             None => {}
         }
     }
