@@ -20,6 +20,8 @@ The first version also kept every file that was large enough, where the bytes we
 
 **Cost.** A restore into an existing folder walks the listings once more. One that replaces files compares the target twice, and fetches what differs twice. A customer's restore is spared that, since its undo point has the file.
 
-**Still so** for a copy that was compressed or rewritten, or that has the very size and time of the file whose name it took. Nothing tells those from a later version that the user wants gone. So too if the file's listing or list of chunks is lost, and beyond 1,000 damaged files.
+**It was still so** for a copy that was compressed or rewritten, or that had the very size and time of the file whose name it took, for a lost listing, and beyond 1,000 damaged files.
 
-**Test.** `reading::hindered::the_last_copy_of_a_damaged_file_is_kept_though_it_has_taken_another_name` and `only_a_file_that_has_the_missing_bytes_is_kept_however_much_is_lost`.
+**Second fix.** The samples and `NAME.kept-XXXX` are gone. [After any damage, a restore replaces nothing](../accountable-restores.md#damage), unless it has `--despite-damage`.
+
+**Test.** `reading::hindered::the_last_copy_of_a_damaged_file_is_kept_though_it_has_taken_another_name`.

@@ -14,4 +14,4 @@ The first version replaced such a link by the folder. An independent test, by a 
 
 **Test.** `reading::keeping::a_symlink_in_place_of_a_folder_that_find_has_listed_is_neither_followed_nor_replaced`.
 
-**Open.** With `find -mindepth 1`, the folders at the first level lie in no other named path, so a new symlink there is still followed. The snapshot doesn't record that they came from a list. No fix was tried. The script is `delete-follows-link-at-topmost-listed-folder`.
+**Later.** That left the topmost named folders, with or without a list. [The record now says which links were followed](delete-follows-link-at-named-folder.md), which also ends the cost above.

@@ -6,4 +6,6 @@
 
 **Cause.** The second undo seeks the saved inode, which the first has replaced by a new one.
 
-**Open.** No fix was tried. The undo could also link to a name that it finds already put back. The script is `killed-undo-splits-hard-link`.
+**Fix.** An undo also links to a name that it finds put back already.
+
+**Test.** `serve::undoing::an_undo_links_to_a_name_that_an_earlier_one_has_put_back`.

@@ -18,6 +18,7 @@ pub mod passing;
 pub mod probe;
 mod project;
 mod supervisor;
+mod writers;
 pub mod xfs;
 
 use std::time::Duration;
@@ -31,6 +32,7 @@ pub use self::{
     pages::{cached_or_evicted_bytes, start_write_back, start_write_back_of, uncached},
     project::project_of,
     supervisor::{call_supervisor, dismiss_supervisor, inherited_locks, supervise},
+    writers::{has_writers, keep_right_to_lease},
 };
 
 /// What this process has had the disks read.
@@ -43,22 +45,6 @@ pub fn sectors_read() -> i64 {
 pub fn widen_pipe(pipe: std::os::fd::BorrowedFd) {
     // SAFETY: the descriptor is open, and the argument is an integer.
     unsafe { libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(&pipe), libc::F_SETPIPE_SZ, 1 << 20) };
-}
-
-/// Whether any descriptor or mapping can write to a file, which is open for reading. It asks for a lease, and so says no unless
-/// the caller is root or the file's owner.
-pub fn has_writers(file: std::os::fd::OwnedFd) -> bool {
-    const F_SETSIG: libc::c_int = 10;
-    // SAFETY: the descriptor is open, and the arguments are integers.
-    let control = |command, value: libc::c_int| unsafe {
-        libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(&file), command, value)
-    };
-    // Whoever opens the file meanwhile has its lease's holder signalled, and the usual signal would end this process.
-    let is_refused = control(F_SETSIG, libc::SIGURG) == 0
-        && control(libc::F_SETLEASE, libc::F_RDLCK) != 0
-        && std::io::Error::last_os_error().raw_os_error() == Some(libc::EAGAIN);
-    control(libc::F_SETLEASE, libc::F_UNLCK);
-    is_refused
 }
 
 /// Whether this process ignores SIGHUP, as under `nohup`.

@@ -44,6 +44,9 @@ pub struct Args {
     /// Remove from the restored folders what the snapshot lacks. Try it with --dry-run first
     #[arg(long)]
     delete: bool,
+    /// Replace and delete files even if some of the snapshot is damaged. One of them may be the last copy of what is lost
+    #[arg(long)]
+    despite_damage: bool,
     /// Change nothing, and list what would be added (+), removed (-), or changed in content (M), type (T) or attributes (U)
     #[arg(short = 'n', long)]
     dry_run: bool,
@@ -76,7 +79,7 @@ enum Which {
     /// Those that are older than the snapshot's
     IfNewer,
     Never,
-    /// All, without reading them
+    /// All, without reading them, and even if a program has them open
     Always,
 }
 
@@ -104,6 +107,7 @@ impl Args {
             },
             ownership: Ownership { map_owner, map_group, owners_by_name, old_names },
             delete: self.delete,
+            despite_damage: self.despite_damage,
             dry_run: self.dry_run,
             no_sync: self.no_sync,
             guard: None,

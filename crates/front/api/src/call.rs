@@ -119,6 +119,10 @@ impl Call {
         Ok(())
     }
 
+    pub(crate) fn key_files(&self) -> Vec<std::path::PathBuf> {
+        self.connection.key_files()
+    }
+
     pub fn ledger(&self) -> Result<LedgerClient> {
         Ok(self.connection.ledger()?.noting_fragile_changes_in(self.fragile.clone()))
     }

@@ -54,6 +54,10 @@ pub enum Topic {
     Symlink,
     /// A restore leaves a path as it is, or empty.
     LeftAlone,
+    /// A restore has replaced a file on a share, where a program may still write to the old one.
+    ReplacedOnShare,
+    /// Two names that had one inode number were saved with different bytes.
+    SplitLink,
     /// A mirror or a recovery may not learn of a revocation.
     RevocationMayBeLost,
     /// The audit record has dropped old events.

@@ -23,9 +23,7 @@ fn identity(path: &Path) -> Option<(u64, u64)> {
 /// writers under other names and in processes that this one can't see, but tells only root and the file's owner.
 pub fn may_be_open(path: &Path) -> bool {
     let (Ok(real), Ok(file)) = (path.canonicalize(), fs::File::open(path)) else { return true };
-    let user = rustix::process::geteuid();
-    let is_told = user.is_root() || file.metadata().is_ok_and(|found| found.uid() == user.as_raw());
-    if !is_told || cairn_sys::has_writers(file.into()) {
+    if cairn_sys::has_writers(file.into()).unwrap_or(true) {
         return true;
     }
     let mut all =

@@ -30,6 +30,7 @@ fn a_colleagues_unchanged_file_stays_theirs() -> Result<()> {
 #[test]
 fn a_folder_that_was_unlocked_to_delete_in_it_is_locked_again() -> Result<()> {
     let body = "put home/sealed/old; chmod 555 home/sealed; chown -R 1234:100 home; cairn backup home; put home/sealed/new
+        fails as_ann --delete --overwrite never; [ $(stat -c %a home/sealed) = 555 ]; chown 1234 home/sealed/new
         as_ann --delete --overwrite never; [ ! -e home/sealed/new ]; [ $(stat -c %a home/sealed) = 555 ]";
     script(&[AS_ANN, body].concat())
 }

@@ -34,6 +34,19 @@ fn many_file_systems_do_not_use_up_the_descriptors() -> Result<()> {
     )
 }
 
+/// A rename costs the kernel a step for each folder above, and so does each name in a path.
+#[test]
+fn a_deep_chain_with_files_is_restored_in_a_few_steps_for_each_level() -> Result<()> {
+    script(
+        r#"mkdir srv; mount -t tmpfs -o nr_inodes=0 srv srv; mkdir srv/site
+        (cd srv/site; python3 -c "import os; [(open('f', 'w').close(), os.mkdir('a'), os.chdir('a')) for _ in range(8000)]")
+        cairn backup srv/site
+        strace -f --seccomp-bpf -s 5000 -o ../trace -e trace=openat,openat2,renameat2 "$0" restore latest srv/out
+        [ $(find srv/out -name f -printf . | wc -c) = 8000 ]; [ $(grep -c 'renameat2(' ../trace) -lt 300 ]
+        [ $(grep -o 'a[/"]\|"[.][.]"' ../trace | wc -l) -lt $((20 * 8000)) ]"#,
+    )
+}
+
 #[test]
 fn a_file_over_the_limit_on_size_fails_alone() -> Result<()> {
     script(
@@ -112,8 +125,8 @@ fn nothing_is_deleted_for_a_snapshot_that_cannot_give_a_file_back() -> Result<()
         put site/stranger; roll_back; [ ! -e site/stranger ]
         rm site/thesis; put site/thesis; mv site/twin site/final; fails roll_back --overwrite never; [ -e site/final ]
         rm site/thesis; echo defaced >site/page; fails roll_back 2>../said
-        [ -e site/final ]; grep site/page site/page; grep 'nothing is deleted' ../said
-        roll_back --exclude thesis --exclude twin; [ "$(ls -A site)" = page ]"#,
+        [ -e site/final ]; grep defaced site/page; grep 'nothing is deleted' ../said
+        roll_back --exclude thesis --exclude twin; [ "$(ls -A site)" = page ]; grep site/page site/page"#,
     )
 }
 
@@ -124,9 +137,12 @@ fn the_last_copy_of_a_damaged_file_is_kept_though_it_has_taken_another_name() ->
         head -c 4M /dev/urandom | tee ../whole >site/log; id=$(cairn --json backup site | jq -r .snapshot)
         dd if=/dev/zero of=$(find ../cluster -name '*.volume' -size +3M) bs=1M seek=2 count=1 conv=notrunc,fsync
         for name in log.1 folder; do
-            rm -rf site/log* site/$name; cp ../whole site/$name; echo more >>site/$name; head -c 5M /dev/zero >site/page
-            fails cairn restore $id $W --strip-prefix $W 2>../said; grep "kept as $name.kept-" ../said
-            cmp -n 4M ../whole site/$name.kept-*; [ $(ls site | grep -c kept) = 1 ]
+            rm -rf site/log* site/$name site/page; gzip <../whole >site/$name
+            for options in '' --delete '--overwrite always'; do
+                fails cairn restore $id $W --strip-prefix $W $options 2>../said; grep "$name: .*--despite-damage" ../said
+                gunzip <site/$name | cmp - ../whole; grep site/page site/page
+            done
+            fails cairn restore $id $W --strip-prefix $W --despite-damage
             for path in $small; do grep -x $path $path; done
         done"#,
     )

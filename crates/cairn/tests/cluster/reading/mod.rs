@@ -1,5 +1,6 @@
 //! Everything that reads a snapshot: restore, ls, diff, dump, mount and check.
 
+mod accounting;
 mod accounts;
 mod again;
 mod amended;

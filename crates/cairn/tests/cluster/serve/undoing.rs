@@ -546,3 +546,47 @@ fn a_folder_that_its_owner_has_closed_is_restored_with_an_undo_point() {
     assert!(!word(&task["error"]["message"]).contains("Permission denied"), "known issue: {task}");
     assert_eq!(task["state"], "done");
 }
+
+#[test]
+fn a_database_and_its_log_are_restored_and_put_back_only_together() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    let shell = |script: &str| site.shell(ANN, &format!("cd home/ann/www; {script}"));
+    shell(r"printf 'SQLite format 3\0' >db; truncate -s 4096 db")?;
+    site.back_up()?;
+    shell(r"printf '\067\177\006\202later rows' >db-wal")?;
+    let (before, task) = (site.state_of("ann")?, site.restore("1", "merge", "ann")?);
+    assert_eq!((word(&task["state"]), shell("echo db*")?), ("done".into(), "db\n".into()), "{task}");
+    let undo = site.undo(&task)?;
+    assert_eq!((word(&undo["state"]), site.state_of("ann")?), ("done".into(), before), "{undo}");
+
+    let task = site.restore("2", "merge", "ann")?;
+    shell("truncate -s 8192 db")?;
+    let undo = site.undo(&task)?;
+    assert_eq!((word(&undo["state"]), shell("echo db*")?), ("incomplete".into(), "db\n".into()), "{undo}");
+    Ok(())
+}
+
+#[test]
+fn another_users_file_is_replaced_unless_it_is_open_for_writing() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(ANN, "cd home/ann/www; echo saved | tee log page")?;
+    site.back_up()?;
+    site.shell(0, "cd home/ann/www; echo later | tee log page; chown 33 log page; chmod 644 log page")?;
+    let _log = fs::File::options().append(true).open(site.home("ann/www/log"))?;
+    assert_eq!(site.restore("1", "merge", "ann")?["state"], "incomplete");
+    assert_eq!(site.shell(ANN, "cd home/ann/www; cat log page")?, "later\nsaved\n");
+    Ok(())
+}
+
+#[test]
+fn an_undo_links_to_a_name_that_an_earlier_one_has_put_back() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.back_up()?;
+    site.shell(ANN, "cd home/ann/www; echo work >a; ln a c")?;
+    let task = site.restore("1", "replace", "ann")?;
+    site.shell(ANN, "echo in the way >home/ann/www/c")?;
+    assert_eq!(site.undo(&task)?["state"], "incomplete");
+    site.shell(ANN, "rm home/ann/www/c")?;
+    assert_eq!(site.undo(&task)?["state"], "done");
+    site.shell(ANN, "cd home/ann/www; [ a -ef c ]").map(drop)
+}

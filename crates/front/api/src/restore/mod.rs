@@ -17,7 +17,7 @@ use cairn_format::series::FlawedFile;
 pub use cairn_restore::restore::{Guard, Overwrite, Progress};
 use cairn_restore::{
     read::{Pinned, SnapshotPath, View},
-    restore::{self as engine, Notice, Unsaved},
+    restore::{self as engine, Notice, Remark, Unsaved},
 };
 use cairn_source::patterns::Patterns;
 use serde::Serialize;
@@ -52,6 +52,8 @@ pub struct Request {
     pub ownership: Ownership,
     /// Removes from the restored folders what the snapshot lacks.
     pub delete: bool,
+    /// Replaces and deletes files even if some of the snapshot can't be read.
+    pub despite_damage: bool,
     pub guard: Option<Guard>,
     /// See [`engine::Request::refuses_links`].
     pub refuses_links: bool,
@@ -165,6 +167,9 @@ async fn restore_pinned(
         views,
         all_views: pinned.views(),
         gaps: &pinned.gaps(),
+        followed: pinned.surroundings().followed,
+        key_files: call.key_files(),
+        despite_damage: request.despite_damage,
         owners: request.ownership.owners(pinned).await?,
         target: &request.target,
         overwrite: request.overwrite,
@@ -182,6 +187,7 @@ async fn restore_pinned(
             Topic::LeftAlone,
             format!("{path} is left as it is: in the target it is the same as {origin}, which is excluded"),
         ),
+        Notice::Remark(path, remark) => pass_on(call, &path, remark),
         Notice::Problem(engine::Problem { path, error }) => {
             call.inform(Topic::Unreadable, format!("{path}: {}", escape(&error.message)));
             failed += 1;
@@ -217,6 +223,24 @@ async fn restore_pinned(
         flaws: flaws.map(|FlawedFile { path, problem }| Flaw { path, problem }).collect(),
         changes: request.dry_run.then_some(changes),
     })
+}
+
+fn pass_on(call: &Call, path: &SnapshotPath, remark: Remark) {
+    match remark {
+        Remark::Left(reason) => call.inform(Topic::LeftAlone, format!("{path}: {reason}")),
+        Remark::SetAside(name) => call.note(
+            Topic::LeftAlone,
+            format!("{path} is kept as {}, since SQLite would apply that log to the restored database", escape(&name)),
+        ),
+        Remark::ReplacedUnasked => call.note(
+            Topic::ReplacedOnShare,
+            format!("{path} is replaced on a share; restart any program that has it open"),
+        ),
+        Remark::DiffersFrom(first) => call.note(
+            Topic::SplitLink,
+            format!("{path} and {first} had one inode number but other bytes when they were saved, and come back as two files"),
+        ),
+    }
 }
 
 fn unsaved(call: &Call, pinned: &Pinned, chosen: &[SnapshotPath]) -> Result<Unsaved> {

@@ -149,7 +149,10 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
     let progress = follower.progress.clone();
     let call = call.heard_by(move |notice| {
         // The plan and the reply have these, and the plan knows which of them the customer may hear of.
-        if !matches!(notice.topic, Topic::IncompleteSnapshot | Topic::LostData | Topic::Unreadable) {
+        let is_known =
+            matches!(notice.topic, Topic::IncompleteSnapshot | Topic::LostData | Topic::Unreadable);
+        // On a share, these would make every restore incomplete.
+        if !is_known && !matches!(notice.topic, Topic::ReplacedOnShare | Topic::SplitLink) {
             progress.lock().add_problem(notice.message);
         }
     });
@@ -200,9 +203,11 @@ fn take_ids(owner: &Owner, owners: impl Iterator<Item = [u32; 2]>) -> io::Result
         setresgid(gid, gid, gid)?;
         // This process holds the host's key. A change of the effective id resets the flag that forbids tracing it, so
         // the saved id stays root's, and keeps the customer out, until the flag is set.
-        setresuid(uid, uid, Uid::effective())?;
-        set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
-        setresuid(uid, uid, uid)?;
+        cairn_sys::keep_right_to_lease(|| {
+            setresuid(uid, uid, Uid::effective())?;
+            set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+            Ok(setresuid(uid, uid, uid)?)
+        })?;
     }
     set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     Ok(giver)

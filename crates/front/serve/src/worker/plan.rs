@@ -105,7 +105,10 @@ impl Plan {
             let text = text.ok_or_else(|| {
                 error!(Denied, "{path} belonged to another user; choose the files beside it")
             })?;
-            self.excludes.push(format!("/{}", literal_pattern(text)));
+            // The name may have an invisible character, which a pattern must escape.
+            let escaped = |next: char| (!next.is_ascii()).then_some('\\').into_iter().chain([next]);
+            self.excludes
+                .push(format!("/{}", String::from_iter(literal_pattern(text).chars().flat_map(escaped))));
             self.problems.push(format!(
                 "{path}: left out, as it belonged to another user and this account couldn't read it"
             ));
@@ -134,6 +137,7 @@ impl Plan {
             overwrite: if mode == Mode::Missing { Overwrite::Never } else { Overwrite::IfChanged },
             ownership: Ownership::default(),
             delete: mode == Mode::Replace,
+            despite_damage: false,
             dry_run: false,
             no_sync: false,
             guard: None,

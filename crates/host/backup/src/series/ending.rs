@@ -131,6 +131,7 @@ impl Job {
             last_sound,
             accepted: acceptances,
             lists: self.lists(keys),
+            followed: if series.level >= Level::SEVENTH { surroundings.followed } else { Default::default() },
             ..surroundings
         });
         let mut private = Private { mounts, emptied, contents, surroundings, ..self.private(keys, series) };

@@ -16,13 +16,13 @@ use cairn_env::{Env, limits::Limits};
 use cairn_format::{
     chunk::ChunkRef,
     keys::{HostKeys, Key},
-    surroundings::{Link, Surroundings, View},
+    surroundings::{Link, Surroundings, View, link_hash},
     tree::Kind,
 };
 use cairn_source::{
     filter::Filter,
     mounts::{Mounts, Role, Row, Table},
-    selection::Selection,
+    selection::{Selection, follows},
     stand_ins::StandIns,
 };
 use parking_lot::Mutex;
@@ -51,8 +51,27 @@ pub struct Files {
     met: Met,
     /// The local mounts that had nothing to save when the backup began. Once one has gone, that can't be told.
     bare_mounts: BTreeSet<PathBuf>,
+    /// See [`Surroundings::followed`].
+    followed: BTreeSet<u64>,
     /// The parent's before a pass, and the new snapshot's after it.
     pub thin_images: Mutex<Recorded>,
+}
+
+/// A link that goes unrecorded only makes a restore more careful.
+fn followed_links(paths: &[PathBuf], filter: &Filter, mounts: &Mounts) -> BTreeSet<u64> {
+    let mut named = Vec::from_iter(paths.iter().filter(|path| !filter.exact.contains(*path)));
+    if mounts.ensure_all_answer(named.iter().copied()).is_err() {
+        named.retain(|path| !mounts.is_on_a_server(path));
+        // Only a symlink leads to the silent mount, and it isn't known which.
+        if mounts.ensure_all_answer(named.iter().copied()).is_err() {
+            named.clear();
+        }
+    }
+    let hash = |path: &PathBuf| {
+        let text = path.read_link().ok().filter(|_| follows(path, filter))?;
+        Some(link_hash(path.as_os_str().as_bytes(), text.as_os_str().as_bytes()))
+    };
+    named.into_iter().filter_map(hash).collect()
 }
 
 impl Files {
@@ -71,9 +90,19 @@ impl Files {
             }
         }
         let ways = Ways::of(&mounts, &selection, &paths, &stand_ins);
+        let followed = followed_links(&paths, &filter, &mounts);
         let (met, bare_mounts, thin_images) = Default::default();
-        let mut files =
-            Self { selection, filter, stand_ins, mounts: mounts.into(), ways, met, bare_mounts, thin_images };
+        let mut files = Self {
+            selection,
+            filter,
+            stand_ins,
+            mounts: mounts.into(),
+            ways,
+            met,
+            bare_mounts,
+            followed,
+            thin_images,
+        };
         files.bare_mounts = files.find_bare_mounts();
         Ok((files, paths))
     }
@@ -156,6 +185,7 @@ impl Files {
             omissions: self.filter.record().filter(|_| !is_import),
             coverage: self.met.coverage().filter(|_| !is_import),
             links: links.collect(),
+            followed: self.followed.clone(),
             ..found
         }
     }

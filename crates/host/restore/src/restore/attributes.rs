@@ -187,6 +187,12 @@ impl Restorer {
         }
         // An ACL changes the mode too, and may take away our own right to write.
         let (acl, others): (Vec<_>, Vec<_>) = entry.real_xattrs().partition(|xattr| is_access_acl(xattr));
+        // A default ACL may have made it without our right to write, which a user's xattr takes.
+        let first_mode = Mode::from_raw_mode(stat.st_mode);
+        let is_opened = !self.is_root
+            && !first_mode.contains(Mode::WUSR)
+            && others.iter().any(|xattr| xattr.name.starts_with(b"user.") && !present.contains(xattr))
+            && made.set_mode(first_mode | Mode::WUSR).is_ok();
         for xattr in others.iter().chain(&acl).filter(|xattr| !present.contains(xattr)) {
             let set = made.set_xattr(&xattr.name, &xattr.value);
             if set.is_err() && is_access_acl(xattr) {
@@ -199,7 +205,7 @@ impl Restorer {
         // Some NFS servers drop an ACL when the mode is set.
         let differs = match acl.iter().any(|acl| acl.name == NFS4_ACL.as_bytes()) {
             true => Mode::from_raw_mode(fs::fstat(made.fd())?.st_mode) != permissions,
-            false => !acl.is_empty() || Mode::from_raw_mode(stat.st_mode) != permissions,
+            false => !acl.is_empty() || is_opened || first_mode != permissions,
         };
         // A folder keeps those bits under a new owner. Setting its mode would clear set-gid, if we aren't in its group.
         let may_have_lost_bits = permissions.intersects(Mode::SUID | Mode::SGID)

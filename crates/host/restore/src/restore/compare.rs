@@ -14,6 +14,7 @@ use cairn_format::keys::HostKeys;
 use cairn_source::inspect::Status;
 
 use super::{
+    databases::Fate,
     draft::{Course, Draft},
     folder::FOLDER_IN_THE_WAY,
     names::{self, Claim},
@@ -28,6 +29,8 @@ use crate::read::Change;
 impl Worker<'_> {
     /// With `may_check`, a long file that seems unchanged is only checked, and left for [`Self::conclude`].
     pub fn compare(&mut self, keys: &HostKeys, batch: &mut Batch, may_check: bool) {
+        let links = batch.links.iter().map(|link| &link.destination);
+        batch.writes.iter().map(Write::destination).chain(links).for_each(|name| self.meet_database(name));
         batch.writes.retain_mut(|write| match write {
             Write::Whole(destination, pieces) => self.needs_whole(keys, destination, pieces),
             Write::Part(draft, offset, pieces) => {
@@ -98,7 +101,10 @@ impl Worker<'_> {
         let names = destination.folder.entered.get().map(|entered| &entered.names);
         let is_spared = is_spared
             && names.is_none_or(|names| names.lock().claim(&destination.entry.name) != Claim::Spent);
-        self.tools.progress.skipped.fetch_add(is_spared.into(), Relaxed);
+        if is_spared {
+            self.tools.progress.skipped.fetch_add(1, Relaxed);
+            self.tools.databases.note(&destination.folder, &destination.entry.name, Fate::Spared);
+        }
         is_spared
     }
 
@@ -230,7 +236,10 @@ impl Worker<'_> {
         if let Some(old) = old.filter(|_| change == Change::Attributes) {
             destination.note_file(&old.status);
         }
-        self.plan(destination.path(), change);
+        let Destination { folder, entry, .. } = destination;
+        if self.tools.databases.note(folder, &entry.name, Fate::Planned(change)).is_some() {
+            self.plan_file(folder, &entry.name, change);
+        }
     }
 
     /// It refuses a file that stands for another of the snapshot's too.
@@ -259,6 +268,7 @@ impl Worker<'_> {
             names.is_some_and(|names| names.lock().claim(&destination.entry.name) == Claim::Granted);
         if is_granted {
             destination.note_restored();
+            self.tools.databases.note(&destination.folder, &destination.entry.name, Fate::Unchanged);
             self.tools.progress.files.fetch_add(1, Relaxed);
             self.tools.progress.unchanged.fetch_add(1, Relaxed);
         }

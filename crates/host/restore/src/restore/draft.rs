@@ -101,6 +101,12 @@ impl Ready {
             adorned,
         })
     }
+
+    /// For a further name of a file that has been restored.
+    pub fn link(draft: DraftName, entry: &Entry) -> Self {
+        let (name, mtime) = (entry.name[..].into(), entry.mtime);
+        Self { draft, name, mtime, original: None, to_lock: None, is_durable: true, adorned: Ok(()) }
+    }
 }
 
 /// Returns whether the file is durable.

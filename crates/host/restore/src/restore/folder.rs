@@ -20,11 +20,12 @@ use super::{
     abandoned::has_ended,
     attributes::nfs4_acl_of,
     detour,
-    displace::{self, Outcome},
+    displace::{self, Keeps},
     durable::FileSystem,
     flags,
     names::{self, Claim, Names},
     old::Old,
+    passage,
     place::{Entered, Place},
     target::{Target, open_path, path_of},
 };
@@ -33,6 +34,9 @@ use crate::read::Role;
 /// The restore's process id and a number follow.
 const DRAFT_PREFIX: &str = ".cairn-draft-";
 pub const FOLDER_IN_THE_WAY: &str = "a folder that isn't empty is in the way";
+/// For a rename, the kernel goes through all the folders above, and holds up every other lookup meanwhile. Below this depth,
+/// a link and a removal cost less.
+const DEEPEST_RENAME: usize = 256;
 const NAME_IS_TAKEN: &str = "the target takes this name for another one, or it was made meanwhile";
 
 /// An open folder that has been entered.
@@ -42,6 +46,14 @@ pub struct Folder {
     fd: OwnedFd,
     /// Whatever is made in such a folder starts with an ACL that the snapshot never had.
     pub has_default_acl: bool,
+}
+
+/// How a folder was reached.
+#[derive(Default)]
+struct Way {
+    /// See [`Entered::detour`].
+    detour: Option<Vec<u8>>,
+    is_behind_link: bool,
 }
 
 impl AsFd for Folder {
@@ -64,7 +76,7 @@ impl Folder {
     pub fn enter_root(target: &Arc<Target>, root: &Arc<Place>) -> io::Result<Self> {
         Self::new(target.clone(), root.clone(), open_path(target.as_fd(), b"")?).survey(
             target.is_new,
-            None,
+            Way::default(),
             true,
         )
     }
@@ -72,8 +84,11 @@ impl Folder {
     /// Like [`Self::enter_root`], but it changes nothing.
     pub fn find_root(target: &Arc<Target>, root: &Arc<Place>) -> io::Result<Option<Self>> {
         let find = || {
-            Self::new(target.clone(), root.clone(), open_path(target.as_fd(), b"")?)
-                .survey(false, None, false)
+            Self::new(target.clone(), root.clone(), open_path(target.as_fd(), b"")?).survey(
+                false,
+                Way::default(),
+                false,
+            )
         };
         (!target.is_new).then(find).transpose()
     }
@@ -102,7 +117,11 @@ impl Folder {
                     self.allow_changes();
                     fs::unlinkat(self, name, AtFlags::empty())?;
                     make()?;
-                } else if old_kind.is_dir() && !child.is_above() && may_replace {
+                } else if old_kind.is_dir()
+                    && !child.is_above()
+                    && may_replace
+                    && !self.entered().is_behind_link
+                {
                     is_shut = stat.st_mode & 0o700 == 0o500;
                     // If it stays closed, each file that then can't be restored is named.
                     let _ = (!is_shut).then(|| unlock(found.as_fd()));
@@ -114,8 +133,8 @@ impl Folder {
         }
         self.entered().names.lock().add(name, 0);
         self.entered().is_changed.fetch_or(is_new, Relaxed);
-        let (folder, detour) = self.open_child(child, kind)?;
-        folder.survey(is_new, detour, true).inspect(|folder| *folder.entered().is_shut.lock() = is_shut)
+        let (folder, way) = self.open_child(child, kind)?;
+        folder.survey(is_new, way, true).inspect(|folder| *folder.entered().is_shut.lock() = is_shut)
     }
 
     /// A restore that ends early leaves the folder open, so this waits until something in it is to change.
@@ -132,17 +151,17 @@ impl Folder {
             Err(Errno::NOENT) => return Ok(None),
             found => FileType::from_raw_mode(found?.st_mode),
         };
-        let find =
-            || self.open_child(child, kind).and_then(|(folder, detour)| folder.survey(false, detour, false));
+        let find = || self.open_child(child, kind).and_then(|(folder, way)| folder.survey(false, way, false));
         (!makes_way(kind, child.role)).then(find).transpose()
     }
 
-    /// Also gives the detour, if the name is a symlink's or a read-only view's.
-    fn open_child(&self, child: &Arc<Place>, kind: FileType) -> io::Result<(Self, Option<Vec<u8>>)> {
-        if kind.is_symlink() && self.target.refuses_links.load(Relaxed) {
+    fn open_child(&self, child: &Arc<Place>, kind: FileType) -> io::Result<(Self, Way)> {
+        let caution = self.target.caution();
+        if kind.is_symlink() && caution.refuses_links {
             return Err(io::Error::other("it is a symlink now"));
         }
-        if kind.is_symlink() && child.role == Role::NamedWithin {
+        let is_doubtful = kind.is_symlink() && caution.doubts_link(self, child)?;
+        if is_doubtful && child.role == Role::NamedWithin {
             return Err(io::Error::other(
                 "it is a symlink, and may lead to other data; remove it, or make it the target, with --strip-prefix",
             ));
@@ -154,14 +173,17 @@ impl Folder {
             Some(route) => open_path(self.target.as_fd(), route)?,
             None => open_path(self.as_fd(), &child.name)?,
         };
-        Ok((Self::new(self.target.clone(), child.clone(), fd), detour))
+        let is_behind_link = is_doubtful || self.entered().is_behind_link;
+        Ok((Self::new(self.target.clone(), child.clone(), fd), Way { detour, is_behind_link }))
     }
 
     /// See [`unlock`]. It has its mode back afterwards.
-    pub fn while_unlocked(&self, change: impl FnOnce() -> rustix::io::Result<()>) -> rustix::io::Result<()> {
+    pub fn while_unlocked<T>(&self, change: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
         let mode = Mode::from_raw_mode(fs::fstat(self)?.st_mode);
         unlock(self.as_fd())?;
-        change().and(fs::chmod(path_of(self.as_fd()), mode))
+        let changed = change();
+        fs::chmod(path_of(self.as_fd()), mode)?;
+        changed
     }
 
     fn claim_for_folder(&self, name: &[u8], is_folder: bool) -> io::Result<()> {
@@ -183,7 +205,7 @@ impl Folder {
 
     /// Notes what the folder holds before the restore adds to it. If it `tidies`, it removes the drafts of restores that
     /// were killed.
-    fn survey(self, is_new: bool, detour: Option<Vec<u8>>, tidies: bool) -> io::Result<Self> {
+    fn survey(self, is_new: bool, way: Way, tidies: bool) -> io::Result<Self> {
         let mut names = Names::none();
         let mut note = |name: &[u8], _| {
             if tidies && is_abandoned_draft(self.as_fd(), name) {
@@ -213,7 +235,8 @@ impl Folder {
             is_locked,
             is_shut: false.into(),
             identity,
-            detour,
+            detour: way.detour,
+            is_behind_link: way.is_behind_link,
             file_system,
             names,
             is_changed: false.into(),
@@ -283,25 +306,26 @@ impl Folder {
     }
 
     /// Gives a file a new name that begins like `name`, and returns that.
-    pub fn rename_beside(&self, from: &[u8], name: &[u8], suffix: &str) -> io::Result<String> {
+    pub fn rename_beside(&self, from: &[u8], name: &[u8], suffix: &str) -> io::Result<Vec<u8>> {
         let kept = displace::name_beside(name, suffix, self.target.unique_number());
         self.allow_changes();
         self.rename_to_free(from, checked(&kept)?)?;
-        Ok(escape(&kept).to_string())
+        Ok(kept)
     }
 
-    /// Removes a file that was `seen` so, and says whether it has. The outer error means that nothing was changed.
-    pub fn remove_unless_changed(
-        &self,
-        name: &[u8],
-        seen: Option<Status>,
-    ) -> rustix::io::Result<io::Result<bool>> {
-        let draft = draft_name(self.target.unique_number());
-        Ok(match displace::remove(self.as_fd(), &draft, name, &|now| displace::differs(seen, now))? {
-            Outcome::Stranded => Err(displace::rescue(self.as_fd(), &draft, name)),
-            Outcome::InUse => Err(io::Error::other(displace::IN_USE)),
-            outcome => Ok(outcome == Outcome::Done),
-        })
+    /// Removes anything but a folder, and says whether it has. If it was `seen`, it must still be so.
+    pub fn remove(&self, name: &[u8], seen: Option<Option<Status>>) -> io::Result<bool> {
+        if seen.is_none() && (self.target.caution().ignores_writers || !displace::knows_writers(self.as_fd()))
+        {
+            return Ok(fs::unlinkat(self, name, AtFlags::empty()).map(|()| true)?);
+        }
+        displace::remove(self.as_fd(), name, &|now| seen.is_some_and(|seen| displace::differs(seen, now)))
+    }
+
+    /// Whether the restore has made it, and no other user can put a file there.
+    fn is_ours_alone(&self) -> bool {
+        let is_closed = |found: fs::Stat| found.st_uid == geteuid().as_raw() && found.st_mode & 0o022 == 0;
+        self.entered().is_new && fs::fstat(self).is_ok_and(is_closed)
     }
 
     /// Replaces a file or an empty folder.
@@ -311,15 +335,17 @@ impl Folder {
             Err(Errno::ISDIR) => fs::unlinkat(self, to, AtFlags::REMOVEDIR).and_then(|()| rename()),
             renamed => renamed,
         };
-        renamed.map_err(explain_refusal)
+        renamed.map_err(|errno| explain_refusal(errno.into()))
     }
 }
 
-fn explain_refusal(errno: Errno) -> io::Error {
-    match errno {
-        Errno::PERM => io::Error::other("it may not be replaced; if it is locked, run `chattr -ia` on it"),
-        Errno::NOTEMPTY => io::Error::other(FOLDER_IN_THE_WAY),
-        errno => errno.into(),
+fn explain_refusal(cause: io::Error) -> io::Error {
+    match Errno::from_io_error(&cause) {
+        Some(Errno::PERM) => {
+            io::Error::other("it may not be replaced; if it is locked, run `chattr -ia` on it")
+        }
+        Some(Errno::NOTEMPTY) => io::Error::other(FOLDER_IN_THE_WAY),
+        _ => cause,
     }
 }
 
@@ -346,15 +372,20 @@ impl DraftName {
     /// Gives the draft its real name, unless the file that has that name at this moment is one to keep. Returns whether
     /// the name has the draft's content now. If that would overwrite another of the restore's files, it fails, and the
     /// draft is kept beside that one.
-    pub fn publish(
-        mut self,
-        folder: &Folder,
-        name: &[u8],
-        keeps: Option<&dyn Fn(&Status) -> bool>,
-    ) -> io::Result<bool> {
-        let (draft, turn) = (self.name(), || folder.entered().names.lock());
-        let rename = if keeps.is_some() { displace::take_free_name } else { displace::rename_to_free };
-        match rename(folder.as_fd(), &draft, checked(name)?, turn) {
+    pub fn publish(mut self, folder: &Folder, name: &[u8], keeps: Option<Keeps>) -> io::Result<bool> {
+        let (draft, name) = (self.name(), checked(name)?);
+        if folder.place.depth > DEEPEST_RENAME
+            && fs::linkat(folder, &draft, folder, name, AtFlags::empty()).is_ok()
+        {
+            self.is_published = fs::unlinkat(folder, &draft, AtFlags::empty()).is_ok();
+            return Ok(true);
+        }
+        let renamed = match keeps.map(|_| displace::take_free_name(folder.as_fd(), &draft, name)) {
+            None => folder.rename_to_free(&draft, name),
+            Some(Err(Errno::NOTSUP)) if folder.is_ours_alone() => folder.rename_to_free(&draft, name),
+            Some(taken) => taken,
+        };
+        match renamed {
             Err(Errno::EXIST) => {
                 let claim = folder.entered().names.lock().claim(name);
                 let was_made_meanwhile = claim == Claim::Unlisted && folder.lists(name)?;
@@ -366,45 +397,31 @@ impl DraftName {
                     let kept = self.publish_beside(folder, name, ".twin")?;
                     return Err(io::Error::other(format!("{NAME_IS_TAKEN}, so it is saved as {kept}")));
                 }
-                match (Status::at(folder.as_fd(), name, false), keeps) {
-                    (Ok(old), Some(keeps)) if keeps(&old) => return Ok(false),
-                    (Ok(old), Some(keeps)) if !old.file_type.is_dir() => {
-                        return self.replace_unless_kept(folder, name, keeps);
-                    }
-                    (Err(Errno::NOENT), Some(keeps)) => return self.replace_unless_kept(folder, name, keeps),
-                    (Ok(_) | Err(Errno::NOENT), _) => folder.rename_over(&self.name(), name)?,
-                    (Err(errno), _) => return Err(errno.into()),
+                let old = match Status::at(folder.as_fd(), name, false) {
+                    Ok(old) if keeps.is_some_and(|keeps| keeps(&old)) => return Ok(false),
+                    Err(Errno::NOENT) => None,
+                    found => Some(found?),
+                };
+                let is_folder = old.is_some_and(|old| old.file_type.is_dir());
+                if is_folder || keeps.is_none() && folder.target.caution().ignores_writers {
+                    folder.rename_over(&draft, name)?;
+                } else if !displace::replace(folder.as_fd(), &draft, name, old, keeps)
+                    .map_err(explain_refusal)?
+                {
+                    return Ok(false);
                 }
             }
-            renamed => renamed?,
+            renamed => renamed.map_err(displace::explain_taking)?,
         }
         self.is_published = true;
         Ok(true)
-    }
-
-    fn replace_unless_kept(
-        mut self,
-        folder: &Folder,
-        name: &[u8],
-        keeps: &dyn Fn(&Status) -> bool,
-    ) -> io::Result<bool> {
-        let draft = self.name();
-        // Whatever has the draft's name is removed when this is dropped.
-        match displace::replace(folder.as_fd(), &draft, name, keeps).map_err(explain_refusal)? {
-            Outcome::Stranded => {
-                self.is_published = true;
-                Err(displace::rescue(folder.as_fd(), &draft, name))
-            }
-            Outcome::InUse => Err(io::Error::other(displace::IN_USE)),
-            outcome => Ok(outcome == Outcome::Done),
-        }
     }
 
     /// Gives the draft a new name that begins like `name`, and returns that.
     pub fn publish_beside(mut self, folder: &Folder, name: &[u8], suffix: &str) -> io::Result<String> {
         let kept = folder.rename_beside(&self.name(), name, suffix)?;
         self.is_published = true;
-        Ok(kept)
+        Ok(escape(&kept).to_string())
     }
 }
 
@@ -420,7 +437,7 @@ impl Drop for DraftName {
 }
 
 /// Whether what the target has under a folder's name is replaced by it.
-fn makes_way(kind: FileType, role: Role) -> bool {
+pub fn makes_way(kind: FileType, role: Role) -> bool {
     match role {
         Role::Above => false,
         Role::Named | Role::NamedWithin => !kind.is_dir() && !kind.is_symlink(),
@@ -447,7 +464,7 @@ pub fn remove_draft(folder: BorrowedFd, name: &[u8]) -> rustix::io::Result<()> {
 }
 
 pub fn is_draft(name: &[u8]) -> bool {
-    name.starts_with(DRAFT_PREFIX.as_bytes())
+    name.starts_with(DRAFT_PREFIX.as_bytes()) || passage::is_one(name)
 }
 
 /// A restore on another machine may own it all the same. That one then names the file as a failure.
@@ -460,7 +477,7 @@ pub fn is_abandoned_draft(folder: BorrowedFd, name: &[u8]) -> bool {
     };
     owner().is_some_and(|pid| {
         Status::at(folder, name, false).is_ok_and(|draft| has_ended(pid, draft.stamp.ctime))
-    })
+    }) || passage::is_litter(folder, name)
 }
 
 /// The tree decoder refuses such names too. Confinement shouldn't rest on a check so far away.

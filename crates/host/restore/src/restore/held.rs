@@ -232,8 +232,9 @@ impl Held {
             if is_porous { Piece::Porous(region) } else { Piece::Data(region) }
         };
         let pieces = pieces.into_iter().map(piece).collect();
-        batch
-            .writes
-            .push(Write::Whole(Destination { folder, entry, is_named: false, original: None }, pieces));
+        batch.writes.push(Write::Whole(
+            Destination { folder, entry, is_named: false, has_database: false, original: None },
+            pieces,
+        ));
     }
 }

@@ -9,8 +9,10 @@ mod abandoned;
 pub(crate) mod approach;
 mod attributes;
 mod caseless;
+mod caution;
 mod clashes;
 mod compare;
+mod databases;
 pub(crate) mod detour;
 mod disks;
 pub mod displace;
@@ -20,11 +22,11 @@ mod filling;
 mod flags;
 mod folder;
 mod held;
-mod last_copies;
 mod moved;
 mod names;
 mod old;
 mod owners;
+mod passage;
 mod place;
 mod plan;
 mod pool;
@@ -36,6 +38,7 @@ mod room;
 mod rounds;
 mod selection;
 mod source;
+pub mod sqlite;
 mod stores;
 mod target;
 #[cfg(test)]
@@ -46,14 +49,15 @@ mod write;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    path::Path,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use cairn_core::{Context, ErrorKind, Result, ensure, error};
 use cairn_env::Disk;
-use cairn_format::tree::Kind;
+use cairn_format::tree::{Entry, Kind};
 use cairn_source::patterns::Patterns;
+use futures::TryStreamExt;
 
 pub use self::{
     attributes::for_another_group,
@@ -62,13 +66,13 @@ pub use self::{
     folder::{draft_name, is_abandoned_draft, remove_draft},
     old::{Guard, Overwrite},
     owners::{Accounts, Owners},
-    progress::{Notice, Problem, Progress},
+    progress::{Notice, Problem, Progress, Remark},
     twins::keep_views_of_writable,
     unsaved::Unsaved,
 };
 use self::{
+    caution::{Caution, KeyNames},
     durable::Kernel,
-    last_copies::RenameFinder,
     moved::LinkFinder,
     place::Place,
     plan::Planner,
@@ -80,7 +84,7 @@ use self::{
     write::Tools,
 };
 pub(crate) use self::{owners::local_uid, target::path_of};
-use crate::read::{Depth, Scope, SnapshotPath, Tree, View, Walk};
+use crate::read::{Depth, Scope, SnapshotPath, Step, Tree, View, Walk};
 
 pub struct Request<'a> {
     /// See [`Pinned::covered_paths`](crate::read::Pinned::covered_paths).
@@ -98,6 +102,12 @@ pub struct Request<'a> {
     pub all_views: Vec<View>,
     /// See [`Pinned::gaps`](crate::read::Pinned::gaps).
     pub gaps: &'a [SnapshotPath],
+    /// See [`Surroundings::followed`](cairn_format::surroundings::Surroundings::followed).
+    pub followed: BTreeSet<u64>,
+    /// Where this machine keeps Cairn's own keys. They are neither replaced nor deleted.
+    pub key_files: Vec<PathBuf>,
+    /// Replaces and deletes files even if some of the snapshot can't be read.
+    pub despite_damage: bool,
     pub owners: Owners,
     pub target: &'a Path,
     pub overwrite: Overwrite,
@@ -163,13 +173,20 @@ pub async fn restore(
     };
     let steps = selection.apply(walk(Depth::Content).await?);
     let cannot = || format!("can't restore into {target:?}");
+    let keys = KeyNames::of(&request.key_files);
     let open = |progress, is_dry| {
         let opened = match is_dry {
             true => Target::find(target),
             false => Target::open(target, tree.env.random(), request.syncs.then(|| Arc::new(Kernel) as _)),
         };
         let tools = Tools::new(opened.context(cannot)?, progress, overwrite, is_dry);
-        tools.target.refuses_links.store(request.refuses_links, Relaxed);
+        tools.target.caution.get_or_init(|| Caution {
+            refuses_links: request.refuses_links,
+            ignores_writers: overwrite == Overwrite::Always,
+            named: backed_up.iter().cloned().collect(),
+            followed: request.followed.clone(),
+            keys: keys.clone(),
+        });
         tools.target.writable_ways.get_or_init(|| writable_ways.clone());
         Ok::<_, cairn_core::Error>(tools)
     };
@@ -182,17 +199,21 @@ pub async fn restore(
             ..open(tools.progress.aside().into(), true)?
         }))
     };
-    let find_damage = async || {
+    let look_ahead = async |tools| {
         let (root, store) = (
             Place::root_at(&selection.prefix),
             Store { tree: tree.clone(), scratch: request.scratch.clone() },
         );
-        let pool = Pool::new(store, trial_tools()?, &root, top.as_ref()).context(cannot)?;
+        let pool = Pool::new(store, tools, &root, top.as_ref()).context(cannot)?;
         let steps = selection.apply(walk(Depth::Content).await?);
-        let damage = pool.find_damage(Planner::new(root, top.clone(), scope()), steps).await?;
+        Ok::<_, cairn_core::Error>((pool, Planner::new(root, top.clone(), scope()), steps))
+    };
+    let find_damage = async || {
+        let (pool, planner, steps) = look_ahead(trial_tools()?).await?;
+        let damage = pool.find_damage(planner, steps).await?;
         Ok::<_, cairn_core::Error>(tools.damage.get_or_init(|| damage).as_ref())
     };
-    let may_lose_files = !is_dry && !tools.target.is_new;
+    let may_lose_files = !is_dry && !tools.target.is_new && !request.despite_damage;
     // Deleting goes first: it makes room, and can't take a restored file for a stranger where the target respells names.
     if let Some(mut unsaved) = request.delete_except {
         let (prefix, excluded) = (&selection.prefix, unsaved.filter.patterns.take());
@@ -232,10 +253,10 @@ pub async fn restore(
         // What would go may be the last copy of a damaged file, under a later name.
         match if may_delete { find_damage().await? } else { None } {
             Some(damage) => {
-                let (path, mut error) = (damage.first.path.clone(), damage.first.error.clone());
+                let (path, mut error) = (damage.path.clone(), damage.error.clone());
                 error.message = format!(
                     "nothing is deleted, as this can't be read and the target may have it under another name; \
-                     exclude it to delete all the same: {error}"
+                     exclude it, or add --despite-damage: {error}"
                 );
                 report(Notice::Problem(Problem { path, error }));
             }
@@ -249,9 +270,10 @@ pub async fn restore(
         && overwrite != Overwrite::Never
         && tools.guard.is_none()
         && tools.damage.get().is_none()
+        && has_several_files(selection.apply(walk(Depth::Entries).await?)).await?
     {
-        let entries = selection.apply(walk(Depth::Entries).await?);
-        if RenameFinder::new(scope(), &selection.prefix).run(&tree.env, trial_tools()?, entries).await? {
+        let (pool, planner, steps) = look_ahead(open(tools.progress.aside().into(), true)?.into()).await?;
+        if pool.may_replace_bytes(planner, steps).await? {
             find_damage().await?;
         }
     }
@@ -267,4 +289,22 @@ pub async fn restore(
         }
         _ => error,
     })
+}
+
+/// A damaged file never replaces the one under its own name, so a single file needs no trial. It may be a whole disk.
+/// An empty folder counts too, since another file may have to make way for that.
+async fn has_several_files(mut steps: source::Steps) -> Result<bool> {
+    let (mut count, mut is_in_new_folder) = (0, false);
+    while count < 2
+        && let Some(step) = steps.try_next().await?
+    {
+        let was_in_new_folder = std::mem::take(&mut is_in_new_folder);
+        match step {
+            Step::Entry(Entry { kind: Kind::Directory(_), .. }) => is_in_new_folder = true,
+            Step::Entry(_) => count += 1,
+            Step::Leave => count += usize::from(was_in_new_folder),
+            _ => count += 2,
+        }
+    }
+    Ok(count >= 2)
 }

@@ -42,6 +42,11 @@ impl Names {
         self.0.iter_mut().for_each(|counts| *counts.entry(key(name)).or_default() += count);
     }
 
+    /// Whether the folder may have had this name, in any spelling.
+    pub fn may_have(&self, name: &[u8]) -> bool {
+        self.0.as_ref().is_none_or(|counts| counts.contains_key(&key(name)))
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.0.as_ref().map_or(0, |counts| counts.capacity() * (size_of::<(u64, u32)>() + 4))
     }

@@ -10,6 +10,9 @@ use parking_lot::Mutex;
 use super::{durable::FileSystem, names::Names};
 use crate::read::{Role, SnapshotPath};
 
+/// A name with its folder's device and inode, which are the same by whatever path a restore comes.
+pub type NameInFolder = ((u64, u64), Vec<u8>);
+
 /// It holds one name and not a whole path, so that memory grows no faster than a tree's depth.
 pub struct Place {
     pub parent: Option<Arc<Place>>,
@@ -31,6 +34,8 @@ pub struct Entered {
     pub identity: (u64, u64),
     /// Where it is beneath the target, if the target has a symlink or a read-only view under its name.
     pub detour: Option<Vec<u8>>,
+    /// It lies at or behind a symlink that the backup isn't known to have followed, so the restore only adds to it.
+    pub is_behind_link: bool,
     pub file_system: Arc<FileSystem>,
     pub names: Mutex<Names>,
     /// Whether the restore has added a name to it, or removed one.
@@ -66,6 +71,10 @@ impl Place {
     /// Whether the target had it before the restore.
     pub fn is_old(&self) -> bool {
         self.entered.get().is_some_and(|entered| !entered.is_new)
+    }
+
+    pub fn is_behind_link(&self) -> bool {
+        self.entered.get().is_some_and(|entered| entered.is_behind_link)
     }
 
     /// This folder, its parent, and so on up to the root.

@@ -1,6 +1,8 @@
 //! Cuts a walk into batches of work. Nothing here does I/O.
 
 use std::{
+    collections::HashMap,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     mem,
     sync::{
         Arc,
@@ -12,7 +14,7 @@ use cairn_client::Wants;
 use cairn_core::{ChunkId, Error};
 use cairn_format::{
     chunk::ChunkRef,
-    tree::{Entry, Kind, Region, SMALL_HOLE_BYTES},
+    tree::{Content, Entry, Kind, Region, SMALL_HOLE_BYTES},
 };
 use cairn_source::inspect::Status;
 use parking_lot::Mutex;
@@ -21,7 +23,8 @@ use super::{
     draft::{Draft, Ready},
     old::Mark,
     place::Place,
-    progress::Notice,
+    progress::{Notice, Remark},
+    sqlite,
 };
 pub(super) use crate::read::BATCH_BYTES;
 use crate::read::{FirstNames, Identity, Scope, SnapshotPath, Step};
@@ -38,6 +41,8 @@ pub struct Destination {
     pub entry: Entry,
     /// Whether it is a file whose own path the backup was given.
     pub is_named: bool,
+    /// For a name like that of an SQLite log, whether the restore has its database too.
+    pub has_database: bool,
     /// Set for the first name of a file that may have more.
     pub original: Option<Arc<Original>>,
 }
@@ -242,6 +247,11 @@ pub struct Planner {
     open_folders: Vec<Entry>,
     current: Option<Current>,
     originals: FirstNames<Arc<Original>>,
+    /// By a hash of each device and inode with several names: a hash of the first name's bytes, and that name.
+    first_bytes: HashMap<u64, (u64, Arc<Original>)>,
+    /// For each open folder, the last file's name and those before it that it begins with. In the order of names, these
+    /// include the database of any log that comes next.
+    stems: Vec<(usize, Vec<u8>)>,
 }
 
 impl Planner {
@@ -254,6 +264,8 @@ impl Planner {
             open_folders: top.into_iter().collect(),
             current: None,
             originals: FirstNames::default(),
+            first_bytes: HashMap::new(),
+            stems: Vec::new(),
         }
     }
 
@@ -266,6 +278,7 @@ impl Planner {
                 let parent = self.folder.parent.clone().expect("a walk leaves only what it entered");
                 let left = mem::replace(&mut self.folder, parent);
                 self.scope.leave();
+                while self.stems.pop_if(|(depth, _)| *depth == left.depth).is_some() {}
                 self.batch.closings.push(Closing::Folder(left, self.open_folders.pop()));
             }
             Step::Piece(hole @ Region { chunk: None, .. }) => {
@@ -320,10 +333,40 @@ impl Planner {
             return self.open_folders.push(entry);
         }
         let is_named = matches!(entry.kind, Kind::File(_)) && self.scope.is_named(&entry.name);
-        let mut destination = Destination { folder: self.folder.clone(), entry, is_named, original: None };
+        let (folder, has_database) = (self.folder.clone(), self.follows_database(&entry.name));
+        let mut destination = Destination { folder, entry, is_named, has_database, original: None };
         let original =
             self.originals.earlier(Identity::all_of(&destination.entry), || destination.make_original());
+        self.compare_with_first_name(&destination);
         self.push_file(destination, original);
+    }
+
+    fn follows_database(&mut self, name: &[u8]) -> bool {
+        let (here, (database, _)) = (self.folder.depth, sqlite::split(name));
+        while self.stems.pop_if(|(depth, stem)| *depth == here && !name.starts_with(stem)).is_some() {}
+        let mut stems = self.stems.iter().rev().take_while(|(depth, _)| *depth == here);
+        let follows = stems.any(|(_, stem)| stem == database);
+        self.stems.push((here, name.into()));
+        follows
+    }
+
+    /// A server may make inode numbers up, so a backup can't call it a flaw if two names with one number differ.
+    fn compare_with_first_name(&mut self, destination: &Destination) {
+        let Destination { entry, original: Some(original), .. } = destination else { return };
+        let (Some(link), hasher) = (entry.hard_link, BuildHasherDefault::<DefaultHasher>::new()) else {
+            return;
+        };
+        let bytes = match (&entry.kind, link.digest) {
+            (Kind::File(Content::Inline(bytes)), _) => hasher.hash_one(bytes),
+            (Kind::File(_), Some(digest)) => hasher.hash_one(digest),
+            _ => return,
+        };
+        let inode = hasher.hash_one((link.device, link.inode));
+        let (known, first) = self.first_bytes.entry(inode).or_insert_with(|| (bytes, original.clone()));
+        if *known != bytes {
+            let remark = Remark::DiffersFrom(first.folder.path().join(&first.name));
+            self.batch.notices.push(Notice::Remark(destination.path(), remark));
+        }
     }
 
     fn push_file(&mut self, destination: Destination, original: Option<Arc<Original>>) {

@@ -18,7 +18,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::{
     draft::Draft,
-    last_copies::{Damage, Loss},
     place::Place,
     plan::{Batch, Closing, Destination, Link, Piece, Planner, Write},
     progress::{Notice, Problem},
@@ -27,7 +26,7 @@ use super::{
     source::{Batches, Source, Steps},
     write::{Done, Tools, Worker},
 };
-use crate::read::{Scope, Step, places_for_batch};
+use crate::read::{Change, Difference, Scope, Step, places_for_batch};
 
 /// More threads than this only contend for the file system's locks.
 const MAX_WRITERS: usize = 16;
@@ -93,7 +92,12 @@ impl<S: Source> Pool<S> {
     ) -> Result<()> {
         let compared = self.compare(plan(planner, steps.map_ok(Work::Step)), true);
         if self.tools.is_dry {
-            return self.rehearse(compared, report).await;
+            return self
+                .rehearse(compared, |notice| {
+                    report(notice);
+                    true
+                })
+                .await;
         }
         let (send, mut batches) = mpsc::unbounded_channel();
         let pool = self.clone();
@@ -142,69 +146,79 @@ impl<S: Source> Pool<S> {
         self.finish(|worker| worker.lock(to_lock), &mut report).await.map(drop)
     }
 
-    async fn rehearse(self: Arc<Self>, mut compared: Batches, mut report: impl FnMut(Notice)) -> Result<()> {
-        while let Some(Batch { notices, checked, links, mut closings, .. }) = compared.try_next().await? {
-            notices.into_iter().for_each(&mut report);
-            closings.retain(|closing| matches!(closing, Closing::LostEntries(..)));
+    /// It ends early once `goes_on` has said no.
+    async fn rehearse(
+        self: Arc<Self>,
+        mut compared: Batches,
+        mut goes_on: impl FnMut(Notice) -> bool,
+    ) -> Result<()> {
+        while let Some(Batch { notices, checked, links, closings, .. }) = compared.try_next().await? {
             let rehearse = |worker: &mut Worker| {
                 worker.conclude(checked);
                 worker.rehearse_links(links);
-                worker.close(closings)
+                closings.into_iter().try_for_each(|closing| match closing {
+                    Closing::Folder(place, _) => worker.settle_databases(&place),
+                    lost => worker.close(vec![lost]),
+                })
             };
-            self.finish(rehearse, &mut report).await?;
+            if !notices.into_iter().chain(self.work(rehearse).await?.notices).all(&mut goes_on) {
+                break;
+            }
         }
         Ok(())
     }
 
-    /// Fetches and verifies all that the target lacks, and writes nothing.
-    pub async fn find_damage(self: Arc<Self>, planner: Planner, steps: Steps) -> Result<Option<Damage>> {
+    /// Whether any bytes that the target has may go. It fetches no content, and needs the tools of a dry run.
+    pub async fn may_replace_bytes(self: Arc<Self>, planner: Planner, steps: Steps) -> Result<bool> {
+        let (compared, mut is_harmless) = (self.compare(plan(planner, steps.map_ok(Work::Step)), true), true);
+        let judge = |notice| {
+            is_harmless = match notice {
+                Notice::Planned(Difference { change, .. }) => {
+                    matches!(change, Change::Added | Change::Attributes)
+                }
+                Notice::Problem(_) => false,
+                Notice::TwinOfExcluded(_) | Notice::Remark(..) => true,
+            };
+            is_harmless
+        };
+        self.rehearse(compared, judge).await.map(|()| !is_harmless)
+    }
+
+    /// Fetches and verifies all that the target lacks, up to the first thing that can't be read. It writes nothing.
+    pub async fn find_damage(self: Arc<Self>, planner: Planner, steps: Steps) -> Result<Option<Problem>> {
         let fetched = self.source.fetch(self.compare(plan(planner, steps.map_ok(Work::Step)), false));
         let judge = |(batch, stored)| {
             let pool = self.clone();
-            self.source
-                .env()
-                .blocking(move || pool.tools.progress.ensure_wanted().map(|()| pool.losses_in(batch, stored)))
+            self.source.env().blocking(move || {
+                pool.tools.progress.ensure_wanted().map(|()| pool.first_loss(batch, stored))
+            })
         };
-        let (mut verdicts, mut damage) = (fetched.map_ok(judge).try_buffered(self.threads), None);
-        while let Some(losses) = verdicts.try_next().await? {
-            losses.into_iter().for_each(|loss| Damage::note(&mut damage, self.source.keys(), loss));
+        let mut verdicts = fetched.map_ok(judge).try_buffered(self.threads);
+        while let Some(verdict) = verdicts.try_next().await? {
+            if verdict.is_some() {
+                return Ok(verdict);
+            }
         }
-        Ok(damage)
+        Ok(None)
     }
 
-    /// The first of each write, and each listing's.
-    fn losses_in(&self, batch: Batch, stored: Vec<Result<Bytes>>) -> Vec<Loss> {
+    fn first_loss(&self, batch: Batch, stored: Vec<Result<Bytes>>) -> Option<Problem> {
         let mut opened =
             batch.chunks.into_iter().zip(stored).map(|(chunk, stored)| self.source.open(chunk, &stored?));
-        let mut losses = Vec::new();
-        for write in &batch.writes {
-            let (mut offset, pieces, mut first) = match write {
-                Write::Whole(_, pieces) => (0, pieces, None),
-                Write::Part(_, offset, pieces) => (*offset, pieces, None),
-            };
-            for piece in pieces {
-                let error = match piece {
-                    Piece::Lost(_, error) => Some(error.clone()),
-                    _ => {
-                        piece.region().and_then(|region| region.bytes(self.source.keys(), &mut opened).err())
-                    }
-                };
-                if let Some(error) = error.filter(|_| first.is_none()) {
-                    let problem = Problem { path: write.destination().path(), error };
-                    let sample = piece.region().map(|region| (offset, region.clone()));
-                    first = Some(Loss { problem, sample });
-                }
-                offset += piece.len();
-            }
-            losses.extend(first);
-        }
-        losses.extend(batch.closings.into_iter().filter_map(|closing| match closing {
-            Closing::LostEntries(folder, error) => {
-                Some(Loss { problem: Problem { path: folder.path(), error }, sample: None })
-            }
-            Closing::Folder(..) => None,
-        }));
-        losses
+        let in_file = batch.writes.iter().find_map(|write| {
+            let (Write::Whole(_, pieces) | Write::Part(_, _, pieces)) = write;
+            let error = pieces.iter().find_map(|piece| match piece {
+                Piece::Lost(_, error) => Some(error.clone()),
+                _ => piece.region()?.bytes(self.source.keys(), &mut opened).err(),
+            });
+            Some(Problem { error: error?, path: write.destination().path() })
+        });
+        in_file.or_else(|| {
+            batch.closings.into_iter().find_map(|closing| match closing {
+                Closing::LostEntries(folder, error) => Some(Problem { path: folder.path(), error }),
+                Closing::Folder(..) => None,
+            })
+        })
     }
 
     /// Enters each batch's folders, and then takes out of it what the target has already.

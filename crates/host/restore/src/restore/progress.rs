@@ -55,4 +55,17 @@ pub enum Notice {
     Planned(Difference),
     /// It isn't restored, since in the target it is the same as its origin, which is excluded.
     TwinOfExcluded(View),
+    Remark(SnapshotPath, Remark),
+}
+
+/// Something that the user should know of a path, and that is no failure.
+pub enum Remark {
+    /// The restore leaves it, for this reason.
+    Left(&'static str),
+    /// It was a log of another database, and has this name now.
+    SetAside(Vec<u8>),
+    /// It was replaced on a file system that can't tell whether a program has the old one open.
+    ReplacedUnasked,
+    /// The snapshot has it under the inode number of that path, and with other bytes.
+    DiffersFrom(SnapshotPath),
 }

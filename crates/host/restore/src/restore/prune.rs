@@ -21,6 +21,7 @@ use rustix::{
 
 use super::{
     caseless::{Caseless, ignores_case},
+    caution::BEHIND_LINK,
     detour::{is_in_place, real_path},
     folder::{Folder, is_abandoned_draft, is_draft},
     names,
@@ -29,6 +30,7 @@ use super::{
     progress::Notice,
     selection::{Position, Selection},
     source::Steps,
+    sqlite,
     stores::{is_sign_of_store, is_store},
     twins::is_within,
     unsaved::Unsaved,
@@ -38,10 +40,9 @@ use crate::read::{Change, Role, Scope, SnapshotPath, Step};
 
 /// How many steps a thread takes at a time.
 const LOT_STEPS: usize = 4096;
-const UNKNOWN_MOUNT: &str = "nothing in this folder is deleted, as the backup didn't see the file system that it is on; \
+const UNKNOWN_MOUNT: &str = "the backup didn't see the file system that it is on; \
                              if the data has moved there, make it the target, with --strip-prefix";
-const IN_STORE: &str =
-    "nothing in this folder is deleted, as it lies in a mirror, or in a node's folder or disk";
+const IN_STORE: &str = "it lies in a mirror, or in a node's folder or disk";
 
 pub struct Pruner {
     tools: Arc<Tools>,
@@ -71,7 +72,7 @@ struct Open {
     is_in_gap: bool,
     /// Whether nothing in it or below it is deleted.
     is_spared: bool,
-    /// Why nothing may be deleted here or below, if that is for a mount or a store at or above it.
+    /// Why nothing may be deleted here or below, if that is for a mount, a symlink or a store at or above it.
     barrier: Option<&'static str>,
     /// The names that it has, less those that the walk has met so far.
     strangers: BTreeSet<Vec<u8>>,
@@ -83,6 +84,8 @@ struct Open {
     may_be_left_out: bool,
     /// Whether any of its strangers stays.
     keeps_some: bool,
+    /// The names that have gone, and that some stranger's begins with, as a log's does with its database's.
+    gone_databases: HashSet<Vec<u8>>,
 }
 
 /// What two spellings of one name may share. FUSE may give each its own inode.
@@ -291,6 +294,7 @@ impl Pruner {
         // Whoever names a mount point as the target means what is mounted there.
         let is_unknown_mount = above.is_some() && live.is_some_and(|folder| !self.was_seen(folder, is_mount));
         let mut barrier = above.and_then(|above| above.barrier).or(is_unknown_mount.then_some(UNKNOWN_MOUNT));
+        barrier = barrier.or(place.is_behind_link().then_some(BEHIND_LINK));
         let lies_in_store = live.filter(|_| barrier.is_none() && !is_spared).map_or(Ok(false), |folder| {
             Ok(self.is_below_store(folder, is_mount)? || !is_ours && is_store(folder.as_fd())?)
         });
@@ -340,6 +344,7 @@ impl Pruner {
             ignores_case: is_caseless,
             may_be_left_out,
             keeps_some,
+            gone_databases: HashSet::new(),
         });
         Ok(())
     }
@@ -422,13 +427,17 @@ impl Pruner {
             let stays = is_respelt
                 || self.position.excludes(name, is_folder)
                 || self.in_backup.excludes(name, is_folder)
+                || self.tools.target.caution().keys.has(&open.place, name)
                 || self.unsaved.gaps.contains(&path)
                 || self.unsaved.paths.contains(&path)
                 || self.unsaved.new_places.contains(&path)
                 || open.ignores_case && self.caseless.spares(name, is_folder);
             if let Some(barrier) = open.barrier.filter(|_| !stays) {
                 open.strangers.clear();
-                worker.note(|| self.position.folder.clone(), Err(error!(Io, "{barrier}")))?;
+                worker.note(
+                    || self.position.folder.clone(),
+                    Err(error!(Io, "nothing in this folder is deleted, as {barrier}")),
+                )?;
                 continue;
             }
             if stays || !is_folder {
@@ -452,22 +461,33 @@ impl Pruner {
         let unlink = |folder: Arc<Folder>| {
             let seen = self.tools.look_before_guard(&folder, name).filter(|_| flags.is_empty());
             self.tools.ask_guard(|| path.clone())?;
-            let mut is_gone = Ok(true);
-            let mut attempt = || match seen {
-                Some(seen) => folder.remove_unless_changed(name, seen).map(|outcome| is_gone = outcome),
-                None => fs::unlinkat(&*folder, name, flags),
+            let attempt = || match flags.is_empty() {
+                true => folder.remove(name, seen),
+                false => Ok(fs::unlinkat(&*folder, name, flags).map(|()| true)?),
             };
-            match attempt() {
-                Err(Errno::ACCESS) if !folder.place.is_above() => folder.while_unlocked(attempt),
-                Err(Errno::NOENT) => Ok(()),
-                removed => removed,
-            }
-            .map_err(io::Error::from)?;
-            ensure!(is_gone?, Io, "{CHANGED_MEANWHILE}");
+            let is_gone = match attempt() {
+                Err(cause) => match Errno::from_io_error(&cause) {
+                    Some(Errno::ACCESS) if !folder.place.is_above() => folder.while_unlocked(attempt)?,
+                    Some(Errno::NOENT) => true,
+                    _ => return Err(cause.into()),
+                },
+                Ok(is_gone) => is_gone,
+            };
+            ensure!(is_gone, Io, "{CHANGED_MEANWHILE}");
             Ok(())
         };
-        let removed =
-            if stays || self.tools.is_dry { Ok(()) } else { worker.folder(&open.place).and_then(unlink) };
+        // A database comes before its logs, and a dry run leaves it there.
+        let (database, _) = sqlite::split(name);
+        let is_free = stays || !flags.is_empty() || open.gone_databases.contains(database);
+        let is_log = if is_free { Ok(false) } else { worker.is_log_of_database(&open.place, name) };
+        let stays = stays || is_log == Ok(true);
+        let removed = is_log.and_then(|_| match stays || self.tools.is_dry {
+            true => Ok(()),
+            false => worker.folder(&open.place).and_then(unlink),
+        });
+        if !stays && removed.is_ok() && open.strangers.first().is_some_and(|next| next.starts_with(name)) {
+            open.gone_databases.insert(name.into());
+        }
         if stays || removed.is_err() {
             open.keeps_some = true;
         } else {

@@ -5,17 +5,18 @@
 //! rename, never written to, as it may be a hard link to something outside.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, VecDeque},
     io,
     os::fd::{AsFd, BorrowedFd, OwnedFd},
     path::Path,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicU64, Ordering},
     },
 };
 
 use cairn_sys::{Mounts, open_beneath};
+use parking_lot::Mutex;
 use rustix::{
     fs::{self, Mode, OFlags},
     io::Errno,
@@ -23,6 +24,7 @@ use rustix::{
 
 use super::{
     approach::{Missing, Reached, reach},
+    caution::Caution,
     durable::Syncs,
     folder::Folder,
     place::Place,
@@ -33,6 +35,8 @@ use crate::read::SnapshotPath;
 const MAX_PATH_BYTES: usize = 4095;
 /// A deeper folder is reached from its neighbour. From the target, time would grow with the square of the depth.
 const SHALLOW_DEPTH: usize = 32;
+/// How many deep folders stay open. Each stage of a restore is at a depth of its own.
+const LANDMARKS: usize = 16;
 const FOLDER_FLAGS: OFlags = OFlags::DIRECTORY.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 
 /// The folder that a restore writes beneath.
@@ -44,7 +48,14 @@ pub struct Target {
     pub syncs: Option<Arc<dyn Syncs>>,
     /// The folders that it has mounted read-only, each with the route to a writable view of the same.
     pub writable_ways: OnceLock<HashMap<SnapshotPath, Vec<u8>>>,
-    pub refuses_links: AtomicBool,
+    pub caution: OnceLock<Caution>,
+    /// The deep folders at which the last turns of threads have ended.
+    landmarks: Mutex<VecDeque<Arc<Landmark>>>,
+}
+
+struct Landmark {
+    place: Arc<Place>,
+    fd: OwnedFd,
 }
 
 impl AsFd for Target {
@@ -64,7 +75,8 @@ impl Target {
             next_number: random.into(),
             syncs,
             writable_ways: OnceLock::new(),
-            refuses_links: false.into(),
+            caution: OnceLock::new(),
+            landmarks: Mutex::default(),
         }))
     }
 
@@ -82,8 +94,13 @@ impl Target {
             next_number: 0.into(),
             syncs: None,
             writable_ways: OnceLock::new(),
-            refuses_links: false.into(),
+            caution: OnceLock::new(),
+            landmarks: Mutex::default(),
         }))
+    }
+
+    pub fn caution(&self) -> &Caution {
+        self.caution.get_or_init(Caution::default)
     }
 
     pub fn writable_way_to(&self, folder: &Place) -> Option<&Vec<u8>> {
@@ -98,19 +115,45 @@ impl Target {
 
     /// Opens a folder that has been entered. `near` is any that is open already.
     pub fn folder(self: &Arc<Self>, place: &Arc<Place>, near: Option<&Folder>) -> io::Result<Folder> {
-        let fd = match near.filter(|_| place.depth > SHALLOW_DEPTH).and_then(|near| reach_from(near, place)) {
+        let from_neighbour = || match near {
+            Some(near) => reach_from(near.as_fd(), &near.place, place),
+            None => {
+                self.landmark_near(place).and_then(|near| reach_from(near.fd.as_fd(), &near.place, place))
+            }
+        };
+        let fd = match (place.depth > SHALLOW_DEPTH).then(from_neighbour).flatten() {
             Some(fd) => fd,
             None => open_path(self.as_fd(), &place.route_from(0).0)?,
         };
         Ok(Folder::new(self.clone(), place.clone(), fd))
     }
+
+    /// Spares the next turn of a thread the whole way down.
+    pub fn leave_landmark(&self, folder: &Folder) {
+        if let Some(Ok(fd)) =
+            (folder.place.depth > SHALLOW_DEPTH).then(|| folder.as_fd().try_clone_to_owned())
+        {
+            let mut landmarks = self.landmarks.lock();
+            landmarks.truncate(LANDMARKS - 1);
+            landmarks.push_front(Landmark { place: folder.place.clone(), fd }.into());
+        }
+    }
+
+    /// Climbing takes a call for each level, so it is worth it only for a short way.
+    fn landmark_near(&self, place: &Place) -> Option<Arc<Landmark>> {
+        let cost = |near: &&Arc<Landmark>| match near.place.depth.checked_sub(place.depth) {
+            Some(levels_up) => 4 * levels_up,
+            None => place.depth - near.place.depth,
+        };
+        self.landmarks.lock().iter().filter(|near| cost(near) < place.depth).min_by_key(cost).cloned()
+    }
 }
 
 /// Climbs to the folder that both lie in, and descends from there.
-fn reach_from(near: &Folder, place: &Place) -> Option<OwnedFd> {
-    let depth = place.shared_depth(&near.place);
-    let mut shared = near.as_fd().try_clone_to_owned().ok()?;
-    for _ in depth..near.place.depth {
+fn reach_from(open: BorrowedFd, near: &Place, place: &Place) -> Option<OwnedFd> {
+    let depth = place.shared_depth(near);
+    let mut shared = open.try_clone_to_owned().ok()?;
+    for _ in depth..near.depth {
         shared = fs::openat(shared, "..", FOLDER_FLAGS | OFlags::PATH, Mode::empty()).ok()?;
     }
     // A folder that has been moved meanwhile has another parent, which may lie outside the target.

@@ -24,21 +24,22 @@ use rustix::{
 
 use super::{
     attributes::Restorer,
-    displace::differs,
+    caution::{ONLY_ADDED, OWN_KEY},
+    databases::{Databases, Fate},
+    displace::{differs, knows_writers},
     draft::{Draft, Ready},
     filling::Filling,
     flags,
-    folder::{DraftName, Folder},
-    last_copies::{Damage, seems_unchanged},
+    folder::{DraftName, Folder, makes_way},
     names::Names,
     old::{Guard, Mark, Old, Overwrite},
     place::Place,
     plan::{Closing, Destination, Folders, Link, Piece, Write},
-    progress::{Notice, Problem, Progress},
+    progress::{Notice, Problem, Progress, Remark},
     quota::blame_quota,
     target::Target,
 };
-use crate::read::{Change, Difference, Role, SnapshotPath};
+use crate::read::{Change, Difference, SnapshotPath};
 
 pub const CHANGED_MEANWHILE: &str = "left as it is, since it has just changed";
 
@@ -55,7 +56,8 @@ pub struct Tools {
     /// It is a dry run that fetches what a restore would. See [`super::pool::Pool::find_damage`].
     pub is_trial: bool,
     /// What that has found, if there was one.
-    pub damage: OnceLock<Option<Damage>>,
+    pub damage: OnceLock<Option<Problem>>,
+    pub databases: Databases,
     /// Whether `--delete` takes away the folders that stand where files belong.
     pub removes_folders: bool,
     /// The new folders that are more open than they were saved until they are closed, by depth and identity, with their modes.
@@ -78,6 +80,7 @@ impl Tools {
             is_dry,
             is_trial: false,
             damage: OnceLock::new(),
+            databases: Databases::default(),
             removes_folders,
             widened,
             kept_inodes,
@@ -124,7 +127,9 @@ impl<'a> Worker<'a> {
     pub fn run(tools: &'a Tools, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<Done> {
         tools.progress.ensure_wanted()?;
         let mut worker = Self { tools, last_folder: None, done: Done::default() };
-        work(&mut worker).map(|()| worker.done)
+        work(&mut worker)?;
+        worker.last_folder.inspect(|folder| tools.target.leave_landmark(folder));
+        Ok(worker.done)
     }
 
     pub fn enter_root(&mut self, root: &Arc<Place>, entry: Option<&Entry>) -> Result<()> {
@@ -150,22 +155,33 @@ impl<'a> Worker<'a> {
 
     fn enter_folder(&mut self, parent: &Arc<Place>, place: &Arc<Place>, entry: Entry) -> Result<()> {
         let (parent, may_replace) = (self.folder(parent)?, self.tools.overwrite.changes_folders());
-        let replaces_file = may_replace && place.role != Role::Above;
-        let seen = self.tools.look_before_guard(&parent, &place.name).flatten();
+        let seen = self.tools.look_before_guard(&parent, &place.name);
         self.tools.ask_guard(|| place.path())?;
-        if replaces_file && seen.is_some_and(|seen| seen.file_type.is_file()) {
-            parent.allow_changes();
-            let is_gone = parent.remove_unless_changed(&place.name, seen).map_err(io::Error::from)??;
-            ensure!(is_gone, Io, "{CHANGED_MEANWHILE}");
+        let old =
+            (may_replace && parent.place.is_old()).then(|| Status::at(parent.as_fd(), &place.name, false));
+        let old = old.filter(|old| *old != Err(Errno::NOENT)).transpose().map_err(io::Error::from)?;
+        if let Some(old) = old.filter(|old| makes_way(old.file_type, place.role)) {
+            self.tools.ensure_accounted_for(&parent.place, &place.name)?;
+            if old.file_type.is_file() {
+                parent.allow_changes();
+                ensure!(parent.remove(&place.name, seen)?, Io, "{CHANGED_MEANWHILE}");
+            }
         }
-        self.keep_last_copy(&parent, &place.name, |_| replaces_file)?;
         let folder = parent.enter(place, may_replace)?;
+        self.remark_on_link(place);
         // A full disk ends the restore before the folder is closed, and the next would leave it as it is.
         if self.open_folder(&folder, entry).is_err() && !may_replace && is_full(&folder) {
             fs::unlinkat(&*parent, &*place.name, AtFlags::REMOVEDIR).map_err(io::Error::from)?;
             return Err(io::Error::from(Errno::NOSPC).into());
         }
         Ok(())
+    }
+
+    fn remark_on_link(&mut self, place: &Place) {
+        let is_first = place.is_behind_link() && !place.parent.as_ref().is_some_and(|it| it.is_behind_link());
+        if is_first && self.tools.overwrite != Overwrite::Never {
+            self.remark(place.path(), Remark::Left(ONLY_ADDED));
+        }
     }
 
     /// A later restore may leave a new folder as it finds it, so one that is stopped mustn't leave it closed to its
@@ -185,6 +201,7 @@ impl<'a> Worker<'a> {
 
     /// For a restore that ends early, once its drafts are gone. The next may leave these folders as it finds them.
     pub fn narrow_open_folders(tools: &'a Tools) {
+        tools.databases.drop_drafts();
         let mut worker = Self { tools, last_folder: None, done: Done::default() };
         let widened = std::mem::take(&mut *tools.widened.lock());
         for (place, saved) in widened.into_values().rev() {
@@ -199,7 +216,9 @@ impl<'a> Worker<'a> {
     }
 
     fn rehearse_folder(&mut self, place: &Arc<Place>, entry: &Entry) -> Result<()> {
-        match self.find_folder(place)? {
+        let found = self.find_folder(place)?;
+        self.remark_on_link(place);
+        match found {
             Some(folder)
                 if !self.takes_attributes(place) || self.tools.restorer.is_adorned(&folder, entry) => {}
             Some(_) => self.plan(place.path(), Change::Attributes),
@@ -207,6 +226,9 @@ impl<'a> Worker<'a> {
                 let parent = place.parent.as_ref().filter(|parent| parent.is_entered());
                 let old = parent.and_then(|parent| Old::find(&*self.folder(parent).ok()?, &place.name));
                 ensure!(old.is_none() || self.tools.overwrite.changes_folders(), Io, "a file is in the way");
+                if let Some(parent) = parent.filter(|_| old.is_some()) {
+                    self.tools.ensure_accounted_for(parent, &place.name)?;
+                }
                 self.plan(place.path(), old.map_or(Change::Added, |_| Change::Type));
             }
         }
@@ -222,7 +244,8 @@ impl<'a> Worker<'a> {
     }
 
     fn takes_attributes(&self, folder: &Place) -> bool {
-        !folder.is_old() || !folder.is_above() && self.tools.overwrite.changes_folders()
+        !folder.is_old()
+            || !folder.is_above() && !folder.is_behind_link() && self.tools.overwrite.changes_folders()
     }
 
     /// `read_late` serves the pieces that an old file has lost since it was compared.
@@ -266,24 +289,37 @@ impl<'a> Worker<'a> {
 
     /// The drafts must be durable by now.
     pub fn publish(&mut self, ready: Vec<Ready>) -> Result<()> {
-        ready.into_iter().try_for_each(|Ready { draft, name, mtime, original, to_lock, adorned, .. }| {
-            let place = draft.place.clone();
-            let published = self.publish_one(draft, &name, mtime).and_then(|is_published| {
-                if !is_published {
-                    return Ok(());
-                }
-                if let Some(original) = original {
-                    if self.tools.overwrite.may_spare() || self.tools.guard.is_some() {
-                        let found = Status::at(self.folder(&place)?.as_fd(), &name, false);
-                        found.iter().for_each(|file| original.note_linked(file));
-                    }
-                    original.note_restored();
-                }
-                to_lock.into_iter().for_each(|entry| self.tools.to_lock.lock().push((place.clone(), *entry)));
-                Ok(adorned?)
-            });
-            self.note(|| place.path().join(&name), published)
+        ready.into_iter().try_for_each(|ready| {
+            let (place, name) = (ready.draft.place.clone(), ready.name.clone());
+            match self.tools.databases.note(&place, &name, Fate::Drafted(ready.into())) {
+                Some(Fate::Drafted(ready)) => self.publish_now(*ready),
+                _ => Ok(()),
+            }
         })
+    }
+
+    pub fn publish_now(&mut self, ready: Ready) -> Result<()> {
+        let (place, name) = (ready.draft.place.clone(), ready.name.clone());
+        let published = self.publish_ready(ready).and_then(|adorned| Ok(adorned.unwrap_or(Ok(()))?));
+        self.note(|| place.path().join(&name), published)
+    }
+
+    /// If the draft has got its name, it returns whether that has all its attributes.
+    pub fn publish_ready(&mut self, ready: Ready) -> Result<Option<io::Result<()>>> {
+        let Ready { draft, name, mtime, original, to_lock, adorned, .. } = ready;
+        let place = draft.place.clone();
+        if !self.publish_one(draft, &name, mtime)? {
+            return Ok(None);
+        }
+        if let Some(original) = original {
+            if self.tools.overwrite.may_spare() || self.tools.guard.is_some() {
+                let found = Status::at(self.folder(&place)?.as_fd(), &name, false);
+                found.iter().for_each(|file| original.note_linked(file));
+            }
+            original.note_restored();
+        }
+        to_lock.into_iter().for_each(|entry| self.tools.to_lock.lock().push((place.clone(), *entry)));
+        Ok(Some(adorned))
     }
 
     pub fn link(&mut self, links: Vec<Link>) -> Result<()> {
@@ -293,11 +329,8 @@ impl<'a> Worker<'a> {
             }
             match self.draft_link(&link).transpose() {
                 None => self.done.unlinked.push(link),
-                Some(draft) => {
-                    let Entry { name, mtime, .. } = &link.destination.entry;
-                    let linked = draft.and_then(|draft| self.publish_one(draft, name, *mtime).map(drop));
-                    self.note(|| link.destination.path(), linked)?;
-                }
+                Some(Ok(draft)) => self.publish(vec![Ready::link(draft, &link.destination.entry)])?,
+                Some(Err(error)) => self.note(|| link.destination.path(), Err(error))?,
             }
         }
         Ok(())
@@ -335,6 +368,7 @@ impl<'a> Worker<'a> {
 
     fn close_folder(&mut self, place: &Arc<Place>, entry: Option<&Entry>) -> Result<()> {
         let Some(entered) = place.entered.get() else { return Ok(()) };
+        self.settle_databases(place)?;
         *entered.names.lock() = Names::none();
         self.tools.widened.lock().remove(&(place.depth, entered.identity));
         let entry = entry.filter(|_| self.takes_attributes(place));
@@ -381,6 +415,31 @@ impl<'a> Worker<'a> {
     /// Notes what a dry run would have done.
     pub fn plan(&mut self, path: SnapshotPath, change: Change) {
         self.done.notices.extend(self.tools.is_dry.then_some(Notice::Planned(Difference { path, change })));
+    }
+
+    /// The same for anything but a folder, which may have to stay.
+    pub fn plan_file(&mut self, folder: &Place, name: &[u8], change: Change) {
+        let (path, replaces) = (folder.path().join(name), change != Change::Added);
+        if !(replaces && self.leaves_key(folder, name)) {
+            match replaces.then(|| self.tools.ensure_accounted_for(folder, name)) {
+                Some(Err(error)) => self.done.notices.push(Notice::Problem(Problem { path, error })),
+                _ => self.plan(path, change),
+            }
+        }
+    }
+
+    /// Whether the name is one of Cairn's key files. That a restore leaves those is no failure.
+    fn leaves_key(&mut self, folder: &Place, name: &[u8]) -> bool {
+        let is_key = self.tools.target.caution().keys.has(folder, name);
+        if is_key {
+            self.tools.progress.skipped.fetch_add(1, Relaxed);
+            self.remark(folder.path().join(name), Remark::Left(OWN_KEY));
+        }
+        is_key
+    }
+
+    pub fn remark(&mut self, path: SnapshotPath, remark: Remark) {
+        self.done.notices.push(Notice::Remark(path, remark));
     }
 
     pub fn note(&mut self, path: impl FnOnce() -> SnapshotPath, outcome: Result<()>) -> Result<()> {
@@ -440,36 +499,28 @@ impl<'a> Worker<'a> {
         let has_changed =
             |old: &Status| !old.file_type.is_dir() && seen.is_some_and(|seen| differs(seen, old));
         let keeps = |old: &Status| overwrite.spares(old, mtime) || has_changed(old);
-        self.keep_last_copy(&folder, name, |old| {
-            let size = Status::at(folder.as_fd(), &draft.name(), false).map(|draft| draft.size);
-            !keeps(old) && !size.is_ok_and(|size| seems_unchanged(old, size, mtime))
-        })?;
+        let old = draft.place.is_old().then(|| Status::at(folder.as_fd(), name, false));
+        let old = old.filter(|old| *old != Err(Errno::NOENT)).transpose().map_err(io::Error::from)?;
+        if old.is_some_and(|old| !keeps(&old)) {
+            if self.leaves_key(&folder.place, name) {
+                return Ok(false);
+            }
+            if let Err(objection) = self.tools.ensure_accounted_for(&folder.place, name) {
+                // A snapshot may have one folder under two paths, and `--overwrite always` compares nothing.
+                let is_there = Old::are_alike(&folder, [&draft.name(), name]);
+                progress.files.fetch_add(is_there.into(), Relaxed);
+                return if is_there { Ok(true) } else { Err(objection) };
+            }
+        }
         let is_published =
             draft.publish(&folder, name, (overwrite.may_spare() || seen.is_some()).then_some(&keeps))?;
         ensure!(is_published || overwrite.may_spare(), Io, "{CHANGED_MEANWHILE}");
         if is_published { &progress.files } else { &progress.skipped }.fetch_add(1, Relaxed);
-        Ok(is_published)
-    }
-
-    /// Moves the file with this name aside, if it `would_go` and may be the last copy of a damaged one.
-    fn keep_last_copy(
-        &mut self,
-        folder: &Folder,
-        name: &[u8],
-        would_go: impl FnOnce(&Status) -> bool,
-    ) -> Result<()> {
-        let Some(Some(damage)) = self.tools.damage.get().filter(|_| self.tools.guard.is_none()) else {
-            return Ok(());
-        };
-        if !Old::find(folder, name).is_some_and(|old| would_go(&old.status) && damage.may_be_whole_in(&old)) {
-            return Ok(());
+        let has_replaced = is_published && old.is_some_and(|old| old.file_type.is_file());
+        if has_replaced && *overwrite != Overwrite::Always && !knows_writers(folder.as_fd()) {
+            self.remark(folder.place.path().join(name), Remark::ReplacedUnasked);
         }
-        let kept = folder.rename_beside(name, name, ".kept").context(|| "not restored")?;
-        let error = error!(
-            Corrupt,
-            "the file that was here is kept as {kept}, as it may be the last copy of a damaged one"
-        );
-        self.note(|| folder.place.path().join(name), Err(error))
+        Ok(is_published)
     }
 
     /// `None` if no name of the file that has been restored can be linked to from there.

@@ -12,6 +12,7 @@ use std::path::Path;
 
 use aho_corasick::{AhoCorasick, AhoCorasickKind};
 use cairn_core::{Context, Result, ensure, error};
+use icu_properties::{CodePointSetData, props::DefaultIgnorableCodePoint};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use self::glob::{normal_forms, without_case};
@@ -38,6 +39,8 @@ pub struct Patterns {
     linked: FxHashMap<Step, Vec<Step>>,
     /// The steps that only end such a path. Thousands of links to one folder needn't reach each other's.
     dead_ends: FxHashSet<Step>,
+    /// Whether a name also matches with its accents composed, and decomposed.
+    takes_both_forms: bool,
     /// As they were given, unless they are too many for a snapshot to record.
     pub(crate) texts: Option<Vec<String>>,
 }
@@ -97,6 +100,11 @@ fn refuse_loose(line: &str, protects: bool) -> Result<()> {
         Invalid,
         "the quote or comment in {line:?} would be part of the name; remove it, or put a backslash before the quote, # or ;"
     );
+    cairn_core::ensure!(
+        !protects || !line.trim_end().ends_with(',') || line.trim_end().ends_with("\\,"),
+        Invalid,
+        "the comma at the end of {line:?} would be part of the name; remove it, or put a backslash before it"
+    );
     let is_loose =
         line.strip_prefix('!').is_some_and(|rest| rest.starts_with([' ', '\t']) || rest.contains(" #"));
     cairn_core::ensure!(
@@ -107,22 +115,48 @@ fn refuse_loose(line: &str, protects: bool) -> Result<()> {
     Ok(())
 }
 
+/// Nobody sees such a character, so the pattern would seem to protect what it doesn't match.
+fn refuse_invisible(pattern: &str) -> Result<()> {
+    let ignorable = CodePointSetData::new::<DefaultIgnorableCodePoint>();
+    let mut characters = pattern.trim_end().chars();
+    while let Some(next) = characters.next() {
+        ensure!(
+            !(next.is_control() || next.is_whitespace() && next != ' ' || ignorable.contains(next)),
+            Invalid,
+            "{pattern:?} has the invisible character U+{:04X}; remove it, or put a backslash before it if the name has it too",
+            u32::from(next)
+        );
+        if next == '\\' {
+            characters.next();
+        }
+    }
+    Ok(())
+}
+
 impl Patterns {
     /// The patterns in `files`, and then `patterns`. The last that matches a path decides.
     pub fn new(patterns: &[String], files: &[impl AsRef<Path>]) -> Result<Option<Self>> {
-        Self::protecting(patterns, files, false)
+        Self::read(patterns, files, false)
     }
 
-    /// The same, but more strictly if what they exclude is what a restore mustn't delete.
+    /// The same for a restore, where they protect files. So they match a name however its accents are encoded, and are read
+    /// more strictly if the restore `deletes`.
     pub fn protecting(
         patterns: &[String],
         files: &[impl AsRef<Path>],
-        protects: bool,
+        deletes: bool,
     ) -> Result<Option<Self>> {
+        Ok(Self::read(patterns, files, deletes)?.map(|read| Self { takes_both_forms: true, ..read }))
+    }
+
+    fn read(patterns: &[String], files: &[impl AsRef<Path>], protects: bool) -> Result<Option<Self>> {
         if patterns.is_empty() && files.is_empty() {
             return Ok(None);
         }
         let mut builder = Builder::new();
+        let mut add = |text: &str| {
+            builder.add(text).and_then(|()| if protects { refuse_invisible(text) } else { Ok(()) })
+        };
         for file in files.iter().map(AsRef::as_ref) {
             let text = std::fs::read_to_string(file)
                 .context(|| format!("can't read the exclude file {file:?} as UTF-8 text"))?;
@@ -131,12 +165,12 @@ impl Patterns {
                 let line = line.trim_start_matches('\u{feff}').trim_start();
                 if !line.is_empty() && !line.starts_with('#') {
                     refuse_loose(line, protects)
-                        .and_then(|()| builder.add(line))
+                        .and_then(|()| add(line))
                         .context(|| format!("{file:?}, line {number}"))?;
                 }
             }
         }
-        patterns.iter().try_for_each(|pattern| builder.add(pattern))?;
+        patterns.iter().try_for_each(|pattern| add(pattern))?;
         builder.finish().map(Some)
     }
 
@@ -234,6 +268,15 @@ impl Patterns {
 
     /// It may visit a step twice.
     fn follow(&self, from: &Progress, name: &[u8], mut visit: impl FnMut(Step)) {
+        self.follow_exactly(from, name, &mut visit);
+        if let Some(Ok(text)) = (self.takes_both_forms && !name.is_ascii()).then(|| str::from_utf8(name)) {
+            for form in normal_forms(text).iter().filter(|form| *form != text) {
+                self.follow_exactly(from, form.as_bytes(), &mut visit);
+            }
+        }
+    }
+
+    fn follow_exactly(&self, from: &Progress, name: &[u8], visit: &mut impl FnMut(Step)) {
         let literal = self.literals.get(name);
         for &step in &from.0 {
             if let Some(&next) = literal.and_then(|&literal| self.literal_steps.get(&(step, literal))) {
@@ -269,6 +312,7 @@ impl Builder {
             globs,
             linked,
             dead_ends,
+            takes_both_forms: false,
             texts: Some(Vec::new()),
         };
         Self { patterns, glob_steps, count: 0, text_bytes: 0 }

@@ -4,6 +4,7 @@
 //! [`Record`] for each path that will change, and for each folder on the way. The list is written last, and both are synced
 //! before anything changes.
 
+mod databases;
 mod former;
 mod item;
 mod putting_back;
@@ -40,7 +41,7 @@ pub struct UndoPoint(pub PathBuf);
 /// includes an edit that was made while the task ran.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Intent {
-    /// It is a folder that only leads to a change.
+    /// It is a folder that only leads to a change, or a part of a database that stays while another part changes.
     Pass,
     /// It is a folder that gains or loses names, and so gets a new time.
     Enter,

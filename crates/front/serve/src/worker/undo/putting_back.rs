@@ -15,10 +15,7 @@ use std::{
 use cairn_core::{Context, ErrorKind, Result, ensure, error};
 use cairn_restore::{
     read::SnapshotPath,
-    restore::{
-        displace::{self, IN_USE, Outcome},
-        draft_name, is_abandoned_draft, remove_draft,
-    },
+    restore::{displace, draft_name, is_abandoned_draft, remove_draft},
 };
 use cairn_source::inspect::Status;
 use rustix::{
@@ -26,7 +23,7 @@ use rustix::{
     io::Errno,
 };
 
-use super::{Draft, Intent, Item, Record, Saved};
+use super::{Draft, Intent, Item, Record, Saved, databases};
 use crate::{
     text::local,
     worker::{Follower, groups::GroupGiver, home::Home},
@@ -162,7 +159,35 @@ impl Saved {
             steps.push(Step { path, before, found, action });
         }
         steps.reverse();
+        self.spare_databases(home, &mut steps, follower);
         Ok(steps)
+    }
+
+    /// An SQLite database and its logs are put back only together, and only if all are as the task left them.
+    fn spare_databases(&self, home: &Home, steps: &mut [Step], follower: &Follower) {
+        let due = steps.iter().filter(|step| step.action == Action::PutBack).map(|step| step.path);
+        for database in databases::among(home, due) {
+            let places =
+                database.parts.each_ref().map(|path| steps.binary_search_by(|it| it.path.cmp(path)).ok());
+            let has_changed =
+                |(place, has_data): (&Option<usize>, bool)| match place.map(|place| &steps[place]) {
+                    Some(step) if self.records[step.path].intent == Intent::Pass => {
+                        step.found.as_ref().map(Item::version) != step.before.map(Item::version)
+                    }
+                    Some(step) => step.action == Action::Spare,
+                    None => has_data,
+                };
+            let is_changed = places.iter().zip(database.has_data).any(has_changed);
+            let unused = database.ensure_unused(home).map_err(|cause| cause.to_string());
+            if let Some(cause) = unused.err().or(is_changed.then(|| CHANGED.into())) {
+                places.into_iter().flatten().for_each(|place| steps[place].action = Action::Nothing);
+                let path = &database.parts[0];
+                follower
+                    .progress
+                    .lock()
+                    .add_problem(format!("{path}: this SQLite database and its logs all stay: {cause}"));
+            }
+        }
     }
 
     /// `draft` is the undo's own point. See [`Order::follows_failure`](crate::worker::Order::follows_failure).
@@ -209,6 +234,17 @@ fn other_names(
     let mut sought =
         HashMap::<_, _>::from_iter(due.filter(|it| it.has_other_names).map(|it| (it.identity.1, it)));
     let (mut names, mut unlisted) = (HashMap::new(), vec![home.path.clone()]);
+    // An undo that was stopped may have put some names back already, as a new file.
+    for step in steps.iter().filter(|step| step.action == Action::Nothing) {
+        if let Some((saved, found)) = step.before.zip(step.found.as_ref())
+            && sought.get(&saved.identity.1).is_some_and(|sought| sought.identity == saved.identity)
+            && found.likeness.is_file_like(saved.likeness)
+            && (found.kind, &found.link_target) == (saved.kind, &saved.link_target)
+        {
+            sought.remove(&saved.identity.1);
+            names.insert(saved.identity, (step.path.clone(), found.clone()));
+        }
+    }
     while !sought.is_empty()
         && let Some(folder) = unlisted.pop()
     {
@@ -281,19 +317,13 @@ impl Undo<'_> {
         if found.is_folder() || step.before.is_none_or(Item::is_folder) {
             self.follower.ensure_wanted()?;
             self.ensure_is_unchanged(step)?;
-            let ((folder, name), draft) = (self.place_of(step.path)?, draft_name(0));
-            let removed = match found.is_folder() {
-                true => fs::unlinkat(&folder, name, AtFlags::REMOVEDIR).map(|()| Outcome::Done),
-                false => displace::remove(folder.as_fd(), &draft, name, &|now| step.is_later_work(now)),
+            let (folder, name) = self.place_of(step.path)?;
+            let is_gone = match found.is_folder().then(|| fs::unlinkat(&folder, name, AtFlags::REMOVEDIR)) {
+                Some(Err(Errno::NOTEMPTY)) => return Err(error!(Io, "kept, as it holds later work")),
+                Some(removed) => removed.map(|()| true).map_err(io::Error::from),
+                None => displace::remove(folder.as_fd(), name, &|now| step.is_later_work(now)),
             };
-            match removed {
-                Ok(Outcome::Done) => {}
-                Ok(Outcome::Kept) => return Err(error!(Io, "{CHANGED}")),
-                Ok(Outcome::InUse) => return Err(error!(Io, "{IN_USE}")),
-                Ok(Outcome::Stranded) => return Err(displace::rescue(folder.as_fd(), &draft, name).into()),
-                Err(Errno::NOTEMPTY) => return Err(error!(Io, "kept, as it holds later work")),
-                Err(errno) => return Err(io::Error::from(errno)).context(|| "not removed"),
-            }
+            ensure!(is_gone.context(|| "not removed")?, Io, "{CHANGED}");
             self.follower.progress.lock().deleted += 1;
         }
         Ok(())
@@ -310,21 +340,25 @@ impl Undo<'_> {
                 adorned.clone()?;
             }
             self.ensure_is_unchanged(step)?;
-            let outcome = match displace::take_free_name(folder.as_fd(), draft, name, || ()) {
+            let is_back = match displace::take_free_name(folder.as_fd(), draft, name) {
                 Err(Errno::EXIST) if !before.is_folder() => {
-                    displace::replace(folder.as_fd(), draft, name, &|now| step.is_later_work(now))
+                    let doomed =
+                        Status::at(folder.as_fd(), name, false).ok().filter(|now| !step.is_later_work(now));
+                    displace::replace(
+                        folder.as_fd(),
+                        draft,
+                        name,
+                        doomed,
+                        Some(&|now| step.is_later_work(now)),
+                    )
                 }
-                renamed => renamed.map(|()| Outcome::Done),
+                renamed => renamed.map(|()| true).map_err(displace::explain_taking),
             };
-            Result::<_>::Ok((outcome.map_err(io::Error::from)?, adorned))
+            ensure!(is_back?, Io, "{CHANGED}");
+            Result::<_>::Ok(adorned)
         });
-        if matches!(made, Ok((Outcome::Stranded, _))) {
-            return Err(displace::rescue(folder.as_fd(), draft, name).into());
-        }
         let _ = remove_draft(folder.as_fd(), draft);
-        let (outcome, adorned) = made?;
-        ensure!(outcome != Outcome::InUse, Io, "{IN_USE}");
-        ensure!(outcome == Outcome::Done, Io, "{CHANGED}");
+        let adorned = made?;
         if before.is_folder() {
             return adorned;
         }

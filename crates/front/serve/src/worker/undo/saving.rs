@@ -19,7 +19,7 @@ use rustix::{
     io::Errno,
 };
 
-use super::{Intent, Item, LIST, Likeness, Record};
+use super::{Intent, Item, LIST, Likeness, Record, databases};
 use crate::{
     text::{MAX_PATH_BYTES, local},
     worker::{Follower, groups::GroupGiver, home::Home},
@@ -57,8 +57,9 @@ pub fn intents_of(
 /// Lets a restore make only the paths in the list, and take away only folders, which go when they are empty, and files as
 /// they were saved. Mail that arrives after this would otherwise be deleted, and be in no undo point.
 fn guard_for(home: Arc<Home>, records: &BTreeMap<SnapshotPath, Record>) -> Guard {
-    let saved =
-        records.iter().map(|(path, record)| (path.clone(), record.before.as_ref().map(Item::version)));
+    let held =
+        |record: &Record| record.before.as_ref().filter(|_| record.intent != Intent::Pass).map(Item::version);
+    let saved = records.iter().map(|(path, record)| (path.clone(), held(record)));
     let saved = BTreeMap::from_iter(saved);
     Arc::new(move |path| {
         let may_change = match Item::find(&home, path)? {
@@ -87,6 +88,9 @@ impl Draft {
             TooLarge,
             "nothing was changed, as an undo can't reach a path of {MAX_PATH_BYTES} bytes; restore a copy, or go without an undo point"
         );
+        for path in databases::parts_beside(home, intents.keys()) {
+            intents.entry(path).or_insert(Intent::Pass);
+        }
         for mut path in Vec::from_iter(intents.keys().cloned()) {
             let mut intent = Intent::Enter;
             while home.path.contains(&path.parent()) {
@@ -118,7 +122,9 @@ impl Draft {
         for (path, intent) in intents {
             follower.ensure_wanted()?;
             let mut before = Item::find(home, &path)?;
-            if let Some(file) = before.as_mut().filter(|item| item.file_type().is_file()) {
+            if let Some(file) =
+                before.as_mut().filter(|item| item.file_type().is_file() && intent != Intent::Pass)
+            {
                 match linked.get(&file.identity).filter(|other| other.version() == file.version()) {
                     Some(other) => *file = other.clone(),
                     None => self.copy(

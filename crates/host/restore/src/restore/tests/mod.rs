@@ -180,6 +180,7 @@ async fn run(
     let (tools, root) = (Tools::new(target, progress, Overwrite::IfChanged, false), Place::root());
     let report = |notice| match notice {
         Notice::Problem(problem) => report(problem),
+        Notice::Remark(..) => {}
         Notice::Planned(_) | Notice::TwinOfExcluded(_) => panic!("this is no dry run, and excludes nothing"),
     };
     Pool::new(source, tools.into(), &root, None)?.run(Planner::new(root, None, scope), steps, report).await

@@ -52,6 +52,7 @@ fn only_one_write_may_finish_a_draft() {
         folder: folder.place.clone(),
         entry: long_file(),
         is_named: false,
+        has_database: false,
         original: None,
     });
     let finishes = |offset, pieces| {
@@ -60,4 +61,23 @@ fn only_one_write_may_finish_a_draft() {
     assert!(!finishes(HALF.len, vec![Piece::Hole(HALF.len)]));
     assert!(finishes(0, vec![Piece::Hole(HALF.len)]));
     assert!(!finishes(0, Vec::new()));
+}
+
+#[test]
+fn two_names_of_one_inode_with_other_bytes_are_named() {
+    use cairn_format::tree::{Content, HardLink, Kind};
+
+    use crate::restore::{Notice, Remark};
+
+    let mut planner = super::Planner::new(super::Place::root(), None, super::Scope::new(&[], &[]));
+    for (name, inode, bytes) in [("a", 1, "old"), ("b", 1, "old"), ("c", 2, "new"), ("d", 1, "new")] {
+        let mut entry = super::entry(name.as_bytes(), Kind::File(Content::Inline(bytes.into())));
+        entry.hard_link = Some(HardLink { device: 1, inode, digest: None });
+        planner.push(super::Step::Entry(entry));
+    }
+    let notices = planner.finish().notices;
+    let [Notice::Remark(path, Remark::DiffersFrom(first))] = &notices[..] else {
+        panic!("{} notices", notices.len())
+    };
+    assert_eq!([path, first].map(ToString::to_string), ["/d", "/a"]);
 }
