@@ -22,8 +22,9 @@ const RESERVED: &AsciiSet =
 const DAY: Duration = Duration::from_secs(86_400);
 const PASSING_CODES: [&str; 5] =
     ["RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch", "SlowDown"];
-/// How a server says that it has no object lock at all.
-const UNSUPPORTED: [&str; 4] = ["NotImplemented", "XNotImplemented", "NotSupported", "MethodNotAllowed"];
+/// How a server says that it has no object lock at all. The last has taken the question for a request for an object.
+const UNSUPPORTED: [&str; 5] =
+    ["NotImplemented", "XNotImplemented", "NotSupported", "MethodNotAllowed", "NoSuchKey"];
 
 type Answer = (StatusCode, String);
 
@@ -217,6 +218,7 @@ mod tests {
         for none in [
             refusal(404, "ObjectLockConfigurationNotFoundError"),
             refusal(404, "NoSuchObjectLockConfiguration"),
+            refusal(404, "NoSuchKey"),
             refusal(501, ""),
             page(
                 "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled></ObjectLockConfiguration>",
