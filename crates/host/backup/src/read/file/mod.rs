@@ -148,7 +148,8 @@ impl<'a> OpenFile<'a> {
             .map(|scope| {
                 let (path, times) = (folder.path_hash.of(&name), [status.stamp.ctime, status.mtime()]);
                 let times = times.map(|time| (time.seconds, time.nanoseconds));
-                let naming = (is_public, reader.cutter.level);
+                // Chunks are named as at level 6 ever since, so a rise of the level needn't undo a stopped backup's reading.
+                let naming = (is_public, cairn_core::Level::SIXTH);
                 Version::of(&(path, scope, status.stamp.inode, times, size, naming))
             });
         let unchanged = assurance.is_local.then(|| Unchanged::of(reader, &file, &status, old)).flatten();
