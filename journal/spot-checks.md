@@ -55,7 +55,7 @@ With the walk and the reserve, hours for two shares leave room for about one, an
 The budget is three quarters of the job's hours. Jobs and guests of one run each get an equal part of what is left, or the first half of the whole if that is more.
 
 An end from outside can be known only by meeting it. So a backup notes in the cache how long it has run, and one that never ended sets the limit. That costs one snapshot. A stop may be an accident, so the limit goes once a backup outlasts
-it, or once 4 backups have lost ground for it, then 16, then 64. Counting those that were only behind, and halving after every stop, kept a job from catching up. A job that is always cut off, and can never keep up, so loses one snapshot in 65. A stop despite the limit halves the budget, for work that comes late in the walk, which the projection can't foresee.
+it, or once 4 backups in a row have lost ground for it, then 16, then 64. Counting those that were only behind, and halving after every stop, kept a job from catching up. A job that is always cut off, and can never keep up, so loses one snapshot in 65. A stop despite the limit halves the budget, for work that comes late in the walk, which the projection can't foresee.
 
 The record holds the position only while it is behind, in the clear for `status`. Below level 7 the cache holds it. A piece that can't be compared has its file opened by the next backup, so one rotten file doesn't hold the position.
 

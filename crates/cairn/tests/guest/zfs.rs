@@ -41,6 +41,10 @@ fn what_changes_without_a_timestamp_is_read_again(host: &Host) -> Result<()> {
     let idle: serde_json::Value =
         serde_json::from_str(&host.sh("cairn backup --json /tank/writable /tank/live")?)?;
     assert_eq!(idle["bytes_read"], 0);
+    // Without the history, a rollback can't be ruled out.
+    let blind = host.sh("mount --bind /bin/false $(command -v zpool); cairn backup -q /tank/live
+        cairn backup --json /tank/live; umount $(command -v zpool)")?;
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&blind)?["bytes_read"], 8192);
 
     let flags = host
         .sh("cairn backup -q /tank/live; chattr +d /tank/live /tank/live/table; cairn backup -q /tank/live

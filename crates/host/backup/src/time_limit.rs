@@ -26,7 +26,7 @@ pub struct Stops {
     count: u32,
     /// How many were stopped although they knew the limit. Each halves the budget.
     halvings: u32,
-    /// How many backups have lost ground for this limit since the last stop.
+    /// How many backups in a row have lost ground for this limit.
     curbed_backups: u32,
 }
 
@@ -43,9 +43,9 @@ impl Stops {
     }
 
     /// A stop may have been an accident. So its limit is dropped once a backup has outlasted it, or once four
-    /// backups have lost ground for it, which is 16 after a second stop and 64 after more.
+    /// backups in a row have lost ground for it, which is 16 after a second stop and 64 after more.
     pub fn after_commit(self, ran: Duration, has_lost_ground: bool) -> Self {
-        let curbed_backups = self.curbed_backups + u32::from(has_lost_ground);
+        let curbed_backups = if has_lost_ground { self.curbed_backups + 1 } else { 0 };
         match self.limit {
             None => self,
             Some(limit) if ran > limit => Self::default(),
