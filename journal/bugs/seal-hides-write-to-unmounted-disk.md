@@ -11,4 +11,4 @@
 **Test.** `packaging/tests/run` and `packaging/tests/packages`.
 
 **With seals on,** `cairn run --confirm-seals` now compares every file after each restart, as a dry run beside the backups. A difference withdraws the seals, and they lapse five hours after the boot unless it has ended well.
-Having the backups themselves catch up would have put a sixth of the data into each hour's window. The test is `seals::a_write_to_the_unmounted_disk_is_found_by_the_comparison_after_the_restart`.
+Its first version confirmed the seals without comparing anything if it ran with other settings than the backups, since no stamp then counted. Having the backups themselves catch up would have put a sixth of the data into each hour's window. The test is `seals::a_write_to_the_unmounted_disk_is_found_by_the_comparison_after_the_restart`.

@@ -274,6 +274,10 @@ impl passes::Source for Reading<'_> {
         let pinned = attempt.session.parent().map(|parent| &parent.snapshot);
         let mut survey = self.request.series.survey(&keys, &self.request.job, source.layout(), pinned);
         let (trust, days) = (self.trust(pinned)?, self.days(pinned));
+        if self.request.checks_all && !trust.has_parents_privileges() {
+            // This pass would compare nothing, while the job's own backups go on skipping files.
+            self.observer.counters().failed_checks.fetch_add(1, Relaxed);
+        }
         let is_import = self.request.job.is_import;
         let has_patches = base_cache_bytes != Some(0) && source.as_images().is_none();
         let parent_source = pinned.map(|parent| cached_as(parent.record.source, parent.record.is_import()));

@@ -41,6 +41,9 @@ ExecStart=sh -ec 'mount -o loop /dev/vg/xfs-visited /mnt; touch /mnt; sync /mnt;
 END
     systemctl add-wants local-fs.target visit.service"#;
 
+/// The comparison after a restart must judge stamps as the test's backups do.
+const SHARE_SETTINGS: &str = "echo CAIRN_SETTLE_SECONDS=0 >/etc/cairn/environment; sync";
+
 fn folders_read(host: &Host) -> Result<Vec<&'static str>> {
     let blocks = back_up_exactly(host, "/srv", "")? / 4096;
     Ok((0..).zip(FOLDERS).filter(|(bit, _)| blocks >> bit & 1 == 1).map(|(_, folder)| folder).collect())
@@ -50,6 +53,7 @@ fn folders_read(host: &Host) -> Result<Vec<&'static str>> {
 fn only_volumes_that_were_unmounted_cleanly_and_left_alone_keep_their_stamps() -> Result<()> {
     let Some(host) = host_with_units()? else { return Ok(()) };
     host.sh("vgcreate vg /dev/vdb; mkdir /srv/root")?;
+    host.sh(SHARE_SETTINGS)?;
     for (bit, name) in FOLDERS.iter().enumerate() {
         if *name == "ext4" {
             host.sh(ENCRYPT)?;
@@ -98,9 +102,19 @@ fn a_write_to_the_unmounted_disk_is_found_by_the_comparison_after_the_restart() 
     format_for_good(&host, "ext4", "/dev/vdb", "/srv")?;
     host.sh("head -c 40960 /dev/urandom >/srv/file; sync")?;
     assert_eq!(back_up_exactly(&host, "/srv", "")?, 40960);
-    let compared = "systemctl start cairn-seal; [ $(systemctl show -P SubState cairn-seal-confirm) = dead ]";
-    host.restart()?;
-    host.wait_until(&format!("{compared} && [ -e /run/cairn-seals/confirmed ]"))?;
+    let restart_and_compare = || {
+        host.restart()?;
+        let unit = "cairn-seal-confirm";
+        host.wait_until(&format!("[ $(systemctl show -P ExecMainExitTimestampMonotonic {unit}) != 0 ]"))?;
+        eprintln!("{}", host.sh("journalctl -qb -o cat -u 'cairn-seal*'")?);
+        host.sh(&format!("systemctl show -P ExecMainStatus {unit}"))
+    };
+    // The unit can compare nothing while it has other settings than the backups.
+    assert_eq!(restart_and_compare()?, "3");
+    assert_eq!(back_up_exactly(&host, "/srv", "")?, 40960);
+    host.sh(SHARE_SETTINGS)?;
+    assert_eq!(restart_and_compare()?, "0");
+    host.sh("[ -e /run/cairn-seals/confirmed ]")?;
     assert_eq!(back_up_exactly(&host, "/srv", "")?, 0);
 
     // Its end comes after the seal has been made.
@@ -110,8 +124,7 @@ fn a_write_to_the_unmounted_disk_is_found_by_the_comparison_after_the_restart() 
             -p 'Before=shutdown.target cairn-seal-unmounted.service' \
             -p "ExecStop=/usr/bin/dd if=/dev/zero of=/dev/vdb bs=4096 count=1 seek=$block conv=fsync" true"#,
     )?;
-    host.restart()?;
-    host.wait_until("journalctl -b -u cairn-seal-confirm | grep -q 'next backup reads every file'")?;
+    assert_eq!(restart_and_compare()?, "3");
     assert_eq!(back_up_exactly(&host, "/srv", "")?, 40960);
     Ok(())
 }

@@ -157,6 +157,11 @@ impl Trust {
         Self { settle_time, privileges: self.privileges ^ change, ..self }
     }
 
+    /// Whether the parent, if there is one, was made with the privileges and settings under which this pass judges its stamps.
+    pub fn has_parents_privileges(&self) -> bool {
+        self.parent.as_ref().is_none_or(|parent| parent.privileges == self.privileges)
+    }
+
     /// Says which of the unchanged files are read anyway.
     pub fn checking(self, spot_check: SpotCheck) -> Self {
         Self { spot_check, ..self }
