@@ -262,7 +262,7 @@ impl passes::Source for Reading<'_> {
         let parent = self.take_parent(attempt);
         let map = self.cluster.ledger.map().await?;
         self.cluster.env.step("backup.pass_begins").await;
-        let (chunk_bytes, level) = (map.settings.chunk_bytes, map.client_level);
+        let chunk_bytes = map.settings.chunk_bytes;
         let (source, observer, destination) =
             (self.request.source.clone(), self.observer.clone(), remote.clone());
         let (folder, source_id, cores) = (
@@ -307,7 +307,7 @@ impl passes::Source for Reading<'_> {
             (setup.trust, setup.pipes) = (trust, pipes);
             // This takes up what an earlier pass of this run had read.
             setup.progress = progress.as_deref().inspect(|progress| progress.save());
-            (setup.level, setup.limits) = (level, Limits { cores, bytes_per_second: read_bytes_per_second });
+            setup.limits = Limits { cores, bytes_per_second: read_bytes_per_second };
             (setup.signatures, setup.days) = (signatures.as_ref(), days);
             let lists = setup.lists.insert(Lists::new(&folder, watch::socket(), source_id, dry_run));
             if must_clean {

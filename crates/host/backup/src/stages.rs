@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cairn_client::passes::Parent;
-use cairn_core::{Level, Spares};
+use cairn_core::Spares;
 use cairn_format::keys::HostKeys;
 
 use crate::{
@@ -19,8 +19,6 @@ use cairn_source::{trust::Trust, unchanged::Lists};
 pub struct Setup<'a> {
     pub keys: HostKeys,
     pub chunk_bytes: u32,
-    /// The format level that hosts may write.
-    pub level: Level,
     pub trust: Trust,
     pub pipes: Arc<Pipes>,
     pub limits: Limits,
@@ -66,11 +64,10 @@ impl Stages<'_> {
 impl<'a> Setup<'a> {
     pub fn new(keys: HostKeys, chunk_bytes: u32, observer: &'a dyn Observer) -> Self {
         let (trust, pipes, destination, parent, cache, signatures, days) = Default::default();
-        let (level, limits) = (Level::NEWEST, Limits { cores: 2, bytes_per_second: None });
+        let limits = Limits { cores: 2, bytes_per_second: None };
         Self {
             keys,
             chunk_bytes,
-            level,
             trust,
             pipes,
             limits,
@@ -90,7 +87,6 @@ impl<'a> Setup<'a> {
     pub fn run<T>(&self, pass: impl for<'s> FnOnce(&'s Stages<'s>) -> T) -> T {
         let Self {
             keys,
-            level,
             ref trust,
             ref pipes,
             destination,
@@ -118,7 +114,7 @@ impl<'a> Setup<'a> {
         let offered_bytes = &Default::default();
         let outboxes =
             &Outboxes { destination, cache, inventory, report, max_chunk_bytes, spares, offered_bytes };
-        let cutter = &Cutter { keys, chunker, level, signatures, days, parent, report };
+        let cutter = &Cutter { keys, chunker, signatures, days, parent, report };
         let resumption = self.progress.map(|progress| Resumption::new(progress, parent, inventory));
         let reader = &Reader::new(trust, cutter, self.limits, resumption, self.lists.as_ref());
         let outcome = pass(&Stages {

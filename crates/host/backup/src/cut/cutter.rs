@@ -1,6 +1,5 @@
 //! What the Cut stage knows for a whole pass.
 
-use cairn_core::Level;
 use cairn_format::keys::HostKeys;
 
 use super::{chunker::Chunker, days::Days, sharing::Privacy, signatures::Signatures};
@@ -12,8 +11,6 @@ const LEAST_CHUNKS: u64 = 8;
 pub struct Cutter<'a> {
     pub keys: HostKeys,
     pub chunker: Chunker,
-    /// The format level that hosts may write.
-    pub level: Level,
     /// Without it no patches are made.
     pub signatures: Option<&'a Signatures>,
     pub days: Days,

@@ -44,7 +44,7 @@ use std::{
 };
 
 use cairn_client::{Offer, passes::Parent};
-use cairn_core::{ChunkId, Error, ErrorKind, Level, ObjectId, Result, SourceId, ensure};
+use cairn_core::{ChunkId, Error, ErrorKind, ObjectId, Result, SourceId, ensure};
 use cairn_format::{
     chunk::{Chunk, ChunkKind, ChunkRef},
     keys::{HostKeys, Key},
@@ -215,7 +215,6 @@ pub struct Host {
     uptime: Vec<u8>,
     /// Where the service that records writes would listen.
     socket: PathBuf,
-    level: Level,
     always_scouts: bool,
     /// Whether mounts that go are judged, as in a first backup.
     surveys: bool,
@@ -244,7 +243,6 @@ impl Host {
             settle_time: SettleTime(Duration::ZERO),
             uptime: Vec::new(),
             socket: PathBuf::new(),
-            level: Level::NEWEST,
             always_scouts: false,
             surveys: false,
             chunk_bytes: CHUNK_BYTES,
@@ -307,7 +305,7 @@ impl Host {
             (Some(&self.store as _), self.parent, cache.as_ref());
         let trust = self.trust.take().unwrap_or_else(|| Trust::new(Vec::new(), &self.uptime));
         setup.trust = trust.settling_for(self.settle_time);
-        (setup.level, setup.progress) = (self.level, self.store.progress.as_deref());
+        setup.progress = self.store.progress.as_deref();
         setup.lists = Some(Lists::new(self.cache.path(), self.socket.clone(), SourceId(1), false));
         let (root, made_inventory) = setup.run(|stages| {
             self.on_start.take().into_iter().for_each(|hook| hook(stages));
