@@ -3,6 +3,7 @@
 use std::{cell::RefCell, time::Duration};
 
 use cairn_core::{NodeId, Principal, Result, SnapshotId};
+use cairn_ledger::{Command, Policy};
 use cairn_node::MARKS_FOLDER;
 use cairn_sim::{Backup, Blueprint, Host, Machine, TestCluster, Tree};
 use futures::future::{join_all, try_join_all};
@@ -109,6 +110,12 @@ fn count(cluster: &TestCluster, step: &str) -> usize {
     cluster.world.steps().get(step).copied().unwrap_or(0)
 }
 
+/// A leader finishes a round unasked only if that had the policy's grace period.
+async fn do_without_grace(cluster: &TestCluster) -> Result<()> {
+    let policy = Policy { grace: Some(Duration::ZERO), ..Policy::default() };
+    cluster.admin.ledger.submit(Command::SetPolicy(policy)).await.map(drop)
+}
+
 fn bookmarks(machine: &Machine) -> Vec<(String, u64)> {
     machine.drive.files().into_iter().filter(|(path, _)| path.starts_with(MARKS_FOLDER)).collect()
 }
@@ -189,6 +196,7 @@ fn a_round_keeps_its_marks_though_a_member_stays_away() {
 #[test]
 fn a_new_leader_goes_on_from_the_bookmark_though_nobody_waits() {
     scenario(Blueprint::new(6), async |cluster, host| {
+        do_without_grace(cluster).await?;
         let (kept, tree) = leave_garbage(cluster, &host).await?;
         let collection = start_shaken(cluster).await;
         let mut stop = cluster.world.stop_at("collect.copied");
@@ -237,6 +245,7 @@ fn a_fault_after_the_retirement_of_victims_that_shared_a_chunk_costs_no_new_mark
 #[test]
 fn a_purge_whose_round_another_job_has_finished_still_hears_of_a_killed_backups_uploads() {
     scenario(Blueprint::new(6), async |cluster, host| {
+        do_without_grace(cluster).await?;
         leave_garbage(cluster, &host).await?;
         let (other, second) = (cluster.enrol("db").await, Duration::from_secs(1));
         let backup =
