@@ -92,7 +92,8 @@ impl LedgerService {
     fn usage_now(&self, ledger: &Ledger) -> Usage {
         let liveness = self.liveness.lock();
         let report = |node: &Node| Some((node.id, liveness.report(node.id, REPORT_LIFE)?));
-        Usage::of(ledger.map(), ledger.map().members().filter_map(report))
+        // A group counts as large as any node says, and a dead one can't take back what it said before a collection.
+        Usage::of(ledger.map(), ledger.map().members().filter(|node| node.up).filter_map(report))
     }
 
     fn sample_growth(&self, ledger: &Ledger, usage: &Usage) -> Option<Command> {
