@@ -11,7 +11,7 @@
 
 use bytes::Bytes;
 use cairn_core::{
-    ChunkId, Entry, HostId, Level, ObjectId, ObjectRef, Place, Result, Spares, ensure,
+    ChunkId, Entry, HostId, ObjectId, ObjectRef, Place, Result, Spares, ensure,
     envelope::{Checksum, Envelope, checksum},
     error,
 };
@@ -139,11 +139,8 @@ impl PackBuilder {
         joined
     }
 
-    /// The same, with a pack of trees at the end. From level 5 that is joined with no other, so that it can be closed.
-    pub fn join_small_before(packs: impl IntoIterator<Item = Self>, trees: Self, level: Level) -> Vec<Self> {
-        if level < Level::FIFTH {
-            return Self::join_small(packs.into_iter().chain([trees]));
-        }
+    /// The same, with a pack of trees at the end. That is joined with no other, so that it can be closed.
+    pub fn join_small_before(packs: impl IntoIterator<Item = Self>, trees: Self) -> Vec<Self> {
         Self::join_small(packs).into_iter().chain((!trees.is_empty()).then_some(trees)).collect()
     }
 
@@ -180,7 +177,7 @@ pub struct Pack {
 }
 
 impl Pack {
-    /// Has the header vouch for the chunks. Only level 4 can read that.
+    /// Has the header vouch for the chunks.
     pub fn add_checksum(&mut self) {
         self.shows_sum = true;
     }

@@ -329,10 +329,8 @@ impl Carrier {
     async fn finish(mut self) -> Result<Carried> {
         let data = std::mem::take(&mut self.data);
         let mut trees = PackBuilder::join_small(std::mem::take(&mut self.trees)).into_iter();
-        let level = self.share.replica.read().map().client_level;
-        for pack in PackBuilder::join_small_before(data, trees.next().unwrap_or_default(), level)
-            .into_iter()
-            .chain(trees)
+        for pack in
+            PackBuilder::join_small_before(data, trees.next().unwrap_or_default()).into_iter().chain(trees)
         {
             self.write(pack).await?;
         }

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{Level, Result, Spares};
+use cairn_core::{Result, Spares};
 use cairn_format::{
     chunk::{Chunk, ChunkKind, Effort},
     keys::HostKeys,
@@ -51,8 +51,6 @@ pub(super) struct Packer {
     pub(super) loans: Loans,
     last_filled: Mutex<Instant>,
     is_limited: bool,
-    /// What clients may write.
-    level: Level,
 }
 
 /// One for each [`Life`], longest first, and then one for trees.
@@ -88,7 +86,6 @@ impl Packer {
             max_uploads: uploads,
             last_filled: Mutex::new(Instant::now()),
             is_limited: limit_bytes_per_second.is_some(),
-            level: map.client_level,
         }
     }
 
@@ -202,7 +199,7 @@ impl Shared {
         // Taken first, so that a commit can't slip between the emptying of the pack and the start of its task.
         let _unfinished = self.work.begin();
         let [data @ .., trees] = std::mem::take(&mut *self.packer.open.lock()).0;
-        let packs = PackBuilder::join_small_before(data, trees, self.packer.level);
+        let packs = PackBuilder::join_small_before(data, trees);
         let (over, heard) = oneshot::channel();
         let over = Arc::new(over);
         for pack in packs {
