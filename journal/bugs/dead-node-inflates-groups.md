@@ -6,4 +6,4 @@
 
 **Cause.** A group counts as large as its largest slot. The leader went by reports for two seconds after it had marked their nodes down, and those were from before the sweep.
 
-**Fix.** It goes only by the nodes that are up.
+**Fix.** It goes only by the nodes that are up. That alone wasn't enough, since the planner's figures are a quarter of a second old, so a change of the code now takes fresh ones.

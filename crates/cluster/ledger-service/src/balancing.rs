@@ -89,7 +89,7 @@ impl LedgerService {
         }
     }
 
-    fn usage_now(&self, ledger: &Ledger) -> Usage {
+    pub(crate) fn usage_now(&self, ledger: &Ledger) -> Usage {
         let liveness = self.liveness.lock();
         let report = |node: &Node| Some((node.id, liveness.report(node.id, REPORT_LIFE)?));
         // A group counts as large as any node says, and a dead one can't take back what it said before a collection.

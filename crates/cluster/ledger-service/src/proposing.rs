@@ -113,7 +113,11 @@ impl LedgerService {
 
     fn prepare(&self, proposal: &mut Proposal, opening: u64) -> Result<Vec<u8>> {
         let age = self.age();
-        let usage = self.usage.lock().clone();
+        let usage = match proposal.command {
+            // It is refused for good by these figures, and the planner's may be from before a node's death.
+            Command::SetCode(_) => self.usage_now(&self.replica.copy()).into(),
+            _ => self.usage.lock().clone(),
+        };
         let ledger = self.replica.read();
         // The level never falls, so every node that must apply this entry can read it.
         let level = match proposal.command {
