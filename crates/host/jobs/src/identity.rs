@@ -13,7 +13,7 @@ use cairn_backup::{
     series::{Command, GuestSeries, Job, Series, this_machine},
 };
 use cairn_client::{Cluster, passes};
-use cairn_core::{Context as _, Error, Level, Result, ensure, error};
+use cairn_core::{Context as _, Error, Result, ensure, error};
 use cairn_env::Env;
 use cairn_format::{
     keys::{HostKeys, Keyring},
@@ -72,10 +72,7 @@ pub fn of_source(run: &Run<'_>, env: &Env, keys: &HostKeys, source: &Source) -> 
 
 /// The series that the job's snapshot will belong to.
 pub async fn series_of(run: &Run<'_>, job: &Job, ledger: &LedgerClient, keys: &Keyring) -> Result<Series> {
-    let mut series = run.series.find(job, ledger, keys).await?;
-    series.admit(job, ledger.env().random());
-    run.series.set(job, &series);
-    Ok(series)
+    run.series.find(job, ledger, keys).await
 }
 
 /// What the user should know of the series before the backup begins.
@@ -277,7 +274,7 @@ pub async fn note_own_failure(run: &Run<'_>, cause: &Error) {
         }
         let intent = job.intent(keys, &series).ok()?;
         passes::note_failure(ledger, keys, series.source, intent.label, None, cause).await.then_some(())?;
-        if run.is_saved && ledger.known_map().is_some_and(|map| map.level >= Level::SIXTH) {
+        if run.is_saved {
             let figures =
                 Figures { cause: Some(passes::cause_of(cause)), is_sequel: true, ..Figures::default() };
             passes::note_figures(ledger, series.source, None, figures).await;

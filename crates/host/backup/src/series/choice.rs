@@ -29,15 +29,9 @@ fn last<'a>(history: &History<'a>) -> &'a Past {
     history[history.len() - 1]
 }
 
-/// A key with an id makes records of level 5, whatever other hosts may write.
-async fn level_to_write(ledger: &LedgerClient, keys: &HostKeys) -> Result<Level> {
-    let level = ledger.level_to_write().await?;
-    Ok(if keys.key_id().is_some() { level.max(Level::FIFTH) } else { level })
-}
-
 impl Job {
     pub async fn find_series(&self, ledger: &LedgerClient, keys: &Keyring) -> Result<Series> {
-        let level = level_to_write(ledger, keys).await?;
+        let level = ledger.level_to_write().await?;
         // A host may have thousands of other jobs. One that runs as it did last time needs no look at them.
         let likely = [self.source(keys), inherited::source(self, keys)];
         for found in try_join_all(likely.map(|source| ledger.ask(GetSeries(source)))).await? {
@@ -46,7 +40,7 @@ impl Job {
                 .filter_map(|snapshot| Past::open(snapshot, &keys.for_record(&snapshot.record)))
                 .collect();
             let parent = past.iter().max_by_key(|past| past.surroundings.last_forced);
-            if [past.last(), parent].iter().all(|past| past.is_some_and(|it| self.repeats(keys, level, it))) {
+            if [past.last(), parent].iter().all(|past| past.is_some_and(|it| self.repeats(keys, it))) {
                 let series = self.choose(keys, level, &past);
                 if series.bypassed.is_empty() {
                     return Ok(series);
@@ -68,7 +62,7 @@ impl Job {
         if self.lists.is_empty() {
             return self.find_series(ledger, keys).await;
         }
-        let level = level_to_write(ledger, keys).await?;
+        let level = ledger.level_to_write().await?;
         self.among_all(ledger, keys, move |job, keys, past| job.choose_failed(keys, level, past)).await
     }
 
@@ -92,9 +86,9 @@ impl Job {
 
     /// Whether `last` settles the choice by itself. An import needs the whole series to find its place, and a loss needs it to
     /// see whether the held snapshot has been forgotten. The same goes for a snapshot that was bypassed.
-    fn repeats(&self, keys: &HostKeys, level: Level, last: &Past) -> bool {
+    fn repeats(&self, keys: &HostKeys, last: &Past) -> bool {
         !self.is_import
-            && last.private.recipe == self.recipe_at(keys, level)
+            && last.private.recipe == self.recipe(keys)
             && self.is_like(keys, last)
             && last.details.paths == self.paths
             && last.private.contents.losses.is_empty()
@@ -122,14 +116,12 @@ impl Job {
 
         let (own, is_mixed) = self.own_series(keys, &all).unzip();
         let source = own.map_or_else(|| self.source(keys), |history| last(history).source);
-        let nearest = self.nearest(keys, &all).map(|history| self.parent_in(history));
-        let parent = own.map(|history| self.parent_in(history)).or_else(|| nearest.clone());
+        let parent = own.or_else(|| self.nearest(keys, &all)).map(|history| self.parent_in(history));
         let mixed = match is_mixed {
             Some(is_mixed) => is_mixed.then_some(source),
             None => inherited::mixed_namesake(self, past),
         };
-        let last_run = self.last_run(keys, own, past);
-        let losses = parent.iter().chain(&last_run).flat_map(|parent| &parent.private.contents.losses);
+        let losses = parent.iter().flat_map(|parent| &parent.private.contents.losses);
         let listed: BTreeSet<_> = past.iter().map(|past| past.id).collect();
         let unnamed = losses.clone().filter(|loss| loss.had == Loss::UNNAMED).map(|loss| loss.hold.snapshot);
         let unnamed = BTreeSet::from_iter(unnamed);
@@ -138,36 +130,11 @@ impl Job {
         let held = past.iter().filter(|past| held.contains(&past.id));
         let held = held.map(|past| (past.id, Notes::of(past))).collect();
         let forgotten = losses.map(|loss| loss.hold.snapshot).filter(|id| !listed.contains(id)).collect();
-        let compares = level >= Level::SIXTH && !self.is_import;
-        let bypassed = own.zip(parent.as_ref()).filter(|_| compares).map(bypassed_in).unwrap_or_default();
+        let bypassed =
+            own.zip(parent.as_ref()).filter(|_| !self.is_import).map(bypassed_in).unwrap_or_default();
         let imports =
             own.filter(|_| self.is_import).map(|own| Imports::around(self.time, own)).unwrap_or_default();
-        Series {
-            source,
-            parent,
-            bypassed,
-            imports,
-            nearest,
-            last_run,
-            level,
-            forgotten,
-            held_for_unnamed,
-            held,
-            mixed,
-            is_apart: false,
-        }
-    }
-
-    /// The last snapshot of a named job, whether that is in its `own` series or was set apart.
-    fn last_run(&self, keys: &HostKeys, own: Option<&History>, past: &[Past]) -> Option<Past> {
-        self.name.as_ref()?;
-        let (recipe, own) = (self.recipe_apart(keys), own.map(|history| self.parent_in(history)));
-        let apart = past.iter().filter(|Past { private, .. }| {
-            private.recipe == recipe && private.machine == self.machine && private.job == self.name
-        });
-        // The name may cover other paths too.
-        let runs = apart.chain(&own).filter(|past| overlap(&past.details.paths, &self.paths) > 0);
-        runs.max_by_key(|past| past.precedence).cloned()
+        Series { source, parent, bypassed, imports, level, forgotten, held_for_unnamed, held, mixed }
     }
 
     /// Also says whether the job is [mixed](Doubt::Mixed).
@@ -193,7 +160,7 @@ impl Job {
         let dateless = |paths: &[Vec<u8>]| Vec::from_iter(paths.iter().map(|path| undated(path)));
         let (paths, recipes) = (
             dateless(&self.paths),
-            [self.recipe(keys), self.recipe_at(keys, Level::FOURTH), self.recipe_apart(keys)],
+            [self.recipe(keys), self.recipe_below_level_5(keys), self.recipe_apart(keys)],
         );
         let likeness = |Past { details, private, .. }: &Past| {
             let shared = overlap(&dateless(&details.paths), &paths);
@@ -242,17 +209,12 @@ impl Job {
         hash(keys, "recipe 5", &(BTreeSet::from_iter(&self.tags), command, options))
     }
 
-    /// The one to record. Until hosts may write level 5 they may go back to 0.4.0, which knows only its own.
-    pub(super) fn recipe_at(&self, keys: &HostKeys, level: Level) -> u64 {
-        if level < Level::FIFTH && self.guest.is_none() {
-            inherited::recipe(self, keys)
-        } else {
-            self.recipe(keys)
-        }
+    fn recipe_below_level_5(&self, keys: &HostKeys) -> u64 {
+        if self.guest.is_none() { inherited::recipe(self, keys) } else { self.recipe(keys) }
     }
 
-    /// That of a snapshot which was [set apart](Series::admit). No job has it, so no backup joins such a series.
-    pub(super) fn recipe_apart(&self, keys: &HostKeys) -> u64 {
+    /// Below level 5, a run that must expire nothing got a series of its own, with this. No job has it, so no backup joins one.
+    fn recipe_apart(&self, keys: &HostKeys) -> u64 {
         hash(keys, "recipe apart", &self.recipe(keys))
     }
 

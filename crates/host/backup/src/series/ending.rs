@@ -7,7 +7,7 @@ use std::{
     path::PathBuf,
 };
 
-use cairn_core::{Level, Timestamp, WriterId, escape};
+use cairn_core::{Timestamp, WriterId, escape};
 use cairn_format::{
     keys::HostKeys,
     series::{Comparison, Contents, FlawedFile, Loss, Totals},
@@ -60,18 +60,9 @@ impl Job {
         };
         losses.retain(|loss| !is_accepted(&loss.path) && !is_made_up(loss));
         peaks.retain(|peak| !is_accepted(&peak.path) && !given_up.contains(&peak.path));
-        let is_sixth = series.level >= Level::SIXTH;
-        let (mut last_sound, mut acceptances, mut spared) =
-            (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
-        if is_sixth {
-            last_sound = survey.unsound.last_sound(|path| is_accepted(path.as_os_str().as_bytes()));
-            acceptances = with_earlier(&accepted, writer, survey);
-            spared.extend(
-                last_sound.values().flatten().copied().chain(series.imports.paired_with(&survey.parts())),
-            );
-        } else {
-            peaks.iter_mut().for_each(|peak| (peak.descent, peak.falls) = (None, 0));
-        }
+        let last_sound = survey.unsound.last_sound(|path| is_accepted(path.as_os_str().as_bytes()));
+        let mut spared = series.imports.paired_with(&survey.parts());
+        spared.extend(last_sound.values().flatten());
         let declines = declines(&peaks, time);
         peaks.truncate(fitting(peaks.iter().map(|peak| peak.path.len()), PEAKS_BYTES));
         let mut covers = Vec::from_iter(covers);
@@ -97,7 +88,7 @@ impl Job {
             reason: reason.unwrap_or_default(),
             // The session fills this in.
             uploaded: Default::default(),
-            comparison: (series.level >= Level::THIRD).then_some(Comparison {
+            comparison: Some(Comparison {
                 with,
                 holds,
                 is_import: self.is_import,
@@ -106,13 +97,13 @@ impl Job {
                 also_with: survey.before.iter().flat_map(|_| &series.bypassed).map(|it| it.writer).collect(),
                 spared: Vec::from_iter(spared),
             }),
-            expires_nothing: series.doubt(self).filter(|_| series.level >= Level::FIFTH),
+            expires_nothing: series.doubt(self),
             owner: keys.owner,
             revision: None,
-            job: (series.level >= Level::SIXTH).then(|| self.mark(keys)),
+            job: Some(self.mark(keys)),
             place: None,
             checked_until: None,
-            is_numbered: series.level >= Level::FIFTH,
+            is_numbered: true,
         };
         let emptied = losses.iter().filter(|loss| loss.unmounted.is_some() || survey.is_empty(&loss.path));
         let emptied = emptied.map(|loss| loss.path.clone()).collect();
@@ -120,7 +111,7 @@ impl Job {
         let contents = Contents { parts: survey.parts(), losses, flaws };
         let mounts = survey.mounts.iter().map(|point| point.as_os_str().as_bytes().into()).collect();
         let last_forced = match &survey.before {
-            _ if self.is_forced && is_sixth && !self.is_import => writer,
+            _ if self.is_forced && !self.is_import => writer,
             before => before.as_ref().map(|before| before.surroundings.last_forced).unwrap_or_default(),
         };
         let surroundings = Some(Surroundings {
@@ -129,12 +120,12 @@ impl Job {
             covers,
             last_forced,
             last_sound,
-            accepted: acceptances,
+            accepted: with_earlier(&accepted, writer, survey),
             lists: self.lists(keys),
             followed: if series.level >= Level::SEVENTH { surroundings.followed } else { Default::default() },
             ..surroundings
         });
-        let mut private = Private { mounts, emptied, contents, surroundings, ..self.private(keys, series) };
+        let mut private = Private { mounts, emptied, contents, surroundings, ..self.private(keys) };
         self.make_room(keys, details, &public, &mut private);
         (public, private)
     }

@@ -22,7 +22,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cairn_core::{Level, Result, SnapshotId, SourceId, Timestamp, WriterId, ensure, envelope, escape};
+use cairn_core::{Level, Result, SnapshotId, SourceId, Timestamp, WriterId, envelope, escape};
 use cairn_format::{
     chunk::Chunk,
     keys::HostKeys,
@@ -114,10 +114,6 @@ pub struct Past {
 pub struct Series {
     pub source: SourceId,
     parent: Option<Past>,
-    /// What a run that is set apart is compared with, and takes as its parent.
-    last_run: Option<Past>,
-    /// Its parent if there is nothing to compare it with.
-    nearest: Option<Past>,
     /// The format level that hosts may write.
     pub level: Level,
     /// The snapshots that were held for the parent's losses, and are no longer listed. Those losses are over.
@@ -132,8 +128,6 @@ pub struct Series {
     imports: imports::Imports,
     /// The series which shows that the job is [mixed](Doubt::Mixed). Confirming that one settles it.
     mixed: Option<SourceId>,
-    /// It was made for this one run.
-    is_apart: bool,
 }
 
 /// What the ledger keeps of a job for people to know it by.
@@ -163,44 +157,36 @@ impl Job {
     }
 
     /// The part of its record that is known before the pass.
-    fn private(&self, keys: &HostKeys, series: &Series) -> Private {
+    fn private(&self, keys: &HostKeys) -> Private {
         let (job, machine, is_stream) = (self.name.clone(), self.machine.clone(), self.is_stream);
-        let recipe =
-            if series.is_apart { self.recipe_apart(keys) } else { self.recipe_at(keys, series.level) };
-        let prepared = self.prepared.filter(|_| series.level >= Level::SIXTH);
+        let (recipe, prepared) = (self.recipe(keys), self.prepared);
         Private { job, machine, recipe, is_stream, prepared, ..Private::default() }
     }
 
     /// It fails if the snapshot's record would be too large.
     pub fn intent(&self, keys: &HostKeys, series: &Series) -> Result<Intent> {
-        ensure!(
-            !self.is_import || series.level >= Level::THIRD,
-            Invalid,
-            "hosts can't write format level 3 yet, which an import needs; ask the admin to see `cairn level`"
-        );
         let root = Chunk::tree(keys, Vec::new(), Bytes::new()).reference;
         let (paths, tags) = (self.paths.clone(), self.all_tags());
         let details = Details { root, paths, tags, files: u64::MAX, bytes: u64::MAX, flawed_files: u64::MAX };
         let record = SnapshotRecord::seal(keys, WriterId(0), String::new(), Timestamp(0), &details);
-        let record = record.with_additions(keys, &details, &Public::default(), &self.private(keys, series));
+        let record = record.with_additions(keys, &details, &Public::default(), &self.private(keys));
         let record_bytes = record.sealed.len() as u64 + RECORD_GROWTH_BYTES;
         SnapshotRecord::check_size(record.version(), record_bytes)?;
         // The paths' totals are left out where they don't fit.
-        let parts = if series.level >= Level::THIRD { self.paths.len() as u64 } else { 0 };
+        let parts = self.paths.len() as u64;
         let record_bytes =
             (record_bytes + parts * PART_BYTES).min(SnapshotRecord::most_bytes(record.version()));
         let name = self.name.as_deref().unwrap_or_default();
         let label = seal_note(keys, 0, &format!("{name}\n{}\n{}", self.machine, summary(&self.paths)));
         let parent = series.parent.as_ref().map(|parent| parent.id);
-        let name =
-            self.name.as_ref().filter(|_| series.level >= Level::THIRD).map(|name| name_id(keys, name));
+        let name = self.name.as_ref().map(|name| name_id(keys, name));
         Ok(Intent {
             parent,
             label,
             record_bytes,
             name,
             date: self.is_import.then_some(self.time),
-            schedule: self.schedule.filter(|_| series.level >= Level::FIFTH),
+            schedule: self.schedule,
             ..Intent::default()
         })
     }
@@ -214,18 +200,6 @@ impl Series {
     /// Why the snapshot of `job` will expire nothing.
     pub fn doubt(&self, job: &Job) -> Option<Doubt> {
         self.mixed.map(|_| Doubt::Mixed).or(job.doubt)
-    }
-
-    /// Call this before `job` runs. Below level 5 a record can't say that it expires nothing, and a node of 0.4.0 may apply the
-    /// rules. Such a run then gets a series of its own, which no release can expire anything else by.
-    pub fn admit(&mut self, job: &Job, random: u64) {
-        if self.doubt(job).is_some() && self.level < Level::FIFTH {
-            (self.source, self.is_apart) = (SourceId(random), true);
-            // A mixed job's dumps may differ in size, and no later run would clear a loss that is noted in this series.
-            let is_lone_dump = job.paths.len() == 1 && (job.is_stream || job.doubt.is_some());
-            self.last_run.take_if(|_| self.mixed.is_some() && is_lone_dump);
-            self.parent = self.last_run.clone().or(self.nearest.take()).or(self.parent.take());
-        }
     }
 
     /// Whether its parent was made by a job of the same name, or like `job` had none.
@@ -252,11 +226,7 @@ impl Series {
     /// in another program's time is no news, and an import may be months from its parent.
     pub fn survey(&self, keys: &HostKeys, job: &Job, layout: Layout, parent: Option<&Snapshot>) -> Survey {
         let own = parent.filter(|parent| {
-            let is_last_run =
-                self.is_apart && self.last_run.as_ref().is_some_and(|last| last.id == parent.id);
-            (parent.record.source == self.source || is_last_run)
-                && !job.is_import
-                && !parent.record.is_import()
+            parent.record.source == self.source && !job.is_import && !parent.record.is_import()
         });
         // After a rotation these keys don't open it, but the series was found with the earlier ones too.
         let open = |own: &Snapshot| {

@@ -34,7 +34,7 @@ fn jobs_that_differ_in_any_word_keep_their_own_series() {
     jobs.extend(["/2027-01-04-0159.tar", "/2027-01-04-0200.tar"].map(job));
     jobs.push(Job { options: vec!["media".into()], ..job("/srv") });
     jobs.push(Job { name: Some("b".into()), ..job("/srv") });
-    let mut host = Host::at(Level::FOURTH);
+    let mut host = Host::at(Level::NEWEST);
     let first: Vec<_> = jobs.iter().map(|job| host.series(job).0).collect();
     assert_eq!(first.iter().collect::<BTreeSet<_>>().len(), jobs.len());
     for (number, (job, source)) in (1..).zip(jobs.iter().zip(first)) {
@@ -44,7 +44,7 @@ fn jobs_that_differ_in_any_word_keep_their_own_series() {
 
 #[test]
 fn a_name_is_one_series_whatever_its_paths_options_and_labels() {
-    let mut host = Host::at(Level::FOURTH);
+    let mut host = Host::at(Level::NEWEST);
     let (source, _) = host.series(&named(job("/srv")));
     let changed = Job { labels: vec!["v2".into()], options: vec!["media".into()], ..job("/srv /var/mail") };
     let of_the_file = Job { is_stream: true, ..job("/shop.sql") };
@@ -56,7 +56,7 @@ fn a_name_is_one_series_whatever_its_paths_options_and_labels() {
 #[test]
 fn a_new_series_starts_from_the_snapshot_that_is_most_like_it() {
     let parents = |paths: &[&str]| {
-        let mut host = Host::at(Level::FOURTH);
+        let mut host = Host::at(Level::NEWEST);
         Vec::from_iter(paths.iter().map(|paths| host.series(&job(paths)).1))
     };
     assert_eq!(parents(&["/shop-09.sql", "/crm-09.sql", "/shop-10.sql"]), [None, None, Some(1)]);
@@ -66,25 +66,21 @@ fn a_new_series_starts_from_the_snapshot_that_is_most_like_it() {
 
 #[test]
 fn a_snapshot_in_doubt_expires_nothing_and_still_has_a_parent() {
-    for level in [Level::FOURTH, Level::NEWEST] {
-        for (job, doubt) in
-            [(named(job("/dev/stdin")), Doubt::Pipe), (dump("/stdin", "dump"), Doubt::Unnamed)]
-        {
-            let (mut host, in_doubt) = (Host::at(level), Job { doubt: Some(doubt), ..job.clone() });
-            let parents = [&job, &in_doubt, &in_doubt, &in_doubt].map(|job| host.series(job).1);
-            assert_eq!(parents, [None, Some(1), Some(2), Some(3)]);
-            assert_eq!(host.left_by_keep_last(), [1, 2, 3, 4]);
-        }
+    for (job, doubt) in [(named(job("/dev/stdin")), Doubt::Pipe), (dump("/stdin", "dump"), Doubt::Unnamed)] {
+        let (mut host, in_doubt) = (Host::at(Level::NEWEST), Job { doubt: Some(doubt), ..job.clone() });
+        let parents = [&job, &in_doubt, &in_doubt, &in_doubt].map(|job| host.series(job).1);
+        assert_eq!(parents, [None, Some(1), Some(2), Some(3)]);
+        assert_eq!(host.left_by_keep_last(), [1, 2, 3, 4]);
     }
 }
 
 #[test]
 fn a_run_without_its_list_fails_in_the_series_that_had_that_list() {
     let listed = |paths: &str| Job { lists: vec![b"/list".into()], ..job(paths) };
-    let mut host = Host::at(Level::THIRD);
+    let mut host = Host::at(Level::NEWEST);
     let sources = [listed("/etc /srv"), named(job("/opt /var")), job("/etc")].map(|job| host.series(&job).0);
     let past = Vec::from_iter(host.listed.iter().map(|(_, past)| past.clone()));
-    let failed = |job: Job| job.choose_failed(&KEYS, Level::THIRD, &past).source;
+    let failed = |job: Job| job.choose_failed(&KEYS, Level::NEWEST, &past).source;
     assert_eq!([listed("/etc"), named(listed("/etc")), job("/etc")].map(failed), sources);
 }
 

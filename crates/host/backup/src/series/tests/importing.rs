@@ -54,16 +54,13 @@ fn of_imports_whose_paths_rotate_only_the_last_with_each_path_stays() {
 #[test]
 fn an_import_that_names_no_fuller_ones_expires_no_other() {
     let (mut host, import) = (Host::at(Level::NEWEST), Job { is_import: true, ..job("/etc /home") });
-    host.tamper = Box::new(|public, _| {
-        public.job = None;
-        public.comparison.iter_mut().for_each(|it| it.spared.clear());
-    });
+    host.level = Level::FIFTH;
     for home_bytes in [1000, 0] {
         host.now.0 += DAY_MS;
         host.back_up(&import, &found(&[("/etc/a", 90_000), ("/home/a", home_bytes)]));
     }
     assert_eq!(host.left_by_keep_last(), [1, 2]);
-    host.tamper = Box::new(|_, _| {});
+    host.level = Level::NEWEST;
     host.now.0 += DAY_MS;
     host.back_up(&job("/etc /home"), &found(&[("/etc/a", 90_000), ("/home/a", 1000)]));
     assert_eq!(host.left_by_keep_last(), [3]);

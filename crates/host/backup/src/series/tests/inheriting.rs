@@ -11,7 +11,9 @@ impl Host {
             public.comparison.as_mut().unwrap().feeder = feeder;
         });
         let series = Series { source: SourceId(source), ..job.choose(&KEYS, self.level, &[]) };
+        let level = std::mem::replace(&mut self.level, Level::FOURTH);
         self.save(job, series, &Found::default());
+        self.level = level;
         self.tamper = Box::new(|_, _| {});
     }
 }
@@ -26,7 +28,7 @@ fn each_kind_of_job_carries_on_in_its_series() {
         (Job { name: Some("file".into()), is_stream: true, ..job("/shop.sql") }, None),
         (Job { name: Some("pipe".into()), ..job("/dev/stdin") }, Some(8)),
     ];
-    let mut host = Host::at(Level::FOURTH);
+    let mut host = Host::at(Level::NEWEST);
     (1..).zip(&jobs).for_each(|(source, (job, feeder))| host.back_up_as_0_4(job, source, *feeder));
     for earlier in [0, 6] {
         for (source, (job, _)) in (1..).zip(&jobs) {
@@ -37,7 +39,7 @@ fn each_kind_of_job_carries_on_in_its_series() {
 
 #[test]
 fn series_of_one_name_go_on_side_by_side_while_their_paths_tell_them_apart() {
-    let mut host = Host::at(Level::FOURTH);
+    let mut host = Host::at(Level::NEWEST);
     host.back_up_as_0_4(&named(job("/etc /shop")), 1, None);
     host.back_up_as_0_4(&named(job("/etc /wiki")), 2, None);
     let sources =
@@ -50,22 +52,16 @@ fn dumps_that_were_kept_apart_do_not_begin_to_expire_each_other() {
     let (command, pipe) = (named(dump("/stdin", "dump")), named(job("/dev/stdin")));
     let second_pipe = Job { tags: vec!["pipe-2".into()], ..pipe.clone() };
     let dated = |name: &str| named(job(&format!("/{name}.sql")));
-    for level in [Level::FOURTH, Level::NEWEST] {
-        for (earlier, now) in [
-            ([(&command, 1, Some(7)), (&command, 1, Some(8))], &command),
-            ([(&pipe, 1, Some(7)), (&pipe, 2, Some(8))], &pipe),
-            ([(&pipe, 1, Some(7)), (&second_pipe, 2, Some(8))], &pipe),
-            (
-                [(&dated("shop-20270103"), 1, None), (&dated("wiki-20270103"), 2, None)],
-                &dated("shop-20270104"),
-            ),
-        ] {
-            let mut host = Host::at(Level::FOURTH);
-            earlier.into_iter().for_each(|(job, source, feeder)| host.back_up_as_0_4(job, source, feeder));
-            host.level = level;
-            (0..3).for_each(|_| assert!(host.series(now).1.is_some()));
-            assert_eq!(host.left_by_keep_last(), [1, 2, 3, 4, 5]);
-        }
+    for (earlier, now) in [
+        ([(&command, 1, Some(7)), (&command, 1, Some(8))], &command),
+        ([(&pipe, 1, Some(7)), (&pipe, 2, Some(8))], &pipe),
+        ([(&pipe, 1, Some(7)), (&second_pipe, 2, Some(8))], &pipe),
+        ([(&dated("shop-20270103"), 1, None), (&dated("wiki-20270103"), 2, None)], &dated("shop-20270104")),
+    ] {
+        let mut host = Host::at(Level::NEWEST);
+        earlier.into_iter().for_each(|(job, source, feeder)| host.back_up_as_0_4(job, source, feeder));
+        (0..3).for_each(|_| assert!(host.series(now).1.is_some()));
+        assert_eq!(host.left_by_keep_last(), [1, 2, 3, 4, 5]);
     }
 }
 
@@ -85,22 +81,19 @@ fn a_name_stays_mixed_when_its_job_begins_another_series() {
         (command.clone(), [7, 8], of_the_file, false),
         (command.clone(), [7, 8], named(job("/srv")), false),
     ] {
-        for level in [Level::FOURTH, Level::NEWEST] {
-            let mut host = Host::at(Level::FOURTH);
-            feeders.into_iter().for_each(|feeder| host.back_up_as_0_4(&earlier, 1, Some(feeder)));
-            host.level = level;
-            (0..2).for_each(|_| _ = host.series(&now));
-            assert_eq!(host.left_by_keep_last().contains(&3), is_mixed, "{:?} {:?}", earlier.tags, now.tags);
-        }
+        let mut host = Host::at(Level::NEWEST);
+        feeders.into_iter().for_each(|feeder| host.back_up_as_0_4(&earlier, 1, Some(feeder)));
+        (0..2).for_each(|_| _ = host.series(&now));
+        assert_eq!(host.left_by_keep_last().contains(&3), is_mixed, "{:?} {:?}", earlier.tags, now.tags);
     }
 }
 
 #[test]
-fn a_run_that_is_set_apart_still_finds_its_losses() {
+fn a_run_that_expires_nothing_still_finds_its_losses() {
     let job = Job { doubt: Some(Doubt::Pipe), ..named(job("/dev/stdin /srv")) };
     let (both, half) = (found(&[("/dev/stdin", 9), ("/srv/a", 900)]), found(&[("/dev/stdin", 9)]));
     for feeders in [&[][..], &[7], &[7, 8]] {
-        let mut host = Host::at(Level::FOURTH);
+        let mut host = Host::at(Level::NEWEST);
         feeders.iter().for_each(|&feeder| host.back_up_as_0_4(&job, 1, Some(feeder)));
         let good = host.back_up(&job, &both);
         for _ in 0..2 {
@@ -109,20 +102,6 @@ fn a_run_that_is_set_apart_still_finds_its_losses() {
             assert_eq!(lost, [(&b"/srv"[..], good.id)]);
         }
         assert_eq!(host.back_up(&job, &both).losses, []);
-    }
-}
-
-#[test]
-fn a_mixed_jobs_folder_is_compared_with_itself_and_its_lone_dump_with_nothing() {
-    let mut host = Host::at(Level::FOURTH);
-    for (source, path) in [(1, "/shop"), (2, "/wiki")] {
-        host.back_up_as_0_4(&named(job(path)), source, None);
-    }
-    let command = named(dump("/stdin", "dump"));
-    [7, 8].into_iter().for_each(|feeder| host.back_up_as_0_4(&command, 3, Some(feeder)));
-    for (job, path, lost) in [(named(job("/mail")), "/mail/a", 1), (command, "/stdin", 0)] {
-        let losses = [900, 9].map(|bytes| host.back_up(&job, &found(&[(path, bytes)])).losses.len());
-        assert_eq!(losses, [0, lost], "{path}");
     }
 }
 
@@ -139,13 +118,4 @@ fn the_ids_of_series_never_change() {
         ids,
         [[1655226655002596699, 4922773401954884284], [11179710916224039797, 1935509342866674449]]
     );
-}
-
-#[test]
-fn a_host_that_may_go_back_records_the_recipe_that_it_will_look_for() {
-    for (level, is_inherited) in [(Level::FOURTH, true), (Level::FIFTH, false)] {
-        let (mut host, job) = (Host::at(level), named(job("/srv")));
-        host.series(&job);
-        assert_eq!(host.listed[0].1.private.recipe == inherited::recipe(&job, &KEYS), is_inherited);
-    }
 }

@@ -24,11 +24,11 @@ fn pairs(paths: &[(&str, &str)]) -> Vec<(PathBuf, PathBuf)> {
 #[test]
 fn folders_and_mounts_with_dates_in_their_names_are_judged_apart() {
     let (old, new) = (("/p/2019-07-14/a", 100), ("/p/2020-08-02/a", 100));
-    let (mut host, named) = (Host::at(Level::THIRD), job("/p/2019-07-14 /p/2020-08-02"));
+    let (mut host, named) = (Host::at(Level::NEWEST), job("/p/2019-07-14 /p/2020-08-02"));
     host.night(&named, &found(&[old, new]));
     assert_eq!(host.night(&named, &found(&[new])), lost("/p/2019-07-14", 1));
 
-    let mut host = Host::at(Level::THIRD);
+    let mut host = Host::at(Level::NEWEST);
     let mounts = vec![("/p/2019-07-14".into(), false), ("/p/2020-08-02".into(), false)];
     host.night(&job("/p"), &Found { mounts: mounts.clone(), ..found(&[old, new]) });
     let losses = host.back_up(&job("/p"), &Found { mounts: mounts[1..].into(), ..found(&[new]) }).losses;
@@ -43,7 +43,7 @@ fn a_path_that_leaves_a_job_is_a_loss_whatever_takes_its_place() {
     for (accepted, expected) in
         [(Vec::new(), lost("/logs/2027-01-05", 1)), (vec!["/logs".into()], Vec::new())]
     {
-        let mut host = Host::at(Level::THIRD);
+        let mut host = Host::at(Level::NEWEST);
         let nights = ["/logs/2027-01-05", "/logs/2027-01-06"].map(|folder| {
             let job = Job { accepted: accepted.clone(), ..named(job(folder)) };
             host.night(&job, &found(&[(&format!("{folder}/a"), 100)]))
@@ -59,7 +59,7 @@ fn a_disk_that_leaves_a_job_is_called_unmounted_only_if_it_is() {
         (vec!["/disk".into()], "/disk/www has lost all its data"),
         (Vec::new(), "/disk is no longer mounted"),
     ] {
-        let mut host = Host::at(Level::THIRD);
+        let mut host = Host::at(Level::NEWEST);
         host.night(
             &named(job("/disk/www /etc")),
             &Found { mounts: mounts.clone(), ..found(&[etc, ("/disk/www/a", 100)]) },
@@ -73,7 +73,7 @@ fn a_disk_that_leaves_a_job_is_called_unmounted_only_if_it_is() {
 fn a_view_passes_only_if_its_origin_was_saved() {
     for (origin, expected) in [(None, lost("/www", 1)), (Some(("/mnt/www/a", 100)), vec![])] {
         let (mut host, rest) =
-            (Host::at(Level::THIRD), Vec::from_iter(origin.into_iter().chain([("/etc/a", 900)])));
+            (Host::at(Level::NEWEST), Vec::from_iter(origin.into_iter().chain([("/etc/a", 900)])));
         let (mounts, views) = (vec![("/www".into(), true)], pairs(&[("/www", "/mnt/www")]));
         host.night(&job("/"), &Found { mounts, views, ..found(&[&rest[..], &[("/www/a", 100)]].concat()) });
         assert_eq!(host.night(&job("/"), &found(&rest)), expected);
@@ -82,7 +82,7 @@ fn a_view_passes_only_if_its_origin_was_saved() {
 
 #[test]
 fn what_a_named_link_leads_to_is_missed_unless_the_link_leads_elsewhere() {
-    let (mut host, job) = (Host::at(Level::THIRD), job("/srv /srv/link"));
+    let (mut host, job) = (Host::at(Level::NEWEST), job("/srv /srv/link"));
     let leading_to = |real: &str| Found {
         links: pairs(&[("/srv/link", real)]),
         ..found(&[("/srv/a", 900), (&format!("{real}/a"), 100)])
@@ -101,7 +101,7 @@ fn a_loss_behind_a_link_that_led_nowhere_ends_when_the_link_leads_to_as_much_aga
     };
     for (nights, place) in [(1, "/new"), (3, "/new"), (2, "/srv/link"), (2, "/old")] {
         for (bytes, left) in [(100, Vec::new()), (1, lost(place, 1))] {
-            let mut host = Host::at(Level::THIRD);
+            let mut host = Host::at(Level::NEWEST);
             host.night(&job, &leading_to("/old", 100));
             (0..nights)
                 .for_each(|_| assert_eq!(host.night(&job, &found(&[("/srv/a", 900)])), lost("/old", 1)));
@@ -112,7 +112,7 @@ fn a_loss_behind_a_link_that_led_nowhere_ends_when_the_link_leads_to_as_much_aga
 
 #[test]
 fn a_file_that_can_no_longer_be_read_holds_its_last_copy_until_it_is_back() {
-    let (mut host, job) = (Host::at(Level::THIRD), job("/srv"));
+    let (mut host, job) = (Host::at(Level::NEWEST), job("/srv"));
     let flawed = |unreadable: &[&str], files| Found {
         unreadable: unreadable.iter().map(PathBuf::from).collect(),
         flawed_files: unreadable.len() as u64,
@@ -128,12 +128,12 @@ fn a_file_that_can_no_longer_be_read_holds_its_last_copy_until_it_is_back() {
 
 #[test]
 fn a_slow_decline_holds_the_fullest_snapshot_that_is_left() {
-    let (mut host, job) = (Host::at(Level::THIRD), job("/www"));
+    let (mut host, job) = (Host::at(Level::NEWEST), job("/www"));
     for bytes in [1000, 700, 500, 300] {
         assert_eq!(host.night(&job, &found(&[("/www/a", bytes)])), []);
     }
     for _ in 0..3 {
-        assert_eq!(host.night(&job, &found(&[("/www/a", 200)])), lost("/www", 3));
+        assert_eq!(host.night(&job, &found(&[("/www/a", 200)])), lost("/www", 1));
     }
     let accepting = Job { accepted: vec!["/www".into()], ..job.clone() };
     for job in [accepting, job] {
@@ -143,7 +143,7 @@ fn a_slow_decline_holds_the_fullest_snapshot_that_is_left() {
 
 #[test]
 fn a_dump_that_has_halved_is_a_loss() {
-    let (mut host, job) = (Host::at(Level::THIRD), Job { is_stream: true, ..job("/stdin") });
+    let (mut host, job) = (Host::at(Level::NEWEST), Job { is_stream: true, ..job("/stdin") });
     host.night(&job, &found(&[("/stdin", 1_000_000)]));
     assert_eq!(host.night(&job, &found(&[("/stdin", 490_000)])), lost("/stdin", 1));
     assert_eq!(host.night(&job, &found(&[("/stdin", 990_000)])), []);
@@ -154,15 +154,23 @@ fn a_record_that_fits_with_its_paths_fits_with_their_totals_and_misses_none() {
     let mut rng = fastrand::Rng::with_seed(1);
     let mut name = || format!("/{}", String::from_iter((0..400).map(|_| rng.alphanumeric())));
     let paths = Vec::from_iter(std::collections::BTreeSet::from_iter((0..6000).map(|_| name())));
-    let (mut host, job) = (Host::at(Level::THIRD), job(&paths.join(" ")));
+    let (mut host, job) = (Host::at(Level::NEWEST), job(&paths.join(" ")));
     let all = Vec::from_iter(paths.iter().map(|path| (path.as_str(), 100)));
-    job.intent(&KEYS, &job.choose(&KEYS, Level::THIRD, &[])).unwrap();
+    job.intent(&KEYS, &job.choose(&KEYS, Level::NEWEST, &[])).unwrap();
     host.night(&job, &found(&all));
-    SnapshotRecord::check_size(3, host.listed[0].0.record.sealed.len() as u64).unwrap();
+    SnapshotRecord::check_size(
+        host.listed[0].0.record.version(),
+        host.listed[0].0.record.sealed.len() as u64,
+    )
+    .unwrap();
     assert_eq!(host.night(&job, &found(&all[..5999])), lost(&paths[5999], 1));
     let shrunk = Vec::from_iter(all.iter().map(|&(path, _)| (path, rng.u64(50..100))));
     assert_eq!(host.night(&job, &found(&shrunk)), []);
-    SnapshotRecord::check_size(3, host.listed.last().unwrap().0.record.sealed.len() as u64).unwrap();
+    SnapshotRecord::check_size(
+        host.listed[0].0.record.version(),
+        host.listed.last().unwrap().0.record.sealed.len() as u64,
+    )
+    .unwrap();
 }
 
 #[test]
@@ -173,7 +181,7 @@ fn what_a_lasting_part_had_is_missed_whatever_is_mounted_there_now() {
     for (before, now) in
         [(mounted(view(), &all), mounted(view(), &bare)), (found(&all), mounted(Vec::new(), &bare))]
     {
-        let mut host = Host::at(Level::THIRD);
+        let mut host = Host::at(Level::NEWEST);
         host.night(&job("/"), &before);
         for _ in 0..3 {
             assert_eq!(host.night(&job("/"), &now), lost("/www", 1));
@@ -188,7 +196,7 @@ fn a_folder_that_a_mount_had_covered_is_no_loss_once_it_is_back() {
     for (emptied_nights, covered_nights, bare_nights) in [(0, 1, 0), (0, 3, 0), (2, 2, 0), (0, 1, 2)] {
         // Only a named folder is missed if it is merely emptied.
         let (mut host, job) =
-            (Host::at(Level::THIRD), job(if emptied_nights > 0 { "/etc /www" } else { "/" }));
+            (Host::at(Level::NEWEST), job(if emptied_nights > 0 { "/etc /www" } else { "/" }));
         host.night(&job, &found(&all));
         for (nights, found) in
             [(emptied_nights, &found(&bare)), (covered_nights, &covered), (bare_nights, &found(&bare))]
@@ -214,7 +222,7 @@ fn an_old_copy_beneath_a_disk_does_not_make_up_for_what_the_disk_has_lost() {
     let (all, bare) = ([("/etc/a", 900), ("/www/a", 100)], [("/etc/a", 900)]);
     let mounted = |files| Found { mounts: vec![("/www".into(), false)], ..found(files) };
     for nights in [vec![mounted(&bare)], vec![found(&bare), mounted(&bare), mounted(&bare)]] {
-        let mut host = Host::at(Level::THIRD);
+        let mut host = Host::at(Level::NEWEST);
         host.night(&job("/"), &mounted(&all));
         for found in nights.iter().chain([&found(&all), &found(&all)]) {
             assert_eq!(host.night(&job("/"), found), lost("/www", 1));
@@ -225,7 +233,7 @@ fn an_old_copy_beneath_a_disk_does_not_make_up_for_what_the_disk_has_lost() {
 
 #[test]
 fn a_loss_in_two_steps_holds_the_whole_as_well_as_the_remnant() {
-    let (mut host, job) = (Host::at(Level::THIRD), job("/www"));
+    let (mut host, job) = (Host::at(Level::NEWEST), job("/www"));
     let mut night = |bytes| host.night(&job, &found(&[("/www/a", bytes)]));
     assert_eq!([night(100), night(30)], [[], []]);
     assert_eq!(night(7), [lost("/www", 2), lost("/www", 1)].concat());
@@ -250,7 +258,7 @@ fn a_part_is_lost_whenever_it_is_under_a_quarter_of_the_most_that_it_ever_had() 
         .push(Vec::from_iter(std::iter::successors(Some(1 << 30), |bytes| Some(bytes / 100 * 99)).take(150)));
     courses.extend((0..20).map(|_| wander()));
     for course in courses {
-        let (mut host, job) = (Host::at(Level::THIRD), job("/www"));
+        let (mut host, job) = (Host::at(Level::NEWEST), job("/www"));
         for (day, &bytes) in course.iter().enumerate() {
             let most = course[..=day].iter().max().unwrap();
             let losses = host.night(&job, &found(&[("/www/a", bytes)]));
@@ -261,7 +269,7 @@ fn a_part_is_lost_whenever_it_is_under_a_quarter_of_the_most_that_it_ever_had() 
 
 #[test]
 fn a_named_path_that_becomes_a_link_or_a_folder_again_is_judged_where_its_files_are() {
-    let (mut host, job) = (Host::at(Level::THIRD), job("/srv /srv/site"));
+    let (mut host, job) = (Host::at(Level::NEWEST), job("/srv /srv/site"));
     let at = |real: &str, bytes| Found {
         links: if real == "/srv/site" { Vec::new() } else { pairs(&[("/srv/site", real)]) },
         ..found(&[("/srv/a", 900), (&format!("{real}/a"), bytes), (&format!("{real}/up/a"), bytes)])

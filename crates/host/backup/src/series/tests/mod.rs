@@ -82,8 +82,7 @@ impl Host {
     fn back_up(&mut self, job: &Job, found: &Found) -> Saved {
         let job = Job { time: self.now, ..job.clone() };
         let past: Vec<_> = self.listed.iter().map(|(_, past)| past.clone()).collect();
-        let mut series = job.choose(&KEYS, self.level, &past);
-        series.admit(&job, u64::MAX - self.writers);
+        let series = job.choose(&KEYS, self.level, &past);
         self.save(&job, series, found)
     }
 
@@ -125,6 +124,7 @@ impl Host {
         let (writer, source) = (WriterId(self.writers), series.source);
         let (mut public, mut private) =
             job.additions(&KEYS, &series, (writer, self.now), &details, found, flaws);
+        leave_only_what_level_has(self.level, &mut public, &mut private);
         (self.tamper)(&mut public, &mut private);
         let record = SnapshotRecord::seal_in(&KEYS, source, writer, "host".into(), self.now, &details);
         let record = record.with_additions(&KEYS, &details, &public, &private);
@@ -189,6 +189,25 @@ impl Host {
     }
 }
 
+/// Hosts no longer write below level 6, but such records are still read.
+fn leave_only_what_level_has(level: Level, public: &mut Public, private: &mut Private) {
+    if level >= Level::SIXTH {
+        return;
+    }
+    (public.job, public.is_numbered) = (None, level >= Level::FIFTH);
+    public.comparison = public.comparison.take().filter(|_| level >= Level::THIRD).map(|it| {
+        cairn_format::series::Comparison {
+            with: it.with,
+            holds: it.holds,
+            is_import: it.is_import,
+            ..Default::default()
+        }
+    });
+    let surroundings = private.surroundings.as_mut().expect("every backup has them");
+    (surroundings.last_sound, surroundings.accepted, surroundings.last_forced) = Default::default();
+    surroundings.peaks.iter_mut().for_each(|peak| peak.descent = None);
+}
+
 fn job(paths: &str) -> Job {
     Job { paths: paths.split(' ').map(Into::into).collect(), ..Job::default() }
 }
@@ -207,10 +226,10 @@ fn found(files: &[(&str, u64)]) -> Found {
 }
 
 #[test]
-fn a_loss_is_seen_at_every_level_and_across_each_rise() {
+fn a_loss_is_seen_in_records_of_every_level_and_across_each_rise() {
     let (both, job) = (found(&[("/etc/a", 9000), ("/srv/a", 900)]), job("/etc /srv"));
     let shrunk = found(&[("/etc/a", 9000), ("/srv/a", 20)]);
-    for levels in [[2, 2, 3, 3], [2, 3, 3, 3], [3, 3, 3, 3]] {
+    for levels in [[2, 2, 6, 6], [2, 6, 6, 6], [3, 3, 6, 6], [6, 6, 6, 6]] {
         let mut host = Host::at(Level(levels[0]));
         let good = host.back_up(&job, &both);
         for level in &levels[1..] {
@@ -229,7 +248,7 @@ fn a_loss_is_seen_at_every_level_and_across_each_rise() {
 fn more_losses_than_a_record_can_name_still_hold_their_snapshot() {
     let paths: Vec<_> =
         (0..3000).map(|number| format!("/home/a-customer-with-a-long-name-{number:04}")).collect();
-    let (mut host, job) = (Host::at(Level::THIRD), job(&paths.join(" ")));
+    let (mut host, job) = (Host::at(Level::NEWEST), job(&paths.join(" ")));
     let all = Vec::from_iter(paths.iter().map(|path| (path.as_str(), 100)));
     let good = host.back_up(&job, &found(&all));
     assert!(host.back_up(&job, &found(&[])).losses.len() < 2000);
@@ -241,7 +260,7 @@ fn more_losses_than_a_record_can_name_still_hold_their_snapshot() {
 
 #[test]
 fn totals_need_none_of_the_nodes_that_a_tree_shares_with_its_parent() {
-    let (mut host, job) = (Host::at(Level::THIRD), job("/srv"));
+    let (mut host, job) = (Host::at(Level::NEWEST), job("/srv"));
     host.back_up(&job, &found(&[("/srv/same/a", 1), ("/srv/turns", 2), ("/srv/x", 4)]));
     let shared = host.tree(&[(&"/a".into(), &1)], 1);
     let files = found(&[("/srv/same/a", 1), ("/srv/turns/b", 8), ("/srv/y", 16)]).files;

@@ -3,7 +3,7 @@
 //! - Each job keeps what its own rules pick of its snapshots, and what is on hold. One that has stopped ends when its
 //!   rules say, and no sooner.
 //! - The last snapshot that had something stays, and its job is flagged, until that is back or the loss is accepted.
-//! - Nothing else is flagged, and a job that has lost nothing keeps only what the policy picks.
+//! - Nothing else is flagged, and a job that has lost nothing keeps only what the policy picks, and a few peaks.
 //!
 //! The checker knows jobs and their data by number, and never looks at a path or a series.
 
@@ -208,6 +208,11 @@ impl Played {
         let has_ended = !policy.end_after.is_zero() && host.now.since(reached) >= policy.end_after;
         picked.retain(|_| !has_ended);
         picked.extend(self.snapshots.iter().map(|&(id, _)| id).filter(|id| on_hold.contains(id)));
+        // Sizes waver, so each place has a few peaks.
+        let peaks =
+            host.get(newest).filter(|_| !has_ended).map(|it| it.public().comparison.unwrap().declines);
+        let peaks = peaks.unwrap_or_default();
+        picked.extend(self.snapshots.iter().filter(|(_, time)| peaks.contains(time)).map(|&(id, _)| id));
         let is_listed = |id| host.get(id).is_some();
         self.snapshots.retain(|&(id, _)| is_listed(id));
         let need = |holds: bool, otherwise| holds.then_some(()).ok_or(otherwise);
@@ -216,6 +221,7 @@ impl Played {
             self.was_ever_incomplete && !has_ended || self.snapshots.len() == picked.len(),
             "a snapshot has outlived the policy",
         )?;
+        need(self.was_ever_incomplete || peaks.len() <= 3 * PLACES, "too many peaks are kept")?;
         if has_ended {
             return Ok(());
         }
@@ -242,7 +248,7 @@ fn own_rules(rng: &mut Rng) -> Rules {
 
 /// The four lowest bits of the seed say which rules the fleet has. With the next, jobs have rules and holds of their own.
 fn play(seed: u64, bug: Option<Bug>) -> Result<(), String> {
-    let (mut rng, mut host) = (Rng::with_seed(seed), Host::at(Level::THIRD));
+    let (mut rng, mut host) = (Rng::with_seed(seed), Host::at(Level::NEWEST));
     let mut rule = |bit: u64, most: u32| if seed >> bit & 1 == 1 { rng.u32(1..=most) } else { 0 };
     let (keep_last, keep_daily, keep_weekly, keep_monthly) = (rule(0, 3), rule(1, 7), rule(2, 5), rule(3, 2));
     let fleet = Rules { keep_last, keep_daily, keep_weekly, keep_monthly, ..Rules::default() };

@@ -201,16 +201,12 @@ fn thousands_of_files_that_are_flawed_every_night_keep_no_pile_of_snapshots() {
 #[test]
 fn flawed_records_without_notes_stay_until_a_flawless_one_follows() {
     let (mut host, job, both) = (Host::at(Level::NEWEST), job("/srv"), ["/srv/a", "/srv/b"]);
-    host.tamper = Box::new(|public, private| {
-        public.job = None;
-        public.comparison.iter_mut().for_each(|it| it.spared.clear());
-        private.surroundings.iter_mut().for_each(|it| it.last_sound.clear());
-    });
+    host.level = Level::FIFTH;
     host.named_flaws = 2;
     for torn in [&[][..], &both[..1], &both[..1]] {
         night(&mut host, &job, &both, torn);
     }
-    host.tamper = Box::new(|_, _| {});
+    host.level = Level::NEWEST;
     night(&mut host, &job, &both, &both[..1]);
     assert_eq!(night(&mut host, &job, &both, &both[..1]), [1, 2, 3, 5]);
     host.back_up(&job, &found(&both.map(|path| (path, 1000))));
