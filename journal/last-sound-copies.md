@@ -2,7 +2,7 @@
 
 **The problem.** Nodes can't tell one flaw from another. If every snapshot of a job has some flaw, only the host's notes keep a file's last sound copy. They covered a thousand torn files, and [missed three kinds](bugs/last-sound-copy-has-no-note.md).
 
-**The rule.** Every flawed path has a list of candidates, and all of them stay. The list has one snapshot where that is known. It needs no new stored field: further candidates lie under the keys that follow the path's hash.
+**The rule.** Every flawed path has a list of candidates, and all of them stay. The list has one snapshot where that is known. A run that overlapped the parent's is a candidate too. It needs no new stored field: further candidates lie under the keys that follow the path's hash.
 
 | Option | Why not |
 |---|---|

@@ -295,6 +295,7 @@ impl Survey {
     pub(super) fn follow_unsound(&mut self, nodes: Nodes, root: ChunkRef, report: &Report) {
         if let Some(before) = &self.before {
             self.unsound = Unsound::since(before, &self.held, (nodes, root), report.flawed_paths());
+            self.bypassed.iter().for_each(|past| self.unsound.add_bypassed(past));
         }
     }
 

@@ -146,6 +146,20 @@ impl Unsound {
         Self { paths: found.into_iter().map(judge).collect(), untold }
     }
 
+    /// A run that overlapped the parent's may have a later sound copy, or the only one.
+    pub fn add_bypassed(&mut self, past: &Past) {
+        let other = Notes::of(past);
+        for Flawed { path, is_saved, candidates } in &mut self.paths {
+            // The files that can never be read would otherwise keep a snapshot of each overlap.
+            let shared = || other.at(OF_MISSING).filter(|_| !*is_saved);
+            let more = other.of_path(path).or_else(shared).unwrap_or_else(|| other.of_anything_at(path));
+            *candidates = distinct(candidates.iter().copied().chain(more));
+        }
+        if let Some((_, all)) = &mut self.untold {
+            *all = distinct(all.iter().copied().chain(other.of_anything_at(Path::new("/"))));
+        }
+    }
+
     pub fn last_sound(&self, is_accepted: impl Fn(&Path) -> bool) -> Stored {
         let mut stored = Stored::new();
         if let Some((digest, all)) = &self.untold {

@@ -212,3 +212,15 @@ fn flawed_records_without_notes_stay_until_a_flawless_one_follows() {
     host.back_up(&job, &found(&both.map(|path| (path, 1000))));
     assert_eq!(host.left_by_keep_last(), [6]);
 }
+
+#[test]
+fn a_sound_copy_that_only_an_overlapping_run_has_stays() {
+    let (mut host, job, all) = (Host::at(Level::NEWEST), job("/srv"), ["/srv/a", "/srv/log", "/srv/new"]);
+    night(&mut host, &job, &all[..2], &all[1..2]);
+    host.back_up(&job, &flawed(&[all[0].into(), all[2].into()], &[all[1].into()], &[]));
+    let slow = host.listed.pop().unwrap();
+    host.back_up(&job, &flawed(&[all[0].into()], &[all[1].into(), all[2].into()], &[]));
+    host.listed.insert(1, slow);
+    (0..2).for_each(|_| assert!(night(&mut host, &job, &all, &all[1..]).contains(&2)));
+    assert!(!night(&mut host, &job, &all, &all[1..2]).contains(&2));
+}
