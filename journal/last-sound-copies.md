@@ -17,6 +17,6 @@
 - A record has a digest of the torn files without a note. If the next night's are the same, the parent had none of them sound.
 - The notes go to the paths whose candidates are rarest. The first version gave them to saved files first. The property test then showed one unreadable lock file inheriting the shared list, and keeping it for good.
 
-**What it costs.** Over a thousand torn files that differ each night stop expiry. Over a thousand files that can never be read keep one snapshot for each outage of their folder, since the host doesn't read a held snapshot's tree to see that it lacks them.
+**What it costs.** Over a thousand torn files that differ each night stop expiry. Over a thousand files that can never be read keep one snapshot for each outage of their folder, since the host doesn't read a held snapshot's tree to see that it lacks them. Such a file can also inherit the shared candidates of others while over a thousand are missing, as seed 12 of the crowded test showed.
 
 **The test** plays random nights of torn, unreadable and deleted files, and of unreadable and vanished folders. It checks that the newest record names each last sound copy, since the history that a loss keeps would otherwise hide a missing note.

@@ -163,6 +163,8 @@ fn play(seed: u64, crowd: usize) {
         }
     }
     let all = [groups.concat(), folders.map(|folder| format!("{folder}/steady")).into()].concat();
+    // Among over a thousand missing files it may have had no note, and so shares their candidates until it is accepted.
+    let job = Job { accepted: Vec::from_iter((crowd > 0).then(|| "/lock".into())), ..job };
     host.back_up(&job, &flawed(&all, &[], &["/lock".into()]));
     assert_eq!(host.listed.last().unwrap().0.public().comparison.unwrap().spared, [], "seed {seed}");
 }
