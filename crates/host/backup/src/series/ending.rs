@@ -7,7 +7,7 @@ use std::{
     path::PathBuf,
 };
 
-use cairn_core::{Timestamp, WriterId, escape};
+use cairn_core::{Level, Timestamp, WriterId, escape};
 use cairn_format::{
     keys::HostKeys,
     series::{Comparison, Contents, FlawedFile, Loss, Totals},
