@@ -28,7 +28,8 @@ are refused, when every node that is up has the new release. Programs that are o
 **Recovery.** A halted ledger takes no rise, so the recovery writes level 6 itself. It merges the copies at their own level, and then runs the state machine's own rise. To set the level
 first would skip what that rise converts: level 3's verdicts on packs, and the locks in the trash.
 
-A store that never ran at level 6 didn't note its killed erasures, rejected packs and longer locks. Its recovery exits 3 if it may lack commits, or was at level 5, the first with erasures. A store
-whose notes are all gone can't be told from an old one, and lacks the same facts, so it exits 3 too. The doubt travels in the ledger's mark that snapshots may be missing, which outlasts a run that is stopped.
+A store that never ran at level 6 didn't note its killed erasures, rejected packs and longer locks. Its recovery exits 3 if it may lack commits, or was at level 5, the first with erasures. The doubt
+travels in the ledger's mark that snapshots may be missing, which outlasts a run that is stopped. If no node has a ledger or a note, the adopted records decide, since only those of level 6 name their job.
+The first version doubted every such store, and so told one that was founded at level 7 that it had never run at 6.
 
 **Tests.** The fixtures of all six releases are opened, halted before their migration, and deprived of their ledger, with real processes. The simulation cuts the power at every write of each one's migration.

@@ -129,9 +129,7 @@ fn pack_headers_and_snapshot_records_are_enough_and_the_hosts_stay_enrolled() ->
             let plan = admin.run(&["recover", "--anew"])?.stdout;
             Ok((0..3).all(|node| plan.contains(cluster.node_name(node))).then_some(()))
         })?;
-        // No note says which erasures were killed.
-        let recovered = admin.run(&["recover", "--yes", "--gone", "all-others"])?;
-        assert!(recovered.code == Some(3) && recovered.stdout.contains("Recovered."), "{recovered:?}");
+        admin.run(&["recover", "--yes", "--gone", "all-others"])?.ok()?;
         admin.run(&["hold", "release", "lost-ledger"])?.ok()?;
         old.expect_restores("latest", &path)?;
     }

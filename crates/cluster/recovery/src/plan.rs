@@ -34,7 +34,7 @@ pub struct Plan {
     pub may_lack_protections: bool,
     /// Besides, so many nodes are lost that a snapshot may have left no trace on the others.
     pub may_lack_snapshots: bool,
-    /// The store isn't known to have run at the floor, so it may not have noted what a recovery must leave out. This implies
+    /// The store never ran at the floor, so it may not have noted what a recovery must leave out. This implies
     /// `may_lack_snapshots`, which carries the doubt to the recovery's end.
     pub lacks_notes: bool,
     /// The drained nodes that become members again.
@@ -173,10 +173,11 @@ impl Plan {
             map.level = inquest.highest_level.max(Level::FLOOR);
         }
         let lacks_setup = newest.is_none() && !has_noted_setup;
-        // From level 6 every node notes the setup, so a note without one is from before.
+        // From level 6 every node notes the setup, so a note without one is from before. With no note at all, only the
+        // snapshots can tell, once they are adopted.
         let is_unmigrated = match newest {
             Some(_) => map.level < Level::FLOOR,
-            None => lacks_setup,
+            None => lacks_setup && noted_protections.is_some(),
         };
         // Level 5 had erasures, and didn't note which were killed. No earlier level noted its rejections and longer locks
         // anywhere but in the ledger.

@@ -142,6 +142,11 @@ pub async fn recover(call: &Call, request: &Request) -> Result<Recovered> {
     if may_lack_snapshots {
         call.warn(Topic::LostData, MAY_LACK_SNAPSHOTS);
     }
+    let lacks_notes = is_on_hold && has_only_old_snapshots(&cluster.ledger).await?;
+    if lacks_notes {
+        call.warn(Topic::LostData, LACKS_NOTES);
+    }
+    let may_lack_snapshots = may_lack_snapshots || lacks_notes;
     let ledger = map.ledger.to_string();
     Ok(Recovered::Replaced(Box::new(NewLedger {
         ok: has_ended,
@@ -152,6 +157,12 @@ pub async fn recover(call: &Call, request: &Request) -> Result<Recovered> {
         pending_snapshots,
         check: report,
     })))
+}
+
+/// A record says which job made it from level 6, so one such record shows that the store has run there.
+async fn has_only_old_snapshots(ledger: &LedgerClient) -> Result<bool> {
+    let all = ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
+    Ok(!all.is_empty() && all.iter().all(|(snapshot, _)| snapshot.public().job.is_none()))
 }
 
 /// Nothing changes unless `approve` agrees. It returns `None` if the ledger is kept.
