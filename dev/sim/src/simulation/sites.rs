@@ -62,6 +62,7 @@ pub async fn lose_each_site(run: &Run) {
     let mut sites = domains(&until_healthy(run).await.map);
     sites.sort_by_cached_key(|_| dice.roll());
     for (turn, site) in (0..).zip(sites) {
+        try_paths_again(run, &stranded).await;
         run.until_planner_rests().await;
         let status = until_healthy(run).await;
         if !is_borne(&status, &site) {
@@ -99,6 +100,21 @@ pub async fn lose_each_site(run: &Run) {
         net.heal();
         inside.iter().filter(|_| !is_cut).for_each(|&node| cluster.restart(node));
     }
+}
+
+/// A host that a fault has kept from a site counts against it until that host begins another backup.
+async fn try_paths_again(run: &Run, stranded: &crate::Host) {
+    let cut_off = until_healthy(run).await.cut_off_hosts;
+    let is_named = |host: &&crate::Host| cut_off.values().flatten().any(|name| *name == host.name);
+    for host in run.hosts.iter().chain([stranded]).filter(is_named) {
+        run.note("a host couldn't reach a site");
+        let (_process, connection) = host.connect();
+        let options = cairn_client::Options::new(cairn_core::SourceId(1));
+        let session = cairn_client::Session::open(&connection, host.keys, options).await;
+        session.expect("a healed cluster takes backups");
+    }
+    let status = until_healthy(run).await;
+    assert!(status.cut_off_hosts.is_empty(), "P7: hosts that reach every site are said not to\n{status:?}");
 }
 
 fn is_borne(status: &Status, site: &BTreeSet<NodeId>) -> bool {
