@@ -27,8 +27,6 @@ pub struct Nominate {
     pub spared: BTreeSet<WriterId>,
     /// The unsettled ones that will make no snapshot: crashed backups, and the copiers of an interrupted round.
     pub settling: BTreeSet<WriterId>,
-    /// The period that `spared` was judged by.
-    pub grace: Duration,
     pub erasure: Erasure,
     pub is_purge: bool,
     /// `None` for a dry run.
@@ -37,6 +35,8 @@ pub struct Nominate {
     pub target: Code,
     /// The uploads of this writer and of later ones await the mirror, so they aren't rewritten for wear.
     pub first_unpushed: Option<WriterId>,
+    /// The period that `spared` was judged by.
+    pub grace: Duration,
 }
 
 impl Nominate {

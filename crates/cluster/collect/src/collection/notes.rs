@@ -24,11 +24,11 @@ pub struct Notes {
     pub victims: Vec<Candidate>,
     /// The last loss when they were chosen.
     pub chosen_after_loss: Epoch,
-    /// Of the remnants for which there was no room.
-    pub uncopied_bytes: u64,
     pub batch: Batch,
     pub progress: Progress,
     pub retired: Retired,
+    /// Of the remnants for which there was no room.
+    pub uncopied_bytes: u64,
 }
 
 /// What comes next. A stage that joins lists the ids that it has yet to cover.
@@ -48,8 +48,6 @@ pub enum Stage {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Batch {
     pub victims: Vec<Candidate>,
-    /// The nodes that are to get none of its copies.
-    pub barred: Vec<NodeId>,
     pub relied_on: PackSet,
     /// The segments that earlier plans have read in full.
     pub joined: BTreeSet<ObjectId>,
@@ -57,6 +55,8 @@ pub struct Batch {
     pub joining: BTreeSet<ObjectId>,
     /// Whether a tree has been visited since the last plan began.
     pub has_new_marks: bool,
+    /// The nodes that are to get none of its copies.
+    pub barred: Vec<NodeId>,
 }
 
 impl Batch {
