@@ -196,6 +196,7 @@ pub async fn restore(
     let trial_tools = || {
         Ok::<_, cairn_core::Error>(Arc::new(Tools {
             is_trial: true,
+            omits_additions: true,
             ..open(tools.progress.aside().into(), true)?
         }))
     };
@@ -213,7 +214,11 @@ pub async fn restore(
         let damage = pool.find_damage(planner, steps).await?;
         Ok::<_, cairn_core::Error>(tools.damage.get_or_init(|| damage).as_ref())
     };
-    let may_lose_files = !is_dry && !tools.target.is_new && !request.despite_damage;
+    let (tops, stripped) =
+        (if chosen.is_empty() { backed_up } else { chosen }, selection.prefix.components().count());
+    let is_all_new = tools.target.is_new
+        || !tops.is_empty() && tops.iter().all(|top| tools.target.lacks(top.components().skip(stripped)));
+    let may_lose_files = !is_dry && !is_all_new && !request.despite_damage;
     // Deleting goes first: it makes room, and can't take a restored file for a stranger where the target respells names.
     if let Some(mut unsaved) = request.delete_except {
         let (prefix, excluded) = (&selection.prefix, unsaved.filter.patterns.take());
@@ -272,7 +277,9 @@ pub async fn restore(
         && tools.damage.get().is_none()
         && has_several_files(selection.apply(walk(Depth::Entries).await?)).await?
     {
-        let (pool, planner, steps) = look_ahead(open(tools.progress.aside().into(), true)?.into()).await?;
+        let (pool, planner, steps) =
+            look_ahead(Tools { omits_additions: true, ..open(tools.progress.aside().into(), true)? }.into())
+                .await?;
         if pool.may_replace_bytes(planner, steps).await? {
             find_damage().await?;
         }

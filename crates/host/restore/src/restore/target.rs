@@ -103,6 +103,19 @@ impl Target {
         self.caution.get_or_init(Caution::default)
     }
 
+    /// Whether it surely has nothing where these names lead. Behind a symlink it can't tell.
+    pub fn lacks<'a>(&self, names: impl Iterator<Item = &'a [u8]>) -> bool {
+        let mut reached: Option<OwnedFd> = None;
+        for name in names {
+            let above = reached.as_ref().map_or(self.as_fd(), AsFd::as_fd);
+            match fs::openat(above, name, FOLDER_FLAGS | OFlags::PATH, Mode::empty()) {
+                Ok(folder) => reached = Some(folder),
+                Err(errno) => return errno == Errno::NOENT,
+            }
+        }
+        false
+    }
+
     pub fn writable_way_to(&self, folder: &Place) -> Option<&Vec<u8>> {
         let may_be_mount_point = 2 * folder.depth <= MAX_PATH_BYTES;
         self.writable_ways.get().filter(|ways| !ways.is_empty() && may_be_mount_point)?.get(&folder.path())

@@ -55,7 +55,9 @@ pub struct Tools {
     pub is_dry: bool,
     /// It is a dry run that fetches what a restore would. See [`super::pool::Pool::find_damage`].
     pub is_trial: bool,
-    /// What that has found, if there was one.
+    /// It is a dry run that only looks for what may be lost. A path for each addition would cost a step for each folder above.
+    pub omits_additions: bool,
+    /// What the trial has found, if there was one.
     pub damage: OnceLock<Option<Problem>>,
     pub databases: Databases,
     /// Whether `--delete` takes away the folders that stand where files belong.
@@ -79,6 +81,7 @@ impl Tools {
             guard: None,
             is_dry,
             is_trial: false,
+            omits_additions: false,
             damage: OnceLock::new(),
             databases: Databases::default(),
             removes_folders,
@@ -229,7 +232,9 @@ impl<'a> Worker<'a> {
                 if let Some(parent) = parent.filter(|_| old.is_some()) {
                     self.tools.ensure_accounted_for(parent, &place.name)?;
                 }
-                self.plan(place.path(), old.map_or(Change::Added, |_| Change::Type));
+                if old.is_some() || !self.tools.omits_additions {
+                    self.plan(place.path(), old.map_or(Change::Added, |_| Change::Type));
+                }
             }
         }
         Ok(())
@@ -419,6 +424,9 @@ impl<'a> Worker<'a> {
 
     /// The same for anything but a folder, which may have to stay.
     pub fn plan_file(&mut self, folder: &Place, name: &[u8], change: Change) {
+        if change == Change::Added && self.tools.omits_additions {
+            return;
+        }
         let (path, replaces) = (folder.path().join(name), change != Change::Added);
         if !(replaces && self.leaves_key(folder, name)) {
             match replaces.then(|| self.tools.ensure_accounted_for(folder, name)) {
