@@ -19,6 +19,9 @@ An entry describes the code at the time that it was written. [The manual](../doc
 
 ## Ending the known losses, and the limits that stay
 
+- [A restore destroys only what it can account for](accountable-restores.md)
+- [Keeping the peak of a path that shrinks](keeping-peaks.md)
+- [Keeping the last sound copy of each flawed file](last-sound-copies.md)
 - [A guest is more than its disks](a-guest-is-more-than-disks.md)
 - [A schedule for each mirror](a-schedule-for-each-mirror.md)
 - [The recipes for databases fail loudly](database-recipes.md)
