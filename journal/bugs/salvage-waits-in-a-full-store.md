@@ -1,4 +1,4 @@
-# Salvage waited without end in a full store
+# Salvage waits without end in a full store
 
 **Found** by seed 9579 of the simulation, which replays on commit 5c107d33.
 
@@ -8,8 +8,8 @@
 That took more room than the store had. Each attempt filled the reserves with copies and failed, and collection can't free the packs of a writer that isn't settled.
 Real stores can get there too: a backup may have gigabytes uncommitted, and the reserve of a small node is a few hundred megabytes.
 
-**Fix.** Once the store has refused the copies for two minutes, salvage adopts the packs that are whole and gives up the others. No snapshot needs those, so it costs an upload.
+**Tried and undone.** Commit `8fb598c5` gave such packs up once the store had refused their copies for two minutes. No snapshot needs them, but P3 promises that they enter the index, and the simulation's judge had to excuse their loss. A stall is the lesser fault.
 
 Adopting a pack that lacks shards would need no room, and was rejected. A silent node may never have had its shard, and wouldn't know that it lacks one, so `healthy` could be wrong. It may also hold a shard of another pack of that name.
 
-**Test.** `a_crashed_backup_whose_packs_have_no_room_for_copies_does_not_keep_the_store_full` in the simulation. The seeded runs excuse the loss of such packs only where nodes have a capacity.
+**Open.** Left to try: commit each copy and free its original at once, so that salvage needs room for only one pack. The expected failure is `a_crashed_backup_whose_packs_have_no_room_for_copies_does_not_keep_the_store_full` in the simulation.

@@ -83,12 +83,7 @@ async fn check_that_nothing_is_lost(run: &Run) {
     until_sound(run).await;
     run.until_planner_rests().await;
     let indexed = check_index(cluster).await.expect("P2: the index and every pack that it lists can be read");
-    let was_out_of_room = cluster.world.steps().contains_key("salvage.out_of_room");
-    assert!(
-        !was_out_of_room || run.scenario.sizes.is_some(),
-        "P3: salvage gave packs up in a store with room"
-    );
-    for host in run.hosts.iter().filter(|_| !run.scenario.collects && !was_out_of_room) {
+    for host in run.hosts.iter().filter(|_| !run.scenario.collects) {
         let missing = &(&host.stored_chunks() - &indexed) - &run.out_of_recovery.lock();
         assert!(missing.is_empty(), "P3: {} stored {missing:?}, which the index lacks", host.name);
     }

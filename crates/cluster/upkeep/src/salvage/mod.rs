@@ -8,9 +8,6 @@
 //! still shows the writer open. Salvage then lists the writer's packs on the nodes, indexes each that has `k` shards,
 //! at full width, and settles the writer. While silent nodes could hold more, it commits only the packs. A node that has
 //! restarted, or has gained or lost a disk, since the writer opened can't vouch that it never had a shard.
-//!
-//! A pack that lacks shards is copied to reach full width. If the store stays too full for those copies, such packs are
-//! given up. No snapshot needs them, and nothing could free their room while their writer awaits salvage.
 
 mod verdict;
 
@@ -21,7 +18,7 @@ use cairn_format::pack::{self, PackBuilder};
 use cairn_ledger::{Batch, Command, Group, Lease, Ledger, LedgerClient, NodeState, Replica, Role, Writer};
 use cairn_store::{Listing, ObjectWriter, Objects, Scrutiny};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::sync::Semaphore;
 
 use self::verdict::{Plan, judge};
 
@@ -32,8 +29,6 @@ const PACKS_AT_ONCE: usize = 4;
 /// While nodes are silent.
 const BACKOFF: cairn_env::Backoff =
     cairn_env::Backoff::new(Duration::from_millis(100), Duration::from_secs(5));
-/// How long the store may refuse a writer's copies. Room may come from a round of collection, or a move, that is under way.
-const ROOM_PATIENCE: Duration = Duration::from_secs(120);
 
 struct Salvager {
     objects: Objects,
@@ -49,8 +44,6 @@ enum Way {
     Copy,
     /// It was never acknowledged.
     CopyIfConfirmed,
-    /// There is no room for a copy.
-    AdoptOrGiveUp,
 }
 
 /// A pack that is to become live, with its index entries.
@@ -89,15 +82,10 @@ impl Salvager {
 
     async fn persevere(self: Arc<Self>, id: WriterId) {
         let (mut backoff, mut tried) = (BACKOFF, BTreeMap::new());
-        let mut full_since = None::<Instant>;
         loop {
             let turn = self.turns.acquire().await;
             let Some(writer) = self.replica.read().writer(id).cloned() else { return };
-            let has_room = full_since.is_none_or(|since| since.elapsed() < ROOM_PATIENCE);
-            let outcome = self.salvage(&writer, &mut tried, has_room).await;
-            let is_full = outcome.as_ref().is_err_and(|error| error.is(ErrorKind::Full));
-            full_since = is_full.then(|| full_since.unwrap_or_else(Instant::now));
-            match outcome {
+            match self.salvage(&writer, &mut tried).await {
                 Ok(()) => return,
                 Err(error) if backoff == BACKOFF => {
                     tracing::info!(%error, writer = %id, "salvage must wait")
@@ -110,23 +98,9 @@ impl Salvager {
     }
 
     /// `tried` has the packs of earlier attempts, each with whether it was saved.
-    async fn salvage(
-        &self,
-        writer: &Writer,
-        tried: &mut BTreeMap<ObjectRef, bool>,
-        has_room: bool,
-    ) -> Result<()> {
+    async fn salvage(&self, writer: &Writer, tried: &mut BTreeMap<ObjectRef, bool>) -> Result<()> {
         let Plan { adopt, copy, copy_if_room, is_partial } = self.plan(writer).await?;
-        let packs = if has_room {
-            vec![(adopt, Way::Adopt), (copy, Way::Copy), (copy_if_room, Way::CopyIfConfirmed)]
-        } else {
-            if !copy.is_empty() {
-                let (writer, packs) = (writer.id, copy.len());
-                tracing::warn!(%writer, packs, "the store is full, so a crashed backup's packs that lack shards are given up");
-                self.ledger.env().step("salvage.out_of_room").await;
-            }
-            vec![(adopt, Way::AdoptOrGiveUp)]
-        };
+        let packs = [(adopt, Way::Adopt), (copy, Way::Copy), (copy_if_room, Way::CopyIfConfirmed)];
         let packs = packs.into_iter().flat_map(|(packs, way)| packs.into_iter().map(move |pack| (pack, way)));
         if !is_partial {
             let rest = packs.filter(|(pack, _)| tried.get(pack) != Some(&true)).collect();
@@ -229,14 +203,9 @@ impl Salvager {
         );
         let bytes = compared.bytes.get(0..pack.len);
         let listed = self.ledger.judge_newer(pack::decode_whole(pack, &bytes)).await?;
-        if matches!(way, Way::Adopt | Way::AdoptOrGiveUp) && compared.is_unanimous {
+        if way == Way::Adopt && compared.is_unanimous {
             return Ok((pack, listed.iter().map(|listed| listed.entry).collect()));
         }
-        ensure!(
-            way != Way::AdoptOrGiveUp,
-            Invalid,
-            "not all of its shards are sound, and there is no room for a copy"
-        );
         let (stored, copy) = output.put_pack(PackBuilder::copying(&listed, &bytes, Some(host))).await?;
         self.ledger.env().step("salvage.pack_copied").await;
         Ok((stored, copy.entries(stored).collect()))
