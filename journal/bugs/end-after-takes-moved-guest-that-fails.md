@@ -8,6 +8,6 @@
 
 **Fix.** A member that has none of that name looks among those of the other members too.
 
-**Still so.** A member whose hypervisor can't be listed at all doesn't know which guests have moved in, and notes no failure for them (`unlisted-hypervisor-reports-no-moved-guest`).
+A member whose hypervisor couldn't be listed at all noted no failure either. That has [since been fixed](unlisted-hypervisor-reports-no-moved-guest.md).
 
 **Test.** `libvirt::the_cluster_hears_of_a_moved_guest_that_its_new_member_cannot_reach`.

@@ -8,6 +8,6 @@
 
 **Fix.** A backup whose parent an erasure has revised cleans it too.
 
-**Still so** if only older snapshots had the paths, and for undo points until their week is over. Nothing tells `cairn serve` of an erasure, and a point may be the only copy of a customer's work.
+**It stayed so,** until [a later fix](erased-data-stayed-on-the-host.md), if only older snapshots had the paths, and for undo points until their week is over. Nothing tells `cairn serve` of an erasure, and a point may be the only copy of a customer's work.
 
 **Test.** `the_first_backup_after_an_erasure_drops_its_files_from_the_cache`.

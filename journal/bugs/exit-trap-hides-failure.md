@@ -14,8 +14,7 @@ So a function named `trap` now has each trap begin with a mark of why it runs: a
 **Cost.** A trap can no longer accept a failure. At first it could after `set +e`, and an independent test, by a model, then hid a script's own `exit 2`. A command that outlives a `TERM` by a trap counts as failed. `PIPESTATUS` and `$_` are lost inside a trap.
 In a script that may set a trap, a bare `declare -f` prints the function too, which dash refuses.
 
-**Still so.** A subshell's status may be one that the script goes on to handle, and a signal may come from the script itself. So those traps get no mark. An `EXIT` trap there is named if it ends in its only `exit`, and that has `0`, or `$?` after another command.
+**What was left,** until [a later fix](dropped-status-and-unwatched-trap.md). A subshell's status may be one that the script goes on to handle, and a signal may come from the script itself. So those traps get no mark. An `EXIT` trap there is named if it ends in its only `exit`, and that has `0`, or `$?` after another command.
 `builtin trap`, and `trap` in POSIX's mode, pass the function by.
 
-**Test.** `no_trap_makes_a_success_of_a_failure`, `traps_do_what_they_do_in_plain_bash` and `a_subshells_trap_is_doubted_if_it_makes_a_success_of_a_failure`, in `script::tests`.
-`a_subshells_trap_that_ends_in_exec_hides_no_failure` expects what is left to fail.
+**Test.** `no_trap_makes_a_success_of_a_failure` and `traps_do_what_they_do_in_plain_bash`, in `script::tests`.

@@ -6,6 +6,6 @@
 
 **Cause.** A listing confirms a 404 that lacks S3's code, and the library parses any page as a listing without objects.
 
-**Open.** No fix was tried. It should require the element `ListBucketResult`.
+**Fix.** [A listing must end in `</ListBucketResult>`](odd-answers-of-s3-passed-for-no.md).
 
-**Test.** The expected failure `a_page_of_html_does_not_pass_for_an_empty_listing`.
+**Test.** `a_page_of_html_does_not_pass_for_an_empty_listing`.

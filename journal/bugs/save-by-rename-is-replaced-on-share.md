@@ -11,6 +11,6 @@
 **Cost.** The name is missing between those two calls, and no sequence of such a target's calls avoids both that and the loss. A reader may get `ENOENT`. After a kill just then, the old file lies beside its name
 as `NAME.twin-XXXX`, which no restore takes for a draft. Each new file costs the server one more change. A plain restore, which is meant to overwrite, still replaces atomically.
 
-**Still so** for a new name on a target without hard links, since nothing there makes a name only if it is free.
+A new name on a target without hard links was [fixed later](new-file-is-replaced-on-share-without-links.md).
 
 **Test.** `a_file_that_is_renamed_into_place_at_any_moment_is_kept_on_a_share` and `a_file_that_is_written_after_the_last_look_is_kept_where_names_cannot_be_swapped`.

@@ -1,6 +1,6 @@
 # A `$( )` among a command's arguments died unseen
 
-Open.
+It has [since been fixed](dropped-status-and-unwatched-trap.md). This entry has the attempts that failed.
 
 **Found by** an independent test of jobs and recipes, by a model.
 
@@ -23,5 +23,3 @@ A fix must see at run time how the subshell has ended. So an inherited `DEBUG` t
 
 So it would fail sound jobs, and still miss a stopped one. The `set -T` that it needs also ran a function's `RETURN` trap early.
 Only the parent knows the status, and only within the same word. A check there would have to be spliced into the text, which [went wrong before](../commands-run-as-written.md).
-
-**Test.** The script `substitution-among-arguments-hides-failure` expects the failure.

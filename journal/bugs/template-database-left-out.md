@@ -10,4 +10,4 @@ Also: `pg-recipe-dumps-one-database`, `mariadb-recipe-drops-database`, `mariadb-
 
 **Fix.** The recipes list all but `template0`, pass a quoted `dbname`, filter in SQL, end items with a zero byte, and dump history. `pg_dump` waits half an hour for a lock at most.
 
-**Test.** `jobs::databases::postgres::the_recipe_saves_or_names_every_database`, and `the_mariadb_recipe_saves_every_database_with_its_history`.
+**Test.** `jobs::databases::postgres::the_recipe_saves_or_names_every_database`, and `the_whole_server_gets_back_the_bytes_that_were_there`.

@@ -1,6 +1,6 @@
 # A rehearsal that nothing marks takes backups while the original is away
 
-Open. Found by an independent test of the mirror, by a model.
+Found by an independent test of the mirror, by a model. It has [since been fixed](unmarked-rehearsal-took-backups.md), against the argument below.
 
 **How it shows.** A rehearsal is made without `--rehearsal` while the original doesn't answer. A host whose credential names its machine backs up into it, and the original later lacks that snapshot.
 
@@ -9,5 +9,3 @@ cases up to the backup's confirmation. They differ only in whether the original 
 
 To ask for a take-over first would only move the admin's word from one command to another. It would also leave hosts without backups during a real fill, which may take days.
 [What is known is recorded](drill-takes-backups-in-outage.md): a cluster is marked if the original answers, or if the admin says so.
-
-**Test.** The script `unmarked-rehearsal-takes-backups` is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause,** by reading alone. The folder's loss counts as mended once most of it is back. An unreadable file is a loss of its own only if the parent has it, and the parent lacked the folder.
 
-**Open.** No fix was tried. When a loss is mended, each unreadable path below it could take over that loss's hold. The script is `unreadable-after-loss-frees-last-copy`.
+**Fix.** [Unreadable files now have notes too](last-sound-copy-has-no-note.md).
