@@ -30,11 +30,13 @@ A CONNECT table or a second server is there every night. Failing the dump would 
 | A watcher that sends SIGTERM | With its output stalled, `mariadb-backup` kept its lock, and a writer timed out after 25 s |
 | A watcher that sends SIGKILL | Chosen. It asks each second who waits for the backup lock |
 
-The watcher is a stage of the pipeline, since the jobs' checker rightly names a command in the background.
+The watcher is a stage of the pipeline, since the jobs' checker rightly names a command in the background. PostgreSQL's recipe has the same watcher, on `pg_blocking_pids`. It sends SIGTERM, on which `pg_dump` cancels its query.
 
 ## The ways back
 
-- **PostgreSQL** loads from a file. A dump creates its database by name, so the live one is renamed first, and a trap renames it back.
-- **The whole of MariaDB** moves the live files aside one by one, with the logs in other folders, and keeps a list that undoes each move. Renaming the folders fails on a mount point. Pointing `datadir` at the restored folder would be atomic, but a job with the old path would then save stale files.
-- **One MariaDB database** is copied into a new one, and each table's checksum is compared. No one character set gives every table back, so a table that differs is copied again as binary. What still differs, such as a `FLOAT`, is named.
+The live data isn't touched until the copy is whole, and the switch is one step, or is finished by running the block again. The first version moved the live data aside and relied on a trap to put it back. A hang-up, a crash and Ctrl-C each defeated that.
+
+- **PostgreSQL** loads from a file, under another name, and swaps the names in one transaction. A dump creates its database by name, so `sed` changes that name in the dump's entries for the database itself. A dump without `--create` would need no editing, but lacks the database's encoding, grants and settings. Renaming on a scratch server would load everything twice. Neither was built.
+- **The whole of MariaDB** is copied into a folder inside each folder that the server uses, so that every move is one rename, on a mount point too. A link records that the switch has begun, and the folders' modes lock the server out until it has ended. The work folder was hidden at first, which [made every later backup impossible to unpack](bugs/hidden-folder-stops-mariadb-unpacking.md). Pointing `datadir` at the restored folder would be atomic, but a job with the old path would then save stale files.
+- **One MariaDB database** is copied into a new one table by table, and each table's checksum is compared. No one character set gives every table back, so a table that differs is copied again as binary. What still differs, such as a `FLOAT`, is named. A default that draws on a sequence still names the original database, on purpose: pointed at the copy's, a swapped table would repeat numbers, and break when the copy is dropped.
 - **A volume's files** are restored beside the live folder. The first draft used `--strip-prefix`, which leaves the new folder root's, and MariaDB didn't start.

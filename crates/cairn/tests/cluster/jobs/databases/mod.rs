@@ -6,6 +6,7 @@ mod postgres;
 use std::{
     fs,
     io::Write,
+    os::unix::process::CommandExt,
     process::{Child, Command, Output, Stdio},
     thread,
 };
@@ -95,6 +96,12 @@ impl Machine {
     fn break_dumps(&self, filter: &str) -> Result<()> {
         self.install("cairn", &format!("real-cairn \"$@\" | {filter}; exit 1"))
     }
+}
+
+/// A known issue's test must panic even where it can't run.
+fn known_issue(programs: &str, test: impl FnOnce(&Machine) -> Result<()>) {
+    let Some(machine) = Machine::with(programs).unwrap() else { panic!("known issue: not tried") };
+    test(&machine).unwrap();
 }
 
 fn succeeded(ended: Output) -> Result<String> {

@@ -88,7 +88,8 @@ fn a_second_server_fails_the_job_until_it_has_jobs_of_its_own() -> Result<()> {
     let copy = jobs
         .replace("\"postgres", "\"second")
         .replace("\"/postgres", "\"/second")
-        .replace("runuser", &format!("{export} runuser"));
+        .replace("'runuser", &format!("'{export} runuser"))
+        .replace("\nname=", &format!("\n{export} name="));
     let after = after.replace(after.lines().nth(1).unwrap(), steps.code_with("ports=\""));
     machine.0.write_jobs(&format!("{jobs}after = {after}\n{copy}"))?;
     machine.back_up()?;
@@ -107,6 +108,7 @@ fn a_new_server_gets_every_role_and_database_even_one_that_is_read_only() -> Res
         "shop",
         "create table t as select 42; alter database shop set default_transaction_read_only = on",
     )?;
+    sql(&machine, "template1", "create table seed as select 3")?;
     machine.back_up()?;
     server.stop()?;
     machine.sh(&format!("pg_dropcluster {VERSION} main"))?;
@@ -115,7 +117,10 @@ fn a_new_server_gets_every_role_and_database_even_one_that_is_read_only() -> Res
     machine.sh(steps().code_with("/postgres-roles.sql >"))?;
     machine.sh(steps().code_with("/postgres/shop.sql >"))?;
     machine.sh(steps().replace("name=shop", "name=postgres").block_with("rename"))?;
+    machine.sh(steps().replace("name=shop", "name=template1").block_with("rename"))?;
     assert_eq!([sql(&machine, "shop", "table t")?, sql(&machine, "postgres", "table own")?], ["42", "7"]);
+    sql(&machine, "", "create database later")?;
+    assert_eq!(sql(&machine, "later", "table seed")?, "3");
     server.stop()
 }
 
@@ -146,5 +151,152 @@ fn a_way_back_that_fails_says_so_and_leaves_the_live_database() -> Result<()> {
     sql(&machine, "", "drop database shop")?;
     machine.fails(load)?;
     assert_eq!(sql(&machine, "", "select count(*) from pg_database where datname = 'shop'")?, "0");
+    server.stop()
+}
+
+fn wait_for_session(machine: &Machine, condition: &str) -> Result<()> {
+    let query = format!("select pid from pg_stat_activity where {condition}");
+    wait_for(condition, || Ok((!sql(machine, "", &query)?.is_empty()).then_some(())))
+}
+
+/// A customer's transaction in `shop`, which stays open until [`Transaction::commit`].
+struct Transaction(Child);
+
+impl Transaction {
+    fn begin(machine: &Machine, statements: &str) -> Result<Self> {
+        let mut client = machine.shell(&format!("{CLIENT} shop")).stdin(Stdio::piped()).spawn()?;
+        writeln!(client.stdin.as_mut().unwrap(), "begin; {statements}; set application_name = 'ready';")?;
+        wait_for_session(machine, "application_name = 'ready'").map(|()| Self(client))
+    }
+
+    fn commit(mut self) -> Result<()> {
+        writeln!(self.0.stdin.take().unwrap(), "commit;")?;
+        ensure!(self.0.wait()?.success(), "the transaction failed");
+        Ok(())
+    }
+}
+
+/// Returns once the job has locked the table `a`, and waits for `z`, on which the transaction has run `statements`.
+fn job_behind(machine: &Machine, statements: &str) -> Result<(Transaction, Child)> {
+    sql(machine, "", "drop database if exists shop; create database shop")?;
+    sql(machine, "shop", "create table a as select 1 n; create table z as select 1 n")?;
+    let transaction = Transaction::begin(machine, statements)?;
+    let job = machine.job().spawn()?;
+    wait_for_session(machine, "wait_event_type = 'Lock'").map(|()| (transaction, job))
+}
+
+#[test]
+fn a_table_that_is_rewritten_before_the_dump_has_locked_it_fails_its_database() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    let server = create(&machine)?;
+    let job_during = |change| -> Result<Output> {
+        let (transaction, job) = job_behind(&machine, change)?;
+        transaction.commit()?;
+        Ok(job.wait_with_output()?)
+    };
+    for change in [
+        "truncate z; insert into z values (2)",
+        "alter table z alter n type bigint",
+        "create table y as select 2 n; alter table z rename to x; alter table y rename to z",
+    ] {
+        let said = failed(job_during(change)?)?;
+        assert!(said.contains("may lack the rows of \"z\""), "{change}: {said}");
+        machine.fails("cairn dump latest /postgres/shop.sql")?;
+    }
+    succeeded(job_during("lock z; update z set n = 2")?)?;
+    assert!(machine.sh("cairn dump latest /postgres/shop.sql")?.contains("z (n) FROM stdin;\n1\n"));
+    server.stop()
+}
+
+#[test]
+fn the_job_gives_way_to_a_session_that_waits_for_it() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    let server = create(&machine)?;
+    let (transaction, job) = job_behind(&machine, "lock z")?;
+    let answer = sql(&machine, "shop", "set lock_timeout = '25s'; truncate a");
+    transaction.commit()?;
+    let said = failed(job.wait_with_output()?);
+    answer?;
+    assert!(said?.contains("waiting for its locks"));
+    server.stop()
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_change_of_schema_during_the_dump_leaves_its_database_saved() {
+    known_issue(PROGRAMS, |machine| {
+        let server = create(machine)?;
+        let (transaction, job) = job_behind(machine, "truncate z")?;
+        transaction.commit()?;
+        let saved = succeeded(job.wait_with_output()?);
+        server.stop()?;
+        let is_known = saved.as_ref().is_err_and(|error| error.to_string().contains("may lack the rows"));
+        assert!(!is_known, "known issue: the database isn't saved");
+        saved.map(drop)
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_dump_keeps_no_change_of_schema_waiting() {
+    known_issue(PROGRAMS, |machine| {
+        let server = create(machine)?;
+        let (transaction, job) = job_behind(machine, "lock z")?;
+        let answer = sql(machine, "shop", "begin; lock a nowait");
+        transaction.commit()?;
+        job.wait_with_output()?;
+        server.stop()?;
+        let has_to_wait =
+            answer.as_ref().is_err_and(|error| error.to_string().contains("could not obtain lock"));
+        assert!(!has_to_wait, "known issue: it has to wait");
+        answer.map(drop)
+    });
+}
+
+#[test]
+fn a_replacement_that_is_killed_leaves_the_live_database_and_can_be_run_again() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    let (server, steps) = (create(&machine)?, steps());
+    sql(&machine, "", "create database shop")?;
+    sql(&machine, "shop", "create table t as select 1 n; alter table t add primary key (n)")?;
+    machine.back_up()?;
+    sql(&machine, "shop", "insert into t values (2)")?;
+    // The load ends before the key, and no trap gets to run.
+    let cut = r#"sed '/Type: CONSTRAINT/,$d' | /usr/sbin/runuser "$@" | tee $W/loaded
+        if grep -q COPY $W/loaded; then kill -KILL 0; fi"#;
+    machine.install("runuser", cut)?;
+    machine.shell(steps.block_with("rename")).process_group(0).output()?;
+    machine.0.sh("grep COPY loaded; rm bin/runuser")?;
+    assert_eq!(sql(&machine, "shop", "table t")?, "1\n2");
+
+    machine.sh(steps.block_with("rename"))?;
+    assert_eq!(sql(&machine, "shop", "table t")?, "1");
+    server.stop()
+}
+
+#[test]
+fn a_replacement_has_the_databases_own_settings_and_no_text_in_it_is_changed() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    let server = create(&machine)?;
+    sql(&machine, "", "create role clerk")?;
+    for name in ["shop", "My DATABASE \"shop\"; é"] {
+        let (quoted, word) = (format!("\"{}\"", name.replace('"', "\"\"")), format!("'{name}'"));
+        sql(&machine, "", &format!("create database {quoted} owner clerk connection limit 9"))?;
+        let grant = format!("GRANT CREATE ON DATABASE {quoted} TO clerk;");
+        let contents = format!(
+            "comment on database {quoted} is 'the DATABASE shop'; revoke connect on database {quoted} from public;
+            alter database {quoted} set work_mem = '5MB'; alter role clerk in database {quoted} set work_mem = '6MB';
+            create function f() returns void language sql as '\n{grant}\n';
+            create table t (line text);
+            insert into t values ('-- Name: DATABASE shop; Type: ACL; Schema: -; Owner: clerk'), ('--'), ('{grant}');"
+        );
+        sql(&machine, &word, &contents)?;
+        let dump = format!("runuser -u postgres -- pg_dump --create {word} | grep -v '^.\\(un\\)*restrict '");
+        let before = machine.sh(&dump)?;
+        machine.back_up()?;
+        sql(&machine, &word, &format!("drop table t; alter database {quoted} reset all"))?;
+        machine.sh(steps().replace("name=shop", &format!("name={word}")).block_with("rename"))?;
+        assert_eq!(machine.sh(&dump)?, before);
+    }
     server.stop()
 }

@@ -153,3 +153,87 @@ fn a_database_is_copied_back_exactly_or_its_tables_are_named_and_the_live_one_st
     assert!(said.ends_with("differ from the backup's: places\n"), "{said}");
     Ok(())
 }
+
+#[test]
+fn a_switch_that_is_cut_off_at_any_move_is_finished_and_loses_no_file() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    machine.sh("install -d -o mysql /var/lib/{redo,mysql,mysql/aria}")?;
+    let settings = "innodb_log_group_home_dir=/var/lib/redo\naria_log_dir_path=/var/lib/mysql/aria";
+    let server = create(&machine, settings)?;
+    sql(
+        &machine,
+        "create database shop; create table shop.t select 1 a; create table shop.u engine aria select 2 a",
+    )?;
+    machine.back_up()?;
+    unpack(&machine)?;
+    sql(&machine, "update shop.t set a = 0")?;
+    server.stop()?;
+    let files = "cd /var/lib; find $folders -type f -printf '%f %i %s\\n' | sort";
+    let before = machine.sh(&format!("folders='mysql redo'; {files}"))?;
+
+    // Each run gets one move further, and the last one meets no kill.
+    let steps = steps();
+    let run = || machine.shell(steps.block_with("--copy-back")).process_group(0).output();
+    machine.install("mv", "/bin/mv \"$@\"; kill -KILL 0")?;
+    let mut kills = 0;
+    while run()?.status.code().is_none() {
+        kills += 1;
+        machine.fails("setpriv --reuid mysql --regid mysql --clear-groups test -x /var/lib/mysql")?;
+        if kills == 3 {
+            assert!(start(&machine).is_err());
+        }
+    }
+    assert!(kills > 10, "{kills}");
+    assert_eq!(machine.sh(&format!("folders='*/restore-*/former'; {files}"))?, before);
+    machine.0.sh("rm bin/mv")?;
+    let server = start(&machine)?;
+    assert_eq!(sql(&machine, "select * from shop.t, shop.u")?, "1\t2");
+
+    // The former files don't spoil the next backup, and Ctrl-C doesn't stop a switch.
+    sql(&machine, "update shop.t set a = 3")?;
+    machine.back_up()?;
+    machine.sh("rm -r /var/lib/mysql-restored")?;
+    unpack(&machine)?;
+    sql(&machine, "drop database shop")?;
+    server.stop()?;
+    machine.install("mv", "kill -INT 0; exec /bin/mv \"$@\"")?;
+    assert!(String::from_utf8(run()?.stdout)?.contains("the former files are in"));
+    let _server = start(&machine)?;
+    assert_eq!(sql(&machine, "select * from shop.t, shop.u")?, "3\t2");
+    Ok(())
+}
+
+#[test]
+fn a_view_or_a_sequence_keeps_no_table_from_being_copied_back() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    let (_server, run) = (create(&machine, "")?, |text: &str| sql(&machine, text));
+    run("create database shop; use shop;
+        create sequence numbers nocache; create table files (id int default nextval(numbers)); insert into files values ();
+        create table part (a int) engine myisam; insert into part values (5); create table merged (a int) engine merge union (part);
+        create function vat(a int) returns int deterministic return a * 2;
+        create view priced as select vat(id) p from files;
+        create view above as select p from priced; create view upon as select p from above;
+        create trigger marks before insert on part for each row set new.a = 6;
+        create table gone (a int); create view stale as select * from gone; drop table gone;")?;
+    machine.back_up()?;
+    let (_second, steps) = (second_server(&machine)?, steps());
+    let copy = steps.block_with("from=shop");
+
+    // The swapped table numbers its rows on from the live sequence, and needs nothing of the copy.
+    run("insert into shop.files values ()")?;
+    machine.sh(copy)?;
+    run(steps.code_with("RENAME TABLE"))?;
+    assert_eq!(
+        run("drop database shop_restored; insert into shop.files values (); select * from shop.files")?,
+        "1\n3"
+    );
+
+    run("drop database shop")?;
+    let said = machine.fails(&copy.replace("to=shop_restored", "to=shop"))?;
+    assert!(said.ends_with("differ from the backup's: stale\n"), "{said}");
+    assert_eq!(
+        run("use shop; select * from upon; insert into part values (0); select * from merged")?,
+        "2\n5\n6"
+    );
+    Ok(())
+}

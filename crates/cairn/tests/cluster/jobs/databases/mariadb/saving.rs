@@ -73,6 +73,26 @@ fn a_table_that_is_replaced_during_the_job_is_saved_or_fails_it() -> Result<()> 
 }
 
 #[test]
+fn a_partition_that_an_aria_table_gains_during_the_job_fails_it() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    let _server = create(&machine, "")?;
+    let engines = ["aria", "myisam", "innodb"];
+    let each = |statement: &str| {
+        sql(&machine, &String::from_iter(engines.map(|engine| statement.replace('#', engine))))
+    };
+    sql(&machine, "create database shop")?;
+    each(
+        "create table shop.# (a int) engine # partition by range (a) (partition p0 values less than (10));",
+    )?;
+    let job = stalled_job(&machine, 1)?;
+    each("alter table shop.# add partition (partition p1 values less than (20));")?;
+    let said = failed(resume(&machine, job)?)?;
+    let named = engines.map(|engine| said.contains(&format!("may lack shop.{engine}")));
+    assert_eq!(named, [true, false, false], "{said}");
+    Ok(())
+}
+
+#[test]
 fn a_table_or_a_server_that_it_cant_save_fails_the_job_and_the_rest_is_kept() -> Result<()> {
     let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
     let _server = create(&machine, "")?;
@@ -83,6 +103,18 @@ fn a_table_or_a_server_that_it_cant_save_fails_the_job_and_the_rest_is_kept() ->
     let _socket = std::os::unix::net::UnixListener::bind(machine.0.path("apart/run/mysqld/b.sock"))?;
     let said = failed(machine.job().output()?)?;
     assert!(said.contains("shop\tfar") && said.contains("the server at /run/mysqld/b.sock"), "{said}");
+    unpack(&machine)
+}
+
+#[test]
+fn a_hidden_folder_that_would_stop_the_unpacking_fails_the_job_until_the_server_ignores_it() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    let _server = create(&machine, "ignore_db_dirs=.local")?;
+    machine.sh("mkdir /var/lib/mysql/{.cache,.local}")?;
+    let said = failed(machine.job().output()?)?;
+    assert!(said.contains("hidden folders") && said.contains(".cache"), "{said}");
+    machine.sh("rmdir /var/lib/mysql/.cache")?;
+    machine.back_up()?;
     unpack(&machine)
 }
 
@@ -132,10 +164,25 @@ fn the_job_gives_way_to_writers_when_its_upload_stalls() -> Result<()> {
     answer.map(drop)
 }
 
-/// A known issue's test must panic even where it can't run.
-fn known_issue(test: impl FnOnce(&Machine) -> Result<()>) {
-    let Some(machine) = Machine::with(PROGRAMS).unwrap() else { panic!("known issue: not tried") };
-    test(&machine).unwrap();
+#[test]
+fn the_job_gives_way_when_no_connection_is_left_to_ask_who_waits() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    let _server = create(&machine, "max_connections=10")?;
+    sql(&machine, &format!("create database slow; create database other; {}", table("slow.t", "myisam")))?;
+    sql(&machine, &table("other.t", "myisam"))?;
+    let _slow = machine.spawn(&format!("mariadb -e '{SLOW_UPDATE}'"))?;
+    wait_for_session(&machine, "state = 'User sleep'")?;
+    let job = machine.job().spawn()?;
+    wait_for_session(&machine, "state = 'Waiting for backup lock'")?;
+    // Each writer tries until it has a connection, so they take the watcher's too.
+    let said = machine.sh(&format!(
+        "for n in {{1..12}}; do
+            while mariadb -e 'set lock_wait_timeout = 25; {WRITE}' 2>&1 | grep 'ERROR' | tee -a $W/errors | grep -q 'Too many'; do sleep 0.1; done &
+        done; wait; sort -u $W/errors"
+    ))?;
+    assert!(said.contains("Too many connections") && !said.contains("Lock wait timeout"), "{said}");
+    assert!(failed(job.wait_with_output()?)?.contains(GAVE_WAY));
+    Ok(())
 }
 
 /// The job's failure counts as the known issue only if it gives one of these reasons.
@@ -149,13 +196,13 @@ fn expect_a_backup(job: Output, reasons: &[&str]) -> Result<()> {
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_slow_update_keeps_no_other_writer_waiting() {
-    known_issue(|machine| expect_no_wait(machine, SLOW_UPDATE, WRITE));
+    known_issue(PROGRAMS, |machine| expect_no_wait(machine, SLOW_UPDATE, WRITE));
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_locked_table_keeps_no_other_change_of_schema_waiting() {
-    known_issue(|machine| expect_no_wait(machine, HELD_LOCK, CREATION));
+    known_issue(PROGRAMS, |machine| expect_no_wait(machine, HELD_LOCK, CREATION));
 }
 
 fn expect_no_wait(machine: &Machine, first: &str, second: &str) -> Result<()> {
@@ -168,7 +215,7 @@ fn expect_no_wait(machine: &Machine, first: &str, second: &str) -> Result<()> {
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_locked_table_leaves_the_others_saved() {
-    known_issue(|machine| {
+    known_issue(PROGRAMS, |machine| {
         let _server = create(machine, "")?;
         sql(machine, &format!("create database slow; {}", table("slow.i", "innodb")))?;
         let _lock = machine.spawn(&format!("mariadb -e '{HELD_LOCK}'"))?;
@@ -180,7 +227,7 @@ fn a_locked_table_leaves_the_others_saved() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_damaged_table_leaves_the_others_saved() {
-    known_issue(|machine| {
+    known_issue(PROGRAMS, |machine| {
         let server = create(machine, "innodb_buffer_pool_load_at_startup=0")?;
         sql(machine, &format!("create database blog; {}", table("blog.t", "innodb")))?;
         server.stop()?;
@@ -193,7 +240,7 @@ fn a_damaged_table_leaves_the_others_saved() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn the_job_outlasts_a_stalled_upload_on_a_busy_server() {
-    known_issue(|machine| {
+    known_issue(PROGRAMS, |machine| {
         let _server = create(machine, "")?;
         let job = stalled_job(machine, 1)?;
         // This is several times the size of the redo log.

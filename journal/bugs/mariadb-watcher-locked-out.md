@@ -1,0 +1,11 @@
+# The watcher of the recipe for MariaDB ended when it couldn't connect
+
+**Found by** an independent test, by a model.
+
+**How it showed.** Writers that queued behind the job used up `max_connections`, and waited 44 s instead of 5.
+
+**Cause.** The watcher's query failed, and `set -e` ended it before it had stopped the backup.
+
+**Fix.** No answer counts as a wait.
+
+**Test.** `the_job_gives_way_when_no_connection_is_left_to_ask_who_waits`.
