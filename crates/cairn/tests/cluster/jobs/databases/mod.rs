@@ -201,7 +201,12 @@ impl Database {
         server.stop()?;
 
         let steps = volumes.replace("data=/var/lib/mysql", &format!("data={}", self.folder));
-        machine.sh(steps.replace("SNAPSHOT", "latest").block_with("mv -T"))?;
+        let steps = steps.replace("SNAPSHOT", "latest");
+        // The first run ends between its two moves.
+        machine.install("mv", "/bin/mv \"$@\"; exit 1")?;
+        machine.fails(steps.block_with("mv -T"))?;
+        machine.0.sh("rm bin/mv")?;
+        machine.sh(steps.block_with("mv -T"))?;
         let server = (self.start)(machine)?;
         assert!(self.transactions(machine)? >= in_volume);
         machine.ask(&in_shop, "drop table b")?;
