@@ -1,6 +1,7 @@
 //! Judges a [`Survey`]: which parts have lost data, overnight or since their peak.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     os::unix::ffi::OsStrExt,
     path::Path,
@@ -351,9 +352,15 @@ fn descend(so_far: Option<Descent>, most: Totals, has: Totals, now: Timestamp) -
 /// The times of the `peaks` to keep, which come deepest first. A fall may become a loss however it began, and by then the rules
 /// would have expired all that had more. But it is no loss yet, and nobody is asked to accept it. So its peak stays only through
 /// the quarter after that of its last new low.
+///
+/// A decline is at its shallowest just when the rules would expire its peak. So where not all can stay, every other place goes
+/// to those that have reached a new low most often.
 pub(super) fn declines(peaks: &[Peak], now: Timestamp) -> Vec<Timestamp> {
     let is_declining = |peak: &&Peak| peak.descent.is_some_and(|it| quarter(it.time) + 1 >= quarter(now));
-    let (times, mut seen) = (peaks.iter().filter(is_declining).map(|peak| peak.time), BTreeSet::new());
+    let deepest = Vec::from_iter(peaks.iter().filter(is_declining));
+    let (mut steadiest, mut seen) = (deepest.clone(), BTreeSet::new());
+    steadiest.sort_by_key(|peak| Reverse(peak.descent.map(|it| (it.steps, it.time))));
+    let times = deepest.into_iter().zip(steadiest).flat_map(|(deep, steady)| [deep.time, steady.time]);
     times.filter(|&time| seen.insert(time)).take(MOST_DECLINES).collect()
 }
 

@@ -452,6 +452,22 @@ fn a_part_that_was_tidied_keeps_one_more_snapshot_for_two_quarters_at_most_or_un
 }
 
 #[test]
+fn a_part_that_declines_steadily_keeps_its_peak_though_dozens_of_others_were_tidied() {
+    let paths = Vec::from_iter((0..41).map(|number| format!("/{number}")));
+    let (mut host, job) = (Host::at(Level::NEWEST), job(&paths.join(" ")));
+    for night in 0..60 {
+        let size = |number| match number {
+            _ if night <= number => 1000,
+            40 => 1040 - night,
+            _ => 500,
+        };
+        let sizes = Vec::from_iter(paths.iter().zip(0..).map(|(path, at)| (&**path, size(at))));
+        host.night(&job, &found(&sizes));
+    }
+    assert!(host.listed.iter().any(|(_, past)| past.writer == WriterId(41)), "the peak has expired");
+}
+
+#[test]
 #[should_panic(expected = "the peak has expired")]
 fn a_part_keeps_its_peak_though_dozens_of_others_have_fallen_further() {
     let paths = Vec::from_iter((0..34).map(|number| format!("/{number}")));
@@ -459,7 +475,7 @@ fn a_part_keeps_its_peak_though_dozens_of_others_have_fallen_further() {
     for night in 0..38 {
         let size = |number| match number {
             _ if night <= number => 1000,
-            33 => 900,
+            0 => 900,
             _ => 500,
         };
         host.night(
@@ -467,5 +483,5 @@ fn a_part_keeps_its_peak_though_dozens_of_others_have_fallen_further() {
             &found(&Vec::from_iter(paths.iter().zip(0..).map(|(path, at)| (&**path, size(at))))),
         );
     }
-    assert!(host.listed.iter().any(|(_, past)| past.writer == WriterId(34)), "the peak has expired");
+    assert!(host.listed.iter().any(|(_, past)| past.writer == WriterId(1)), "the peak has expired");
 }
