@@ -163,6 +163,8 @@ struct Modes {
     posix: bool,
     nounset: bool,
     failglob: bool,
+    /// It reads a file of commands, which may define functions.
+    sourcing: bool,
 }
 
 impl Search {
@@ -382,6 +384,7 @@ impl Search {
         self.modes.posix |= is_on("posix") || command.to_string().contains("POSIXLY_CORRECT=");
         self.modes.nounset |= is_on("nounset") || sets_option(command, &['u'], "nounset") == Some(true);
         self.modes.failglob |= is_on("failglob");
+        self.modes.sourcing |= matches!(name, Some("." | "source"));
         match name {
             Some("trap") if has_word("ERR") => self.replaces_trap = true,
             Some("set") if sets_option(command, &['E'], "errtrace") == Some(false) => {
@@ -409,8 +412,13 @@ impl Search {
     }
 
     fn is_safe(&self, text: &str) -> bool {
+        let path = std::env::var_os("PATH").unwrap_or_default();
+        let is_installed =
+            |name: &str| std::env::split_paths(&path).any(|folder| folder.join(name).is_file());
         let judge = Judge {
-            is_function: &|name| self.functions.contains_key(name),
+            is_function: &|name| {
+                self.functions.contains_key(name) || self.modes.sourcing && !is_installed(name)
+            },
             minds_unset: self.modes.nounset,
             minds_patterns: self.modes.failglob,
         };

@@ -71,15 +71,19 @@ impl Judge<'_> {
 
     fn are_sure(&self, pieces: &[WordPieceWithSource], is_quoted: bool) -> bool {
         let may_match = self.minds_patterns && !is_quoted;
+        // The parser takes a `${` that bash refuses for text. Any other `$` there is a letter, as in the pattern `"^$"`.
+        let text = String::from_iter(
+            pieces.iter().map(|it| if let WordPiece::Text(text) = &it.piece { text } else { " " }),
+        );
+        if ["${", "$[", "$("].iter().any(|opening| text.contains(opening)) {
+            return false;
+        }
         pieces.iter().all(|it| match &it.piece {
             WordPiece::SingleQuotedText(_)
             | WordPiece::AnsiCQuotedText(_)
             | WordPiece::EscapeSequence(_)
             | WordPiece::TildeExpansion(_) => true,
-            // The parser takes a `${` that bash refuses for text.
-            WordPiece::Text(text) => {
-                !(text.contains('$') || may_match && text.contains(['*', '?', '[', '(']))
-            }
+            WordPiece::Text(text) => !(may_match && text.contains(['*', '?', '[', '('])),
             WordPiece::DoubleQuotedSequence(inner) => self.are_sure(inner, true),
             // It is judged by itself.
             WordPiece::CommandSubstitution(_) | WordPiece::BackquotedCommandSubstitution(_) => !may_match,

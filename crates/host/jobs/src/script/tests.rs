@@ -145,11 +145,14 @@ fn a_substitution_whose_status_is_dropped_must_be_one_pipeline_of_programs() {
         "echo $(exec false)",
         "echo $(\\exit 3)",
         "f() { echo ${none?}; }\nexport x=$(f)",
+        ". /dev/null\nfor x in $(function_of_a_library); do :; done",
     ] {
         assert!(!script(text).doubts().is_empty(), "{text}");
     }
     for text in [
         "echo $(date +%F) \"$(cat /dev/null 2>&1 | TZ=UTC tr ';' '$')\" `pwd`",
+        ". /dev/null\necho $(date +%F)",
+        "echo $(echo a.sql | grep -Ev \"^(mysql|sys)$\" | grep \"\\.sql$\")",
         "echo \"$(basename \"$(dirname \"${PWD%/}\")\" ${none:-x})\"",
         "set -u\nfor x in $(ls /); do :; done\necho $(echo \"${none-}\")\nx=$(cd /; echo $PWD)",
     ] {
