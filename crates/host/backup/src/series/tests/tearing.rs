@@ -163,7 +163,15 @@ fn play(seed: u64, crowd: usize) {
         }
     }
     let all = [groups.concat(), folders.map(|folder| format!("{folder}/steady")).into()].concat();
-    // Among over a thousand missing files it may have had no note, and so shares their candidates until it is accepted.
+    // Among over a thousand missing files, `/lock` may have had no note. It then shares their candidates, but adds none.
+    if crowd > 0 {
+        let mut spared_next = || {
+            host.back_up(&job, &flawed(&all, &[], &["/lock".into()]));
+            host.listed.last().unwrap().0.public().comparison.unwrap().spared
+        };
+        let (first, second) = (spared_next(), spared_next());
+        assert!(second.iter().all(|id| first.contains(id)), "seed {seed}: {first:?} grew to {second:?}");
+    }
     let job = Job { accepted: Vec::from_iter((crowd > 0).then(|| "/lock".into())), ..job };
     host.back_up(&job, &flawed(&all, &[], &["/lock".into()]));
     assert_eq!(host.listed.last().unwrap().0.public().comparison.unwrap().spared, [], "seed {seed}");
