@@ -30,6 +30,7 @@ Under libvirt the site is the machine and the URI, since an external snapshot ch
 ## `latest`
 
 Expiry can leave one snapshot of each clone, which looks like a move. So each record counts how often in a row the series has come back to a place that it left within eight days.
+If the backups overlap, one place is always the parent and never comes back, so the other carries on from its own count, and `latest` heeds either. Doing so without an overlap would add up moves that lie years apart.
 One comeback is a move there and back, as for maintenance. From the second, `latest` names both and exits 3. A refusal would block a restore.
 A guest with a raw disk that is moved three times between two members in a week raises a false alarm, for eight days.
 

@@ -89,3 +89,38 @@ fn latest_is_the_running_guest_though_a_stopped_copys_backup_began_and_ended_lat
     assert_eq!(restored["snapshot"], real["snapshot"]);
     rig.sh("cmp moved.raw out/vda.raw").map(drop)
 }
+
+#[test]
+fn clones_whose_backups_overlap_each_night_are_noticed() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let boot = |name: &str| {
+        rig.image(&format!("{name}.qcow2"))?;
+        rig.boot(
+            name,
+            &[],
+            &[&UUID[..], &["-drive", &format!("file={name}.qcow2,id=vda,if=virtio")]].concat(),
+        )
+    };
+    let _guests = [boot("first")?, boot("second")?];
+    let command = |name: &str| {
+        let mut command = rig.host.command(&["vm", "backup", "g", "--json"]);
+        command.args([format!("--qmp={name}.qmp"), format!("--scratch={name}")]);
+        command.current_dir(&rig.folder);
+        command
+    };
+    for is_noticed in [false, false, true, true] {
+        rig.cluster.hooks().arm(HELD)?;
+        let first = Process::start(&mut command("first"))?;
+        rig.cluster.hooks().reached(HELD)?;
+        let second = Process::run(command("second").env_remove("CAIRN_STEP_HOOKS"))?.ok()?;
+        rig.cluster.hooks().release(HELD)?;
+        let has_warned = [first.wait()?.ok()?, second].iter().any(|it| it.stderr.contains("two places"));
+        let latest = Process::run(&mut rig.host.command(&["ls", "latest", "/g"]))?;
+        assert_eq!(
+            (has_warned, latest.code),
+            (is_noticed, Some(if is_noticed { 3 } else { 0 })),
+            "{latest:?}"
+        );
+    }
+    Ok(())
+}

@@ -26,6 +26,15 @@ pub struct Opened<'a> {
     pub parent: Option<&'a Snapshot>,
 }
 
+/// An earlier snapshot of the series.
+#[derive(Clone, Copy)]
+struct Visit {
+    place: Place,
+    time: Timestamp,
+    /// The parent's backup began before this one had ended, and so hasn't counted its comeback.
+    is_unseen: bool,
+}
+
 pub async fn find(
     ledger: &LedgerClient,
     Request { keys, series, .. }: &Request,
@@ -37,7 +46,9 @@ pub async fn find(
         u64::from_le_bytes(*keys.naming.derive(purpose, bytes).0.first_chunk().expect("a key has 32 bytes"))
     };
     let site = hash("site of a guest", found.site.as_bytes());
-    let parent = parent.filter(|it| it.record.source == series.source).and_then(|it| it.public().place);
+    let parent = parent.filter(|it| it.record.source == series.source).map(|it| it.public());
+    let seen = parent.as_ref().and_then(|it| it.comparison.as_ref()).map(|it| it.with).unwrap_or_default();
+    let parent = parent.and_then(|it| it.place);
     let new = Place { id: hash("place of a guest", &writer.0.to_le_bytes()), site, comebacks: 0 };
     let Some(parent) = parent else { return Ok(new) };
     if has_bitmaps || parent.site == site {
@@ -46,7 +57,9 @@ pub async fn find(
     let mut listed = ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
     listed.retain(|(snapshot, _)| snapshot.record.source == series.source);
     listed.sort_by_key(|(snapshot, _)| snapshot.record.writer);
-    let history = listed.iter().filter_map(|(it, _)| Some((it.public().place?, it.record.time)));
+    let history = listed.iter().filter_map(|(it, _)| {
+        Some(Visit { place: it.public().place?, time: it.record.time, is_unseen: it.record.writer > seen })
+    });
     let place = elsewhere(history, parent, new, time);
     if place.alternates() {
         tracing::warn!(
@@ -58,18 +71,18 @@ pub async fn find(
 }
 
 /// The place of a guest that isn't where its `parent` was, and lacks that one's bitmaps. `history` has the oldest first.
-fn elsewhere(
-    history: impl Iterator<Item = (Place, Timestamp)>,
-    parent: Place,
-    new: Place,
-    now: Timestamp,
-) -> Place {
-    let last_seen = BTreeMap::from_iter(history.map(|(place, time)| (place.id, (place.site, time))));
-    let here = last_seen.into_iter().filter(|(_, (site, _))| *site == new.site);
-    match here.max_by_key(|(_, (_, time))| *time) {
+fn elsewhere(history: impl Iterator<Item = Visit>, parent: Place, new: Place, now: Timestamp) -> Place {
+    let last_visits = BTreeMap::from_iter(history.map(|visit| (visit.place.id, visit)));
+    let here = last_visits.into_values().filter(|visit| visit.place.site == new.site);
+    match here.max_by_key(|visit| visit.time) {
         None => new,
-        Some((id, (_, time))) if now.since(time) > Place::LONGEST_TURN => Place { id, ..new },
-        Some((id, _)) => Place { id, comebacks: parent.comebacks.saturating_add(1), ..new },
+        Some(Visit { place, time, .. }) if now.since(time) > Place::LONGEST_TURN => {
+            Place { id: place.id, ..new }
+        }
+        Some(Visit { place, is_unseen, .. }) => {
+            let so_far = parent.comebacks.max(if is_unseen { place.comebacks } else { 0 });
+            Place { id: place.id, comebacks: so_far.saturating_add(1), ..new }
+        }
     }
 }
 
@@ -79,17 +92,17 @@ mod tests {
 
     /// Each run has its day and its site, and says whether the parent's bitmaps have survived.
     fn places(runs: &[(u64, u64, bool)]) -> Vec<(u64, bool)> {
-        let mut history = Vec::<(Place, Timestamp)>::new();
+        let mut history = Vec::<Visit>::new();
         for &(day, site, has_bitmaps) in runs {
             let (new, now) = (Place { id: day, site, comebacks: 0 }, Timestamp(day * 86_400_000));
             let place = match history.last() {
                 None => new,
-                Some(&(parent, _)) if has_bitmaps => Place { site, ..parent },
-                Some(&(parent, _)) => elsewhere(history.iter().copied(), parent, new, now),
+                Some(&Visit { place: parent, .. }) if has_bitmaps => Place { site, ..parent },
+                Some(&Visit { place: parent, .. }) => elsewhere(history.iter().copied(), parent, new, now),
             };
-            history.push((place, now));
+            history.push(Visit { place, time: now, is_unseen: false });
         }
-        history.iter().map(|(place, _)| (place.id, place.alternates())).collect()
+        history.iter().map(|Visit { place, .. }| (place.id, place.alternates())).collect()
     }
 
     #[test]

@@ -353,9 +353,16 @@ impl Candidate {
 
     /// See [`Latest::namesake`].
     fn namesake(&self, all: impl Iterator<Item = Self>) -> Option<Self> {
-        let own = self.place.filter(Place::alternates)?;
-        let (_, other) = self.of_same_guest(all).find(|(place, _)| place.id != own.id)?;
-        (self.time.since(other.time) <= Place::LONGEST_TURN).then_some(other)
+        let (own, mut last_seen) = (self.place?, self.last_seen);
+        for (place, other) in self.of_same_guest(all) {
+            if place.id != own.id {
+                // If their backups overlap, only one of the places may have counted the turns.
+                let alternates = own.alternates() || place.alternates() && other.writer > last_seen;
+                return (alternates && self.time.since(other.time) <= Place::LONGEST_TURN).then_some(other);
+            }
+            last_seen = last_seen.min(other.last_seen);
+        }
+        None
     }
 
     /// Only a walk of the host's folders records what it left out.
