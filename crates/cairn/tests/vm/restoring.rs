@@ -110,3 +110,17 @@ fn a_disk_that_comes_back_in_the_clear_is_named() -> Result<()> {
     assert_eq!((ended.code, named), (Some(3), [true, false]), "{ended:?}");
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "it has no state to save")]
+fn a_guest_with_a_tpm_that_has_never_run_is_saved_before_libvirt_has_a_folder_for_tpms() {
+    let (true, Some(libvirt)) = (has("swtpm swtpm_setup").unwrap(), Libvirt::start().unwrap()) else {
+        panic!("skipped, so it has no state to save");
+    };
+    libvirt.define("g", &["vda.qcow2"]).unwrap();
+    libvirt.edit(WITH_TPM).unwrap();
+    libvirt.rig.sh("rm -rf l/libvirt/qemu/swtpm").unwrap();
+    let ended = Process::run(&mut libvirt.rig.command("backup", "g", &[])).unwrap();
+    assert!(ended.code == Some(0) || ended.stderr.contains("its first start mends that"), "{ended:?}");
+    assert_eq!(ended.code, Some(0), "it has no state to save");
+}
