@@ -52,11 +52,29 @@ A prototype's model ran 40 hosts with small files and one large one, for 100 bac
 
 With the walk and the reserve, hours for two shares leave room for about one, and so catch up on nothing.
 
-The budget is three quarters of the job's hours. Jobs and guests of one run each get an equal part of what is left, or the first half of the whole if that is more.
+The budget is three quarters of the job's time. Planning 85% of that left a job whose own work took 64% of its hours with the least share for good. So the first 30 hours of the cycle may use 105% of the budget, which moves that bound to 79%.
 
 An end from outside can be known only by meeting it. So a backup notes in the cache how long it has run, and one that never ended sets the limit. That costs one snapshot. A stop may be an accident, so the limit goes once a backup outlasts
 it, or once 4 backups in a row have lost ground for it, then 16, then 64. Counting those that were only behind, and halving after every stop, kept a job from catching up. A job that is always cut off, and can never keep up, so loses one snapshot in 65. A stop despite the limit halves the budget, for work that comes late in the walk, which the projection can't foresee.
 
+The end of a job's own hours sets no limit, since that would outlive longer hours. The next backup takes the least share instead. `--now` ignores the limit, but only until two such runs were stopped, or `timeout cairn run --now` in a crontab would never save.
+
 The record holds the position only while it is behind, in the clear for `status`. Below level 7 the cache holds it. A piece that can't be compared has its file opened by the next backup, so one rotten file doesn't hold the position.
 
 A backup that skips unchanged folders needn't visit them to find what is due, since a moment follows from the inode and size in the parent's listings. It does need to read those listings, or an index of them by moment.
+
+## Several jobs in one run
+
+| Option | Why not, or why |
+|---|---|
+| An equal part of what is left, or the first half of the hours | Built first, and [wrong in both directions](bugs/spot-check-takes-next-jobs-time.md) |
+| All checks after all snapshots | Only this is safe on a night that is heavier than any before. It needs the phase of its own that was turned down above |
+| **Keep free what the later ones have lately taken** | Chosen. It needs a small note in the cache for each job and guest |
+
+Each later job keeps 9/8 of the longest of its last eight runs, which covers a weekly peak. Its first run is dropped at the second, as that is mostly a first backup. After missed nights its last run counts in proportion to the gap, since it has more to save just when the checks have most to do.
+One that is new or was cut off keeps everything, for one run. The margin is small because the earlier job plans for only part of its own share.
+
+The times include the later job's own check, as the two can't be timed apart. So a job that has caught up holds back those before it for eight runs. That errs towards the snapshots.
+A host that loses its cache after every run never learns the times, and all its jobs but the last take the least share, if they have hours. `status` names them.
+
+A run that is ended from outside notes, for the jobs that it leaves undone, how long it had lasted. That counts as their end until a run outlasts it, or for 28 days.

@@ -35,6 +35,8 @@ pub struct Request {
     pub read_bytes_per_second: Option<u64>,
     /// How long the backup may take by its job's hours. Its spot check keeps within that.
     pub time_left: Option<Duration>,
+    /// It was asked to take the time that it needs, so earlier stops don't curb its spot check either.
+    pub ignores_hours: bool,
     /// Reads the source and asks the index, but writes nothing to the cluster.
     pub dry_run: bool,
     /// See [`Options::verify_reuse`].
@@ -87,7 +89,8 @@ pub async fn backup(
         ..Options::new(request.series.source)
     };
     let cached_as = cached_as(request.series.source, request.job.is_import);
-    let time_limit = TimeLimit::open(&cache_folder, cached_as, request.time_left, request.dry_run);
+    let time_limit = TimeLimit::open(&cache_folder, cached_as, request.time_left, request.dry_run)
+        .ignoring_stops(request.ignores_hours);
     let reading =
         Reading::new(cluster, request, &observer, cache_folder.clone(), progress.clone(), &time_limit);
     let queue = cluster.queued_behind.subscribe();
@@ -99,7 +102,7 @@ pub async fn backup(
     };
     match summary {
         Ok(_) => reading.note_commit(),
-        Err(_) if observer.is_interrupted() => time_limit.note_stop(),
+        Err(_) if observer.is_interrupted() => time_limit.note_interruption(observer.interruption().code),
         Err(_) => time_limit.note_failure(),
     }
     if let (Err(error), false) = (&summary, request.dry_run) {

@@ -10,13 +10,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use cairn_core::{SourceId, Timestamp, envelope::Envelope};
+use cairn_core::{ErrorCode, SourceId, Timestamp, envelope::Envelope};
 use cairn_source::trust::{Speed, SpotCheck};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 const FORMAT: Envelope = Envelope { name: "note of stopped backups", magic: *b"CRST", version: 1 };
 const MOST_HALVINGS: u32 = 5;
+/// Once so many backups that ignored the limit have been stopped too, they probably run under `timeout`, and must keep to it.
+const MOST_IGNORED_STOPS: u32 = 2;
 
 /// What a job has learnt from its backups that were stopped.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -64,6 +66,8 @@ struct Note {
     ran: Option<Duration>,
     /// A snapshot's time and its spot check's position, which a record below level 7 has no place for.
     behind: Option<(Timestamp, Timestamp)>,
+    /// How many backups that were to ignore the limit have been stopped, since one last ended without a limit.
+    ignored_stops: u32,
 }
 
 /// The time that one backup has.
@@ -72,6 +76,7 @@ pub struct TimeLimit {
     path: Option<PathBuf>,
     began: Instant,
     hours: Option<Duration>,
+    ignores_stops: bool,
     note: Note,
     has_checks: Mutex<bool>,
 }
@@ -85,13 +90,22 @@ impl TimeLimit {
             note.stops = note.stops.after_stop(ran);
         }
         let path = (!is_dry_run).then_some(path);
-        Self { path, began: Instant::now(), hours, note, has_checks: false.into() }
+        Self { path, began: Instant::now(), hours, ignores_stops: false, note, has_checks: false.into() }
+    }
+
+    pub fn ignoring_stops(self, ignores_stops: bool) -> Self {
+        Self { ignores_stops, ..self }
+    }
+
+    fn stops(&self) -> Stops {
+        let is_free = self.ignores_stops && self.note.ignored_stops < MOST_IGNORED_STOPS;
+        if is_free { Stops::default() } else { self.note.stops }
     }
 
     /// What is left for a pass that begins now, and has a spot check to make.
     pub fn budget(&self) -> Option<Duration> {
         *self.has_checks.lock() = true;
-        self.note.stops.budget(self.hours).map(|time| time.saturating_sub(self.began.elapsed()))
+        self.stops().budget(self.hours).map(|time| time.saturating_sub(self.began.elapsed()))
     }
 
     pub fn speed(&self) -> Option<Speed> {
@@ -112,9 +126,19 @@ impl TimeLimit {
     }
 
     /// A backup without a spot check, such as a job's first, says nothing of how much of one fits.
-    pub fn note_stop(&self) {
+    fn note_stop(&self) {
         if *self.has_checks.lock() {
-            self.write(Note { ran: Some(self.began.elapsed()), ..self.note });
+            let ignored_stops = self.note.ignored_stops + u32::from(self.ignores_stops);
+            self.write(Note { ran: Some(self.began.elapsed()), ignored_stops, ..self.note });
+        }
+    }
+
+    /// The end of the job's hours teaches no limit, which would outlive a change to them. The next backup takes the least share.
+    pub fn note_interruption(&self, cause: ErrorCode) {
+        if cause != ErrorCode::OutOfTime {
+            self.note_stop();
+        } else if *self.has_checks.lock() {
+            self.write(Note { speed: Some(0.0), ..self.note });
         }
     }
 
@@ -127,7 +151,10 @@ impl TimeLimit {
         let lag =
             |behind: Option<(Timestamp, Timestamp)>| behind.map(|(time, position)| time.since(position));
         let stops = self.note.stops.after_commit(ran, lag(behind) > lag(self.note.behind));
-        self.write(Note { stops, speed: check.speed_after(self.note.speed, ran), ran: None, behind });
+        let is_unlimited = self.ignores_stops && self.stops().limit.is_none();
+        let ignored_stops = if is_unlimited { 0 } else { self.note.ignored_stops };
+        let speed = check.speed_after(self.note.speed, ran);
+        self.write(Note { stops, speed, ran: None, behind, ignored_stops });
     }
 
     fn write(&self, note: Note) {

@@ -84,14 +84,6 @@ pub async fn stop_at(signal: impl Future<Output = Error>, end: Option<Timestamp>
     }
 }
 
-/// When the next of so many `backups` should have ended, if all must fit between `began` and `end`. Each has an equal share of
-/// what is left, but any may use the first half of the time, since one may be far larger than the others.
-pub(crate) fn end_of_share(began: Timestamp, end: Timestamp, backups: usize) -> Option<Timestamp> {
-    let part =
-        |from: Timestamp, parts: usize| from.checked_add(from.duration_until(end) / parts.max(1) as i32).ok();
-    (end < Timestamp::MAX).then(|| part(Timestamp::now(), backups).max(part(began, 2)))?
-}
-
 /// How long a backup with these options may take, if that is limited.
 pub(crate) fn time_left(options: &crate::Options) -> Option<Duration> {
     let now = Zoned::now();

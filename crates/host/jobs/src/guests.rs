@@ -19,6 +19,7 @@ use crate::{
     Ending, Input, Job, Listener, Notice, Options, Outcome, Report, Runner, Verbosity, identity,
     runner::{Stop, unless_stopped},
     save::Run,
+    shares::{Note, end_of_share, side_by_side},
     unlisted,
 };
 
@@ -225,11 +226,15 @@ impl Runner<'_> {
             verbosity: if given.verbosity == Verbosity::Normal { Verbosity::Quiet } else { given.verbosity },
             ..given
         };
-        let (each, began, count) = (&Job { options, ..job.clone() }, jiff::Timestamp::now(), found.len());
+        let (each, now) = (&Job { options, ..job.clone() }, jiff::Timestamp::now);
+        let notes = &Vec::from_iter(found.iter().map(|(guest, _)| Note::of(self, job, Some(&guest.name))));
+        let needs = &Vec::from_iter(notes.iter().map(|note| note.read().need(now())));
         let save = |(number, (guest, is_clone)): (usize, (Guest, bool))| async move {
-            let (mut each, rounds) = (each.clone(), (count - number).div_ceil(GUESTS_AT_ONCE));
+            let (mut each, began) = (each.clone(), now());
+            let waiting = needs.get(GUESTS_AT_ONCE.max(number + 1)..).unwrap_or_default();
+            let need = side_by_side(waiting, GUESTS_AT_ONCE);
             each.options.share_ends =
-                each.options.share_ends.and_then(|end| crate::clock::end_of_share(began, end, rounds));
+                each.options.share_ends.and_then(|end| end_of_share(end, [(need, end)]));
             let name = guest.name.clone();
             let own = guests
                 .skipped
@@ -237,6 +242,8 @@ impl Runner<'_> {
                 .filter_map(|it| Some(it.strip_prefix(&name)?.strip_prefix('/')?.into()));
             let holding = Holding { skipped_disks: own.collect(), ..guests.holding.clone() };
             let saved = self.back_up_guest(&each, (guest, is_clone), &holding, stop.clone()).await;
+            let (record, is_cut_off) = (notes[number].read(), saved.is_err() && stop.peek().is_some());
+            notes[number].write(&if is_cut_off { record.cut_off() } else { record.after_end(began, now()) });
             let outcome = Outcome::of(job.label().into(), saved);
             self.listener
                 .job_ended(&Outcome { job: format!("{}, {name:?}", job.label()), ..outcome.clone() });

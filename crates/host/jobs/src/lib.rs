@@ -17,6 +17,7 @@ mod process;
 mod runner;
 mod save;
 mod script;
+mod shares;
 mod timetable;
 mod tries;
 mod turn;

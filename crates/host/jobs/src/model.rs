@@ -88,6 +88,8 @@ pub struct Options {
     pub stop_at: Option<StopTime>,
     /// When its spot check must have given way to the backups that follow it. This is no option of the user's.
     pub share_ends: Option<jiff::Timestamp>,
+    /// Whether its run was asked to take the time that it needs. This is no option of a job's.
+    pub ignores_hours: bool,
     /// For a dry run that compares every unchanged file with the last snapshot.
     pub checks_all: bool,
     /// The date of an import.

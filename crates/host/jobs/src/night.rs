@@ -7,7 +7,10 @@ use futures::FutureExt;
 use jiff::{Timestamp, Zoned, tz::TimeZone};
 
 use crate::{
-    Ending, Job, Notice, Outcome, Runner, StopTime, Timetable, clock::end_of_share, save::Run, stop_at,
+    Ending, Input, Job, Notice, Outcome, Runner, StopTime, Timetable,
+    save::Run,
+    shares::{Note, end_of_share},
+    stop_at,
     tries::Tries,
 };
 
@@ -77,7 +80,8 @@ impl Night<'_> {
                 guests: Vec::new(),
             }
         };
-        let (mut outcomes, mut may_mend) = (Vec::new(), false);
+        let (mut outcomes, mut may_mend, run_began) = (Vec::new(), false, Timestamp::now());
+        let was_in_hours = Vec::from_iter(self.jobs.iter().map(|job| end_of(job, tries.began()).is_some()));
         for (number, job) in self.jobs.iter().enumerate() {
             let claim = self.timetable.as_mut().map(|timetable| timetable.claim(job, &Zoned::now()));
             if matches!(claim, Some(None)) {
@@ -86,6 +90,9 @@ impl Night<'_> {
             let name = job.label().to_owned();
             listener.job_begins(&name);
             let end = if self.ignores_hours { Some(Timestamp::MAX) } else { end_of(job, tries.began()) };
+            let note = Note::of(runner, job, None);
+            let record = note.read();
+            let stopped = || record.clone().stopped_from_outside(run_began, Timestamp::now());
             let outcome = match (tries.saved.get(&name), end) {
                 (Some(None), _) => {
                     listener.hear(Notice::SavedByEarlierTry { job: name });
@@ -98,10 +105,15 @@ impl Night<'_> {
                 }
                 (None, _) if is_signalled() => {
                     may_mend = true;
+                    note.write(&stopped());
                     skip(job, Ending::Failed, error!(Io, "not run, as the run was stopped before its turn"))
                         .await
                 }
                 (None, None) => {
+                    // The jobs before it may have used up its hours.
+                    if was_in_hours[number] {
+                        note.write(&record.cut_off());
+                    }
                     let cause =
                         error!(OutOfTime, "not run, as this is outside its hours; --now runs it anyway");
                     skip(job, Ending::OutOfTime, cause).await
@@ -109,21 +121,39 @@ impl Night<'_> {
                 (None, Some(end)) => {
                     tries.unfinished.insert(name.clone());
                     tries.write(self.tries, listener);
-                    let began = Timestamp::now().as_second();
+                    let job_began = Timestamp::now();
+                    let began = job_began.as_second();
                     self.timetable
                         .iter_mut()
                         .for_each(|timetable| timetable.note(job, began, false, listener));
-                    let share_ends = end_of_share(tries.began(), end, self.jobs.len() - number);
+                    let later =
+                        self.jobs[number + 1..].iter().filter(|it| !tries.saved.contains_key(it.label()));
+                    let later = later.filter_map(|job| {
+                        let (end, record) = (end_of(job, tries.began())?, Note::of(runner, job, None).read());
+                        Some((record.need(job_began), record.end(run_began, end)))
+                    });
+                    // A single backup learns of an end from outside by itself, but no guest knows of another's.
+                    let has_many = matches!(job.input, Input::Guests(_));
+                    let own_end = if has_many { record.end(run_began, end) } else { end };
+                    let share_ends = end_of_share(own_end, later).filter(|_| !self.ignores_hours);
                     // One guest that keeps failing mustn't have all the others frozen and saved again at each try.
                     let saved_guests =
                         self.timetable.as_mut().and_then(|timetable| timetable.saved_guests(job));
                     let saved_guests =
                         saved_guests.unwrap_or(tries.saved_guests.entry(name.clone()).or_default());
                     let mut rest = job.without_guests(saved_guests);
-                    rest.options.share_ends = share_ends;
+                    (rest.options.share_ends, rest.options.ignores_hours) = (share_ends, self.ignores_hours);
                     // With `ignores_hours` it limits nothing, and otherwise `end` includes it.
                     rest.options.stop_at = None;
+                    // This stands if the run is killed.
+                    note.write(&stopped());
                     let outcome = runner.run(&rest, self.state_dir, stop_at(signal.clone(), Some(end))).await;
+                    let now = Timestamp::now();
+                    note.write(&match outcome.is_saved() {
+                        false if is_signalled() => stopped(),
+                        false if now >= end => record.cut_off(),
+                        _ => record.after_end(job_began, now).still_running(run_began, now),
+                    });
                     saved_guests.extend(
                         outcome.guests.iter().filter(|it| it.outcome.is_saved()).map(|it| it.guest.clone()),
                     );

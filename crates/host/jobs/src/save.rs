@@ -183,6 +183,7 @@ impl<'a> Run<'a> {
             limit_bytes_per_second: options.limit_upload,
             read_bytes_per_second: options.limit_read,
             time_left: crate::clock::time_left(options),
+            ignores_hours: options.ignores_hours,
             checks_all: options.checks_all,
             dry_run: options.dry_run,
             reread: options.force,

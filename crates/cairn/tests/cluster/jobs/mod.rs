@@ -6,6 +6,7 @@ mod converting;
 mod databases;
 mod endings;
 mod frozen_share;
+mod shares;
 mod subvolumes;
 mod timer;
 mod volumes;

@@ -2,12 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::Timestamp;
+use cairn_core::{ErrorCode, SourceId, Timestamp};
 use cairn_format::series::Totals;
 use cairn_source::trust::{Budget, SpotCheck};
 use parking_lot::Mutex;
 
-use crate::time_limit::Stops;
+use crate::time_limit::{Stops, TimeLimit};
 
 const DAY: u64 = 86_400_000;
 /// A byte takes a nanosecond to read, and a file as long as this many to open.
@@ -112,4 +112,46 @@ fn one_stop_by_accident_curbs_only_a_few_backups() {
     assert_eq!(stops.after_commit(2 * minute, true).budget(None), None);
     let after = |backups| (0..backups).fold(stops, |stops, _| stops.after_commit(second, true)).budget(None);
     assert_eq!([after(3), after(4)], [Some(45 * second), None]);
+}
+
+/// Returns the budget of a backup that is then interrupted.
+fn interrupt(cache: &tempfile::TempDir, ignores_hours: bool, cause: ErrorCode) -> Option<Duration> {
+    let limit = TimeLimit::open(cache.path(), SourceId(1), None, false).ignoring_stops(ignores_hours);
+    let budget = limit.budget();
+    limit.note_interruption(cause);
+    budget
+}
+
+#[test]
+fn a_run_that_ignores_its_hours_ignores_a_learnt_limit_until_two_such_runs_were_stopped() {
+    let cache = tempfile::tempdir().unwrap();
+    let is_curbed = |ignores_hours| interrupt(&cache, ignores_hours, ErrorCode::Interrupted).is_some();
+    assert_eq!([false, false, true, true, true].map(is_curbed), [false, true, false, false, true]);
+}
+
+#[test]
+fn the_end_of_its_hours_leaves_a_job_the_least_share_but_no_limit() {
+    let cache = tempfile::tempdir().unwrap();
+    interrupt(&cache, false, ErrorCode::OutOfTime);
+    let next = TimeLimit::open(cache.path(), SourceId(1), None, false);
+    assert_eq!((next.budget(), next.speed()), (None, Some(0.0)));
+}
+
+#[test]
+fn a_job_whose_own_work_takes_most_of_its_hours_keeps_up() {
+    let (hours, mut now) = (Duration::from_secs(1), Timestamp(1_800_000_000_000));
+    let mut host = Host {
+        sizes: vec![1 << 18; 2000],
+        hours,
+        knows_hours: true,
+        walk: hours * 7 / 10,
+        stops: Stops::default(),
+        speed: None,
+        position: now,
+        lag: 0,
+    };
+    for night in 0..30 {
+        now.0 += DAY;
+        assert!(host.back_up(now) && host.position == now, "night {night}");
+    }
 }

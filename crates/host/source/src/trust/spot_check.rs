@@ -28,6 +28,9 @@ const MOST_STRIPES: u64 = 4096;
 const OPENING_BYTES: u64 = 64 << 10;
 /// A backup plans for this part of its budget, so that a slower night needn't fall back.
 const PLANNED_PART: f64 = 0.85;
+/// For a night's share and a little more it plans for this part, so that a job with little time to spare still keeps up.
+const PLANNED_PART_TO_KEEP_UP: f64 = 1.05;
+const KEEPING_UP_MILLISECONDS: u64 = 30 * HOUR_MILLISECONDS;
 /// The parts of its budget after which a backup is late, if it has done none of its work, or nearly all. Falling back wastes
 /// what it has checked, so near its end it may use some of the time that the budget has kept free.
 const LATE_AT_START: f64 = 0.7;
@@ -84,7 +87,10 @@ impl SpotCheck {
         // Pieces keep their moments when whole cycles are dropped.
         let due = behind - (behind / CYCLE_MILLISECONDS).saturating_sub(1) * CYCLE_MILLISECONDS;
         let fitting = |budget: &Budget| match budget.speed {
-            Some(speed) => (speed * budget.time.as_secs_f64() * PLANNED_PART) as u64,
+            Some(speed) => {
+                let within = |part: f64| (speed * budget.time.as_secs_f64() * part) as u64;
+                within(PLANNED_PART).max(within(PLANNED_PART_TO_KEEP_UP).min(KEEPING_UP_MILLISECONDS))
+            }
             None if budget.time.is_zero() => 0,
             None => u64::MAX,
         };
@@ -123,7 +129,10 @@ impl SpotCheck {
     pub fn speed_after(&self, earlier: Option<Speed>, time: Duration) -> Option<Speed> {
         let Share { due, planned, ref width, .. } = *self.0;
         let speed = planned as f64 / time.as_secs_f64().max(0.001);
-        if width.load(Relaxed) < planned {
+        if self.0.budget.as_ref().is_some_and(|budget| budget.time.is_zero()) {
+            // It has left all the time to other backups, which says nothing of its speed.
+            earlier
+        } else if width.load(Relaxed) < planned {
             Some(speed / 4.0)
         } else if planned < due.min(CYCLE_MILLISECONDS) {
             Some(speed)
