@@ -16,10 +16,16 @@ already stopped deleting. That option was rejected once, since all that can be r
 
 A single file needs no trial, since a damaged one never takes its own name. A restore with an undo point needs none, since the point holds what goes.
 
+A file may come or change after the dry run has found nothing. Its change time can't tell, since the restore's own renames move that for a file with several names, and a share has another
+clock. So a restore that skipped its trial deletes nothing, and replaces a file only if the draft has the same bytes. That costs one more comparison where only attributes differ.
+
 ## Symlinks at named folders
 
-The record has a hash of the path and text of each link that the backup followed. The path alone would trust a link that has since been pointed at other data, and a hash needs no revising
+The record has a hash of the path and the real end of each link that the backup followed. The path alone would trust a link that has since been pointed at other data. We first hashed the
+link's text, which missed a second link on the way, as `current` is in many deployments. A hash needs no revising
 in an erasure. The cost is that older snapshots have no such record, so a rollback through a linked `/var/www` must name the real folder.
+
+Below a named path the snapshot had a real folder, so a link on the way to a `--path` is always new. It may be a folder that has moved, but nothing shows that.
 
 ## SQLite
 
@@ -27,12 +33,16 @@ in an erasure. The cost is that older snapshots have no such record, so a rollba
 |---|---|
 | Leave every folder that has an open file | It misses a closed database, and one log blocks a site's restore |
 | Decide in a pass beforehand, and move the logs then | The database would lack its log for the whole restore, and for good if its draft failed. A program may also open it in between |
-| **Hold the drafts until the folder is closed** | All parts are known then, and are renamed within a few calls. It needs no further walk |
+| Hold the drafts until the folder is closed | We built this first. Thirty databases of 10 MB then didn't fit in 200 MB of free space, and none was restored |
+| **Hold the drafts until the walk has passed the name of the last log** | All parts are known then, and are renamed within a few calls. It needs no further walk |
 
 A database whose bytes are unchanged still counts as restored, so a later log beside it makes way. With an undo point that log is removed and not renamed, since the point holds it,
-and the undo then has no new name to account for. The point also notes the parts that the restore didn't touch, because an old log mustn't return to a database that has moved on.
+and the undo then has no new name to account for. The point also holds the parts that the restore didn't touch, because an old log mustn't return to a database that has moved on, and is of no use without its own.
 
-A kill between the renames of two parts leaves them mixed until the restore is run again. No call renames two files at once.
+No call renames two files at once. So the old logs leave first, then the database is replaced, and the new logs come last. A kill may leave a database without its log, but never beside another's.
+
+Where the target had no database, the parts get their names in any order. A second run that may not overwrite compares the parts that are there, and adds the rest if they have the snapshot's bytes and times.
+A checkpoint would have moved the database's time. A commit that removes a `-journal` doesn't, so a missing one is a failure and isn't added.
 
 ## Files in use
 

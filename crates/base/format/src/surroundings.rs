@@ -49,9 +49,10 @@ pub struct Surroundings {
     pub followed: BTreeSet<u64>,
 }
 
-/// Stands for the symlink with this `text` at an absolute `path`. It holds no name, so an erasure needn't revise it.
-pub fn link_hash(path: &[u8], text: &[u8]) -> u64 {
-    let hash = blake3::hash(&[path, b"\0", text].concat());
+/// Stands for the symlink at an absolute `path` that leads, through any others, to the real path `end`. It holds no name, so an
+/// erasure needn't revise it.
+pub fn link_hash(path: &[u8], end: &[u8]) -> u64 {
+    let hash = blake3::hash(&[path, b"\0", end].concat());
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 

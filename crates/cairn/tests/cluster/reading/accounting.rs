@@ -47,6 +47,64 @@ fn a_later_log_makes_way_with_its_database_and_only_then() -> Result<()> {
 }
 
 #[test]
+fn no_kill_leaves_a_database_beside_the_log_of_another() -> Result<()> {
+    let body = r#"killed 'insert into t values (2)'; cairn backup app; cp -a app ../saved
+        sql 'insert into t values (3)'; killed 'insert into t values (4)'; cp -a app ../later
+        for call in $(seq 30); do
+            rm -r app; cp -a ../later app
+            strace -f -o /dev/null -e trace=renameat2 -e inject=renameat2:signal=KILL:when=$call "$0" restore latest $W --strip-prefix $W && break
+            if cmp -s app/db ../saved/db; then own=saved; else own=later; fi
+            cmp app/db ../$own/db; [ ! -e app/db-wal ] || cmp app/db-wal ../$own/db-wal
+            cat app/db-wal* >../logs; [ -s ../logs ]; in_place; [ $(rows) = 2 ]
+        done
+        [ $call -gt 3 -a $(rows) = 2 ]; [ "$(ls -A app | xargs)" = 'db db-notes db-shm db-wal' ]"#;
+    script(&[SQLITE, body].concat())
+}
+
+#[test]
+fn a_database_that_a_stopped_restore_left_in_part_is_completed_without_overwriting() -> Result<()> {
+    let body = r#"killed 'insert into t values (2)'; cairn backup app
+        for lacking in 'db-wal db-shm' db 'db db-shm'; do
+            (cd app; rm $lacking); in_place --overwrite never; [ $(rows) = 2 ]
+        done
+        truncate -s 32 app/db-wal; touch -d 2001-01-01 app/db-wal; in_place --overwrite if-newer; [ $(rows) = 2 ]
+        sql 'pragma journal_mode=delete'; put app/db-journal; cairn backup app; rm app/db-journal
+        fails in_place --overwrite never; [ ! -e app/db-journal ]"#;
+    script(&[SQLITE, body].concat())
+}
+
+#[test]
+fn the_names_of_a_replaced_database_stay_linked() -> Result<()> {
+    let body = r#"mkdir app/sub; ln app/db app/db-also; ln app/db app/sub/db; cairn backup app; sql 'insert into t values (2)'
+        in_place; [ $(rows) = 1 -a app/db -ef app/db-also -a app/db -ef app/sub/db ]"#;
+    script(&[SQLITE, body].concat())
+}
+
+#[test]
+fn the_databases_of_a_folder_need_no_room_all_at_once() -> Result<()> {
+    script(
+        r#"mkdir site; mount -t tmpfs -o size=250m tmpfs site; trap 'umount -l site' EXIT
+        { printf 'SQLite format 3\0'; head -c 5242864 /dev/urandom; } >../db
+        for number in $(seq 30); do cp ../db site/$number.db; done; cairn backup site
+        for file in site/*; do printf later | dd of=$file bs=1 seek=99 conv=notrunc status=none; done
+        in_place; for file in site/*; do cmp ../db $file; done"#,
+    )
+}
+
+#[test]
+fn behind_a_new_symlink_between_a_named_folder_and_the_chosen_path_files_are_only_added() -> Result<()> {
+    script(
+        r#"put site/media/sub/icon site/media/sub/lost shared/sub/icon shared/sub/photo; cairn backup site
+        rm -r site/media; ln -s ../shared site/media
+        for path in sub sub/icon; do
+            fails in_place --delete --path $W/site/media/$path
+            for file in shared/sub/icon shared/sub/photo; do grep -x $file $file; done
+        done
+        grep site/media/sub/lost shared/sub/lost"#,
+    )
+}
+
+#[test]
 fn behind_a_named_symlink_that_the_backup_did_not_follow_files_are_only_added() -> Result<()> {
     script(
         r#"put site/media/logo site/media/sub/icon shared/photo shared/logo shared/sub/icon; chmod 750 shared
@@ -60,6 +118,16 @@ fn behind_a_named_symlink_that_the_backup_did_not_follow_files_are_only_added() 
         cairn backup site/media; echo defaced >shared/logo; put shared/stranger other/logo
         in_place --delete; grep site/media/logo shared/logo; [ ! -e shared/stranger ]
         ln -sfn ../other site/media; fails in_place --delete; grep other/logo other/logo"#,
+    )
+}
+
+#[test]
+fn a_named_symlink_is_trusted_only_while_its_chain_ends_in_the_same_folder() -> Result<()> {
+    script(
+        r#"put one/page two/page two/upload; ln -s one current; ln -s current www; cairn backup www
+        ln -sfn two current; fails in_place --delete; grep two/page two/page; [ -e two/upload ]
+        ln -sfn one current; echo defaced >one/page; cp -a . ../copy; in_place --delete; grep one/page one/page
+        cairn restore latest ../copy --strip-prefix $W; grep one/page ../copy/one/page"#,
     )
 }
 

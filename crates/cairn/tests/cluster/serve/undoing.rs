@@ -563,6 +563,11 @@ fn a_database_and_its_log_are_restored_and_put_back_only_together() -> Result<()
     shell("truncate -s 8192 db")?;
     let undo = site.undo(&task)?;
     assert_eq!((word(&undo["state"]), shell("echo db*")?), ("incomplete".into(), "db\n".into()), "{undo}");
+
+    shell("mv db moved")?;
+    let undo = site.undo(&task)?;
+    let sizes = shell("stat -c '%n %s' db*")?;
+    assert_eq!((word(&undo["state"]), &*sizes), ("done".into(), "db 4096\ndb-wal 14\n"), "{undo}");
     Ok(())
 }
 

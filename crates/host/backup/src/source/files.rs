@@ -68,8 +68,8 @@ fn followed_links(paths: &[PathBuf], filter: &Filter, mounts: &Mounts) -> BTreeS
         }
     }
     let hash = |path: &PathBuf| {
-        let text = path.read_link().ok().filter(|_| follows(path, filter))?;
-        Some(link_hash(path.as_os_str().as_bytes(), text.as_os_str().as_bytes()))
+        let end = (path.is_symlink() && follows(path, filter)).then(|| path.canonicalize())?.ok()?;
+        Some(link_hash(path.as_os_str().as_bytes(), end.as_os_str().as_bytes()))
     };
     named.into_iter().filter_map(hash).collect()
 }

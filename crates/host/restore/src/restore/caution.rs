@@ -2,20 +2,22 @@
 
 use std::{
     collections::{BTreeSet, HashSet},
+    ffi::OsStr,
     os::{
-        fd::AsFd,
+        fd::BorrowedFd,
         unix::{ffi::OsStrExt, fs::MetadataExt},
     },
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use cairn_core::{Result, error};
 use cairn_format::surroundings::link_hash;
 
 use super::{
-    detour::MAX_LINKS,
-    folder::Folder,
+    detour::{MAX_LINKS, real_path},
     place::{NameInFolder, Place},
+    twins,
     write::Tools,
 };
 use crate::read::SnapshotPath;
@@ -23,6 +25,7 @@ use crate::read::SnapshotPath;
 pub const OWN_KEY: &str = "left as it is, since Cairn keeps a key there";
 pub const BEHIND_LINK: &str = "it lies behind a symlink that the backup isn't known to have followed; \
                                if that leads to the right folder, make that the target, with --strip-prefix";
+pub const CAME_MEANWHILE: &str = "left as it is, since it has changed during the restore; restore again";
 pub const ONLY_ADDED: &str = "only missing files are restored there, since it is a symlink that the backup isn't known to have followed";
 
 /// What the threads that enter folders must know.
@@ -37,15 +40,30 @@ pub struct Caution {
     /// See [`Surroundings::followed`](cairn_format::surroundings::Surroundings::followed).
     pub followed: BTreeSet<u64>,
     pub keys: KeyNames,
+    /// The restore has skipped its trial, as it found nothing that would go. So no bytes may go that have come since.
+    pub is_untried: AtomicBool,
 }
 
 impl Caution {
-    /// Whether the symlink that `parent` has in the place of `child` may lead to data that the snapshot knows nothing of.
-    pub fn doubts_link(&self, parent: &Folder, child: &Place) -> rustix::io::Result<bool> {
-        let path = child.path();
-        let text = rustix::fs::readlinkat(parent.as_fd(), &*child.name, Vec::new())?;
-        let hash = link_hash(&[b"/", path.relative()].concat(), text.as_bytes());
-        Ok(self.named.contains(&path) && !self.followed.contains(&hash))
+    pub fn is_untried(&self) -> bool {
+        self.is_untried.load(Relaxed)
+    }
+
+    /// Whether the symlink that the target has in the place of `folder` may lead to data that the snapshot knows nothing of.
+    /// `route` leads from the target to its end.
+    pub fn doubts_link(&self, target: BorrowedFd, folder: &Place, route: Option<&[u8]>) -> bool {
+        let absolute = |place: &Place| [b"/", place.path().relative()].concat();
+        let is_recorded = |top: PathBuf| {
+            let end = route.map(|route| PathBuf::from_iter(top.join(OsStr::from_bytes(route)).components()));
+            end.is_some_and(|end| {
+                self.followed.contains(&link_hash(&absolute(folder), end.as_os_str().as_bytes()))
+            })
+        };
+        // It is the same folder, or lies in a copy where that lay in the original.
+        let stands_for = folder.upwards().last().map(|root| OsStr::from_bytes(&absolute(root)).into());
+        // Above the named paths, the snapshot doesn't tell a link from a folder. Below one, it had a real folder here.
+        twins::upwards(&folder.path()).any(|above| self.named.contains(&above))
+            && !real_path(target).into_iter().chain(stands_for).any(is_recorded)
     }
 }
 

@@ -108,12 +108,17 @@ impl Worker<'_> {
         is_spared
     }
 
-    /// A file that seems to be the snapshot's is compared first, if it has further names. A stopped restore may have left them out.
+    /// Whether it has further names or is a part of a database. A stopped restore may have left the others out.
+    fn has_companions(&self, Destination { folder, entry, original, .. }: &Destination) -> bool {
+        self.tools.overwrite.may_spare()
+            && (original.is_some() || self.tools.databases.has(folder, &entry.name))
+    }
+
+    /// A file that seems to be the snapshot's is compared first, if it has companions.
     fn spares_unread(&mut self, old: Option<&Old>, destination: &Destination) -> bool {
-        let may_be_linked_to = self.tools.overwrite.may_spare()
-            && destination.original.is_some()
-            && old.is_some_and(|old| self.judge(destination, old).is_none());
-        !may_be_linked_to && self.spares(old, destination)
+        let may_be_ours =
+            self.has_companions(destination) && old.is_some_and(|old| self.judge(destination, old).is_none());
+        !may_be_ours && self.spares(old, destination)
     }
 
     fn needs_whole(&mut self, keys: &HostKeys, destination: &Destination, pieces: &mut [Piece]) -> bool {
@@ -209,7 +214,7 @@ impl Worker<'_> {
                 change => change.unwrap_or(Change::Attributes),
             },
         };
-        if destination.original.is_some() && self.spares(old.as_ref(), destination) {
+        if self.has_companions(destination) && self.spares(old.as_ref(), destination) {
             return false;
         }
         self.rehearse(destination, old.as_ref(), change);

@@ -1,7 +1,7 @@
 //! Restores each [SQLite database](super::sqlite) that the target has already as one file with its logs.
 //!
-//! Its parts pass through the restore apart, and in any order. So their drafts wait until their folder is closed, and then
-//! all get their names, or none does. See `journal/accountable-restores.md`.
+//! Its parts pass through the restore apart, and in any order. So their drafts wait until the walk has passed the last
+//! name that it can have, and then all get their names, or none does. See `journal/accountable-restores.md`.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -14,7 +14,7 @@ use cairn_core::{Context, Result, ensure};
 use cairn_format::tree::Time;
 use cairn_source::inspect::Status;
 use parking_lot::Mutex;
-use rustix::{fs, io::Errno};
+use rustix::io::Errno;
 
 use super::{
     displace::{self, differs},
@@ -67,6 +67,10 @@ pub enum Fate {
 }
 
 impl Part {
+    fn is_unchanged(&self) -> bool {
+        matches!(self.fate, Fate::Unchanged)
+    }
+
     fn changes(&self) -> bool {
         matches!(self.fate, Fate::Drafted(_) | Fate::Planned(_))
     }
@@ -82,10 +86,42 @@ impl Databases {
         None
     }
 
+    /// `look` gets the fate of the name, if that is a part of a database that is yet to be settled.
+    fn with_fate<T>(&self, folder: &Arc<Place>, name: &[u8], look: impl FnOnce(&Fate) -> T) -> Option<T> {
+        let ((database, part), open) = (sqlite::split(name), self.open.lock());
+        Some(look(&open.get(&Arc::as_ptr(folder).addr())?.get(database)?.parts[part].as_ref()?.fate))
+    }
+
+    pub fn has(&self, folder: &Arc<Place>, name: &[u8]) -> bool {
+        self.with_fate(folder, name, |_| ()).is_some()
+    }
+
+    /// The name of the draft that waits for this one.
+    pub fn draft_for(&self, folder: &Arc<Place>, name: &[u8]) -> Option<Vec<u8>> {
+        self.with_fate(folder, name, |fate| match fate {
+            Fate::Drafted(ready) => Some(ready.draft.name()),
+            _ => None,
+        })?
+    }
+
+    fn take(&self, folder: &Arc<Place>, reached: Option<&[u8]>) -> BTreeMap<Vec<u8>, Database> {
+        let (key, mut open) = (Arc::as_ptr(folder).addr(), self.open.lock());
+        let Some(reached) = reached else { return open.remove(&key).unwrap_or_default() };
+        let Some(all) = open.get_mut(&key) else { return BTreeMap::new() };
+        let earlier = all.keys().take_while(|name| &name[..] < reached);
+        let whole = Vec::from_iter(earlier.filter(|name| sqlite::ends_before(name, reached)).cloned());
+        whole.iter().filter_map(|name| all.remove_entry(name)).collect()
+    }
+
     /// For a restore that has failed.
     pub fn drop_drafts(&self) {
         drop(std::mem::take(&mut *self.open.lock()));
     }
+}
+
+/// Whether each part that the target has is the snapshot's, by its bytes and its time. A stopped restore leaves it so.
+fn has_only_saved(parts: &[Option<Part>; 4], live: &[Option<Status>; 4]) -> bool {
+    parts.iter().zip(live).all(|(part, live)| live.is_none() || part.as_ref().is_some_and(Part::is_unchanged))
 }
 
 /// Whether the folder has the database itself, and not only a log.
@@ -107,6 +143,7 @@ impl Worker<'_> {
         };
         let is_likely = || seen.as_ref().is_some_and(sqlite::may_be_database) || had_logs();
         if part > 0 || is_likely() && sqlite::is_database(folder.as_fd(), database) {
+            folder.entered().has_databases.store(true, Relaxed);
             let mut open = self.tools.databases.open.lock();
             let known =
                 open.entry(Arc::as_ptr(place).addr()).or_default().entry(database.into()).or_default();
@@ -115,10 +152,9 @@ impl Worker<'_> {
         }
     }
 
-    /// All of the folder's files have been written by now.
-    pub fn settle_databases(&mut self, place: &Arc<Place>) -> Result<()> {
-        let databases = self.tools.databases.open.lock().remove(&Arc::as_ptr(place).addr());
-        for (name, database) in databases.unwrap_or_default() {
+    /// The folder's files have been written by now: those before the name `reached`, or else all.
+    pub fn settle_databases(&mut self, place: &Arc<Place>, reached: Option<&[u8]>) -> Result<()> {
+        for (name, database) in self.tools.databases.take(place, reached) {
             let settled = self.folder(place).and_then(|folder| self.settle(&folder, &name, database));
             self.note(|| place.path().join(&name), settled)?;
         }
@@ -154,7 +190,7 @@ impl Worker<'_> {
             Vec::from_iter(changed.iter().chain(&strangers).map(|&part| (&names[part][..], live[part])));
         let allowed = self.ensure_may_change(folder, &names, &parts, &live, &touched);
         allowed.context(|| "this SQLite database and its logs all stay")?;
-        self.swap_database(folder, &names, parts, &strangers)
+        self.swap_database(folder, &names, parts, &live, &strangers)
     }
 
     /// Whether that is what the user asked for.
@@ -162,11 +198,13 @@ impl Worker<'_> {
         let (Some(database), overwrite) = (&parts[0], self.tools.overwrite) else { return true };
         let newest = parts.iter().flatten().map(|part| part.saved_time).max().unwrap_or_default();
         let is_spared = |(part, live): (&Option<Part>, &Option<Status>)| {
-            live.is_some_and(|live| overwrite.spares(&live, part.as_ref().map_or(newest, |it| it.saved_time)))
+            let saved_time = part.as_ref().map_or(newest, |it| it.saved_time);
+            !part.as_ref().is_some_and(Part::is_unchanged)
+                && live.is_some_and(|live| overwrite.spares(&live, saved_time))
         };
         live[0].is_some()
             && overwrite.may_spare()
-            && (!database.changes() || parts.iter().zip(live).any(is_spared))
+            && (!database.changes() && !database.is_unchanged() || parts.iter().zip(live).any(is_spared))
     }
 
     fn ensure_may_change(
@@ -179,9 +217,19 @@ impl Worker<'_> {
     ) -> Result<()> {
         let tools = self.tools;
         ensure!(
-            live[0].is_some() || !tools.overwrite.may_spare(),
+            live[0].is_some() || !tools.overwrite.may_spare() || has_only_saved(parts, live),
             Io,
             "the database is missing, and SQLite would apply the log that lies there to the restored one; move that log away"
+        );
+        // A commit ends by removing the journal, and leaves the database as it is.
+        let changes = |part: usize| parts[part].as_ref().is_some_and(Part::changes);
+        ensure!(
+            !tools.overwrite.may_spare()
+                || changes(0)
+                || !changes(sqlite::JOURNAL)
+                || live[sqlite::JOURNAL].is_some(),
+            Io,
+            "the snapshot has a journal too, which could take back a finished transaction; if a restore of it was stopped, move the database away and restore again"
         );
         for (name, live) in touched {
             live.map(|_| tools.ensure_accounted_for(&folder.place, name)).transpose()?;
@@ -201,24 +249,31 @@ impl Worker<'_> {
         Ok(())
     }
 
-    /// The `strangers` are the logs that the restore lacks. They make way first, and come back if the database can't.
+    /// The `strangers` are the logs that the restore lacks. They make way first, as do the other old logs of a database
+    /// that is replaced, so that no kill leaves a database beside another's log. They come back if the database can't.
     fn swap_database(
         &mut self,
         folder: &Folder,
         names: &[Vec<u8>; 4],
         mut parts: [Option<Part>; 4],
+        live: &[Option<Status>; 4],
         strangers: &[usize],
     ) -> Result<()> {
         let path = |name: &[u8]| folder.place.path().join(name);
-        let strangers = strangers.iter().map(|&part| &names[part]);
         if self.tools.is_dry {
-            strangers.for_each(|log| self.plan(path(log), Change::Removed));
+            strangers.iter().for_each(|&part| self.plan(path(&names[part]), Change::Removed));
             return self.give_names(folder, names.iter().zip(parts));
         }
+        let is_replaced =
+            |part: usize| live[part].is_some() && parts[part].as_ref().is_some_and(Part::changes);
+        let replaces_database = parts[0].as_ref().is_some_and(Part::changes);
+        let outgoing = Vec::from_iter(
+            (1..4).filter(|&part| strangers.contains(&part) || replaces_database && is_replaced(part)),
+        );
         let mut aside = Vec::new();
         let mut swap = || {
-            for log in strangers.clone() {
-                aside.push((log, folder.rename_beside(log, log, ".aside")?));
+            for &part in &outgoing {
+                aside.push((part, folder.rename_beside(&names[part], &names[part], ".aside")?));
             }
             match parts[0].take().map(|database| database.fate) {
                 Some(Fate::Drafted(ready)) => self.publish_ready(*ready),
@@ -228,7 +283,8 @@ impl Worker<'_> {
         let adorned = match swap() {
             Ok(Some(adorned)) => adorned,
             outcome => {
-                for (log, kept) in aside {
+                for (part, kept) in aside {
+                    let log = &names[part];
                     if displace::rename_to_free(folder.as_fd(), &kept, log, || ()).is_err() {
                         self.remark(path(log), Remark::SetAside(kept));
                     }
@@ -236,20 +292,33 @@ impl Worker<'_> {
                 return outcome.map(drop);
             }
         };
-        self.give_names(folder, names.iter().zip(parts))?;
-        for (log, kept) in aside {
+        let named = self.give_names(folder, names.iter().zip(parts));
+        for (part, kept) in aside {
             folder.entered().is_changed.store(true, Relaxed);
-            let is_doomed =
-                self.tools.databases.strangers.lock().contains(&(folder.entered().identity, log.clone()));
-            // A guard has seen that an undo point holds it.
-            if (is_doomed || self.tools.guard.is_some())
-                && fs::unlinkat(folder, &kept, fs::AtFlags::empty()).is_ok()
+            let (log, is_stranger, tools) = (&names[part], strangers.contains(&part), self.tools);
+            let may_go = match is_stranger {
+                // A guard has seen that an undo point holds it.
+                true => {
+                    tools.guard.is_some()
+                        || tools
+                            .databases
+                            .strangers
+                            .lock()
+                            .contains(&(folder.entered().identity, log.clone()))
+                }
+                false => Status::at(folder.as_fd(), log, false).is_ok(),
+            };
+            let seen = (!tools.target.caution().ignores_writers).then_some(live[part]);
+            if may_go
+                && folder.may_lose(&kept, log)
+                && folder.remove(&kept, seen).is_ok_and(|is_gone| is_gone)
             {
-                self.tools.progress.deleted.fetch_add(1, Relaxed);
+                tools.progress.deleted.fetch_add(is_stranger.into(), Relaxed);
             } else {
                 self.remark(path(log), Remark::SetAside(kept));
             }
         }
+        named?;
         Ok(adorned?)
     }
 

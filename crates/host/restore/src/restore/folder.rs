@@ -19,6 +19,7 @@ use rustix::{
 use super::{
     abandoned::has_ended,
     attributes::nfs4_acl_of,
+    caution::CAME_MEANWHILE,
     detour,
     displace::{self, Keeps},
     durable::FileSystem,
@@ -160,15 +161,15 @@ impl Folder {
         if kind.is_symlink() && caution.refuses_links {
             return Err(io::Error::other("it is a symlink now"));
         }
-        let is_doubtful = kind.is_symlink() && caution.doubts_link(self, child)?;
+        let detour = (!kind.is_dir()).then(|| detour::resolve(self.target.as_fd(), &child.route_from(0).0));
+        let route = detour.as_ref().and_then(|resolved| resolved.as_deref().ok());
+        let is_doubtful = kind.is_symlink() && caution.doubts_link(self.target.as_fd(), child, route);
         if is_doubtful && child.role == Role::NamedWithin {
             return Err(io::Error::other(
                 "it is a symlink, and may lead to other data; remove it, or make it the target, with --strip-prefix",
             ));
         }
-        let resolve = || detour::resolve(self.target.as_fd(), &child.route_from(0).0);
-        let detour = (!kind.is_dir()).then(resolve).transpose()?;
-        let detour = self.target.writable_way_to(child).cloned().or(detour);
+        let detour = self.target.writable_way_to(child).cloned().or(detour.transpose()?);
         let fd = match &detour {
             Some(route) => open_path(self.target.as_fd(), route)?,
             None => open_path(self.as_fd(), &child.name)?,
@@ -240,6 +241,7 @@ impl Folder {
             file_system,
             names,
             is_changed: false.into(),
+            has_databases: false.into(),
         };
         assert!(self.place.entered.set(entered).is_ok(), "a folder is entered once");
         Ok(self)
@@ -320,6 +322,11 @@ impl Folder {
             return Ok(fs::unlinkat(self, name, AtFlags::empty()).map(|()| true)?);
         }
         displace::remove(self.as_fd(), name, &|now| seen.is_some_and(|seen| displace::differs(seen, now)))
+    }
+
+    /// Without a trial, a file may go only for an `heir` that has the same bytes.
+    pub fn may_lose(&self, name: &[u8], heir: &[u8]) -> bool {
+        !self.target.caution().is_untried() || Old::have_same_body(self, [name, heir])
     }
 
     /// Whether the restore has made it, and no other user can put a file there.
@@ -403,6 +410,9 @@ impl DraftName {
                     found => Some(found?),
                 };
                 let is_folder = old.is_some_and(|old| old.file_type.is_dir());
+                if old.is_some() && !is_folder && !folder.may_lose(name, &draft) {
+                    return Err(io::Error::other(CAME_MEANWHILE));
+                }
                 if is_folder || keeps.is_none() && folder.target.caution().ignores_writers {
                     folder.rename_over(&draft, name)?;
                 } else if !displace::replace(folder.as_fd(), &draft, name, old, keeps)

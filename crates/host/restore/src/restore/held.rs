@@ -1,7 +1,7 @@
 //! The files and folders that wait for the end of a stretch, sorted by place. They spill to a scratch file, so all here
 //! may block.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use cairn_client::Located;
 use cairn_core::{Place as Spot, Result, envelope};
@@ -88,12 +88,15 @@ pub struct Held {
     next_key: Option<u64>,
 }
 
-/// Whether [`Held`] can describe the write. Its other names would wait for a file that has several.
+/// Whether [`Held`] can describe the write. Its other names would wait for a file that has several, and the drafts
+/// of a database for its last part.
 pub fn may_hold(write: &Write) -> bool {
     let is_plain = |piece: &Piece| {
         matches!(piece, Piece::Hole(_)) || piece.region().is_some_and(|region| region.extent().is_some())
     };
-    matches!(write, Write::Whole(Destination { original: None, is_named: false, .. }, pieces) if pieces.iter().all(is_plain))
+    let entered = write.destination().folder.entered.get();
+    entered.is_none_or(|folder| !folder.has_databases.load(Relaxed))
+        && matches!(write, Write::Whole(Destination { original: None, is_named: false, .. }, pieces) if pieces.iter().all(is_plain))
 }
 
 impl Held {

@@ -50,7 +50,7 @@ mod write;
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use cairn_core::{Context, ErrorKind, Result, ensure, error};
@@ -186,6 +186,7 @@ pub async fn restore(
             named: backed_up.iter().cloned().collect(),
             followed: request.followed.clone(),
             keys: keys.clone(),
+            is_untried: false.into(),
         });
         tools.target.writable_ways.get_or_init(|| writable_ways.clone());
         Ok::<_, cairn_core::Error>(tools)
@@ -209,9 +210,12 @@ pub async fn restore(
         let steps = selection.apply(walk(Depth::Content).await?);
         Ok::<_, cairn_core::Error>((pool, Planner::new(root, top.clone(), scope()), steps))
     };
+    let is_untried = &tools.target.caution().is_untried;
+    is_untried.store(!is_dry && !request.despite_damage && tools.guard.is_none(), Relaxed);
     let find_damage = async || {
         let (pool, planner, steps) = look_ahead(trial_tools()?).await?;
         let damage = pool.find_damage(planner, steps).await?;
+        is_untried.store(false, Relaxed);
         Ok::<_, cairn_core::Error>(tools.damage.get_or_init(|| damage).as_ref())
     };
     let (tops, stripped) =
@@ -271,22 +275,21 @@ pub async fn restore(
         }
     }
     // So may what would be replaced. A guard lets only that go which its owner has saved.
-    if may_lose_files
-        && overwrite != Overwrite::Never
-        && tools.guard.is_none()
-        && tools.damage.get().is_none()
-        && has_several_files(selection.apply(walk(Depth::Entries).await?)).await?
-    {
-        let (pool, planner, steps) =
-            look_ahead(Tools { omits_additions: true, ..open(tools.progress.aside().into(), true)? }.into())
-                .await?;
-        if pool.may_replace_bytes(planner, steps).await? {
-            find_damage().await?;
+    if may_lose_files && overwrite != Overwrite::Never && is_untried.load(Relaxed) {
+        if has_several_files(selection.apply(walk(Depth::Entries).await?)).await? {
+            let dry = Tools { omits_additions: true, ..open(tools.progress.aside().into(), true)? };
+            let (pool, planner, steps) = look_ahead(dry.into()).await?;
+            if pool.may_replace_bytes(planner, steps).await? {
+                find_damage().await?;
+            }
+        } else {
+            is_untried.store(false, Relaxed);
         }
     }
     let root = Place::root_at(&selection.prefix);
-    let pool = Pool::new(Store { tree: tree.clone(), scratch: request.scratch }, tools, &root, top.as_ref())
-        .context(cannot)?;
+    let pool =
+        Pool::new(Store { tree: tree.clone(), scratch: request.scratch }, tools.clone(), &root, top.as_ref())
+            .context(cannot)?;
     pool.run(Planner::new(root, top, scope()), steps, report).await.map_err(|error| match error.kind {
         ErrorKind::Full => {
             error!(

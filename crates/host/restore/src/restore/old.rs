@@ -23,7 +23,7 @@ use rustix::{
     io::Errno,
 };
 
-use super::{attributes::Restorer, folder::Folder};
+use super::{attributes::Restorer, displace::differs, folder::Folder};
 use crate::read::SnapshotPath;
 
 /// A file is compared this much at a time.
@@ -111,11 +111,18 @@ impl Old {
 
     /// Whether two names have the same kind, content, owner, mode and time.
     pub fn are_alike(folder: &Folder, names: [&[u8]; 2]) -> bool {
-        let [Some(one), Some(other)] = names.map(|name| Self::find(folder, name)) else { return false };
-        let outline = |Self { status, .. }: &Self| {
+        let [one, other] = names.map(|name| {
+            let status = Status::at(folder.as_fd(), name, false).ok()?;
             let entry = status.entry(Vec::new(), Kind::Symlink(Vec::new()), Vec::new(), false);
-            (status.file_type, status.size, status.represented_device, Entry { hard_link: None, ..entry })
-        };
+            Some(Entry { hard_link: None, ..entry })
+        });
+        one == other && Self::have_same_body(folder, names)
+    }
+
+    /// Whether they have the same kind and content, and the first wasn't written to while it was read.
+    pub fn have_same_body(folder: &Folder, names: [&[u8]; 2]) -> bool {
+        let [Some(one), Some(other)] = names.map(|name| Self::find(folder, name)) else { return false };
+        let outline = |Self { status, .. }: &Self| (status.file_type, status.size, status.represented_device);
         let is_same_at = |start: u64| {
             let range = start..one.status.size.min(start + READ_BYTES);
             one.read(range.clone()).is_some_and(|bytes| Some(bytes) == other.read(range))
@@ -127,6 +134,7 @@ impl Old {
                 FileType::Symlink => target().is_ok_and(|target| Ok(target) == other_target()),
                 _ => true,
             }
+            && Status::at(folder.as_fd(), names[0], false).is_ok_and(|now| !differs(Some(one.status), &now))
     }
 
     pub fn is_of_kind(&self, entry: &Entry) -> bool {

@@ -40,6 +40,8 @@ pub struct Entered {
     pub names: Mutex<Names>,
     /// Whether the restore has added a name to it, or removed one.
     pub is_changed: AtomicBool,
+    /// Whether the restore has met a part of an SQLite database here.
+    pub has_databases: AtomicBool,
 }
 
 impl Place {

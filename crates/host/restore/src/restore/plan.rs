@@ -107,10 +107,17 @@ impl Original {
 
     /// This name and its last copy, as far as they have been restored.
     pub fn restored_names(self: &Arc<Self>) -> impl Iterator<Item = (Arc<Self>, Mark)> + use<> {
+        self.written_names().filter(|(name, _)| name.is_restored())
+    }
+
+    /// The same, with those that are still drafts.
+    pub fn written_names(self: &Arc<Self>) -> impl Iterator<Item = (Arc<Self>, Mark)> + use<> {
         let names = [self.clone()].into_iter().chain(self.copy.lock().clone());
-        names
-            .filter(|name| name.is_restored.load(Ordering::Relaxed))
-            .filter_map(|name| Some((name.clone(), (*name.mark.lock())?)))
+        names.filter_map(|name| Some((name.clone(), (*name.mark.lock())?)))
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.is_restored.load(Ordering::Relaxed)
     }
 }
 
@@ -182,6 +189,8 @@ pub enum Closing {
     /// Adding to a folder changes its time, and its own mode or default ACL may get in the way.
     /// The target itself has no entry if it stands for `/`.
     Folder(Arc<Place>, Option<Entry>),
+    /// All the names before this one are done, so their databases needn't wait for the folder.
+    Reached(Arc<Place>, Vec<u8>),
     LostEntries(Arc<Place>, Error),
 }
 
@@ -252,6 +261,8 @@ pub struct Planner {
     /// For each open folder, the last file's name and those before it that it begins with. In the order of names, these
     /// include the database of any log that comes next.
     stems: Vec<(usize, Vec<u8>)>,
+    /// Whether no folder was entered or left since the last file.
+    follows_file: bool,
 }
 
 impl Planner {
@@ -266,6 +277,7 @@ impl Planner {
             originals: FirstNames::default(),
             first_bytes: HashMap::new(),
             stems: Vec::new(),
+            follows_file: false,
         }
     }
 
@@ -278,6 +290,7 @@ impl Planner {
                 let parent = self.folder.parent.clone().expect("a walk leaves only what it entered");
                 let left = mem::replace(&mut self.folder, parent);
                 self.scope.leave();
+                self.follows_file = false;
                 while self.stems.pop_if(|(depth, _)| *depth == left.depth).is_some() {}
                 self.batch.closings.push(Closing::Folder(left, self.open_folders.pop()));
             }
@@ -311,6 +324,9 @@ impl Planner {
             }
             _ => {}
         }
+        if let Some((_, last)) = self.stems.last().filter(|_| self.follows_file) {
+            self.batch.closings.push(Closing::Reached(self.folder.clone(), last.clone()));
+        }
         Some(mem::take(&mut self.batch))
     }
 
@@ -327,6 +343,9 @@ impl Planner {
     fn push_entry(&mut self, entry: Entry) {
         self.batch.entry_bytes += entry.weight();
         if let Kind::Directory(_) = entry.kind {
+            if mem::take(&mut self.follows_file) {
+                self.batch.closings.push(Closing::Reached(self.folder.clone(), entry.name.clone()));
+            }
             self.folder = self.folder.child(&entry.name, self.scope.enter(&entry.name));
             self.batch.entry_bytes += entry.weight();
             self.batch.folders.push((self.folder.clone(), entry.clone()));
@@ -347,6 +366,7 @@ impl Planner {
         let mut stems = self.stems.iter().rev().take_while(|(depth, _)| *depth == here);
         let follows = stems.any(|(_, stem)| stem == database);
         self.stems.push((here, name.into()));
+        self.follows_file = true;
         follows
     }
 

@@ -157,8 +157,8 @@ impl<S: Source> Pool<S> {
                 worker.conclude(checked);
                 worker.rehearse_links(links);
                 closings.into_iter().try_for_each(|closing| match closing {
-                    Closing::Folder(place, _) => worker.settle_databases(&place),
-                    lost => worker.close(vec![lost]),
+                    Closing::Folder(place, _) => worker.settle_databases(&place, None),
+                    other => worker.close(vec![other]),
                 })
             };
             if !notices.into_iter().chain(self.work(rehearse).await?.notices).all(&mut goes_on) {
@@ -216,7 +216,7 @@ impl<S: Source> Pool<S> {
         in_file.or_else(|| {
             batch.closings.into_iter().find_map(|closing| match closing {
                 Closing::LostEntries(folder, error) => Some(Problem { path: folder.path(), error }),
-                Closing::Folder(..) => None,
+                Closing::Folder(..) | Closing::Reached(..) => None,
             })
         })
     }

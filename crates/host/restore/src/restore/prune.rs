@@ -21,7 +21,7 @@ use rustix::{
 
 use super::{
     caseless::{Caseless, ignores_case},
-    caution::BEHIND_LINK,
+    caution::{BEHIND_LINK, CAME_MEANWHILE},
     detour::{is_in_place, real_path},
     folder::{Folder, is_abandoned_draft, is_draft},
     names,
@@ -459,6 +459,7 @@ impl Pruner {
     fn remove(&mut self, worker: &mut Worker, name: &[u8], flags: AtFlags, stays: bool) -> Result<()> {
         let (open, path) = (self.open.last_mut().expect("a folder is open"), self.position.folder.join(name));
         let unlink = |folder: Arc<Folder>| {
+            ensure!(!self.tools.target.caution().is_untried(), Io, "{CAME_MEANWHILE}");
             let seen = self.tools.look_before_guard(&folder, name).filter(|_| flags.is_empty());
             self.tools.ask_guard(|| path.clone())?;
             let attempt = || match flags.is_empty() {

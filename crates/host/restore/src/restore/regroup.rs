@@ -144,7 +144,7 @@ impl Stretch {
                     held.add_closing(place, entry, listing)?
                 }
                 Closing::Folder(..) => self.last_closings.push(closing),
-                Closing::LostEntries(..) => located.batch.closings.push(closing),
+                Closing::LostEntries(..) | Closing::Reached(..) => located.batch.closings.push(closing),
             }
         }
         if held.slice_bytes + held.folder_bytes >= self.most_bytes {

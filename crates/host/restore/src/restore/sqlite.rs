@@ -11,6 +11,7 @@ use rustix::io::Errno;
 
 /// The database, and then its logs.
 pub const SUFFIXES: [&[u8]; 4] = [b"", b"-wal", b"-journal", b"-shm"];
+pub const JOURNAL: usize = 2;
 /// How each of the first three begins, by SQLite's description of its formats. The last holds no data.
 const HEADERS: [&[u8]; 3] = [b"SQLite format 3\0", b"\x37\x7f\x06", b"\xd9\xd5\x05\xf9\x20\xa1\x63\xd7"];
 /// Every size of a page is a multiple of this.
@@ -24,6 +25,11 @@ pub fn split(name: &[u8]) -> (&[u8], usize) {
 
 pub fn names_of(database: &[u8]) -> [Vec<u8>; 4] {
     SUFFIXES.map(|suffix| [database, suffix].concat())
+}
+
+/// Whether all the names of its parts come before `name` in a listing.
+pub fn ends_before(database: &[u8], name: &[u8]) -> bool {
+    SUFFIXES.iter().all(|suffix| database.iter().chain(*suffix).lt(name))
 }
 
 /// Whether the folder has a database of this name, or a log of one. What can't be read may be one.

@@ -24,7 +24,7 @@ use rustix::{
 
 use super::{
     attributes::Restorer,
-    caution::{ONLY_ADDED, OWN_KEY},
+    caution::{CAME_MEANWHILE, ONLY_ADDED, OWN_KEY},
     databases::{Databases, Fate},
     displace::{differs, knows_writers},
     draft::{Draft, Ready},
@@ -165,6 +165,7 @@ impl<'a> Worker<'a> {
         let old = old.filter(|old| *old != Err(Errno::NOENT)).transpose().map_err(io::Error::from)?;
         if let Some(old) = old.filter(|old| makes_way(old.file_type, place.role)) {
             self.tools.ensure_accounted_for(&parent.place, &place.name)?;
+            ensure!(!self.tools.target.caution().is_untried(), Io, "{CAME_MEANWHILE}");
             if old.file_type.is_file() {
                 parent.allow_changes();
                 ensure!(parent.remove(&place.name, seen)?, Io, "{CHANGED_MEANWHILE}");
@@ -344,6 +345,7 @@ impl<'a> Worker<'a> {
     pub fn close(&mut self, closings: Vec<Closing>) -> Result<()> {
         closings.into_iter().try_for_each(|closing| match closing {
             Closing::Folder(place, entry) => self.close_folder(&place, entry.as_ref()),
+            Closing::Reached(place, name) => self.settle_databases(&place, Some(&name)),
             Closing::LostEntries(folder, cause) => self
                 .note(|| folder.path(), Err(error!(Corrupt, "some or all of its entries are lost: {cause}"))),
         })
@@ -373,7 +375,7 @@ impl<'a> Worker<'a> {
 
     fn close_folder(&mut self, place: &Arc<Place>, entry: Option<&Entry>) -> Result<()> {
         let Some(entered) = place.entered.get() else { return Ok(()) };
-        self.settle_databases(place)?;
+        self.settle_databases(place, None)?;
         *entered.names.lock() = Names::none();
         self.tools.widened.lock().remove(&(place.depth, entered.identity));
         let entry = entry.filter(|_| self.takes_attributes(place));
@@ -541,13 +543,17 @@ impl<'a> Worker<'a> {
         let mark_at = |folder: &Folder, name: &[u8]| {
             Status::at(folder.as_fd(), name, false).map(|found| Mark::of(&found))
         };
-        for (earlier, mark) in original.restored_names() {
+        for (earlier, mark) in original.written_names() {
+            let waiting = || self.tools.databases.draft_for(&earlier.folder, &earlier.name);
+            let Some(its_name) = earlier.is_restored().then(|| earlier.name.to_vec()).or_else(waiting) else {
+                continue;
+            };
             let Ok(from) = self.tools.target.folder(&earlier.folder, Some(&to)) else { continue };
-            let has_its_name = || mark_at(&from, &earlier.name) == Ok(mark);
+            let has_its_name = || mark_at(&from, &its_name) == Ok(mark);
             // It may be on another file system or have too many names. Targets without hard links say so in many ways.
             if has_its_name()
                 && let Ok(((), draft)) =
-                    to.draft(|name| fs::linkat(&from, &*earlier.name, &*to, name, AtFlags::empty()))
+                    to.draft(|name| fs::linkat(&from, &its_name, &*to, name, AtFlags::empty()))
                 // FUSE may give each name its own inode.
                 && mark_at(&to, &draft.name())
                     .is_ok_and(|linked| linked == mark || linked.outline == mark.outline && has_its_name())

@@ -23,6 +23,11 @@ impl Database {
     }
 }
 
+/// The paths that the parts of a database would have, if `path` were one of them.
+pub fn parts_with(path: &SnapshotPath) -> [SnapshotPath; 4] {
+    sqlite::names_of(sqlite::split(name_of(path)).0).map(|name| path.parent().join(&name))
+}
+
 /// Those that any of the paths is a part of.
 pub fn among<'a>(home: &Home, paths: impl Iterator<Item = &'a SnapshotPath>) -> Vec<Database> {
     let below_home = paths.filter(|path| **path != home.path);

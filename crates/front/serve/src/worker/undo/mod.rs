@@ -41,7 +41,8 @@ pub struct UndoPoint(pub PathBuf);
 /// includes an edit that was made while the task ran.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Intent {
-    /// It is a folder that only leads to a change, or a part of a database that stays while another part changes.
+    /// It is a folder that only leads to a change, or a part of a database that stays while another part changes. The point
+    /// holds such a part too, since a log is of no use without its database.
     Pass,
     /// It is a folder that gains or loses names, and so gets a new time.
     Enter,

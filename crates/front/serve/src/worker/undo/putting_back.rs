@@ -50,6 +50,8 @@ struct Step<'a> {
     before: Option<&'a Item>,
     found: Option<Item>,
     action: Action,
+    /// It is a log whose database is put back too. It goes first, so that no kill leaves it beside that.
+    makes_way: bool,
 }
 
 struct Undo<'a> {
@@ -156,7 +158,7 @@ impl Saved {
             let is_lacking = needed.remove(path) && found.is_none();
             let action = if is_lacking { Action::PutBack } else { record.action(found.as_ref()) };
             needed.extend((action == Action::PutBack && before.is_some()).then(|| path.parent()));
-            steps.push(Step { path, before, found, action });
+            steps.push(Step { path, before, found, action, makes_way: false });
         }
         steps.reverse();
         self.spare_databases(home, &mut steps, follower);
@@ -165,14 +167,35 @@ impl Saved {
 
     /// An SQLite database and its logs are put back only together, and only if all are as the task left them.
     fn spare_databases(&self, home: &Home, steps: &mut [Step], follower: &Follower) {
+        let places_of = |steps: &[Step], parts: &[SnapshotPath; 4]| {
+            parts.each_ref().map(|path| steps.binary_search_by(|it| it.path.cmp(path)).ok())
+        };
+        let is_due = |steps: &[Step], place: Option<usize>| {
+            place.is_some_and(|it| steps[it].action == Action::PutBack)
+        };
+        // A part that the task didn't touch, and that has gone since, returns with the others.
+        for place in 0..steps.len() {
+            let Step { path, before, found, .. } = &steps[place];
+            if found.is_none()
+                && before.is_some_and(|it| it.file_type().is_file())
+                && self.records[*path].intent == Intent::Pass
+                && places_of(steps, &databases::parts_with(path)).into_iter().any(|part| is_due(steps, part))
+            {
+                steps[place].action = Action::PutBack;
+            }
+        }
         let due = steps.iter().filter(|step| step.action == Action::PutBack).map(|step| step.path);
         for database in databases::among(home, due) {
-            let places =
-                database.parts.each_ref().map(|path| steps.binary_search_by(|it| it.path.cmp(path)).ok());
+            let places = places_of(steps, &database.parts);
             let has_changed =
                 |(place, has_data): (&Option<usize>, bool)| match place.map(|place| &steps[place]) {
                     Some(step) if self.records[step.path].intent == Intent::Pass => {
-                        step.found.as_ref().map(Item::version) != step.before.map(Item::version)
+                        // An undo that was stopped may have put it back as a new file.
+                        step.found.as_ref().is_some_and(|found| {
+                            step.before.is_none_or(|it| {
+                                it.version() != found.version() && !found.likeness.is_file_like(it.likeness)
+                            })
+                        })
                     }
                     Some(step) => step.action == Action::Spare,
                     None => has_data,
@@ -186,6 +209,8 @@ impl Saved {
                     .progress
                     .lock()
                     .add_problem(format!("{path}: this SQLite database and its logs all stay: {cause}"));
+            } else if is_due(steps, places[0]) {
+                places[1..].iter().flatten().for_each(|&log| steps[log].makes_way = true);
             }
         }
     }
@@ -314,7 +339,8 @@ impl Undo<'_> {
         let Some(found) = step.found.as_ref().filter(|_| step.action == Action::PutBack) else {
             return Ok(());
         };
-        if found.is_folder() || step.before.is_none_or(Item::is_folder) {
+        let is_deleted = found.is_folder() || step.before.is_none_or(Item::is_folder);
+        if is_deleted || step.makes_way {
             self.follower.ensure_wanted()?;
             self.ensure_is_unchanged(step)?;
             let (folder, name) = self.place_of(step.path)?;
@@ -324,7 +350,7 @@ impl Undo<'_> {
                 None => displace::remove(folder.as_fd(), name, &|now| step.is_later_work(now)),
             };
             ensure!(is_gone.context(|| "not removed")?, Io, "{CHANGED}");
-            self.follower.progress.lock().deleted += 1;
+            self.follower.progress.lock().deleted += u64::from(is_deleted);
         }
         Ok(())
     }

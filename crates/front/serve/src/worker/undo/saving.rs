@@ -122,9 +122,7 @@ impl Draft {
         for (path, intent) in intents {
             follower.ensure_wanted()?;
             let mut before = Item::find(home, &path)?;
-            if let Some(file) =
-                before.as_mut().filter(|item| item.file_type().is_file() && intent != Intent::Pass)
-            {
+            if let Some(file) = before.as_mut().filter(|item| item.file_type().is_file()) {
                 match linked.get(&file.identity).filter(|other| other.version() == file.version()) {
                     Some(other) => *file = other.clone(),
                     None => self.copy(

@@ -317,6 +317,28 @@ async fn a_write_that_lands_after_the_guard_has_answered_is_kept() {
     assert!(left == ["fresh"] && problems == 1, "{left:?}");
 }
 
+#[tokio::test]
+async fn without_a_trial_a_file_is_replaced_only_by_the_same_bytes() {
+    use crate::restore::{Caution, Target};
+
+    let script = Script::default().enter("folder").leave().file("other", b"saved").file("same", b"saved");
+    let scene = tempfile::tempdir().unwrap();
+    for (name, text) in [("folder", "fresh"), ("other", "fresh"), ("same", "saved")] {
+        super::write_apart(&scene.path().join(name), text);
+    }
+    let target = Target::open(scene.path(), 0, None).unwrap();
+    target.caution.get_or_init(|| Caution { is_untried: true.into(), ..Caution::default() });
+    let (steps, mut left) = (script.steps(&script.entries), Vec::new());
+    let source = Scripted::new(OsRuntime::current(), script.into());
+    let note = |problem: super::Problem| left.push(problem.path.to_string());
+    super::run(source, target, Arc::default(), steps, Scope::new(&[], &[]), note).await.unwrap();
+    assert_eq!(left, ["/folder", "/other"]);
+    assert_eq!(
+        Vec::from_iter(files_in(scene.path()).iter().map(|path| text(path))),
+        ["fresh", "fresh", "saved"]
+    );
+}
+
 /// A folder in which names can't be swapped. Where this gives none, it has run the `test` again with one.
 fn share_for(test: &str) -> Option<std::path::PathBuf> {
     use std::process::Command;
