@@ -55,6 +55,6 @@ restore would leave litter for good. So the name holds checksums of the kind, si
 ## What no restore can do
 
 NFS 3 keeps no record of open files, and a lease on any share tells only of this machine. Keeping the old inode would only put the loss off, and refusing would end all restores over files
-there. So the command names each file that it replaces on a share. A customer's task doesn't, since every task would then end as `incomplete`.
+there. So the command names each file that it replaces on a share. A customer's task has one note instead, since every task would otherwise end as `incomplete`.
 
 A server may also make inode numbers up, so a backup can't call it a flaw when two names with one number differ. The restore names such a pair.

@@ -8,4 +8,4 @@
 
 **Fix.** It sets the atime too.
 
-**Test.** `an_undo_gives_times_back_on_fuse`.
+**Test.** `on_fuse_tasks_ask_for_a_restart_and_an_undo_gives_times_back`.

@@ -389,7 +389,7 @@ fn an_undo_gives_no_other_group_the_rights_of_one_that_it_cannot_give() -> Resul
 }
 
 #[test]
-fn an_undo_gives_times_back_on_fuse() -> Result<()> {
+fn on_fuse_tasks_ask_for_a_restart_and_an_undo_gives_times_back() -> Result<()> {
     let Some(site) = Site::start(&[])? else { return Ok(()) };
     site.back_up()?;
     site.shell(ANN, "cd home/ann/mail; echo live >1; touch -d @1000000000 1")?;
@@ -397,9 +397,13 @@ fn an_undo_gives_times_back_on_fuse() -> Result<()> {
         eprintln!("skipped: it takes FUSE and bindfs");
         return Ok(());
     }
-    let undo = site.restore("1", "merge", "ann/mail/1").and_then(|task| site.undo(&task));
+    let tasks = site.restore("1", "merge", "ann/mail/1").and_then(|task| Ok([site.undo(&task)?, task]));
     let left = site.shell(0, "umount --lazy home/ann/mail; cd home/ann/mail; cat 1; stat -c %Y 1")?;
-    assert_eq!([word(&undo?["state"]), left], ["done", "live\n1000000000\n"]);
+    for task in tasks? {
+        assert_eq!(json!([task["state"], task["needs_restart"]]), json!(["done", true]), "{task}");
+    }
+    assert_eq!(left, "live\n1000000000\n");
+    assert_eq!(site.restore("2", "merge", "ann/mail/1")?["needs_restart"], false);
     Ok(())
 }
 

@@ -212,6 +212,9 @@ fn news(scope: &Scope, task: &Task) -> Html {
                 @if progress.deleted > 0 { ", and " (count(progress.deleted, "item")) " removed" } "."
             }
         }
+        @if progress.needs_restart {
+            p.note.warn { "Restart any program that had these files open. Until then, what it writes to them may be lost." }
+        }
         p {
             @if task.undoes.is_some() { "Back to how it was before the files were last changed here:" }
             @else { "From the backup of " strong { (moment(task.snapshot_time.0)) } ":" }

@@ -73,6 +73,9 @@ pub struct Progress {
     pub deleted: u64,
     /// Whether it came as far as changing files.
     pub has_written: bool,
+    /// Whether it replaced a file on a share, where no open file can be seen. The account's programs must then be restarted.
+    #[serde(default)]
+    pub needs_restart: bool,
     /// How many things weren't restored in full, of which `problems` names the first hundred.
     pub problem_count: u64,
     pub problems: Vec<String>,

@@ -152,6 +152,7 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
         let is_known =
             matches!(notice.topic, Topic::IncompleteSnapshot | Topic::LostData | Topic::Unreadable);
         // On a share, these would make every restore incomplete.
+        progress.lock().needs_restart |= matches!(notice.topic, Topic::ReplacedOnShare);
         if !is_known && !matches!(notice.topic, Topic::ReplacedOnShare | Topic::SplitLink) {
             progress.lock().add_problem(notice.message);
         }

@@ -368,6 +368,7 @@ impl Undo<'_> {
             self.ensure_is_unchanged(step)?;
             let is_back = match displace::take_free_name(folder.as_fd(), draft, name) {
                 Err(Errno::EXIST) if !before.is_folder() => {
+                    self.follower.progress.lock().needs_restart |= !displace::knows_writers(folder.as_fd());
                     let doomed =
                         Status::at(folder.as_fd(), name, false).ok().filter(|now| !step.is_later_work(now));
                     displace::replace(
