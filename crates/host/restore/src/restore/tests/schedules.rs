@@ -65,8 +65,9 @@ fn explore(test: impl Fn() + Clone + Send + Sync + 'static) {
 /// Knows what a power cut would leave of each file.
 struct Disk {
     root: PathBuf,
-    /// By inode, what each file held when it was last synced under a draft's name.
-    durable: Mutex<HashMap<u64, Vec<u8>>>,
+    /// By inode, what each file held when it was last synced under a draft's name, with that sync's place among those begun.
+    durable: Mutex<HashMap<u64, (u64, Vec<u8>)>>,
+    begun: AtomicU64,
     /// The number of the sync that fails.
     failing: Option<u64>,
     syncs: AtomicU64,
@@ -77,11 +78,18 @@ impl Disk {
         let is_draft = |path: &PathBuf| path.to_string_lossy().contains(".cairn-draft-");
         let read = |path: PathBuf| Ok((path.metadata()?.ino(), fs::read(path)?));
         let held = files.into_iter().filter(is_draft).map(read).collect::<io::Result<Vec<_>>>()?;
+        let begun = self.begun.fetch_add(1, SeqCst);
         shuttle::thread::yield_now();
         if Some(self.syncs.fetch_add(1, SeqCst)) == self.failing {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        self.durable.lock().extend(held);
+        // A slow sync doesn't take back what a later one has written.
+        let mut durable = self.durable.lock();
+        for (inode, bytes) in held {
+            if durable.get(&inode).is_none_or(|(other, _)| *other < begun) {
+                durable.insert(inode, (begun, bytes));
+            }
+        }
         Ok(())
     }
 }
@@ -128,7 +136,13 @@ impl Scene {
     fn restore(&self, failing: Option<u64>, interrupted_at: Option<u64>) -> (Result<Vec<String>>, usize) {
         let target = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
         let root = target.path();
-        let disk = Arc::new(Disk { root: root.into(), durable: Mutex::default(), failing, syncs: 0.into() });
+        let disk = Arc::new(Disk {
+            root: root.into(),
+            durable: Mutex::default(),
+            begun: 0.into(),
+            failing,
+            syncs: 0.into(),
+        });
         let mut source = Scripted::new(Arc::new(Explored), self.script.clone());
         let (progress, opened) = (source.progress.clone(), AtomicU64::new(0));
         source.before_open = Box::new(move || {
@@ -143,7 +157,7 @@ impl Scene {
             let expected = self.expected.get(file.strip_prefix(root).unwrap());
             assert!(expected == Some(&fs::read(file).unwrap()), "{file:?} is wrong");
             assert!(
-                expected == disk.durable.lock().get(&file.metadata().unwrap().ino()),
+                expected == disk.durable.lock().get(&file.metadata().unwrap().ino()).map(|(_, bytes)| bytes),
                 "{file:?} isn't durable"
             );
         }
