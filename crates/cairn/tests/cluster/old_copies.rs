@@ -7,7 +7,7 @@ use cairn_lab::harness::{ClusterSpec, LocalCluster, Process, wait_for};
 
 use crate::{
     client_crashes::source,
-    recovery::{await_milestones, await_plan, expect_refusal},
+    recovery::{await_milestones, await_plan, expect_doubt, expect_refusal},
     text,
 };
 
@@ -39,6 +39,44 @@ fn an_election_does_not_hide_one_lost_commit() -> Result<()> {
     cluster.roll_back(0)?;
     cluster.restart(0)?;
     admin.wait_for_status("the ledger to halt", |status| status["halted"] == true).map(drop)
+}
+
+/// Every disk goes back to before a confirmed backup. The nodes are left stopped.
+fn gone_back(nodes: usize) -> Result<LocalCluster> {
+    let mut cluster = crate::start(ClusterSpec::nodes(nodes))?;
+    let (host, path) = (cluster.host("web")?, source(&cluster, 1, 1)?);
+    host.snapshot(&path)?;
+    cluster.kill_all()?;
+    (0..nodes).try_for_each(|node| cluster.save_disk(node))?;
+    cluster.reopen()?;
+    host.snapshot(&path)?;
+    await_milestones(&cluster)?;
+    cluster.kill_all()?;
+    (0..nodes).try_for_each(|node| cluster.roll_back(node))?;
+    Ok(cluster)
+}
+
+#[test]
+fn a_recovery_knows_that_the_ledger_went_back_after_the_milestone_has_been_overwritten() -> Result<()> {
+    let mut cluster = gone_back(1)?;
+    let (admin, milestone) = (cluster.admin().clone(), cluster.node_dir(0).join("milestone"));
+    let proof = fs::read(&milestone)?;
+    cluster.restart(0)?;
+    admin.wait_for_status("the ledger to halt", |status| status["halted"] == true)?;
+    wait_for("a new milestone", || Ok((fs::read(&milestone)? != proof).then_some(())))?;
+    cluster.kill_all()?;
+    cluster.restart(0)?;
+    admin.wait_for_status("the halted ledger", |status| status["halted"] == true)?;
+    await_plan(&admin, 0)?;
+    expect_doubt(&admin, &[])
+}
+
+#[test]
+fn nodes_that_went_back_vouch_for_no_snapshot_even_if_they_are_too_few_to_halt_the_ledger() -> Result<()> {
+    let mut cluster = gone_back(3)?;
+    (0..2).try_for_each(|node| cluster.restart(node))?;
+    await_plan(cluster.admin(), 1)?;
+    expect_doubt(cluster.admin(), &["--gone", &cluster.node_name(2)])
 }
 
 #[test]

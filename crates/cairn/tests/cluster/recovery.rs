@@ -48,6 +48,15 @@ pub fn await_plan(admin: &Client, silent: usize) -> Result<()> {
     })
 }
 
+/// Recovers a ledger that has gone back, which must end with a hold and a warning that snapshots may be missing.
+pub fn expect_doubt(admin: &Client, options: &[&str]) -> Result<()> {
+    let recovery = admin.run(&[&["recover", "--yes", "--json"], options].concat())?;
+    let said: serde_json::Value = serde_json::from_str(&recovery.stdout).unwrap_or_default();
+    let is_in_doubt = said["ok"] == true && said["on_hold"] == true && said["may_lack_snapshots"] == true;
+    assert!(recovery.code == Some(3) && is_in_doubt, "{recovery:?}");
+    Ok(())
+}
+
 pub fn expect_refusal(client: &Client, args: &[&str], cause: &str) -> Result<()> {
     let refusal = client.run(args)?;
     assert!(refusal.code == Some(1) && refusal.stderr.contains(cause), "{}", refusal.stderr);
@@ -289,7 +298,7 @@ fn when_every_disk_goes_back_the_cluster_halts_until_it_is_recovered() -> Result
         assert!(status["halted"] == true && status["healthy"] == false, "{status}");
 
         await_plan(&admin, 0)?;
-        admin.run(&["recover", "--yes"])?.ok()?;
+        expect_doubt(&admin, &[])?;
         other.snapshot(&others)?;
         host.expect_restores(&host.snapshot(&late)?, &late)?;
         host.expect_restores(&kept, &early)?;
@@ -312,7 +321,7 @@ fn a_disk_from_before_a_recovery_does_not_bring_its_ledger_back() -> Result<()> 
     cluster.roll_back(0)?;
     cluster.reopen()?;
     expect_refusal(&host, &["backup", text(&path)], "has halted")?;
-    admin.run(&["recover", "--yes"])?.ok()?;
+    expect_doubt(&admin, &[])?;
     host.expect_restores(&host.snapshot(&path)?, &path)
 }
 
@@ -338,7 +347,7 @@ fn backups_that_old_copies_of_the_ledger_lack_are_found_on_the_disks() -> Result
     }
     admin.wait_for_status("the ledger to halt", |status| status["halted"] == true)?;
     await_plan(&admin, 0)?;
-    admin.run(&["recover", "--yes"])?.ok()?;
+    expect_doubt(&admin, &[])?;
     host.expect_restores(&snapshot, &path)
 }
 

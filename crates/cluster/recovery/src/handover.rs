@@ -54,6 +54,7 @@ impl Plan {
             highest_level: halted.level(),
             time: env.wall_clock(),
             is_after_handover: true,
+            found_unexplained_halt: false,
         };
         let Self { ledger, .. } =
             Self::draw_with_gap(&inquest, LedgerId(env.random().max(1)), Clone::clone, 0)?;

@@ -100,6 +100,9 @@ pub(super) struct Testimony {
     /// From its certificate. A node of 0.5.0 doesn't say.
     #[serde(default)]
     pub founding: Option<u64>,
+    /// See [`Ledger::has_gone_back`]. A node of 0.6.0 doesn't say.
+    #[serde(default)]
+    pub has_gone_back: bool,
 }
 
 impl Testimony {
@@ -113,6 +116,12 @@ impl Testimony {
         self.remnant.is_some()
             || self.membership.as_ref().is_some_and(|it| it.electorate.is_some())
             || self.roster.iter().flat_map(Roster::nodes).next().is_some()
+    }
+
+    /// Below level 7 a ledger doesn't record whether a rollback or a recovery has halted it.
+    fn has_unexplained_halt(&self) -> bool {
+        self.remnant.as_ref().is_some_and(|own| own.map.level < Level::SEVENTH)
+            && self.membership.iter().flat_map(|it| &it.memory).any(|it| it.has_halt)
     }
 
     fn copies(&self) -> impl Iterator<Item = &Remnant> {
@@ -261,6 +270,7 @@ impl Witness {
             membership,
             lacks_catalog: !ledger.has_catalog(),
             founding: Some(self.founding),
+            has_gone_back: ledger.has_gone_back(),
             has_kept_shards: Some(disks.have_kept_all_shards()),
             kept_snapshots: ledger.records().count() as u64,
         }))
@@ -283,6 +293,8 @@ pub struct Inquest {
     pub(super) time: Timestamp,
     /// The nodes have this recovery's halted ledger, whose plan has judged what may be lacking.
     pub(super) is_after_handover: bool,
+    /// The ledger was halted before this run of the recovery, and doesn't say why.
+    pub(super) found_unexplained_halt: bool,
 }
 
 impl Inquest {
@@ -306,6 +318,7 @@ impl Inquest {
                         let highest_level = highest_level(env, &testimonies).await?;
                         let time = env.wall_clock();
                         return Ok(Self {
+                            found_unexplained_halt: testimonies.values().any(Testimony::has_unexplained_halt),
                             testimonies,
                             silent_seeds,
                             inventory,
@@ -348,7 +361,12 @@ impl Inquest {
         placement_ahead(&self.testimonies).map(|(said, _)| said)
     }
 
-    /// Whether there is no copy of the ledger, or a shard, a milestone or a placement proves that even the best lacks commits.
+    /// Whether the ledger was halted for a rollback. Nothing then tells which disks went back, or what was lost with them.
+    pub(super) fn has_gone_back(&self) -> bool {
+        self.found_unexplained_halt || self.testimonies.values().any(|said| said.has_gone_back)
+    }
+
+    /// Whether there is no copy of the ledger, or a halt, a shard, a milestone or a placement proves that even the best lacks commits.
     pub(super) fn lacks_commits(&self) -> bool {
         let copies = || self.testimonies.values().flat_map(Testimony::copies);
         let Some(newest) = copies().max_by_key(|copy| copy.position) else { return true };
@@ -379,7 +397,7 @@ impl Inquest {
                 || said.holdings.iter().any(is_unissued)
                 || said.milestone.iter().any(is_unseen)
         };
-        self.testimonies.values().any(has_proof)
+        self.has_gone_back() || self.testimonies.values().any(has_proof)
     }
 
     /// The names of the nodes that don't belong to `ledger`, but for the drained ones that no recovery would take back.

@@ -32,7 +32,7 @@ pub struct Plan {
     pub rotated_apart: Vec<String>,
     /// No copy is shown to have all that the old ledger committed, so every snapshot is put on hold.
     pub may_lack_protections: bool,
-    /// Besides, so many nodes are lost that a snapshot may have left no trace on the others.
+    /// Besides, disks have gone back, or so many nodes are lost, that a snapshot may have left no trace.
     pub may_lack_snapshots: bool,
     /// The store never ran at the floor, so it may not have noted what a recovery must leave out. This implies
     /// `may_lack_snapshots`, which carries the doubt to the recovery's end.
@@ -219,6 +219,7 @@ impl Plan {
         }
         let lacks_notes = is_unmigrated && (may_lack_protections || may_adopt_erasure);
         let may_lack_snapshots = lacks_notes
+            || inquest.has_gone_back()
             || may_lack_protections && !inquest.has_every_record(&ledger)
             || inquest.keeps_earlier_doubt(&ledger);
         ledger.set_may_lack_snapshots(may_lack_snapshots);

@@ -8,7 +8,7 @@ use cairn_ledger::{
     successors::{Memory, WholeLog},
 };
 
-use super::Inquest;
+use super::{Inquest, inquest::Testimony};
 
 impl Inquest {
     /// Whether the nodes that are away, or that may have forgotten something, were too few to confirm a commit among themselves.
@@ -78,9 +78,17 @@ impl Inquest {
     }
 
     fn is_lost(&self, node: NodeId) -> bool {
-        !self
-            .testimonies
-            .get(&node)
-            .is_some_and(|said| said.has_kept_shards.unwrap_or(!said.holdings.is_empty()))
+        let Some(said) = self.testimonies.get(&node) else { return true };
+        !said.has_kept_shards.unwrap_or(!said.holdings.is_empty()) || self.has_old_disk(said)
+    }
+
+    /// Whether a voter's log ends before what the node has applied. Its shards may then have gone back too, and their own notes with them.
+    fn has_old_disk(&self, said: &Testimony) -> bool {
+        let log = self.memory(said.node).and_then(|memory| memory.log.as_ref());
+        log.zip(said.milestone.as_ref()).is_some_and(|(log, seen)| {
+            log.voters[0].contains(&said.node)
+                && self.newest().is_some_and(|newest| newest.map.ledger == seen.ledger())
+                && log.end.1 < seen.position.0
+        })
     }
 }

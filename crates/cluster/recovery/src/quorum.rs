@@ -126,7 +126,9 @@ impl Inquest {
         for _ in 0..SEAL_ATTEMPTS {
             try_join_all(self.testimonies.values().map(|said| seal(env, said))).await?;
             env.step("recovery.sealed").await;
-            self = Self::hold(env, seeds.to_vec()).await?;
+            // The recovery has halted the ledger itself by now.
+            let found_unexplained_halt = self.found_unexplained_halt;
+            self = Self { found_unexplained_halt, ..Self::hold(env, seeds.to_vec()).await? };
             if self.testimonies.values().flat_map(|said| &said.membership).all(|it| it.is_sealed) {
                 return Ok(self);
             }

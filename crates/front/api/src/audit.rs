@@ -206,6 +206,7 @@ fn describe(event: &Event, map: &ClusterMap) -> (String, Vec<String>) {
         Command::NoteLevelHold(is_held) => {
             (if *is_held { "level hold" } else { "level release" }, Vec::new())
         }
+        Command::Halt => ("halt", Vec::new()),
         Command::EndRecovery => ("recover", Vec::new()),
         Command::Init { .. } => ("init", Vec::new()),
         other => ("change", vec![format!("{other:?}")]),

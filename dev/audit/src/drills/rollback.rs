@@ -28,7 +28,8 @@ pub fn every_disk(cairn: &Path, dir: &Path) -> Result<()> {
     let (mut scene, _) = copy_and_go_on(cairn, dir)?;
     restart(&mut scene.cluster, NODES, old_disk)?;
     expect_halt(&scene)?;
-    scene.cluster.succeed::<IgnoredAny>(&["recover", "--yes"])?;
+    let (recovery, _) = scene.cluster.start(&["recover", "--yes"])?.finish::<IgnoredAny>()?;
+    ensure!(recovery == Ending::Flawed, "the recovery didn't warn of the lost backup: {recovery:?}");
     finish(scene)
 }
 

@@ -272,11 +272,7 @@ fn a_ledger_of_any_release_that_halts_before_its_migration_is_recovered_at_level
         assert_eq!(admin.json(&["level"])?["level"], level, "{name}");
 
         let (code, said) = released.recover()?;
-        assert_eq!(
-            (code, said.contains(NEVER_AT_LEVEL_6)),
-            (Some(if level < 6 { 3 } else { 0 }), level < 6),
-            "{name}: {said}"
-        );
+        assert_eq!((code, said.contains(NEVER_AT_LEVEL_6)), (Some(3), level < 6), "{name}: {said}");
         released.expected.remove("trashed");
         released.expect_files()?;
     }

@@ -269,6 +269,10 @@ impl Ledger {
             Command::Evacuate(_) if by == Principal::Admin && self.level() >= Level::FIFTH => {
                 return vec![event(command.clone(), None)];
             }
+            // A recovery must know of it, and the evidence on the nodes fades as the halted ledger moves on.
+            Command::Halt if matches!(by, Principal::Node(_)) && self.level() >= Level::SEVENTH => {
+                return vec![event(Command::Halt, None)];
+            }
             // These are steps of a longer job, and large.
             Command::Adopt { .. }
             | Command::Fill { .. }

@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, ops::Range};
 use cairn_core::{LedgerId, Level, Position, Principal, Result, Timestamp, WriterId, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{Actor, Command, Ledger, Recovery, Remnant, Role};
+use super::{Actor, Command, Ledger, Lineage, Recovery, Remnant, Role};
 
 /// An image that lacks more of the lone voter's deeds than this can't be shown to be harmless.
 const SINGLE_VOTER_COMMITS_KEPT: usize = 1024;
@@ -129,6 +129,15 @@ impl Ledger {
 
     pub fn is_halted(&self) -> bool {
         self.recovery == Some(Recovery::Needed)
+    }
+
+    /// Whether a node has halted this very ledger, which it does only on proof of a rollback. The catalog records that from level 7.
+    pub fn has_gone_back(&self) -> bool {
+        let events = self.audit.trails.get(&Actor::Cluster).into_iter().flat_map(|trail| &trail.events);
+        events.rev().any(|event| {
+            event.command == Command::Halt
+                && Lineage::generation_at(event.position) == Lineage::generation_at(self.position)
+        })
     }
 
     pub fn check_not_halted(&self) -> Result<()> {
