@@ -49,7 +49,8 @@ fn text(Shown { level, client_level, held, nodes, old_hosts, .. }: &Shown) -> St
     let mut advice = String::new();
     if *level < Level::FLOOR {
         advice += "This release needs level 6. The store migrates itself once all nodes that run have this release.\n\
-                   To keep it serving instead, upgrade the nodes to 0.6.0 and run `cairn level raise` first.\n\n";
+                   To keep it serving instead, put the earlier release back on each node that has this one, upgrade\n\
+                   all nodes one release at a time to 0.6.0, and run `cairn level raise` first.\n\n";
     }
     if !old_hosts.is_empty() {
         advice += &format!(

@@ -146,7 +146,13 @@ impl Survey {
             true => (hosts, ""),
             false => (format!(" It waits for these hosts to be upgraded or revoked: {hosts}."), " --clients"),
         };
-        let first = if oldest < floor { "upgrade them to 0.6.0 and then " } else { "" };
+        // A node that waits is a dead voter, and to restart another beside it would stop the ledger.
+        let first = match oldest < floor {
+            true => {
+                "put their release back on this node, upgrade all nodes one release at a time to 0.6.0, and then "
+            }
+            false => "",
+        };
         Some(error!(
             LevelTooLow,
             "this node waits and changes nothing, because the cluster is at format level {level}, below the {floor} that it \
@@ -179,8 +185,9 @@ fn a_node_that_waits_names_the_older_nodes_the_hold_the_hosts_and_the_next_step(
         assert!(held.contains(words), "{held}");
     }
     let skipped = obstacle(Level::FIFTH, Level::FIFTH, None, &[]).unwrap();
+    assert!(skipped.contains("serving, put their release back on this node"), "{skipped}");
     assert!(
-        skipped.contains("to 0.6.0 and then run `cairn level raise`") && !skipped.contains("held"),
+        skipped.contains("to 0.6.0, and then run `cairn level raise`") && !skipped.contains("held"),
         "{skipped}"
     );
 }
