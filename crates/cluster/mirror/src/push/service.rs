@@ -131,13 +131,28 @@ impl Pusher {
     async fn lead_when_elected(self: Arc<Self>) {
         loop {
             self.replica.until_leader_is(true).await;
-            let schedules = Vec::from_iter(self.replica.read().mirroring().schedules().cloned());
             tokio::select! {
                 biased;
                 () = self.replica.until_leader_is(false) => {}
-                () = self.replica.until(|ledger| ledger.mirroring().schedules().ne(&schedules)) => {}
-                _ = join_all(Vec::from_iter(schedules.iter().map(|it| self.follow(it)))), if !schedules.is_empty() => {}
+                () = self.follow_all() => {}
             }
+        }
+    }
+
+    /// Each schedule has a task of its own, so that a change to one interrupts no other mirror's push.
+    async fn follow_all(self: &Arc<Self>) {
+        let mut followed = Vec::new();
+        loop {
+            let schedules = Vec::from_iter(self.replica.read().mirroring().schedules().cloned());
+            followed.retain(|(schedule, _)| schedules.contains(schedule));
+            for schedule in &schedules {
+                if followed.iter().all(|(known, _)| known != schedule) {
+                    let (pusher, own) = (self.clone(), schedule.clone());
+                    let task = self.cluster.env.spawn(async move { pusher.follow(&own).await });
+                    followed.push((schedule.clone(), task));
+                }
+            }
+            self.replica.until(|ledger| ledger.mirroring().schedules().ne(&schedules)).await;
         }
     }
 

@@ -411,6 +411,35 @@ fn a_revocation_ends_the_schedules_pause_after_a_failed_push() {
     });
 }
 
+#[test]
+fn a_scheduled_push_goes_on_when_another_mirrors_schedule_changes() {
+    World::run(1, async |world| {
+        let Scene { cluster, server, host } = Scene::empty(&world, 1).await;
+        host.back_up(&Tree::of(0..8)).await.unwrap();
+        let ledger = &cluster.admin.ledger;
+        let schedule = |url: &str| {
+            let (url, every) = (url.into(), 60 * MINUTE);
+            Command::ScheduleMirror(Some(MirrorSchedule { url, every, delay: None, bytes_per_second: None }))
+        };
+        let pushes = async || {
+            let tasks = ledger.ask(ListTasks).await.unwrap();
+            Vec::from_iter(tasks.iter().map(|task| task.id))
+        };
+        let mut stop = world.stop_at("mirror.sent");
+        ledger.submit(schedule(URL)).await.unwrap();
+        stop.reached().await;
+        let first = pushes().await[0];
+        // The two share a bucket here, which the second mustn't write to.
+        server.set(|_| Some(Fate::Hangs));
+        ledger.submit(schedule("file:///other")).await.unwrap();
+        cluster.until("both push", async || pushes().await.len() == 2).await;
+        assert!(pushes().await.contains(&first));
+        ledger.submit(Command::EndMirrorSchedule("file:///other".into())).await.unwrap();
+        cluster.until("one pushes", async || pushes().await.len() == 1).await;
+        assert_eq!(pushes().await, [first]);
+    });
+}
+
 /// The only snapshot is forgotten, and the cluster has nothing of it.
 async fn forget_and_collect(scene: &Scene, mirror: &Mirror) {
     scene.cluster.forget(vec![mirror.snapshots(|_| true).await.unwrap()[0].record.id()]).await.unwrap();
