@@ -10,4 +10,4 @@ Scripts: `push-erases-missed-protections`. Found by an independent test of the f
 At first this held only below level 4, so a push after the level had risen still erased them. The cluster's own note of a revocation hid them too, and is now passed over.
 A remnant whose reads merely fail no longer counts as lost here.
 
-**Test.** Both tests in `dev/sim/tests/sim/mirror/filling.rs`.
+**Test.** `a_push_waits_until_the_cluster_has_the_protections_that_its_fill_missed`.

@@ -1,5 +1,6 @@
 //! A mirror is whole at every moment, while nodes die and freeze, collection runs, and the bucket fails and lies.
 
+mod filling;
 mod filling_beside_backups;
 mod outages;
 mod tasks;
