@@ -252,7 +252,7 @@ leader_rpc!(GetMirroring, "ledger.mirroring", Monitors, (crate::Mirroring, crate
 
 impl Query for GetMirroring {
     fn answer(&self, ledger: &Ledger, _: Principal) -> Result<(crate::Mirroring, crate::MirrorLag)> {
-        Ok((crate::Mirroring { taken_in: None, ..ledger.mirroring().clone() }, ledger.mirror_lag()))
+        Ok((ledger.mirroring().without_originals_rules(), ledger.mirror_lag()))
     }
 }
 

@@ -21,7 +21,7 @@ use serde::Serialize;
 use crate::{Call, Topic, check, json::as_text, mirrors::ANY_ID};
 
 const RESUMING: &str = "A recovery is under way. It will be finished, and if its check passes, whatever it hasn't found is deleted.";
-const MAY_LACK_SNAPSHOTS: &str = "Too many nodes are away or have lost shards, or a snapshot's record can't be read, and no node is sure to have the latest list of snapshots; or the store had never run at format level 6. So \
+const MAY_LACK_SNAPSHOTS: &str = "The ledger has gone back in time; or too many nodes are away or have lost shards, or a snapshot's record can't be read, and no node is sure to have the latest list of snapshots; or the store had never run at format level 6. So \
     some may be missing that can't be named; compare `cairn snapshots` with the hosts' logs.";
 const LACKS_NOTES: &str = "Nothing shows that this store has run at format level 6, and earlier levels didn't note all that a recovery needs. \
     It may carry out an erasure that was killed, offer rejected packs again, shorten locks, or take back drained nodes. Afterwards run \
@@ -200,12 +200,10 @@ async fn begin(
 /// If the old ledger may have been lost in a fill, takes the snapshots that came from the mirror out of the damaged ones. Only the fill can
 /// tell whether they are, and nobody should forget one that is whole in the mirror.
 async fn take_pending(ledger: &LedgerClient, report: &mut check::Report) -> Result<Vec<SnapshotId>> {
-    if report.damaged_snapshots.is_empty() || !ledger.was_made_for_fill().await? {
-        return Ok(Vec::new());
-    }
-    // The fill's stage may be lost too. But no push is allowed until it has copied everything.
-    let (mirroring, _) = ledger.ask(GetMirroring).await?;
-    if mirroring.fill.is_none() && mirroring.to_take_over.is_none() && mirroring.url.is_some() {
+    if report.damaged_snapshots.is_empty()
+        || !ledger.was_made_for_fill().await?
+        || ledger.ask(GetMirroring).await?.0.has_ended_fill()
+    {
         return Ok(Vec::new());
     }
     let listed = ledger.snapshots(None, ANY_ID).await?.into_iter().map(|(snapshot, _)| snapshot);

@@ -486,6 +486,56 @@ fn a_ledger_that_is_lost_during_a_fill_loses_neither_the_new_backups_nor_the_fil
 }
 
 #[test]
+fn damage_after_a_fill_has_ended_is_not_called_pending() -> Result<()> {
+    for loses_ledger in [false, true] {
+        let cluster = crate::start(ClusterSpec::nodes(1))?;
+        let (_, url) = in_folder(&cluster);
+        let snapshot = cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+        push(cluster.admin(), &url, &[])?;
+        let mut new = made_for(&url, cluster.admin())?;
+        new.admin().run(&["mirror", "fill", &url])?.ok()?;
+        // Once the node's note has this host, it has the end of the fill too.
+        new.admin().add_host("latecomer")?;
+        cairn_lab::harness::wait_for("the node's note", || {
+            let note = fs::read(new.node_dir(0).join("data/hosts/roster"))?;
+            Ok(note.windows(9).any(|word| word == b"latecomer").then_some(()))
+        })?;
+        new.kill_all()?;
+        let shards = files_in(&new.node_dir(0).join("data/store")).into_iter();
+        let largest = shards.max_by_key(|file| file.metadata().map_or(0, |it| it.len())).unwrap();
+        fs::remove_file(largest)?;
+        if loses_ledger {
+            fs::remove_dir_all(new.node_dir(0).join("data/ledger"))?;
+        }
+        new.restart(0)?;
+        crate::recovery::await_plan(new.admin(), 0)?;
+
+        let recovery = new.admin().run(&["recover", "--anew", "--yes", "--read-data"])?;
+        assert!(recovery.code == Some(1) && recovery.stdout.contains(&snapshot), "{recovery:?}");
+        assert!(recovery.stdout.contains("damaged") && !recovery.stdout.contains("pending"), "{recovery:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_fill_does_not_wait_for_trash_that_was_under_a_recoverys_hold_and_never_pushed() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url), files) = (cluster.admin().clone(), in_folder(&cluster), source(&cluster, 1, 1)?);
+    let secret = files.join("secret");
+    fs::write(&secret, "to be erased")?;
+    let snapshot = cluster.host("web")?.snapshot(&files)?;
+    admin.run(&["erase", "--host", "web", "--path", text(&secret), "--yes"])?.ok()?;
+    crate::recovery::lose_ledger(&mut cluster, 0..1)?;
+    crate::recovery::await_plan(&admin, 0)?;
+    admin.run(&["recover", "--yes"])?.ok()?;
+    push(&admin, &url, &[])?;
+
+    let new = made_for(&url, &admin)?;
+    new.admin().run(&["mirror", "fill", &url])?.ok()?;
+    crate::recovery::expect_refusal(new.admin(), &["forget", &snapshot], "lost-ledger")
+}
+
+#[test]
 fn a_fill_can_be_cancelled_before_and_after_it_copies_the_packs() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let ((_, url), files) = (in_folder(&cluster), source(&cluster, 1, 1)?);

@@ -12,9 +12,13 @@
 //! A placement that is ahead of every catalog proves that commits are missing, and the catalog's trash is then listed
 //! again. A recovery doesn't end while a snapshot that a placement knew is missing.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cairn_core::{ErrorCode, HostId, Level, Result, SnapshotId, Timestamp, ensure, error};
+use cairn_format::snapshot::SnapshotRecord;
 
 use super::{
     Forgotten, Inventory, Keeping, KeptLocks, KnownMirrors, Ledger, Lineage, NamedHold, Policy, Remnant,
@@ -191,6 +195,19 @@ impl Ledger {
         let purged = self.tombstones.ids();
         if let Some(hold) = self.keeping.holds.0.get_mut(LOST_LEDGER_HOLD) {
             hold.snapshots.extend(ids.filter(|id| !purged.contains(id)));
+        }
+    }
+
+    /// For the remnant of a mirror with these `records`. A push sends no trash, so a fill mustn't wait for what the mirror lacks of it.
+    pub fn await_no_unsent_trash<'r>(
+        &self,
+        remnant: &mut Remnant,
+        records: impl Iterator<Item = &'r SnapshotRecord>,
+    ) {
+        let Some(hold) = remnant.keeping.holds.0.get_mut(LOST_LEDGER_HOLD) else { return };
+        let sent = BTreeSet::from_iter(records.flat_map(|record| [record.id(), record.former_id()]));
+        for old in self.snapshots.forgotten().filter(|old| !sent.contains(&old.snapshot.id)) {
+            hold.snapshots.remove(&old.snapshot.id);
         }
     }
 

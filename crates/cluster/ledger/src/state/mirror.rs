@@ -187,6 +187,18 @@ pub struct MirrorLag {
 }
 
 impl Mirroring {
+    /// For a query. It still shows that the cluster was filled.
+    pub(crate) fn without_originals_rules(&self) -> Self {
+        Self { taken_in: self.taken_in.as_ref().map(|_| TakenIn::default()), ..self.clone() }
+    }
+
+    /// For a cluster that was made from a mirror. It is false too if a recovery found no note of the fill at all.
+    pub fn has_ended_fill(&self) -> bool {
+        // A cluster that was made below level 6 can show it only by a push.
+        let is_remembered = self.taken_in.is_some() || self.url.is_some();
+        is_remembered && !self.awaits_fill && self.fill.is_none()
+    }
+
     pub(super) fn note_rotten(&mut self, pack: ObjectId) {
         if self.rotten_packs.len() < MAX_ROTTEN_PACKS {
             self.rotten_packs.insert(pack);

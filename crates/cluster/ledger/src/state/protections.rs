@@ -62,7 +62,9 @@ impl Ledger {
                 last_push: None,
                 failure: None,
                 awaits_fill: false,
-                fill: None,
+                // A successor needs to know only whether the fill has ended.
+                fill: (self.mirroring.awaits_fill || self.mirroring.fill.is_some())
+                    .then_some(super::FillStage::Checked),
                 others: self.mirroring.others.iter().map(without_pushes).collect(),
                 ..self.mirroring.clone()
             },
@@ -91,8 +93,10 @@ impl Remnant {
             self.map.nodes = nodes.into_iter().map(node).collect();
             (self.map.settings, self.map.client_level) = (settings, client_level);
             self.map.level = self.map.level.max(Level::SIXTH);
-            self.mirroring =
-                Mirroring { awaits_fill: self.mirroring.awaits_fill, fill: self.mirroring.fill, ..mirroring };
+            // A fill that has yet to begin must find no stage.
+            let awaits_fill = self.mirroring.awaits_fill;
+            let fill = self.mirroring.fill.or(mirroring.fill.filter(|_| !awaits_fill));
+            self.mirroring = Mirroring { awaits_fill, fill, ..mirroring };
             self.known_mirrors = known_mirrors;
         }
     }

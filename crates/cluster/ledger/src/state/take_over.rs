@@ -13,7 +13,7 @@ use super::{
 };
 
 /// The original's rules and holds, as they were when this cluster last took them in.
-#[derive(Clone, Debug, PartialEq, Numbered)]
+#[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct TakenIn {
     ledger: LedgerId,
     policy: Policy,

@@ -4,7 +4,7 @@
 
 use cairn_core::{Result, error};
 use cairn_env::wire;
-use cairn_ledger::{Command, Ledger, LedgerClient, Remnant, leader_rpc};
+use cairn_ledger::{Command, LOST_LEDGER_HOLD, Ledger, LedgerClient, Remnant, leader_rpc};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +48,10 @@ impl Pusher {
             Owner::Stranger => return Ok(()),
             owner => owner.refusal(&site.address, false).map_or(Ok(()), Err)?,
         }
-        let needs_rows = !self.replica.copy().unnoted_departures().is_empty();
+        let needs_rows = {
+            let ledger = self.replica.copy();
+            !ledger.unnoted_departures().is_empty() || ledger.holds().0.contains_key(LOST_LEDGER_HOLD)
+        };
         let rows = site.rows(if needs_rows { &manifest.snapshots } else { &[] }).try_concat().await?;
         write_note(&site, name, manifest.number, remnant_of(&self.replica.copy(), &rows)).await?;
         // A take-over looks for notes after its commit. So either it finds this one, or this finds its manifest.
@@ -101,6 +104,7 @@ pub(super) fn remnant_of(ledger: &Ledger, snapshots: &[SnapshotRow]) -> Remnant 
     ledger.add_rules_by_series(&mut remnant);
     ledger.add_locks_of_trash(&mut remnant);
     ledger.add_former_hosts(&mut remnant, snapshots.iter().map(|row| &row.record));
+    ledger.await_no_unsent_trash(&mut remnant, snapshots.iter().map(|row| &row.record));
     let old = std::mem::take(&mut remnant.map);
     (remnant.map.ledger, remnant.map.settings, remnant.map.client_level) =
         (old.ledger, old.settings, old.client_level);
