@@ -254,15 +254,29 @@ fn a_forgotten_snapshot_stays_off_the_list_though_the_ledger_is_lost() {
 
 #[test]
 fn a_recovery_doubts_its_list_if_a_volume_was_cut_short() {
-    assert!(doubts_after_a_cut(true));
+    assert!(doubts_after_a_cut(Noted::FromTheStart));
 }
 
 #[test]
 fn a_recovery_doubts_its_list_if_a_volume_of_the_release_before_was_cut_short() {
-    assert!(doubts_after_a_cut(false));
+    assert!(doubts_after_a_cut(Noted::AtTheUpgrade));
 }
 
-fn doubts_after_a_cut(is_length_noted: bool) -> bool {
+#[test]
+#[should_panic = "open bug volume-cut-before-upgrade"]
+fn a_recovery_doubts_its_list_if_a_volume_was_cut_short_before_the_upgrade() {
+    assert!(doubts_after_a_cut(Noted::AfterTheCut), "open bug volume-cut-before-upgrade");
+}
+
+/// When the node first notes the lengths of its volumes.
+#[derive(PartialEq)]
+enum Noted {
+    FromTheStart,
+    AtTheUpgrade,
+    AfterTheCut,
+}
+
+fn doubts_after_a_cut(noted: Noted) -> bool {
     World::run(1, async |world| {
         let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
         let (drive, host) = (cluster.machine(NodeId(1)).drive, cluster.enrol("web").await);
@@ -270,7 +284,7 @@ fn doubts_after_a_cut(is_length_noted: bool) -> bool {
         let (image, files) = (drive.image(), drive.files());
         let snapshot = host.back_up(&Tree::of(8..16)).await.unwrap();
         let volumes = || files.iter().map(|(path, _)| path).filter(|path| path.ends_with(".volume"));
-        if !is_length_noted {
+        if noted == Noted::AtTheUpgrade {
             // The upgrade, and the first start of this release.
             stop(&cluster, &[1]);
             volumes().for_each(|path| drive.lose_file(&path.replace(".volume", ".expected")));
@@ -279,6 +293,9 @@ fn doubts_after_a_cut(is_length_noted: bool) -> bool {
         lose_ledger(&cluster, &[1]);
         for path in volumes() {
             drive.put_back(path, &image);
+            if noted == Noted::AfterTheCut {
+                drive.lose_file(&path.replace(".volume", ".expected"));
+            }
             // A table that covers the lost end would show the cut too.
             drive.lose_file(&path.replace(".volume", ".table"));
         }
