@@ -489,7 +489,7 @@ fn a_ledger_that_is_lost_during_a_fill_loses_neither_the_new_backups_nor_the_fil
 fn damage_after_a_fill_has_ended_is_not_called_pending() -> Result<()> {
     for loses_ledger in [false, true] {
         let cluster = crate::start(ClusterSpec::nodes(1))?;
-        let (_, url) = in_folder(&cluster);
+        let (folder, url) = in_folder(&cluster);
         let snapshot = cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
         push(cluster.admin(), &url, &[])?;
         let mut new = made_for(&url, cluster.admin())?;
@@ -501,9 +501,15 @@ fn damage_after_a_fill_has_ended_is_not_called_pending() -> Result<()> {
             Ok(note.windows(9).any(|word| word == b"latecomer").then_some(()))
         })?;
         new.kill_all()?;
-        let shards = files_in(&new.node_dir(0).join("data/store")).into_iter();
-        let largest = shards.max_by_key(|file| file.metadata().map_or(0, |it| it.len())).unwrap();
-        fs::remove_file(largest)?;
+        // The fill has stored the mirror's chunks as they are.
+        let packs = files_in(&folder.join("packs")).into_iter().flat_map(fs::read);
+        let pack = packs.max_by_key(Vec::len).unwrap();
+        assert!(
+            crate::reading::checking::rot(
+                &new.node_dir(0).join("data/store"),
+                &pack[pack.len() / 2..][..32]
+            )? > 0
+        );
         if loses_ledger {
             fs::remove_dir_all(new.node_dir(0).join("data/ledger"))?;
         }

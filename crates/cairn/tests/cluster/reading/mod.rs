@@ -5,7 +5,7 @@ mod accounts;
 mod again;
 mod amended;
 mod browsing;
-mod checking;
+pub mod checking;
 mod choosing;
 mod covering;
 mod disks;
