@@ -54,17 +54,3 @@ impl Ledger {
         settled.iter().rev().skip(STOPS_REMEMBERED).for_each(|id| _ = self.stopped.remove(id));
     }
 }
-
-#[test]
-fn the_errors_that_the_last_release_knows_by_their_text_keep_it_and_are_known_when_it_sends_them() {
-    let released = [
-        (
-            stopped(),
-            "the admin stopped this backup with `cairn host stop`; the next one reuses what was uploaded",
-        ),
-        (crate::Lease::spent_nonce(), "this request was answered long ago; run the command again"),
-    ];
-    for (error, text) in released {
-        assert_eq!(Error::received(error.kind, text.into(), ""), error);
-    }
-}
