@@ -76,7 +76,7 @@ fn nodes_that_went_back_vouch_for_no_snapshot_even_if_they_are_too_few_to_halt_t
     let mut cluster = gone_back(3)?;
     (0..2).try_for_each(|node| cluster.restart(node))?;
     await_plan(cluster.admin(), 1)?;
-    expect_doubt(cluster.admin(), &["--gone", &cluster.node_name(2)])
+    expect_doubt(cluster.admin(), &["--gone", cluster.node_name(2)])
 }
 
 #[test]
