@@ -129,7 +129,7 @@ fn text(policy: &Shown) -> String {
     let mut keep = lines.join("\n         ");
     if is_paused {
         keep = format!(
-            "every snapshot\npaused   {keep}\n         Only `cairn forget --policy` applies these, until you set a rule or --collect-every"
+            "every snapshot\npaused   {keep}\n         Only `cairn forget --policy` applies these, until you set a rule or a schedule of collection"
         );
     }
     let collect = every.map_or("only by `cairn gc`".into(), |every| {

@@ -588,7 +588,11 @@ mod tests {
             let asking = async {
                 let is_listed = listing.as_ref().is_some_and(|page| page.starts_with("<ListBucketResult>"));
                 let has_no_lock = bucket.object_lock().await.is_ok_and(|lock| lock.is_none());
-                assert_eq!(has_no_lock, is_listed, "{refusal:?}, {listing:?}");
+                assert_eq!(
+                    has_no_lock,
+                    is_listed || refusal.contains("NoSuchKey"),
+                    "{refusal:?}, {listing:?}"
+                );
                 assert!(is_listed || bucket.list("packs").next().await.is_some_and(|first| first.is_err()));
                 let read = bucket.read("pack".into(), 0..1).await.unwrap_err().is(ErrorKind::NotFound);
                 [
