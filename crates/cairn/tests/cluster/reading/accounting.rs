@@ -74,6 +74,16 @@ fn a_database_that_a_stopped_restore_left_in_part_is_completed_without_overwriti
 }
 
 #[test]
+fn a_newer_log_is_restored_or_reported_if_its_database_is_the_snapshots() -> Result<()> {
+    let body = r#"killed 'insert into t values (2)'; cp -a app ../standby; killed 'insert into t values (3)'; cairn backup app
+        rm -r app; cp -a ../standby app; in_place --overwrite if-newer; [ $(rows) = 3 ]
+        rm -r app; cp -a ../standby app; touch app/db-shm
+        fails in_place --overwrite if-newer 2>../said; grep 'db-wal: .*may lack the rows' ../said; [ $(rows) = 2 ]
+        rm app/db-wal; fails in_place --overwrite never; [ ! -e app/db-wal ]"#;
+    script(&[SQLITE, body].concat())
+}
+
+#[test]
 fn the_names_of_a_replaced_database_stay_linked() -> Result<()> {
     let body = r#"mkdir app/sub; ln app/db app/db-also; ln app/db app/sub/db; cairn backup app; sql 'insert into t values (2)'
         in_place; [ $(rows) = 1 -a app/db -ef app/db-also -a app/db -ef app/sub/db ]"#;

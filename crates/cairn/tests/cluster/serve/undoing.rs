@@ -568,10 +568,25 @@ fn a_database_and_its_log_are_restored_and_put_back_only_together() -> Result<()
     let undo = site.undo(&task)?;
     assert_eq!((word(&undo["state"]), shell("echo db*")?), ("incomplete".into(), "db\n".into()), "{undo}");
 
+    shell("rm db; touch db")?;
+    let undo = site.undo(&task)?;
+    assert_eq!((word(&undo["state"]), shell("echo db*")?), ("incomplete".into(), "db\n".into()), "{undo}");
+
     shell("mv db moved")?;
     let undo = site.undo(&task)?;
     let sizes = shell("stat -c '%n %s' db*")?;
     assert_eq!((word(&undo["state"]), &*sizes), ("done".into(), "db 4096\ndb-wal 14\n"), "{undo}");
+    Ok(())
+}
+
+#[test]
+fn a_customer_who_chooses_only_a_database_is_told_that_its_log_has_gone() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(ANN, r"cd home/ann/www; printf 'SQLite format 3\0' >db; truncate -s 4096 db")?;
+    site.back_up()?;
+    site.shell(ANN, r"printf '\067\177\006\202later rows' >home/ann/www/db-wal")?;
+    let task = site.restore("1", "merge", "ann/www/db")?;
+    assert!(task["problems"].to_string().contains("db-wal: moved into the undo point"), "{task}");
     Ok(())
 }
 

@@ -123,6 +123,7 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
         plan.check_meets_no_link()?;
     }
     let mut request = plan.request(&home, mode, copy.as_ref());
+    let mut unchosen_logs = Vec::new();
     if let Some(draft) = draft {
         let rehearsal = Request { dry_run: true, ..request.clone() };
         let Restored { changes, problems, .. } = follower.restore(call, &rehearsal).await?;
@@ -131,6 +132,7 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
                 .context(|| "nothing was changed; try again, as the backup can't be read just now");
         }
         let mut changes = changes.unwrap_or_default();
+        unchosen_logs = undo::unchosen_logs(&changes, &asked);
         let regrouped = foreign.iter().filter(|file| file.would_change(&giver));
         changes
             .extend(regrouped.map(|file| Difference { path: file.path.clone(), change: Change::Attributes }));
@@ -169,6 +171,12 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
     let add_problem = |problem| follower.progress.lock().add_problem(problem);
     follower.progress.lock().problem_count += failed - problems.len() as u64;
     problems.iter().for_each(|it| add_problem(format!("{}: {}", it.path, it.error)));
+    for log in unchosen_logs.iter().filter(|log| crate::text::local(log).symlink_metadata().is_err()) {
+        add_problem(format!(
+            "{log}: moved into the undo point, as its SQLite database was restored without it; \
+             to get the rows of a saved log too, restore the whole folder"
+        ));
+    }
     if mode == Mode::Replace {
         plan.name_strangers(&problems.into_iter().map(|it| it.path).collect(), add_problem);
     }

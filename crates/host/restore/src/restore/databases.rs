@@ -10,7 +10,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use cairn_core::{Context, Result, ensure};
+use cairn_core::{Context, Result, ensure, error};
 use cairn_format::tree::Time;
 use cairn_source::inspect::Status;
 use parking_lot::Mutex;
@@ -31,6 +31,8 @@ use crate::read::Change;
 
 const STAYS: &str =
     "left out, since an SQLite database and its logs are restored only together, and this one stays";
+const LACKS_ROWS: &str = "left out, though the SQLite database beside it is the snapshot's and may lack the rows in this log; \
+     to get them, stop its program and restore both in a mode that replaces files";
 
 #[derive(Default)]
 pub struct Databases {
@@ -50,6 +52,7 @@ struct Database {
 
 struct Part {
     saved_time: Time,
+    is_empty: bool,
     /// What had its name before it was compared.
     seen: Option<Status>,
     fate: Fate,
@@ -148,7 +151,8 @@ impl Worker<'_> {
             let known =
                 open.entry(Arc::as_ptr(place).addr()).or_default().entry(database.into()).or_default();
             known.is_saved |= part == 0 || *has_database;
-            known.parts[part].get_or_insert(Part { saved_time: entry.mtime, seen, fate: Fate::Pending });
+            let (saved_time, is_empty) = (entry.mtime, entry.size() == 0);
+            known.parts[part].get_or_insert(Part { saved_time, is_empty, seen, fate: Fate::Pending });
         }
     }
 
@@ -178,9 +182,17 @@ impl Worker<'_> {
         let strangers = Vec::from_iter((1..4).filter(|&part| parts[part].is_none() && live[part].is_some()));
         if self.keeps_database(&parts, &live) {
             self.tools.progress.skipped.fetch_add(changed.len() as u64, Relaxed);
-            changed
-                .iter()
-                .for_each(|&part| self.remark(folder.place.path().join(&names[part]), Remark::Left(STAYS)));
+            let is_the_snapshots = parts[0].as_ref().is_some_and(Part::is_unchanged);
+            for part in changed {
+                let path = folder.place.path().join(&names[part]);
+                let has_rows =
+                    part != sqlite::SHARED_MEMORY && parts[part].as_ref().is_some_and(|it| !it.is_empty);
+                if is_the_snapshots && has_rows {
+                    self.note(|| path, Err(error!(Io, "{LACKS_ROWS}")))?;
+                } else {
+                    self.remark(path, Remark::Left(STAYS));
+                }
+            }
             return Ok(());
         }
         if changed.is_empty() && strangers.is_empty() {

@@ -12,6 +12,8 @@ use rustix::io::Errno;
 /// The database, and then its logs.
 pub const SUFFIXES: [&[u8]; 4] = [b"", b"-wal", b"-journal", b"-shm"];
 pub const JOURNAL: usize = 2;
+/// The place of the last, which SQLite can make anew.
+pub const SHARED_MEMORY: usize = 3;
 /// How each of the first three begins, by SQLite's description of its formats. The last holds no data.
 const HEADERS: [&[u8]; 3] = [b"SQLite format 3\0", b"\x37\x7f\x06", b"\xd9\xd5\x05\xf9\x20\xa1\x63\xd7"];
 /// Every size of a page is a multiple of this.

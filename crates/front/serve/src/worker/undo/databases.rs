@@ -2,8 +2,9 @@
 
 use std::{collections::BTreeSet, io, os::fd::AsFd};
 
+use cairn_api::diff::Difference;
 use cairn_restore::{
-    read::SnapshotPath,
+    read::{Change, SnapshotPath},
     restore::{displace, sqlite},
 };
 
@@ -28,22 +29,33 @@ pub fn parts_with(path: &SnapshotPath) -> [SnapshotPath; 4] {
     sqlite::names_of(sqlite::split(name_of(path)).0).map(|name| path.parent().join(&name))
 }
 
-/// Those that any of the paths is a part of.
-pub fn among<'a>(home: &Home, paths: impl Iterator<Item = &'a SnapshotPath>) -> Vec<Database> {
+/// Those that any of the paths is a part of. One that holds no data now counts if any of its parts `held_data`.
+pub fn among<'a>(
+    home: &Home,
+    paths: impl Iterator<Item = &'a SnapshotPath>,
+    held_data: impl Fn(&SnapshotPath) -> bool,
+) -> Vec<Database> {
     let below_home = paths.filter(|path| **path != home.path);
     let named = BTreeSet::from_iter(below_home.map(|path| (path.parent(), sqlite::split(name_of(path)).0)));
     let find = |(above, name): (SnapshotPath, &[u8])| {
         let folder = home.folder(&above).ok()?;
         let has_data = std::array::from_fn(|part| sqlite::holds_data(folder.as_fd(), name, part));
-        has_data
-            .contains(&true)
-            .then(|| Database { parts: sqlite::names_of(name).map(|it| above.join(&it)), has_data })
+        let parts = sqlite::names_of(name).map(|it| above.join(&it));
+        (has_data.contains(&true) || parts.iter().any(&held_data)).then_some(Database { parts, has_data })
     };
     named.into_iter().filter_map(find).collect()
 }
 
-/// The parts of those that hold data. An undo must know whether they have changed, also if its task didn't touch them.
+/// The parts of those that hold data. An undo needs them also if its task didn't touch them, as a log is of use only with them.
 pub fn parts_beside<'a>(home: &Home, paths: impl Iterator<Item = &'a SnapshotPath>) -> Vec<SnapshotPath> {
-    let parts = among(home, paths).into_iter().flat_map(|it| it.parts.into_iter().zip(it.has_data));
+    let parts =
+        among(home, paths, |_| false).into_iter().flat_map(|it| it.parts.into_iter().zip(it.has_data));
     parts.filter_map(|(path, has_data)| has_data.then_some(path)).collect()
+}
+
+/// The logs that a restore takes away with their database, though the customer has `asked` for neither them nor their folder.
+pub fn unchosen_logs(changes: &[Difference], asked: &[SnapshotPath]) -> Vec<SnapshotPath> {
+    let removed = changes.iter().filter(|it| it.change == Change::Removed).map(|it| &it.path);
+    let is_log = |path: &SnapshotPath| (1..sqlite::SHARED_MEMORY).contains(&sqlite::split(name_of(path)).1);
+    removed.filter(|path| is_log(path) && !asked.iter().any(|it| it.contains(path))).cloned().collect()
 }

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use self::item::Item;
 pub(super) use self::{
+    databases::unchosen_logs,
     item::Likeness,
     saving::{Draft, intents_of},
 };

@@ -185,7 +185,12 @@ impl Saved {
             }
         }
         let due = steps.iter().filter(|step| step.action == Action::PutBack).map(|step| step.path);
-        for database in databases::among(home, due) {
+        // A program that finds its database gone makes an empty one, beside which SQLite would discard the log.
+        let held_data = |path: &SnapshotPath| {
+            let record = self.records.get(path).filter(|record| record.intent == Intent::Pass);
+            record.and_then(|record| record.before.as_ref()).is_some_and(|it| it.file_type().is_file())
+        };
+        for database in databases::among(home, due, held_data) {
             let places = places_of(steps, &database.parts);
             let has_changed =
                 |(place, has_data): (&Option<usize>, bool)| match place.map(|place| &steps[place]) {
@@ -200,9 +205,11 @@ impl Saved {
                     Some(step) => step.action == Action::Spare,
                     None => has_data,
                 };
-            let is_changed = places.iter().zip(database.has_data).any(has_changed);
+            let changed = places.iter().zip(database.has_data).position(has_changed);
             let unused = database.ensure_unused(home).map_err(|cause| cause.to_string());
-            if let Some(cause) = unused.err().or(is_changed.then(|| CHANGED.into())) {
+            if let Some(cause) =
+                unused.err().or(changed.map(|part| format!("{} is {CHANGED}", database.parts[part])))
+            {
                 places.into_iter().flatten().for_each(|place| steps[place].action = Action::Nothing);
                 let path = &database.parts[0];
                 follower
