@@ -126,6 +126,11 @@ fn outlook_lines(health: &Health) -> Vec<(&'static str, String)> {
             outlook.days_until_full.map(|days| format!("; full in about {days} days")).unwrap_or_default();
         lines.push(("", format!("{percent:.0}% full, with room for {room} more of backups{days}")));
     }
+    if outlook.claimed_bytes > 0 {
+        let bytes = units::bytes(outlook.claimed_bytes);
+        let next = "run `cairn gc`, and add or free space if this stays";
+        lines.push(("Kept free", format!("{bytes} for copies of what is left of lost packs; {next}")));
+    }
     lines.extend(message_on(health, Concern::LowSpace).map(|advice| ("LOW SPACE", advice)));
     if outlook.recoding {
         lines.push(("Recoding", "data under an earlier code is being rewritten".into()));

@@ -413,6 +413,7 @@ impl LedgerService {
             declared_gone,
             broken_paths: Vec::new(),
             cut_off_hosts: Default::default(),
+            claimed_bytes: ledger.harmful_loss().map_or(0, |_| self.replica.claimed_bytes()),
         }
     }
 }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     ClusterMap, Command, Confirmed, Ledger, Link, Outcome, Seen, leader_rpc,
-    policy::{domains::Domains, usage::Usage},
+    policy::{capacity::Capacity, domains::Domains, usage::Usage},
     queries::Summary,
 };
 pub use crate::{
@@ -337,9 +337,22 @@ pub struct Status {
     /// For each site, the hosts whose last backups couldn't reach it. Only a caller that sees all hosts is told.
     #[serde(default)]
     pub cut_off_hosts: BTreeMap<String, Vec<String>>,
+    /// The room that is kept from backups for copies of what is left of lost packs, without parity.
+    #[serde(default)]
+    pub claimed_bytes: u64,
 }
 
 impl Status {
+    /// What is left for the packs of backups, once parity and the claim are taken off.
+    pub fn room_bytes(&self, capacity: &Capacity) -> u64 {
+        let map = &self.map;
+        let (code, active) = (map.settings.code, map.members().filter(|node| map.is_active(node.id)).count());
+        let width = code.width().min(active).max(1) as u64;
+        let data = width.saturating_sub(code.parity.into()).max(1);
+        (capacity.total_bytes.saturating_sub(capacity.stored_bytes) / width * data)
+            .saturating_sub(self.claimed_bytes)
+    }
+
     pub fn usage(&self) -> Usage {
         Usage::of(&self.map, self.reports.iter().map(|(&node, report)| (node, report)))
     }

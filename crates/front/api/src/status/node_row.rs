@@ -53,7 +53,11 @@ impl NodeRow {
             Some(report) if report.failure().is_some() => "failed",
             Some(report) if !report.caught_up || !report.index_loaded => "catching up",
             Some(report) if report.missing_shards != Some(0) || is_filling() => "repairing",
-            Some(report) if report.full && !node.spec.is_witness => "full",
+            Some(report)
+                if (report.full || node.full && status.claimed_bytes > 0) && !node.spec.is_witness =>
+            {
+                "full"
+            }
             Some(_) => "up",
         };
         let role = match node.id {

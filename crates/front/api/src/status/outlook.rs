@@ -21,6 +21,8 @@ pub struct Outlook {
     #[serde(skip)]
     pub percent_full: Option<f64>,
     pub days_until_full: Option<u64>,
+    /// The room that is kept from backups for copies of what is left of lost packs.
+    pub claimed_bytes: u64,
     pub add: Option<Addition>,
     /// Old data is still following a change of the code.
     pub recoding: bool,
@@ -69,24 +71,18 @@ impl Outlook {
         };
         let percent =
             |it: &Capacity| (it.stored_bytes as f64 / it.total_bytes.max(1) as f64).min(1.0) * 100.0;
+        let days_left =
+            |it: &Capacity| it.days_left.map(|days| if status.room_bytes(it) == 0 { 0 } else { days });
         Self {
-            usable_bytes: capacity.as_ref().map(|capacity| usable_bytes(status, capacity)),
+            usable_bytes: capacity.as_ref().map(|capacity| status.room_bytes(capacity)),
             percent_full: capacity.as_ref().map(percent),
-            days_until_full: capacity.as_ref().and_then(|capacity| capacity.days_left),
+            days_until_full: capacity.as_ref().and_then(days_left),
+            claimed_bytes: status.claimed_bytes,
             add: capacity.and_then(|capacity| capacity.shortfall).as_ref().map(addition),
             recoding: map.is_recoding,
             transfers: transfers.collect(),
         }
     }
-}
-
-/// What is left for packs, once parity is taken off.
-fn usable_bytes(status: &Status, capacity: &Capacity) -> u64 {
-    let map = &status.map;
-    let (code, active) = (map.settings.code, map.members().filter(|node| map.is_active(node.id)).count());
-    let width = code.width().min(active).max(1) as u64;
-    let data = width.saturating_sub(code.parity.into()).max(1);
-    capacity.total_bytes.saturating_sub(capacity.stored_bytes) / width * data
 }
 
 fn advice(status: &Status, lack: &Shortfall) -> String {

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use cairn_client::ChunkReader;
 use cairn_core::{ErrorKind, ObjectRef};
-use cairn_ledger::messages::GetStatus;
+use cairn_ledger::{messages::GetStatus, policy::capacity::Capacity};
 
 use super::{damage::until_damaged_are, *};
 
@@ -188,6 +188,12 @@ fn the_copies_get_the_free_room_before_backups_and_a_full_store_still_collects()
         let _ = other.back_up(&Tree::of(files_of(101))).await;
         sleep(Duration::from_secs(5)).await;
         assert!(other.back_up(&tree).await.is_err_and(|error| error.is(ErrorKind::Full)));
+        let status = cluster.admin.ledger.ask(GetStatus).await?;
+        assert!(status.claimed_bytes > 0);
+        assert_eq!(
+            Capacity::of(&status.map, &status.usage(), None).map(|it| status.room_bytes(&it)),
+            Some(0)
+        );
 
         sleep(Duration::from_secs(6 * 60)).await;
         let (copied, exposed) = copied_and_exposed(cluster, &host, snapshots.len()).await?;
@@ -202,6 +208,7 @@ fn the_copies_get_the_free_room_before_backups_and_a_full_store_still_collects()
         cluster
             .until("there is room", async || cluster.ledger().map().members().all(|node| !node.full))
             .await;
+        assert_eq!(cluster.admin.ledger.ask(GetStatus).await?.claimed_bytes, 0);
         other.restore(other.back_up(&tree).await?, &tree).await
     });
 }
