@@ -22,6 +22,7 @@ For the same reason a new leader estimates a claim only if no round has raised a
 
 The leader may narrow a maintenance writer's group by its parity, to spare full nodes, and nodes turn full as the copies arrive. A batch is sized for that narrowest code, which is half of the room at 4+2.
 A tight store therefore takes several batches, each of which reads the index.
+Chunks that can't be read fill such batches in every round, so [a futile one is followed by a batch of garbage](bugs/garbage-waits-for-unreadable-remnants.md).
 
 ## Tests
 

@@ -105,6 +105,7 @@ async fn run(
         next_bookmark: uses_bookmarks.then(|| Instant::now() + first_budget),
         has_unsaved_work: false,
         is_spoilt: false,
+        worthwhile_copied_bytes: 0,
     };
     let outcome = match round.coordinator.load::<Notes>().await {
         // Whoever began that round may have cancelled it, so only a caller that asks for the same may finish it.

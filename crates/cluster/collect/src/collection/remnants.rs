@@ -4,8 +4,9 @@
 //! carrying like victims, and leave the batch before the fence. So they stay, in case their other shards come back.
 //! A rejected pack is none, since any of its bytes may be wrong (rule 27).
 //!
-//! They go before all victims, and may take all the room that backups could. Their copies free nothing, so they never
-//! take a node's reserve, or the room for the shards that it has yet to rebuild.
+//! They go before the victims, and may take all the room that backups could. Their copies free nothing, so they never
+//! take a node's reserve, or the room for the shards that it has yet to rebuild. Every round counts the chunks that can't
+//! be read again, so a batch that copies next to nothing is followed by one of victims.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -19,6 +20,8 @@ use super::{job::Collection, notes::Batch, round::Round, victims::Candidate};
 
 /// Each batch reads the whole index, so a narrower code is better than batches below this size.
 const WORTHWHILE_BYTES: u64 = 64 << 20;
+/// A batch is futile if less than one in this many of its bytes can be read.
+const FUTILE_SHARE: u64 = 8;
 /// By then the nodes' reports show the last batch.
 const REPORTS_DELAY: Duration = Duration::from_secs(1);
 
@@ -92,7 +95,9 @@ impl Round<'_> {
     pub async fn take_remnants(&mut self, is_cramped: bool) -> Result<Option<Batch>> {
         let wanted_bytes = bytes_of(&self.notes.victims);
         self.lower_claim();
-        if wanted_bytes == 0 {
+        let copied_bytes = self.progress.borrow().bytes_copied;
+        let was_futile = copied_bytes < std::mem::take(&mut self.worthwhile_copied_bytes);
+        if wanted_bytes == 0 || was_futile && !self.notes.victims.iter().all(Candidate::is_remnant) {
             return Ok(None);
         }
         sleep(REPORTS_DELAY).await;
@@ -108,6 +113,7 @@ impl Round<'_> {
         };
         let mut victims = Vec::from_iter(self.notes.victims.extract_if(.., fits));
         victims.sort_by_key(|pack| (pack.host, pack.pack.id));
+        self.worthwhile_copied_bytes = copied_bytes + bytes_of(&victims) / FUTILE_SHARE;
         if victims.is_empty() && self.notes.victims.iter().all(Candidate::is_remnant) {
             let packs = std::mem::take(&mut self.notes.victims).len() as u64;
             tracing::error!(

@@ -70,6 +70,8 @@ pub struct Round<'a> {
     pub has_unsaved_work: bool,
     /// Whether going on from a bookmark would only meet the same failure.
     pub is_spoilt: bool,
+    /// What the bytes copied must have reached for the last batch of remnants to have been worth its turn.
+    pub worthwhile_copied_bytes: u64,
 }
 
 impl Round<'_> {

@@ -242,3 +242,52 @@ fn what_had_no_room_is_copied_unasked_once_there_is_some() {
         });
     }
 }
+
+/// In a tight store with many chunks that can't be read, how many fences a round has raised when it frees its garbage, and
+/// when it ends.
+async fn fences_beside_unreadable_remnants(cluster: &TestCluster, host: &Host) -> Result<[u64; 2]> {
+    let mut snapshots = Vec::new();
+    for night in 0..9 {
+        snapshots.push(host.back_up(&Tree::of(files_of(night))).await?);
+        sleep(Duration::from_secs(5)).await;
+    }
+    destroy(cluster, places_of_file(cluster, host, 8).await?[0].pack, &[1, 3, 5]).await;
+    until_damaged_are(cluster, &snapshots).await;
+    cluster.collect().await?;
+    sleep(Duration::from_secs(5)).await;
+    let other = cluster.enrol("db").await;
+    let snapshot = other.back_up(&Tree::of([8000])).await?;
+    let garbage = places_of_file(cluster, &other, 8000).await?[0].pack.id;
+    cluster.forget(vec![snapshot]).await?;
+
+    let began = cluster.ledger().epoch().0;
+    let fences = || cluster.ledger().epoch().0 - began;
+    let (mut round, mut freed) = (std::pin::pin!(cluster.collect()), None);
+    let progress = loop {
+        let ended = tokio::time::timeout(Duration::from_millis(50), &mut round).await;
+        freed = freed.or((!cluster.ledger().packs().is_live(garbage)).then(fences));
+        if let Ok(ended) = ended {
+            break ended?;
+        }
+    };
+    Ok([freed.unwrap_or_else(|| panic!("the garbage stays: {progress:?}")), fences()])
+}
+
+#[test]
+fn garbage_does_not_wait_for_all_the_remnants_that_cannot_be_read() {
+    scenario(small_store(), async |cluster, host| {
+        let [freed, all] = fences_beside_unreadable_remnants(cluster, &host).await?;
+        assert!(freed <= 2, "it went after {freed} fences of {all}");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic = "open bug unreadable-remnants-lengthen-rounds"]
+fn remnants_that_cannot_be_read_do_not_lengthen_every_round() {
+    scenario(small_store(), async |cluster, host| {
+        let [_, all] = fences_beside_unreadable_remnants(cluster, &host).await?;
+        assert!(all <= 3, "open bug unreadable-remnants-lengthen-rounds: the round raised {all} fences");
+        Ok(())
+    });
+}
