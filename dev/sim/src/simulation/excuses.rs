@@ -98,7 +98,9 @@ impl Run {
     }
 
     fn had_outage_since(&self, began: Instant) -> bool {
-        self.excuses.outage.lock().is_some_and(|end| began < end + RETURN)
+        // A node that a fault has stopped is restarted at a random moment.
+        self.machines().iter().any(|machine| machine.process.is_crashed())
+            || self.excuses.outage.lock().is_some_and(|end| began < end + RETURN)
     }
 
     fn is_beyond_the_code(&self) -> bool {
