@@ -44,7 +44,8 @@ pub struct Surroundings {
     /// By a hash of each path whose losses were accepted lately, the last backup that did so.
     #[n(14)]
     pub accepted: BTreeMap<u64, WriterId>,
-    /// From level 7, the [`link_hash`] of each named path that was a symlink which the backup followed.
+    /// From level 7, the [`link_hash`] of each symlink at or above a named path which the backup followed. One above has a
+    /// second, with an empty end.
     #[n(15)]
     pub followed: BTreeSet<u64>,
 }

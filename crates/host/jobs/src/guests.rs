@@ -242,8 +242,12 @@ impl Runner<'_> {
                 .filter_map(|it| Some(it.strip_prefix(&name)?.strip_prefix('/')?.into()));
             let holding = Holding { skipped_disks: own.collect(), ..guests.holding.clone() };
             let saved = self.back_up_guest(&each, (guest, is_clone), &holding, stop.clone()).await;
-            let (record, is_cut_off) = (notes[number].read(), saved.is_err() && stop.peek().is_some());
-            notes[number].write(&if is_cut_off { record.cut_off() } else { record.after_end(began, now()) });
+            let record = notes[number].read();
+            notes[number].write(&match saved {
+                Err(_) if stop.peek().is_some() => record.cut_off(),
+                Err(_) => record.after_failure(began, now()),
+                Ok(_) => record.after_end(began, now()),
+            });
             let outcome = Outcome::of(job.label().into(), saved);
             self.listener
                 .job_ended(&Outcome { job: format!("{}, {name:?}", job.label()), ..outcome.clone() });

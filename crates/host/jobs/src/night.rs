@@ -152,7 +152,8 @@ impl Night<'_> {
                     note.write(&match outcome.is_saved() {
                         false if is_signalled() => stopped(),
                         false if now >= end => record.cut_off(),
-                        _ => record.after_end(job_began, now).still_running(run_began, now),
+                        false => record.after_failure(job_began, now).still_running(run_began, now),
+                        true => record.after_end(job_began, now).still_running(run_began, now),
                     });
                     saved_guests.extend(
                         outcome.guests.iter().filter(|it| it.outcome.is_saved()).map(|it| it.guest.clone()),

@@ -73,6 +73,13 @@ impl Record {
         Self { is_cut_off: false, ..self }
     }
 
+    /// A run that fails says nothing of what the next must save, so it is a missed night. One that has failed for four weeks
+    /// counts all the same, or a job that is broken for good would keep ever more time from the others' checks.
+    pub fn after_failure(self, began: Timestamp, now: Timestamp) -> Self {
+        let is_recent = |lap: &Lap| now.as_second().saturating_sub(lap.ended_second) < LIMIT_LASTS;
+        if self.laps.last().is_some_and(is_recent) { self } else { self.after_end(began, now) }
+    }
+
     pub fn cut_off(self) -> Self {
         Self { is_cut_off: true, ..self }
     }
@@ -183,6 +190,20 @@ mod tests {
         assert_eq!(share(1, &[Record::default()]), 0);
         assert_eq!(share(1, &[record(&[1, 1]).cut_off()]), 0);
         assert_eq!(share(20, &[record(&[1, 1])]), 0);
+    }
+
+    #[test]
+    fn nights_on_which_a_later_job_failed_count_as_missed() {
+        let failed =
+            |nights| (1..=nights).fold(record(&[1, 1]), |it, day| it.after_failure(at(day, 0), at(day, 0)));
+        assert_eq!(share(11, &[failed(10)]), 0);
+        assert!(share(41, &[failed(40).after_end(at(40, 0), at(40, 1))]) > 400);
+    }
+
+    #[test]
+    #[should_panic(expected = "the first job gets no time")]
+    fn a_job_checks_more_than_the_least_share_though_no_cache_lasts() {
+        assert!((1..28).any(|day| share(day, &[Record::default()]) > 0), "the first job gets no time");
     }
 
     #[test]

@@ -142,6 +142,15 @@ fn a_named_symlink_is_trusted_only_while_its_chain_ends_in_the_same_folder() -> 
 }
 
 #[test]
+fn so_is_one_that_the_backup_followed_above_a_named_folder() -> Result<()> {
+    script(
+        r#"put one/public/page two/public/page two/public/upload; ln -s one current; cairn backup current/public
+        ln -sfn two current; fails in_place --delete; grep two/public/page two/public/page; [ -e two/public/upload ]
+        ln -sfn one current; echo defaced >one/public/page; in_place --delete; grep one/public/page one/public/page"#,
+    )
+}
+
+#[test]
 fn a_symlink_that_was_read_from_elsewhere_inside_another_named_path_is_followed() -> Result<()> {
     script(
         r#"put srv/page disk/db frozen/db; ln -s ../disk srv/data; cairn backup srv srv/data --read-from $W/srv/data=$W/frozen

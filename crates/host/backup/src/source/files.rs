@@ -57,9 +57,13 @@ pub struct Files {
     pub thin_images: Mutex<Recorded>,
 }
 
-/// A link that goes unrecorded only makes a restore more careful.
+/// A named link that goes unrecorded only makes a restore more careful. One above the named paths is recorded twice: with its
+/// end, and with none, which says that it was a link at all.
 fn followed_links(paths: &[PathBuf], filter: &Filter, mounts: &Mounts) -> BTreeSet<u64> {
-    let mut named = Vec::from_iter(paths.iter().filter(|path| !filter.exact.contains(*path)));
+    let is_above = |folder: &&Path| paths.binary_search_by(|path| path.as_path().cmp(folder)).is_err();
+    let above = paths.iter().flat_map(|path| path.ancestors().skip(1).take_while(is_above));
+    let above = BTreeSet::from_iter(above.map(Path::to_owned));
+    let mut named = Vec::from_iter(paths.iter().filter(|path| !filter.exact.contains(*path)).chain(&above));
     if mounts.ensure_all_answer(named.iter().copied()).is_err() {
         named.retain(|path| !mounts.is_on_a_server(path));
         // Only a symlink leads to the silent mount, and it isn't known which.
@@ -67,11 +71,12 @@ fn followed_links(paths: &[PathBuf], filter: &Filter, mounts: &Mounts) -> BTreeS
             named.clear();
         }
     }
-    let hash = |path: &PathBuf| {
+    let hashes = |path: &PathBuf| {
         let end = (path.is_symlink() && follows(path, filter)).then(|| path.canonicalize())?.ok()?;
-        Some(link_hash(path.as_os_str().as_bytes(), end.as_os_str().as_bytes()))
+        let hash = |end: &[u8]| link_hash(path.as_os_str().as_bytes(), end);
+        Some([hash(end.as_os_str().as_bytes())].into_iter().chain(above.contains(path).then(|| hash(b""))))
     };
-    named.into_iter().filter_map(hash).collect()
+    named.into_iter().filter_map(hashes).flatten().collect()
 }
 
 impl Files {

@@ -61,8 +61,10 @@ impl Caution {
         };
         // It is the same folder, or lies in a copy where that lay in the original.
         let stands_for = folder.upwards().last().map(|root| OsStr::from_bytes(&absolute(root)).into());
-        // Above the named paths, the snapshot doesn't tell a link from a folder. Below one, it had a real folder here.
-        twins::upwards(&folder.path()).any(|above| self.named.contains(&above))
+        // Below a named path, the snapshot had a real folder here. Above them, a folder may have moved and left a link, but a
+        // link that the backup followed must still lead where it did.
+        (twins::upwards(&folder.path()).any(|above| self.named.contains(&above))
+            || self.followed.contains(&link_hash(&absolute(folder), b"")))
             && !real_path(target).into_iter().chain(stands_for).any(is_recorded)
     }
 }
