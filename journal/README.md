@@ -13,6 +13,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [Where the documents promised less than the requirements](contradictions.md)
 - [Backups that span a collection](spanning-backups.md)
 - [A library under the commands](library.md)
+- [CI as one pool of work](one-pool-of-work.md)
 - [Error codes](error-codes.md)
 - [One runner for long tasks](long-tasks.md)
 - [Waits on nodes, and who takes part in a round](waits-on-nodes.md)

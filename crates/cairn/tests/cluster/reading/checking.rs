@@ -514,10 +514,15 @@ fn reading_data_finds_a_rotten_copy_of_a_snapshots_record_and_has_it_replaced() 
         let all = cairn_core::SnapshotId(0)..=cairn_core::SnapshotId(u64::MAX);
         anyhow::Ok(cluster.ledger.snapshots(None, all).await?.remove(0).0.record.sealed)
     })?;
-    assert!(rot(&scene.cluster.node_dir(0).join("data/store"), &sealed[..16])? > 0);
+    let rot_copy = || rot(&scene.cluster.node_dir(0).join("data/store"), &sealed[..16]);
+    assert!(rot_copy()? > 0);
     let rotten = |options: &[&str]| {
         anyhow::Ok(scene.host.json(&[&["check"], options].concat())?["rotten_records"].clone())
     };
-    assert_eq!((rotten(&[])?, rotten(&["--read-data"])?), (json!(0), json!(1)));
+    // The node may find and mend it before the check has counted it, and then it rots again.
+    cairn_lab::harness::wait_for("the check counts the rotten copy", || {
+        assert_eq!(rotten(&[])?, 0);
+        if rotten(&["--read-data"])? == 1 { Ok(Some(())) } else { rot_copy().map(|_| None) }
+    })?;
     cairn_lab::harness::wait_for("the repair", || Ok((rotten(&["--read-data"])? == 0).then_some(())))
 }
