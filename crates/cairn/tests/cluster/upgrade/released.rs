@@ -181,7 +181,10 @@ fn a_halted_ledger_stays_halted_and_is_recovered_with_the_same_ids() -> Result<(
     assert_eq!(released.cluster.admin().json(&["status"])?["halted"], true);
     let refusal = released.host.run(&["snapshots", "--json"])?.stderr;
     assert!(refusal.contains(r#""code":"needs_recovery""#), "{refusal}");
-    released.cluster.admin().run(&["recover", "--yes"])?.ok()?;
+    // Its ledger doesn't say why it has halted, which may have been for a rollback.
+    let recovery = released.cluster.admin().run(&["recover", "--yes"])?;
+    assert_eq!(recovery.code, Some(3), "{}", recovery.stderr);
+    released.cluster.admin().json(&["hold", "release", "lost-ledger"])?;
     released.expect_restores(&[])?;
     released.expect_lives_on("only")
 }
