@@ -349,3 +349,17 @@ commit here opens or closes a writer.
 
 No current figure comes from these commands of `cairn-lab`, and each had to be compiled and mended with every change. Commit `5c107d33` is the last that has them:
 `added`, `cold-start`, `cold-walk`, `console`, `crowd`, `herd`, `ingest`, `ledger`, `loss`, `mirror`, `prune`, `reads`, `repair`, `reread`, `shelf`, `single`, `slow`, `spanning`, `stampede`, `transport` and `watch`.
+
+## What the fixes of 0.6.0 cost
+
+These are the medians and ranges of five runs, in seconds, on an idle machine with 32 cores, against `cairn dev` with six nodes. The source is 20,000 small files and 1 GB of random bytes.
+
+| | 0.5.0 | Commit `3a143ccc` |
+|---|---|---|
+| A first backup | 1.47 (1.30-1.95) | 1.39 (1.30-1.68) |
+| 30 tiny backups | 0.95 (0.93-1.36) | 1.00 (0.85-1.29) |
+| 30 runs of `cairn snapshots` | 0.41 (0.39-0.55) | 0.48 (0.47-0.50) |
+| A restore into an empty folder | 1.98 (1.70-3.29) | 1.77 (1.51-2.31) |
+| The same over those files, once they were touched | 2.38 (2.04-2.63) | 3.91 (3.68-4.43) |
+| The same, once the 1 GB was overwritten | 1.99 (1.94-2.33) | 4.57 (4.11-4.73) |
+| The same with `--delete`, with one file too many and the 1 GB missing | 1.74 (1.65-1.82) | 3.85 (3.64-4.16) |

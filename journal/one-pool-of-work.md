@@ -51,3 +51,7 @@ The longest chain is the build and then a test of databases. What is left to try
 
 A reader could lose its lease at any time in a seed with faults, and any command could be unavailable during a recovery. In 150 seeds, every such refusal in a recovery said that the cluster was being recovered, so only that passes now.
 A reader must have run for a whole lease, and met an outage. The first version took an outage to end with its fault, and seed 1009 of 2,000 showed that a node waits a while longer for its restart.
+
+## On an idle machine
+
+A run in a clean clone, with the image and the previous release in the cache, took 968 s and 387 processor minutes. The builds took 328 s, and the tests 629.

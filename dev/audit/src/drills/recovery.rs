@@ -26,8 +26,11 @@ pub fn interrupted(cairn: &Path, dir: &Path) -> Result<()> {
         scene.cluster.succeed::<IgnoredAny>(&["forget", &backup.snapshot])?;
     }
     scene.night()?;
+    // Only the leader is sure to have every commit. Without such a copy, a recovery lists the trash again, as the limits say.
+    let leader = scene.cluster.until("a node leads", |health| health.leader.is_some())?.leader;
     scene.cluster.nodes[1..].iter_mut().try_for_each(Node::kill)?;
-    scene.cluster.nodes[2..].iter().try_for_each(|node| fs::remove_dir_all(node.dir.join("data/ledger")))?;
+    let mut others = scene.cluster.nodes[1..].iter().filter(|node| Some(&node.name) != leader.as_ref());
+    others.try_for_each(|node| fs::remove_dir_all(node.dir.join("data/ledger")))?;
     scene.cluster.nodes.iter_mut().try_for_each(Node::start)?;
     // This ends when the ledger's silence has been waited out, and by then every node has started.
     scene.cluster.await_health(Duration::ZERO)?;
