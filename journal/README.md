@@ -26,6 +26,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [A guest is more than its disks](a-guest-is-more-than-disks.md)
 - [A schedule for each mirror](a-schedule-for-each-mirror.md)
 - [The recipes for databases fail loudly](database-recipes.md)
+- [Databases are a job of their own](databases.md)
 - [What no backup of a guest can promise](limits-of-guests.md)
 - [What no backup of files can know](limits-of-reading.md)
 - [Four faults of the cluster that no program can end](limits-of-the-cluster.md)
@@ -45,8 +46,13 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [Scaling out](scaling-out.md)
 - [What 1,000 nodes would need](a-thousand-nodes.md)
 - [What the fixes of 0.4.0 cost](what-the-fixes-cost.md)
+- [The figures of 0.7.0](figures-of-0.7.0.md)
+- [Figures of 0.4.0 and 0.5.0](figures-of-0.5.0.md)
 - [Figures of earlier releases](figures-of-earlier-releases.md)
 - [Speed work that was set aside](speed-work-set-aside.md)
+- [Where the window's time goes](where-the-windows-time-goes.md)
+- [Not waiting for the nodes](waiting-for-nodes.md)
+- [A silent rack, and customers' restores in the window](a-silent-rack.md)
 
 ## Knowing what changed on a host
 
@@ -59,6 +65,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [Reading only the changed ranges of a large file](changed-extents.md)
 - [The record of writes on LVM, RAID and dm-crypt](stacked-devices.md)
 - [Knowing what the parent holds under another name](renames.md)
+- [Learning which inodes have changed](sources-of-changes.md)
 
 ## Walking a tree
 
@@ -73,6 +80,9 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [One mark for a volume, in place of a watch for each folder](marked-volumes.md)
 - [Comparing a stored leaf where it lies](leaves-in-place.md)
 - [A server with 25 million files](largest-server.md)
+- [A backup that visits only what has changed](following-changes.md)
+- [Passing over the leaves of a large folder](outlines.md)
+- [Rounds, until the tree is that of one instant](rounds.md)
 
 ## Reading, cutting and sending
 
@@ -95,6 +105,8 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [A backup's memory](client-memory.md)
 - [Fitting a client to its limits](client-limits.md)
 - [Page faults and cache misses in first backups and restores](bulk-buffers.md)
+- [One arena for large buffers, and fewer passes over each byte](arena.md)
+- [A small backup's round trips and connections](small-backups.md)
 
 ## Jobs and the fleet
 
@@ -106,6 +118,9 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [What a series is](series.md)
 - [A job is its name](a-job-is-its-name.md)
 - [Losses by totals, and series by rule](losses.md)
+- [Booting a dead server](booting-a-dead-server.md)
+- [Noticing ransomware](noticing-ransomware.md)
+- [Orders that bring a fleet back](orders.md)
 - [Which snapshot may take another's place](expiry-and-losses.md)
 - [Importing another program's snapshots](imports.md)
 - [Backups take turns](admission.md)
@@ -118,16 +133,25 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [Images are saved as layers of block maps](image-layers.md)
 - [Saving a disk that has an I/O thread](io-threads.md)
 - [What an aged guest costs](aged-guests.md)
+- [Sweeping a chunk when its own time is up](sweeping-by-age.md)
+- [The largest hypervisor's window](guests-window.md)
+- [Where a hypervisor's processor time goes](guests-processor-time.md)
+- [A pool of 10,000 guests](large-pools.md)
+- [A plug-in for Proxmox VE](proxmox.md)
+- [RBD snapshots as bitmaps](ceph.md)
 
 ## Restores and checks
 
 - [How a restore reads and writes](restore.md)
 - [Restores that do no harm](safe-restores.md)
 - [Restores from cold spinning disks](cold-restores.md)
+- [A restore sets files aside](setting-aside.md)
+- [The ways of reading](ways-of-reading.md)
 - [A restore from one node used one connection](restore-connections.md)
 - [Visiting each pack once](aged-restores.md)
 - [A restore over files that are there](second-restores.md)
 - [Reading a saved file at random](random-reads.md)
+- [Reading a thin disk extent by extent](scattered-extents.md)
 - [A customer's restore beside a mass restore](restores-in-a-crowd.md)
 - [Restores by customers and support](self-service-restores.md)
 - [An undo that knows what the restore did](undo-points.md)
@@ -147,6 +171,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [One append stream a disk](append-stream.md)
 - [A node's writes, scrub and sweep](node-writes.md)
 - [A journal on the SSD for backups' shards](write-ahead-journal.md)
+- [Syncing a busy disk seldom](long-syncs.md)
 - [Making the write journal exact](exact-journal.md)
 - [Many disks, and disks that fail](many-disks.md)
 - [Disks that change under a node](disks-that-change.md)
@@ -155,6 +180,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 
 - [Going round faults, repair and salvage](repair-and-salvage.md)
 - [Rebuilding a disk on many nodes](rebuilding.md)
+- [Rebuilding a node](rebuilding-a-node.md)
 - [Verifying parity](parity.md)
 - [Backups over data that can't be read, and machines that are gone](unreadable-data.md)
 - [A loss touches only those who may rely on it](bounding-a-loss.md)
@@ -179,11 +205,15 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [Two ledgers never both confirm](most-of-the-members.md)
 - [What a recovery can prove](proof-in-a-recovery.md)
 - [Hosts that go back in time](hosts-that-go-back.md)
+- [Packed tables in the ledger](packed-tables.md)
+- [The voters' seats](voters-seats.md)
+- [What a silent node costs a backup](what-a-silent-node-costs.md)
 
 ## Retention and garbage collection
 
 - [Rules for each series, holds, quotas and `find`](rules-holds-and-quotas.md)
 - [Marking, and what to collect](collection.md)
+- [Collection that keeps up beside backups](collection-keeps-up.md)
 - [Garbage on spinning disks](garbage.md)
 - [A night's round at the target's counts](nightly-round.md)
 - [Rewriting worn packs](worn-packs.md)

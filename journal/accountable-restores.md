@@ -5,6 +5,8 @@ The rule now is that in doubt a restore leaves the file, and says so. A wrong an
 
 ## Damage
 
+The dry run below has since given way to [setting files aside](setting-aside.md).
+
 The target may hold the last copy of a damaged file under another name. Looking for the missing bytes failed on any copy that was compressed. Now any damage stops all replacing, as it
 already stopped deleting. That option was rejected once, since all that can be read must come back, and `--despite-damage` answers that.
 

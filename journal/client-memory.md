@@ -1,6 +1,6 @@
 # A backup's memory
 
-Goal 7 allows 128 MiB on two cores and 256 MiB on any number. The first backup of the Linux tree took 637 MiB on
+The goal allows 128 MiB on two cores and 256 MiB on any number. The first backup of the Linux tree took 637 MiB on
 32 cores, although the budgets in the code added up to less than 200.
 
 The guess was the allocator, and that was half of it. Peak MiB of one run each, one node:

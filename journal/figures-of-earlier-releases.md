@@ -363,3 +363,17 @@ These are the medians and ranges of five runs, in seconds, on an idle machine wi
 | The same over those files, once they were touched | 2.38 (2.04-2.63) | 3.91 (3.68-4.43) |
 | The same, once the 1 GB was overwritten | 1.99 (1.94-2.33) | 4.57 (4.11-4.73) |
 | The same with `--delete`, with one file too many and the 1 GB missing | 1.74 (1.65-1.82) | 3.85 (3.64-4.16) |
+
+## What the fixes after 0.6.0 cost, before restores set files aside
+
+These are the medians and ranges of five runs, in seconds, on an idle machine with 32 cores, against `cairn dev` with six nodes. The source is 20,000 small files and 1 GiB of random bytes.
+
+| | 0.6.0 | Commit `1d19ed7e` |
+|---|---|---|
+| A first backup | 1.46 (1.40-2.00) | 1.44 (1.25-1.59) |
+| The same again, unchanged | 0.056 (0.054-0.058) | 0.057 (0.050-0.059) |
+| 30 runs of `cairn snapshots` | 0.38 (0.35-0.51) | 0.40 (0.31-0.41) |
+| A restore into an empty folder | 1.65 (1.59-3.49) | 1.71 (1.55-1.75) |
+| The same over those files | 1.08 (0.96-1.13) | 1.92 (1.71-2.03) |
+| The same, once they were touched | 3.79 (3.64-4.49) | 7.21 (6.04-8.62) |
+| The same, once the 1 GiB was overwritten | 2.46 (2.32-3.01) | 4.88 (4.57-5.19) |

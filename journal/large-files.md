@@ -1,6 +1,6 @@
 # Large files
 
-Goal 9 asks for twice the fastest peer's speed, or to come within 25% of the floor. Large files missed it on first backup
+The goal asks for twice the fastest peer's speed, or to come within 25% of the floor. Large files missed it on first backup
 and restore. The data here is 4.5 GB in four files: the Linux 6.1 tar, a tar of compiler binaries, and 2.5 GB of random
 bytes. It is stored as 3.0 GB. `docs/performance.md` has the final figures.
 
@@ -92,7 +92,7 @@ they are the ones taken beside the peers.
 
 ## Memory
 
-Goal 7 had been measured on small files and one node. With large files at 4+2 the old code peaked at 262 MiB on 32 cores,
+The goal for memory had been measured on small files and one node. With large files at 4+2 the old code peaked at 262 MiB on 32 cores,
 over the goal, and six uploads made that 278. Uploads are now counted in bytes of shards, and backups share eight arenas like the other
 commands: 236 to 239 MiB.
 

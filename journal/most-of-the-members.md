@@ -23,7 +23,7 @@ two sets share a node. So whatever the old ledger confirms, that node had applie
 | **Reports carry the acknowledgement** | No message at all. Every node already reports to the leader four times a second, so a commit waits up to 250 ms more. Chosen above 32 members |
 | **The leader asks, one round at a time** | A round serves every commit that waits, and costs at most 31 calls. Chosen up to 32 members, where a small backup would notice 250 ms |
 
-Neither delay was timed on real machines. `majority::commits_share_their_rounds_and_in_a_large_cluster_ask_nobody` counts the calls.
+Neither delay was timed on real machines. The leader has [since come to ask](what-a-silent-node-costs.md) in larger clusters too.
 
 ### Between 33 and 63 members
 

@@ -2,6 +2,61 @@
 
 `docs/promises.md` has the last run. This file has the earlier ones, and the faults that the audit was seen to catch.
 
+## 0.7.0
+
+A model that wrote none of the product compared the manual with the audit's load. The load drew no journal of changes, database or order, stopped no node in order, and met new seats only by chance.
+No load wrote the 8 MiB of log after which a voter stores its packed tables. A full load now has an actor for each of those features and two more faults, and nodes that act large store their state after 128 KiB.
+
+The parts then ran on commits from `58cc231e` to `773ef625`, each on one or two cores of a machine with ten to twenty times as many runnable threads as cores.
+
+| Part | Load, minutes | Wall, minutes | Processor, minutes | Most disk, GB | Result |
+|---|---|---|---|---|---|
+| Power cuts and network faults | 4 | 15 | 25 | 6.2 | 928 backups and 1,513 exact restores. `order take` exited 1 without a message for a cancelled order |
+| A split index on 12 nodes | 3 | 13 | 18 | 2.8 | Nothing broke, but three claims were never tested |
+| The upgrade from 0.6.0 | 3 | Stopped after 18, for lack of disk | | 8.3 | No command failed during the upgrade. Afterwards the first push to the mirror took over 400 s, which counts as hung. We didn't find out whether it was only starved |
+| A split index on 51 nodes | 2 | Stopped after 12 | | | No command failed under the faults. Later a collection made no headway, as nodes fell silent while a build took the audit's cores |
+| Two sites | 2 | Stopped after 8 | | | Four faults were borne. In the fifth, beside the same build, the ledger kept losing its leader and eight commands failed. No answer was wrong |
+
+The check itself had these faults:
+
+| Fault | Change |
+|---|---|
+| Each load drew its faults alone, so short loads were likely to miss some kind | The kinds are dealt out among four loads, and each goes on until it has met its share |
+| A starved load ended before its guests had used a bitmap, or the keeper had discarded a snapshot in time | Those actors play at least twelve rounds, and the keeper tries once more after the faults |
+| The load over two sites waited for each loss to be `borne`. A starved host that missed a site for three seconds counts against that until its next backup, and some hosts make no more | It demands `borne` before the load, and later goes on if the cluster is healthy and only backups are said to stop. A backup must still end during each fault |
+| It [crashed](bugs/audit-crashes-as-it-detaches-a-thread.md) among 51 nodes | It joins its threads |
+
+The outside checker of 0.4.0 got actors for the journal on ext4 and XFS, for orders and for both databases. It found one more bug: a node that was stopped in order during a collection could panic as it ended.
+Its loads of disks, seats, five nodes, stops, the index, the network and the upgrade held. Those of sites, of losses beyond the code and of recoveries failed through faults of the checker, which were mended.
+
+### On the last code
+
+The parts ran on `9a69e3e3`, five at a time beside a cold build on 32 cores, in 21 minutes and 235 of processor time. The loads took four minutes each, and met 170 faults of nodes and the network.
+
+| Part | Confirmed backups, all restored | Exact restores | Result |
+|---|---|---|---|
+| Power cuts and network faults | 964 | 1,488 | Passed |
+| A split index on 12 nodes | 1,085 | 1,667 | Passed |
+| The upgrade from 0.6.0 | 2,099 | 3,554 | Passed |
+| The default settle time | 2,193 | 5,170 | Passed |
+| 51 nodes | 367 | 542 | **Failed** |
+| Two sites | 661 | 1,175 | **Failed** |
+
+All 20 drills passed, and the planted loss was noticed. Neither failed part was run again.
+
+- **Among 51 nodes,** about 20 stopped answering new connections for four minutes, and then recovered. The leader stayed, and backups succeeded, but 29 calls of `status` said that there was no leader.
+  The likely cause is the audit's relay, which looks at all of its 10,000 threads under one lock for each new connection. That isn't proved. The message is the product's fault either way.
+- **Over two sites,** the writer of one stream was closed, and its backup failed with a message. During the cut of one site, a backup and its restore took 75 s, where the other faults cost 2 to 13. Neither was traced.
+
+Of 5,000 new seeds on `58cc231e`, two failed. One found a shard that hid another, and one a false report of a full store. After their fixes, seeds 0 to 3,999 passed on `17b1407d`. A seed takes about five processor seconds on a full machine, so 20,000 take an hour of 32 cores.
+
+The small scripts that show the faults of earlier releases found two regressions: a backup's memory with large extended attributes, and a needless exit 3 after a recovery. Both are fixed.
+
+## 0.6.0
+
+The parts ran one by one, on a busy machine, on commit `78328007`: five loads of four minutes, and seven minutes at the default settle time. They confirmed 9,489 backups and lost none, and 16,051 restores were exact,
+beside 84 collections and 177 faults of all 33 kinds. All 20 drills passed. Of about 10,000 seeds on `5bdb4718`, [one failed](bugs/salvage-waits-in-a-full-store.md), with a stall and no loss. The whole check didn't pass.
+
 ## 0.5.0
 
 The first run of `cairn-audit release` was on commit `c781f0e9`, with loads of four minutes, one after another on eight shared cores. It took 37 minutes, and 119 of processor time.

@@ -27,7 +27,7 @@ that node, so a collision costs a read of the cache and never a wrong "present".
 rest in a scratch file. Folders and files of several chunks are in it by inode too, since a rotated log has cuts that only its
 own old list can repeat, and a patched file has no chunk under its content's id.
 
-It is made at the first question, by one thread, from the whole file cache. A backup that finds nothing new never makes it.
+It has since given up the inodes, and [waits until it pays](following-changes.md). It was made at the first question, by one thread, from the whole file cache. A backup that finds nothing new never makes it.
 For ten million files in a million folders that took 6.2 s and 10 MB on a loaded machine, and a question then took 53-59 µs.
 On 45,000 files, a backup with one new file took 0.32-0.42 s, against 0.29-0.34 s with none.
 Keeping it from night to night would spare a host of many terabytes that read, which is a thousandth of its size. That wasn't built.

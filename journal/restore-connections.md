@@ -1,6 +1,7 @@
 # A restore from one node used one connection
 
-This change was [set aside](speed-work-set-aside.md).
+This change was [set aside](speed-work-set-aside.md) for 0.6.0, and has been taken back. The figures are from before. Under a load of 115,
+with no core idle, it made no difference: a GB on four cores took 3.5 s and 4.2 processor seconds, against 3.5 and 4.1 without it, and 2.9 and 5.1 for rustic.
 
 A restore or dump of a large file from one node kept only two of four cores busy, and was slower than rustic's. A trace of `recvfrom` showed 96% of the bytes on one connection.
 

@@ -54,3 +54,29 @@ more read of what is still asked for. If fleets share more than that in a night,
 
 A host checks the bytes that a restore would read. A hostile writer could send right data shards with wrong parity, or unequal copies, and that
 would show only once a node is lost. The download had the same gap. Closing it takes a node that reads all of a stripe once; that wasn't built.
+
+## Downloading while that is prompt
+
+A digest of a compressed chunk costs as much as storing it. Expanding a downloaded copy, and comparing it with the content, costs a third of that. The commit "Try verifying every compressed copy of another host by downloading it" does so always.
+
+Hosts behind a shaped link saved 0.56 GB of tables and libraries that another had stored, on six nodes at 4+2 with modelled disks. Cells are seconds a GB, processor seconds a GB, and the share of the content's size that came over the link.
+Each is one run at a load of 170 to 300, which slows the processor and so favours downloads.
+
+| | Digests | Downloads | **Whichever is prompt** |
+|---|---|---|---|
+| No limit | 8.4; 10.8; 0 | 6.5; 7.8; 0.40 | 6.7; 7.7; 0.38 |
+| 1 Gbit/s | 8.9; 11.0; 0 | 6.6; 7.1; 0.40 | 6.3; 7.2; 0.38 |
+| 250 Mbit/s | 11.0; 10.5; 0 | 14.2; 8.4; 0.40 | 10.7; 8.6; 0.27 |
+| Cold disks, no limit | 8.3; 7.2; 0 | 11.2; 6.3; 0.40 | 7.4; 5.6; 0.36 |
+| Cold disks, four hosts at once on one 1 Gbit/s | 16.4; 9.8; 0 | 14.5; 7.1; 0.40 | 13.6; 7.7; 0.35 |
+
+**The disks don't decide it.** They read 550 to 575 MB in 3.2 to 5.4 s of their heads' time, either way, and the same for four hosts as for one. Over half of that is the check of parity. Later downloads come from the page cache.
+
+**The nodes' links do.** By arithmetic, 4,000 servers that all meet an update at once have 250 Mbit/s each from 40 nodes with 25 Gbit/s, and a fifth of that if it lies on one group. Downloads alone then take 13 to 64 s a GB.
+So each host downloads only as many batches as will arrive in the time that compressing would take, and compresses the others. A queue anywhere moves hosts to digests. No crowd of more than four was measured.
+
+- The time allowed follows the host's own speed at compressing. With a fixed one, a busy host would take its own delays for the link's, and choose the dearer way.
+- It includes the shortest wait for digests, so that distance alone doesn't count against downloads.
+- The first 8 MiB always go by digests, since the first download over a very slow line would outlast a small backup.
+
+Two cheaper ways were rejected on paper. A node could open the copy if it had the chunk's key, but no node may read data. Checking a sample, or after the commit, relies on chunks that weren't verified.

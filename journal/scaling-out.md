@@ -1,6 +1,6 @@
 # Scaling out
 
-Goal 15 asks that 48 nodes take in at least 80% of eight times what six do. With one group for each writer it was 76%
+The goal asks that 48 nodes take in at least 80% of eight times what six do. With one group for each writer it was 76%
 (`scale.md`): a pack waits for the slowest node of its group, machines differ by up to a factor of two, and a run ends with its
 slowest client.
 

@@ -3,8 +3,8 @@
 ## The problem
 
 Six billion entries are stored once under the erasure code and twice more on index servers. As plain records
-of 56 bytes at 8+3, that is 1.1 TB. The machines for goal 16 have 8 GB each. A lookup must also cost under 2 µs,
-with 2 bytes of RAM a chunk (goal 13).
+of 56 bytes at 8+3, that is 1.1 TB. The machines for the largest test have 8 GB each. A lookup must also cost under 2 µs,
+with 2 bytes of RAM a chunk.
 
 ## Options
 

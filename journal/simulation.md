@@ -147,3 +147,10 @@ the fuzzers' own workspace leaves the product untouched.
 They found nothing, in five to fifteen minutes a target under a cap of 512 MB: 86 million inputs for `pack`, 11
 million each for `chunk`, `shard` and `tree`, 5 million each for `frame` and `ledger`, 1.5 million for `segment`.
 `raft_log` had 390,000 and `request` only 73,000, since each input starts a node; that is shallow.
+
+## States that no storm reached
+
+No seed drew salvage in place, mending in place, a hung read or collection's giving way: a storm is too short, and its stores are too empty. Some seeds now set up one of them after the storm, in `strain.rs`.
+Of the first 200, 24 had a read hang and 20 a backup crash in a full store. A shard was mended in place four times, and copying gave way four times. The power cuts during those two weren't drawn by these seeds.
+
+The world runs each piece of blocking work at one instant, so no read could be under way. While a hang is armed, such work gets a thread of its own, and the world stands still whenever that runs.

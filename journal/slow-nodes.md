@@ -112,7 +112,7 @@ machines, whose speeds differ, and one run. A machine began to check its restore
 | Disk | 24.7 | 16.1, 18.1, 16.6 | 27.6 | 14.8, 16.6, 16.8 | 1.5, from 8 | |
 | SSD | 24.8 | 11.0, 11.0, 24.7 | 29.7 | 8.9, 9.7, 13.3 | 2; before, never | Two sound links |
 
-**That shows no gain, and goal 38 missed.** It also showed false verdicts, which seven busy runs on one machine had not. The links were named when only stragglers were left and restores filled the network.
+**That shows no gain, and the goal missed.** It also showed false verdicts, which seven busy runs on one machine had not. The links were named when only stragglers were left and restores filled the network.
 So a link's spell is now judged by what the others carried as it began, and not by their best. A processor's needs the node to use no more processor time than most. Both causes are inferred,
 and neither change has been run on separate machines. On one busy machine they gave windows of 8.8, 8.1, 8.6 and 7.3 s for processor, link, disk and SSD, against 8.7 with the node
 killed. The small hosts' p99 was 5.3, 3.9, 4.6 and 2.6 s, against 3.8.
@@ -182,7 +182,7 @@ That is within the noise, and nearly as much was sent again, so the trace doesn'
 
 ### Two tests
 
-`the_backlog_at_the_slowest_disk_is_waited_for` had a disk a thousand times slower than its peers, and demanded that nothing be sent again. Goal 38 demands the opposite, and it had passed only because it ended before the
+`the_backlog_at_the_slowest_disk_is_waited_for` had a disk a thousand times slower than its peers, and demanded that nothing be sent again. Going round slow nodes demands the opposite, and it had passed only because it ended before the
 old judge's patience did. Its replacement keeps the workload and limits, and fails if the writer stops believing a node's progress. A second test covers a somewhat slower disk with the judge at work.
 The test of a paced round held in 5 seeds of 20, since only a quarter of its time was paced work. Its nodes' work now takes longer, and the same limits hold in all 20.
 

@@ -15,8 +15,8 @@ Requires(post): /usr/sbin/useradd
 
 %description
 The client and the storage node in one binary, with systemd units for a node,
-for a nightly backup and for a record of written sectors. None is enabled until
-you enable it.
+for a nightly backup and for a journal of changed files. Only the journal runs
+until you enable the others.
 
 %install
 '%{packaging}/stage' '%{cairn_binary}' '%{buildroot}'

@@ -10,7 +10,7 @@ automounter's row passed too, though the walk mounts and saves what is behind it
 
 **Cost.** None where the two have the same listing, which is passed over by its id.
 
-**Test.** `a_view_passes_only_if_its_origin_was_saved` in `host/backup/src/series/tests/losing.rs`, and
+**Test.** `a_view_passes_only_if_its_origin_was_saved` in `host/series/src/tests/losing.rs`, and
 `a_disk_that_is_saved_only_through_a_bind_mount_is_missed` in `cairn/tests/cluster/series/mounts.rs`.
 
 Asking the filter was the other option. It would have missed markers, `-x` and unreadable origins. Equal totals aren't required, since a

@@ -9,4 +9,4 @@ seconds.
 **Fix.** They do. If the time still runs out, the message says that drafts may be left.
 
 **Test.** `an_interrupt_removes_the_drafts_without_waiting_for_their_sync`, in
-`crates/host/restore/src/restore/tests/harm.rs`.
+`crates/host/restore/src/tests/harm.rs`.

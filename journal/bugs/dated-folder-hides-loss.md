@@ -8,4 +8,4 @@ unmounted, with no warning and no hold.
 **Fix.** Each part is judged alone. Only one that is no longer named may be replaced, by parts with a later date of the last 35 days. A
 mount is replaced only by one that is new that night.
 
-**Test.** `folders_and_mounts_with_old_dates_in_their_names_are_judged_apart` in `host/backup/src/series/tests/losing.rs`.
+**Test.** `folders_and_mounts_with_old_dates_in_their_names_are_judged_apart` in `host/series/src/tests/losing.rs`.

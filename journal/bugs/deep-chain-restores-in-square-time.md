@@ -7,4 +7,4 @@
 
 **Fix.** A round stops at the last unread item, and puts its answers at the front.
 
-**Test.** `a_chain_of_half_a_million_folders_is_walked`, in `crates/host/restore/src/read/frontier.rs`.
+**Test.** `a_chain_of_half_a_million_folders_is_walked`, in `crates/host/snapshot/src/read/frontier.rs`.

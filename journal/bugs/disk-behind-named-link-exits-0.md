@@ -14,4 +14,4 @@ is looked up in the saved tree, and one that is absent or only a link is a flaw,
 
 **Test.** `a_disk_behind_a_named_symlink_is_missed` and `a_named_path_that_a_symlink_or_a_file_cuts_off_is_a_flaw` in
 `cairn/tests/cluster/series/mounts.rs`, and `what_a_named_link_leads_to_is_missed_unless_the_link_leads_elsewhere` in
-`host/backup/src/series/tests/losing.rs`.
+`host/series/src/tests/losing.rs`.

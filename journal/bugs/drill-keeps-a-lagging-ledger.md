@@ -4,4 +4,4 @@
 
 **Likely cause,** by reading. The drill kept the ledger of the second node, and killed all nodes just after a backup. That node needn't have had the last commit. The others' shards then prove that commits are missing, and the recovery lists the trash again, which is a stated limit.
 
-**Fix.** The drill keeps the leader's ledger, and demands the same as before.
+**Fix.** The drill waits until a follower has the leader's position, by the metric `node_position`, and keeps that one's ledger. It demands the same as before. A first fix kept the leader's, and so no longer tested a follower's.

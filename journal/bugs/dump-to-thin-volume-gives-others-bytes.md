@@ -11,4 +11,4 @@ longer zero, and repeats until a pass writes nothing. Skipping whole units of `d
 a partition or a virtual disk may hide the true unit. Skipped zeros are now read twice, or three times in such a pool. On md
 or LVM RAID nothing is skipped unless a thin pool lies in between, since a read sees only one leg.
 
-**Test.** `zeros_that_a_write_beside_them_has_uncovered_are_written`, in `crates/host/restore/src/read/thin.rs`.
+**Test.** `zeros_that_a_write_beside_them_has_uncovered_are_written`, in `crates/host/snapshot/src/read/thin.rs`.

@@ -6,7 +6,7 @@ Found by an independent test of upgrades, by a model. The next backup was compar
 
 **Fix.** Both the host and the ledger's answer about a series now do.
 
-**Test.** `a_path_that_was_emptied_at_level_1_is_still_missed` in `host/backup/src/series/tests/losing.rs`, and
+**Test.** `a_path_that_was_emptied_at_level_1_is_still_missed` in `host/series/src/tests/losing.rs`, and
 `a_backup_learns_of_the_last_snapshot_of_level_1_that_had_anything` in `ledger/src/state/tests/jobs.rs`.
 
 Mending the host alone passed the first test and failed the script: from the second night the host asks the ledger for only two snapshots.

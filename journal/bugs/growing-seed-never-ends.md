@@ -8,7 +8,7 @@ collection freed all but the last night's uploads.
 **Fix.** The host notes a first backup's series and paths in its cache, and the next attempt takes that series by the usual rule of drift.
 So it also finds its log of progress.
 
-**Test.** `the_attempts_at_a_first_backup_share_a_series_while_their_paths_drift` in `host/backup/src/series/tests/choosing.rs`, and
+**Test.** `the_attempts_at_a_first_backup_share_a_series_while_their_paths_drift` in `host/series/src/tests/choosing.rs`, and
 `a_first_run_without_its_list_is_mended_by_the_next` in `cairn/tests/cluster/series/identity.rs`.
 
 Taking any series of the same name that has no snapshot needs no cache, but would join two jobs of one name that begin at once.

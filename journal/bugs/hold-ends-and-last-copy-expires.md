@@ -10,4 +10,4 @@ expired, and the flag ended.
 **Cost.** A held snapshot takes its space, and keeps what was deleted, until someone accepts the loss.
 
 **Test.** `neither_time_nor_damage_nor_a_wrong_clock_ends_a_hold` in `upkeep/src/retention/holds.rs`, and the seeded months in
-`host/backup/src/series/tests/months.rs`, whose checker no longer excuses an old loss.
+`host/series/src/tests/months.rs`, whose checker no longer excuses an old loss.

@@ -12,4 +12,4 @@ that were saved one after another, of which `--keep-daily 7` then kept only the 
 
 **Cost.** A job whose paths hold a date needs a name, and each path that leaves it is a loss.
 
-**Test.** `jobs_that_differ_in_any_word_keep_their_own_series` and `a_path_that_leaves_a_job_is_a_loss_whatever_takes_its_place` in `host/backup/src/series/tests/`.
+**Test.** `jobs_that_differ_in_any_word_keep_their_own_series` and `a_path_that_leaves_a_job_is_a_loss_whatever_takes_its_place` in `host/series/src/tests/`.

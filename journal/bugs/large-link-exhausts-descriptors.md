@@ -9,4 +9,4 @@ descriptors, 500 were named as unreadable.
 
 **Fix.** At most 64 wait for each device. Further ones are read at once, which costs a spinning disk some seeks.
 
-**Test.** `few_files_wait_however_long_the_first_takes` in `host/backup/src/walk/line.rs`.
+**Test.** `few_files_wait_however_long_the_first_takes` in `host/walk/src/line.rs`.

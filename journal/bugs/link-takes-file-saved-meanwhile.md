@@ -9,4 +9,4 @@ user's folder, got her new bytes and her as its owner, with exit 0.
 descriptor. An inode's number alone wouldn't do, as ext4 reuses it at once. The linked draft is compared with that before it gets
 its name, and otherwise the name becomes a copy from the store. It costs two `stat`s a link, and 32 bytes for each file with several names.
 
-**Test.** `a_further_name_is_not_linked_to_a_file_that_took_the_first_name_meanwhile`, in `crates/host/restore/src/restore/tests/harm.rs`.
+**Test.** `a_further_name_is_not_linked_to_a_file_that_took_the_first_name_meanwhile`, in `crates/host/restore/src/tests/harm.rs`.

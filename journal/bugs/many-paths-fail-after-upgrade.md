@@ -10,6 +10,6 @@ counts them from the tree.
 
 **Cost.** Such a job reads those paths' listings in its parent once more each night.
 
-**Test.** `a_record_that_fits_with_its_paths_fits_with_their_totals_and_misses_none` in `host/backup/src/series/tests/losing.rs`.
+**Test.** `a_record_that_fits_with_its_paths_fits_with_their_totals_and_misses_none` in `host/series/src/tests/losing.rs`.
 
 zstd's long matching wasn't tried: it would move the limit, and still not make the early check exact.

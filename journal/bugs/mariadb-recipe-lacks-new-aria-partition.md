@@ -8,4 +8,4 @@
 
 **Fix.** No change of schema to an Aria table with partitions counts as safe.
 
-**Test.** `a_partition_that_an_aria_table_gains_during_the_job_fails_it`.
+**Test.** The job has replaced the recipe, and `a_partition_that_aria_gains_during_a_dump_comes_back` tests that.

@@ -8,4 +8,4 @@
 
 **Fix.** No answer counts as a wait.
 
-**Test.** `the_job_gives_way_when_no_connection_is_left_to_ask_who_waits`.
+**Test.** The job has replaced the recipe, and `a_server_with_too_few_connections_left_fails_the_job_and_is_left_unlocked` tests that.

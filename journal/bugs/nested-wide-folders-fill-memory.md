@@ -9,4 +9,4 @@ the count of entries.
 **Fix.** With over 32 MiB waiting, it reads only the tree chunk that it needs next. Such a tree then costs a round trip
 for each.
 
-**Test.** `nested_wide_folders_leave_little_waiting_at_each_level`, in `crates/host/restore/src/read/frontier.rs`.
+**Test.** `nested_wide_folders_leave_little_waiting_at_each_level`, in `crates/host/snapshot/src/read/frontier.rs`.

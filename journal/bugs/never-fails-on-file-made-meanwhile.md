@@ -8,4 +8,4 @@ left the old version beside it as a twin.
 **Fix.** If the folder lists that very spelling now, `never` and `if-newer` judge the file like any other.
 
 **Test.** `a_file_that_is_made_after_its_folder_was_listed_is_judged_like_an_old_one`, in
-`crates/host/restore/src/restore/tests/harm.rs`.
+`crates/host/restore/src/tests/harm.rs`.

@@ -11,5 +11,5 @@ mapped, and inherited rules are reset. One that only repeats the mode counts for
 by name aren't mapped.
 
 **Test.** `a_file_from_nfs_4_that_loses_its_acl_is_no_more_open_and_one_without_real_rules_is_no_failure`, in
-`crates/host/restore/src/restore/tests/harm.rs`, and the test in `crates/base/format/src/nfs4_acl.rs`. Only the finder's
+`crates/host/restore/src/tests/harm.rs`, and the test in `crates/base/format/src/nfs4_acl.rs`. Only the finder's
 script, with a real server, covers inheritance.

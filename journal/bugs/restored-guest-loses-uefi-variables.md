@@ -8,4 +8,4 @@ variables, and the restored one lay unused.
 **Fix.** [The fitted definition](restored-guest-reads-old-backing-file.md) names the restored `nvram`.
 
 **Test.** `a_definition_names_the_restored_files_and_no_old_backing_file`, in
-`crates/host/restore/src/restore/disks/definition.rs`.
+`crates/host/restore/src/disks/definition.rs`.

@@ -9,4 +9,4 @@ definition as the manual said. The guest read the old base's bytes wherever the 
 loses its backing chain, and the credentials and encryption of its old source.
 
 **Test.** `a_definition_names_the_restored_files_and_no_old_backing_file`, in
-`crates/host/restore/src/restore/disks/definition.rs`.
+`crates/host/restore/src/disks/definition.rs`.

@@ -13,3 +13,12 @@ Real stores can get there too: a backup may have gigabytes uncommitted, and the 
 Adopting a pack that lacks shards would need no room, and was rejected. A silent node may never have had its shard, and wouldn't know that it lacks one, so `healthy` could be wrong. It may also hold a shard of another pack of that name.
 
 **Open.** Left to try: commit each copy and free its original at once, so that salvage needs room for only one pack. The expected failure is `a_crashed_backup_whose_packs_have_no_room_for_copies_does_not_keep_the_store_full` in the simulation.
+
+**Options.** Giving the packs up ended the stall, but lost stored packs, and was taken back. Committing each copy and freeing its original at once needs a new field in the ledger, and a second
+rule by which nodes delete. It also still needs room, since a copy that goes round a node has a narrower code than its original.
+
+**Fix.** A pack that lacks a shard is nothing unusual. Once a copy has failed for want of room, salvage indexes such packs where they lie, after the same comparison of shards as for a copy, and repair completes them.
+A node that was only cut off has no reason to look for missing shards, so every node now looks at each salvaged writer's packs. Nodes of 0.6.0 don't, so this waits for level 7.
+
+**Tests.** `a_crashed_backup_whose_packs_have_no_room_for_copies_does_not_keep_the_store_full`, which now also asks that every pack is kept and completed, and
+`a_node_that_has_lost_nothing_rebuilds_its_shard_of_a_pack_that_was_salvaged_without_it`.

@@ -10,4 +10,4 @@ common.
 
 **Fix.** It is tied to the path.
 
-**Test.** `a_reading_on_a_server_serves_no_other_path_whatever_its_numbers` in `host/backup/src/walk/readings.rs`.
+**Test.** `a_reading_on_a_server_serves_no_other_path_whatever_its_numbers` in `host/walk/src/readings.rs`.

@@ -12,7 +12,7 @@ the oldest listed snapshot since the peak. For a command's output of 64 KiB or m
 deepest falls.
 
 **Test.** `a_slow_decline_holds_the_fullest_snapshot_that_is_left` and `a_dump_that_has_halved_is_a_loss` in
-`host/backup/src/series/tests/losing.rs`.
+`host/series/src/tests/losing.rs`.
 
 No size shows a dump that stops in its second half, since sound dumps vary as much. Only its command's exit code does.
 

@@ -15,7 +15,8 @@ same disks in both cases. Asking for all five would stop every backup whenever o
 **Test.** `regressions::two_voters_that_return_with_old_disks_together_lose_no_commit_unnoticed` in the simulation
 demands the halt.
 
-Open. `two-old-voters-drop-confirmed-backup` shows it. Three more ways were weighed, and none closes it:
+**A later mitigation, for backups.** A backup now waits for four of five voters, and with two down a spare node [takes a seat at once](../voters-seats.md). Where none can, the backup warns.
+That helps only if the spare is up when the old disks return, so the bug stays open. The two tests `restarts::a_backup_with_two_voters_down…` show both cases. Three ways had been weighed before, and none closes it alone:
 
 | Way | Why not |
 |---|---|

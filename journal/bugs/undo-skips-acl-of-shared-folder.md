@@ -2,7 +2,7 @@
 
 **Found by** an independent test of `cairn serve`, by a model.
 
-**How it showed.** A former helper kept the right to write, and the undo was `done`.
+**How it showed.** A former collaborator kept the right to write, and the undo was `done`.
 
 **Cause.** Such a folder stayed out of the archive, since tar would have cleared its set-gid bit.
 

@@ -6,4 +6,4 @@ Scripts: `upgrade-splits-piped-job`. Found by an independent test of the upgrade
 
 **Cause.** Such a job now goes by its callers too, which no record of 0.3.0 has. That is the cost of the fix of `pipes-of-one-job-expire-each-other`.
 
-**Fix.** The changelog has the step. The script still shows the new series, which is meant.
+**Fix.** The upgrade steps now say so. The script still shows the new series, which is meant.

@@ -11,5 +11,5 @@ flaws that it lists, so nodes again keep a flawed snapshot while all later ones 
 
 **Cost.** A dump that leaves a `for_each` list is a loss until it is accepted, and so is an unreadable file that is then deleted.
 
-**Test.** `a_file_that_can_no_longer_be_read_holds_its_last_copy_until_it_is_back` in `host/backup/src/series/tests/losing.rs`, and
+**Test.** `a_file_that_can_no_longer_be_read_holds_its_last_copy_until_it_is_back` in `host/series/src/tests/losing.rs`, and
 `a_flawed_snapshot_of_under_half_the_size_takes_no_flawed_ones_place` in `upkeep/src/retention/holds.rs`.

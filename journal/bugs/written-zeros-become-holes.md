@@ -10,6 +10,6 @@ restore.
 **Fix.** Only holes of under 64 KiB are saved that way, so a restore writes any longer run within a chunk. That holds
 for old snapshots too.
 
-**Test.** `zeros_that_are_too_many_for_a_small_hole_are_written` in `host/restore/src/restore/filling.rs`.
+**Test.** `zeros_that_are_too_many_for_a_small_hole_are_written` in `host/restore/src/filling.rs`.
 
 Shorter runs of written zeros in such a file still become holes.

@@ -22,3 +22,14 @@ The walk did hold such attributes at each level in other shapes: in the rest of 
 a new name may replace. Those now wait on the shelf too, or are dropped. A test with these shapes took 166 MiB on its second night, and now stays under 128.
 
 **Test.** `large_xattrs_at_every_level_of_a_deep_tree_do_not_pile_up_in_a_backup`.
+
+## It came back with the outlines
+
+**How it showed.** The first backup of those 300 files on XFS took 201 to 428 MiB in four runs on a busy machine, where 0.6.0 took 85 and 90. On tmpfs it took 109.
+
+**Cause.** On a volume whose changes are followed, the builder keeps the entries of each finished leaf until the run ends, for the [outlines](../outlines.md). A run has 64 names, so that was 128 MB of attributes.
+The earlier tests use tmpfs, which gets no outlines. The new allocator was the wrong suspect: `malloc_stats` showed that the memory was in use.
+
+**Fix.** Those entries lose their attributes as their leaf ends, since a sketch needs none. The backup then took 94 to 100 MiB in four runs, between three of the old build that took 306 to 421.
+
+**Test.** `the_leaves_that_wait_for_their_sketches_have_no_xattrs_and_are_built_as_ever` in `walk/schedules.rs`.

@@ -8,7 +8,7 @@ pub enum Exit {
     Failed = 1,
     /// A snapshot was saved, but some of its files were unreadable or changed while read. Or a purge has left
     /// chunks that nothing needs, or an import has left out hosts. Or too few voters have a change that protects data.
-    /// Or a recovery may lack snapshots that it can't name.
+    /// Or a recovery may lack snapshots that it can't name. Or a dump of a database lacks its log.
     Incomplete = 3,
     /// The file of jobs has a mistake.
     WrongUsage = 2,

@@ -8,7 +8,7 @@ use std::{
 
 use cairn_core::{Context, ErrorCode, Result};
 pub use cairn_core::{escape, escape_path as path};
-use cairn_restore::read::close_copy_of;
+use cairn_snapshot::read::close_copy_of;
 use rustix::fs::{FileType, fstat};
 use serde::Serialize;
 use serde_json::json;

@@ -10,6 +10,7 @@ mod drills;
 mod load;
 mod local;
 mod manifest;
+mod outage;
 mod record;
 mod release;
 mod s3;

@@ -22,6 +22,11 @@ pub fn is_solo(host: &str) -> bool {
     host.starts_with("solo-")
 }
 
+/// Whether Cairn decides what this host's snapshots hold, so that no digest is noted before them. Its actor judges their content.
+pub fn is_unannounced(host: &str) -> bool {
+    host.starts_with("solo-unannounced-")
+}
+
 /// How a command ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ending {
@@ -95,6 +100,14 @@ pub struct Saved {
     pub retries: u64,
     #[serde(default)]
     pub disks: Vec<SavedDisk>,
+    #[serde(default)]
+    pub volumes: Vec<SavedVolume>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedVolume {
+    /// How the backup found what had changed.
+    pub source: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -208,6 +221,8 @@ pub enum Event {
         keep_last: usize,
         series: Vec<String>,
     },
+    /// The cluster called this order expired, a day before its time.
+    Lapsed(String),
     /// A host tried to forget a snapshot.
     Overstepped(Ending),
     Collecting,

@@ -1,7 +1,7 @@
 //! The log in which a backup notes its progress, with frames that pass their checksums and say anything.
 #![no_main]
 
-#[path = "../../../crates/host/backup/src/resume/frames.rs"]
+#[path = "../../../crates/host/content/src/resume/frames.rs"]
 mod frames;
 
 use cairn_core::envelope::Envelope;

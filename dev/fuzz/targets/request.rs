@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use cairn_core::SourceId;
 use cairn_env::{Network, Payload};
-use cairn_ledger::{Lease, Role};
+use cairn_ledger::Role;
+use cairn_ledger_client::Lease;
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 
 libfuzzer_sys::fuzz_target!(|requests: Vec<(u8, &[u8], &[u8])>| {

@@ -2,10 +2,10 @@
 #![no_main]
 
 #[allow(dead_code)]
-#[path = "../../../crates/cluster/store/src/shelf/volume.rs"]
+#[path = "../../../crates/cluster/store-disk/src/shard_store/volume.rs"]
 mod volume;
 
-use cairn_store::ShardHeader;
+use cairn_store_client::ShardHeader;
 use volume::{Table, VolumeName};
 
 /// The volume's code expects this beside it. Here a later version is just more bad bytes.

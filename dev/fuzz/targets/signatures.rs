@@ -1,14 +1,17 @@
 //! The index, the sheets and the landmarks in a host's log of signatures, as a crash or a bad disk could leave them.
 #![no_main]
 
-#[path = "../../../crates/host/backup/src/cut/signatures/hashing.rs"]
+#[path = "../../../crates/host/content/src/cut/signatures/hashing.rs"]
 mod hashing;
-#[path = "../../../crates/host/backup/src/cut/signatures/index.rs"]
+#[path = "../../../crates/host/content/src/cut/signatures/index.rs"]
 mod index;
-#[path = "../../../crates/host/backup/src/cut/patches/landmarks.rs"]
+#[path = "../../../crates/host/content/src/cut/patches/landmarks.rs"]
 mod landmarks;
-#[path = "../../../crates/host/backup/src/cut/signatures/sheet.rs"]
+#[path = "../../../crates/host/content/src/cut/signatures/sheet.rs"]
 mod sheet;
+#[cfg(target_arch = "x86_64")]
+#[path = "../../../crates/host/content/src/cut/signatures/vectors.rs"]
+mod vectors;
 
 use std::sync::LazyLock;
 

@@ -21,10 +21,17 @@ pub use self::{
     machine::{Ended, Machine},
 };
 
-/// The folder that `dev/guest/image build` has made.
+/// The folder that `dev/guest/image build` has made, or `dev/guest/kernel`.
 pub struct Image(PathBuf);
 
 impl Image {
+    /// The copies are called `kernel` and `initramfs`.
+    pub fn copy_kernel_to(&self, folder: &std::path::Path) -> std::io::Result<()> {
+        ["kernel", "initramfs"]
+            .into_iter()
+            .try_for_each(|name| std::fs::copy(self.0.join(name), folder.join(name)).map(drop))
+    }
+
     /// The raw disk with Debian on it.
     pub fn root(&self) -> PathBuf {
         self.0.join("root")
@@ -33,7 +40,10 @@ impl Image {
     /// If it or a program is missing, this says that the test is skipped.
     pub fn find() -> Result<Option<Self>> {
         let recipe = Path::new(env!("CARGO_MANIFEST_DIR")).join("image");
-        let folder = PathBuf::from(Process::run(Command::new(recipe).arg("path"))?.ok()?.stdout.trim_end());
+        let folder = match std::env::var_os("CAIRN_GUEST_IMAGE") {
+            Some(folder) => PathBuf::from(folder),
+            None => Process::run(Command::new(recipe).arg("path"))?.ok()?.stdout.trim_end().into(),
+        };
         let probe = "hash qemu-system-x86_64 qemu-img socat setpriv strip";
         if !folder.exists() || Process::run(Command::new("bash").args(["-c", probe]))?.code != Some(0) {
             eprintln!("skipped: it takes QEMU, socat, and the image that `dev/guest/image build` makes");

@@ -15,7 +15,7 @@ use tempfile::TempDir;
 use crate::{Image, qemu::Qemu};
 
 const DISK_BYTES: u64 = 4 << 30;
-const CONSOLE_LINES_SHOWN: usize = 40;
+const CONSOLE_LINES_SHOWN: usize = 80;
 
 /// Its root is `/dev/vda`, and its empty disks begin at `/dev/vdb`. Dropping it removes everything.
 pub struct Machine {
@@ -127,6 +127,22 @@ impl Machine {
         self.cut_power()
     }
 
+    /// Shuts the guest down, and has the firmware boot whatever is now on the disks that were empty. Returns the console's
+    /// text once that system has ended.
+    pub fn boot_from_empty_disks(&self) -> Result<String> {
+        self.shut_down()?;
+        let mut qemu = Command::new("timeout");
+        qemu.args(
+            "600 qemu-system-x86_64 -nodefaults -no-reboot -display none -vga std -serial stdio -m 1024"
+                .split(' '),
+        );
+        for disk in 0..self.disks {
+            qemu.arg("-drive").arg(format!("file=disk{disk},format=raw,if=virtio,cache=unsafe"));
+        }
+        let ended = Process::run(qemu.current_dir(self.folder.path()))?;
+        Ok(ended.stdout + &ended.stderr)
+    }
+
     fn shut_down(&self) -> Result<()> {
         self.qemu.borrow_mut().send("systemctl poweroff")?;
         self.qemu.borrow().wait_for_end().with_context(|| console(self.folder.path()))
@@ -139,4 +155,14 @@ fn console(folder: &Path) -> String {
     let text = String::from_utf8_lossy(&bytes);
     let lines = Vec::from_iter(text.lines());
     format!("The console ends with:\n{}", lines[lines.len().saturating_sub(CONSOLE_LINES_SHOWN)..].join("\n"))
+}
+
+#[test]
+fn a_boot_that_ends_in_emergency_mode_fails_and_shows_why() -> Result<()> {
+    let Some(image) = Image::find()? else { return Ok(()) };
+    let machine = Machine::boot(image, 1, &[])?;
+    machine.sh("echo /dev/vdb /blank ext4 defaults >>/etc/fstab; sync")?;
+    let said = format!("{:#}", machine.cut_power().unwrap_err());
+    assert!(said.contains("mount: /blank") && said.contains("The guest is in emergency mode"), "{said}");
+    Ok(())
 }

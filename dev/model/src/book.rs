@@ -270,14 +270,14 @@ impl Book {
                 root: snapshot.record.root.0[0],
                 listed: self.is_listed(snapshot.id),
                 in_trash: snapshots.forgotten().any(|old| old.snapshot.id == snapshot.id),
-                whole: snapshots.wholeness(snapshot) == Wholeness::Whole,
+                whole: snapshots.wholeness(&snapshot) == Wholeness::Whole,
                 source: snapshot.record.source.0 as u8,
                 independent_of: slots(
                     opened()
                         .map(|slot| self.id(ObjectKind::Pack, slot))
                         .filter(|&pack| !ledger.may_rely_on(snapshot.id, pack)),
                 ),
-                is_newest: snapshots.newest(HostId(0), snapshot.record.source) == Some(snapshot),
+                is_newest: snapshots.newest(HostId(0), snapshot.record.source).as_ref() == Some(&snapshot),
             });
         }
         self.summary = summary;

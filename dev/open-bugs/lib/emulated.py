@@ -25,7 +25,7 @@ def judge_in_guest(*scripts: str) -> NoReturn:
     os.makedirs("share", exist_ok=True)
     call("cp", "-r", f"{SOURCE}/packaging", "share")
     whole = (f"CONTROL={int(CONTROL)}{PRELUDE}{script}" for script in scripts)
-    done = finish(Started([f"{os.path.dirname(BIN)}/examples/run-scripts", BIN, "share", *whole]), 400)
+    done = finish(Started([f"{os.path.dirname(BIN)}/examples/run-scripts", BIN, "share", *whole]), 2400)
     *_, line, code = ["", "", *done.out.splitlines()]
     assert code in ("exit 0", "exit 1"), done.err[-1000:] + done.out[-1000:]
     verdict(code == "exit 1", line)

@@ -7,14 +7,16 @@ use std::{
 
 use cairn_client::Cluster;
 use cairn_collect::{Options, Progress};
-use cairn_core::{Code, LedgerId, Level, NodeId, Principal, Result, SnapshotId};
+use cairn_core::{Code, LedgerId, Level, NodeId, Principal, Result, SnapshotId, error};
 use cairn_env::Endpoint;
 use cairn_ledger::{Command, Ledger, NodeSpec, Outcome, Replica, Settings, messages::GetStatus};
+use cairn_ledger_policy::Assess;
 use cairn_node::{Config, DiskFolder, Entrance, Node};
 use cairn_world::{Drive, Process, World};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::{
-    sync::watch,
+    sync::{Notify, watch},
     time::{sleep, timeout},
 };
 
@@ -77,6 +79,8 @@ pub struct Machine {
     listed: watch::Sender<Vec<DiskFolder>>,
     retired: Arc<Mutex<Vec<usize>>>,
     node: Arc<OnceLock<Replica>>,
+    /// It stands for SIGTERM.
+    told_to_stop: Arc<Notify>,
 }
 
 impl Machine {
@@ -173,8 +177,16 @@ impl TestCluster {
         let listed = watch::Sender::default();
         config.store.disks = listed.subscribe();
         let retired = machines.get(id.0 as usize - 1).map(|old| old.retired.clone()).unwrap_or_default();
-        let machine =
-            Machine { id, drive, disks, process: process.clone(), listed, retired, node: Arc::default() };
+        let machine = Machine {
+            id,
+            drive,
+            disks,
+            process: process.clone(),
+            listed,
+            retired,
+            node: Arc::default(),
+            told_to_stop: Arc::default(),
+        };
         machine.list_disks(|number| !machine.retired.lock().contains(&number));
         let site = machine.clone();
         config.store.site.folder_at = Some(Arc::new(move |path| {
@@ -188,7 +200,7 @@ impl TestCluster {
         let (cluster, entrance) = (self.clone(), Entrance::new());
         process.serve(Arc::new(Miscoding { node: entrance.clone(), slot: self.wrong_slot.clone() }));
         let life = async move {
-            let Machine { drive, process, node: loaded, .. } = &machine;
+            let Machine { drive, process, node: loaded, told_to_stop, .. } = &machine;
             let serve = async {
                 let node = Node::start(process.env(), process.mount(drive), config).await?;
                 loaded.get_or_init(|| node.replica().clone());
@@ -197,6 +209,7 @@ impl TestCluster {
                     biased;
                     failed = node.clone().run() => match failed? {},
                     () = node.succeeded() => Result::<()>::Ok(()),
+                    () = told_to_stop.notified().then(|()| node.leave()) => Err(error!(Interrupted, "it was told to stop")),
                 }
             };
             match serve.await {
@@ -235,6 +248,15 @@ impl TestCluster {
         let machine = self.machine(id);
         machine.process.crash();
         self.boot(id, machine.drive, machine.disks);
+    }
+
+    /// Tells the node to stop, and waits until it has.
+    pub async fn stop(&self, id: NodeId) {
+        let Machine { told_to_stop, process, .. } = self.machine(id);
+        told_to_stop.notify_one();
+        while !process.is_crashed() {
+            sleep(Duration::from_millis(5)).await;
+        }
     }
 
     /// Starts one more node, on an empty drive. Add one at a time.

@@ -15,7 +15,8 @@ use cairn_format::{
     snapshot::{Details, Private, Public},
     tree::Extent,
 };
-use cairn_ledger::{Intent, Lease, Role};
+use cairn_ledger::{Intent, Role};
+use cairn_ledger_client::Lease;
 use cairn_world::{Drive, Process};
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;

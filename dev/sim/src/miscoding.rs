@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_core::{ObjectKind, Principal, Result};
 use cairn_env::{Handler, Payload, Rpc, wire};
-use cairn_store::messages::Put;
+use cairn_store_client::messages::Put;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 

@@ -2,7 +2,8 @@
 
 use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{ErrorCode, Principal, Result, SnapshotId};
-use cairn_ledger::{Command, LOST_LEDGER_HOLD, Lease, Role, Snapshot};
+use cairn_ledger::{Command, LOST_LEDGER_HOLD, Role, Snapshot};
+use cairn_ledger_client::Lease;
 use cairn_recovery::{ALL_OTHERS, Plan, Step, Wish, adopt, take_over};
 use cairn_world::Process;
 

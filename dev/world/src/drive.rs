@@ -14,6 +14,7 @@ use crate::{
     Cost, Dice,
     arm::{Arm, JOURNAL_SEEKS},
     content::{Content, Edit, Inode},
+    hang::{Hang, HungRead},
 };
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
@@ -94,6 +95,7 @@ struct State {
     /// Reads of the files whose names end in one of these fail.
     unreadable: &'static [&'static str],
     hangs_until: Option<Instant>,
+    hung_read: Option<Arc<Hang>>,
     holes_are_useless: bool,
     /// How often another disk, or none, has been mounted in its place.
     remounts: u64,
@@ -255,6 +257,15 @@ impl Drive {
     /// Until then, a process that has mounted it begins no blocking work.
     pub fn hang_until(&self, end: Instant) {
         self.state.lock().hangs_until = Some(end);
+    }
+
+    /// The next read that is announced by a prefetch hangs, as on a bad sector. Only reads of shards are.
+    pub fn hang_next_read(&self) -> HungRead {
+        HungRead(self.state.lock().hung_read.insert(Arc::default()).clone())
+    }
+
+    pub(crate) fn armed_hang(&self) -> Option<Arc<Hang>> {
+        self.state.lock().hung_read.clone().filter(|hang| hang.is_armed())
     }
 
     /// Whether it hangs, or can't be opened for want of descriptors.
@@ -570,6 +581,11 @@ impl OpenFile {
 }
 
 impl File for OpenFile {
+    fn prefetch(&self, _: std::ops::Range<u64>) {
+        let hang = self.handle.drive.state.lock().hung_read.clone();
+        hang.inspect(|hang| hang.catch());
+    }
+
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         if self.size()?.saturating_sub(offset) < buffer.len() as u64 {
             return Err(io::ErrorKind::UnexpectedEof.into());

@@ -79,6 +79,7 @@ struct State {
     paths: BTreeMap<(Arc<str>, Arc<str>), u64>,
     processes: BTreeMap<Arc<str>, Process>,
     cuts: BTreeSet<(Arc<str>, Arc<str>)>,
+    failing_methods: BTreeSet<&'static str>,
     /// The paths that lose every message of more than a packet.
     narrow: BTreeSet<(Arc<str>, Arc<str>)>,
     isolated: BTreeSet<Arc<str>>,
@@ -189,11 +190,17 @@ impl Net {
         let _ = if is_without { names.insert(name.into()) } else { names.remove(name) };
     }
 
+    /// Has every call of this method fail at once.
+    pub fn fail_calls_of(&self, method: &'static str) {
+        self.state.lock().failing_methods.insert(method);
+    }
+
     /// Mends every link. The weather stays.
     pub fn heal(&self) {
         let mut state = self.state.lock();
         state.cuts.clear();
         state.narrow.clear();
+        state.failing_methods.clear();
         state.isolated.clear();
         state.without_ledger.clear();
         state.closed_ports.clear();
@@ -316,6 +323,9 @@ impl Flight {
     async fn fly(self, cancelled: impl Future<Output = ()> + Send + 'static) -> Option<Result<Payload>> {
         let Self { caller, to, method, request } = self;
         let net = caller.world().net();
+        if net.state.lock().failing_methods.contains(method) {
+            return Some(Err(error!(Unavailable, "{} doesn't answer {method}", to.address)));
+        }
         let is_barred =
             method.starts_with("ledger.") && net.state.lock().without_ledger.contains(caller.name());
         let is_closed = *caller.name() != to.address && net.state.lock().closed_ports.contains(&to.address);
@@ -325,7 +335,7 @@ impl Flight {
         let peer = net.process(&to.address);
         let peer = peer.filter(|peer| to.node.is_none_or(|node| peer.principal() == Principal::Node(node)));
         let (send, served) = oneshot::channel();
-        match peer.and_then(|peer| Some((peer.handler()?, peer))) {
+        match peer.clone().and_then(|peer| Some((peer.handler()?, peer))) {
             None => drop(send),
             Some((handler, peer)) => {
                 let (principal, server) = (caller.principal(), peer.clone());
@@ -341,7 +351,10 @@ impl Flight {
                 }));
             }
         }
-        let reply = served.await.unwrap_or_else(|_| Err(error!(Unavailable, "{} is down", to.address)));
+        let reply = served.await.unwrap_or_else(|_| match peer.is_some_and(|peer| peer.has_lost_power()) {
+            true => Err(error!(Unavailable, "{} is down", to.address)),
+            false => Err(error!(NotRunning, "{} is down", to.address)),
+        });
         let bytes = reply.as_ref().map_or(0, Payload::size);
         net.carry(&to.address, caller.name(), bytes).await.then_some(reply)
     }

@@ -25,6 +25,7 @@ const CORES: usize = 2;
 #[derive(Default)]
 struct State {
     crashed: bool,
+    has_lost_power: bool,
     /// While paused, the tasks that have been held back.
     paused: Option<Vec<Waker>>,
     tasks: BTreeMap<u64, AbortHandle>,
@@ -126,8 +127,9 @@ impl Process {
         tasks.values().for_each(AbortHandle::abort);
     }
 
-    /// Crashes, and loses what wasn't synced on the drives that it mounted.
+    /// Crashes, and loses what wasn't synced on the drives that it mounted. Calls to it fail, but not as refused.
     pub fn lose_power(&self) {
+        self.0.state.lock().has_lost_power = true;
         self.crash();
         let drives = std::mem::take(&mut self.0.state.lock().drives);
         drives.iter().for_each(Drive::lose_power);
@@ -145,6 +147,10 @@ impl Process {
 
     pub fn is_crashed(&self) -> bool {
         self.0.state.lock().crashed
+    }
+
+    pub(crate) fn has_lost_power(&self) -> bool {
+        self.0.state.lock().has_lost_power
     }
 
     pub fn is_paused(&self) -> bool {
@@ -212,7 +218,11 @@ impl Runtime for Process {
         };
         let backlog = drives.iter().filter_map(Drive::free_at).max().map(|free_at| free_at - Instant::now());
         let delay = self.0.dice.up_to(most) + backlog.unwrap_or_default();
-        self.spawn(Box::pin(network::wait(delay).map(|()| work())));
+        let work = move |()| match drives.iter().find_map(Drive::armed_hang) {
+            Some(hang) => hang.run(work),
+            None => work(),
+        };
+        self.spawn(Box::pin(network::wait(delay).map(work)));
     }
 
     fn wall_clock(&self) -> Timestamp {
@@ -222,6 +232,10 @@ impl Runtime for Process {
 
     fn random(&self) -> u64 {
         self.0.dice.roll()
+    }
+
+    fn spare_bytes(&self) -> usize {
+        64 << 20
     }
 
     fn cores(&self) -> usize {

@@ -16,23 +16,36 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
-/// [`checksum`], of bytes that come in pieces.
-#[derive(Clone)]
-pub struct Checksum(crc_fast::Digest);
-
-impl Default for Checksum {
-    fn default() -> Self {
-        Self(crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi))
+/// The [`checksum`] of two strings in a row, from that of each. It takes one multiplication for each bit that is set in the length.
+pub fn joined_checksum(first: u32, second: u32, second_len: usize) -> u32 {
+    /// The product of two polynomials modulo that of CRC-32C. The highest bit is the constant term.
+    const fn product(mut one: u32, mut other: u32) -> u32 {
+        let mut product = 0;
+        while one != 0 {
+            product ^= (one >> 31) * other;
+            (one, other) = (one << 1, (other >> 1) ^ ((other & 1) * 0x82f6_3b78));
+        }
+        product
     }
+    /// What appending each power of two of bytes multiplies a checksum by.
+    const SHIFTS: [u32; usize::BITS as usize] = {
+        let (mut shifts, mut at) = ([1 << (31 - 8); usize::BITS as usize], 1);
+        while at < shifts.len() {
+            shifts[at] = product(shifts[at - 1], shifts[at - 1]);
+            at += 1;
+        }
+        shifts
+    };
+    let bits = (0..usize::BITS - second_len.leading_zeros()).filter(|bit| second_len >> bit & 1 == 1);
+    bits.fold(first, |sum, bit| product(sum, SHIFTS[bit as usize])) ^ second
 }
 
-impl Checksum {
-    pub fn update(&mut self, bytes: &[u8]) {
-        self.0.update(bytes);
-    }
-
-    pub fn finish(&self) -> u32 {
-        self.0.finalize() as u32
+#[test]
+fn checksums_can_be_joined_wherever_the_bytes_were_cut() {
+    let bytes = Vec::from_iter((0..70_000u32).flat_map(|number| number.wrapping_mul(number).to_le_bytes()));
+    for at in (0..=bytes.len()).step_by(7_001).chain([bytes.len() - 1, bytes.len()]) {
+        let (first, second) = bytes.split_at(at);
+        assert_eq!(joined_checksum(checksum(first), checksum(second), second.len()), checksum(&bytes));
     }
 }
 
@@ -86,10 +99,17 @@ impl Envelope {
     }
 
     pub fn wrap(&self, body: &[u8]) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(body.len() + Self::OVERHEAD);
-        bytes.extend(self.magic);
+        self.wrap_with(|bytes| {
+            bytes.reserve_exact(body.len() + size_of::<u32>());
+            bytes.extend_from_slice(body);
+        })
+    }
+
+    /// For a body that is too large to be copied: `write` appends it.
+    pub fn wrap_with(&self, write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+        let mut bytes = self.magic.to_vec();
         bytes.push(self.version);
-        bytes.extend_from_slice(body);
+        write(&mut bytes);
         bytes.extend(checksum(&bytes).to_le_bytes());
         bytes
     }

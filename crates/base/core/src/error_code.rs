@@ -40,6 +40,8 @@ codes! {
     TooFewNodes = "too_few_nodes", Unavailable;
     /// A node has as many connections as it may have open files.
     Crowded = "crowded", Unavailable;
+    /// A node's machine answers, but nothing listens at the node's address.
+    NotRunning = "not_running", Unavailable;
     /// A node or a mirror is down, silent, overloaded or catching up.
     Unavailable = "unavailable", Unavailable;
     /// No snapshot has that id, or none fits the host, job or paths.

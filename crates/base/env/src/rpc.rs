@@ -35,6 +35,8 @@ pub enum Access {
     Nodes,
     /// Operators who enrol, and the admin.
     Enrollers,
+    /// Operators who give orders, and the admin.
+    Orderers,
     Admin,
 }
 
@@ -58,6 +60,7 @@ impl Access {
             Self::Leader | Self::Trusted => peer.is_trusted(),
             Self::Nodes => is_node,
             Self::Enrollers => peer == Principal::Admin || matches!(role, Some(OperatorRole::Enrol(_))),
+            Self::Orderers => peer == Principal::Admin || role == Some(OperatorRole::Order),
             Self::Admin => peer == Principal::Admin,
         }
     }
@@ -141,6 +144,9 @@ pub trait Network: Send + Sync {
         method: &'static str,
         request: Payload,
     ) -> BoxFuture<'static, Result<Payload>>;
+
+    /// Says that a request with so much bulk will probably follow, so that its handshake needn't wait for it.
+    fn prepare(&self, _to: &Endpoint, _bulk_bytes: usize) {}
 
     fn intake(&self) -> Intake {
         Intake::default()

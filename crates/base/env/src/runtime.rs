@@ -33,6 +33,10 @@ pub trait Runtime: Send + Sync {
     /// Unpredictable in production; seeded in the simulator.
     fn random(&self) -> u64;
     fn cores(&self) -> usize;
+    /// See [`Env::spare_memory`].
+    fn spare_bytes(&self) -> usize {
+        0
+    }
     /// What all of the process's threads have used so far.
     fn processor_time(&self) -> Duration {
         Duration::ZERO
@@ -68,13 +72,15 @@ pub struct Env {
     runtime: Arc<dyn Runtime>,
     network: Arc<dyn Network>,
     cores: Arc<Semaphore>,
+    spare_memory: Arc<Semaphore>,
     bytes_received: Arc<AtomicU64>,
 }
 
 impl Env {
     pub fn new(runtime: Arc<dyn Runtime>, network: Arc<dyn Network>) -> Self {
         let cores = Arc::new(Semaphore::new(runtime.cores()));
-        Self { runtime, network, cores, bytes_received: Arc::default() }
+        let spare_memory = Arc::new(Semaphore::new(runtime.spare_bytes()));
+        Self { runtime, network, cores, spare_memory, bytes_received: Arc::default() }
     }
 
     /// Starts a task that ends when its handle is dropped, unless it is detached.
@@ -130,6 +136,12 @@ impl Env {
 
     pub fn cores(&self) -> usize {
         self.runtime.cores()
+    }
+
+    /// Memory that all of the process's backups may borrow while they wait for the nodes: a permit for each free byte, and
+    /// how many there are in all.
+    pub fn spare_memory(&self) -> (Arc<Semaphore>, usize) {
+        (self.spare_memory.clone(), self.runtime.spare_bytes())
     }
 
     /// Marks the point just after a durable step, such as `"collect.condemned"`, where tests stop or kill

@@ -2,6 +2,7 @@
 
 pub mod acl;
 pub mod chunk;
+mod compression;
 pub mod excerpt;
 pub mod flags;
 pub mod keys;

@@ -81,6 +81,12 @@ pub struct Public {
     /// From level 7, the position of its job's spot check, if that is behind the snapshot's own time.
     #[n(11)]
     pub checked_until: Option<Timestamp>,
+    /// From level 7: it holds a database's log, with all that its parent had unless it spares that. The ledger keeps few of these.
+    #[n(12)]
+    pub is_log: bool,
+    /// From level 7, the oldest of the snapshots that it holds because files look encrypted.
+    #[n(15)]
+    pub before_rewrite: Option<SnapshotId>,
     /// Makes this a record of level 5. Any other lacks the fields that level 5 added, here and in [`Private`].
     #[serde(skip)]
     pub is_numbered: bool,
@@ -336,7 +342,12 @@ impl SnapshotRecord {
     /// The greatest of a series is the one that its next backup follows: the backup that began last, or for want of any, the
     /// latest import.
     pub fn precedence(&self) -> (bool, Timestamp, WriterId) {
-        if self.is_import() { (false, self.time, self.writer) } else { (true, Timestamp(0), self.writer) }
+        self.precedence_if(self.is_import())
+    }
+
+    /// The same, for a caller that has read whether it is an import.
+    pub fn precedence_if(&self, is_import: bool) -> (bool, Timestamp, WriterId) {
+        if is_import { (false, self.time, self.writer) } else { (true, Timestamp(0), self.writer) }
     }
 
     pub fn open(&self, keys: &HostKeys) -> Result<Details> {

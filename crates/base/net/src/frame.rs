@@ -1,9 +1,8 @@
 //! Frames: a fixed header, then a method name, a head and bulk bytes.
 
-use std::{io, sync::LazyLock, time::Duration};
+use std::{io, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes, buf::Limit};
-use cairn_core::Spares;
 use cairn_env::Payload;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -26,11 +25,6 @@ pub(crate) const PARKING_AFTER: Duration = Duration::from_secs(2);
 pub(crate) const RECEIPT: u64 = 0;
 /// Up to this much is copied together, so that small frames share a TLS record and a system call.
 const GATHER_BYTES: usize = 16 << 10;
-/// Room for a pack. A node keeps this much while it is idle.
-const MOST_SPARE_BYTES: usize = 10 << 20;
-
-/// For the bodies of large frames. A new buffer costs a page fault for each 4 KiB, which is more than receiving it.
-static SPARES: LazyLock<Spares> = LazyLock::new(|| Spares::of_many_sizes(MOST_SPARE_BYTES));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -124,7 +118,7 @@ pub(crate) struct Body {
 impl Body {
     pub fn new(header: Header) -> Self {
         let len = usize::from(header.method_bytes) + header.payload_bytes();
-        Self { header, bytes: SPARES.take(len).limit(len) }
+        Self { header, bytes: Vec::with_capacity(len).limit(len) }
     }
 
     pub fn filled_bytes(&self) -> usize {
@@ -159,7 +153,7 @@ impl Body {
 
     /// Call it once the body is filled.
     pub fn split(self) -> (Bytes, Payload) {
-        let mut bulk = SPARES.lend(self.bytes.into_inner());
+        let mut bulk = Bytes::from(self.bytes.into_inner());
         let method = bulk.split_to(self.header.method_bytes.into());
         let head = bulk.split_to(self.header.head_bytes as usize);
         (method, Payload { head, bulk })

@@ -13,5 +13,6 @@ mod voters;
 
 pub use driver::{Machine, Raft, Settings, Status, StatusBoard};
 pub use log::{EntryId, Index, Term};
+pub use protocol::Start;
 pub use storage::{FILES, Genesis, stored_level};
 pub use voters::{Members, Voters};

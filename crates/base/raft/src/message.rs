@@ -1,7 +1,8 @@
 //! What voters say to each other. Each request gets one response, and both carry the sender's term.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
+use cairn_core::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -24,6 +25,9 @@ pub enum Request {
     /// Would you vote for me in the next term?
     PreVote {
         last: EntryId,
+        /// The leader has asked the sender to take over, so nobody need stay loyal to it.
+        #[serde(default)]
+        is_heir: bool,
     },
     Vote {
         last: EntryId,
@@ -33,6 +37,9 @@ pub enum Request {
     /// The leader is alive, and has committed this much. The answer doesn't wait for entries to be synced.
     Beat {
         commit: EntryId,
+        /// The voters that answer the leader, if it can do without none of them.
+        #[serde(default)]
+        bare_quorum: Option<BTreeSet<NodeId>>,
     },
     /// Do you still lead, or stand?
     Probe,
@@ -42,6 +49,20 @@ pub enum Request {
     },
     /// A restarted voter catches up.
     Fetch(Cursor),
+    Pledge(Pledge),
+    /// The leader is about to stop, and the receiver has all of its log.
+    TakeOver,
+}
+
+/// A voter's word that it has no part in a quorum with the `absent` voters, for as long as its process runs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pledge {
+    pub term: Term,
+    /// It has vouched for no entry after this.
+    pub last: EntryId,
+    pub voters: Arc<Voters>,
+    pub holders: BTreeSet<NodeId>,
+    pub absent: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,4 +87,7 @@ pub struct Report {
     pub is_witness: bool,
     pub last: EntryId,
     pub voters: Arc<Voters>,
+    /// What an earlier process of the voter that asks has pledged in this term.
+    #[serde(default)]
+    pub pledge: Option<Pledge>,
 }

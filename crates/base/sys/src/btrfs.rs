@@ -39,15 +39,31 @@ pub fn items(
     kind: u32,
     mut each: impl FnMut(u64, &[u8]) -> bool,
 ) -> Result<()> {
-    search(file, 0, [inode; 2], kind, |_, offset, item| each(offset, item))
+    search(file, 0, [inode; 2], kind, 0, |_, offset, item| each(offset, item))
 }
 
-/// The same for all of a tree's objects between two, whose number `each` gets first.
+/// Gives `each` the inodes of the subvolume that a later transaction than `generation` has changed, in order, until it
+/// returns `false`. The kernel enters no node that is older. It needs `CAP_SYS_ADMIN`.
+pub fn inodes_changed_after(
+    file: BorrowedFd,
+    generation: u64,
+    mut each: impl FnMut(u64) -> bool,
+) -> Result<()> {
+    const INODE_ITEM: u32 = 1;
+    search(file, 0, [256, u64::MAX - 255], INODE_ITEM, generation.saturating_add(1), |inode, _, item| {
+        // A `struct btrfs_inode_item` begins with the generations that made it and that last changed it.
+        let changed = item.get(8..).and_then(<[u8]>::first_chunk).map(|word| u64::from_le_bytes(*word));
+        changed.is_some_and(|changed| changed <= generation) || each(inode)
+    })
+}
+
+/// Like [`items`], for all of a tree's objects between two, whose number `each` gets first.
 fn search(
     file: BorrowedFd,
     tree: u64,
     [least, most]: [u64; 2],
     kind: u32,
+    least_generation: u64,
     mut each: impl FnMut(u64, u64, &[u8]) -> bool,
 ) -> Result<()> {
     /// `struct btrfs_ioctl_search_args_v2`. Each pair is the least and the most.
@@ -73,7 +89,7 @@ fn search(
             tree,
             objects: [object, most],
             offsets: [first, u64::MAX],
-            generations: [0, u64::MAX],
+            generations: [least_generation, u64::MAX],
             kinds: [kind; 2],
             count: u32::MAX,
             unused: [0; 9],
@@ -112,7 +128,7 @@ pub fn subvolumes(file: BorrowedFd) -> Result<Vec<Vec<u8>>> {
     const TOP: u64 = 5;
     const ROOT_BACKREF: u32 = 144;
     let mut parents = HashMap::new();
-    search(file, ROOT_TREE, [256, u64::MAX - 255], ROOT_BACKREF, |id, parent, item| {
+    search(file, ROOT_TREE, [256, u64::MAX - 255], ROOT_BACKREF, 0, |id, parent, item| {
         // A `struct btrfs_root_ref` has the folder's inode, and is followed by the name.
         if let Some((inode, name)) = item.first_chunk().zip(item.get(18..))
             && let Ok(folder) = folder_path(file, parent, u64::from_le_bytes(*inode))

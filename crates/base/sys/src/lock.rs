@@ -7,7 +7,7 @@ use std::{
     fs::{File, TryLockError},
     io,
     ops::Deref,
-    os::fd::{AsFd, AsRawFd, RawFd},
+    os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd},
     sync::{Mutex, MutexGuard, PoisonError},
 };
 
@@ -32,23 +32,40 @@ impl Lockable {
     /// Claims a byte until the file is closed, unless another opening has claimed it. Of two that ask at once, both may be
     /// refused. It takes only a read lock, so the file may be a folder.
     pub fn claim_byte(&self, offset: u32) -> io::Result<bool> {
-        let call = |command, kind: libc::c_int| {
-            // SAFETY: zeros are a valid `flock`, the descriptor is open, and the call writes only that `flock`.
-            unsafe {
-                let mut lock: libc::flock = std::mem::zeroed();
-                (lock.l_type, lock.l_start, lock.l_len) = (kind as _, offset as _, 1);
-                match libc::fcntl(self.0.as_raw_fd(), command, &mut lock) {
-                    0 => Ok(libc::c_int::from(lock.l_type)),
-                    _ => Err(io::Error::last_os_error()),
-                }
-            }
-        };
-        call(libc::F_OFD_SETLK, libc::F_RDLCK)?;
-        let is_alone = call(libc::F_OFD_GETLK, libc::F_WRLCK)? == libc::F_UNLCK;
+        self.mark_byte(offset)?;
+        let is_alone = !is_byte_marked(self.0.as_fd(), offset)?;
         if !is_alone {
-            call(libc::F_OFD_SETLK, libc::F_UNLCK)?;
+            lock_byte(self.0.as_fd(), libc::F_OFD_SETLK, libc::F_UNLCK, offset)?;
         }
         Ok(is_alone)
+    }
+
+    /// Marks a byte until the file is closed. Any number of openings may mark the same one.
+    pub fn mark_byte(&self, offset: u32) -> io::Result<()> {
+        lock_byte(self.0.as_fd(), libc::F_OFD_SETLK, libc::F_RDLCK, offset).map(drop)
+    }
+}
+
+/// Whether an opening of the file other than this one has marked the byte.
+pub fn is_byte_marked(file: BorrowedFd, offset: u32) -> io::Result<bool> {
+    Ok(lock_byte(file, libc::F_OFD_GETLK, libc::F_WRLCK, offset)? != libc::F_UNLCK)
+}
+
+/// Returns the kind of lock that the call leaves in its argument.
+fn lock_byte(
+    file: BorrowedFd,
+    command: libc::c_int,
+    kind: libc::c_int,
+    offset: u32,
+) -> io::Result<libc::c_int> {
+    // SAFETY: zeros are a valid `flock`, the descriptor is open, and the call writes only that `flock`.
+    unsafe {
+        let mut lock: libc::flock = std::mem::zeroed();
+        (lock.l_type, lock.l_start, lock.l_len) = (kind as _, offset as _, 1);
+        match libc::fcntl(file.as_raw_fd(), command, &mut lock) {
+            0 => Ok(libc::c_int::from(lock.l_type)),
+            _ => Err(io::Error::last_os_error()),
+        }
     }
 }
 

@@ -72,3 +72,19 @@ pub fn start_write_back_of(file: &File, Range { start, end }: Range<u64>) -> boo
             == 0
     }
 }
+
+/// Sets the first byte of a file through a shared mapping. No other program may be able to truncate the file.
+pub fn write_through_mapping(file: std::os::fd::BorrowedFd, byte: u8) -> std::io::Result<()> {
+    use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+    // SAFETY: the kernel chooses the address, and nothing else refers to the mapping, which ends here.
+    unsafe {
+        let start =
+            mmap(std::ptr::null_mut(), 1, ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED, file, 0)?;
+        // The kernel makes the store, so that a fault that fails is an error and no signal.
+        let stored = std::io::pipe().and_then(|(mut from, mut to)| {
+            std::io::Write::write_all(&mut to, &[byte])?;
+            std::io::Read::read_exact(&mut from, std::slice::from_raw_parts_mut(start.cast(), 1))
+        });
+        munmap(start, 1).map_err(std::io::Error::from).and(stored)
+    }
+}

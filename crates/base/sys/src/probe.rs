@@ -23,11 +23,24 @@ const INHERITED_BELOW: i32 = 1024;
 
 /// Whether all the paths, taken from `directory`, answer in time. An error is an answer too.
 pub fn answer(directory: BorrowedFd, paths: &[CString], patience: Duration) -> io::Result<bool> {
+    ends_in_time(patience, || {
+        for path in paths {
+            // This starts an automounter, and `statfs` goes to the server even when all else is cached.
+            let open = |flags| openat(directory, path.as_c_str(), flags | OFlags::PATH, Mode::empty());
+            if let Ok(opened) = open(OFlags::DIRECTORY).or_else(|_| open(OFlags::empty())) {
+                let _ = (fstatfs(&opened), fstat(&opened));
+            }
+        }
+    })
+}
+
+/// `calls` must make only system calls.
+fn ends_in_time(patience: Duration, calls: impl FnOnce()) -> io::Result<bool> {
     let (reader, writer) = io::pipe()?;
     let locks = crate::lock::descriptors();
     // SAFETY: the child only makes system calls. It takes no lock, allocates nothing and never returns.
     let child = match unsafe { libc::fork() } {
-        0 => ask(directory, paths, writer.as_fd(), &locks),
+        0 => ask(calls, writer.as_fd(), &locks),
         -1 => return Err(io::Error::last_os_error()),
         child => Pid::from_raw(child).expect("it is positive"),
     };
@@ -60,7 +73,7 @@ pub(crate) fn close_inherited() {
     }
 }
 
-fn ask(directory: BorrowedFd, paths: &[CString], done: BorrowedFd, locks: &[RawFd]) -> ! {
+fn ask(calls: impl FnOnce(), done: BorrowedFd, locks: &[RawFd]) -> ! {
     // Whoever reads our output, or waits for a lock that we inherited, must not wait for this process too. Our
     // own descriptors stay, since closing a file waits for its server.
     close_inherited();
@@ -69,13 +82,7 @@ fn ask(directory: BorrowedFd, paths: &[CString], done: BorrowedFd, locks: &[RawF
         // SAFETY: this process never uses or drops their owners.
         unsafe { libc::close(lock) };
     }
-    for path in paths {
-        // This starts an automounter, and `statfs` goes to the server even when all else is cached.
-        let open = |flags| openat(directory, path.as_c_str(), flags | OFlags::PATH, Mode::empty());
-        if let Ok(opened) = open(OFlags::DIRECTORY).or_else(|_| open(OFlags::empty())) {
-            let _ = (fstatfs(&opened), fstat(&opened));
-        }
-    }
+    calls();
     let _ = rustix::io::write(done, b"!");
     // SAFETY: it ends the process without running the parent's handlers.
     unsafe { libc::_exit(0) }

@@ -84,3 +84,50 @@ pub fn read_inode_chunk(file: BorrowedFd, chunk: u64) -> Result<()> {
     // SAFETY: that is the request's layout, and the kernel fills in no more than there is room for.
     unsafe { ioctl(file, Updater::<XFS_IOC_BULKSTAT, _>::new(&mut request)) }
 }
+
+/// The first inode of each chunk of a file system, in order, with a bit for each of its inodes that is in use. The kernel
+/// loads no inode for this. It needs `CAP_SYS_ADMIN`.
+pub struct InodeChunks<'a> {
+    file: BorrowedFd<'a>,
+    last: u64,
+    /// Each is a `struct xfs_inogrp`: the first inode, a count with padding, and the bits.
+    ready: std::vec::IntoIter<[u64; 3]>,
+}
+
+impl<'a> InodeChunks<'a> {
+    pub fn of(file: BorrowedFd<'a>) -> Self {
+        Self { file, last: 0, ready: Vec::new().into_iter() }
+    }
+
+    fn fetch(&mut self) -> Result<()> {
+        /// `struct xfs_fsop_bulkreq`, which every kernel takes.
+        #[repr(C)]
+        struct Request(*mut u64, i32, *mut [u64; 3], *mut i32);
+        const XFS_IOC_FSINUMBERS: Opcode = opcode::read_write::<Request>(b'X', 103);
+        const ROOM: usize = 1024;
+        ensure_xfs(self.file)?;
+        if cfg!(not(target_pointer_width = "64")) {
+            return Err(Errno::NOSYS);
+        }
+        let (mut chunks, mut count) = (vec![[0; 3]; ROOM], 0);
+        let mut request = Request(&mut self.last, ROOM as i32, chunks.as_mut_ptr(), &mut count);
+        // SAFETY: that is the request's layout, what it points to outlives the call, and the kernel keeps to the room.
+        unsafe { ioctl(self.file, Updater::<XFS_IOC_FSINUMBERS, _>::new(&mut request)) }?;
+        chunks.truncate(count as usize);
+        self.ready = chunks.into_iter();
+        Ok(())
+    }
+}
+
+impl Iterator for InodeChunks<'_> {
+    type Item = Result<(u64, u64)>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.ready.len() == 0
+            && let Err(cause) = self.fetch()
+        {
+            return Some(Err(cause));
+        }
+        self.ready.next().map(|[first, _, in_use]| Ok((first, in_use)))
+    }
+}

@@ -2,7 +2,7 @@
 
 use cairn_api::diff::{self, Difference, Request};
 use cairn_core::Result;
-use cairn_restore::read::Change;
+use cairn_snapshot::read::Change;
 
 use crate::{context::Context, exit::Exit, snapshot_choice::Whose};
 

@@ -7,7 +7,7 @@ use std::{
 
 use cairn_api::dump::{Dump, Request};
 use cairn_core::{Context as _, ErrorKind, Result, ensure};
-use cairn_restore::read::{SnapshotPath, Thin, write_broken_tar};
+use cairn_snapshot::read::{SnapshotPath, Thin, write_broken_tar};
 use rustix::{
     fs::{FileType, fstat},
     io::Errno,
@@ -16,7 +16,7 @@ use rustix::{
 use crate::{
     context::Context,
     exit::Exit,
-    output::Stdout,
+    output::{self, Stdout},
     snapshot_choice::{Whose, path_parser},
 };
 
@@ -45,9 +45,15 @@ pub async fn run(Args { snapshot, path, whose }: Args, context: &Context) -> Res
                 write_broken_tar(&mut Stdout);
             }
         })?;
-    let written = write(&dump).await;
+    let (written, lacking) = tokio::join!(write(&dump), dump.lacking_logs());
     dump.close().await;
-    written.map(|()| Exit::Complete)
+    let logs = written.and(lacking)?;
+    for log in &logs {
+        output::note(&format!(
+            "this SQLite database may lack rows or be corrupt without {log}; dump that too, or use `cairn restore --path`"
+        ));
+    }
+    Ok(Exit::complete_if(logs.is_empty()))
 }
 
 async fn write(dump: &Dump) -> Result<()> {

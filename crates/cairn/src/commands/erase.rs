@@ -4,7 +4,7 @@ use std::{ffi::OsString, os::unix::ffi::OsStrExt};
 
 use cairn_api::erase::{self, Changed, Erased, Pending, Request};
 use cairn_core::{Result, ensure};
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 
 use crate::{context::Context, exit::Exit, output, units};
 

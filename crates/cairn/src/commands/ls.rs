@@ -4,7 +4,7 @@ use std::io::{BufWriter, Write};
 
 use cairn_api::ls::{FileType, Listed, Listing, Request};
 use cairn_core::Result;
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 use jiff::tz::TimeZone;
 
 use crate::{

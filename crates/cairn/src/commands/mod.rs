@@ -7,6 +7,7 @@ mod check_mirror;
 mod code;
 mod completions;
 mod convert_backup_conf;
+mod db;
 mod demo;
 mod dev;
 mod diff;
@@ -27,7 +28,9 @@ mod mirror;
 mod mount;
 mod node;
 mod operator;
+mod order;
 mod policy;
+mod proxmox;
 mod recover;
 mod restore;
 mod run;
@@ -54,6 +57,9 @@ pub enum Command {
     /// Back up and restore virtual machines
     #[command(subcommand)]
     Vm(vm::Args),
+    /// List and restore the databases of MariaDB and PostgreSQL
+    #[command(subcommand)]
+    Db(db::Args),
     /// Recreate a snapshot's files beneath a folder
     Restore(restore::Args),
     /// List snapshots, oldest first
@@ -111,6 +117,9 @@ pub enum Command {
     Status(status::Args),
     /// Enrol, list, limit, revoke and remove hosts
     Host(host::Args),
+    /// Have many hosts restore, run or test a job, without logging in to them
+    #[command(subcommand)]
+    Order(order::Args),
     /// Add, list and revoke limited credentials, so that the admin's can stay offline
     Operator(operator::Args),
     /// Show who enrolled, revoked, forgot, read or changed what, and when
@@ -133,11 +142,14 @@ pub enum Command {
     Completions(completions::Args),
     /// Write a man page for each command
     ManPages(man_pages::Args),
-    /// Record which sectors are written, so that backups read only the changed parts of large files
+    /// Keep a journal of changed files, so that backups look only at those
     WatchWrites(watch_writes::Args),
     /// Prove that a restart was clean. The packaged units do this
     #[command(hide = true, subcommand)]
     Seal(seal::Step),
+    /// Answer one call of the plug-in for Proxmox VE
+    #[command(hide = true)]
+    Proxmox(proxmox::Args),
     /// Turn an early release's backup.conf into a file of jobs. The package does this
     #[command(hide = true)]
     ConvertBackupConf(convert_backup_conf::Args),
@@ -149,6 +161,7 @@ impl Command {
             Self::Backup(args) => backup::run(*args, context).await,
             Self::Run(args) => run::run(args, context).await,
             Self::Vm(args) => vm::run(args, context).await,
+            Self::Db(args) => db::run(args, context).await,
             Self::Restore(args) => restore::run(args, context).await,
             Self::Snapshots(args) => snapshots::run(args, context).await,
             Self::Job(args) => job::run(args, context).await,
@@ -177,6 +190,7 @@ impl Command {
             Self::Status(args) => status::run(args, context).await,
             Self::Host(args) => host::run(args, context).await,
             Self::Operator(args) => operator::run(args, context).await,
+            Self::Order(args) => Box::pin(order::run(args, context)).await,
             Self::Audit(args) => audit::run(args, context).await,
             Self::Node(args) => node::run(args, context).await,
             Self::Code(args) => code::run(args, context).await,
@@ -187,6 +201,7 @@ impl Command {
             Self::Demo(args) => demo::run(args, context).await,
             Self::Completions(args) => completions::run(args),
             Self::ManPages(args) => man_pages::run(args),
+            Self::Proxmox(args) => proxmox::run(args, context).await,
             Self::Seal(step) => seal::run(step),
             Self::WatchWrites(args) => watch_writes::run(args).await,
             Self::ConvertBackupConf(args) => convert_backup_conf::run(args),
@@ -207,12 +222,21 @@ impl Command {
     }
 
     pub fn is_backup(&self) -> bool {
-        matches!(self, Self::Backup(_) | Self::Run(_) | Self::Vm(vm::Args::Backup(_) | vm::Args::Keep))
+        matches!(
+            self,
+            Self::Backup(_)
+                | Self::Run(_)
+                | Self::Order(order::Args::Take(_))
+                | Self::Vm(vm::Args::Backup(_) | vm::Args::Keep)
+        )
     }
 
     /// Whether the command runs a node or the API, which take every core and log what they do.
     pub fn is_server(&self) -> bool {
+        self.is_node() || matches!(self, Self::Serve(args) if args.runs_server())
+    }
+
+    pub fn is_node(&self) -> bool {
         matches!(self, Self::Node(args) if args.runs_node())
-            || matches!(self, Self::Serve(args) if args.runs_server())
     }
 }

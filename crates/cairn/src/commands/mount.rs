@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use cairn_api::snapshot_choice::Purpose;
 use cairn_core::{Context as _, Result};
-use cairn_restore::{
+use cairn_snapshot::{
     mount::{Mounted, mount},
     read::Pinned,
 };

@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use cairn_api::operators::{self, Listed};
 use cairn_core::{Result, ensure, error};
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 
 use crate::{context::Context, exit::Exit, output, snapshot_choice::path_parser, units};
 
@@ -62,6 +62,8 @@ enum Role {
     Support,
     /// As a monitor, and enrols up to 1,000 new hosts into a group
     Enrol,
+    /// As a monitor, and orders hosts to restore, run or test their jobs. It reads no backup
+    Order,
 }
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
@@ -95,6 +97,7 @@ async fn add(
         (Role::Manage, None) => operators::Role::Manage { reads_reasons: read_reasons },
         (Role::Support, None) => operators::Role::Support { group: group.unwrap_or(0) },
         (Role::Enrol, None) => operators::Role::Enrol { group: group.unwrap_or(0) },
+        (Role::Order, None) => operators::Role::Order,
         _ => return Err(error!(Usage, "--host and --path limit only --role restore")),
     };
     let added = operators::add(context, operators::Add { name, role, valid_for, out }).await?;

@@ -12,12 +12,15 @@ use crate::{context::Context, exit::Exit, settings_file::Address, units};
     can be stopped and run again. Nothing is deleted until it has ended with exit code 0."
 )]
 pub struct Args {
-    /// Replace the ledger
+    /// Go ahead
     #[arg(long)]
     yes: bool,
     /// Replace even a ledger that works, to take in nodes that have returned since the last recovery
     #[arg(long)]
     anew: bool,
+    /// Keep the ledger, and start it again with a bare majority of its voters, as after a power cut. Only if none has gone back to an earlier disk
+    #[arg(long, conflicts_with_all = ["anew", "code", "chunk_size"])]
+    trust_disks: bool,
     /// These nodes are switched off, and stay so until they can reach the others. Needed unless most of the nodes answer. An address will do for a name
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     gone: Vec<String>,
@@ -35,10 +38,18 @@ pub struct Args {
 }
 
 pub async fn run(
-    Args { yes, anew, gone, nodes, code, chunk_size, check }: Args,
+    Args { yes, anew, trust_disks, gone, nodes, code, chunk_size, check }: Args,
     context: &Context,
 ) -> Result<Exit> {
-    let request = Request { anew, gone, nodes, code, chunk_size, read_share: check.request().read_share };
+    let request = Request {
+        anew,
+        trusts_disks: trust_disks,
+        gone,
+        nodes,
+        code,
+        chunk_size,
+        read_share: check.request().read_share,
+    };
     if !yes {
         let proposal = recover::plan(context, &request).await?;
         context.print(&proposal, || proposal.description.clone())?;

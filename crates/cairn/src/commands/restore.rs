@@ -7,7 +7,7 @@ use std::{
 
 use cairn_api::restore::{self, Overwrite, Ownership, Progress, Request, Restored, Watcher};
 use cairn_core::Result;
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 
 use super::diff;
 use crate::{
@@ -96,6 +96,7 @@ impl Args {
             which: self.whose.which(self.snapshot),
             target: self.target,
             paths: self.path,
+            adds_logs: true,
             strip_prefix: self.strip_prefix,
             excludes: self.exclude,
             exclude_files: self.exclude_file,

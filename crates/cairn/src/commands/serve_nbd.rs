@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use cairn_api::snapshot_choice::Purpose;
 use cairn_core::Result;
-use cairn_restore::{
+use cairn_snapshot::{
     export::{ExportedFile, PrivateSocket},
     read::{Pinned, SnapshotPath},
 };

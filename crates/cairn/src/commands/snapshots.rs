@@ -2,7 +2,7 @@
 
 use cairn_api::snapshots::{self, Listed, Request};
 use cairn_core::Result;
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 
 use crate::{context::Context, exit::Exit, mirrors::FromMirror, output, snapshot_choice::path_parser, units};
 

@@ -49,11 +49,13 @@ fn label(concern: Concern) -> Option<&'static str> {
         Concern::VotersMoving => "Voters",
         Concern::DiskFailed => "FAILED",
         Concern::LateSpotChecks => "Spot checks",
+        Concern::Encrypted => "ENCRYPTED",
         Concern::DiskWorn => "Worn",
         Concern::LostPacks => "Lost",
         Concern::Damage => "DAMAGE",
         Concern::Unverified => "UNVERIFIED",
         Concern::MirrorNotTakenOver => "NO MIRROR",
+        Concern::NotSetUp => "Note",
         Concern::LowSpace | Concern::MirrorFailed => return None,
     })
 }
@@ -96,11 +98,16 @@ fn describe(health: &Health) -> String {
         ""
     };
     line("Formats", format!("level {level}, and {client_level} for hosts{hint}"));
-    if let Some(Attention { failed, incomplete, old, never }) = &health.hosts {
+    if let Some(Attention { encrypted, jumped, failed, incomplete, old, never }) = &health.hosts {
         line("Hosts", health.host_count.to_string());
-        for (label, names) in
-            [("  failed", failed), ("  incomplete", incomplete), ("  old", old), ("  no backup", never)]
-        {
+        for (label, names) in [
+            ("  encrypted", encrypted),
+            ("  jump", jumped),
+            ("  failed", failed),
+            ("  incomplete", incomplete),
+            ("  old", old),
+            ("  no backup", never),
+        ] {
             match names.len() {
                 0 => {}
                 count @ ..=NAMES_SHOWN => line(label, format!("{count}: {}", names.join(", "))),
@@ -148,7 +155,7 @@ fn outlook_lines(health: &Health) -> Vec<(&'static str, String)> {
 }
 
 /// To the second below two minutes, to the minute below two hours, and else to the hour.
-fn rounded(seconds: u64) -> humantime::FormattedDuration {
+pub(super) fn rounded(seconds: u64) -> humantime::FormattedDuration {
     let unit = [3600, 60].into_iter().find(|unit| seconds >= 2 * unit).unwrap_or(1);
     humantime::format_duration(Duration::from_secs(seconds.max(1) / unit * unit))
 }

@@ -12,9 +12,11 @@ use std::{
 use cairn_core::{Context, Result, ensure, error};
 use cairn_env::{OsRuntime, Runtime};
 use cairn_ledger::{
-    LedgerClient, NodeSpec, Settings,
+    NodeSpec, Settings,
     messages::{GetStatus, Status},
 };
+use cairn_ledger_client::LedgerClient;
+use cairn_ledger_policy::Assess;
 use futures::future;
 use serde_json::json;
 use tokio::process::{Child, Command};
@@ -92,7 +94,7 @@ impl LocalCluster {
             };
             ports = free_ports(count, OsRuntime::current().random())?;
             let nodes: Vec<_> = ports.iter().map(|reserved| reserved.port).enumerate().map(node).collect();
-            founding::found(settings, &nodes, &admin_file, predecessor)?;
+            founding::found(settings, &Default::default(), &nodes, &admin_file, predecessor)?;
         }
         let names: Vec<_> =
             (1..).map(node_name).take_while(|name| dir.join(name).join(SETTINGS_FILE).exists()).collect();

@@ -8,9 +8,9 @@ use cairn_env::{Handler, OsRuntime, Payload, Runtime};
 use cairn_ledger::{
     Ledger, MirrorLag, PackCondition,
     messages::{GetStatus, Status},
-    policy::capacity::Capacity,
     slowness::Part,
 };
+use cairn_ledger_policy::{Assess, capacity::Capacity};
 use cairn_node::Node;
 use futures::future::BoxFuture;
 use hyper::{

@@ -24,7 +24,7 @@ use crate::{known_nodes::KnownNodes, output, settings_file::Address};
 const TAKEOVER_ATTEMPTS: u32 = 100;
 const TAKEOVER_PAUSE: Duration = Duration::from_millis(50);
 
-/// Serves until told to stop. There is no orderly shutdown to get wrong: stopping is the same as a crash.
+/// Serves until told to stop. A voter then takes its leave of the others, and for the rest, stopping is the same as a crash.
 pub async fn run(dir: &Path) -> Result<()> {
     let stop = stop_signal()?;
     let settings = NodeSettings::load(dir)?;
@@ -48,12 +48,13 @@ pub async fn run(dir: &Path) -> Result<()> {
     if let Some(rate) = settings.repair_rate {
         config.store.repair_bytes_per_second = rate.0;
     }
-    // This switch takes a small store down a large one's paths: a split index, and a catalog on the voters alone. It is off
-    // because a small store would only pay for that, with more requests and fewer copies of its catalog. Turn it on in a
-    // test that can't wait for a hundred million chunks. See `journal/one-checker.md`.
+    // This switch takes a small store down a large one's paths: a split index, a catalog on the voters alone, and a log that
+    // is often replaced by a saved state. It is off because a small store would only pay for that, with more requests and
+    // fewer copies of its catalog. Turn it on in a test that can't wait for a hundred million chunks. See `journal/one-checker.md`.
     if std::env::var_os("CAIRN_ACT_LARGE").is_some_and(|value| value == "1") {
         tracing::warn!("CAIRN_ACT_LARGE is set, which is only for tests");
         (config.splits_index_fully, config.ledger.snapshots_on_every_node) = (true, 0);
+        config.ledger.log_bytes = 128 << 10;
     }
     tracing::info!(node = settings.name, %id, %listen, version = env!("CARGO_PKG_VERSION"), "starting");
     let entrance = Entrance::new();
@@ -75,7 +76,7 @@ pub async fn run(dir: &Path) -> Result<()> {
         never = keep_known(&node, &known) => match never {},
         never = node.caught_up().then(|()| milestones.follow(&env, &node)) => match never {},
         () = node.succeeded() => return Err(start_again()),
-        () = stop => tracing::info!("stopping"),
+        () = stop.then(|()| node.leave()) => tracing::info!("stopping"),
     }
     Ok(())
 }

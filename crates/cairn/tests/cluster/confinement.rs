@@ -9,12 +9,10 @@ use cairn_lab::{
     fleet::{noise, write},
     harness::{Client, ClusterSpec, wait_for},
 };
-use cairn_ledger::{
-    Batch, Command, Lease, LedgerClient, NodeSpec, PackSet, Policy, Role, messages::Heartbeat,
-    queries::GetMap,
-};
+use cairn_ledger::{Batch, Command, NodeSpec, PackSet, Policy, Role, messages::Heartbeat, queries::GetMap};
+use cairn_ledger_client::{Lease, LedgerClient};
 use cairn_net::{Identity, TcpNetwork};
-use cairn_store::{
+use cairn_store_client::{
     ShardHeader,
     messages::{Piece, Put, Read},
 };
@@ -92,7 +90,7 @@ async fn a_host_can_neither_forget_nor_collect_nor_act_as_the_admin_or_a_node() 
     for method in [
         "collect.inspect",
         "collect.run",
-        "collection.v3.enlist",
+        "collection.v4.enlist",
         "index.consolidate",
         "ledger.hosts",
         "ledger.report",

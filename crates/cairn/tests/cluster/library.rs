@@ -11,7 +11,7 @@ use cairn_api::{
 };
 use cairn_core::ErrorCode;
 use cairn_lab::harness::{Client, ClusterSpec};
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
@@ -94,14 +94,16 @@ async fn a_request_that_the_command_line_could_not_make_is_refused() -> Result<(
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (call, _) = call_on(&connect(cluster.admin()));
     cluster.host("web")?;
-    let job_of_nobody = policy::Whose { host: None, job: Some("site".into()) };
+    let job_of_nobody = policy::Whose { job: Some("site".into()), ..Default::default() };
     let no_room = hosts::Settings { quota: Some(Some(0)), may_import: None };
     let everything = cairn_api::undelete::Request { ids: Vec::new(), host: None };
     let refusals = [
         policy::clear(&call, &job_of_nobody).await.err(),
         hosts::set(&call, "web", no_room).await.err(),
         hosts::import(&call, ["../web".into()].into(), &cluster.path("out"), None).await.err(),
-        holds::add(&call, holds::Add { name: "case".into(), ids: Vec::new(), host: None }).await.err(),
+        holds::add(&call, holds::Add { name: "case".into(), ids: Vec::new(), host: None, hosts: Vec::new() })
+            .await
+            .err(),
         cairn_api::undelete::undelete(&call, everything).await.err(),
     ];
     assert_eq!(refusals.map(|error| error.map(|error| error.code)), [Some(ErrorCode::Invalid); 5]);

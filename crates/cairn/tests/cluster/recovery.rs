@@ -353,14 +353,13 @@ fn backups_that_old_copies_of_the_ledger_lack_are_found_on_the_disks() -> Result
 
 #[test]
 fn a_ledger_that_waits_for_two_dead_voters_is_recovered_without_them() -> Result<()> {
-    let mut cluster = crate::start(ClusterSpec::nodes(6))?;
+    let mut cluster = crate::start(ClusterSpec::nodes(5))?;
     let (admin, host, path) = (cluster.admin().clone(), cluster.host("web")?, source(&cluster, 1, 3)?);
-    let status = admin.wait_healthy()?;
-    let voters: Vec<_> = (0..6).filter(|&node| status["nodes"][node]["role"] != "follower").collect();
-    voters[..2].iter().try_for_each(|&node| cluster.kill(node))?;
+    admin.wait_healthy()?;
+    (0..2).try_for_each(|node| cluster.kill(node))?;
     let snapshot = host.snapshot(&path)?;
-    cluster.kill(voters[2])?;
-    cluster.restart(voters[2])?;
+    (2..5).try_for_each(|node| cluster.kill(node))?;
+    (2..5).try_for_each(|node| cluster.restart(node))?;
 
     await_plan(&admin, 2)?;
     admin.run(&["recover", "--yes"])?.ok()?;

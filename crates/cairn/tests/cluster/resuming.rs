@@ -68,3 +68,22 @@ fn a_backup_stops_when_its_time_is_up_and_the_ledger_says_why() -> Result<()> {
     assert!(shown.contains("its time was up"), "{shown}");
     mebibytes_read(&host, &path).map(drop)
 }
+
+/// A known issue. A settling time of a year leaves each file without a stamp, as a share does.
+#[test]
+#[should_panic = "open bug stopped-backup-rereads-untrusted-files"]
+fn what_a_stopped_backup_stored_is_not_read_again_though_no_timestamp_is_trusted() {
+    let attempt = || {
+        let cluster = crate::start(ClusterSpec::nodes(1).lease("2s"))?;
+        let (mut host, path) = (cluster.host("host")?, source(&cluster, 0, MEBIBYTES)?);
+        host.variables.push(("CAIRN_SETTLE_SECONDS".into(), "31536000".into()));
+        cluster.hooks().arm("backup.record_stored")?;
+        let backup = host.start_backup(&path, &["--limit-read=12MB", "--checkpoint-interval=200ms"])?;
+        cluster.hooks().reached("backup.record_stored")?;
+        drop(backup);
+        cluster.hooks().disarm("backup.record_stored")?;
+        cluster.admin().wait_settled()?;
+        mebibytes_read(&host, &path)
+    };
+    assert!(attempt().unwrap() < MEBIBYTES, "open bug stopped-backup-rereads-untrusted-files");
+}

@@ -4,6 +4,7 @@ mod crashes;
 mod finding;
 mod nights;
 mod quotas;
+mod rebuilding;
 mod record;
 mod room;
 mod serving;
@@ -21,7 +22,9 @@ fn host_with_group() -> Result<Option<Host>> {
 
 /// Makes a file system on the device, and mounts it. Options of `mkfs` may follow its `kind`.
 fn format(host: &Host, kind: &str, device: &str, folder: &str) -> Result<()> {
-    host.sh(&format!("mkfs.{kind} -q {device}; mount --mkdir {device} {folder}")).map(drop)
+    // ext4 would zero its inode tables a few seconds later, which can overflow a small snapshot.
+    let options = if kind.starts_with("ext4") { "noinit_itable" } else { "defaults" };
+    host.sh(&format!("mkfs.{kind} -q {device}; mount --mkdir -o {options} {device} {folder}")).map(drop)
 }
 
 /// One job that saves the paths from snapshots, with further lines.

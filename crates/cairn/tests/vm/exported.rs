@@ -1,12 +1,25 @@
 //! Guests that start from `cairn serve-nbd`, as the manual shows it.
 
-use std::{io::Read, os::unix::net::UnixStream};
+use std::{
+    io::{Read, Write},
+    os::unix::net::UnixStream,
+};
 
 use anyhow::Result;
 use cairn_guest::{Image, Machine};
 use cairn_lab::harness::{Process, Signal, wait_for};
 
 use crate::{libvirt::Libvirt, rig::Rig};
+
+/// What QEMU's monitor says before it takes its next command.
+fn until_prompt(mut monitor: &UnixStream) -> Result<String> {
+    let (mut said, mut byte) = (Vec::new(), [0]);
+    while !said.ends_with(b"(qemu) ") {
+        monitor.read_exact(&mut byte)?;
+        said.extend(byte);
+    }
+    Ok(String::from_utf8_lossy(&said).into())
+}
 
 #[test]
 fn a_guest_boots_from_an_export_and_outlives_it_once_its_disk_is_copied() -> Result<()> {
@@ -23,7 +36,12 @@ fn a_guest_boots_from_an_export_and_outlives_it_once_its_disk_is_copied() -> Res
     let options = vec!["-monitor".into(), format!("unix:{},server=on,wait=off", monitor.display())];
     let machine = Machine::boot_from(uri.as_ref(), image, 0, &[], options)?;
     machine.write("/root/note", "written meanwhile")?;
-    let tell = |line: &str| rig.sh(&format!("(echo {line}; sleep 0.5) | socat - unix-connect:monitor"));
+    let monitor = UnixStream::connect(monitor)?;
+    until_prompt(&monitor)?;
+    let tell = |line: &str| {
+        writeln!(&monitor, "{line}")?;
+        until_prompt(&monitor)
+    };
     tell("block_stream virtio0")?;
     let is_copied = |disks: &String| disks.contains("(qcow2)") && !disks.contains("Backing file");
     wait_for("the copy", || Ok(Some(tell("info block")?).filter(is_copied)))?;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fs};
 
 use anyhow::Result;
-use cairn_lab::harness::Process;
+use cairn_lab::harness::{ClusterSpec, Process, Signal, signal, wait_for};
 use serde_json::Value;
 
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
 /// The exit code, and each guest's outcome.
 type Ended = (Option<i32>, BTreeMap<String, Value>);
 
-fn run_job(rig: &Rig, lines: &str) -> Result<Ended> {
+pub fn run_job(rig: &Rig, lines: &str) -> Result<Ended> {
     run_job_with(rig, lines, &[])
 }
 
@@ -95,6 +95,23 @@ fn another_try_saves_only_the_guests_that_failed() -> Result<()> {
 }
 
 #[test]
+fn the_failure_of_a_new_guest_is_called_untold_only_if_it_is() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    rig.sh("touch bad.qmp")?;
+    let alone = Process::run(&mut rig.command("backup", "bad", &["--job=alone"]))?;
+    assert!(alone.stderr.contains("couldn't be told"), "{alone:?}");
+    fs::write(
+        rig.folder.join("jobs.toml"),
+        format!("[[job]]\nname = 'guests'\nguests = '{}/*.qmp'", rig.folder.display()),
+    )?;
+    let mut command = rig.host.command(&["run", "--jobs=jobs.toml", "--state-dir=state"]);
+    let ended = Process::run(command.current_dir(&rig.folder))?;
+    assert!(ended.code == Some(1) && !ended.stderr.contains("couldn't be told"), "{ended:?}");
+    assert!(rig.host.json(&["job", "list"])?.to_string().contains("has never been saved here"));
+    Ok(())
+}
+
+#[test]
 fn a_renamed_guest_keeps_its_series_and_has_lost_nothing() -> Result<()> {
     let Some(rig) = Rig::start()? else { return Ok(()) };
     rig.image("a.qcow2")?;
@@ -156,5 +173,62 @@ fn a_date_finds_the_guest_that_has_the_name_now() -> Result<()> {
     let restore = |at| rig.host.json(&["vm", "restore", "vps", rig.folder.join("out").to_str().unwrap(), at]);
     assert!(restore(&too_early).is_err());
     assert_eq!(restore(&then)?["snapshot"], own);
+    Ok(())
+}
+
+#[test]
+fn later_guests_are_read_while_earlier_ones_await_their_commits() -> Result<()> {
+    const COMMIT: &str = "backup.record_stored";
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let boot = |name: &&str| {
+        rig.image(&format!("{name}.qcow2"))?;
+        rig.boot(name, &[&format!("{name}.qcow2")], &[])
+    };
+    let guests = ["a", "b", "c", "d"].iter().map(boot).collect::<Result<Vec<_>>>()?;
+    let lines = format!("guests = '{}/*.qmp'", rig.folder.display());
+    rig.cluster.hooks().arm_for_all(COMMIT)?;
+    let (code, _) = std::thread::scope(|scope| {
+        let job = scope.spawn(|| run_job(&rig, &lines));
+        let all_read = wait_for("the last guest to be read", || {
+            Ok((guests[3].bitmaps()?.len() == 1 && guests[3].is_released()?).then_some(()))
+        });
+        let snapshots = rig.host.json(&["snapshots"]);
+        let has_room = || Ok(rig.sh("find scratch -type f -size +1")?.is_empty().then_some(()));
+        let all_read = all_read.and_then(|()| wait_for("the scratch images to be emptied", has_room));
+        rig.cluster.hooks().disarm(COMMIT)?;
+        rig.cluster.hooks().release(COMMIT)?;
+        all_read?;
+        assert_eq!(snapshots?.as_array().map(Vec::len), Some(0));
+        job.join().expect("the job doesn't panic")
+    })?;
+    assert_eq!(code, Some(0));
+    Ok(())
+}
+
+#[test]
+fn a_guest_whose_pass_is_made_again_waits_for_its_lane_without_a_place() -> Result<()> {
+    const COMMIT: &str = "backup.record_stored";
+    let Some(rig) = Rig::start_with(ClusterSpec::nodes(1).lease("5s"))? else { return Ok(()) };
+    let boot = |name: &&str| {
+        rig.sh(&format!("qemu-img create -q -f qcow2 {name}.qcow2 1M"))?;
+        rig.boot(name, &[&format!("{name}.qcow2")], &[])
+    };
+    let _guests = ["a", "b", "c", "d", "e", "f"].iter().map(boot).collect::<Result<Vec<_>>>()?;
+    let (admin, hooks) = (rig.cluster.admin(), rig.cluster.hooks());
+    admin.json(&["policy", "set", "--max-backups=1"])?;
+    hooks.arm(COMMIT)?;
+    let lines = format!("guests = '{}/*.qmp'", rig.folder.display());
+    let (code, guests) = std::thread::scope(|scope| {
+        let job = scope.spawn(|| run_job(&rig, &lines));
+        let process = hooks.reached(COMMIT)?;
+        signal(process, Signal::STOP);
+        let is_closed = || Ok((!admin.run(&["status"])?.stdout.contains("1 running")).then_some(()));
+        let closed = wait_for("the end of the lease", is_closed);
+        signal(process, Signal::CONT);
+        hooks.release(COMMIT).and(closed)?;
+        job.join().expect("the job doesn't panic")
+    })?;
+    assert_eq!((code, guests.len()), (Some(0), 6));
+    assert!(guests.values().any(|guest| guest["backup"]["retries"].as_u64() > Some(0)), "{guests:?}");
     Ok(())
 }

@@ -40,10 +40,14 @@ pub fn bytes_read(report: &Value) -> u64 {
 
 impl Rig {
     pub fn start() -> Result<Option<Self>> {
+        Self::start_with(ClusterSpec::nodes(1))
+    }
+
+    pub fn start_with(spec: ClusterSpec) -> Result<Option<Self>> {
         if !has("qemu-system-x86_64 qemu-img qemu-io setpriv")? {
             return Ok(None);
         }
-        let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_cairn"), ClusterSpec::nodes(1))?;
+        let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_cairn"), spec)?;
         let (host, folder) = (cluster.host("hypervisor")?, cluster.path("vm"));
         fs::create_dir(&folder)?;
         Ok(Some(Self { cluster, host, folder }))

@@ -19,7 +19,8 @@ use std::{
 };
 
 use cairn_core::{Result, SnapshotId};
-use cairn_ledger::{Command, Lease, Ledger, PackSet, Packs, Replica, Role, View};
+use cairn_ledger::{Command, Ledger, PackSet, Packs, Replica, Role, View};
+use cairn_ledger_client::Lease;
 use cairn_mark::{Coordinator, Enlistment};
 use cairn_reader::Cluster;
 use tokio::{

@@ -1,7 +1,8 @@
 //! Asking the cluster for a collection.
 
 use cairn_core::Result;
-use cairn_ledger::{Command, LedgerClient, leader_rpc};
+use cairn_ledger::{Command, leader_rpc};
+use cairn_ledger_client::LedgerClient;
 use serde::{Deserialize, Serialize};
 
 use crate::collection::{Options, Progress, Retired};

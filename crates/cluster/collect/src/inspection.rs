@@ -7,13 +7,14 @@ use std::{ops::Range, sync::Arc};
 
 use cairn_core::{ChunkId, Entry, ObjectId, Place, Result, WriterId, error};
 use cairn_env::sorter::Sorter;
-use cairn_ledger::{Lease, Replica, Role, leader_rpc};
+use cairn_ledger::{Replica, Role, leader_rpc};
+use cairn_ledger_client::Lease;
 use cairn_mark::{
     ENDLESS, Enlistment, GiveWay, Job, Join, Located, Methods, Saved, Scratch, Share, Step, Steps, Wave,
     methods,
 };
 use cairn_reader::Cluster;
-use cairn_store::{Objects, Redundancy, messages::MAX_BATCH};
+use cairn_store_client::{Objects, Redundancy, messages::MAX_BATCH};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};

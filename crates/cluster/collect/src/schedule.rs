@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use cairn_core::{Result, Timestamp};
-use cairn_ledger::{Actor, Command, Event, Ledger, LedgerClient, Replica};
+use cairn_ledger::{Actor, Command, Event, Ledger, Replica};
+use cairn_ledger_client::LedgerClient;
 use cairn_upkeep::{clock::agreed_time, hours, retention};
 use tokio::time::{Instant, timeout};
 
@@ -11,6 +12,8 @@ use tokio::time::{Instant, timeout};
 const CLOCK_PAUSE: Duration = Duration::from_secs(5);
 /// The longest that the schedule trusts the wall clock not to have been corrected.
 const LONGEST_NAP: Duration = Duration::from_secs(600);
+/// How soon an expiry that has failed is tried again.
+const RETRY_PAUSE: Duration = Duration::from_secs(60);
 
 /// Runs while this node leads. `collect` runs one round.
 ///
@@ -18,7 +21,7 @@ const LONGEST_NAP: Duration = Duration::from_secs(600);
 pub async fn follow<F: Future>(client: &LedgerClient, replica: &Replica, collect: impl Fn() -> F) {
     let (mut expired, mut collected): (Option<Instant>, Option<Instant>) = (None, None);
     // It is read once for each schedule, or every change of the policy would put expiry off.
-    let mut expiry_date = None;
+    let (mut expiry_date, mut has_failed) = (None, false);
     loop {
         expiry_date.take_if(|_| replica.read().settings().policy.collect_every.is_none());
         replica.until(|ledger| ledger.settings().policy.collect_every.is_some()).await;
@@ -42,16 +45,20 @@ pub async fn follow<F: Future>(client: &LedgerClient, replica: &Replica, collect
                 (Some(_), None) => CLOCK_PAUSE,
             }
         };
-        let (until_expiry, until_round) = (wait(expired, dates.0), wait(collected, dates.1));
+        let (mut until_expiry, until_round) = (wait(expired, dates.0), wait(collected, dates.1));
+        if let Some(tried) = expired.filter(|_| has_failed) {
+            // It is still due, so it waits only for the pause, and for the policy's hours.
+            until_expiry =
+                until_expiry.min(wait(None, None).max(RETRY_PAUSE.saturating_sub(tried.elapsed())));
+        }
         if !until_expiry.is_zero() && !until_round.is_zero() {
             let changed = replica.until(|ledger| ledger.settings().policy != policy);
             let _ = timeout(until_expiry.min(until_round).min(LONGEST_NAP), changed).await;
             continue;
         }
         expired = Some(Instant::now());
-        if let Err(error) = expire(client, replica).await {
-            tracing::error!(%error, "can't expire snapshots");
-        }
+        let outcome = expire(client, replica).await;
+        has_failed = outcome.inspect_err(|error| tracing::error!(%error, "can't expire snapshots")).is_err();
         if until_round.is_zero() {
             if let Err(error) = discard(client, replica).await {
                 tracing::error!(%error, "can't empty the trash");

@@ -2,7 +2,7 @@
 
 use cairn_core::{ChunkId, Epoch, IdRange, NodeId, Place, Position, Principal, Result, SegmentRef, WriterId};
 use cairn_env::{Access, Rpc, rpc};
-pub use cairn_store::messages::Suspect;
+pub use cairn_store_client::messages::Suspect;
 use serde::{Deserialize, Serialize};
 
 pub use crate::consolidate::Job;

@@ -5,8 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use cairn_core::{Context, Entry, Error, ErrorKind, IdRange, Result, SegmentRef};
 use cairn_env::Env;
-use cairn_ledger::LedgerClient;
-use cairn_store::Objects;
+use cairn_ledger_client::LedgerClient;
+use cairn_store_client::Objects;
 use futures::future::try_join;
 
 use crate::{

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use cairn_core::{Entry, Error, IdRange, Result, SegmentRef};
-use cairn_ledger::LedgerClient;
-use cairn_store::Objects;
+use cairn_ledger_client::LedgerClient;
+use cairn_store_client::Objects;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
@@ -22,7 +22,7 @@ const FETCH_ENTRIES: u64 = 1 << 17;
 const READS_AT_ONCE: usize = 8;
 
 /// Yields, in order and once, every entry that the segments give for a range. Whether its pack is live is for
-/// the caller to check. The segments must stay readable meanwhile: pin them with [`cairn_ledger::Lease::pin`].
+/// the caller to check. The segments must stay readable meanwhile: pin them with [`cairn_ledger_client::Lease::pin`].
 pub struct Union {
     reader: Segments,
     batches: VecDeque<IdRange>,

@@ -1,7 +1,7 @@
 //! Writing segments.
 
 use cairn_core::{Entry, IdRange, ObjectKind, Result, SegmentRef, ensure};
-use cairn_store::ObjectWriter;
+use cairn_store_client::ObjectWriter;
 
 use crate::segment::{self, Draft, MAX_SEGMENT_ENTRIES};
 

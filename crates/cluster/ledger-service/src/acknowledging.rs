@@ -53,6 +53,11 @@ impl Acknowledging {
             .and_then(|note| numbered::decode(NOTE.open(&note).ok()?, NOTE.name).ok());
         Self { noted: Mutex::new(note.map(Arc::new)), ..Self::default() }
     }
+
+    pub fn noted_members(&self) -> cairn_raft::Members {
+        let noted = self.noted.lock();
+        noted.iter().flat_map(|it| &it.nodes).map(|(&node, spec)| (node, spec.address.clone())).collect()
+    }
 }
 
 impl LedgerService {
@@ -93,8 +98,11 @@ impl LedgerService {
 
     pub(crate) async fn acknowledged_after_wait(&self, wanted: Position) -> Position {
         let mut position = self.acknowledging.position.subscribe();
-        let _ =
-            timeout(HOLD, async { position.wait_for(|&position| position >= wanted).await.map(drop) }).await;
+        let reaching = async {
+            self.replica.reach(wanted).await;
+            position.wait_for(|&position| position >= wanted).await.map(drop)
+        };
+        let _ = timeout(HOLD, reaching).await;
         self.acknowledged()
     }
 

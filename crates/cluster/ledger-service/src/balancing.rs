@@ -5,12 +5,10 @@ mod standstill;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{Level, NodeId, Principal};
-use cairn_ledger::{
-    ClusterMap, Command, Group, Ledger, Node,
-    policy::{
-        balance::Plan,
-        usage::{Loads, Usage},
-    },
+use cairn_ledger::{ClusterMap, Command, Group, Ledger, Node};
+use cairn_ledger_policy::{
+    balance::Plan,
+    usage::{Loads, Usage},
 };
 use tokio::time::{Instant, sleep};
 

@@ -7,8 +7,8 @@ use cairn_ledger::{
     Command, Ledger, Outcome, Proposal,
     changes::{Change, GetTicket, Ticket},
     messages::Submitted,
-    policy,
 };
+use cairn_ledger_policy as policy;
 use cairn_raft::Term;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;

@@ -4,8 +4,8 @@
 //!
 //! It neither votes nor counts toward a quorum until enough of the other voters have shown it their terms and logs, and
 //! it has caught up under a new term. `cairn-raft` does that. If a node proves that the ledger has gone back in time
-//! all the same, the ledger halts until it is recovered. A change that protects data is reported as made only once so
-//! many voters have synced it that it survives the promised number of old disks.
+//! all the same, the ledger halts until it is recovered. A backup, or a change that protects data, is confirmed without a
+//! warning only once so many voters have synced it that it survives the promised number of old disks.
 //!
 //! A node that has only the placement uses its saved copy only once a voter has found that copy in its own history, or
 //! to testify in a recovery. It neither leads nor gives a voter's digest until it has the catalog.
@@ -35,6 +35,7 @@ mod proposing;
 mod queue;
 mod reach;
 mod requests;
+mod restarts;
 mod senders;
 mod slowness;
 mod succession;
@@ -55,8 +56,8 @@ use cairn_env::{Disk, Endpoint, Env, Router};
 use cairn_ledger::{
     Ledger, Milestone, Replica,
     messages::{Report, ToLeader},
-    policy::usage::Usage,
 };
+use cairn_ledger_policy::usage::Usage;
 use cairn_raft::{EntryId, Genesis, Raft};
 use parking_lot::Mutex;
 use tokio::{
@@ -64,8 +65,11 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-pub use self::vouching::SURVEY_PATIENCE;
 use self::{liveness::Liveness, machine::Applier};
+pub use self::{
+    restarts::{PrepareForTrust, TrustDisk},
+    vouching::SURVEY_PATIENCE,
+};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// A node whose log has taken no write for this long has failed, and so can't hold up a change of voters.
@@ -82,10 +86,10 @@ pub struct Settings {
     pub address: Arc<str>,
     /// Other nodes. With an empty disk they are all that this node knows.
     pub seeds: Vec<Endpoint>,
-    /// The log is shortened once it has outgrown both this and the state.
+    /// The log is shortened once it has outgrown both this and a share of the state.
     pub log_bytes: usize,
-    /// How long a voter is down before another node takes its seat. A restart shouldn't move it: a move costs an
-    /// election and a copy of the state.
+    /// How long a voter that the others can spare is down before another node takes its seat. A restart shouldn't move it: a
+    /// move costs an election and a copy of the state.
     pub voter_patience: Duration,
     /// This node leads only until another voter can, and runs none of the leader's jobs.
     pub is_witness: bool,
@@ -141,6 +145,8 @@ pub struct LedgerService {
     changes: changing::Changes,
     acknowledging: acknowledging::Acknowledging,
     majority: majority::Majority,
+    /// How far enough voters have synced for backups. Whoever holds this lock looks for all who wait.
+    lasting: tokio::sync::Mutex<lasting::Lasting>,
     doubting: doubts::Doubting,
     openings: Mutex<openings::Openings>,
     last_comparison: comparing::LastComparison,
@@ -184,8 +190,6 @@ impl LedgerService {
         let least_to_lead_alone = seen.as_ref().and_then(Milestone::least_to_lead_alone);
         let seen =
             seen.and_then(|seen| seen.entry.map(|(term, index)| (seen.ledger(), EntryId { term, index })));
-        let raft_settings =
-            cairn_raft::Settings { node, address, seeds, log_bytes, least_to_lead_alone, seen, newest_level };
         let folder = disk.clone();
         env.blocking(move || succession::take_up_successor(folder, node)).await?;
         let folder = disk.clone();
@@ -198,6 +202,17 @@ impl LedgerService {
         let is_sealed = env.blocking(move || succession::is_sealed(&*folder)).await?;
         let folder = disk.clone();
         let acknowledging = env.blocking(move || acknowledging::Acknowledging::load(&*folder)).await;
+        let members = acknowledging.noted_members();
+        let raft_settings = cairn_raft::Settings {
+            node,
+            address,
+            seeds,
+            members,
+            log_bytes,
+            least_to_lead_alone,
+            seen,
+            newest_level,
+        };
         replica.report(|report| report.version = cairn_core::Build::VERSION.into());
         replica.report(|report| report.support = cairn_ledger::level::Support { newest: newest_level, held });
         let raft = loop {
@@ -228,6 +243,7 @@ impl LedgerService {
             changes: Default::default(),
             acknowledging,
             majority: Default::default(),
+            lasting: Default::default(),
             is_sealed: false.into(),
             openings: Mutex::default(),
             voters_down_since,

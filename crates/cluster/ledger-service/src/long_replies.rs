@@ -1,11 +1,14 @@
 //! Replies that are too long for one message. The node keeps the bytes, and the caller fetches them in parts.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{Principal, Result, error};
+use cairn_core::{Principal, Result, WriterId, error};
 use cairn_env::wire;
-use cairn_ledger::messages::{GetPart, Routed};
+use cairn_ledger::{
+    LivePacks, View,
+    messages::{GetPackPage, GetPart, Routed},
+};
 use serde::Serialize;
 use tokio::time::Instant;
 
@@ -32,12 +35,47 @@ impl LedgerService {
         let bytes = self.env.in_place(move || wire::encode(&reply));
         self.long_replies.lock().keep(self.env.random(), peer, bytes.into())
     }
+
+    /// A large view leaves its live packs here, where they share their memory with the ledger's. Each page is encoded when it is asked for.
+    pub(crate) fn keep_packs_of(&self, view: &mut View, caller: Principal) {
+        if let Some(packs) = view.packs.take_live_beyond(self.settings.part_bytes) {
+            let ticket = *view.packs_ticket.insert(self.env.random());
+            self.long_replies.lock().views.push(KeptView { ticket, caller, packs, used: Instant::now() });
+        }
+    }
+
+    pub(crate) async fn pack_page(
+        self: Arc<Self>,
+        caller: Principal,
+        GetPackPage { ticket, first }: GetPackPage,
+    ) -> Result<Option<(Bytes, Option<WriterId>)>> {
+        let packs = self
+            .long_replies
+            .lock()
+            .views
+            .iter_mut()
+            .find(|it| (it.ticket, it.caller) == (ticket, caller))
+            .map(|view| {
+                view.used = Instant::now();
+                view.packs.clone()
+            });
+        let page = packs.map(|packs| self.env.in_place(|| packs.page(first, self.settings.part_bytes / 2)));
+        Ok(page.map(|(page, next)| (page.into(), next)))
+    }
 }
 
 pub(crate) struct LongReplies {
     part_bytes: usize,
     /// The least recently used first.
     kept: VecDeque<Kept>,
+    views: Vec<KeptView>,
+}
+
+struct KeptView {
+    ticket: u64,
+    caller: Principal,
+    packs: LivePacks,
+    used: Instant,
 }
 
 struct Kept {
@@ -49,7 +87,7 @@ struct Kept {
 
 impl LongReplies {
     pub fn new(part_bytes: usize) -> Self {
-        Self { part_bytes, kept: VecDeque::new() }
+        Self { part_bytes, kept: VecDeque::new(), views: Vec::new() }
     }
 
     fn keep<T>(&mut self, ticket: u64, caller: Principal, bytes: Bytes) -> Routed<T> {
@@ -77,5 +115,6 @@ impl LongReplies {
 
     pub fn drop_unused(&mut self) {
         while self.kept.pop_front_if(|kept| kept.used.elapsed() > LIFE).is_some() {}
+        self.views.retain(|view| view.used.elapsed() <= LIFE);
     }
 }

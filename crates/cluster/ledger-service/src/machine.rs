@@ -114,7 +114,7 @@ impl Machine for Applier {
             .map()
             .members()
             .filter(|node| node.up)
-            .nth(crate::majority::MOST_NODES_ASKED)
+            .nth(crate::majority::SMALL_CLUSTER_NODES)
             .is_some()
         {
             self.replica.until_hurried().await;

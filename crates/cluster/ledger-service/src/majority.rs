@@ -12,14 +12,16 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    LedgerService,
+    LedgerService, REPORT_INTERVAL,
     acknowledging::{Acknowledge, HOLD},
     requests::REPORT_LIFE,
 };
 
-/// Up to this many nodes, the leader asks for acknowledgements. In a larger cluster it waits for the reports that every node sends
-/// four times a second anyway, so a commit costs no message at all.
-pub(crate) const MOST_NODES_ASKED: usize = 32;
+/// Up to this many nodes, each follows every commit at once, and the leader asks for acknowledgements whenever a backup waits.
+pub(crate) const SMALL_CLUSTER_NODES: usize = 32;
+/// In a larger cluster, rounds of questions are this far apart for each node and each request that waits. So a lone backup waits for
+/// no timer, and a crowd, which keeps the nodes busy anyway, costs no question.
+const SPACING_PER_NODE: Duration = Duration::from_millis(1);
 const RECOUNT_PAUSE: Duration = Duration::from_millis(10);
 /// How long a request waits while too few nodes are up. Its sender then asks again.
 pub(crate) const PATIENCE_WITH_THE_DOWN: Duration = Duration::from_secs(2);
@@ -33,6 +35,9 @@ pub(crate) struct Majority {
     acknowledged: Mutex<BTreeMap<NodeId, Position>>,
     /// What most of them had at the last count. Whoever holds this lock counts for all who wait.
     confirmed: tokio::sync::Mutex<Position>,
+    last_round: Mutex<Option<Instant>>,
+    /// Each request that waits to be confirmed holds a clone.
+    waiting: Arc<()>,
     changing_electorate: tokio::sync::Mutex<()>,
     /// The last version of the map in which most of them were up. It spares each commit a pass over all nodes.
     sound_map: Mutex<Option<u64>>,
@@ -52,6 +57,18 @@ impl Majority {
             *sound = ledger.electorate().is_most(is_up).then_some(map.version);
         }
         sound.is_some()
+    }
+
+    /// Says whether the leader may ask so many nodes now. Otherwise it goes by the reports that every node sends anyway.
+    fn begin_round(&self, nodes: usize) -> bool {
+        let waiting = Arc::strong_count(&self.waiting) - 1;
+        let (spacing, mut last) = (SPACING_PER_NODE * (nodes * waiting) as u32, self.last_round.lock());
+        let is_due = nodes <= SMALL_CLUSTER_NODES
+            || spacing < REPORT_INTERVAL && last.is_none_or(|last| last.elapsed() >= spacing);
+        if is_due {
+            *last = Some(Instant::now());
+        }
+        is_due
     }
 
     fn reached(&self, electorate: &Electorate) -> Position {
@@ -79,6 +96,7 @@ impl LedgerService {
     /// Waits until most of the members have acknowledged all that this leader has applied.
     pub(crate) async fn until_confirmed(&self) -> Result<()> {
         let (wanted, began) = (self.replica.read().position(), Instant::now());
+        let _waiting = self.majority.waiting.clone();
         loop {
             let mut confirmed = self.majority.confirmed.lock().await;
             if *confirmed >= wanted {
@@ -126,7 +144,7 @@ impl LedgerService {
     async fn count_once(&self, wanted: Position) -> Position {
         let (latest, electorate) = self.electorate();
         self.majority.hear(self.settings.node, self.acknowledged());
-        if electorate.nodes.len() <= MOST_NODES_ASKED && self.majority.reached(&electorate) < latest {
+        if self.majority.reached(&electorate) < wanted && self.majority.begin_round(electorate.nodes.len()) {
             let _ = timeout(HOLD, self.ask_until_most_reach(latest, &electorate)).await;
         }
         let reached = self.majority.reached(&electorate);

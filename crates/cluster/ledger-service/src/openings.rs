@@ -4,7 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{Principal, Result, WriterId};
-use cairn_ledger::{Command, Lease, Outcome};
+use cairn_ledger::{Command, Outcome};
+use cairn_ledger_client::Lease;
 
 /// Several nights' worth. A late request is late by minutes.
 const WRITERS_KEPT: usize = 32_768;

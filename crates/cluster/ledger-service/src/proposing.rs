@@ -6,7 +6,8 @@ use std::{
 };
 
 use cairn_core::{ErrorKind, Level, Principal, Result, error};
-use cairn_ledger::{Age, Applied, Command, Link, Outcome, Proposal, changes::Ticket, policy};
+use cairn_ledger::{Age, Applied, Command, Link, Outcome, Proposal, changes::Ticket};
+use cairn_ledger_policy as policy;
 use tokio::time::Instant;
 
 use crate::LedgerService;

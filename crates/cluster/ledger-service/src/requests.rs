@@ -12,6 +12,7 @@ use cairn_ledger::{
         Contend, GetReport, GetStatus, Heartbeat, LeaderRpc, Pulse, Report, Routed, Status, Submit,
         Submitted, Supersede, ToLeader, WhoLeads,
     },
+    ordering::{AskOrderTurn, FetchOrders, ListOrders, TimedQuery},
     queries::{
         Awaited, GetKeptSnapshot, GetLosses, GetMap, GetMirroring, GetPosition, GetRecovery, HoldsUpMoves,
         ListAwaited, ListHosts, ListSnapshots, Query, Summary, WhichOffered,
@@ -45,6 +46,8 @@ impl LedgerService {
         router.on(self, Self::acknowledge);
         router.on(self, Self::seal);
         router.on(self, Self::succeed);
+        router.on(self, Self::prepare_for_trust);
+        router.on(self, Self::trust_disk);
         router.on(self, Self::greet);
         router.on(self, Self::compare_deeds);
         router.on(self, Self::try_calling);
@@ -81,6 +84,7 @@ impl LedgerService {
         self.on_leader(router, Self::supersede);
         self.on_leader(router, Self::report);
         self.on_leader(router, Self::get_status);
+        self.on_leader(router, Self::pack_page);
         self.on_leader(router, Self::get_doubts);
         self.on_leader(router, Self::is_in_doubt);
         self.on_leader(router, Self::query::<GetMap>);
@@ -89,6 +93,7 @@ impl LedgerService {
         self.on_leader(router, Self::query::<ListHosts>);
         self.on_leader(router, Self::query::<GetFleet>);
         self.on_leader(router, Self::query::<ListLateChecks>);
+        self.on_leader(router, Self::query::<cairn_ledger::keeping::GetSafeguards>);
         self.on_leader(router, Self::query::<ListJobs>);
         self.on_leader(router, Self::query::<ListFleetJobs>);
         self.on_leader(router, Self::query::<GetSeries>);
@@ -107,6 +112,9 @@ impl LedgerService {
         self.on_leader(router, Self::get_retention);
         self.on_leader(router, Self::query::<cairn_ledger::keeping::GetUsage>);
         self.on_leader(router, Self::get_lock);
+        self.on_leader(router, Self::timed_query::<FetchOrders>);
+        self.on_leader(router, Self::timed_query::<AskOrderTurn>);
+        self.on_leader(router, Self::timed_query::<ListOrders>);
     }
 
     /// Serves `R` while this node leads, and otherwise redirects the caller or passes the request on.
@@ -186,6 +194,7 @@ impl LedgerService {
 
     async fn submit(self: Arc<Self>, peer: Principal, request: Submit) -> Result<Submitted> {
         let Submit { command, map_version, build, link, held_pieces, omits_lists } = request;
+        let takes_pages = build.level >= cairn_core::Level::SEVENTH;
         command.check_access(peer)?;
         // Without a ticket, a copy that the network delivers late would act again.
         if command.is_change() {
@@ -201,14 +210,12 @@ impl LedgerService {
             self.check_most_are_up().await?;
         }
         let applied = self.propose_linked(peer, command, link, None).await?;
-        let outcome = if omits_lists {
+        let mut outcome = if omits_lists {
             applied.map(cairn_ledger::Applied::without_lists)
         } else {
             self.outcome_of(applied).await
         };
-        if is_snapshot && outcome.is_ok() {
-            self.until_confirmed().await?;
-        }
+        let is_fragile = is_snapshot && outcome.is_ok() && !self.confirm_backup().await?;
         if let (Some(step), Ok(outcome)) = (step, &outcome) {
             self.openings.lock().note(peer, step, outcome);
         }
@@ -219,7 +226,10 @@ impl LedgerService {
             // Every node deletes what this replica's view leaves out.
             self.replica.confirm().await?;
         }
-        Ok(self.submitted(outcome, map_version, held_pieces))
+        if takes_pages && let Ok(Outcome::View(view)) = &mut outcome {
+            self.keep_packs_of(view, peer);
+        }
+        Ok(Submitted { is_fragile, ..self.submitted(outcome, map_version, held_pieces) })
     }
 
     /// The answer to a caller that has this version of the map, and holds these pieces of it.
@@ -235,7 +245,14 @@ impl LedgerService {
             Some(held) => (None, Some(self.pieces_of(ledger.map()).changes_from(&held))),
             None => (Some(ledger.map().clone()), None),
         };
-        Submitted { outcome, position: ledger.position(), map, map_changes, is_lasting: false }
+        Submitted {
+            outcome,
+            position: ledger.position(),
+            map,
+            map_changes,
+            is_lasting: false,
+            is_fragile: false,
+        }
     }
 
     async fn get_map_changes(self: Arc<Self>, _: Principal, request: GetMapChanges) -> Result<MapChanges> {
@@ -267,6 +284,11 @@ impl LedgerService {
             return read(&ledger);
         }
         self.env.blocking(move || read(&ledger)).await
+    }
+
+    async fn timed_query<Q: TimedQuery>(self: Arc<Self>, peer: Principal, query: Q) -> Result<Q::Reply> {
+        self.raft.confirm().await?;
+        query.answer(&self.replica.copy(), peer.host(), self.env.wall_clock())
     }
 
     async fn get_lock(self: Arc<Self>, _: Principal, _: GetLock) -> Result<(Lock, Age)> {

@@ -31,7 +31,12 @@ impl LedgerService {
             noted = intake;
             let slow_nodes = {
                 let ledger = self.replica.read();
-                ledger.map().members().filter(|node| node.slow.is_some()).map(Node::endpoint).collect()
+                ledger
+                    .map()
+                    .members()
+                    .filter(|node| node.slow.is_some() || !node.up)
+                    .map(Node::endpoint)
+                    .collect()
             };
             self.raft.avoid_observing(slow_nodes);
         }

@@ -8,8 +8,8 @@ use cairn_ledger::{
     Age, ClusterMap, Command, Ledger, NodeState,
     level::Patience,
     messages::{NodeReport, WhoLeads},
-    policy,
 };
+use cairn_ledger_policy as policy;
 use cairn_raft::Members;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout};
@@ -26,6 +26,8 @@ pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(5);
 /// A node that doesn't refuse the call must also have been silent for this many times as long as is usual. That is no
 /// longer while reports arrive in time, and TCP doubles its wait after each loss when they don't.
 const SILENCE_FACTOR: u32 = 4;
+/// A node that knows its leader reports sooner than this.
+const UNGREETED_SILENCE: Duration = Duration::from_millis(400);
 const GREETING_PAUSE: Duration = Duration::from_secs(1);
 /// A removed node has most often been switched off for good.
 const REMOVED_GREETING_PAUSE: Duration = Duration::from_secs(5);
@@ -75,7 +77,10 @@ impl LedgerService {
             let term = self.status().leading;
             let settings = self.replica.read().settings().clone();
             let mut liveness = Liveness::after(&self.overdue.lock(), &settings);
-            liveness.queue = admitting::first_queue(&self.replica.copy(), self.env.wall_clock());
+            // That looks at every job, and only a leader that limits the backups has use for it.
+            if term.is_some() && settings.policy.max_backups > 0 {
+                liveness.queue = admitting::first_queue(&self.replica.copy(), self.env.wall_clock());
+            }
             *self.liveness.lock() = liveness;
             let is_witness = self.settings.is_witness;
             self.replica.set_leader(term.is_some() && !is_witness);
@@ -149,8 +154,10 @@ impl LedgerService {
         let claimed_bytes = ledger
             .harmful_loss()
             .map_or(0, |_| share_of_each_node(ledger.map(), self.replica.claimed_bytes()));
+        // Failed disks show no room, but a backup must be told that their node is down, and not that the store is full.
         let lacks_room = |report: &NodeReport| {
-            report.usable_bytes.is_some_and(|usable| usable.saturating_sub(report.used_bytes) < claimed_bytes)
+            let room_bytes = report.usable_bytes.map(|usable| usable.saturating_sub(report.used_bytes));
+            report.failure().is_none() && room_bytes.is_some_and(|room| room < claimed_bytes)
         };
         for node in ledger.map().members().chain(ledger.map().gone()) {
             let health = |up, full| Command::SetNodeHealth { node: node.id, up, full };
@@ -177,7 +184,8 @@ impl LedgerService {
                 None if node.up && liveness.silence(node.id) > SUSPICIOUS_SILENCE => {
                     Chore::Examine(node.endpoint(), health(false, node.full))
                 }
-                None if !node.up => {
+                // It may be following a voter that has fallen silent, and would take seconds to hear of this leader.
+                None if !node.up || liveness.silence(node.id) > UNGREETED_SILENCE => {
                     chores.push((Subject::Greeting(node.id), Chore::Greet(node.endpoint(), GREETING_PAUSE)));
                     continue;
                 }

@@ -8,7 +8,8 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use cairn_core::{Context, NodeId, Principal, Result};
 use cairn_env::{Disk, Endpoint, Env, rpc};
-use cairn_ledger::{LedgerClient, queries::GetPosition};
+use cairn_ledger::queries::GetPosition;
+use cairn_ledger_client::LedgerClient;
 use cairn_raft::{Members, Voters};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};

@@ -3,10 +3,8 @@
 use std::collections::BTreeSet;
 
 use cairn_core::NodeId;
-use cairn_ledger::{
-    ClusterMap, Node, NodeState,
-    policy::domains::{Domains, crowding},
-};
+use cairn_ledger::{ClusterMap, Ledger, Lineage, Node, NodeState};
+use cairn_ledger_policy::domains::{Domains, crowding};
 use cairn_raft::Members;
 
 pub const MOST_VOTERS: usize = 5;
@@ -29,8 +27,7 @@ pub fn choose(map: &ClusterMap, seats: &Seats) -> Members {
     let most = most_voters(map);
     let count = [most, 3, 1].into_iter().find(|&count| count <= eligible.len()).unwrap_or(0);
     // A node that is down for a while mustn't make a drain shrink the voters further than it has to.
-    let active = map.members().filter(|node| node.state == NodeState::Active).count();
-    if count < seats.voters.len().min(active.saturating_sub(1) | 1).min(most) {
+    if count < seats.voters.len().min(self::seats(map)) {
         return Members::new();
     }
     // With two seats of five empty, no voter could rejoin after a restart (rule 20).
@@ -61,7 +58,51 @@ pub fn choose(map: &ClusterMap, seats: &Seats) -> Members {
     if chosen.iter().filter(|node| node.up).count() <= count / 2 {
         return Members::new();
     }
+    fill_needed_seats(map, &mut chosen, eligible);
     chosen.into_iter().map(|node| (node.id, node.spec.address.clone())).collect()
+}
+
+/// A bare quorum can bear neither a restart nor two old disks, so the seats of the voters that are down go to `spares` at once. But
+/// those voters may return just as a domain fails, so a domain that could be lost gets no more seats than leave it so.
+fn fill_needed_seats<'a>(map: &ClusterMap, chosen: &mut [&'a Node], mut spares: Vec<&'a Node>) {
+    let borne = chosen.len() / 2;
+    if chosen.iter().filter(|node| !node.up).count() < borne {
+        return;
+    }
+    let seats_in = |chosen: &[&Node], rack| chosen.iter().filter(|it| it.spec.rack() == rack).count();
+    let before = chosen.to_vec();
+    for at in (0..chosen.len()).filter(|&at| !before[at].up) {
+        let others = [&chosen[..at], &chosen[at + 1..]].concat();
+        let peers = Vec::from_iter(others.iter().map(|node| node.id));
+        let is_harmless = |spare: &'a Node| {
+            let rack = spare.spec.rack();
+            spare.up && (seats_in(&others, rack) < borne || seats_in(&before, rack) > borne)
+        };
+        let rank = |&index: &usize| {
+            (spares[index].full, crowding(map, &peers, spares[index]), spares[index].slow.is_some())
+        };
+        if let Some(best) = (0..spares.len()).filter(|&index| is_harmless(spares[index])).min_by_key(rank) {
+            chosen[at] = spares.remove(best);
+        }
+    }
+}
+
+/// How many voters there are while all nodes are up.
+fn seats(map: &ClusterMap) -> usize {
+    seats_among(map, |_| true)
+}
+
+/// The same, but for the nodes that were gone before a recovery made this ledger. No old disk can name those as its voters.
+pub fn seats_that_were_filled(ledger: &Ledger) -> usize {
+    let Lineage { predecessors, witnesses, .. } = ledger.lineage();
+    let has_joined =
+        |node| predecessors.is_empty() || witnesses.contains(&node) || !ledger.is_declared_gone(node);
+    seats_among(ledger.map(), has_joined)
+}
+
+fn seats_among(map: &ClusterMap, counts: impl Fn(NodeId) -> bool) -> usize {
+    let active = map.members().filter(|node| node.state == NodeState::Active && counts(node.id)).count();
+    (active.saturating_sub(1) | 1).min(most_voters(map))
 }
 
 /// Beside a site of one node, three of five voters would be in the other site. Three voters bear the loss of either.

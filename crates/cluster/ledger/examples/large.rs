@@ -9,8 +9,8 @@ use cairn_core::{
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{
     Applied, Batch, Command, Ledger, NodeSpec, Opened, Outcome, PackList, Proposal, Role, Settings, genesis,
-    policy,
 };
+use cairn_ledger_policy as policy;
 
 /// All that the leader does for one command, but for the log and the network.
 fn commit(ledger: &mut Ledger, command: Command) -> Applied {

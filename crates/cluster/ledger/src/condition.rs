@@ -135,7 +135,7 @@ impl Slot {
 
     /// The nodes that have all of the slot's shards between them. While it moves, each of them may have some that the
     /// others lack. A slot that was added to a group has no such nodes until it is filled.
-    pub(crate) fn keepers(&self) -> Option<impl Iterator<Item = NodeId> + Clone> {
+    pub fn keepers(&self) -> Option<impl Iterator<Item = NodeId> + Clone> {
         let previous = match self.filling {
             Some(_) if self.previous.is_empty() || self.was_never_filled => return None,
             Some(_) => &self.previous[..],

@@ -4,12 +4,13 @@ use std::{collections::BTreeSet, time::Duration};
 
 use cairn_core::{HostId, Principal, Result, SourceId, Timestamp};
 use cairn_format::{
-    series::Doubt,
+    series::{Doubt, JobMark},
     snapshot::{Public, Uploaded},
 };
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{Host, Job, Ledger, Snapshot, Wholeness, leader_rpc, queries::Query};
+use crate::{Ending, Host, Job, Ledger, Outline, Run, Snapshot, Wholeness, leader_rpc, queries::Query};
 
 /// What is wrong with a job, or with any of a host's jobs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +24,12 @@ pub struct Trouble {
     /// It expires nothing, as it has held [dumps that may differ](Doubt::Mixed).
     #[serde(default)]
     pub is_mixed: bool,
+    /// Its host says that files look encrypted. It is then incomplete too.
+    #[serde(default)]
+    pub is_rewritten: bool,
+    /// The nodes have lately received [far more](crate::Jump) for it than usual.
+    #[serde(default)]
+    pub has_jumped: bool,
 }
 
 /// When a backup counts as old.
@@ -48,6 +55,8 @@ impl Ledger {
                 sum.is_incomplete |= trouble.is_incomplete;
                 sum.is_old |= trouble.is_old;
                 sum.is_mixed |= trouble.is_mixed;
+                sum.is_rewritten |= trouble.is_rewritten;
+                sum.has_jumped |= trouble.has_jumped;
             }
             (host.clone(), sum, uploaded)
         };
@@ -62,23 +71,24 @@ impl Ledger {
 
     pub(crate) fn listed_job(&self, host: HostId, source: SourceId, age: Age) -> ListedJob {
         let job = self.hosts().jobs().get(host, source).cloned().unwrap_or_default();
-        ListedJob {
-            host,
-            source,
-            job,
-            trouble: self.trouble(host, source, self.last_begun(host, source).as_ref(), age),
-        }
+        let last = self.last_begun(host, source);
+        let (trouble, mark) =
+            (self.trouble(host, source, last.as_ref(), age), last.and_then(|(_, public)| public.job));
+        ListedJob { host, source, job, trouble, mark }
     }
 
     /// Decoding a record is most of what a job costs a listing, so it is done once.
-    fn last_begun(&self, host: HostId, source: SourceId) -> Option<(&Snapshot, Public)> {
-        self.snapshots().last_begun(host, source).map(|snapshot| (snapshot, snapshot.public()))
+    fn last_begun(&self, host: HostId, source: SourceId) -> Option<(Snapshot, Public)> {
+        self.snapshots().last_begun(host, source).map(|snapshot| {
+            let public = snapshot.public();
+            (snapshot, public)
+        })
     }
 
-    fn last_uploaded(&self, host: HostId, source: SourceId, last: Option<&(&Snapshot, Public)>) -> Uploaded {
+    fn last_uploaded(&self, host: HostId, source: SourceId, last: Option<&(Snapshot, Public)>) -> Uploaded {
         let is_dismissed = self.hosts().jobs().get(host, source).is_some_and(|job| job.is_dismissed);
         let Some((last, public)) = last.filter(|_| !is_dismissed) else { return Uploaded::default() };
-        if self.snapshots().series(host, source).next_back().is_some_and(|newest| newest.id == last.id) {
+        if self.snapshots().ids_of_series(host, source).next_back().is_some_and(|(_, id)| id == last.id) {
             return public.uploaded;
         }
         self.snapshots().newest(host, source).map(|snapshot| snapshot.public().uploaded).unwrap_or_default()
@@ -88,14 +98,16 @@ impl Ledger {
         &self,
         host: HostId,
         source: SourceId,
-        newest: Option<&(&Snapshot, Public)>,
+        newest: Option<&(Snapshot, Public)>,
         age: Age,
     ) -> Trouble {
         let job = self.hosts().jobs().get(host, source);
+        // A host may dismiss its own job, and so may an intruder.
+        let has_jumped = job.is_some_and(|job| job.intake.jump(age.now).is_some());
         if job.is_some_and(|job| job.is_dismissed) {
-            return Trouble::default();
+            return Trouble { has_jumped, ..Trouble::default() };
         }
-        let lacks_something = |(snapshot, public): &(&Snapshot, Public)| {
+        let lacks_something = |(snapshot, public): &(Snapshot, Public)| {
             // A loss is over once the snapshot that was held for it has been forgotten.
             let has_loss = public.comparison.as_ref().map_or(public.emptied_paths > 0, |comparison| {
                 comparison.holds.iter().any(|hold| self.snapshots().get(hold.snapshot).is_some())
@@ -113,6 +125,10 @@ impl Ledger {
         Trouble {
             failed: job.and_then(Job::failure),
             is_mixed,
+            has_jumped,
+            is_rewritten: newest
+                .and_then(|(_, public)| public.before_rewrite)
+                .is_some_and(|held| self.snapshots().get(held).is_some()),
             is_incomplete: is_mixed || newest.is_some_and(lacks_something),
             is_old: newest.zip(job).is_some_and(|((newest, _), job)| {
                 job.is_overdue(age.now, age.old_after) && !self.runs_apart(newest, job, age)
@@ -161,15 +177,29 @@ impl Query for ListLateChecks {
     fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Self::Reply> {
         let mut late = Vec::new();
         for host in ledger.hosts().iter().filter(|host| !host.is_removed && !host.revoked) {
-            for (source, _) in ledger.hosts().jobs().of_host(host.id).filter(|(_, job)| !job.is_dismissed) {
+            for (source, job) in ledger.hosts().jobs().of_host(host.id).filter(|(_, job)| !job.is_dismissed) {
                 let Some((last, public)) = ledger.last_begun(host.id, source) else { continue };
-                let days = public.checked_until.map_or(0, |it| last.record.time.since(it).as_secs() / 86_400);
+                // A guest's check may follow its commit, and then only its next record tells whether it was made.
+                let due = if public.place.is_some() {
+                    start_of_run_before(job, &last)
+                } else {
+                    Some(last.record.time)
+                };
+                let days =
+                    due.zip(public.checked_until).map_or(0, |(due, it)| due.since(it).as_secs() / 86_400);
                 late.extend((days > 0).then(|| LateCheck { host: host.name.clone(), source, days }));
             }
         }
         late.sort_by_key(|it| std::cmp::Reverse(it.days));
         Ok(late)
     }
+}
+
+/// When the last run began that made an earlier snapshot.
+fn start_of_run_before(job: &Job, snapshot: &Snapshot) -> Option<Timestamp> {
+    let is_earlier = |run: &&Run| run.ending != Ending::Failed && run.writer != Some(snapshot.record.writer);
+    let run = job.runs.iter().rfind(is_earlier)?;
+    Some(Timestamp(run.time.0.saturating_sub(run.figures.as_ref().map_or(0, |figures| figures.millis))))
 }
 
 /// One page of a host's jobs, from the source `first` on. The page after the last is empty.
@@ -188,6 +218,9 @@ pub struct ListedJob {
     pub source: SourceId,
     pub job: Job,
     pub trouble: Trouble,
+    /// That of its last snapshot. A leader of 0.6.0 doesn't say.
+    #[serde(default)]
+    pub mark: Option<JobMark>,
 }
 
 /// A job takes 7 KiB at most.
@@ -197,8 +230,9 @@ impl Query for ListJobs {
     fn answer(&self, ledger: &Ledger, peer: Principal) -> Result<Self::Reply> {
         ledger.check_not_halted()?;
         let host = crate::queries::host_meant(ledger, peer, self.host.as_deref())?.unwrap_or(peer.host());
-        let listed = |&source: &SourceId| ledger.listed_job(host, source, self.age);
-        Ok(ledger.sources(host).range(self.first..).take(PAGE_JOBS).map(listed).collect())
+        let of_jobs = ledger.hosts().jobs().of_host_from(host, self.first).map(|(source, _)| source);
+        let sources = ledger.snapshots().sources_from(host, self.first).merge(of_jobs).dedup();
+        Ok(sources.take(PAGE_JOBS).map(|source| ledger.listed_job(host, source, self.age)).collect())
     }
 }
 
@@ -212,30 +246,28 @@ const MOST_OVERLAPPING_RUNS: usize = 3;
 
 impl Query for GetSeries {
     fn answer(&self, ledger: &Ledger, peer: Principal) -> Result<Self::Reply> {
-        let mut series: Vec<_> = ledger.snapshots().series(peer.host(), self.0).collect();
-        series.sort_by_cached_key(|snapshot| snapshot.record.precedence());
-        // A record of level 1 doesn't say what it lacks, but its size shows.
-        let is_emptied =
-            |it: &Snapshot| it.public().emptied_paths > 0 || it.record.version() == 1 && it.bytes == 0;
-        let full = series.iter().rfind(|snapshot| !is_emptied(snapshot));
-        let with = series.last().and_then(|last| last.public().comparison).map(|comparison| comparison.with);
-        let parent = series.iter().find(|snapshot| Some(snapshot.record.writer) == with);
+        let snapshots = ledger.snapshots();
+        let outlined = |(committed, id)| Some((snapshots.outline(id)?, committed, id));
+        let mut series: Vec<(Outline, _, _)> =
+            snapshots.ids_of_series(peer.host(), self.0).filter_map(outlined).collect();
+        series.sort_by_key(|(it, ..)| it.precedence);
+        let full = series.iter().rfind(|(it, ..)| !it.is_emptied);
+        let with = series.last().and_then(|(last, ..)| last.compared_with);
+        let parent =
+            series.iter().find(|(it, ..)| Some(it.writer()) == with).map(|&(_, committed, _)| committed);
         let mut unseen = Vec::from_iter(
-            series
-                .iter()
-                .filter(|it| with.is_some() && parent.is_none_or(|parent| it.committed > parent.committed)),
+            series.iter().filter(|&&(_, committed, _)| with.is_some() && parent < Some(committed)),
         );
-        unseen.sort_by_key(|snapshot| std::cmp::Reverse(snapshot.committed));
+        unseen.sort_by_key(|&&(_, committed, _)| std::cmp::Reverse(committed));
         unseen.truncate(MOST_OVERLAPPING_RUNS);
-        let backups = &series[series.partition_point(|snapshot| snapshot.record.is_import())..];
-        let link =
-            |it: &&Snapshot| (it.record.writer, it.public().comparison.map(|comparison| comparison.with));
-        let bypassed = cairn_format::series::bypassed(&Vec::from_iter(backups.iter().map(link)));
-        unseen.extend(bypassed.first().into_iter().flatten().map(|&at| &backups[at]));
-        let mut found: Vec<_> =
-            full.into_iter().chain(unseen).chain(series.last()).copied().cloned().collect();
-        found.sort_by_cached_key(|snapshot| snapshot.record.precedence());
-        found.dedup_by_key(|snapshot| snapshot.id);
-        Ok(found)
+        let backups = &series[series.partition_point(|(it, ..)| it.is_import())..];
+        let links = Vec::from_iter(backups.iter().map(|(it, ..)| (it.writer(), it.compared_with)));
+        unseen.extend(
+            cairn_format::series::bypassed(&links).first().into_iter().flatten().map(|&at| &backups[at]),
+        );
+        let mut found = Vec::from_iter(full.into_iter().chain(unseen).chain(series.last()));
+        found.sort_by_key(|(it, ..)| it.precedence);
+        found.dedup_by_key(|(.., id)| *id);
+        Ok(found.into_iter().filter_map(|&(.., id)| snapshots.get(id)).collect())
     }
 }

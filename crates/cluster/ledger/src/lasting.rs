@@ -1,12 +1,11 @@
 //! A change that protects data counts as made only once it would outlast the old disks that the cluster promises to bear
 //! (rule 20). A bare majority of the voters commits it, and two old disks and one absence could then undo it unnoticed.
 
-use cairn_core::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, LedgerClient, leader_rpc};
+use crate::{Command, leader_rpc};
 
-/// What to tell a person if [`LedgerClient::has_fragile_change`].
+/// What to tell a person if `LedgerClient::has_fragile_change`.
 pub const FRAGILE_CHANGE: &str = "the change is in force, but too few nodes have confirmed it, so it would be lost if some of \
      them came back with old disks. Start the nodes that are down, or finish their upgrade; it is safe once `cairn status` says \
      healthy";
@@ -25,13 +24,5 @@ impl Command {
     /// Whether it does nothing but shut a credential out.
     pub fn revokes(&self) -> bool {
         matches!(self, Self::RevokeHost(_) | Self::RevokeHostMember { .. } | Self::RevokeOperator(_))
-    }
-}
-
-impl LedgerClient {
-    /// For a command that finds its protection already in place. An earlier run may have left that fragile.
-    pub async fn check_is_lasting(&self) -> Result<()> {
-        self.note_protection(self.ask(IsLasting).await?);
-        Ok(())
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cairn_core::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, Counting, Electorate, Group, NodeCondition, Slot, messages::Status, policy};
+use crate::{ClusterMap, Counting, Electorate, Group, NodeCondition, Slot, messages::Status};
 
 /// How many more nodes, or else whole failure domains, may be lost, whichever they are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,7 +17,7 @@ pub struct Margin {
 impl Margin {
     /// The margin of something that needs `needed` of its parts. Each part comes as the nodes that it can't do
     /// without. `None` if there are too few already.
-    fn of<P: IntoIterator<Item = NodeId>>(
+    pub fn of<P: IntoIterator<Item = NodeId>>(
         map: &ClusterMap,
         parts: impl Iterator<Item = P>,
         needed: usize,
@@ -51,7 +51,7 @@ impl Margin {
         Some(Self { nodes: spares[..=domains].iter().sum::<usize>() + domains, domains })
     }
 
-    fn min(self, other: Self) -> Self {
+    pub fn min(self, other: Self) -> Self {
         Self { nodes: self.nodes.min(other.nodes), domains: self.domains.min(other.domains) }
     }
 }
@@ -70,17 +70,6 @@ impl ClusterMap {
 }
 
 impl Status {
-    /// What all stored data can lose now. `None` if some of it may be unreadable. With nothing stored, it is
-    /// that of the first group to come.
-    pub fn margin(&self) -> Option<Margin> {
-        let of_node = |node| self.condition_of_node(node);
-        let margins = self.map.standing_groups().map(|group| self.map.margin_of(group, of_node));
-        margins.reduce(|least, next| Some(least?.min(next?))).unwrap_or_else(|| {
-            let wide = policy::groups::grant(&self.map, 0, &[], true).ok()?.remove(0);
-            Margin::of(&self.map, wide.nodes.into_iter().map(|node| [node]), wide.data_shards.into())
-        })
-    }
-
     /// What the ledger can lose now, and still confirm backups. That takes most of all members too (rule 43).
     pub fn ledger_margin(&self) -> Option<Margin> {
         let of_voters = self.voters_margin()?;

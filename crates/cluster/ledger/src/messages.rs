@@ -12,11 +12,7 @@ use cairn_core::{
 use cairn_env::{Access, Endpoint, Env, Rpc, rpc, wire};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{
-    ClusterMap, Command, Confirmed, Ledger, Link, Outcome, Seen, leader_rpc,
-    policy::{capacity::Capacity, domains::Domains, usage::Usage},
-    queries::Summary,
-};
+use crate::{ClusterMap, Command, Confirmed, Ledger, Link, Outcome, Seen, leader_rpc, queries::Summary};
 pub use crate::{
     node_report::{DiskReport, DiskState, NodeReport},
     to_leader::LeaderRpc,
@@ -153,6 +149,15 @@ pub struct GetPart {
 }
 rpc!(GetPart, "ledger.part", Members, bytes::Bytes);
 
+/// A page of the live packs of a [view](crate::View::packs_ticket), and the writer at which the next begins. The answer is `None`
+/// if this leader doesn't have that view.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetPackPage {
+    pub ticket: u64,
+    pub first: WriterId,
+}
+leader_rpc!(GetPackPage, "ledger.pack_page", Members, Option<(bytes::Bytes, Option<WriterId>)>);
+
 impl<R: LeaderRpc> Rpc for ToLeader<R> {
     const METHOD: &'static str = R::METHOD;
     const ACCESS: Access = R::ACCESS;
@@ -244,6 +249,9 @@ pub struct Submitted {
     /// For a change that [protects](Command::protects): it would outlast the promised old disks.
     #[serde(default)]
     pub is_lasting: bool,
+    /// The command committed a snapshot, which too few voters have for it to outlast the promised old disks.
+    #[serde(default)]
+    pub is_fragile: bool,
 }
 
 /// Renews a writer's lease, outside the log. It fails as `Fenced` once the writer is closed.
@@ -340,46 +348,6 @@ pub struct Status {
     /// The room that is kept from backups for copies of what is left of lost packs, without parity.
     #[serde(default)]
     pub claimed_bytes: u64,
-}
-
-impl Status {
-    /// What is left for the packs of backups, once parity and the claim are taken off.
-    pub fn room_bytes(&self, capacity: &Capacity) -> u64 {
-        let map = &self.map;
-        let (code, active) = (map.settings.code, map.members().filter(|node| map.is_active(node.id)).count());
-        let width = code.width().min(active).max(1) as u64;
-        let data = width.saturating_sub(code.parity.into()).max(1);
-        (capacity.total_bytes.saturating_sub(capacity.stored_bytes) / width * data)
-            .saturating_sub(self.claimed_bytes)
-    }
-
-    pub fn usage(&self) -> Usage {
-        Usage::of(&self.map, self.reports.iter().map(|(&node, report)| (node, report)))
-    }
-
-    /// Whether all nodes are up and caught up, and the ledger and every object have their full redundancy.
-    /// That includes surviving the loss of a failure domain, if the layout of the nodes allows it.
-    pub fn is_healthy(&self) -> bool {
-        let is_sound = |report: &NodeReport| {
-            report.failure().is_none()
-                && report.caught_up
-                && report.index_loaded
-                && !report.differs
-                && report.missing_shards == Some(0)
-        };
-        let parity = self.map.settings.code.parity;
-        self.map.members().all(|node| node.up && self.reports.get(&node.id).is_some_and(is_sound))
-            && self.is_seated
-            && self.broken_paths.is_empty()
-            && self.electorate().best_counting() == self.map.counting
-            && self.map.storage_nodes().count() > parity.into()
-            && self.map.standing_groups().all(|group| group.code().parity >= parity)
-            && !self.map.has_moves()
-            && Domains::of(&self.map).are_used_in_full()
-            && self.summary.lost_packs == 0
-            && self.summary.damaged_snapshots == 0
-            && !self.summary.recovering
-    }
 }
 
 /// Fields go by their place, so a new one must come last.

@@ -2,7 +2,7 @@
 //! made before it was asked.
 
 use cairn_core::{
-    Epoch, HostId, ObjectId, Position, Principal, Result, SnapshotId, Timestamp, WriterId, ensure,
+    Epoch, HostId, ObjectId, Position, Principal, Result, SnapshotId, SourceId, Timestamp, WriterId, ensure,
 };
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,17 @@ impl Query for ListHosts {
 pub struct ListSnapshots {
     pub host: Option<String>,
     pub ids: std::ops::RangeInclusive<SnapshotId>,
+    /// It counts only within one host. A leader of 0.6.0 passes over it, so the caller must bear a page that has more.
+    #[serde(default)]
+    pub only: Option<Only>,
+}
+
+/// Spares a caller the other snapshots of its host, of which a pool has millions.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Only {
+    Series(SourceId),
+    /// The series that last saved this [subject](cairn_format::series::JobMark::subject), or don't say what they saved.
+    Subject(u64),
 }
 leader_rpc!(ListSnapshots, "ledger.snapshots", Members, SnapshotPage);
 
@@ -62,6 +73,8 @@ pub struct SnapshotPage {
 
 /// Keeps a page well inside one message.
 const PAGE_BYTES: usize = 4 << 20;
+/// To pass over this many snapshots of other hosts for each of a host's own costs less than to sort all its own for each page.
+const SNAPSHOTS_WORTH_SKIPPING: u128 = 16;
 
 impl Query for ListSnapshots {
     fn answer(&self, ledger: &Ledger, peer: Principal) -> Result<SnapshotPage> {
@@ -76,20 +89,37 @@ impl ListSnapshots {
     pub fn page_of(&self, ledger: &Ledger, peer: Principal) -> Result<SnapshotPage> {
         let host = host_meant(ledger, peer, self.host.as_deref())?;
         let snapshots = ledger.snapshots();
-        let mut matching: Box<dyn Iterator<Item = &Snapshot>> = match host {
-            Some(host) => {
-                let mut own: Vec<_> = snapshots.of_host(host).filter(|s| self.ids.contains(&s.id)).collect();
-                own.sort_by_key(|snapshot| snapshot.id);
-                Box::new(own.into_iter())
+        let (first, last) = (*self.ids.start(), *self.ids.end());
+        // Ids are hashes, so this is about how many snapshots of all hosts lie in the range.
+        let in_range = (u128::from(last.0.saturating_sub(first.0)) * snapshots.count() as u128) >> u64::BITS;
+        let in_order = |ids: &mut dyn Iterator<Item = SnapshotId>| {
+            let mut ids = Vec::from_iter(ids.filter(|id| self.ids.contains(id)));
+            ids.sort_unstable();
+            Box::new(ids.into_iter().filter_map(|id| snapshots.get(id)))
+        };
+        let ids_of = |host, source| snapshots.ids_of_series(host, source).map(|(_, id)| id);
+        let mut matching: Box<dyn Iterator<Item = Snapshot>> = match (host, self.only) {
+            (Some(host), Some(Only::Series(source))) => in_order(&mut ids_of(host, source)),
+            (Some(host), Some(Only::Subject(subject))) => in_order(
+                &mut snapshots.sources_of_subject(host, subject).flat_map(|source| ids_of(host, source)),
+            ),
+            (Some(host), None)
+                if (snapshots.count_of(host) as u128) < in_range / SNAPSHOTS_WORTH_SKIPPING =>
+            {
+                in_order(&mut snapshots.ids_of_host(host))
             }
-            None => Box::new(snapshots.from(*self.ids.start()).take_while(|s| s.id <= *self.ids.end())),
+            _ => {
+                let all = snapshots.from(first).take_while(move |snapshot| snapshot.id <= last);
+                Box::new(all.filter(move |snapshot| host.is_none_or(|host| snapshot.host == host)))
+            }
         };
         let (mut page, mut bytes) = (Vec::new(), 0);
         while bytes < PAGE_BYTES
             && let Some(snapshot) = matching.next()
         {
             bytes += size_of::<Snapshot>() + snapshot.record.sealed.len();
-            page.push((snapshot.clone(), snapshots.wholeness_as_listed(snapshot)));
+            let wholeness = snapshots.wholeness_as_listed(&snapshot);
+            page.push((snapshot, wholeness));
         }
         Ok(SnapshotPage { snapshots: page, next: matching.next().map(|snapshot| snapshot.id) })
     }
@@ -116,7 +146,7 @@ leader_rpc!(GetKeptSnapshot, "ledger.kept_snapshot", Nodes, Option<Snapshot>);
 
 impl Query for GetKeptSnapshot {
     fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Option<Snapshot>> {
-        Ok(ledger.snapshots().get_kept(self.0).cloned())
+        Ok(ledger.snapshots().get_kept(self.0))
     }
 }
 
@@ -149,7 +179,7 @@ impl Query for GetLosses {
     fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Losses> {
         let snapshots = ledger.snapshots();
         let wholeness = |id| {
-            snapshots.get_kept(id).map_or(Wholeness::Damaged, |parent| snapshots.wholeness_as_parent(parent))
+            snapshots.get_kept(id).map_or(Wholeness::Damaged, |parent| snapshots.wholeness_as_parent(&parent))
         };
         let parent = self.parent.map_or(Wholeness::Whole, wholeness);
         Ok(Losses { last_loss: snapshots.last_loss(), packs: ledger.packs().lost().clone(), parent })

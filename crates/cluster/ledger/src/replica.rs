@@ -37,6 +37,7 @@ struct Shared {
     /// Each round of collection that this node is running holds a clone.
     rounds: Arc<()>,
     claimed_bytes: Mutex<u64>,
+    hurried_at: Mutex<Option<tokio::time::Instant>>,
     views: Views,
     waits: Waits,
     meters: Meters,
@@ -56,6 +57,7 @@ impl Replica {
             digests: Digests::default(),
             rounds: Arc::default(),
             claimed_bytes: Mutex::default(),
+            hurried_at: Mutex::default(),
             views: Views::default(),
             waits: Waits::default(),
             meters: Meters::default(),
@@ -236,6 +238,15 @@ impl Replica {
 
     pub fn claimed_bytes(&self) -> u64 {
         *self.0.claimed_bytes.lock()
+    }
+
+    /// A backup that could send faster is waiting for this node's disks.
+    pub fn note_hurried_backup(&self) {
+        *self.0.hurried_at.lock() = Some(tokio::time::Instant::now());
+    }
+
+    pub fn last_hurried_backup(&self) -> Option<tokio::time::Instant> {
+        *self.0.hurried_at.lock()
     }
 
     /// Changes what this node next tells the leader about itself.

@@ -23,6 +23,9 @@ pub struct ListFleetJobs {
     /// The first host that isn't wanted.
     #[serde(default)]
     pub end: Option<HostId>,
+    /// Whether the revoked hosts come too. A leader of 0.6.0 passes over it.
+    #[serde(default)]
+    pub with_revoked: bool,
 }
 leader_rpc!(ListFleetJobs, "ledger.fleet_jobs", Monitors, Vec<(String, ListedJob)>);
 
@@ -30,7 +33,10 @@ impl Query for ListFleetJobs {
     fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Self::Reply> {
         ledger.check_not_halted()?;
         let first = self.after.map(|(host, _)| host);
-        let hosts = ledger.hosts().iter().filter(|host| !host.revoked && Some(host.id) >= first);
+        let hosts = ledger
+            .hosts()
+            .iter()
+            .filter(|host| (self.with_revoked || !host.revoked) && Some(host.id) >= first);
         let hosts = hosts.filter(|host| self.end.is_none_or(|end| host.id < end));
         let jobs =
             hosts.flat_map(|host| ledger.sources(host.id).into_iter().map(move |source| (host, source)));

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cairn_core::{NodeId, Principal};
 use serde::Serialize;
 
-use crate::{ClusterMap, Counting, Electorate, Layout, Ledger, Node, NodeState, messages::Status, policy};
+use crate::{ClusterMap, Counting, Electorate, Ledger, Node, NodeState};
 
 /// A site of up to this many nodes has no majority once one of them is down.
 const SMALL_SITE_NODES: usize = 2;
@@ -108,53 +108,5 @@ impl Ledger {
             }
         }
         cut_off
-    }
-}
-
-impl Status {
-    /// What it would cost to lose this site now, on top of all that is down or incomplete already.
-    pub fn loss_of_site(&self, site: &str) -> SiteLoss {
-        let is_lost = |node: NodeId| self.map.domain_of(node) == Some(site);
-        // A node that can't reach the next leader keeps its data, but counts as down. The ledger's margin allows for the voters' paths.
-        let ends = self.broken_paths.iter().filter(|ends| !ends.iter().any(|&end| is_lost(end))).flatten();
-        let cut_off = BTreeSet::from_iter(ends.filter(|end| !self.voters.contains(end)));
-        let mut loss = self.loss_of_nodes(is_lost);
-        // Hosts never call the witness, so they don't miss it.
-        if self.map.sites().contains_key(site) && self.cut_off_hosts.keys().any(|other| other != site) {
-            loss = loss.max(SiteLoss::StopsBackups);
-        }
-        if cut_off.is_empty() {
-            return loss;
-        }
-        loss.max(
-            self.loss_of_nodes(|node| is_lost(node) || cut_off.contains(&node)).min(SiteLoss::StopsLedger),
-        )
-    }
-
-    fn loss_of_nodes(&self, is_lost: impl Fn(NodeId) -> bool) -> SiteLoss {
-        let mut after = self.clone();
-        for node in after.map.nodes.iter_mut().filter(|node| is_lost(node.id)) {
-            node.up = false;
-            after.reports.remove(&node.id);
-        }
-        let Status { map, .. } = &after;
-        let silent = map.members().map(|node| node.id).filter(|node| !after.reports.contains_key(node));
-        let of_node = |node| after.condition_of_node(node);
-        // The next backup counts too, or an empty cluster would seem to bear anything.
-        let needs_site = |layout: &Layout| {
-            layout.nodes.iter().filter(|&&node| map.is_up(node)).count() < layout.data_shards.into()
-        };
-        if map.standing_groups().any(|group| map.margin_of(group, of_node).is_none())
-            || policy::groups::grant(&self.map, 0, &[], false).is_ok_and(|next| next.iter().any(needs_site))
-        {
-            SiteLoss::LosesData
-        } else if after.ledger_margin().is_none() || !self.is_seated {
-            // While the voters change, a commit needs most of the old ones and most of the new.
-            SiteLoss::StopsLedger
-        } else if policy::groups::grant(map, 0, &Vec::from_iter(silent), false).is_err() {
-            SiteLoss::StopsBackups
-        } else {
-            SiteLoss::Borne
-        }
     }
 }

@@ -42,8 +42,7 @@ leader_rpc!(ListForgotten, "ledger.forgotten", Monitors, Vec<Forgotten>);
 impl Query for ListForgotten {
     fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Vec<Forgotten>> {
         // Nobody needs the encrypted part here, and it is most of a record.
-        let brief = |old: &Forgotten| {
-            let mut old = old.clone();
+        let brief = |mut old: Forgotten| {
             old.snapshot.record.sealed = Default::default();
             old
         };

@@ -3,7 +3,7 @@
 use cairn_core::{Principal, Result, SnapshotId, Timestamp, WriterId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Age, ErasureNotice, Ledger, Snapshot, Wholeness, leader_rpc, queries::Query};
+use crate::{Age, ErasureNotice, Forgotten, Ledger, Snapshot, Wholeness, leader_rpc, queries::Query};
 
 /// Keeps a page well inside one message.
 const PAGE_BYTES: usize = 4 << 20;
@@ -42,24 +42,28 @@ impl Query for ListVersions {
         ledger.check_not_halted()?;
         ledger.check_not_adopting()?;
         let (host, snapshots) = (ledger.hosts().id_of_label(&self.host)?, ledger.snapshots());
-        let trash = snapshots.forgotten().filter(|old| old.snapshot.host == host).map(|old| {
+        let trash = |old: Forgotten| {
             let grace_until = old.since.after(ledger.settings().policy.grace());
-            (&old.snapshot, Some(TimeInTrash { time: old.time, grace_until, locked_until: old.locked_until }))
-        });
-        let all = snapshots.of_host(host).map(|listed| (listed, None)).chain(trash);
-        let mut rest = Vec::from_iter(all.filter(|(snapshot, _)| snapshot.id >= self.first));
-        rest.sort_by_key(|(snapshot, _)| snapshot.id);
-        let (mut rest, mut versions, mut bytes) = (rest.into_iter(), Vec::new(), 0);
+            (old.snapshot, Some(TimeInTrash { time: old.time, grace_until, locked_until: old.locked_until }))
+        };
+        let forgotten = snapshots.trash_entries().filter(|(_, old)| old.host == host).map(|(id, _)| id);
+        let mut ids =
+            Vec::from_iter(snapshots.ids_of_host(host).chain(forgotten).filter(|&id| id >= self.first));
+        ids.sort_unstable();
+        let listed = |id| snapshots.get(id).map(|listed| (listed, None));
+        let mut rest =
+            ids.into_iter().filter_map(|id| listed(id).or_else(|| snapshots.in_trash(id).map(trash)));
+        let (mut versions, mut bytes) = (Vec::new(), 0);
         while bytes < PAGE_BYTES
             && let Some((snapshot, in_trash)) = rest.next()
         {
             bytes += size_of::<SnapshotVersion>() + snapshot.record.sealed.len();
-            let hold = ledger.holds().on(snapshot).map(Into::into);
+            let hold = ledger.holds().on(&snapshot).map(Into::into);
             versions.push(SnapshotVersion {
-                snapshot: snapshot.clone(),
+                wholeness: snapshots.wholeness(&snapshot),
+                snapshot,
                 in_trash,
                 hold,
-                wholeness: snapshots.wholeness(snapshot),
             });
         }
         Ok(VersionPage { versions, next: rest.next().map(|(snapshot, _)| snapshot.id) })

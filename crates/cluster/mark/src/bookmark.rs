@@ -15,10 +15,13 @@ use cairn_env::{Disk, File};
 use serde::{Deserialize, Serialize};
 
 /// Raise the version whenever a set, a record or the coordinator's notes change. The round then starts over.
-const FRAME: Envelope = Envelope { name: "bookmark", magic: *b"CBMK", version: 8 };
+const FRAME: Envelope = Envelope { name: "bookmark", magic: *b"CBMK", version: 9 };
 const PREFIX: &str = "bookmark-";
+const OF: &str = "-of-";
 /// An empty file that is there from the start of a round to its end.
 const UNFINISHED: &str = "bookmark-unfinished";
+/// An empty file, whose name ends with the last run that has ended a round.
+const ENDED_BY: &str = "bookmark-ended-by-";
 
 /// It never recurs, so an old disk can't pass off an earlier share as a later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,9 +35,18 @@ impl BookmarkId {
         format!("{PREFIX}{}-{}", self.run.0, self.step)
     }
 
-    fn of_file(name: &str) -> Option<Self> {
+    /// Of the node's own bookmark, or of its copy of another worker's.
+    fn name_for(self, worker: Option<NodeId>) -> String {
+        worker.map_or(self.file_name(), |node| format!("{}{OF}{}", self.file_name(), node.0))
+    }
+
+    fn of_file(name: &str) -> Option<(Self, Option<NodeId>)> {
+        let (name, worker) = match name.split_once(OF) {
+            Some((name, node)) => (name, Some(NodeId(node.parse().ok()?))),
+            None => (name, None),
+        };
         let (run, step) = name.strip_prefix(PREFIX)?.split_once('-')?;
-        Some(Self { run: WriterId(run.parse().ok()?), step: step.parse().ok()? })
+        Some((Self { run: WriterId(run.parse().ok()?), step: step.parse().ok()? }, worker))
     }
 
     /// Binds a frame to its place in one file.
@@ -61,6 +73,12 @@ pub struct Kept {
     pub labels: Vec<Label>,
     /// Whether it saw a round begin and not end.
     pub was_interrupted: bool,
+    /// The other workers' bookmarks that it has as their deputy.
+    #[serde(default)]
+    pub copies: Vec<(BookmarkId, NodeId)>,
+    /// The last run that it has heard end a round.
+    #[serde(default)]
+    pub ended_by: Option<WriterId>,
 }
 
 /// Every method waits for the disk.
@@ -70,7 +88,9 @@ pub struct Bookmarks(Arc<dyn Disk>);
 impl Bookmarks {
     /// Removes all else from `scratch`. A failure mustn't keep the node from serving its shards.
     pub fn open(scratch: Arc<dyn Disk>) -> Result<Self> {
-        let is_left_over = |name: &&String| *name != UNFINISHED && BookmarkId::of_file(name).is_none();
+        let is_left_over = |name: &&String| {
+            *name != UNFINISHED && !name.starts_with(ENDED_BY) && BookmarkId::of_file(name).is_none()
+        };
         let clear =
             |names: Vec<String>| names.iter().filter(is_left_over).try_for_each(|name| scratch.remove(name));
         if let Err(error) = scratch.list().and_then(clear) {
@@ -82,11 +102,18 @@ impl Bookmarks {
     /// A bookmark whose label can't be read counts as absent.
     pub fn kept(&self) -> Kept {
         let names = self.0.list().unwrap_or_default();
-        let ids = names.iter().filter_map(|name| BookmarkId::of_file(name));
-        Kept {
-            labels: ids.filter_map(|id| Some(self.read(id).ok()?.0)).collect(),
-            was_interrupted: names.iter().any(|name| name == UNFINISHED),
+        let mut kept =
+            Kept { was_interrupted: names.iter().any(|name| name == UNFINISHED), ..Kept::default() };
+        kept.ended_by =
+            names.iter().filter_map(|name| name.strip_prefix(ENDED_BY)?.parse().ok()).max().map(WriterId);
+        for (id, worker) in names.iter().filter_map(|name| BookmarkId::of_file(name)) {
+            match (self.read(id, worker), worker) {
+                (Ok((label, _)), None) => kept.labels.push(label),
+                (Ok(_), Some(node)) => kept.copies.push((id, node)),
+                (Err(_), _) => {}
+            }
         }
+        kept
     }
 
     pub fn note_unfinished(&self, is_unfinished: bool) -> Result<()> {
@@ -99,9 +126,18 @@ impl Bookmarks {
         Ok(())
     }
 
+    pub fn note_end(&self, run: WriterId) -> Result<()> {
+        let name = format!("{ENDED_BY}{}", run.0);
+        let mut outdated = self.0.list()?;
+        outdated.retain(|old| old == UNFINISHED || old.starts_with(ENDED_BY) && *old != name);
+        self.0.open_or_create(&name)?;
+        outdated.iter().try_for_each(|old| self.0.remove(old))?;
+        Ok(self.0.sync_dir()?)
+    }
+
     pub fn retain(&self, is_wanted: impl Fn(BookmarkId) -> bool) -> Result<()> {
         let mut names = self.0.list()?;
-        names.retain(|name| BookmarkId::of_file(name).is_some_and(|id| !is_wanted(id)));
+        names.retain(|name| BookmarkId::of_file(name).is_some_and(|(id, _)| !is_wanted(id)));
         Ok(names.iter().try_for_each(|name| self.0.remove(name))?)
     }
 
@@ -113,19 +149,43 @@ impl Bookmarks {
             let mut frames = Frames { file: self.0.open_or_create(&draft)?, id, offset: 0 };
             frames.write(&envelope::encode(label))?;
             fill(&mut frames)?;
-            frames.file.sync()?;
-            self.0.rename(&draft, &name)?;
-            Ok(self.0.sync_dir()?)
+            Ok(frames.file.sync()?)
         })();
-        if written.is_err() {
+        self.end_draft(&name, written)
+    }
+
+    /// Up to `len` bytes of the node's own file.
+    pub fn part(&self, id: BookmarkId, offset: u64, len: usize) -> Result<Vec<u8>> {
+        let file = self.0.open(&id.file_name())?;
+        let mut part = vec![0; file.size()?.saturating_sub(offset).min(len as u64) as usize];
+        file.read_at(&mut part, offset)?;
+        Ok(part)
+    }
+
+    pub fn write_copy(&self, id: BookmarkId, worker: NodeId, offset: u64, part: &[u8]) -> Result<()> {
+        let draft = format!("{}.new", id.name_for(Some(worker)));
+        Ok(self.0.open_or_create(&draft)?.write_at(part, offset)?)
+    }
+
+    /// Gives a copy its name if all its parts were `written`, and else removes it.
+    pub fn end_copy(&self, id: BookmarkId, worker: NodeId, written: Result<()>) -> Result<()> {
+        let name = id.name_for(Some(worker));
+        self.end_draft(&name, written.and_then(|()| Ok(self.0.open(&format!("{name}.new"))?.sync()?)))
+    }
+
+    fn end_draft(&self, name: &str, synced: Result<()>) -> Result<()> {
+        let draft = format!("{name}.new");
+        let named = synced.and_then(|()| Ok(self.0.rename(&draft, name).and_then(|()| self.0.sync_dir())?));
+        if named.is_err() {
             // If this fails too, the next start clears it.
             let _ = self.0.remove(&draft);
         }
-        written
+        named
     }
 
-    pub fn read(&self, id: BookmarkId) -> Result<(Label, Frames)> {
-        let mut frames = Frames { file: self.0.open(&id.file_name())?, id, offset: 0 };
+    /// The node's own bookmark, or its copy of another `worker`'s.
+    pub fn read(&self, id: BookmarkId, worker: Option<NodeId>) -> Result<(Label, Frames)> {
+        let mut frames = Frames { file: self.0.open(&id.name_for(worker))?, id, offset: 0 };
         Ok((envelope::decode(&frames.read()?, FRAME.name)?, frames))
     }
 }

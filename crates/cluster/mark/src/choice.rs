@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{LedgerId, NodeId, Timestamp};
+use cairn_core::{LedgerId, NodeId, Timestamp, WriterId};
 
 use crate::{
     bookmark::{Kept, Label},
@@ -86,37 +86,55 @@ pub enum Resumption<'a> {
     StartOver,
 }
 
-/// A bookmark counts only if every one of its workers has it. A node that isn't in `answers` is silent,
-/// and may return if it is one of the cluster's `nodes`.
+/// The node that can load this worker's part of a bookmark. A deputy stands in only for a worker that doesn't answer, since
+/// one that answers without the bookmark may have heard that the round is over.
+pub fn holder(answers: &BTreeMap<NodeId, Kept>, label: &Label, worker: NodeId) -> Option<NodeId> {
+    match answers.get(&worker) {
+        Some(kept) => kept.labels.contains(label).then_some(worker),
+        None => {
+            answers.iter().find(|(_, kept)| kept.copies.contains(&(label.id, worker))).map(|(&node, _)| node)
+        }
+    }
+}
+
+/// Drops what a node has kept of rounds whose end it has missed, and another has heard. `run` is the one that begins.
+pub fn drop_ended(answers: &mut BTreeMap<NodeId, Kept>, run: WriterId) {
+    let ended_by = answers.values().filter_map(|kept| kept.ended_by).filter(|&other| other < run).max();
+    answers.values_mut().for_each(|kept| kept.labels.retain(|label| Some(label.id.run) > ended_by));
+}
+
+/// A bookmark counts only if every one of its parts has a [`holder`]. A node that isn't in `answers` is silent, and may return
+/// if it is one of the cluster's `nodes`. That is worth a wait, since its deputy would have twice the work from then on.
 pub fn judge<'a>(
     answers: &'a BTreeMap<NodeId, Kept>,
     ledger: LedgerId,
     nodes: &[NodeId],
     now: Timestamp,
 ) -> Resumption<'a> {
-    let is_possible = |label: &&Label| {
-        let may_have_it =
-            |worker| answers.get(worker).map_or(nodes.contains(worker), |kept| kept.labels.contains(label));
-        label.ledger == ledger && label.workers.iter().all(may_have_it)
+    let may_return = |worker: &NodeId| !answers.contains_key(worker) && nodes.contains(worker);
+    let newest = |is_hopeful: bool| {
+        let is_whole = |label: &&Label| {
+            let has_part = |worker: &NodeId| {
+                holder(answers, label, *worker).is_some() || (is_hopeful && may_return(worker))
+            };
+            label.ledger == ledger && label.workers.iter().all(has_part)
+        };
+        answers.values().flat_map(|kept| &kept.labels).filter(is_whole).max_by_key(|label| label.id)
     };
-    let labels = answers.values().flat_map(|kept| &kept.labels);
-    let Some(label) = labels.filter(is_possible).max_by_key(|label| label.id) else {
-        return Resumption::StartOver;
-    };
-    // It goes by the wall clock, so that a change of leader doesn't begin the wait anew.
-    let patience = (SHORTEST_WAIT + label.worked * 2).min(LONGEST_WAIT);
-    let is_recent = now.since(label.taken).max(label.taken.since(now)) < patience;
-    match label.workers.iter().find(|worker| !answers.contains_key(worker)) {
-        None => Resumption::Resume(label),
-        Some(&worker) if is_recent => Resumption::Wait(worker),
-        Some(_) => Resumption::StartOver,
-    }
+    let awaited = newest(true).and_then(|label| {
+        // It goes by the wall clock, so that a change of leader doesn't begin the wait anew.
+        let patience = (SHORTEST_WAIT + label.worked * 2).min(LONGEST_WAIT);
+        let is_recent = now.since(label.taken).max(label.taken.since(now)) < patience;
+        label.workers.iter().copied().find(may_return).filter(|_| is_recent)
+    });
+    awaited
+        .map(Resumption::Wait)
+        .or_else(|| newest(false).map(Resumption::Resume))
+        .unwrap_or(Resumption::StartOver)
 }
 
 #[cfg(test)]
 mod tests {
-    use cairn_core::WriterId;
-
     use super::{Resumption::*, *};
     use crate::bookmark::BookmarkId;
 
@@ -141,6 +159,7 @@ mod tests {
         let kept = |steps: &&[u64]| Kept {
             labels: steps.iter().copied().map(label).collect(),
             was_interrupted: true,
+            ..Kept::default()
         };
         (1..).map(NodeId).zip(steps.iter().map(kept)).collect()
     }
@@ -191,6 +210,17 @@ mod tests {
         assert_eq!(judge(&answers(&[&[1, 2], &[1]]), LEDGER, &NODES, now), Resume(&label(1)));
         assert_eq!(judge(&answers(&[&[2, 3], &[1]]), LEDGER, &NODES, now), StartOver);
         assert_eq!(judge(&answers(&[&[1], &[1]]), LedgerId(2), &NODES, now), StartOver);
+    }
+
+    #[test]
+    fn a_deputy_stands_in_after_the_wait_and_only_for_a_worker_that_does_not_answer() {
+        let (mut answers, late) = (answers(&[&[1, 2]]), Timestamp(9 * HOUR));
+        answers.get_mut(&NodeId(1)).unwrap().copies.push((label(1).id, NodeId(2)));
+        assert_eq!(judge(&answers, LEDGER, &NODES, label(2).taken), Wait(NodeId(2)));
+        assert_eq!(judge(&answers, LEDGER, &NODES, late), Resume(&label(1)));
+        assert_eq!(judge(&answers, LEDGER, &NODES[..1], label(2).taken), Resume(&label(1)));
+        answers.insert(NodeId(2), Kept::default());
+        assert_eq!(judge(&answers, LEDGER, &NODES, late), StartOver);
     }
 
     #[test]

@@ -33,6 +33,8 @@ pub struct Coordinator<J> {
     pub(crate) steps_taken: u64,
     /// The newest that every worker has.
     pub(crate) bookmark: Option<BookmarkId>,
+    /// The workers that took the bookmark which this run resumes, in the places of those that load it.
+    pub(crate) predecessors: Vec<NodeId>,
     /// The view of which every worker has the table.
     pub(crate) table_at: Option<Position>,
     formed: Instant,
@@ -59,6 +61,7 @@ impl<J: Job> Coordinator<J> {
             roster: roster.clone(),
             steps_taken: 0,
             bookmark: resumed.map(|label| label.id),
+            predecessors: resumed.map(|label| label.workers.clone()).unwrap_or_default(),
             table_at: None,
             formed: Instant::now(),
             worked_before: resumed.map_or(Duration::ZERO, |label| label.worked),
@@ -72,7 +75,8 @@ impl<J: Job> Coordinator<J> {
         &self.roster
     }
 
-    pub(crate) fn worked(&self) -> Duration {
+    /// For how long the round has worked, in this run and in those that it goes on from.
+    pub fn worked(&self) -> Duration {
         self.worked_before + self.formed.elapsed()
     }
 
@@ -94,7 +98,7 @@ impl<J: Job> Coordinator<J> {
     ) -> Result<Vec<T>> {
         self.steps_taken += 1;
         let (this, bulk) = (&*self, Bytes::from(wire::encode(step)));
-        let workers = || this.roster.workers.iter();
+        let workers = || this.roster.members();
         // A worker that has done its part still serves the others, with its shards and its index.
         let failures = workers().map(|peer| Box::pin(this.replica.until_failed(peer.node)));
         let reports = workers()

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::{
     bookmark::Kept,
     calls::call,
-    choice::{Applicant, Resumption, Standing, Unfit, judge, leave_out, shortlist},
+    choice::{Applicant, Resumption, Standing, Unfit, drop_ended, holder, judge, leave_out, shortlist},
     coordinator::Coordinator,
     job::Job,
     messages::{Enlist, For, Probe},
@@ -85,7 +85,8 @@ impl Enlistment {
     ) -> Result<(Coordinator<J>, bool)> {
         let mut awaited = None;
         loop {
-            let fit = self.find_fit::<J>(cluster, replica, run).await?;
+            let mut fit = self.find_fit::<J>(cluster, replica, run).await?;
+            drop_ended(&mut fit.kept, run);
             // A node that was down when the last run ended never saw it end.
             let was_interrupted =
                 fit.kept.values().filter(|kept| kept.was_interrupted).count() * 2 > fit.kept.len();
@@ -93,9 +94,20 @@ impl Enlistment {
             let nodes: Vec<_> = map.storage_nodes().map(|node| node.id).collect();
             let (roster, label) = match judge(&fit.kept, map.ledger, &nodes, now) {
                 Resumption::Resume(label) => {
-                    let peer = |node| fit.peers.iter().find(|peer| peer.node == node).cloned();
+                    let peer = |worker| {
+                        let node = holder(&fit.kept, label, worker)?;
+                        fit.peers.iter().find(|peer| peer.node == node).cloned()
+                    };
+                    if let Some(&absent) = label.workers.iter().find(|worker| !fit.kept.contains_key(worker))
+                    {
+                        tracing::info!(
+                            node = replica.name_of(absent),
+                            "another node takes over this one's marks"
+                        );
+                        cluster.env.step("collect.deputy_stood_in").await;
+                    }
                     let workers: Option<_> = label.workers.iter().copied().map(peer).collect();
-                    let workers = workers.expect("every worker has answered");
+                    let workers = workers.expect("every part has a holder");
                     (Roster { workers, range_bits: label.range_bits }, Some(label))
                 }
                 Resumption::StartOver => (fit.new_roster(view)?, None),

@@ -21,6 +21,8 @@ pub struct Methods {
     pub deliver: &'static str,
     pub send_ahead: &'static str,
     pub perform: &'static str,
+    pub fetch: &'static str,
+    pub note_end: &'static str,
 }
 
 /// Names the [`Methods`] of a job: `methods!("assess")`.
@@ -33,6 +35,8 @@ macro_rules! methods {
             deliver: concat!($job, ".deliver"),
             send_ahead: concat!($job, ".send_ahead"),
             perform: concat!($job, ".perform"),
+            fetch: concat!($job, ".fetch"),
+            note_end: concat!($job, ".note_end"),
         }
     };
 }

@@ -3,9 +3,11 @@
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use cairn_core::{Context, Entry, IdRange, Result, SegmentRef};
+use cairn_env::sorter::{Record, Sorter};
 use cairn_index::Union;
 use cairn_ledger::View;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -13,12 +15,17 @@ use crate::{
     coordinator::Coordinator,
     job::{Job, Parcel},
     marks::Layers,
+    records::FlatEntry,
+    sets::PAGE_RECORDS,
     share::Share,
     table::PackTable,
 };
 
 /// Where a join stops part way, it reads this small a share of the range a second time.
 const OVERLAP_BITS: u8 = 10;
+
+/// Entries that a worker has kept from an earlier join, in place of the segments that it read then.
+pub type Extract<J> = fn(&Share<J>) -> &Mutex<Sorter<FlatEntry>>;
 
 /// The ids of a range from a prefix on.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -159,7 +166,20 @@ impl Slice {
 impl Join {
     /// Calls `visit` on slices of the worker's stretches, and delivers the parcels that it fills. Returns what the
     /// slices haven't covered by the end of the budget.
-    pub async fn for_each_slice<J: Job, V>(mut self, share: &Arc<Share<J>>, visit: V) -> Result<Vec<Stretch>>
+    pub async fn for_each_slice<J: Job, V>(self, share: &Arc<Share<J>>, visit: V) -> Result<Vec<Stretch>>
+    where
+        V: Fn(&Share<J>, Slice, &mut [Parcel<J>]) -> Result<()> + Send + Sync + 'static,
+    {
+        self.for_each_slice_with(share, None, visit).await
+    }
+
+    /// The same, with the entries of `extract` among those of the segments.
+    pub async fn for_each_slice_with<J: Job, V>(
+        mut self,
+        share: &Arc<Share<J>>,
+        extract: Option<Extract<J>>,
+        visit: V,
+    ) -> Result<Vec<Stretch>>
     where
         V: Fn(&Share<J>, Slice, &mut [Parcel<J>]) -> Result<()> + Send + Sync + 'static,
     {
@@ -170,6 +190,7 @@ impl Join {
             share.cluster.env.spawn(join(
                 share.clone(),
                 segments.clone(),
+                extract,
                 stretch,
                 budget.clone(),
                 visit.clone(),
@@ -182,6 +203,7 @@ impl Join {
 async fn join<J: Job, V>(
     share: Arc<Share<J>>,
     segments: Arc<[SegmentRef]>,
+    extract: Option<Extract<J>>,
     Stretch { range, mut first }: Stretch,
     budget: Arc<Budget>,
     visit: Arc<V>,
@@ -191,23 +213,45 @@ where
 {
     let mut union = Union::new(&share.cluster.ledger, &share.cluster.objects, &segments, range);
     let end = *range.prefixes().end();
+    // What has been read of the segments beyond the last slice, and the last prefix that it covers.
+    let mut ahead: Option<(Vec<Entry>, u64)> = None;
     while budget.allows_more() {
         let piece = async {
-            let (mut entries, last) = loop {
-                let entries = union.next().await.context(|| "can't read the index")?.unwrap_or_default();
-                let last = entries.last().map_or(end, |entry| entry.chunk.prefix());
-                if last >= first {
-                    break (entries, last);
-                }
+            let (mut entries, mut last) = match ahead.take() {
+                Some(ahead) => ahead,
+                None => loop {
+                    let entries = union.next().await.context(|| "can't read the index")?.unwrap_or_default();
+                    let last = entries.last().map_or(end, |entry| entry.chunk.prefix());
+                    if last >= first {
+                        break (entries, last);
+                    }
+                },
             };
             let visit = visit.clone();
             let visiting = share.route(move |share, parcels| {
                 entries.drain(..entries.partition_point(|entry| entry.chunk.prefix() < first));
+                let mut ahead = None;
+                if let Some(extract) = extract {
+                    let mut extract = extract(share).lock();
+                    extract.sort();
+                    let (page, next) = extract.page(first, PAGE_RECORDS)?;
+                    drop(extract);
+                    if let Some(next) = next.filter(|&next| next <= last) {
+                        let later =
+                            entries.split_off(entries.partition_point(|entry| entry.chunk.prefix() < next));
+                        (ahead, last) = (Some((later, last)), next - 1);
+                    }
+                    entries.extend(page.into_iter().take_while(|entry| entry.key() <= last).map(Entry::from));
+                    entries.sort();
+                    entries.dedup();
+                }
                 visit(share, Slice::new(first..=last, entries, &share.table()), parcels)
+                    .map(|()| (last, ahead))
             });
-            visiting.await.map(|()| last)
+            visiting.await
         };
-        let last = share.pace.run(piece).await?;
+        let last;
+        (last, ahead) = share.pace.run(piece).await?;
         if last == end {
             return Ok(Vec::new());
         }

@@ -5,7 +5,8 @@
 //! coordinator has all workers perform one [`Step`] at a time, and during a step they send each other [`Parcel`]s.
 //!
 //! A share is soft state, and every message names the exact share that it is for. So when a worker restarts, fails or
-//! leaves, the run fails. It never goes on with fewer marks. The next run may resume from a bookmark.
+//! leaves, the run fails. It never goes on with fewer marks. The next run may resume from a bookmark, in
+//! which a deputy stands in for a worker that stays away.
 
 mod batches;
 mod bookmark;
@@ -13,6 +14,7 @@ mod budget;
 mod calls;
 mod choice;
 mod coordinator;
+mod deputy;
 mod enlist;
 mod job;
 mod join;
@@ -36,7 +38,7 @@ pub use self::{
     coordinator::{Coordinator, GiveWay},
     enlist::Enlistment,
     job::{Job, Methods, Parcel},
-    join::{Join, Slice, Stretch},
+    join::{Extract, Join, Slice, Stretch},
     marks::{LAYERS, Layers, Marks},
     pace::is_nearly_full,
     records::{FlatEntry, FlatPlace, Located},

@@ -48,6 +48,11 @@ impl Marks {
         Ok(marks)
     }
 
+    /// Those of the sorted `marks` that each layer has.
+    pub fn among(&self, marks: &[u64]) -> Result<Layers> {
+        self.0.iter().map(|layer| layer.find(marks)).collect::<Result<_>>().map(Layers)
+    }
+
     pub(crate) fn between(&self, first: u64, last: u64) -> Result<Layers> {
         self.0.iter().map(|layer| layer.between(first, last)).collect::<Result<_>>().map(Layers)
     }

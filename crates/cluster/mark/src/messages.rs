@@ -6,7 +6,11 @@ use cairn_core::{NodeId, WriterId};
 use cairn_env::{Access, Rpc};
 use serde::{Deserialize, Serialize};
 
-use crate::{bookmark::Kept, job::Job, roster::ShareId};
+use crate::{
+    bookmark::{BookmarkId, Kept},
+    job::Job,
+    roster::ShareId,
+};
 
 /// A request for the worker of job `J`.
 #[derive(Serialize, Deserialize)]
@@ -43,6 +47,11 @@ pub struct Enlisted {
     pub disk_failure: Option<(WriterId, String)>,
 }
 
+/// This run has ended its round. It goes to every node that is up, since the workers may all be away when that matters.
+#[derive(Serialize, Deserialize)]
+pub struct NoteEnd(pub WriterId);
+request!(NoteEnd, note_end, ());
+
 /// Asks which of these nodes the worker can't reach.
 #[derive(Serialize, Deserialize)]
 pub struct Probe(pub Vec<(NodeId, cairn_env::Endpoint)>);
@@ -76,3 +85,11 @@ pub struct Perform {
     pub name: String,
 }
 request!(Perform, perform, ());
+
+/// Asks for a part of the worker's own bookmark, which comes as bulk. The last part is short.
+#[derive(Serialize, Deserialize)]
+pub struct Fetch {
+    pub id: BookmarkId,
+    pub offset: u64,
+}
+request!(Fetch, fetch, ());

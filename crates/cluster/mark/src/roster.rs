@@ -29,6 +29,7 @@ pub struct Peer {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Roster {
+    /// One for each part of the id space. A deputy that has taken over another's part comes more than once.
     pub(crate) workers: Vec<Peer>,
     pub(crate) range_bits: u8,
 }
@@ -44,6 +45,13 @@ impl Roster {
 
     pub fn size(&self) -> usize {
         self.workers.len()
+    }
+
+    /// Each worker once.
+    pub(crate) fn members(&self) -> impl Iterator<Item = &Peer> + Clone {
+        let is_first =
+            |(at, peer): &(usize, &Peer)| self.workers[..*at].iter().all(|it| it.node != peer.node);
+        self.workers.iter().enumerate().filter(is_first).map(|(_, peer)| peer)
     }
 
     /// The worker that owns the ids with this prefix.

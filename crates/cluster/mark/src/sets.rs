@@ -115,7 +115,7 @@ mod tests {
             let load = |id: BookmarkId, bytes: &[u8]| {
                 disk.replace(&id.file_name(), bytes).unwrap();
                 let mut set = Sorter::<u64>::new(disk.clone(), "loaded".into(), 800);
-                set.load(&mut bookmarks.read(id)?.1)?;
+                set.load(&mut bookmarks.read(id, None)?.1)?;
                 set.between(0, u64::MAX)
             };
             let mut bytes = disk.read(&id.file_name()).unwrap().unwrap();

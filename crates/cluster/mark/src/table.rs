@@ -112,7 +112,7 @@ impl<J: Job> Coordinator<J> {
             self.env.step("collect.table_sent").await;
             self.steps_taken += 1;
             let step = bytes::Bytes::from(wire::encode(&TakeTable(bitmaps)));
-            let lacking = self.roster.workers.iter().zip(has_table).filter(|(_, has_table)| !has_table);
+            let lacking = self.roster.members().zip(has_table).filter(|(_, has_table)| !has_table);
             try_join_all(lacking.map(|(peer, _)| self.perform_on::<TakeTable>(peer, step.clone()))).await?;
         }
         self.table_at = Some(position);

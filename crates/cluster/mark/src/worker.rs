@@ -18,9 +18,10 @@ use crate::{
     bookmark::{Bookmarks, Kept},
     calls::call,
     coordinator::GiveWay,
+    deputy,
     job::Job,
     memory::{Line, Memory},
-    messages::{Deliver, Enlist, Enlisted, For, Perform, Probe, SendAhead},
+    messages::{Deliver, Enlist, Enlisted, Fetch, For, NoteEnd, Perform, Probe, SendAhead},
     pace::is_nearly_full,
     parts::Parts,
     resume,
@@ -47,6 +48,7 @@ impl<J: Job> Default for Steps<J> {
             .with::<resume::Tidy>()
             .with::<resume::Save>()
             .with::<resume::Load>()
+            .with::<deputy::CopyBookmark>()
             .with::<table::MakeTable>()
             .with::<table::TakeTable>()
             .with::<walk::Locate>()
@@ -103,9 +105,11 @@ impl<J: Job> Worker<J> {
         let worker = Arc::new(Self { cluster, replica, disk, steps, lasting, runs, remembered });
         router.on(&worker, Self::enlist);
         router.on(&worker, Self::probe);
+        router.on(&worker, Self::note_end);
         router.on_bulk(&worker, Self::take_delivery);
         router.on_bulk(&worker, Self::take_part);
         router.on_bulk(&worker, Self::perform);
+        router.on_bulk(&worker, Self::fetch);
         Ok(worker)
     }
 
@@ -147,6 +151,11 @@ impl<J: Job> Worker<J> {
             Run { id, share: Arc::new(share), ahead: Parts::default(), latest_step: None }
         });
         Ok(Enlisted { share: enlisted.id, kept, disk_failure: self.lasting.disk_failure.lock().clone() })
+    }
+
+    async fn note_end(self: Arc<Self>, _: Principal, request: For<J, NoteEnd>) -> Result<()> {
+        let bookmarks = self.lasting.bookmarks.clone();
+        self.cluster.env.blocking(move || bookmarks.note_end(request.0.0)).await
     }
 
     async fn probe(self: Arc<Self>, _: Principal, request: For<J, Probe>) -> Result<Vec<NodeId>> {
@@ -196,6 +205,13 @@ impl<J: Job> Worker<J> {
         let share = self.with(to, |run| Ok(run.share.clone()))?;
         share.compute(move |share| share.take_in(number, envelope::decode(&bulk, "a parcel")?)).await?;
         Ok(((), Bytes::new()))
+    }
+
+    async fn fetch(self: Arc<Self>, _: Principal, request: For<J, Fetch>, _: Bytes) -> Result<((), Bytes)> {
+        let (Fetch { id, offset }, bookmarks) = (request.0, self.lasting.bookmarks.clone());
+        cairn_env::serving::reserve_reply(deputy::PART_BYTES).await;
+        let part = self.cluster.env.blocking(move || bookmarks.part(id, offset, deputy::PART_BYTES)).await?;
+        Ok(((), part.into()))
     }
 
     async fn take_part(

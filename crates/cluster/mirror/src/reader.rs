@@ -8,7 +8,7 @@ use std::{mem, ops::Range, sync::Arc, time::Duration};
 use cairn_core::{ChunkId, Error, ErrorKind, GroupId, Level, ObjectId, ObjectRef, Place, Result, error};
 use cairn_ledger::Remnant;
 use cairn_reader::{ChunkReader, ChunkSource};
-use cairn_store::{Ranges, Scattered};
+use cairn_store_client::{Ranges, Scattered};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};

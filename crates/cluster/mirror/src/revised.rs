@@ -35,7 +35,7 @@ pub fn count_snapshots(rows: &[SnapshotRow]) -> u64 {
 }
 
 /// The cluster's version of this row's snapshot, if the row is a later one. Another cluster has then written it.
-pub fn hidden_by<'l>(row: &SnapshotRow, ledger: &'l Ledger) -> Option<&'l Snapshot> {
+pub fn hidden_by(row: &SnapshotRow, ledger: &Ledger) -> Option<Snapshot> {
     let revision = row.record.revision()?;
     ledger.snapshots().get_kept(revision.of).filter(|own| own.record.revised_by() < Some(revision.writer))
 }
@@ -44,7 +44,7 @@ pub fn hidden_by<'l>(row: &SnapshotRow, ledger: &'l Ledger) -> Option<&'l Snapsh
 /// One stays while it may be the only copy that restores.
 pub fn drop_foreign(rows: &mut Vec<SnapshotRow>, ledger: &Ledger, also_originals: bool) {
     rows.retain(|row| {
-        hidden_by(row, ledger).is_none_or(|own| ledger.snapshots().wholeness(own) != Wholeness::Whole)
+        hidden_by(row, ledger).is_none_or(|own| ledger.snapshots().wholeness(&own) != Wholeness::Whole)
             || !also_originals
                 && row.record.revised_by().is_some_and(|writer| ledger.lineage().has_inherited(writer))
     });

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cairn_core::{Context, Error, ErrorCode, ErrorKind, ObjectId, ObjectRef, Result, ensure, error};
 use cairn_env::Env;
 use cairn_format::pack::{self, Listed};
-use cairn_store::Pace;
+use cairn_store_client::Pace;
 use futures::{Stream, TryStreamExt};
 use tokio::time::timeout;
 

@@ -18,16 +18,15 @@ use cairn_core::{Context, Error, ErrorKind, NodeId, Principal, Result, ensure, e
 use cairn_env::{Disk, Endpoint, Env, Handler, Payload, Router, Rpc};
 use cairn_index::{Consolidator, IndexServer};
 pub use cairn_ledger::genesis;
-use cairn_ledger::{
-    ClusterMap, Command, Ledger, LedgerClient, Milestone, NodeSpec, NodeState, Replica, Role,
-    rehearsals::WhichOrigin,
-};
+use cairn_ledger::{ClusterMap, Command, Ledger, Milestone, NodeSpec, NodeState, Replica, Role};
+use cairn_ledger_client::{LedgerClient, rehearsals::WhichOrigin};
 use cairn_ledger_service::{self as service, LedgerService};
 use cairn_mirror::{Buckets, Filler, push::Pusher};
 use cairn_reader::{ClosedPacks, Cluster, ReadByName};
 use cairn_recovery::{ForgottenNote, RosterNote, Witness};
-pub use cairn_store::DiskFolder;
-use cairn_store::{Objects, Redundancy, Store, messages::Read};
+use cairn_store_client::{Objects, Redundancy, messages::Read};
+pub use cairn_store_disk::DiskFolder;
+use cairn_store_node::Store;
 use cairn_upkeep::{salvage, tasks::Runner};
 use futures::future::{BoxFuture, join_all};
 
@@ -51,7 +50,7 @@ pub struct Config {
     /// From its certificate. It keeps the nodes of a cluster apart from those of one that was filled from its mirror.
     pub founding: u64,
     pub ledger: service::Settings,
-    pub store: cairn_store::Options,
+    pub store: cairn_store_disk::Options,
     /// Without them the node takes no part in mirroring.
     pub buckets: Option<Arc<dyn Buckets>>,
     /// Whether the index gets as many ranges as the nodes allow, however small it is.
@@ -186,7 +185,7 @@ impl Node {
             replica.clone(),
             ledger.clone(),
             store_folder,
-            cairn_store::Options { given_up: self.ledger_service.given_up, ..config.store.clone() },
+            cairn_store_disk::Options { given_up: self.ledger_service.given_up, ..config.store.clone() },
             &mut routes,
         )
         .await?;
@@ -283,6 +282,11 @@ impl Node {
     /// Waits until `cairn recover` has given this node a new ledger, or it has given up an old one. Its process must then start again.
     pub async fn succeeded(&self) {
         self.ledger_service.succeeded().await;
+    }
+
+    /// Call it just before the process stops, while the node still runs. It spares the others an election's wait.
+    pub async fn leave(&self) {
+        self.ledger_service.leave().await;
     }
 
     /// How far this node has seen the ledger come.

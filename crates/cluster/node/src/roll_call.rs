@@ -3,7 +3,8 @@
 use std::{future::ready, sync::Arc, time::Duration};
 
 use cairn_env::{Endpoint, Env, Router, rpc};
-use cairn_ledger::{ClusterMap, LedgerClient, Node, Replica};
+use cairn_ledger::{ClusterMap, Node, Replica};
+use cairn_ledger_client::LedgerClient;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;

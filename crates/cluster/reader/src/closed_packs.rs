@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use cairn_core::{ChunkId, Entry, ErrorKind, ObjectRef, Place, Position, Principal, Result, ensure};
 use cairn_env::{Router, rpc};
-use cairn_store::{MAX_OBJECT_BYTES, Objects, Scattered};
+use cairn_store_client::{MAX_OBJECT_BYTES, Objects, Scattered};
 use serde::{Deserialize, Serialize};
 
 use crate::Cluster;

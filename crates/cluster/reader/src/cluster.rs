@@ -2,8 +2,8 @@ use std::sync::Arc;
 
 use cairn_env::{Endpoint, Env};
 use cairn_index::IndexClient;
-use cairn_ledger::LedgerClient;
-use cairn_store::Objects;
+use cairn_ledger_client::LedgerClient;
+use cairn_store_client::Objects;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 

@@ -15,15 +15,16 @@ use cairn_format::{
     snapshot::SnapshotRecord,
 };
 use cairn_ledger::{
-    Adoption, Batch, Command, LOST_LEDGER_HOLD, LOST_SNAPSHOTS_HOLD, Lease, Lineage, Recovery, Role,
+    Adoption, Batch, Command, LOST_LEDGER_HOLD, LOST_SNAPSHOTS_HOLD, Lineage, Recovery, Role,
     keeping::GetRetention, queries::GetRecovery,
 };
+use cairn_ledger_client::Lease;
 use cairn_reader::Cluster;
-use cairn_store::{ObjectWriter, SMALL_OBJECT_BYTES, Scrutiny, ShardHeader};
+use cairn_store_client::{ObjectWriter, SMALL_OBJECT_BYTES, Scrutiny, ShardHeader};
 use futures::{StreamExt, future::try_join_all, stream};
 use tokio::time::sleep;
 
-use super::inquest::{ListShards, PAGE_SHARDS};
+use super::survey::{ListShards, PAGE_SHARDS};
 
 /// Pages grow from this size, so that progress and trouble both show at once.
 const FIRST_PAGE_SHARDS: usize = 4;

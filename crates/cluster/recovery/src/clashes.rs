@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 
 use cairn_core::{Result, error};
 
-use super::inquest::{Holding, Inquest, Testimony};
+use super::survey::{Finding, Holding, Survey};
 
 /// `counts` says whether the plan takes in those shards.
-pub(super) fn check(inquest: &Inquest, counts: impl Fn(&Testimony, &Holding) -> bool) -> Result<()> {
+pub(super) fn check(survey: &Survey, counts: impl Fn(&Finding, &Holding) -> bool) -> Result<()> {
     let (mut groups, mut last_writers) = (BTreeMap::new(), BTreeMap::new());
-    for said in inquest.testimonies.values() {
+    for said in survey.findings.values() {
         for (holding, tally) in said.holdings.iter().filter(|(holding, _)| counts(said, holding)) {
             let (first, other) = *groups.entry(holding.group).or_insert((holding, said));
             if first.ledger != holding.ledger && first.code.data != holding.code.data {
@@ -21,11 +21,11 @@ pub(super) fn check(inquest: &Inquest, counts: impl Fn(&Testimony, &Holding) -> 
             *last = tally.last_writer.max(*last);
         }
     }
-    let issued = |said: &Testimony| {
+    let issued = |said: &Finding| {
         let copy = said.remnant.as_ref()?;
         Some((copy.map.ledger, copy.writers_up_to(*last_writers.get(&copy.map.ledger)?)?))
     };
-    let issued = Vec::from_iter(inquest.testimonies.values().filter_map(|said| Some((said, issued(said)?))));
+    let issued = Vec::from_iter(survey.findings.values().filter_map(|said| Some((said, issued(said)?))));
     for (one, (ledger, ours)) in &issued {
         for (other, (_, theirs)) in issued.iter().filter(|(_, (another, _))| another != ledger) {
             if ours.contains(theirs.end()) {
@@ -36,7 +36,7 @@ pub(super) fn check(inquest: &Inquest, counts: impl Fn(&Testimony, &Holding) -> 
     Ok(())
 }
 
-pub(super) fn refusal(what: &str, one: &Testimony, other: &Testimony) -> cairn_core::Error {
+pub(super) fn refusal(what: &str, one: &Finding, other: &Finding) -> cairn_core::Error {
     error!(
         Invalid,
         "nodes {} and {} have used the same numbers for different {what}, so one ledger can't hold both, and nothing has \

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use cairn_core::{LedgerId, Position, envelope::Envelope};
 use cairn_env::{Disk, Env};
 use cairn_ledger::{Ledger, Remnant, Replica, Tombstones};
-use cairn_store::Disks;
+use cairn_store_disk::Disks;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;

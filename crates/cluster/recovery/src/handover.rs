@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use cairn_core::{Context, LedgerId, Position, Principal, Result, ensure, error};
 use cairn_env::{Backoff, Env};
-use cairn_ledger::{ClusterMap, Command, Ledger, Node, Proposal, messages::Succeed, policy};
+use cairn_ledger::{ClusterMap, Command, Ledger, Node, Proposal, messages::Succeed};
+use cairn_ledger_policy as policy;
 use futures::future::try_join_all;
 
 use super::{
-    Inquest, Plan,
-    inquest::{Testimony, wait_while_loading},
+    Plan, Survey,
+    survey::{Finding, wait_while_loading},
 };
 
 /// A node restarts once it has a new ledger, and its answer may be lost with the old process.
@@ -42,11 +43,11 @@ impl Plan {
         hand_over(env, &halted).await?;
         env.step("recovery.halted").await;
 
-        let testimonies =
-            on_each_node(&halted, async |node| testimony_under(env, node, halted.id()).await).await?;
-        let testimonies = testimonies.into_iter().map(|said| (said.node, said)).collect();
-        let inquest = Inquest {
-            testimonies,
+        let findings =
+            on_each_node(&halted, async |node| finding_under(env, node, halted.id()).await).await?;
+        let findings = findings.into_iter().map(|said| (said.node, said)).collect();
+        let survey = Survey {
+            findings,
             silent_seeds: Default::default(),
             inventory: halted.inventory(),
             others: Vec::new(),
@@ -57,7 +58,7 @@ impl Plan {
             found_unexplained_halt: false,
         };
         let Self { ledger, .. } =
-            Self::draw_with_gap(&inquest, LedgerId(env.random().max(1)), Clone::clone, 0)?;
+            Self::draw_with_gap(&survey, LedgerId(env.random().max(1)), Clone::clone, 0)?;
         hand_over(env, &ledger).await?;
         env.step("recovery.founded").await;
         Ok(ledger.map().clone())
@@ -76,7 +77,7 @@ async fn hand_over(env: &Env, ledger: &Ledger) -> Result<()> {
     on_each_node(ledger, send).await.map(drop)
 }
 
-async fn testimony_under(env: &Env, node: &Node, ledger: LedgerId) -> Result<Testimony> {
+async fn finding_under(env: &Env, node: &Node, ledger: LedgerId) -> Result<Finding> {
     let said = wait_while_loading(env, &node.endpoint()).await?;
     let has_moved = said.remnant.as_ref().is_some_and(|remnant| remnant.map.ledger == ledger);
     has_moved.then_some(said).ok_or_else(|| error!(Unavailable, "it hasn't restarted with the new ledger"))

@@ -1,7 +1,8 @@
 //! A recovery that began at level 3 has put the hold `lost-ledger` on hosts, and an adoption enrols hosts that it doesn't know yet.
 
 use cairn_core::{HostId, Result};
-use cairn_ledger::{Command, LOST_LEDGER_HOLD, LedgerClient, keeping::GetRetention, queries::ListHosts};
+use cairn_ledger::{Command, LOST_LEDGER_HOLD, keeping::GetRetention, queries::ListHosts};
+use cairn_ledger_client::LedgerClient;
 
 pub(super) async fn hold_recalled_hosts(ledger: &LedgerClient) -> Result<()> {
     let holds = ledger.ask(GetRetention).await?.holds;

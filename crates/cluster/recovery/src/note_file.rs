@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use cairn_core::Result;
 use cairn_env::{Disk, Env};
-use cairn_store::Disks;
+use cairn_store_disk::Disks;
 use futures::future::join_all;
 use tokio::{
     sync::watch,

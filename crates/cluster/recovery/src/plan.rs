@@ -10,7 +10,7 @@ use cairn_ledger::{ClusterMap, Group, Ledger, Node, NodeSpec, NodeState, Remnant
 
 use super::{
     clashes,
-    inquest::{Holding, Inquest, Tally, gone_on_without},
+    survey::{Holding, Survey, Tally, gone_on_without},
 };
 
 /// Nodes that are away may know groups that no others do. So new groups begin this far on, and further by chance, in case
@@ -66,35 +66,34 @@ impl Claim {
 
 impl Plan {
     /// `settle` is given the settings as far as they are remembered or can be seen, and has the last word.
-    pub fn draw(inquest: &Inquest, id: LedgerId, settle: impl FnOnce(&Settings) -> Settings) -> Result<Self> {
-        Self::draw_with_gap(inquest, id, settle, LEAST_GROUP_GAP + id.0 % RANDOM_GROUP_GAP)
+    pub fn draw(survey: &Survey, id: LedgerId, settle: impl FnOnce(&Settings) -> Settings) -> Result<Self> {
+        Self::draw_with_gap(survey, id, settle, LEAST_GROUP_GAP + id.0 % RANDOM_GROUP_GAP)
     }
 
     pub(super) fn draw_with_gap(
-        inquest: &Inquest,
+        survey: &Survey,
         id: LedgerId,
         settle: impl FnOnce(&Settings) -> Settings,
         group_gap: u64,
     ) -> Result<Self> {
-        let remnants = || inquest.testimonies.values().flat_map(|said| &said.remnant);
+        let remnants = || survey.findings.values().flat_map(|said| &said.remnant);
         // The inventory is this copy's. A node without the catalog may know the rest of the same ledger further.
-        let whole =
-            inquest.testimonies.values().filter_map(|said| said.copy()).max_by_key(|copy| copy.position);
+        let whole = survey.findings.values().filter_map(|said| said.copy()).max_by_key(|copy| copy.position);
         let suits_inventory = |it: &&Remnant| whole.is_none_or(|whole| whole.map.ledger == it.map.ledger);
         let newest = remnants().filter(suits_inventory).chain(whole).max_by_key(|remnant| remnant.position);
         let mut remnant = newest.cloned().unwrap_or_default();
-        let noted_protections = inquest.protections_beyond(newest);
+        let noted_protections = survey.protections_beyond(newest);
         noted_protections.into_iter().for_each(|noted| remnant.replace_protections(noted.clone()));
-        let mut inventory = inquest.inventory.clone();
-        if let Some((later, _)) = &inquest.inventory_of_placement {
-            inventory.catch_up(&mut remnant, later.clone(), inquest.time);
+        let mut inventory = survey.inventory.clone();
+        if let Some((later, _)) = &survey.inventory_of_placement {
+            inventory.catch_up(&mut remnant, later.clone(), survey.time);
         }
         remnant.inherited.extend(whole.map(|whole| (whole.map.ledger, whole.position)));
         remnant.position = remnants().map(|other| other.position).fold(remnant.position, Position::max);
         // The new generation must also follow one of which only a milestone is left.
-        let milestones = inquest.testimonies.values().flat_map(|said| &said.milestone);
+        let milestones = survey.findings.values().flat_map(|said| &said.milestone);
         remnant.position = milestones.clone().map(|seen| seen.position).fold(remnant.position, Position::max);
-        let tallies = || inquest.testimonies.values().flat_map(|said| &said.holdings);
+        let tallies = || survey.findings.values().flat_map(|said| &said.holdings);
         // Shards of any other ledger came with a disk from another cluster, and are left alone.
         let is_kin =
             |(_, tally): &(&Holding, &Tally)| newest.is_none_or(|newest| newest.predates(tally.last_writer));
@@ -110,12 +109,12 @@ impl Plan {
         by_age.sort_by_key(|remnant| Reverse(remnant.position));
         by_age.dedup_by_key(|remnant| remnant.map.ledger);
         by_age.iter().skip(1).for_each(|older| remnant.tombstones.include(&older.tombstones));
-        let notes = inquest.testimonies.values().map(|said| &said.forgotten);
+        let notes = survey.findings.values().map(|said| &said.forgotten);
         let later = notes.filter(|note| whole.is_none_or(|copy| note.may_add_to(copy)));
         if let Some(note) = later.max_by_key(|note| note.position) {
             newest
                 .into_iter()
-                .for_each(|copy| inventory.drop_purged(copy, note.ledger, &note.tombstones, inquest.time));
+                .for_each(|copy| inventory.drop_purged(copy, note.ledger, &note.tombstones, survey.time));
             let mut older = note.tombstones.clone();
             if newest.is_none_or(|copy| copy.position < note.position) {
                 std::mem::swap(&mut older, &mut remnant.tombstones);
@@ -124,12 +123,12 @@ impl Plan {
         }
 
         let lacks_commits =
-            !inquest.is_after_handover && (inquest.lacks_commits() || noted_protections.is_some());
+            !survey.is_after_handover && (survey.lacks_commits() || noted_protections.is_some());
         if lacks_commits {
             inventory.list_trash_again(&mut remnant);
         }
 
-        for (other, _) in &inquest.others {
+        for (other, _) in &survey.others {
             let Remnant { map, .. } = &mut remnant;
             if other.map.ledger == map.ledger {
                 let is_removed = |id| other.map.node(id).is_some_and(|node| node.state == NodeState::Removed);
@@ -142,19 +141,17 @@ impl Plan {
                 (map.level.max(other.map.level), map.client_level.max(other.map.client_level));
         }
         // The newest copy may be from before the level rose, as a former voter's is.
-        if inquest.has_roster_of(&remnant.predecessors) {
+        if survey.has_roster_of(&remnant.predecessors) {
             remnant.map.level = remnant.map.level.max(Level::FIFTH);
         }
 
         let mut claims: BTreeMap<GroupId, Vec<Claim>> = BTreeMap::new();
         let Remnant { map, predecessors, .. } = &mut remnant;
-        let taken_back = newest.map_or(Ok(Vec::new()), |newest| take_back_removed(map, inquest, newest))?;
+        let taken_back = newest.map_or(Ok(Vec::new()), |newest| take_back_removed(map, survey, newest))?;
         let draining = map.nodes.iter().filter(|node| node.state == NodeState::Draining);
         let undrained = draining.map(|node| node.spec.name.clone()).collect();
-        enrol_nodes(map, inquest);
-        for said in
-            inquest.testimonies.values().filter(|said| map.node(said.node).is_some_and(|node| node.up))
-        {
+        enrol_nodes(map, survey);
+        for said in survey.findings.values().filter(|said| map.node(said.node).is_some_and(|node| node.up)) {
             for (&holding, tally) in
                 said.holdings.iter().filter(|(held, _)| predecessors.contains(&held.ledger))
             {
@@ -164,13 +161,13 @@ impl Plan {
             }
         }
         ensure!(map.members().any(|node| node.up), Invalid, "only removed nodes answer; start the others");
-        clashes::check(inquest, |said, holding| {
+        clashes::check(survey, |said, holding| {
             map.node(said.node).is_some_and(|node| node.up) && predecessors.contains(&holding.ledger)
         })?;
         let has_noted_setup = noted_protections.is_some_and(|noted| noted.setup.is_some());
         if newest.is_none() {
             // The disks may hold data of any level that the nodes have reached, and a hold may be older than that.
-            map.level = inquest.highest_level.max(Level::FLOOR);
+            map.level = survey.highest_level.max(Level::FLOOR);
         }
         let lacks_setup = newest.is_none() && !has_noted_setup;
         // From level 6 every node notes the setup, so a note without one is from before. With no note at all, only the
@@ -185,7 +182,7 @@ impl Plan {
         if lacks_setup {
             let telling = |claim: &&Claim| (!claim.may_be_narrowed, claim.holding.code.width());
             let widest = claims.values().flatten().max_by_key(telling).map(|claim| claim.holding.code);
-            map.settings.code = widest.unwrap_or(Code::default_for(inquest.testimonies.len()));
+            map.settings.code = widest.unwrap_or(Code::default_for(survey.findings.len()));
             map.client_level = map.level;
         }
         (map.ledger, map.settings) = (id, settle(&map.settings));
@@ -193,7 +190,7 @@ impl Plan {
         let shards = claims.values().flatten().map(|claim| claim.shards).sum();
         map.groups.clear();
         let maps =
-            || newest.into_iter().chain(inquest.others.iter().map(|(other, _)| other)).map(|copy| &copy.map);
+            || newest.into_iter().chain(survey.others.iter().map(|(other, _)| other)).map(|copy| &copy.map);
         let known =
             maps().map(|map| map.groups.len() as u32).chain(claims.keys().map(|group| group.0 + 1)).max();
         for id in (0..known.unwrap_or(0) + group_gap as u32).map(GroupId) {
@@ -204,32 +201,32 @@ impl Plan {
         let last_writer = tallies().map(|(_, tally)| tally.last_writer).max().unwrap_or_default();
         let listed_snapshots = whole.map(|_| inventory.snapshots.len() as u64);
         let mut ledger = Ledger::succeeding(remnant, &inventory, last_writer)?;
-        inquest.others.iter().for_each(|(other, inventory)| ledger.inherit(other, inventory, inquest.time));
+        survey.others.iter().for_each(|(other, inventory)| ledger.inherit(other, inventory, survey.time));
         ledger.rise_to_floor();
-        inquest.add_noted_hosts(&mut ledger);
-        if let Some(electorate) = inquest.electorate() {
+        survey.add_noted_hosts(&mut ledger);
+        if let Some(electorate) = survey.electorate() {
             let silent = ledger.map().members().filter(|node| !node.up).map(|node| node.id);
             ledger.declare_gone(Vec::from_iter(silent.filter(|node| !electorate.nodes.contains_key(node))));
         }
         let may_lack_protections =
-            lacks_commits || !inquest.is_after_handover && !inquest.has_heard_of_every_commit();
+            lacks_commits || !survey.is_after_handover && !survey.has_heard_of_every_commit();
         if may_lack_protections {
-            ledger.hold_everything(inquest.time);
-            ledger.await_snapshots(inquest.inventory_of_placement.iter().flat_map(|(_, ids)| ids).copied());
+            ledger.hold_everything(survey.time);
+            ledger.await_snapshots(survey.inventory_of_placement.iter().flat_map(|(_, ids)| ids).copied());
         }
         let lacks_notes = is_unmigrated && (may_lack_protections || may_adopt_erasure);
         let may_lack_snapshots = lacks_notes
-            || inquest.has_gone_back()
-            || may_lack_protections && !inquest.has_every_record(&ledger)
-            || inquest.keeps_earlier_doubt(&ledger);
+            || survey.has_gone_back()
+            || may_lack_protections && !survey.has_every_record(&ledger)
+            || survey.keeps_earlier_doubt(&ledger);
         ledger.set_may_lack_snapshots(may_lack_snapshots);
         let has_merged =
-            inquest.others.iter().any(|(other, _)| Some(other.map.ledger) != newest.map(|it| it.map.ledger));
+            survey.others.iter().any(|(other, _)| Some(other.map.ledger) != newest.map(|it| it.map.ledger));
         Ok(Self {
-            rotated_apart: inquest.rotated_apart(&ledger),
+            rotated_apart: survey.rotated_apart(&ledger),
             ledger,
             listed_snapshots,
-            snapshots_of_placement: inquest.placement_ahead().map(|said| said.kept_snapshots),
+            snapshots_of_placement: survey.placement_ahead().map(|said| said.kept_snapshots),
             shards,
             has_merged,
             may_lack_protections,
@@ -243,19 +240,19 @@ impl Plan {
     }
 
     /// Takes the admin's word that the nodes of these names are gone, and counts the others.
-    pub(super) fn without(mut self, inquest: &Inquest, names: &[String]) -> Result<Self> {
-        let gone = inquest.silent_of(self.ledger.map(), names)?;
-        self.lack_of_nodes = inquest.check_most_answer(&self.ledger, &gone, names).err();
+    pub(super) fn without(mut self, survey: &Survey, names: &[String]) -> Result<Self> {
+        let gone = survey.silent_of(self.ledger.map(), names)?;
+        self.lack_of_nodes = survey.check_most_answer(&self.ledger, &gone, names).err();
         self.ledger.declare_gone(gone);
         Ok(self)
     }
 }
 
 /// A drain took these nodes for dead, and only they have the backups that they confirmed meanwhile.
-fn take_back_removed(map: &mut ClusterMap, inquest: &Inquest, newest: &Remnant) -> Result<Vec<NodeSpec>> {
+fn take_back_removed(map: &mut ClusterMap, survey: &Survey, newest: &Remnant) -> Result<Vec<NodeSpec>> {
     let mut taken_back = Vec::new();
-    let gone_on = gone_on_without(newest, inquest.testimonies.values());
-    for said in inquest.testimonies.values().filter(|said| gone_on.contains(&said.node)) {
+    let gone_on = gone_on_without(newest, survey.findings.values());
+    for said in survey.findings.values().filter(|said| gone_on.contains(&said.node)) {
         let Some(at) =
             map.nodes.iter().position(|node| (node.id, node.state) == (said.node, NodeState::Removed))
         else {
@@ -275,17 +272,17 @@ fn take_back_removed(map: &mut ClusterMap, inquest: &Inquest, newest: &Remnant) 
 }
 
 /// Leaves exactly the nodes that answered up. The others stay members, to be drained or brought back.
-fn enrol_nodes(map: &mut ClusterMap, inquest: &Inquest) {
+fn enrol_nodes(map: &mut ClusterMap, survey: &Survey) {
     // A node's note of the members may be newer than any copy of the ledger.
-    let noted = inquest.electorate().map(|electorate| &electorate.nodes);
-    map.counting = inquest.electorate().map_or(map.counting, |electorate| electorate.counting);
-    let known = inquest.testimonies.keys().chain(noted.into_iter().flat_map(|nodes| nodes.keys()));
+    let noted = survey.electorate().map(|electorate| &electorate.nodes);
+    map.counting = survey.electorate().map_or(map.counting, |electorate| electorate.counting);
+    let known = survey.findings.keys().chain(noted.into_iter().flat_map(|nodes| nodes.keys()));
     let last = known.max().map_or(0, |node| node.0);
     while map.nodes.len() < last as usize {
         add_forgotten_node(map);
     }
     for node in map.nodes.iter_mut().filter(|node| node.state != NodeState::Removed) {
-        let said = inquest.testimonies.get(&node.id);
+        let said = survey.findings.get(&node.id);
         (node.up, node.full) = (said.is_some(), false);
         let spec = said.map(|said| &said.spec).or_else(|| noted?.get(&node.id));
         if let Some(spec) = spec {

@@ -8,9 +8,9 @@ use cairn_ledger::{
     successors::{Memory, WholeLog},
 };
 
-use super::{Inquest, inquest::Testimony};
+use super::{Survey, survey::Finding};
 
-impl Inquest {
+impl Survey {
     /// Whether the nodes that are away, or that may have forgotten something, were too few to confirm a commit among themselves.
     pub(super) fn has_heard_of_every_commit(&self) -> bool {
         // Rule 43.
@@ -37,27 +37,27 @@ impl Inquest {
     }
 
     fn may_hide(&self, node: NodeId, remembers: fn(&Memory) -> bool) -> bool {
-        let own = self.testimonies.get(&node).and_then(|said| said.membership.as_ref()?.ledger);
+        let own = self.findings.get(&node).and_then(|said| said.membership.as_ref()?.ledger);
         let never_joined =
             own.zip(self.newest()).is_some_and(|(own, newest)| newest.predecessors.contains(&own));
         !never_joined && !self.memory(node).is_some_and(remembers)
     }
 
-    fn newest(&self) -> Option<&Remnant> {
-        self.testimonies.values().flat_map(|said| &said.remnant).max_by_key(|copy| copy.position)
+    pub(super) fn newest(&self) -> Option<&Remnant> {
+        self.findings.values().flat_map(|said| &said.remnant).max_by_key(|copy| copy.position)
     }
 
     /// Of the newest ledger.
-    fn memory(&self, node: NodeId) -> Option<&Memory> {
-        let (ledger, own) = (self.newest()?.map.ledger, self.testimonies.get(&node)?.membership.as_ref()?);
+    pub(super) fn memory(&self, node: NodeId) -> Option<&Memory> {
+        let (ledger, own) = (self.newest()?.map.ledger, self.findings.get(&node)?.membership.as_ref()?);
         own.memory.as_ref().filter(|_| own.ledger == Some(ledger))
     }
 
-    fn memories(&self) -> impl Iterator<Item = &Memory> {
-        self.testimonies.keys().filter_map(|&node| self.memory(node))
+    pub(super) fn memories(&self) -> impl Iterator<Item = &Memory> {
+        self.findings.keys().filter_map(|&node| self.memory(node))
     }
 
-    fn best_log(&self) -> Option<&WholeLog> {
+    pub(super) fn best_log(&self) -> Option<&WholeLog> {
         self.memories().flat_map(|it| &it.log).max_by_key(|log| log.end)
     }
 
@@ -72,18 +72,18 @@ impl Inquest {
     /// An unfinished recovery's doubt ends only if the nodes that it lacked have all returned with their shards.
     pub(super) fn keeps_earlier_doubt(&self, successor: &Ledger) -> bool {
         let (doubting, others): (Vec<_>, Vec<_>) =
-            self.testimonies.values().partition(|said| said.may_lack_snapshots);
+            self.findings.values().partition(|said| said.may_lack_snapshots);
         let are_back = !others.is_empty() && !successor.map().members().any(|node| self.is_lost(node.id));
         !doubting.is_empty() && !are_back
     }
 
     fn is_lost(&self, node: NodeId) -> bool {
-        let Some(said) = self.testimonies.get(&node) else { return true };
+        let Some(said) = self.findings.get(&node) else { return true };
         !said.has_kept_shards.unwrap_or(!said.holdings.is_empty()) || self.has_old_disk(said)
     }
 
     /// Whether a voter's log ends before what the node has applied. Its shards may then have gone back too, and their own notes with them.
-    fn has_old_disk(&self, said: &Testimony) -> bool {
+    fn has_old_disk(&self, said: &Finding) -> bool {
         let log = self.memory(said.node).and_then(|memory| memory.log.as_ref());
         log.zip(said.milestone.as_ref()).is_some_and(|(log, seen)| {
             log.voters[0].contains(&said.node)

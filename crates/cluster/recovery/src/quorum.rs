@@ -7,19 +7,18 @@ use cairn_env::{Endpoint, Env};
 use cairn_ledger::{ClusterMap, Electorate, Ledger, Node, NodeSpec, successors::Seal};
 use futures::future::try_join_all;
 
-use super::{Inquest, inquest::Testimony};
+use super::{Survey, survey::Finding};
 
 /// Each attempt takes in the nodes that have started since the last.
 const SEAL_ATTEMPTS: u32 = 10;
 /// Among the gone, it stands for the nodes that nobody can name.
 pub const ALL_OTHERS: &str = "all-others";
 
-impl Inquest {
+impl Survey {
     /// The latest electorate. `None` if no node has one, or the newest copy of the ledger is later.
     pub(super) fn electorate(&self) -> Option<&Electorate> {
-        let known =
-            self.testimonies.values().filter_map(|said| said.membership.as_ref()?.electorate.as_ref());
-        let copies = self.testimonies.values().flat_map(|said| &said.remnant);
+        let known = self.findings.values().filter_map(|said| said.membership.as_ref()?.electorate.as_ref());
+        let copies = self.findings.values().flat_map(|said| &said.remnant);
         let newest_copy = copies.map(|copy| copy.position).max().unwrap_or_default();
         known.max_by_key(|electorate| electorate.position).filter(|latest| latest.position >= newest_copy)
     }
@@ -37,7 +36,7 @@ impl Inquest {
             );
             named.extend(node.map(|node| node.id));
         }
-        named.retain(|node| !self.testimonies.contains_key(node));
+        named.retain(|node| !self.findings.contains_key(node));
         Ok(named)
     }
 
@@ -51,7 +50,7 @@ impl Inquest {
         gone: &BTreeSet<NodeId>,
         names: &[String],
     ) -> Result<()> {
-        let answers = |node| self.testimonies.contains_key(&node);
+        let answers = |node| self.findings.contains_key(&node);
         let without_gone = |mut electorate: Electorate| {
             electorate.nodes.retain(|node, _| !gone.contains(node));
             electorate
@@ -59,8 +58,8 @@ impl Inquest {
         let (old, new) = (self.electorate().cloned().map(without_gone), without_gone(successor.electorate()));
         let seeded = self.with_unknown_seeds(&new, successor.map(), names);
         let all = || [&seeded].into_iter().chain(&old).chain([&new]);
-        let is_uncounted = !self.testimonies.values().any(Testimony::knows_members)
-            && !names.iter().any(|it| it == ALL_OTHERS);
+        let is_uncounted =
+            !self.findings.values().any(Finding::knows_members) && !names.iter().any(|it| it == ALL_OTHERS);
         let danger = if let Some(short) = all().find(|it| !it.nodes.is_empty() && !it.is_most(answers)) {
             format!(
                 "only {} of {} nodes answer, and the others could go on confirming backups that the new ledger would lack",
@@ -92,7 +91,7 @@ impl Inquest {
 
     /// A node whose seal alone would stop the old ledger. That lies on one disk, and is lost if the machine goes back to an image.
     fn deciding_node<'a>(&self, old: &'a Electorate, gone: &BTreeSet<NodeId>) -> Option<&'a NodeSpec> {
-        let answers = |node: &NodeId| self.testimonies.contains_key(node);
+        let answers = |node: &NodeId| self.findings.contains_key(node);
         let may_run =
             BTreeSet::from_iter(old.nodes.keys().filter(|it| !answers(it) && !gone.contains(it)).copied());
         let may_lead = old.nodes.values().any(|spec| spec.is_witness) || self.may_elect_leader(&may_run);
@@ -104,7 +103,7 @@ impl Inquest {
     /// Adds a node, called by its address, for each silent seed that no node knows and that isn't among the `gone`. Those may be the
     /// very nodes whose addresses are forgotten, so these are left out.
     fn with_unknown_seeds(&self, electorate: &Electorate, map: &ClusterMap, gone: &[String]) -> Electorate {
-        let copies = self.testimonies.values().flat_map(|said| &said.remnant).map(|copy| &copy.map);
+        let copies = self.findings.values().flat_map(|said| &said.remnant).map(|copy| &copy.map);
         let known = copies.chain([map]).flat_map(|map| &map.nodes).map(|node| &*node.spec.address);
         let known = BTreeSet::from_iter(known.chain(gone.iter().map(String::as_str)));
         let unknown =
@@ -124,12 +123,12 @@ impl Inquest {
     /// Seals every node that answers, and returns what they say then. It has all that the old ledger ever confirms.
     pub(super) async fn seal(mut self, env: &Env, seeds: &[Endpoint]) -> Result<Self> {
         for _ in 0..SEAL_ATTEMPTS {
-            try_join_all(self.testimonies.values().map(|said| seal(env, said))).await?;
+            try_join_all(self.findings.values().map(|said| seal(env, said))).await?;
             env.step("recovery.sealed").await;
             // The recovery has halted the ledger itself by now.
             let found_unexplained_halt = self.found_unexplained_halt;
             self = Self { found_unexplained_halt, ..Self::hold(env, seeds.to_vec()).await? };
-            if self.testimonies.values().flat_map(|said| &said.membership).all(|it| it.is_sealed) {
+            if self.findings.values().flat_map(|said| &said.membership).all(|it| it.is_sealed) {
                 return Ok(self);
             }
         }
@@ -155,12 +154,15 @@ impl Inquest {
     }
 }
 
-async fn seal(env: &Env, said: &Testimony) -> Result<()> {
+async fn seal(env: &Env, said: &Finding) -> Result<()> {
     let Some(membership) = said.membership.as_ref().filter(|it| !it.is_sealed) else { return Ok(()) };
     let (node, ledger) = (said.endpoint(), membership.ledger);
     match env.call(&node, &Seal { ledger, sender_level: cairn_core::Level::NEWEST }).await {
-        // The next inquest shows how it stands.
+        // The next survey shows how it stands.
         Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Stale) => Ok(()),
         sealed => sealed.context(|| format!("node {}", said.spec.name)),
     }
 }
+
+#[cfg(test)]
+mod tests;

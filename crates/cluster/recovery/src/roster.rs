@@ -10,13 +10,13 @@ use std::{
 use cairn_core::{LedgerId, Numbered, Position, envelope::Envelope, numbered};
 use cairn_env::{Disk, Endpoint, Env};
 use cairn_ledger::{Host, Hosts, Ledger, NodeState, Protections, Remnant, Replica};
-use cairn_store::Disks;
+use cairn_store_disk::Disks;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::{
-    inquest::Inquest,
     note_file::{NoteFile, PAUSE_AFTER_FAILURE},
+    survey::Survey,
 };
 
 const FILE: &str = "roster";
@@ -115,10 +115,10 @@ impl RosterNote {
     }
 }
 
-impl Inquest {
+impl Survey {
     /// Only a ledger that has reached level 5 leaves such a note.
     pub(super) fn has_roster_of(&self, ledgers: &BTreeSet<LedgerId>) -> bool {
-        self.testimonies.values().flat_map(|said| &said.roster).any(|noted| ledgers.contains(&noted.ledger))
+        self.findings.values().flat_map(|said| &said.roster).any(|noted| ledgers.contains(&noted.ledger))
     }
 
     /// Those of the newest note, if that is further on in the ledger of `base`, or there is no base.
@@ -126,7 +126,7 @@ impl Inquest {
         let is_beyond = |noted: &&Roster| {
             base.is_none_or(|base| base.map.ledger == noted.ledger && base.position < noted.position)
         };
-        let notes = self.testimonies.values().flat_map(|said| &said.roster).filter(is_beyond);
+        let notes = self.findings.values().flat_map(|said| &said.roster).filter(is_beyond);
         let newest = notes.max_by_key(|noted| noted.position)?;
         // The end of a log is merged anyway, and shows that no commit is lacking.
         let is_in_a_log = self.others.iter().any(|(tail, _)| tail.knows(newest.ledger, newest.position));
@@ -135,7 +135,7 @@ impl Inquest {
 
     /// The names of the hosts to which different ledgers have given keys. Each of their credentials lacks some of those.
     pub(super) fn rotated_apart(&self, successor: &Ledger) -> Vec<String> {
-        let said = || self.testimonies.values();
+        let said = || self.findings.values();
         let copies = said().flat_map(|said| &said.remnant).chain(self.others.iter().map(|(other, _)| other));
         let noted = said().flat_map(|said| &said.roster).map(|noted| &noted.hosts);
         let lists = Vec::from_iter(copies.map(|copy| &copy.hosts).chain(noted));
@@ -154,8 +154,8 @@ impl Inquest {
 
     /// Adds to a successor what the newest note of each predecessor knows, unless a copy of that ledger has gone as far.
     pub(super) fn add_noted_hosts(&self, successor: &mut Ledger) {
-        let copies = || self.testimonies.values().filter_map(|said| said.copy());
-        let mut rosters = Vec::from_iter(self.testimonies.values().flat_map(|said| &said.roster));
+        let copies = || self.findings.values().filter_map(|said| said.copy());
+        let mut rosters = Vec::from_iter(self.findings.values().flat_map(|said| &said.roster));
         // A ledger that stored nothing is nobody's predecessor. Beside a copy, a stranger's note came with a foreign disk.
         rosters.retain(|noted| {
             copies().next().is_none() || successor.lineage().predecessors.contains(&noted.ledger)

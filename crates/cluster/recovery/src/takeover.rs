@@ -5,15 +5,16 @@ use std::{collections::BTreeMap, time::Duration};
 use cairn_core::{LedgerId, Result, ensure, error};
 use cairn_env::{Endpoint, Env};
 use cairn_ledger::{
-    ClusterMap, Command, LedgerClient, Remnant, Settings,
+    ClusterMap, Command, Remnant, Settings,
     messages::{GetStatus, Status},
     queries::GetRecovery,
 };
+use cairn_ledger_client::LedgerClient;
 use cairn_reader::Cluster;
 use futures::future::try_join_all;
 use tokio::time::timeout;
 
-use super::{Inquest, Plan};
+use super::{Plan, Survey};
 
 /// Several elections' worth. A ledger that answers within this isn't lost.
 const LEADER_PATIENCE: Duration = Duration::from_secs(5);
@@ -36,6 +37,8 @@ pub enum Step<'a> {
     Resume,
     /// The ledger has a leader, and only needs to hear that the nodes of these names are gone.
     DeclareGone(&'a [String]),
+    /// The ledger starts again from the disks of the voters of these names.
+    TrustDisks(&'a [String]),
 }
 
 /// Returns a connection to a ledger that is being recovered, or `None` if declaring nodes gone was all that was needed. See
@@ -47,11 +50,11 @@ pub async fn take_over(
     settle: impl Fn(&Settings) -> Settings,
     approve: impl Fn(Step) -> Result<()>,
 ) -> Result<Option<Cluster>> {
-    let mut inquest = Inquest::hold(env, seeds.clone()).await?;
+    let mut survey = Survey::hold(env, seeds.clone()).await?;
     if !wish.anew {
-        let cluster = Cluster::connect(env.clone(), inquest.endpoints());
-        if let Some(status) = status_unless_lost(&cluster.ledger, &inquest).await? {
-            let has_declared = declare_gone(&cluster.ledger, &inquest, &status, wish, &approve).await?;
+        let cluster = Cluster::connect(env.clone(), survey.endpoints());
+        if let Some(status) = status_unless_lost(&cluster.ledger, &survey).await? {
+            let has_declared = declare_gone(&cluster.ledger, &survey, &status, wish, &approve).await?;
             return match status.summary.recovering {
                 true => approve(Step::Resume).map(|()| Some(cluster)),
                 false if has_declared => Ok(None),
@@ -60,39 +63,39 @@ pub async fn take_over(
         }
         env.step("recovery.decided").await;
         // Nodes may have started during the wait for a leader.
-        inquest = Inquest::hold(env, seeds.clone()).await?;
+        survey = Survey::hold(env, seeds.clone()).await?;
     }
     let id = LedgerId(env.random().max(1));
-    let draw = |inquest: &Inquest| Plan::draw(inquest, id, &settle)?.without(inquest, &wish.gone);
-    let draft = draw(&inquest)?;
+    let draw = |survey: &Survey| Plan::draw(survey, id, &settle)?.without(survey, &wish.gone);
+    let draft = draw(&survey)?;
     approve(Step::Replace(&draft))?;
     draft.check_enough_answer()?;
     env.step("recovery.approved").await;
     // The seals stop only its confirmations. The halt also stops its nodes that don't answer.
-    halt_those_that_work(env, &inquest).await?;
+    halt_those_that_work(env, &survey).await?;
     env.step("recovery.halt_asked").await;
-    inquest = inquest.seal(env, &seeds).await?;
-    let plan = draw(&inquest)?;
+    survey = survey.seal(env, &seeds).await?;
+    let plan = draw(&survey)?;
     let answering = |plan: &Plan| Vec::from_iter(plan.ledger.map().members().map(|node| (node.id, node.up)));
     if answering(&plan) != answering(&draft) {
         approve(Step::Replace(&plan))?;
     }
     env.step("recovery.planned").await;
     let map = plan.carry_out(env).await?;
-    let cluster = Cluster::connect(env.clone(), inquest.endpoints());
+    let cluster = Cluster::connect(env.clone(), survey.endpoints());
     cluster.ledger.learn_map(map);
     Ok(Some(cluster))
 }
 
 /// For a ledger that has a leader. Says whether the admin has named any node that doesn't answer.
-async fn declare_gone(
+pub(super) async fn declare_gone(
     ledger: &LedgerClient,
-    inquest: &Inquest,
+    survey: &Survey,
     Status { map, reports, .. }: &Status,
     wish: &Wish,
     approve: impl Fn(Step) -> Result<()>,
 ) -> Result<bool> {
-    let gone = inquest.silent_of(map, &wish.gone)?;
+    let gone = survey.silent_of(map, &wish.gone)?;
     let nodes = || gone.iter().filter_map(|&node| map.node(node));
     let answers_leader = |node| reports.contains_key(&node);
     if let Some(node) = nodes().find(|node| answers_leader(node.id)) {
@@ -101,7 +104,7 @@ async fn declare_gone(
             "node {} isn't gone: the ledger's leader still hears from it", node.spec.name
         ));
     }
-    inquest.check_rest_is_most(&gone, answers_leader)?;
+    survey.check_rest_is_most(&gone, answers_leader)?;
     if !gone.is_empty() {
         approve(Step::DeclareGone(&Vec::from_iter(nodes().map(|node| node.spec.name.clone()))))?;
         ledger.submit(Command::DeclareGone(gone.iter().copied().collect())).await?;
@@ -110,9 +113,9 @@ async fn declare_gone(
 }
 
 /// Halts each ledger that the nodes belong to, unless it has no leader.
-async fn halt_those_that_work(env: &Env, inquest: &Inquest) -> Result<()> {
+async fn halt_those_that_work(env: &Env, survey: &Survey) -> Result<()> {
     let mut ledgers = BTreeMap::<_, (_, Vec<_>)>::new();
-    for (said, node) in inquest.testimonies.values().zip(inquest.endpoints()) {
+    for (said, node) in survey.findings.values().zip(survey.endpoints()) {
         if let Some(Remnant { map, .. }) = &said.remnant {
             ledgers.entry(map.ledger).or_insert((map, Vec::new())).1.push(node);
         }
@@ -139,14 +142,14 @@ async fn halt_those_that_work(env: &Env, inquest: &Inquest) -> Result<()> {
 }
 
 /// `None` if the ledger must be replaced.
-async fn status_unless_lost(ledger: &LedgerClient, inquest: &Inquest) -> Result<Option<Status>> {
+pub(super) async fn status_unless_lost(ledger: &LedgerClient, survey: &Survey) -> Result<Option<Status>> {
     let Ok(status) = timeout(LEADER_PATIENCE, ledger.ask(GetStatus)).await else { return Ok(None) };
     let status = status?;
     // A run that was stopped while it sealed the nodes, or handed out a ledger, may have left the old one its leader.
-    if status.summary.halted || inquest.has_begun_to_replace(status.map.ledger) {
+    if status.summary.halted || survey.has_begun_to_replace(status.map.ledger) {
         return Ok(None);
     }
-    let strays = inquest.strays(status.map.ledger).join(", ");
+    let strays = survey.strays(status.map.ledger).join(", ");
     if !status.summary.recovering {
         ensure!(
             strays.is_empty(),
@@ -158,6 +161,6 @@ async fn status_unless_lost(ledger: &LedgerClient, inquest: &Inquest) -> Result<
     }
     // A node whose `data/` was emptied joins the new ledger, and may still bring shards that nobody has looked at.
     let lineage = ledger.ask(GetRecovery).await?.map(|(lineage, _)| lineage);
-    let can_resume = strays.is_empty() && !lineage.is_some_and(|lineage| inquest.has_latecomer(&lineage));
+    let can_resume = strays.is_empty() && !lineage.is_some_and(|lineage| survey.has_latecomer(&lineage));
     Ok(can_resume.then_some(status))
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use cairn_core::{Result, Timestamp, ensure};
 use cairn_env::rpc;
-use cairn_ledger::LedgerClient;
+use cairn_ledger_client::LedgerClient;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 

@@ -4,8 +4,10 @@
 use std::time::Duration;
 
 use cairn_core::{Code, GroupId, ObjectId, ObjectKind, Result, WriterId};
-use cairn_ledger::{Command, Lease, Ledger, LedgerClient, Replica, Role, Snapshot, policy::groups};
-use cairn_store::{ObjectWriter, Objects, SMALL_OBJECT_BYTES};
+use cairn_ledger::{Command, Ledger, Replica, Role, Snapshot};
+use cairn_ledger_client::{Lease, LedgerClient};
+use cairn_ledger_policy::groups;
+use cairn_store_client::{ObjectWriter, Objects, SMALL_OBJECT_BYTES};
 use tokio::time::{Instant, sleep};
 
 /// A round may leave packs behind that backups still use, or while nodes are away. The pause before the next doubles
@@ -105,8 +107,8 @@ async fn what_is_left(ledger: &Ledger, objects: &Objects, code: Code, last_old_w
         return Left::Packs;
     }
     let is_coded = |id| map.group(id).is_some_and(|group| group.data_shards > 1 && group.is_too_wide(code));
-    let records = ledger.snapshots().kept().filter(|snapshot| is_coded(snapshot.object.group));
-    let records = Vec::from_iter(records.take(RECORDS_AT_ONCE).cloned());
+    let records = ledger.records().in_groups(is_coded).filter_map(|id| ledger.snapshots().get_kept(id));
+    let records = Vec::from_iter(records.take(RECORDS_AT_ONCE));
     if !records.is_empty() && has_room_for(ledger, code) {
         return Left::Records(records);
     }

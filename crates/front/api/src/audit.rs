@@ -92,6 +92,8 @@ pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
         let (action, mut details) = describe(event, &map);
         let sealed = match &event.command {
             Command::NoteAccess { path, .. } => Some((path, details.len())),
+            Command::NoteTask { note, .. } => Some((&note.reason, details.len())),
+            Command::NoteTest(test) => test.failure.as_ref().map(|reason| (reason, details.len())),
             // The ids are many, and a table shows only the first details.
             Command::Revise(revisions) => Some((&revisions.paths, 0)),
             _ => None,
@@ -146,6 +148,25 @@ fn describe(event: &Event, map: &ClusterMap) -> (String, Vec<String>) {
         }
         Command::DismissJob { source, .. } => ("job dismiss", vec![cairn_format::series::short_id(*source)]),
         Command::ConfirmJob { source, .. } => ("job confirm", vec![cairn_format::series::short_id(*source)]),
+        Command::PlaceOrder(order) => {
+            let start = [order.terms.kind.name().into(), format!("{:08x}", order.terms.id)];
+            (
+                "order",
+                start
+                    .into_iter()
+                    .chain(crate::orders::options(&order.terms).into_iter().map(Into::into))
+                    .collect(),
+            )
+        }
+        Command::CancelOrder(id) => ("order cancel", vec![format!("{id:08x}")]),
+        Command::NoteTask { order, note } => (
+            "order take",
+            [vec![format!("{order:08x}"), format!("{:?}", note.stage).to_lowercase()], ids()].concat(),
+        ),
+        Command::NoteTest(test) => (
+            "job test",
+            [vec![if test.failure.is_some() { "failed" } else { "passed" }.into()], ids()].concat(),
+        ),
         Command::SetDailyFloor(days) => ("policy set", vec![format!("--daily-floor {days}")]),
         Command::DeclareGone(nodes) => ("declare nodes gone", nodes.iter().flat_map(node).collect()),
         Command::AddHosts(names) => ("host add", names.clone()),
@@ -177,10 +198,15 @@ fn describe(event: &Event, map: &ClusterMap) -> (String, Vec<String>) {
         ),
         Command::ReleaseHold(name) => ("hold release", vec![name.clone()]),
         Command::SetRules { scope, rules } => {
-            let job = if let cairn_ledger::Scope::Job(_, job) = *scope {
-                Some(format!("--job {}", cairn_format::series::short_id(job)))
-            } else {
-                None
+            let short_id = cairn_format::series::short_id;
+            let job = match *scope {
+                cairn_ledger::Scope::Job(_, job) => Some(format!("--job {}", short_id(job))),
+                cairn_ledger::Scope::Guest { job, subject, .. } => Some(format!(
+                    "--job {} --guest {}",
+                    short_id(job),
+                    short_id(cairn_core::SourceId(subject))
+                )),
+                _ => None,
             };
             (
                 if rules.is_some() { "policy set" } else { "policy clear" },

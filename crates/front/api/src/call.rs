@@ -11,11 +11,12 @@ use std::{
 use cairn_core::{ErrorKind, Result, SnapshotId, escape};
 use cairn_credentials::Connection;
 use cairn_ledger::{
-    LOST_LEDGER_HOLD, LedgerClient,
+    LOST_LEDGER_HOLD,
     keeping::MayHaveBeenForgotten,
     messages::LeaderRpc,
     successors::{IsCurrent, WhoMayKnowMore},
 };
+use cairn_ledger_client::LedgerClient;
 use cairn_reader::Cluster;
 
 use crate::{Notice, Severity, Topic};

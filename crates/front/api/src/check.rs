@@ -8,7 +8,7 @@ use cairn_env::OsDisk;
 use cairn_format::{keys::HostKeys, snapshot::SnapshotRecord};
 use cairn_mirror::{Address, Manifest, Name};
 use cairn_reader::Cluster;
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 use serde::Serialize;
 
 use crate::{

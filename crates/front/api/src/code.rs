@@ -2,7 +2,8 @@
 
 use cairn_core::{Code, Result};
 use cairn_env::Access;
-use cairn_ledger::{Command, policy::forecast};
+use cairn_ledger::Command;
+use cairn_ledger_policy::{Assess, forecast};
 use serde::Serialize;
 
 use crate::{

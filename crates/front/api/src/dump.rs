@@ -4,7 +4,8 @@ use std::io::Write;
 
 use cairn_core::{Result, error};
 use cairn_format::tree::{Entry, Kind};
-use cairn_restore::read::{Pinned, SnapshotPath, write_file, write_tar};
+use cairn_restore::sqlite::saved_logs;
+use cairn_snapshot::read::{Pinned, SnapshotPath, write_file, write_tar};
 
 use crate::{
     Call,
@@ -52,12 +53,29 @@ impl Dump {
         self.file.as_ref().map(Entry::size)
     }
 
+    /// The logs that the snapshot has beside this file, if it is an SQLite database. A dump leaves them out.
+    pub async fn lacking_logs(&self) -> Result<Vec<SnapshotPath>> {
+        match self.file {
+            Some(_) => saved_logs(&self.pinned.tree, &self.path).await,
+            None => Ok(Vec::new()),
+        }
+    }
+
     /// It blocks whenever `out` does, so a server gives it a thread of its own.
     pub async fn write_to(&self, out: &mut impl Write) -> Result<()> {
         let tree = &self.pinned.tree;
         match self.file.clone() {
             Some(file) => write_file(tree, self.path.parent(), file, out).await,
-            None => write_tar(tree, &self.pinned.covered_paths().await?, self.path.clone(), out).await,
+            None => {
+                write_tar(
+                    tree,
+                    &self.pinned.covered_paths().await?,
+                    std::slice::from_ref(&self.path),
+                    &SnapshotPath::root(),
+                    out,
+                )
+                .await
+            }
         }
     }
 

@@ -2,15 +2,16 @@
 
 use std::{collections::HashSet, pin::pin, sync::Arc, time::Duration};
 
-use cairn_backup::series::job_name;
 use cairn_core::{Result, SnapshotId, Timestamp, ensure, error};
 use cairn_format::{series::is_called, snapshot::Private};
 use cairn_ledger::{
-    FillStage, Lease, Role, Snapshot, Wholeness,
+    FillStage, Role, Snapshot, Wholeness,
     queries::{GetMirroring, GetPosition},
 };
+use cairn_ledger_client::Lease;
 use cairn_reader::ChunkReader;
-use cairn_restore::read::{self, SnapshotPath, Version};
+use cairn_series::job_name;
+use cairn_snapshot::read::{self, SnapshotPath, Version};
 use cairn_source::patterns::{Patterns, normal_forms};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;

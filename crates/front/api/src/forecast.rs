@@ -1,6 +1,7 @@
 //! What a drain or a change of the code would do, and whether that needs a person's consent.
 
-use cairn_ledger::{Margin, policy::forecast::Forecast as Planned};
+use cairn_ledger::Margin;
+use cairn_ledger_policy::forecast::Forecast as Planned;
 use serde::Serialize;
 
 /// What the default codes bear.

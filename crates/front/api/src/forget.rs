@@ -9,8 +9,9 @@ use std::{
 
 use cairn_core::{Result, SnapshotId, Timestamp, ensure, error};
 use cairn_format::series::is_called;
-use cairn_ledger::{LedgerClient, Rules, Wholeness};
-use cairn_restore::read::Choice;
+use cairn_ledger::{Rules, Wholeness};
+use cairn_ledger_client::LedgerClient;
+use cairn_snapshot::read::Choice;
 use cairn_upkeep::retention::{self, Verdict};
 use serde::{Serialize, Serializer};
 

@@ -36,6 +36,10 @@ impl HostLabels {
         self.0.get(&snapshot.host).map_or(&snapshot.record.host, |host| &host.name)
     }
 
+    pub fn is_revoked(&self, host: HostId) -> bool {
+        self.0.get(&host).is_some_and(|host| host.revoked)
+    }
+
     /// Whether the host is outside the group of a support operator's credential.
     pub fn is_beyond(&self, credential: &Credential, host: HostId) -> bool {
         credential.group().is_some_and(|group| self.0.get(&host).is_none_or(|host| host.group() != group))

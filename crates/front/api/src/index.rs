@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use cairn_core::{ChunkId, ErrorKind, IdRange, Result};
 use cairn_index::Union;
-use cairn_ledger::{Lease, OUTAGE_PATIENCE, Role};
+use cairn_ledger::Role;
+use cairn_ledger_client::{Lease, OUTAGE_PATIENCE};
 use cairn_reader::Cluster;
 use tokio::time::{Instant, sleep};
 

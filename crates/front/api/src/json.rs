@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use cairn_core::{Code, Error, ObjectId, SnapshotId, Timestamp, exact_text};
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 use serde::{Serialize, Serializer};
 
 pub(crate) fn as_text<S: Serializer>(value: &impl Text, serializer: S) -> Result<S::Ok, S::Error> {

@@ -5,9 +5,10 @@ use std::{collections::BTreeSet, time::Duration};
 use cairn_core::{ErrorCode, Level, Result, ensure, error};
 use cairn_env::{Access, Endpoint, Env, Rpc};
 use cairn_ledger::{
-    Command, LedgerClient,
+    Command,
     level::{GetLevels, Hold, Levels, Raise, Support},
 };
+use cairn_ledger_client::LedgerClient;
 use futures::future::join_all;
 use serde::Serialize;
 
@@ -99,7 +100,7 @@ impl Survey {
         let fullest =
             answers.into_iter().max_by_key(|answer| answer.as_ref().ok().map(|said| said.members.len()));
         let fullest = fullest.expect("a client has a seed").map_err(|error| match error.code {
-            ErrorCode::Unavailable => error.with_code(ErrorCode::NoCluster),
+            ErrorCode::Unavailable | ErrorCode::NotRunning => error.with_code(ErrorCode::NoCluster),
             _ => error,
         });
         let Levels { mut level, mut client_level, members, .. } = fullest?;

@@ -33,6 +33,7 @@ pub mod mirrors;
 pub mod nodes;
 mod notice;
 pub mod operators;
+pub mod orders;
 pub mod policy;
 pub mod recover;
 pub mod restore;

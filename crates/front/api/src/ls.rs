@@ -2,7 +2,7 @@
 
 use cairn_core::{Result, escape};
 use cairn_format::tree::{Entry, Kind, Special};
-use cairn_restore::read::{Depth, Pinned, SnapshotPath, Step, Tree, Walk};
+use cairn_snapshot::read::{Depth, Pinned, SnapshotPath, Step, Tree, Walk};
 use serde::Serialize;
 use utoipa::ToSchema;
 

@@ -9,7 +9,7 @@ use cairn_mirror::{
     Address, Buckets, Mirror, Site, SnapshotRow,
     push::{Untold, tell_mirrors},
 };
-use cairn_restore::read::{Latest, Wanted};
+use cairn_snapshot::read::{Latest, Wanted};
 use humantime::format_duration;
 use serde::{Serialize, Serializer};
 

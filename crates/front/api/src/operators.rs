@@ -6,10 +6,9 @@ use cairn_core::{OperatorRole, Principal, Result, Timestamp, check_name, ensure,
 use cairn_credentials::{credential, settings_file};
 use cairn_env::Access;
 use cairn_format::snapshot::seal_note;
-use cairn_ledger::{
-    Command, Operator, OperatorSpec, Outcome, queries::ListHosts, team::ListOperators, unexpected,
-};
-use cairn_restore::read::{SnapshotPath, excerpts};
+use cairn_ledger::{Command, Operator, OperatorSpec, Outcome, queries::ListHosts, team::ListOperators};
+use cairn_ledger_client::unexpected;
+use cairn_snapshot::read::{SnapshotPath, excerpts};
 use serde::Serialize;
 
 use crate::{
@@ -51,6 +50,8 @@ pub enum Role {
     Enrol {
         group: u32,
     },
+    /// It decrypts jobs' names and reasons, since an order names a job.
+    Order,
 }
 
 #[derive(Serialize)]
@@ -89,12 +90,15 @@ pub async fn add(call: &Call, Add { name, role, valid_for, out }: Add) -> Result
     credential::check_is_not_admins(&out)?;
     let (own, cluster) = (call.credential()?, call.cluster()?);
     let (admin, ledger) = (own.admin()?, call.ledger()?);
-    let reads_notes =
-        matches!(role, Role::Monitor { reads_reasons: true } | Role::Manage { reads_reasons: true });
+    let reads_notes = matches!(
+        role,
+        Role::Monitor { reads_reasons: true } | Role::Manage { reads_reasons: true } | Role::Order
+    );
     settings_file::check_writable(&out)?;
     let (role, known, path) = match role {
         Role::Support { group } => (OperatorRole::Support(group), None, None),
         Role::Enrol { group } => (OperatorRole::Enrol(group), None, None),
+        Role::Order => (OperatorRole::Order, None, None),
         Role::Monitor { .. } => (OperatorRole::Monitor, None, None),
         Role::Manage { .. } => (OperatorRole::Manage, None, None),
         Role::Restore { host, path } => {

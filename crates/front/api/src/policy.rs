@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cairn_core::{Result, ensure, error};
+use cairn_core::{Position, Principal, Result, Timestamp, ensure, error};
 use cairn_env::Access;
 use cairn_format::series::short_id;
 use cairn_ledger::{
-    Command, Hosts, Hours, Policy, Retention, Rules, Scope,
+    Command, Hosts, Hours, Ledger, Policy, Proposal, Retention, Rules, Scope,
     queries::{GetMirroring, ListHosts},
     team::GetLock,
 };
@@ -30,7 +30,9 @@ const SHORTEST_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Settings {
     pub whose: Whose,
     pub rules: RuleChanges,
-    /// Expires all snapshots of a job that hasn't run for this long. Zero is never.
+    /// Expires all snapshots of a job that hasn't run for this long, and so frees its space. Zero is never, which is the
+    /// default because a dead host that awaits its rebuild would lose its backups too. Turn it on where jobs come and go. See
+    /// `journal/rules-holds-and-quotas.md`.
     pub end_after: Option<Duration>,
     /// Whatever the rules, each job's first snapshot of each of so many days stays.
     pub daily_floor: Option<u32>,
@@ -38,16 +40,21 @@ pub struct Settings {
     /// When a round may begin. `Some(None)` is at any time.
     pub collect_at: Option<Option<Hours>>,
     pub grace: Option<Duration>,
+    /// Keeps forgotten snapshots from everyone, even the admin. It is off because nothing can then free their space early. Turn
+    /// it on in every cluster whose backups matter. See `journal/roles.md`.
     pub lock: Option<Duration>,
-    /// Zero is no limit.
+    /// Lets some backups end early, instead of all late. Zero is no limit, which is the default because the right number depends
+    /// on the cluster. Turn it on to seed a large fleet. See `journal/admission.md`.
     pub max_backups: Option<u32>,
 }
 
-/// Whose rules are meant: the fleet's, a host's, or those of one of its jobs.
+/// Whose rules are meant: the fleet's, a host's, a job's or a guest's.
 #[derive(Clone, Default)]
 pub struct Whose {
     pub host: Option<String>,
     pub job: Option<String>,
+    /// Its name, or the id of its series. It needs a `job` only if several save it.
+    pub guest: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -84,6 +91,8 @@ pub struct OwnRules {
     pub host: String,
     /// An id. `None` for the rules of the whole host.
     pub job: Option<String>,
+    /// Whether these are the rules of the one guest whose series has that id.
+    pub is_guest: bool,
     #[serde(serialize_with = "rules::serialize")]
     pub rules: Rules,
 }
@@ -99,11 +108,21 @@ pub async fn show(call: &Call) -> Result<Shown> {
     let own = |(&scope, rules): (&Scope, &Rules)| OwnRules {
         host: names.get(&scope.host()).copied().unwrap_or(Hosts::ADMIN).into(),
         job: if let Scope::Job(_, source) = scope { Some(short_id(source)) } else { None },
+        is_guest: false,
         rules: rules.clone(),
     };
+    let of_guest =
+        |(&(host, source), rules)| OwnRules { is_guest: true, ..own((&Scope::Job(host, source), rules)) };
+    let counts = |(scope, _): &(&Scope, _)| !matches!(**scope, Scope::Job(host, source) if retention.of_guests.contains_key(&(host, source)));
     Ok(Shown {
         rules: retention.fleet.clone(),
-        own_rules: retention.own.iter().map(own).collect(),
+        own_rules: retention
+            .own
+            .iter()
+            .filter(counts)
+            .map(own)
+            .chain(retention.of_guests.iter().map(of_guest))
+            .collect(),
         daily_floor: retention.daily_floor,
         collect_every: policy.collect_every,
         collect_at: policy.collect_at,
@@ -121,7 +140,19 @@ pub async fn show(call: &Call) -> Result<Shown> {
 /// Changes the settings that are given, and keeps the others.
 pub async fn set(call: &Call, settings: &Settings) -> Result<Shown> {
     settings.whose.check()?;
-    change(call, |stored, before| async move { plan_set(settings, stored, &before, call).await }).await
+    let plan = |stored, before| async move {
+        plan_set(settings, stored, &before, settings.whose.scopes(call).await?)
+    };
+    change(call, plan).await
+}
+
+/// Gives the first state of a new cluster the fleet's settings. They are stored nowhere else, so nothing can set them a second time.
+pub fn set_at_founding(settings: &Settings, genesis: &mut Ledger, now: Timestamp) -> Result<()> {
+    let fleet = vec![(Scope::Fleet, Scope::Fleet)];
+    for command in plan_set(settings, genesis.settings().policy, &genesis.retention(), fleet)? {
+        genesis.apply(Position(genesis.position().0 + 1), Proposal::new(Principal::Admin, now, command))?;
+    }
+    Ok(())
 }
 
 /// Drops a host's or job's own rules. For the fleet it stops expiry and collection, but keeps what protects snapshots.
@@ -153,6 +184,7 @@ impl Whose {
     /// Otherwise a request about one job would change the whole fleet's policy.
     fn check(&self) -> Result<()> {
         ensure!(self.host.is_some() || self.job.is_none(), Invalid, "say whose job that is with --host");
+        ensure!(self.host.is_some() || self.guest.is_none(), Invalid, "say whose guest that is with --host");
         Ok(())
     }
 
@@ -164,6 +196,18 @@ impl Whose {
         let host = host.or((name == Hosts::ADMIN).then(Default::default));
         let host =
             host.ok_or_else(|| error!(NoSuchHost, "no host is called {name:?}; see `cairn host list`"))?;
+        if let Some(guest) = &self.guest {
+            let listed = jobs::series_of_guest(call, name, self.job.as_deref(), guest).await?;
+            let series = Scope::Job(host, listed.source);
+            // A job without a name shares its rules with no other series.
+            let Some((job, subject)) = listed.mark.and_then(|mark| Some((mark.name?, mark.subject))) else {
+                return Ok(vec![(series, series)]);
+            };
+            // By the subject, longer rules follow the guest to a new series. Shorter ones hold only for the series that is named.
+            return Ok([subject, listed.source.0]
+                .map(|subject| (Scope::Guest { host, job, subject }, series))
+                .into());
+        }
         let Some(job) = &self.job else { return Ok(vec![(Scope::Host(host), Scope::Host(host))]) };
         let (series, name) = jobs::series_called(call, name, job).await?;
         // The ledger may not know yet that these series have that name, which their successors will go by.
@@ -188,11 +232,11 @@ async fn plan_clear(whose: &Whose, stored: Policy, before: &Retention, call: &Ca
 }
 
 /// A leader can die between two commands. So what protects comes first, and what starts the schedule last.
-async fn plan_set(
+fn plan_set(
     settings: &Settings,
     stored: Policy,
     before: &Retention,
-    call: &Call,
+    scopes: Vec<(Scope, Scope)>,
 ) -> Result<Vec<Command>> {
     let &Settings {
         ref rules,
@@ -220,8 +264,11 @@ async fn plan_set(
     );
     let has_hours = matches!(collect_at, Some(Some(_)));
     let (mut policy, mut can_expire, mut new_rules) = (stored, false, Vec::new());
-    for (scope, base) in whose.scopes(call).await? {
-        let old = before.rules_for(base);
+    for (scope, base) in scopes {
+        let old = match (scope, base) {
+            (Scope::Guest { .. }, Scope::Job(host, source)) => before.rules_of_series(host, source),
+            _ => before.rules_for(base),
+        };
         // A host whose removal was taken back has no rules. Its first ones begin as the fleet's, like any host's.
         let are_first = *old == Rules::default() && rules.over(old.clone()).has_keep_rule();
         let start = if are_first && !before.rules_for(base.host().map_or(base, Scope::Host)).has_keep_rule() {

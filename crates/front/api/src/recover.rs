@@ -8,11 +8,12 @@ use cairn_core::{Code, Error, Result, SnapshotId, ensure, error};
 use cairn_credentials::settings_file::Address;
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{
-    FillStage, LOST_LEDGER_HOLD, LedgerClient, Lineage, Settings,
+    FillStage, LOST_LEDGER_HOLD, Lineage, Settings,
     keeping::GetRetention,
     messages::GetStatus,
     queries::{GetMirroring, GetRecovery, ListHosts},
 };
+use cairn_ledger_client::LedgerClient;
 use cairn_reader::Cluster;
 use cairn_recovery::{Adopted, Plan, Step, Wish, adopt, end, take_over};
 use cairn_units as units;
@@ -21,6 +22,7 @@ use serde::Serialize;
 use crate::{Call, Topic, check, json::as_text, mirrors::ANY_ID};
 
 const RESUMING: &str = "A recovery is under way. It will be finished, and if its check passes, whatever it hasn't found is deleted.";
+const TRUSTING: &str = "The ledger is kept, and starts again on your word that none of these nodes has gone back to an image or an earlier disk";
 const MAY_LACK_SNAPSHOTS: &str = "The ledger has gone back in time; or too many nodes are away or have lost shards, or a snapshot's record can't be read, and no node is sure to have the latest list of snapshots; or the store had never run at format level 6. So \
     some may be missing that can't be named; compare `cairn snapshots` with the hosts' logs.";
 const LACKS_NOTES: &str = "Nothing shows that this store has run at format level 6, and earlier levels didn't note all that a recovery needs. \
@@ -31,6 +33,8 @@ const LACKS_NOTES: &str = "Nothing shows that this store has run at format level
 pub struct Request {
     /// Replaces even a ledger that works, to take in nodes that have returned since the last recovery.
     pub anew: bool,
+    /// Keeps the ledger, and starts it again on the admin's word that no voter's disk is old.
+    pub trusts_disks: bool,
     /// The names of nodes that are switched off, and stay so until they can reach the others.
     pub gone: Vec<String>,
     /// More nodes to ask. To name a drained one here takes it back.
@@ -182,6 +186,7 @@ async fn begin(
             Step::DeclareGone(names) => {
                 (None, format!("The ledger is kept, and goes on without {}.", names.join(", ")))
             }
+            Step::TrustDisks(names) => (None, format!("{TRUSTING}: {}.", names.join(", "))),
         };
         let silent = plan.map(|plan| names(plan, false)).unwrap_or_default();
         let obstacle = plan.and_then(|plan| plan.lack_of_nodes.clone());
@@ -193,6 +198,11 @@ async fn begin(
             obstacle,
         })
     };
+    if request.trusts_disks {
+        return cairn_recovery::trust_disks(&env, seeds.collect(), &request.gone, propose)
+            .await
+            .map(|()| None);
+    }
     let wish = Wish { anew: request.anew, gone: request.gone.clone() };
     take_over(&env, seeds.collect(), &wish, |known| request.over(known), propose).await
 }

@@ -2,12 +2,12 @@
 
 use std::collections::HashMap;
 
-use cairn_backup::series::job_name;
 use cairn_core::{Result, SnapshotId, Timestamp, ensure};
 use cairn_format::{series::is_called, snapshot::Private};
 use cairn_ledger::Wholeness;
 use cairn_mirror::Address;
-use cairn_restore::read::SnapshotPath;
+use cairn_series::job_name;
+use cairn_snapshot::read::SnapshotPath;
 use serde::Serialize;
 use utoipa::ToSchema;
 

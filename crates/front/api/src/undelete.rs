@@ -5,9 +5,10 @@ use std::{collections::BTreeSet, time::Duration};
 use cairn_core::{Result, SnapshotId, Timestamp, ensure};
 use cairn_env::Access;
 use cairn_ledger::{
-    Command, Forgotten, LedgerClient,
+    Command, Forgotten,
     team::{GetLock, ListForgotten},
 };
+use cairn_ledger_client::LedgerClient;
 use serde::Serialize;
 
 use crate::{

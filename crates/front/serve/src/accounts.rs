@@ -11,7 +11,7 @@ use std::{
 
 use cairn_core::{Context, Result, ensure, error, escape_path};
 use cairn_credentials::credential::random_secret;
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 use cairn_source::{inspect::magic_number, trust::FileSystem};
 use cairn_sys::fanotify::{Handle, VolumeId};
 use parking_lot::Mutex;

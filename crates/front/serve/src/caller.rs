@@ -62,7 +62,7 @@ impl FromRequestParts<Arc<Shared>> for Caller {
             let address = parts.uri.path_and_query().map_or("/", |address| address.as_str()).into();
             // Customers' cookies hold their tokens, which end with the visit.
             let stored = match secret.contains('.') {
-                true => server.tokens.check_session(secret, &server.secret)?,
+                true => server.tokens.check_session(secret, &server.secret())?,
                 false => server.tokens.check(secret)?,
             };
             return Ok(Self { address, ..Self::with_token(server, stored)? });

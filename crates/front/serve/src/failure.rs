@@ -5,18 +5,22 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     Json,
     extract::{Request, State},
-    http::{HeaderValue, StatusCode, Uri, header},
+    http::{HeaderValue, Method, StatusCode, Uri, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
 use cairn_core::{Error, ErrorKind, error};
 use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
 use utoipa::ToSchema;
 
 use crate::{Shared, caller::Caller, pages};
 
 /// Until the head of the reply. A download may then take longer.
 const TIME_LIMIT: Duration = Duration::from_secs(60);
+const SLOW_PAGE: Duration = Duration::from_secs(2);
+/// An election takes less.
+const LEADER_PATIENCE: Duration = Duration::from_secs(8);
 /// No page has a script within it, or loads anything from elsewhere.
 const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'self'; img-src data:; form-action 'self'; base-uri 'none'; frame-ancestors 'none'";
 
@@ -84,10 +88,17 @@ pub fn is_api(path: &str) -> bool {
 /// Surrounds every route.
 pub async fn finish(State(server): State<Arc<Shared>>, request: Request, next: Next) -> Response {
     let is_api = is_api(request.uri().path());
-    let mut response = tokio::time::timeout(TIME_LIMIT, next.run(request)).await.unwrap_or_else(|_| {
-        Failure::from(error!(Unavailable, "the backup store didn't answer within a minute; try again"))
-            .into_response()
-    });
+    let is_page = !is_api && request.method() == Method::GET;
+    // The overview waits for the status, which names the nodes that don't answer.
+    let may_give_up = is_page && request.uri().path() != "/";
+    let unavailable = |message: &str| Failure::from(error!(Unavailable, "{message}")).into_response();
+    let mut response = tokio::select! {
+        response = next.run(request) => response,
+        () = sleep(TIME_LIMIT) => unavailable("the backup store didn't answer within a minute; try again"),
+        () = outage(&server), if may_give_up => {
+            unavailable("the backup store has no leader, or can't be reached; this page keeps trying")
+        }
+    };
     if response.status() == StatusCode::FORBIDDEN {
         response = Failure::from(server.heed(error_of(response).await)).into_response();
     }
@@ -106,10 +117,19 @@ pub async fn finish(State(server): State<Arc<Shared>>, request: Request, next: N
         (header::CACHE_CONTROL, "no-store"),
         (header::REFERRER_POLICY, "no-referrer"),
     ];
-    for (name, value) in always.into_iter().chain(challenge) {
+    let retry = (is_page && status == StatusCode::SERVICE_UNAVAILABLE).then_some((header::REFRESH, "10"));
+    for (name, value) in always.into_iter().chain(challenge).chain(retry) {
         response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
     }
     response
+}
+
+/// Ends if a page is slow, and the leader doesn't answer the simplest question either.
+async fn outage(server: &Shared) {
+    sleep(SLOW_PAGE).await;
+    if timeout(LEADER_PATIENCE, async { server.call.ledger()?.refresh_map().await }).await.is_ok() {
+        std::future::pending().await
+    }
 }
 
 /// The router refuses a malformed request by itself, in plain text.
@@ -119,7 +139,14 @@ async fn error_of(mut response: Response) -> Error {
     }
     let status = response.status();
     match axum::body::to_bytes(response.into_body(), 4096).await {
-        Ok(text) if !text.is_empty() => error!(Invalid, "{}", String::from_utf8_lossy(&text)),
+        Ok(text) if !text.is_empty() => {
+            let text = String::from_utf8_lossy(&text);
+            error!(
+                Invalid,
+                "{}",
+                text.replacen("Failed to deserialize query string", "the address is wrong", 1)
+            )
+        }
         _ => error!(Invalid, "{status}"),
     }
 }

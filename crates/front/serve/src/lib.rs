@@ -6,6 +6,7 @@
 
 mod accounts;
 mod caller;
+mod databases;
 mod failure;
 mod listening;
 mod pages;
@@ -45,25 +46,36 @@ pub struct Settings {
     pub undo: UndoLimits,
     /// The arguments that make this program call [`worker::run`] with the same credential.
     pub worker_arguments: Vec<OsString>,
+    /// Likewise, for one that carries out a [`cairn_databases::restore::Errand`].
+    pub errand_arguments: Vec<OsString>,
+    /// The jobs read there which databases the panel has unregistered.
+    pub jobs_state_dir: PathBuf,
 }
 
 /// What all requests share.
 struct Shared {
     call: Call,
-    /// A hash of the credential, which outlasts a restart.
-    secret: String,
     settings: Settings,
     accounts: Accounts,
     tokens: Tokens,
     tasks: Tasks,
+    databases: databases::Databases,
     places: Places,
     jobs: pages::JobsCache,
     selections: pages::Selections,
 }
 
 impl Shared {
-    /// Every failure passes through here. After a recovery, the next request must meet the new ledger.
+    /// A hash of the credential, which outlasts a restart.
+    fn secret(&self) -> String {
+        text::digest(&self.call.credential().expect("the server has opened with it").render())
+    }
+
+    /// Every failure passes through here. After a recovery, the next request must meet the new ledger, and after a rotation, use the new key.
     fn heed(&self, error: Error) -> Error {
+        if error.code == ErrorCode::Revoked && self.call.follow_rotation() {
+            return error!(Unavailable, "this server's key has just been replaced; try again");
+        }
         if (error.kind, error.code) != (ErrorKind::Denied, ErrorCode::Stale) {
             return error;
         }
@@ -84,7 +96,7 @@ impl Server {
     /// It needs no node, so that it can say what is wrong while the cluster is down.
     pub async fn open(call: Call, settings: Settings) -> Result<Self> {
         listening::check(settings.listen, settings.tls.is_some())?;
-        let secret = text::digest(&call.credential()?.render());
+        call.credential()?;
         let state = &settings.state_dir;
         let (accounts, tokens) = (Accounts::open(state)?, Tokens::open(state)?);
         let lock = File::create(state.join("lock"))?;
@@ -99,8 +111,8 @@ impl Server {
         let _ = cairn_env::OsDisk::at(call.cache_dir());
         let (tasks, listeners) = (Tasks::open(state, settings.undo)?, Listeners::open(&settings).await?);
         let shared = Arc::new(Shared {
+            databases: databases::Databases::open(state)?,
             call,
-            secret,
             settings,
             accounts,
             tokens,
@@ -129,7 +141,12 @@ impl Server {
             .with_state(shared.clone());
         let sweep = async {
             loop {
-                if let Err(error) = shared.tokens.sweep().and(shared.tasks.sweep(&shared.accounts)) {
+                if let Err(error) = shared
+                    .tokens
+                    .sweep()
+                    .and(shared.tasks.sweep(&shared.accounts))
+                    .and(shared.databases.sweep())
+                {
                     tracing::warn!(%error, "can't remove what has expired");
                 }
                 shared.call.finish();

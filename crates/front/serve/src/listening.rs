@@ -175,8 +175,8 @@ fn bind_local(path: &Path) -> std::io::Result<UnixListener> {
     Ok(listener)
 }
 
-/// The file's items of one kind, which is called `what`. There is at least one.
-fn read_pem<T: PemObject>(path: &Path, what: &str) -> Result<Vec<T>> {
+/// The file's first items of one kind, which is called `what`: at least one, and `most` at most. What follows those isn't parsed.
+fn read_pem<T: PemObject>(path: &Path, what: &str, most: usize) -> Result<Vec<T>> {
     let name = escape_path(path);
     let bytes = fs::read(path).context(|| format!("can't read {name}"))?;
     // An editor may have put a byte order mark before a file, and a chain is several files that were joined.
@@ -184,7 +184,7 @@ fn read_pem<T: PemObject>(path: &Path, what: &str) -> Result<Vec<T>> {
     // The older form says so in a header.
     let is_encrypted =
         text.contains("BEGIN ENCRYPTED PRIVATE KEY") || text.contains("Proc-Type: 4,ENCRYPTED");
-    let cause = match T::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>() {
+    let cause = match T::pem_slice_iter(text.as_bytes()).take(most).collect::<Result<Vec<_>, _>>() {
         Ok(items) if !items.is_empty() => return Ok(items),
         _ if is_encrypted => {
             "its key is encrypted; write one without a passphrase with `openssl pkey`".into()
@@ -202,8 +202,8 @@ fn read_pem<T: PemObject>(path: &Path, what: &str) -> Result<Vec<T>> {
 
 impl Tls {
     fn acceptor(&self) -> Result<TlsAcceptor> {
-        let chain: Vec<CertificateDer> = read_pem(&self.certificate, "certificate")?;
-        let key: PrivateKeyDer = read_pem(&self.key, "private key")?.swap_remove(0);
+        let chain: Vec<CertificateDer> = read_pem(&self.certificate, "certificate", usize::MAX)?;
+        let key: PrivateKeyDer = read_pem(&self.key, "private key", 1)?.swap_remove(0);
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let config = rustls::ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
@@ -229,15 +229,18 @@ fn a_file_without_a_key_is_refused_with_the_cause() {
     let pem = |label| format!("-----BEGIN {label}-----\nAAAA\n-----END {label}-----\n");
     let read = |text: &str| {
         fs::write(&file, text).unwrap();
-        read_pem::<PrivateKeyDer>(file.path(), "private key")
+        read_pem::<PrivateKeyDer>(file.path(), "private key", 1)
     };
-    assert!(read(&pem("PRIVATE KEY")).is_ok());
+    let encrypted = pem("RSA PRIVATE KEY").replace("AAAA", "Proc-Type: 4,ENCRYPTED\n\nAAAA");
+    for rest in ["", &encrypted, "-----BEGIN PRIVATE KEY-----\nAAAA\n"] {
+        assert!(read(&(pem("PRIVATE KEY") + rest)).is_ok(), "{rest}");
+    }
     for (text, cause) in [
         ("\n".to_owned(), "is empty"),
         ("0\u{82}\u{3}".into(), "DER"),
         (pem("PRIVATE KEY").replace("-----BEGIN", "  -----BEGIN"), "indented"),
         (pem("ENCRYPTED PRIVATE KEY"), "encrypted"),
-        (pem("RSA PRIVATE KEY").replace("AAAA", "Proc-Type: 4,ENCRYPTED\n\nAAAA"), "encrypted"),
+        (encrypted, "encrypted"),
         (pem("CERTIFICATE"), "swapped"),
     ] {
         let error = read(&text).unwrap_err();

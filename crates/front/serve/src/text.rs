@@ -3,7 +3,7 @@
 use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::PathBuf, time::Duration};
 
 use cairn_core::{Error, Result, Timestamp, ensure, error};
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

@@ -1,34 +1,18 @@
 //! Backing up: [`backup`] gives a [`Source`] to the loop in [`cairn_client::passes`], which asks for each [`pass`] and commits the
 //! snapshot.
 //!
-//! A pass has [`stages`]. The [`walk`] finds what has changed since the parent snapshot, and builds the new tree. It
-//! asks [`read`] for each changed file, which gives the bytes to [`cut`], which gives chunks to the [`store`]. Each
-//! knows only those after it in this list, and all tell the [`report`] how they fare.
+//! In a pass, [`cairn_walk`] finds what has changed since the parent snapshot, and builds the new tree. It hands each changed
+//! file to [`cairn_content`]. [`cairn_series`] chooses the parent, and judges what the new tree has lost.
 
-mod access;
-mod archives;
-mod coverage;
-mod cut;
 mod erased;
-mod folder;
-pub mod image;
 mod mount_points;
 mod pass;
-mod profile;
-mod read;
-mod report;
-mod resume;
 mod run;
-pub mod series;
-pub mod similar_names;
 mod source;
-mod stages;
-mod store;
 #[cfg(test)]
 mod tests;
-mod thin_images;
+mod tidying;
 mod time_limit;
-mod walk;
 
 pub use cairn_client::passes::Summary;
 pub use cairn_source::{
@@ -37,9 +21,6 @@ pub use cairn_source::{
 };
 
 pub use self::{
-    coverage::lists_all_mounts,
-    report::{Counters, Flaw, LeftOut, Observer, Shortage},
-    run::{Request, backup},
-    source::Source,
-    walk::Streams,
+    run::{Request, backup, sources_of_changes},
+    source::{Contents, Source},
 };

@@ -5,13 +5,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use cairn_series::Layout;
 use cairn_source::{
     mounts::{Mounts, Role, Table},
     selection::Selection,
     stand_ins::StandIns,
 };
-
-use crate::series::Layout;
 
 /// What the named paths led to when the backup began.
 pub struct Ways {

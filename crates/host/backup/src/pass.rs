@@ -10,35 +10,39 @@ use cairn_client::{
     Cluster, Totals,
     passes::{self, Attempt, Parent},
 };
+use cairn_content::{
+    cut::{
+        Days,
+        signatures::{self, Signatures},
+    },
+    image::{Errand, LateCheck, Opened, Outset},
+    profile::Stopwatch,
+    read::{Limits, Pipes},
+    report::{Counters, Observer},
+    resume::Progress,
+    stages::Setup,
+    store::{Remote, cache::FileCache},
+    thin_images::Recorded,
+};
 use cairn_core::{Error, Level, Result, SourceId, Timestamp, WriterId};
 use cairn_format::{
     series,
-    snapshot::{Details, Private, Public},
+    snapshot::{Details, Private, Public, seal_note},
     surroundings::Surroundings,
 };
 use cairn_ledger::{Figures, Profile, Snapshot};
+use cairn_series::Survey;
 use cairn_source::{
     trust::{Budget, SettleTime, SpotCheck, Trust},
     unchanged::Lists,
     watch,
 };
+use cairn_walk::Guidance;
 use parking_lot::Mutex;
 
 use crate::{
-    cut::{
-        Days,
-        signatures::{self, Signatures},
-    },
-    image::{Opened, Outset},
-    profile::Stopwatch,
-    read::{Limits, Pipes},
-    report::{Counters, Observer},
-    resume::Progress,
-    run::Request,
-    series::Survey,
-    stages::Setup,
-    store::{Remote, cache::FileCache},
-    thin_images::Recorded,
+    run::{Request, sources_of_changes},
+    tidying::Tidying,
     time_limit::TimeLimit,
 };
 
@@ -56,6 +60,7 @@ pub struct Reading<'a> {
     last_pass: Mutex<Option<LastPass>>,
     /// What the last pass learnt of the machine and of its own tree, for the snapshot's record.
     findings: Mutex<(Surroundings, Survey)>,
+    pub tidying: Mutex<Option<Tidying>>,
     cache_folder: PathBuf,
     pipes: Arc<Pipes>,
     progress: Option<Arc<Progress>>,
@@ -89,6 +94,7 @@ impl<'a> Reading<'a> {
             stopwatch,
             last_pass,
             findings,
+            tidying: Mutex::default(),
             cache_folder,
             pipes,
             progress,
@@ -120,7 +126,12 @@ impl<'a> Reading<'a> {
                 return SpotCheck::between(Timestamp(0), now);
             }
             let time = parent.record.time;
-            let position = parent.public().checked_until.or(self.time_limit.position_of(time));
+            let mut position = parent.public().checked_until.or(self.time_limit.position_of(time));
+            if let Some(images) = source.as_images() {
+                // Under this name it is erased with the file cache.
+                let note = self.cache_folder.join(format!("trees-{}.late", self.request.series.source));
+                (*images.late_check.lock(), position) = LateCheck::open(note, time, position);
+            }
             let totals =
                 parent.record.open(&keys).map(|it| series::Totals { files: it.files, bytes: it.bytes });
             let (observer, began) = (self.observer.clone(), Instant::now());
@@ -138,6 +149,7 @@ impl<'a> Reading<'a> {
     pub fn note_commit(&self) {
         let (check, time) = &*self.spot_check.lock();
         self.time_limit.note_commit(check, *time);
+        self.request.source.as_images().inspect(|images| images.late_check.lock().close(*time));
     }
 
     /// The parent, if the pass may build on it. The source is told what its record says of images.
@@ -159,6 +171,7 @@ impl<'a> Reading<'a> {
                 parent: record,
                 is_same_series,
                 is_forced: reread,
+                level: self.request.series.level,
                 spot_check: self.spot_check.lock().0.clone(),
             };
         }
@@ -195,6 +208,12 @@ impl passes::Source for Reading<'_> {
         self.request.source.can_be_read_again()
     }
 
+    async fn await_turn(&self) {
+        if let Some(images) = self.request.source.as_images() {
+            images.disks.await_turn().await;
+        }
+    }
+
     fn cached_trees(&self) -> Option<passes::CachedTrees> {
         let (folder, source) =
             (self.cache_folder.clone(), cached_as(self.request.series.source, self.request.job.is_import));
@@ -215,6 +234,9 @@ impl passes::Source for Reading<'_> {
         }
         let (spent, bytes_read) =
             (self.stopwatch.spent(Duration::from_millis(paced)), counters.bytes_read.load(Relaxed));
+        let lines = Vec::from_iter(request.source.volume_reports().iter().map(ToString::to_string));
+        let changes = (!lines.is_empty() && request.series.level >= Level::SEVENTH)
+            .then(|| seal_note(&request.keys, self.cluster.env.random(), &lines.join("\n")));
         // An import is no run of its job.
         (!request.job.is_import).then(|| Figures {
             millis: self.stopwatch.began.elapsed().as_millis() as u64,
@@ -222,7 +244,7 @@ impl passes::Source for Reading<'_> {
             bytes_uploaded: totals.uploaded.sum(),
             cause: None,
             is_sequel: false,
-            profile: Some(Box::new(Profile { spent, bytes_read, read })),
+            profile: Some(Box::new(Profile { spent, bytes_read, read, changes })),
         })
     }
 
@@ -241,7 +263,12 @@ impl passes::Source for Reading<'_> {
             let parent = attempt.session.parent().map(|parent| &parent.snapshot);
             let opened = Opened { writer: opened.writer, time: opened.time, parent };
             images
-                .describe((&self.cluster.ledger, self.request), opened, (&mut public, &mut private))
+                .describe(
+                    (&self.cluster.ledger, &keys),
+                    (series.source, series.level),
+                    opened,
+                    (&mut public, &mut private),
+                )
                 .await?;
         }
         let recorded = self.request.source.as_files().map(|files| files.thin_images.lock().clone());
@@ -273,10 +300,22 @@ impl passes::Source for Reading<'_> {
         let (pipes, progress) = (self.pipes.clone(), self.progress.clone());
         let pinned = attempt.session.parent().map(|parent| &parent.snapshot);
         let mut survey = self.request.series.survey(&keys, &self.request.job, source.layout(), pinned);
+        if source.as_files().is_some() && self.request.series.level >= Level::SEVENTH && !dry_run {
+            survey.watch_rewrites(&self.request.job.accepted, attempt.session.lease().opened().time);
+        }
         let (trust, days) = (self.trust(pinned)?, self.days(pinned));
         if self.request.checks_all && !trust.has_parents_privileges() {
             // This pass would compare nothing, while the job's own backups go on skipping files.
             self.observer.counters().failed_checks.fetch_add(1, Relaxed);
+        }
+        if let Some(files) = source.as_files() {
+            *files.guidance.lock() = Some(Guidance {
+                sources: sources_of_changes(&self.request.cache_dir)?,
+                backup: writer.0,
+                parent_backup: pinned.map_or(0, |parent| parent.record.writer.0),
+                parent_files: pinned.and_then(|parent| Some(parent.record.open(&keys).ok()?.files)),
+                is_dry_run: dry_run,
+            });
         }
         let is_import = self.request.job.is_import;
         let has_patches = base_cache_bytes != Some(0) && source.as_images().is_none();
@@ -314,21 +353,30 @@ impl passes::Source for Reading<'_> {
                 lists.remove_abandoned();
             }
             let root = setup.run(|stages| source.read(stages, Some(&folder), cores, &mut survey))?;
+            // A late spot check compacts the cache in place of its backup, since no snapshot waits for it.
             let is_bulky =
-                source.as_images().is_some() && cache.as_ref().is_some_and(FileCache::has_grown_by_a_quarter);
-            if let Some(Err(error)) =
-                cache.as_ref().filter(|_| !dry_run).map(|cache| cache.tidy(root, must_clean || is_bulky))
-            {
-                tracing::debug!(%error, "the file cache wasn't compacted");
-            }
-            Ok((root, source.complete(setup.trust.record(), is_import), survey))
+                source.as_images().is_some_and(|it| it.reports().iter().all(|disk| !disk.has_late_check))
+                    && cache.as_ref().is_some_and(FileCache::has_grown_by_a_quarter);
+            let is_late_check = source.as_images().is_some_and(|it| it.disks.errand() == Errand::Check);
+            let kept =
+                if is_late_check { parent.map(|parent| parent.root) } else { (!dry_run).then_some(root) };
+            let surroundings = source.complete(setup.trust.record(), is_import);
+            drop(setup);
+            let tidying =
+                cache.zip(kept).map(|(cache, root)| Tidying::of(cache, root, must_clean || is_bulky));
+            Ok((root, surroundings, survey, tidying))
         };
-        let (root, surroundings, survey) = tokio::select! {
+        let (root, surroundings, survey, tidying) = tokio::select! {
             read = self.cluster.env.blocking(pass) => read?,
             error = self.request.source.stall(&self.cluster.env, self.observer.counters()) => return Err(error),
         };
         *self.findings.lock() = (surroundings, survey);
+        *self.tidying.lock() = tidying;
         remote.store_last_batch().await?;
+        if let Some(images) = self.request.source.as_images() {
+            attempt.session.flush().await?;
+            images.disks.note_stored();
+        }
         let Counters { files, bytes, flawed_files, .. } = self.observer.counters();
         Ok(Details {
             root,

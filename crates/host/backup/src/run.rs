@@ -1,23 +1,28 @@
 //! One backup, from its request to its snapshot.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
+use cairn_changes::Sources;
 use cairn_client::{
     Cluster, Options,
     passes::{self, Summary},
 };
+use cairn_content::{report::Observer, resume::Progress, store::cache};
 use cairn_core::Result;
 use cairn_env::OsDisk;
 use cairn_format::keys::HostKeys;
+use cairn_series::{Job, Series};
+use cairn_source::trust::SettleTime;
 
 use crate::{
     erased,
     pass::{Reading, cached_as},
-    report::Observer,
-    resume::Progress,
-    series::{Job, Series},
     source::Source,
-    store::cache,
+    tidying::Tidying,
     time_limit::TimeLimit,
 };
 
@@ -49,6 +54,11 @@ pub struct Request {
     pub trusted_devices: Vec<u64>,
     /// See [`cairn_source::trust::Trust::sharing_closed_folders`].
     pub shares_closed_folders: bool,
+}
+
+/// What tells the backups with this cache which inodes have changed.
+pub fn sources_of_changes(cache_dir: &Path) -> Result<Sources> {
+    Ok(Sources::new(&cache::folder_in(cache_dir).join("changes"), SettleTime::from_environment()?.0))
 }
 
 /// `interrupt` ends the backup early, with a checkpoint. From then on `observer` must say so too.
@@ -93,6 +103,7 @@ pub async fn backup(
         .ignoring_stops(request.ignores_hours);
     let reading =
         Reading::new(cluster, request, &observer, cache_folder.clone(), progress.clone(), &time_limit);
+    let erasures = (!request.dry_run).then(|| erased::list(cluster));
     let queue = cluster.queued_behind.subscribe();
     let is_queued = || !reading.follow_pass() && queue.has_changed().unwrap_or(false);
     let summary = tokio::select! {
@@ -109,9 +120,20 @@ pub async fn backup(
         reading.note_failed_run(error).await;
     }
     progress.inspect(|progress| if summary.is_ok() { progress.discard() } else { progress.save() });
+    let (tidying, source, is_saved) = (
+        reading.tidying.lock().take().filter(|_| summary.is_ok()),
+        request.source.clone(),
+        summary.is_ok() && !request.dry_run,
+    );
+    let observer = observer.clone();
+    let afterwards = move || {
+        source.end_following(is_saved).iter().for_each(|miss| observer.journal_missed(miss));
+        tidying.into_iter().for_each(Tidying::run);
+    };
+    cluster.env.blocking(afterwards).await;
     if summary.is_ok()
-        && !request.dry_run
-        && let Err(error) = erased::clear_cache_if_due(cluster, &cache_folder).await
+        && let Some(erasures) = erasures
+        && let Err(error) = erased::clear_cache_if_due(erasures, &cache_folder).await
     {
         tracing::warn!(%error, folder = ?cache_folder, "the cache may hold erased files; the next backup looks again");
     }

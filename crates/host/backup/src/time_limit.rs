@@ -5,18 +5,24 @@
 //! See `journal/spot-checks.md`.
 
 use std::{
-    fs,
+    fs::{self, File},
+    io::Write,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
-use cairn_core::{ErrorCode, SourceId, Timestamp, envelope::Envelope};
+use cairn_core::{
+    ErrorCode, SourceId, Timestamp,
+    envelope::{self, Envelope},
+};
 use cairn_source::trust::{Speed, SpotCheck};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 const FORMAT: Envelope = Envelope { name: "note of stopped backups", magic: *b"CRST", version: 1 };
 const MOST_HALVINGS: u32 = 5;
+/// No note is longer, and the length of its padding takes one byte.
+const NOTE_BYTES: usize = 127;
 /// Once so many backups that ignored the limit have been stopped too, they probably run under `timeout`, and must keep to it.
 const MOST_IGNORED_STOPS: u32 = 2;
 
@@ -85,7 +91,8 @@ impl TimeLimit {
     pub fn open(cache_folder: &Path, source: SourceId, hours: Option<Duration>, is_dry_run: bool) -> Self {
         // Under this name it is erased with the file cache, and swept away like that once it is abandoned.
         let path = cache_folder.join(format!("trees-{source}.stops"));
-        let mut note: Note = fs::read(&path).ok().and_then(|it| FORMAT.decode(&it).ok()).unwrap_or_default();
+        let (mut note, _padding): (Note, Vec<u8>) =
+            fs::read(&path).ok().and_then(|it| FORMAT.decode(&it).ok()).unwrap_or_default();
         if let Some(ran) = note.ran.take() {
             note.stops = note.stops.after_stop(ran);
         }
@@ -163,8 +170,10 @@ impl TimeLimit {
             fs::remove_file(path).ok();
             return;
         }
-        let draft = path.with_extension("stops-draft");
-        if let Err(error) = fs::write(&draft, FORMAT.encode(&note)).and_then(|()| fs::rename(&draft, path)) {
+        // It is overwritten at a fixed length. A rename would have ext4 write it out at once, and a spinning disk seek each time.
+        let padding = vec![0u8; NOTE_BYTES - envelope::encode(&note).len()];
+        let file = File::options().write(true).create(true).truncate(false).open(path);
+        if let Err(error) = file.and_then(|mut file| file.write_all(&FORMAT.encode(&(note, padding)))) {
             tracing::debug!(%error, "the next backup won't know how long this one ran");
         }
     }

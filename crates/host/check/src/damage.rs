@@ -13,7 +13,7 @@ use cairn_format::{
     tree::Kind,
 };
 use cairn_ledger::PackSet;
-use cairn_restore::read::{Node, SnapshotPath, Step, Tree, Walk, read_nodes};
+use cairn_snapshot::read::{Node, SnapshotPath, Step, Tree, Walk, read_nodes};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{

@@ -33,7 +33,8 @@ use std::time::Duration;
 
 use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{ErrorKind, HostId, Level, Result, SnapshotId, ensure, error};
-use cairn_ledger::{Command, Hosts, Lease, PackSet, Role, Snapshot, queries::ListHosts};
+use cairn_ledger::{Command, Hosts, PackSet, Role, Snapshot, queries::ListHosts};
+use cairn_ledger_client::Lease;
 
 pub use self::{
     context::Options,
@@ -191,9 +192,15 @@ impl<'a> Check<'a> {
         lease: &Lease,
     ) -> Result<Self> {
         let view = lease.pin(true).await?;
-        let listed = cluster.ledger.snapshots(None, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
         let is_due = |snapshot: &Snapshot| snapshot.committed <= view.position && scope.has(snapshot);
-        let due = Vec::from_iter(listed.into_iter().map(|(snapshot, _)| snapshot).filter(is_due));
+        let all = cairn_ledger::queries::ListSnapshots {
+            host: None,
+            ids: SnapshotId(0)..=SnapshotId(u64::MAX),
+            only: None,
+        };
+        let due = Vec::from_iter(
+            cluster.ledger.snapshots_where(all, is_due).await?.into_iter().map(|(snapshot, _)| snapshot),
+        );
         // The view's index lacks the listings that an erasure has written since.
         let roots = std::collections::HashMap::<_, _>::from_iter(view.roots.iter().copied());
         ensure!(

@@ -12,7 +12,7 @@ use cairn_env::sorter::Sorter;
 use cairn_format::{keys::HostKeys, pack::Listed};
 use cairn_index::Union;
 use cairn_ledger::PackCondition;
-use cairn_store::{Objects, Redundancy, messages::Parity};
+use cairn_store_client::{Objects, Redundancy, messages::Parity};
 use futures::{StreamExt, future::try_join, stream};
 use parking_lot::Mutex;
 

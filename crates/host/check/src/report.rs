@@ -1,7 +1,7 @@
 //! What a check has found.
 
 use cairn_core::{Error, ErrorKind, ObjectId, SnapshotId};
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 
 #[derive(Default)]
 pub struct Report {

@@ -8,8 +8,9 @@ use std::collections::HashSet;
 use bytes::Bytes;
 use cairn_core::{ErrorKind, HostId, IdRange, Result};
 use cairn_format::pack::PackBuilder;
-use cairn_ledger::{Batch, Command, Lease, PackSet, Role};
-use cairn_store::ObjectWriter;
+use cairn_ledger::{Batch, Command, PackSet, Role};
+use cairn_ledger_client::Lease;
+use cairn_store_client::ObjectWriter;
 
 use super::{
     chunk_set::ChunkSet,

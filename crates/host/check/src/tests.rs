@@ -16,7 +16,7 @@ use cairn_format::{
 };
 use cairn_ledger::Snapshot;
 use cairn_reader::ChunkSource;
-use cairn_store::{Ranges, Scattered};
+use cairn_store_client::{Ranges, Scattered};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 

@@ -7,7 +7,7 @@ use cairn_format::{
     chunk::{Chunk, ChunkRef},
     tree::{Amendment, Region},
 };
-use cairn_restore::read::{Listed, Node, read_nodes};
+use cairn_snapshot::read::{Listed, Node, read_nodes};
 use futures::{StreamExt, stream::FuturesUnordered};
 
 use super::{

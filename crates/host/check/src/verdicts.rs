@@ -1,7 +1,8 @@
 //! Telling the ledger of the bad packs that the admin's check has found.
 
 use cairn_core::Result;
-use cairn_ledger::{Command, LedgerClient, PackSet, Packs};
+use cairn_ledger::{Command, PackSet, Packs};
+use cairn_ledger_client::LedgerClient;
 
 use crate::Report;
 

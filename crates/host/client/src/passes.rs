@@ -16,11 +16,12 @@ use cairn_format::{
     keys::HostKeys,
     snapshot::{Details, Private, Public, seal_note},
 };
-use cairn_ledger::{Cause, Command, Figures, LedgerClient, Wholeness, messages::Heartbeat, stopped};
+use cairn_ledger::{Cause, Command, Figures, Wholeness, messages::Heartbeat, stopped};
+use cairn_ledger_client::LedgerClient;
 use futures::FutureExt;
 
 pub use crate::session::CachedTrees;
-use crate::{ChunkReader, Cluster, Options, Session, Totals};
+use crate::{ChunkReader, Cluster, Options, Session, Totals, Waits, waits::Wait};
 
 /// Each pass keeps what the last one uploaded, so only a cluster in deep trouble uses these up.
 const MOST_PASSES: u64 = 8;
@@ -35,6 +36,10 @@ const NOTE_PATIENCE: Duration = Duration::from_secs(2);
 pub trait Source {
     /// Whether [`Source::read`] may be called a second time.
     fn can_be_read_again(&self) -> bool;
+    /// Waits for whatever the host rations, before each pass takes its place in the cluster. With that place it must wait for no other backup.
+    fn await_turn(&self) -> impl Future<Output = ()> {
+        async {}
+    }
     /// Gives the session every chunk of the snapshot that the parent doesn't vouch for.
     fn read(&self, attempt: &Arc<Attempt>) -> impl Future<Output = Result<Details>>;
     /// What the record says besides, of the pass that has just given `details`.
@@ -79,6 +84,7 @@ pub struct Summary {
     pub snapshot: Option<SnapshotId>,
     /// Over all passes. `retries` counts the passes made again too.
     pub totals: Totals,
+    pub waits: Waits,
 }
 
 impl Attempt {
@@ -96,6 +102,7 @@ impl Attempt {
 
     /// Those of the parent's tree chunks that can be read.
     pub async fn fetch(&self, references: &[ChunkRef]) -> Vec<Chunk> {
+        let _waiting = self.session.stopwatch().begin(Wait::Parent);
         let reads = self.reader.read(&self.keys, references).await.unwrap_or_default();
         for (reference, read) in references.iter().zip(&reads) {
             // The pass may well build the same node again, and the index doesn't know that it is gone.
@@ -206,6 +213,7 @@ async fn make_passes(
     options.trusts_unassessed_parent = options.can_be_read_again && !options.dry_run;
     let (mut totals, mut passes) = (Totals::default(), 0);
     loop {
+        unless(&mut interrupt, source.await_turn().map(Ok)).await?;
         options.cached_trees = source.cached_trees();
         let attempt = Arc::new(unless(&mut interrupt, Attempt::open(cluster, keys, options.clone())).await?);
         *writer = Some(attempt.session.lease().writer());
@@ -224,7 +232,7 @@ async fn make_passes(
         totals += attempt.session.totals();
         passes += 1;
         match saved {
-            Ok(snapshot) => return Ok(Summary { snapshot, totals }),
+            Ok(snapshot) => return Ok(Summary { snapshot, totals, waits: options.stopwatch.waits() }),
             Err(cause) if !matches!(cause.kind, ErrorKind::Fenced | ErrorKind::Stale) => return Err(cause),
             Err(cause) if !source.can_be_read_again() => {
                 return Err(error!(

@@ -2,9 +2,9 @@
 
 use std::{env, path::PathBuf, sync::OnceLock};
 
-use cairn_core::{ErrorCode, Result, error};
+use cairn_core::{ErrorCode, HostId, Result, error};
 use cairn_env::Access;
-use cairn_ledger::LedgerClient;
+use cairn_ledger_client::LedgerClient;
 use cairn_reader::Cluster;
 use parking_lot::Mutex;
 
@@ -21,13 +21,25 @@ const SYSTEM_CACHE: &str = "/var/cache/cairn";
 
 type Connected = (LedgerClient, KnownNodes, SeenLedger, LastSnapshots, KeptMap);
 
+/// A credential, and any that has replaced it. It stays, since tasks may still be using it.
+struct Loaded {
+    credential: Credential,
+    next: OnceLock<Box<Loaded>>,
+}
+
+impl Loaded {
+    fn newest(&self) -> &Self {
+        self.next.get().map_or(self, |next| next.newest())
+    }
+}
+
 /// Each part is opened when it is first needed. Many tasks may use one connection at once.
 pub struct Connection {
     config: Option<PathBuf>,
     wanted_cache_dir: Option<PathBuf>,
     warn: fn(&str),
     cache_dir: OnceLock<PathBuf>,
-    credential: OnceLock<Result<Credential>>,
+    credential: OnceLock<Result<Loaded>>,
     connected: Mutex<Option<Connected>>,
 }
 
@@ -54,8 +66,8 @@ impl Connection {
         key_files(self.config())
     }
 
-    pub fn credential(&self) -> Result<&Credential> {
-        let load = || match &self.config {
+    fn load(&self) -> Result<Loaded> {
+        let credential = match &self.config {
             Some(path) => Credential::load(path),
             None if std::fs::exists(SYSTEM_CREDENTIAL).is_ok_and(|exists| !exists) => Err(error!(
                 BadCredential,
@@ -63,10 +75,30 @@ impl Connection {
             )),
             None => Credential::load(SYSTEM_CREDENTIAL.as_ref()),
         };
-        self.credential
-            .get_or_init(load)
-            .as_ref()
-            .map_err(|error| error.clone().with_code(ErrorCode::BadCredential))
+        Ok(Loaded { credential: credential?, next: OnceLock::new() })
+    }
+
+    fn loaded(&self) -> Result<&Loaded> {
+        let first = self.credential.get_or_init(|| self.load()).as_ref();
+        first.map(Loaded::newest).map_err(|error| error.clone().with_code(ErrorCode::BadCredential))
+    }
+
+    pub fn credential(&self) -> Result<&Credential> {
+        Ok(&self.loaded()?.credential)
+    }
+
+    /// Has later work use the file's credential, if that is by now another one of the same host. It says whether it is.
+    pub fn follow_rotation(&self) -> bool {
+        let (Ok(old), Ok(new)) = (self.loaded(), self.load()) else { return false };
+        let [before, now] = [old, &new].map(|it| &it.credential);
+        let host_of = |it: &Credential| it.principal().ok().map(|it| it.host()).filter(|&it| it != HostId(0));
+        let is_rotated = host_of(before).is_some_and(|host| host_of(now) == Some(host))
+            && before.lasting_fingerprint() != now.lasting_fingerprint();
+        if is_rotated {
+            let _ = old.next.set(new.into());
+            self.begin_anew();
+        }
+        is_rotated
     }
 
     /// The folder may not exist yet.

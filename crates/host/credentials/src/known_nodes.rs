@@ -1,7 +1,7 @@
 //! The nodes last seen. With them a backup goes straight to the leader, and a credential or an emptied node
 //! still finds the cluster after every node that its file names has been replaced.
 
-use std::{fs, path::PathBuf};
+use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use cairn_core::envelope::Envelope;
 use cairn_env::{Endpoint, OsDisk};
@@ -35,7 +35,12 @@ impl KnownNodes {
     }
 
     pub fn save(&self, map: &ClusterMap, leader: Option<Endpoint>) {
-        let mut endpoints: Vec<_> = map.contacts().into_iter().map(|node| node.endpoint()).collect();
+        // The racks take turns, so that a silent one costs the next command one wait and not many.
+        let (mut nodes, mut turns) = (map.contacts(), BTreeMap::<_, usize>::new());
+        nodes.sort_by_cached_key(|node| {
+            *turns.entry(node.spec.rack()).and_modify(|turn| *turn += 1).or_default()
+        });
+        let mut endpoints: Vec<_> = nodes.into_iter().map(|node| node.endpoint()).collect();
         endpoints.sort_by_key(|node| leader.as_ref().is_none_or(|leader| leader.address != node.address));
         endpoints.truncate(SEEDS);
         if endpoints != self.read() {

@@ -6,7 +6,7 @@ use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{Result, SnapshotId};
 use cairn_format::tree::Kind;
 use cairn_ledger::queries::GetPosition;
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 
 use crate::{
     scan::Scan,
@@ -98,3 +98,6 @@ async fn lacking(
     }
     Ok(Some(paths))
 }
+
+#[cfg(test)]
+mod tests;

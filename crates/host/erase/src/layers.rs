@@ -58,7 +58,8 @@ pub async fn flatten(
     for (&at, old) in partial.iter().zip(reader.read(keys, &wanted).await?) {
         match old.and_then(|old| only_blocks(keys, &old, &live[at])) {
             Ok(new) => {
-                layer.map.chunks[at] = BlockChunk { reference: new.reference, blocks: live[at].len() as u8 };
+                let chunk = &mut layer.map.chunks[at];
+                (chunk.reference, chunk.blocks) = (new.reference, live[at].len() as u8);
                 chunks.push(new);
             }
             Err(cause) => return Ok(Err(cause)),

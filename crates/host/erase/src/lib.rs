@@ -25,8 +25,9 @@ use std::{
 use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{Error, ErrorKind, Result, SnapshotId, Timestamp, WriterId, ensure, error};
 use cairn_format::{keys::Key, series::Totals};
-use cairn_ledger::{Lease, Role, queries::GetPosition, versions::ListOpenBackups};
-use cairn_restore::read::SnapshotPath;
+use cairn_ledger::{Role, queries::GetPosition, versions::ListOpenBackups};
+use cairn_ledger_client::Lease;
+use cairn_snapshot::read::SnapshotPath;
 use tokio::time::sleep;
 
 pub use self::{

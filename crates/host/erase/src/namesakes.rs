@@ -1,13 +1,13 @@
 //! The files whose paths differ from an erased one only in their digits, such as other customers' dumps. A backup may have
 //! patched them against the erased data.
 
-use cairn_backup::similar_names::without_digits;
+use cairn_content::similar_names::without_digits;
 use cairn_core::Result;
 use cairn_format::{
     chunk::{Chunk, ChunkKind, ChunkRef},
     tree::{Kind, Region},
 };
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 use rustc_hash::FxHashSet;
 
 use crate::{

@@ -7,7 +7,7 @@ use cairn_format::{
     keys::HostKeys,
     tree::{Content, DirectoryBuilder, Entry, Extent, FileBuilder, Kind, Layer, Region, Span},
 };
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 use rustc_hash::FxHashMap;
 
 use crate::{

@@ -10,7 +10,7 @@ use cairn_format::{
     series::Totals,
     tree::{Entry, Kind},
 };
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{

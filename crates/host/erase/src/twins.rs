@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use cairn_client::ChunkReader;
 use cairn_core::{Error, Result, SourceId, error};
 use cairn_format::tree::{Entry, Kind};
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 
 use crate::{
     scan::{Listing, Scan},

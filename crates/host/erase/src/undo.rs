@@ -9,7 +9,7 @@ use cairn_client::Cluster;
 use cairn_core::{Result, SnapshotId, Timestamp, ensure, error, escape};
 use cairn_format::keys::Key;
 use cairn_ledger::{Wholeness, team::GetLock};
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 
 use crate::{
     Eraser, Progress, Report,

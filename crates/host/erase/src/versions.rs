@@ -2,7 +2,6 @@
 
 use std::{cell::LazyCell, collections::BTreeMap};
 
-use cairn_backup::lists_all_mounts;
 use cairn_client::ChunkReader;
 use cairn_core::{Error, Result, SnapshotId, ensure};
 use cairn_format::{
@@ -11,10 +10,12 @@ use cairn_format::{
     surroundings::Coverage,
 };
 use cairn_ledger::{
-    LedgerClient, Snapshot,
+    Snapshot,
     versions::{ListVersions, SnapshotVersion},
 };
-use cairn_restore::read::{SnapshotPath, Tree};
+use cairn_ledger_client::LedgerClient;
+use cairn_snapshot::read::{SnapshotPath, Tree};
+use cairn_walk::coverage::lists_all_mounts;
 
 /// What a record says.
 #[derive(Clone, PartialEq)]

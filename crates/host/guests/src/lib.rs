@@ -13,9 +13,11 @@
 
 mod agent;
 mod bitmaps;
+mod ceph;
 mod definition;
 mod direct;
 mod drives;
+mod empty_image;
 mod guest;
 mod hold;
 mod image;
@@ -25,6 +27,7 @@ mod migration;
 mod monitor;
 mod open_files;
 mod origin;
+mod pump;
 mod relay;
 mod running;
 mod scratch;
@@ -38,6 +41,7 @@ mod virsh;
 mod witness;
 
 pub use self::{
+    ceph::{Draft, RbdImage, Roll, drop_departed},
     guest::{Address, Guest, Hypervisor},
     keeper::{Export, Keeper, Moment, Order, drop_bitmaps, remove_leftovers, serve},
     libvirt::has_saved_memory,

@@ -4,7 +4,7 @@
 //! And QEMU 7.2 hangs for good if its server is stopped while a client is in its handshake.
 
 use std::{
-    io::{self, Read, Write},
+    io,
     net::Shutdown,
     os::unix::net::UnixStream,
     path::{Path, PathBuf},
@@ -16,10 +16,9 @@ use std::{
 use cairn_core::{Context, Result};
 use parking_lot::Mutex;
 
-use crate::scratch::Scratch;
+use crate::{pump::Pump, scratch::Scratch};
 
 const SOCKET: &str = "relay";
-const PIECE_BYTES: usize = 256 << 10;
 const HANG_UP_PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct Relay(Mutex<Clients>);
@@ -88,38 +87,28 @@ pub fn is_listening(server: &Path) -> bool {
     true
 }
 
-/// `ends` lead to the backup and to QEMU. Its threads live until QEMU hangs up, and so does `is_open`.
+/// `ends` lead to the backup and to QEMU. `is_open` lives until QEMU hangs up.
 fn join(ends: Arc<(UnixStream, UnixStream)>, is_open: mpsc::Sender<()>) -> io::Result<()> {
-    // It holds no more than the backup has asked for at once.
-    let (queue, replies) = mpsc::channel::<Vec<u8>>();
-    spawn(&ends, move |_, mut qemu| {
-        let mut piece = vec![0; PIECE_BYTES];
-        while let Ok(len @ 1..) = qemu.read(&mut piece) {
-            let _ = queue.send(piece[..len].into());
-        }
-        drop(is_open);
-    })?;
-    spawn(&ends, move |mut backup, _| {
-        let _ = replies.into_iter().try_for_each(|piece| backup.write_all(&piece));
+    let carry = move || {
+        let (backup, qemu) = &*ends;
+        let _ = Pump::new(backup, qemu).and_then(|mut pump| {
+            // A connection that is reset has hung up too.
+            let _ = pump.run();
+            let _ = qemu.shutdown(Shutdown::Both);
+            drop(is_open);
+            pump.finish()
+        });
         let _ = backup.shutdown(Shutdown::Both);
-    })?;
-    spawn(&ends, |mut backup, mut qemu| {
-        let _ = io::copy(&mut backup, &mut qemu);
-        let _ = qemu.shutdown(Shutdown::Write);
-    })
-}
-
-fn spawn(
-    ends: &Arc<(UnixStream, UnixStream)>,
-    pump: impl FnOnce(&UnixStream, &UnixStream) + Send + 'static,
-) -> io::Result<()> {
-    let ends = ends.clone();
-    thread::Builder::new().spawn(move || pump(&ends.0, &ends.1)).map(drop)
+    };
+    thread::Builder::new().spawn(carry).map(drop)
 }
 
 #[test]
 fn the_server_has_hung_up_on_every_client_once_the_work_is_over() {
-    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+    use std::{
+        io::{Read, Write},
+        sync::atomic::{AtomicBool, Ordering::SeqCst},
+    };
     let (folder, has_ended) = (tempfile::tempdir().unwrap(), Arc::new(AtomicBool::new(false)));
     let guest = crate::Guest::new("g".into(), crate::Address::Libvirt { uri: None });
     let scratch = Scratch::lock(folder.path(), &guest).unwrap();
@@ -139,6 +128,7 @@ fn the_server_has_hung_up_on_every_client_once_the_work_is_over() {
 
 #[test]
 fn a_relay_that_is_closed_during_the_work_leaves_the_server_no_client_and_brings_it_none() {
+    use std::io::Read;
     let folder = tempfile::tempdir().unwrap();
     let guest = crate::Guest::new("g".into(), crate::Address::Libvirt { uri: None });
     let (scratch, relay) = (Scratch::lock(folder.path(), &guest).unwrap(), Relay::new());

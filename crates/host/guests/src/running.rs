@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 use crate::{
     Moment, Order, agent,
     bitmaps::Disk,
+    ceph,
     drives::Drive,
     keeper::{Backup, Files},
     migration,
@@ -29,12 +30,15 @@ use crate::{
 };
 
 const LOOK_AT_ROOM_EVERY: Duration = Duration::from_millis(50);
-const THAW_AGAIN_EVERY: Duration = Duration::from_secs(1);
+pub const THAW_AGAIN_EVERY: Duration = Duration::from_secs(1);
 
 /// A running guest.
 pub trait Machine: Monitor {
     /// By their names.
     fn disks(&self, skipped: &[String]) -> Result<BTreeMap<String, Drive>>;
+    fn images_if_all_on_ceph(&self, _skipped: &[String]) -> Option<ceph::Images> {
+        None
+    }
     fn unreadable(&self) -> Result<Vec<Unreadable>>;
     /// Adds a read-only node on a file of a few bytes.
     fn add_small_node(&self, file: File, node: Value) -> Result<()>;
@@ -79,6 +83,7 @@ pub struct Listed {
 
 /// Tries to thaw the guest, and releases its disks, if a backup has left it otherwise.
 pub fn clear(machine: &dyn Machine, scratch: &Scratch) -> Result<()> {
+    ceph::resume(machine, scratch)?;
     let _ = agent::thaw(machine, scratch);
     let lifted = migration::lift_bar(machine);
     witness::clear(machine);
@@ -99,14 +104,14 @@ pub fn keep(machine: &dyn Machine, order: &Order, scratch: &Scratch, backup: &mu
     ensure!(!disks.is_empty(), Invalid, "the guest has no disk");
     origin::check_is_same_guest(order, &disks.iter().filter_map(Disk::origin).collect())?;
     let was_read = show(machine, &disks, order, scratch, backup);
-    if was_read != Ok(true) {
+    let Ok(Some(views)) = was_read else {
         remove_bitmaps(machine, &disks, order, |disk| {
             [disk.new.bitmap.clone(), witness::of(&disk.new.bitmap)]
         });
         return was_read.map(drop);
-    }
-    // The guest needn't wait for the commit. If this fails, the caller's attempt tells why.
-    let _ = machine.release(scratch);
+    };
+    // Neither the guest nor the next one's room waits for the commit. If this fails, the caller's attempt tells why.
+    release_with_room(machine, scratch, &views);
     // A backup that says nothing more may still have committed, so then both bitmaps stay.
     if backup.confirm() {
         remove_bitmaps(machine, &disks, order, |disk| {
@@ -129,14 +134,14 @@ fn remove_bitmaps<'d, Names: IntoIterator<Item: AsRef<str>>>(
     }
 }
 
-/// Shows the backup the disks at one moment. Returns `true` if it has read them, and they were held until then.
+/// Shows the backup the disks at one moment. Returns their views if it has read them, and they were held until then.
 fn show(
     machine: &dyn Machine,
     disks: &[Disk],
     order: &Order,
     scratch: &Scratch,
     backup: &mut Backup,
-) -> Result<bool> {
+) -> Result<Option<Vec<View>>> {
     let (files, mut unreadable) = machine.files(&order.skipped_disks)?;
     unreadable.extend(order.without_skipped(machine.unreadable()?));
     let hold = machine.prepare(disks, scratch)?;
@@ -146,7 +151,7 @@ fn show(
     let held = machine.call("transaction", json!({"actions": actions})).and_then(|_| hold());
     let Held { socket, views } = held.inspect_err(|_| _ = agent::thaw(machine, scratch))?;
     let relay = Relay::new();
-    watching_room(machine, disks, &views, scratch, &relay, || {
+    let was_read = watching_room(machine, disks, &views, scratch, &relay, || {
         let thawed = agent::thaw(machine, scratch);
         migration::lift_bar(machine)?;
         // No migration can end while the hold stands, but one may have ended just before.
@@ -180,7 +185,17 @@ fn show(
             views.iter().try_for_each(|view| scratch.check_written(&view.scratch_image))?;
             check_held(machine, &views, &moment).map(|()| true)
         })
-    })
+    })?;
+    Ok(was_read.then_some(views))
+}
+
+/// Releases the guest, and then frees the room of its scratch images. Returns whether it could.
+fn release_with_room(machine: &dyn Machine, scratch: &Scratch, views: &[View]) -> bool {
+    let is_released = machine.release(scratch).is_ok();
+    if is_released {
+        views.iter().for_each(|view| _ = view.scratch_image.set_len(0));
+    }
+    is_released
 }
 
 /// A job of libvirt's has the same id in each backup, but an export's name never recurs.
@@ -215,19 +230,15 @@ fn watching_room<T>(
             shortage.get_or_init(|| cause);
             relay.close();
         }
-        let is_released = shortage.get().is_some() && machine.release(scratch).is_ok();
-        if is_released {
-            // The backup may take long to notice, and the room is wanted now.
-            views.iter().for_each(|view| _ = view.scratch_image.set_len(0));
-        }
-        is_released
+        // The backup may take long to notice, and the room is wanted now.
+        shortage.get().is_some() && release_with_room(machine, scratch, views)
     };
     let done = repeating(LOOK_AT_ROOM_EVERY, look, work)?;
     shortage.into_inner().map_or(done, Err)
 }
 
 /// During `work`, another thread calls `step` until that says that it is done.
-fn repeating<T>(pause: Duration, step: impl Fn() -> bool + Send, work: impl FnOnce() -> T) -> Result<T> {
+pub fn repeating<T>(pause: Duration, step: impl Fn() -> bool + Send, work: impl FnOnce() -> T) -> Result<T> {
     std::thread::scope(|scope| {
         let (_stop, stopped) = mpsc::channel::<()>();
         let repeat =

@@ -14,7 +14,6 @@ use std::{
         },
     },
     path::{Path, PathBuf},
-    process::Command,
 };
 
 use cairn_core::{Context, Result, ensure, error};
@@ -24,10 +23,7 @@ use rustix::{
     process::geteuid,
 };
 
-use crate::{
-    Guest,
-    tools::{self, digest},
-};
+use crate::{Guest, empty_image, tools::digest};
 
 /// More than a fast disk takes between two looks and the end of the copying.
 const RESERVE_BYTES: u64 = 1 << 30;
@@ -105,11 +101,9 @@ impl Scratch {
     /// An empty qcow2 image for a disk of that size, with its reserve.
     pub fn create_image(&self, name: &str, disk_bytes: u64) -> Result<File> {
         self.check_spare(0, disk_bytes)?;
-        let path = self.path.join(name);
         let image = self.create_file(name)?;
-        let mut create = Command::new("qemu-img");
-        create.args(["create", "-q", "-f", "qcow2"]).arg(&path).arg(disk_bytes.to_string());
-        tools::run(create)?;
+        empty_image::write(&image, disk_bytes)
+            .context(|| format!("can't make an image in {:?}", self.path))?;
         self.reserve(&image, disk_bytes).map(|()| image)
     }
 

@@ -7,8 +7,8 @@ use std::{
     os::unix::ffi::{OsStrExt, OsStringExt},
 };
 
-use cairn_backup::Streams;
 use cairn_core::{Result, ensure};
+use cairn_walk::Streams;
 
 use crate::{
     Dump, Job,

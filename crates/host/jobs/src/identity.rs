@@ -8,11 +8,9 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use cairn_backup::{
-    Counters, Source, names_a_descriptor,
-    series::{Command, GuestSeries, Job, Series, this_machine},
-};
+use cairn_backup::{Source, names_a_descriptor};
 use cairn_client::{Cluster, passes};
+use cairn_content::report::Counters;
 use cairn_core::{Context as _, Error, Result, ensure, error};
 use cairn_env::Env;
 use cairn_format::{
@@ -20,7 +18,9 @@ use cairn_format::{
     series::Doubt,
 };
 use cairn_guests::Saved;
-use cairn_ledger::{Figures, LedgerClient, Snapshot, fleet::GetSeries};
+use cairn_ledger::{Figures, Snapshot, fleet::GetSeries};
+use cairn_ledger_client::LedgerClient;
+use cairn_series::{Command, GuestSeries, Job, Series, this_machine};
 use parking_lot::Mutex;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
@@ -174,19 +174,30 @@ fn describe(run: &Run<'_>, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> R
         lists: files.files_from.iter().map(list).collect(),
         tags: given.tags.clone(),
         options,
-        is_stream: !matches!(run.job.input, Input::Files(_) | Input::Guest(..) | Input::Guests(_)),
-        guest: if let Input::Guest(guest, _) = &run.job.input { Some(guest.identity().into()) } else { None },
+        is_stream: !matches!(
+            run.job.input,
+            Input::Files(_) | Input::Held(_) | Input::Guest(..) | Input::Guests(_)
+        ),
+        guest: if let Input::Guest(guest, _) = &run.job.input {
+            Some(guest.identity().into())
+        } else {
+            given.guest.clone()
+        },
         // Two hypervisors may have different guests of one name.
-        follows_guest: matches!(&run.job.input, Input::Guest(guest, _) if guest.uuid.is_some())
-            && run.runner.connection.credential()?.is_of_member(),
+        follows_guest: given.guest.is_some()
+            || matches!(&run.job.input, Input::Guest(guest, _) if guest.uuid.is_some())
+                && run.runner.connection.credential()?.is_of_member(),
         labels: given.labels.clone(),
         command,
         doubt: None,
         accepted: accepted.chain(everything).chain(skipped_disks).collect::<Result<_>>()?,
+        acceptance: given.acceptance.clone(),
         time: given.time.unwrap_or_else(|| env.wall_clock()),
         is_import: given.time.is_some(),
         is_forced: given.force,
         prepared: run.prepared,
+        is_log: run.is_log,
+        spared: run.spared.clone(),
         schedule: run.job.every.map(|period| period.within(run.job.hours)),
     })
 }
@@ -211,6 +222,16 @@ pub async fn wait_for_place(run: &Run<'_>) -> Result<Cluster> {
 pub fn first_series_id(run: &Run<'_>) -> Result<cairn_core::SourceId> {
     let keys = run.runner.keys()?;
     Ok(as_given(run, run.runner.connection.ledger()?.env(), &keys)?.source(&keys))
+}
+
+/// The snapshot that the run's backup will follow.
+pub async fn newest_of(run: &Run<'_>) -> Result<Option<cairn_core::SnapshotId>> {
+    let (keys, ledger) = (run.runner.keys()?, run.runner.connection.ledger()?);
+    Ok(run.series.find(&as_given(run, ledger.env(), &keys)?, &ledger, &keys).await?.newest())
+}
+
+pub fn machine_of(run: &Run<'_>) -> Result<String> {
+    Ok(as_given(run, run.runner.connection.ledger()?.env(), &*run.runner.keys()?)?.machine)
 }
 
 /// This machine, if the run's series is that of a guest which may move among the host's members.
@@ -255,6 +276,8 @@ pub async fn note_failure(run: &Run<'_>, cause: &Error) {
         if note_failure_of_guests(run, cause).await.is_some_and(|series| series == 0 || is_member) {
             unlisted::note_failure(run, cause).await;
         }
+    } else if let Input::Databases(_) | Input::DatabaseLog(..) = run.job.input {
+        unlisted::note_failure(run, cause).await;
     } else {
         note_own_failure(run, cause).await;
     }
@@ -311,7 +334,9 @@ pub async fn note_failure_of_guests(run: &Run<'_>, cause: &Error) -> Option<usiz
             all = job.series_of_guests(&ledger, &keys).await.ok()?;
         }
         let failed = match &run.job.input {
-            Input::Guest(guest, _) => std::slice::from_ref(GuestSeries::named(&all, &guest.name)?),
+            Input::Guest(guest, _) => {
+                GuestSeries::named(&all, &guest.name).map_or(&[][..], std::slice::from_ref)
+            }
             _ => &all,
         };
         for GuestSeries { source, label, .. } in failed {

@@ -4,16 +4,19 @@
 
 mod clock;
 mod compare;
+mod databases;
 mod dumps;
 pub mod file;
 mod guests;
 mod identity;
+mod layout;
 mod listener;
 mod model;
 mod night;
 mod path_list;
 mod place;
 mod process;
+mod restoring;
 mod runner;
 mod save;
 mod script;
@@ -28,16 +31,21 @@ mod watcher;
 
 pub use self::{
     clock::{Hours, StopTime, stop_at},
+    databases::{Databases, LogOf, ServerOutcome},
     dumps::Names,
     guests::{GuestOutcome, Guests, Holding},
     listener::{Listener, Notice, Progress},
-    model::{Dump, Files, Input, Job, Options, Snapshot, Verbosity},
+    model::{Dump, Files, Held, Input, Job, Options, Snapshot, Verbosity},
     night::{Night, NightReport, Verdict},
     process::Attendance,
+    restoring::{
+        Restoring, accept_half_restored, may_be_half_restored, note_saved_first, was_restored_after,
+    },
     runner::{Ending, Outcome, Runner},
     save::Report,
     script::Script,
     timetable::{Period, Timetable},
+    turn::lock_alone,
     unread::FileOfJobs,
     watcher::{Archive, NamedFlaw},
 };

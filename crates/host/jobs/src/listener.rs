@@ -2,8 +2,9 @@
 
 use std::{fmt, path::PathBuf, sync::Arc};
 
-use cairn_backup::{LeftOut, Observer, Shortage, Source};
+use cairn_backup::Source;
 use cairn_client::Cluster;
+use cairn_content::report::{LeftOut, Observer, Shortage};
 use cairn_core::{Error, escape, escape_path};
 use cairn_format::series::Loss;
 
@@ -38,6 +39,9 @@ pub enum Notice {
     /// A new or changed file is about to be read. Only a verbose job says so.
     Reading(PathBuf),
     WaitsForOtherRun {
+        job: String,
+    },
+    WaitsForRestore {
         job: String,
     },
     SavedByEarlierTry {
@@ -103,6 +107,7 @@ impl fmt::Display for Notice {
         match self {
             Self::CommandSaid(text) | Self::NewSeries(text) | Self::OddSeries(text) => f.write_str(text),
             Self::Reading(path) => f.write_str(&escape_path(path)),
+            Self::WaitsForRestore { job } => write!(f, "{job}: waiting for the restore of its files to end"),
             Self::WaitsForOtherRun { job } => write!(f, "{job}: waiting for another run of this job to end"),
             Self::SavedByEarlierTry { job } => write!(f, "{job}: an earlier try saved it"),
             Self::Doubt { job, line } => write!(
@@ -115,7 +120,7 @@ impl fmt::Display for Notice {
             Self::LeftOut { path, reason } => write!(f, "{} is left out from now on: {reason}", escape_path(path)),
             Self::Loss(loss) => write!(f, "{loss}; snapshot {} has what it had", loss.hold.snapshot),
             Self::HasLosses => f.write_str(
-                "this snapshot counts as incomplete; if that is as it should be, back up with --accept-loss PATH",
+                "this snapshot counts as incomplete; if that is as it should be, back up or run the job with --accept-loss PATH",
             ),
             Self::ShortOfCache(Shortage { room_bytes, wanted_bytes, block_bytes, is_full }) => write!(
                 f,

@@ -35,12 +35,31 @@ pub enum Input {
     /// A disk that is saved in this folder of the snapshot.
     Nbd {
         folder: PathBuf,
-        export: cairn_backup::image::Export,
+        export: cairn_content::image::Export,
     },
+    /// The disks of a guest that another program holds still.
+    Held(Held),
     /// A virtual machine.
     Guest(cairn_guests::Guest, crate::Holding),
-    /// This alone saves many snapshots: one of each guest.
+    /// It saves one snapshot of each guest.
     Guests(crate::Guests),
+    /// It saves one snapshot of each server.
+    Databases(crate::Databases),
+    /// It saves the log of each server of another job.
+    DatabaseLog(Box<Job>, crate::LogOf),
+}
+
+#[derive(Clone)]
+pub struct Held {
+    /// In the snapshot.
+    pub folder: PathBuf,
+    pub disks: std::sync::Arc<dyn cairn_content::image::Disks>,
+}
+
+impl std::fmt::Debug for Held {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Held").field(&self.folder).finish()
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -57,6 +76,8 @@ pub struct Files {
     pub exclude_larger_than: Option<u64>,
     pub one_file_system: bool,
     pub snapshot: Option<Snapshot>,
+    /// Whether it first writes down how the machine's disks are laid out.
+    pub saves_layout: bool,
 }
 
 /// The files are read from snapshots of their volumes.
@@ -85,16 +106,23 @@ pub struct Dump {
 #[derive(Clone, Debug, Default)]
 pub struct Options {
     pub machine: Option<String>,
+    /// The identity that another platform gives the guest which is saved. The series follows it to any machine, and to any
+    /// folder. This is no option of the user's.
+    pub guest: Option<String>,
     pub stop_at: Option<StopTime>,
     /// When its spot check must have given way to the backups that follow it. This is no option of the user's.
     pub share_ends: Option<jiff::Timestamp>,
     /// Whether its run was asked to take the time that it needs. This is no option of a job's.
     pub ignores_hours: bool,
+    /// Whether the run is that of a [`Restoring`](crate::Restoring), and so mustn't wait for it.
+    pub precedes_restore: bool,
     /// For a dry run that compares every unchanged file with the last snapshot.
     pub checks_all: bool,
     /// The date of an import.
     pub time: Option<Timestamp>,
     pub accept_loss: Vec<PathBuf>,
+    /// What an order accepts. This is no option of the user's.
+    pub acceptance: Option<cairn_series::Acceptance>,
     pub allow_empty: bool,
     pub allow_empty_dump: bool,
     pub tags: Vec<String>,
@@ -154,6 +182,13 @@ impl Job {
     /// Its name, or an empty text.
     pub fn label(&self) -> &str {
         self.name.as_deref().unwrap_or_default()
+    }
+
+    /// The absolute paths that it would save now. It reads its lists, and a job of anything but files has none.
+    pub fn paths_now(&self) -> cairn_core::Result<Vec<PathBuf>> {
+        let Some(files) = self.files() else { return Ok(Vec::new()) };
+        let paths = files.paths.iter().cloned().chain(crate::save::read_lists(files)?.0);
+        Ok(paths.filter_map(|path| Some(std::path::absolute(path).ok()?.components().collect())).collect())
     }
 
     pub(crate) fn files(&self) -> Option<&Files> {

@@ -78,6 +78,7 @@ impl Night<'_> {
                 reason: Some(cause.message),
                 backup: None,
                 guests: Vec::new(),
+                servers: Vec::new(),
             }
         };
         let (mut outcomes, mut may_mend, run_began) = (Vec::new(), false, Timestamp::now());
@@ -101,7 +102,14 @@ impl Night<'_> {
                 // A late `after` might clear away what has come since the snapshot.
                 (Some(Some(failure)), _) => {
                     let reason = Some(format!("an earlier try saved it, but then {failure}"));
-                    Outcome { job: name, result: Ending::Failed, reason, backup: None, guests: Vec::new() }
+                    Outcome {
+                        job: name,
+                        result: Ending::Failed,
+                        reason,
+                        backup: None,
+                        guests: Vec::new(),
+                        servers: Vec::new(),
+                    }
                 }
                 (None, _) if is_signalled() => {
                     may_mend = true;

@@ -16,6 +16,7 @@ use serde::Serialize;
 use crate::{
     Attendance, Input, Job, Listener, Notice, Report, Script, dumps, identity, place,
     process::{Child, Leash},
+    restoring,
     save::{self, Run},
     turn,
 };
@@ -39,6 +40,9 @@ pub struct Outcome {
     /// A job of guests has these in place of a backup of its own.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub guests: Vec<crate::GuestOutcome>,
+    /// Likewise for a job of databases.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub servers: Vec<crate::ServerOutcome>,
 }
 
 impl Outcome {
@@ -50,7 +54,7 @@ impl Outcome {
             Err(_) => Ending::Failed,
         };
         let reason = saved.as_ref().err().map(|cause| cause.message.clone());
-        Self { job, result, reason, backup: saved.ok(), guests: Vec::new() }
+        Self { job, result, reason, backup: saved.ok(), guests: Vec::new(), servers: Vec::new() }
     }
 
     /// Whether the job has made all its snapshots.
@@ -85,7 +89,7 @@ impl Runner<'_> {
     pub async fn back_up(&self, job: &Job, stop: impl Future<Output = Error>) -> Result<Report> {
         let is_plain = job.scripts().next().is_none()
             && job.snapshot().is_none()
-            && !matches!(job.input, Input::Guests(_));
+            && !matches!(job.input, Input::Guests(_) | Input::Databases(_) | Input::DatabaseLog(..));
         ensure!(
             is_plain,
             Invalid,
@@ -93,7 +97,7 @@ impl Runner<'_> {
         );
         self.keys()?;
         if let Input::Guest(guest, holding) = &job.input {
-            return self.back_up_guest(job, (guest.clone(), false), holding, stop).await;
+            return self.back_up_guest(job, (guest.clone(), false), (holding, &Arc::default()), stop).await;
         }
         let mut run = Run::new(self, job);
         match run.plain_source() {
@@ -112,6 +116,9 @@ impl Runner<'_> {
         let (mut run, stop) = (Run::new(self, job), stop.boxed().shared());
         match &job.input {
             Input::Guests(guests) => return self.run_guests(job, guests, &stop).await,
+            Input::Databases(_) | Input::DatabaseLog(..) => {
+                return Box::pin(self.run_databases(job, state_dir, &stop)).await;
+            }
             Input::Guest(..) => return Outcome::of(job.label().into(), self.back_up(job, stop).await),
             _ => {}
         }
@@ -120,6 +127,12 @@ impl Runner<'_> {
             job.scripts()
                 .try_for_each(Script::check_syntax)
                 .map_err(|problem| error!(Invalid, "not run, as {problem}"))?;
+            let may_be_restored = job.files().is_some() && !job.options.precedes_restore;
+            let restores = if may_be_restored {
+                restoring::keep_out(state_dir, job.label(), &*self.listener).await
+            } else {
+                None
+            };
             let folders = [state_dir.into(), self.connection.cache_dir()];
             let has_hooks = job.hooks().next().is_some();
             let turn = if has_hooks { turn::wait(job.label(), folders, &*self.listener).await } else { None };
@@ -132,7 +145,7 @@ impl Runner<'_> {
                     kept => kept.ok(),
                 };
             }
-            Ok(turn)
+            Ok((turn, restores))
         };
         let (saved, failures) = match unless_stopped(turn, &stop).await {
             Ok(_turn) => run.save_and_undo(state_dir, &stop).await,
@@ -160,7 +173,14 @@ impl Run<'_> {
         let doubts = self.job.doubts();
         self.doubt = doubts.first().map(|line| format!("may lack something, since {line}"));
         doubts.into_iter().for_each(|line| self.tell(Notice::Doubt { job: self.job.label().into(), line }));
-        let mut snapshots = Snapshots::new(state_dir);
+        if let Some(problem) = restoring::doubt(state_dir, self.job.label()) {
+            self.tell(Notice::Flaw { path: "/".into(), problem: problem.clone() });
+            self.doubt = Some(problem);
+        }
+        self.spared.extend(restoring::spared(state_dir, self.job.label()));
+        // A bad setting fails the backup itself.
+        let sources = cairn_backup::sources_of_changes(&self.runner.connection.cache_dir()).ok();
+        let mut snapshots = Snapshots::new(state_dir).marked_in(sources);
         let (saved, unnoted) = match self.prepare(&mut snapshots, stop).await {
             Ok(source) => {
                 let either = futures::future::select(stop.clone(), snapshots.shortage().boxed());
@@ -206,6 +226,13 @@ impl Run<'_> {
                 unless_stopped(child.with_variable(place::VARIABLE, &self.place_name).run(), stop).await?;
             }
             let Some(files) = job.files() else { return Ok(None) };
+            // The files are worth saving without it.
+            if files.saves_layout
+                && let Err(cause) = self.on_a_thread(crate::layout::save, stop).await
+            {
+                self.tell(Notice::Flaw { path: "/".into(), problem: cause.message.clone() });
+                self.doubt.get_or_insert(cause.message);
+            }
             let owned = files.clone();
             let (listed, mut filter) = self.on_a_thread(move || save::read_lists(&owned), stop).await?;
             self.take_listed(files, listed)?;

@@ -7,13 +7,13 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use cairn_backup::{
-    Counters, Filter, Observer, OwnKeys, Patterns, Request, Source, StandIns, Streams, Summary,
-    series::job_name,
-};
+use cairn_backup::{Filter, OwnKeys, Patterns, Request, Source, StandIns, Summary};
 use cairn_client::{Cluster, Options};
+use cairn_content::report::{Counters, Flaw, Observer};
 use cairn_core::{Error, ErrorCode, Result, ensure};
 use cairn_format::snapshot::Uploaded;
+use cairn_series::job_name;
+use cairn_walk::Streams;
 use serde::Serialize;
 
 use crate::{
@@ -33,28 +33,62 @@ pub struct Report {
     pub bytes_total: u64,
     pub bytes_read: u64,
     pub bytes_checked: u64,
+    pub names_visited: u64,
+    /// How often the backup looked again in each way, because folders had changed.
+    pub rounds: u64,
+    pub sweeps: u64,
     pub chunks_new: u64,
     pub bytes_new: u64,
     pub bytes_sent: u64,
     pub bytes_received: u64,
     pub uploaded: Uploaded,
     pub retries: u64,
+    /// The seconds that went to each kind of work or waiting.
+    pub waits: std::collections::BTreeMap<&'static str, f64>,
     pub flawed_files: u64,
     pub flaws: Vec<NamedFlaw>,
     pub left_out: Vec<String>,
     pub emptied: Vec<String>,
     pub costly_archives: Vec<Archive>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub disks: Vec<cairn_backup::image::DiskReport>,
+    pub disks: Vec<cairn_content::image::DiskReport>,
+    /// How it found the changes of each volume.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub volumes: Vec<cairn_walk::VolumeReport>,
     /// Whether a guest's file systems were frozen. Any other backup lacks it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub frozen: Option<bool>,
     /// The files that its spot check found to differ, or couldn't compare.
     #[serde(skip)]
     pub failed_checks: u64,
+    /// The flaw that the snapshot was to have, whatever it holds.
+    #[serde(skip)]
+    pub doubt: Option<String>,
     /// Whether the snapshot has all that its source has.
     #[serde(skip)]
     pub is_complete: bool,
+}
+
+impl Report {
+    /// Something at or below `paths` that is on the disk, and may be missing from the snapshot.
+    pub fn unsaved_within(&self, paths: &[PathBuf]) -> Option<String> {
+        let harmless = [Flaw::ChangedWhileRead, Flaw::SetAside, rustix::io::Errno::NOENT.into()]
+            .map(|it| it.to_string());
+        let paths = Vec::from_iter(
+            paths.iter().map(|path| cairn_core::exact_text(path.as_os_str().as_encoded_bytes())),
+        );
+        let matters = |flaw: &&NamedFlaw| {
+            let touches = |path: &String| {
+                Path::new(path).starts_with(&flaw.path) || Path::new(&flaw.path).starts_with(path)
+            };
+            !harmless.contains(&flaw.problem)
+                && self.doubt.as_ref() != Some(&flaw.problem)
+                && paths.iter().any(touches)
+        };
+        let unnamed = (self.flawed_files > self.flaws.len() as u64)
+            .then(|| format!("{} files are flawed", self.flawed_files));
+        self.flaws.iter().find(matters).map(|flaw| format!("{}: {}", flaw.path, flaw.problem)).or(unnamed)
+    }
 }
 
 /// One run of a job, and what it has learnt so far.
@@ -76,6 +110,9 @@ pub struct Run<'a> {
     pub prepared: Option<cairn_core::Timestamp>,
     /// Whether its snapshot is committed, so that the cluster knows of this run already.
     pub is_saved: bool,
+    /// See [`cairn_series::Job`] for these two.
+    pub is_log: bool,
+    pub spared: Vec<cairn_core::SnapshotId>,
 }
 
 impl<'a> Run<'a> {
@@ -92,6 +129,8 @@ impl<'a> Run<'a> {
             doubt,
             prepared,
             is_saved,
+            is_log: false,
+            spared: Vec::new(),
         }
     }
 
@@ -103,11 +142,11 @@ impl<'a> Run<'a> {
     pub fn paths(&self) -> Vec<PathBuf> {
         let paths = match &self.job.input {
             Input::Files(files) => [&files.paths[..], &self.listed].concat(),
-            Input::Nbd { folder, .. } => vec![folder.clone()],
+            Input::Nbd { folder, .. } | Input::Held(crate::Held { folder, .. }) => vec![folder.clone()],
             Input::Command { save_as, .. } => vec![Path::new("/").join(save_as)],
             Input::Dump(dump) => vec![dump.names.path().into()],
             Input::Guest(guest, _) => vec![Path::new("/").join(&guest.name)],
-            Input::Guests(_) => Vec::new(),
+            Input::Guests(_) | Input::Databases(_) | Input::DatabaseLog(..) => Vec::new(),
         };
         let absolute = |path| Some(std::path::absolute(path).ok()?.components().collect());
         paths.iter().filter_map(absolute).collect::<BTreeSet<_>>().into_iter().collect()
@@ -136,6 +175,7 @@ impl<'a> Run<'a> {
                 self.source_of_files(files, filter, StandIns::default())
             }
             Input::Nbd { folder, export } => Source::images(folder, Arc::new(export.clone())),
+            Input::Held(held) => Source::images(&held.folder, held.disks.clone()),
             Input::Command { words, save_as } => {
                 ensure!(!words.is_empty(), Invalid, "there is no command to run");
                 let mut command = Command::new(&words[0]);
@@ -143,7 +183,7 @@ impl<'a> Run<'a> {
                 let child = Child::new(&format!("{:?}", words[0]), command, &self.leash);
                 Source::streams(save_as, Streams::One(dumps::Output::of(self.job, [child])))
             }
-            Input::Dump(_) | Input::Guest(..) | Input::Guests(_) => unreachable!("the runner prepares these"),
+            _ => unreachable!("the runner prepares these"),
         }
     }
 
@@ -155,6 +195,7 @@ impl<'a> Run<'a> {
         let (source, place) = (Arc::new(source), self.place.take());
         crate::place::ask_for_callers();
         let job = identity::of_source(self, ledger.env(), &keys, &source)?;
+        let began = std::time::Instant::now();
         let series = tokio::select! {
             found = identity::series_of(self, &job, &ledger, &keys) => found?,
             cause = &mut stop => {
@@ -165,6 +206,7 @@ impl<'a> Run<'a> {
                 return Err(cause);
             }
         };
+        let finding_series = began.elapsed();
         identity::warnings(&job, &series).into_iter().for_each(|why| self.tell(Notice::OddSeries(why)));
         if let Some(why) =
             identity::note_on_new_series(&job, &series).filter(|_| options.verbosity != Verbosity::Quiet)
@@ -201,7 +243,9 @@ impl<'a> Run<'a> {
         });
         let summary = cairn_backup::backup(&cluster, &request, watcher.clone(), interrupted).await;
         drop(following);
-        Ok(self.report(&summary?, &request, &watcher, cluster.env.bytes_received()))
+        let mut summary = summary?;
+        *summary.waits.entry("opening").or_default() += finding_series;
+        Ok(self.report(&summary, &request, &watcher, cluster.env.bytes_received()))
     }
 
     /// A share that is gone or hung mustn't keep the host's other files from being saved.
@@ -216,7 +260,7 @@ impl<'a> Run<'a> {
     }
 
     fn report(&self, summary: &Summary, request: &Request, watcher: &Watcher, bytes_received: u64) -> Report {
-        let (Summary { snapshot, totals }, losses) = (summary, watcher.take_losses());
+        let (Summary { snapshot, totals, waits }, losses) = (summary, watcher.take_losses());
         let Counters { files, bytes, bytes_read, flawed_files, .. } = watcher.counters();
         let flawed_files = flawed_files.load(Relaxed);
         losses.iter().for_each(|loss| self.tell(Notice::Loss(loss.clone())));
@@ -233,19 +277,25 @@ impl<'a> Run<'a> {
         Report {
             failed_checks: watcher.counters().failed_checks.load(Relaxed),
             costly_archives,
+            doubt: self.doubt.clone(),
             snapshot: snapshot.map(|id| id.to_string()),
             job: job_name(request.job.name.as_deref(), request.series.source),
             files: files.load(Relaxed),
             bytes_total: bytes.load(Relaxed),
             bytes_read: bytes_read.load(Relaxed),
             bytes_checked: watcher.counters().bytes_checked.load(Relaxed),
+            names_visited: watcher.counters().names_visited.load(Relaxed),
+            rounds: watcher.counters().rounds.load(Relaxed),
+            sweeps: watcher.counters().sweeps.load(Relaxed),
             chunks_new: totals.chunks_new,
             bytes_new: totals.bytes_new,
             bytes_sent: totals.bytes_sent,
             bytes_received,
             uploaded: totals.uploaded,
             retries: totals.retries,
+            waits: waits.iter().map(|(&kind, time)| (kind, time.as_micros() as f64 / 1e6)).collect(),
             flawed_files,
+            volumes: request.source.volume_reports(),
             disks: request.source.disk_reports(),
             flaws: watcher.take_flaws(),
             left_out: watcher.take_left_out(),

@@ -12,10 +12,10 @@ use std::{
     time::Duration,
 };
 
-use cairn_backup::series::this_machine;
 use cairn_credentials::settings_file;
 use cairn_format::keys::HostKeys;
 use cairn_ledger::JobSchedule;
+use cairn_series::this_machine;
 use cairn_sys::Lockable;
 use jiff::{Timestamp, Zoned, civil, tz::TimeZone};
 use serde::{Deserialize, Serialize};

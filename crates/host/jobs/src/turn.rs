@@ -33,6 +33,12 @@ pub async fn wait(job: &str, folders: [PathBuf; 2], listener: &dyn Listener) -> 
     }
 }
 
+/// For work of which only one may run on a host. `None` while another process has the lock.
+pub fn lock_alone(work: &str, state_dir: &Path) -> io::Result<Option<Lockable>> {
+    // No job's name begins with a dot.
+    try_for(&format!(".{work}"), &state_dir.join("locks"))
+}
+
 /// `None` while another run has it.
 pub fn try_for(job: &str, locks: &Path) -> io::Result<Option<Lockable>> {
     DirBuilder::new().recursive(true).mode(0o700).create(locks)?;

@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
 };
 
-use cairn_backup::{Counters, Flaw, LeftOut, Observer, Shortage};
+use cairn_content::report::{Counters, Flaw, LeftOut, Observer, Shortage};
 use cairn_core::Error;
 use cairn_format::{
     series::{FlawedFile, Loss},
@@ -117,6 +117,12 @@ impl Observer for Watcher {
 
     fn short_of_cache(&self, shortage: &Shortage) {
         self.listener.hear(Notice::ShortOfCache(*shortage));
+    }
+
+    fn journal_missed(&self, miss: &dyn std::fmt::Display) {
+        self.counters.flawed_files.fetch_add(1, Relaxed);
+        self.listener.hear(Notice::Flaw { path: "/".into(), problem: miss.to_string() });
+        self.flaws.lock().insert("/".into(), miss.to_string());
     }
 
     fn left_out(&self, path: &Path, reason: LeftOut) {

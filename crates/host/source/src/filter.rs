@@ -17,6 +17,7 @@ use super::{
     inspect::{self, Status},
     own_keys::OwnKeys,
     patterns::Patterns,
+    trust::volume,
 };
 
 /// It is left out of every snapshot, so it has a name that no folder of the user's would.
@@ -53,6 +54,22 @@ impl Filter {
             markers: self.markers.clone(),
             most_file_bytes: self.most_file_bytes,
         })
+    }
+
+    /// It differs between two filters that may leave out different names.
+    pub fn digest(&self) -> u64 {
+        let Self { patterns, skip_caches, markers, most_file_bytes, one_file_system, exact, own_keys } = self;
+        let exact = Vec::from_iter(exact.iter().map(|path| path.as_os_str().as_encoded_bytes()));
+        let patterns = patterns.as_ref().map(|patterns| patterns.digest);
+        volume::hash((
+            patterns,
+            skip_caches,
+            markers,
+            most_file_bytes,
+            one_file_system,
+            exact,
+            own_keys.digest(),
+        ))
     }
 
     pub fn from_record(recorded: Omissions) -> Result<Self> {

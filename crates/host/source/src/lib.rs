@@ -7,6 +7,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod aside;
 pub mod device;
 pub mod device_writes;
 pub mod filter;

@@ -46,6 +46,14 @@ impl OwnKeys {
         Self(paths.into_iter().map(look).collect())
     }
 
+    pub(crate) fn digest(&self) -> u64 {
+        let each = self
+            .0
+            .iter()
+            .map(|key| (key.path.as_os_str().as_bytes(), key.status.map(|it| it.size), &key.bytes));
+        crate::trust::volume::hash(Vec::from_iter(each))
+    }
+
     /// Whether the file called `name` is one of them. `path` gives its path in the snapshot, and `location` leads to it from
     /// `directory`, through a symlink if it `follows` one.
     pub fn include(

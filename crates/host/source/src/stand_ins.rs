@@ -94,11 +94,14 @@ impl Held {
 #[derive(Clone)]
 pub struct Origin {
     /// While this is open, the volume stays in the mount that it had when the snapshot was made.
-    pub(crate) folder: Arc<File>,
+    pub folder: Arc<File>,
+    pub(crate) device: u64,
     /// From just before the snapshot.
     pub(crate) clock: Clock,
     /// Likewise, in the record of the volume's writes.
     pub(crate) mark: Option<Mark>,
+    /// Likewise, in the sources of changed inodes. They are encoded, and empty if there are none.
+    pub marks: Vec<u8>,
 }
 
 impl StandIn {
@@ -150,21 +153,22 @@ impl StandIns {
         Ok(())
     }
 
-    /// The folder `snapshot` lies in a snapshot of the volume that holds `origin`, made after `clock` and `mark` (rules 28 and 30).
+    /// The folder `snapshot` lies in a snapshot of the volume that holds `origin`, made after `clock` and the marks (rules 28 and 30).
     pub fn count_as_origin(
         &mut self,
         snapshot: &Path,
         origin: &Path,
         clock: Clock,
-        mark: Option<Mark>,
+        (mark, marks): (Option<Mark>, Vec<u8>),
     ) -> Result<()> {
         let device = snapshot.metadata().context(|| format!("the snapshot of {origin:?} lacks it"))?.dev();
         // A user may have put a pipe or a link to a device there by now.
         let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY;
         let folder =
             inspect::open(CWD, origin.as_os_str().as_encoded_bytes(), flags).map_err(io::Error::from);
-        let folder = File::from(folder.context(|| format!("can't open {origin:?}"))?).into();
-        self.origins.insert(device, Origin { folder, clock, mark });
+        let folder = File::from(folder.context(|| format!("can't open {origin:?}"))?);
+        let own = folder.metadata().context(|| format!("can't look at {origin:?}"))?.dev();
+        self.origins.insert(device, Origin { folder: folder.into(), device: own, clock, mark, marks });
         Ok(())
     }
 
@@ -205,7 +209,7 @@ impl StandIns {
     }
 
     /// Where the files that are saved under `path` lie.
-    pub(crate) fn locate(&self, path: &Path) -> PathBuf {
+    pub fn locate(&self, path: &Path) -> PathBuf {
         let below =
             |(at, rest): (&StandIn, &Path)| if rest == "" { at.folder.clone() } else { at.folder.join(rest) };
         self.holding(path).map_or_else(|| path.into(), below)

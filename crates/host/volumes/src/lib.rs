@@ -27,7 +27,8 @@ use std::{
     sync::Arc,
 };
 
-use cairn_core::{Context, Error, Result, error};
+use cairn_changes::Sources;
+use cairn_core::{Context, Error, Result, envelope, error};
 use cairn_source::{
     stand_ins::{Held, StandIns},
     trust::Clock,
@@ -53,6 +54,7 @@ pub struct Snapshots {
     notes: Vec<Note>,
     watcher: Option<Watcher>,
     alarm: Option<oneshot::Receiver<Error>>,
+    sources: Option<Sources>,
 }
 
 struct Made {
@@ -60,6 +62,8 @@ struct Made {
     watch: Option<Watch>,
     /// From before it was made, if its origin's writes are recorded.
     mark: Option<Mark>,
+    /// Likewise, in the sources of changed inodes.
+    marks: Vec<u8>,
     top: Arc<OwnedFd>,
     /// Where its files are saved.
     paths: Vec<PathBuf>,
@@ -74,7 +78,14 @@ impl Snapshots {
             notes: Vec::new(),
             watcher: None,
             alarm: None,
+            sources: None,
         }
+    }
+
+    /// Lets a backup of the snapshots visit only what has changed.
+    pub fn marked_in(mut self, sources: Option<Sources>) -> Self {
+        self.sources = sources;
+        self
     }
 
     /// Makes the plan's snapshots. Call [`Self::remove`] even if it fails, and drop the stand-ins before that.
@@ -92,7 +103,7 @@ impl Snapshots {
             let made = self.snapshot_of(&within, size_bytes)?;
             let folder = Held::beneath(made.top.clone(), &within.rest);
             let folder = folder.context(|| format!("the snapshot of {real:?} lacks it"))?;
-            stand_ins.count_as_origin(&folder.path(), real, before, made.mark)?;
+            stand_ins.count_as_origin(&folder.path(), real, before, (made.mark, made.marks.clone()))?;
             made.paths.push(path.into());
             Result::<Held>::Ok(folder)
         };
@@ -182,7 +193,7 @@ impl Snapshots {
     }
 
     fn note_and_make(&mut self, within: &Within, size_bytes: Option<u64>) -> Result<Made> {
-        let Within { volume, top, home, .. } = within;
+        let Within { volume, top, home, live, .. } = within;
         let shelf_home = matches!(volume, Volume::Btrfs(_)).then(|| btrfs::open_real(home)).transpose()?;
         let id = shelf_home.as_ref().map(|home| file_system_id(home.as_fd()).map_err(io::Error::from));
         let mut note = Note::write(&self.state_folder, volume.clone(), home, id.transpose()?)
@@ -190,6 +201,10 @@ impl Snapshots {
         let make = || -> Result<Made> {
             let (name, folder) = (&note.snapshot.name, &note.snapshot.folder);
             let mut mark = None;
+            let before =
+                |sources: &Sources| Some(sources.before_snapshot(btrfs::open_real(live).ok()?.as_fd()));
+            let marks =
+                self.sources.as_ref().and_then(before).map(|it| envelope::encode(&it)).unwrap_or_default();
             let top = match volume {
                 Volume::Btrfs(_) => {
                     let shelf = Shelf::make(shelf_home.expect("it was opened above"), name)?;
@@ -207,7 +222,7 @@ impl Snapshots {
             };
             let watch = || Watch::begin(Device::of(rustix::fs::fstat(&top).map_err(io::Error::from)?.st_dev));
             let watch = matches!(volume, Volume::Lvm(_)).then(watch).transpose()?;
-            Ok(Made { watch, mark, top: top.into(), paths: Vec::new() })
+            Ok(Made { watch, mark, marks, top: top.into(), paths: Vec::new() })
         };
         let made = make();
         // Nothing watches what a failure has left, so that goes at once.

@@ -52,6 +52,8 @@ pub(crate) struct Within {
     pub top: PathBuf,
     /// The folder of the same file system in which a snapshot of Btrfs is kept.
     pub home: PathBuf,
+    /// A folder of the live volume or subvolume.
+    pub live: PathBuf,
     /// The way from the top of the volume.
     pub rest: PathBuf,
     /// Why its snapshot, though one could be made, wouldn't show what is mounted, or could fail the host's writes.
@@ -65,6 +67,16 @@ impl Plan {
         let paths = real_paths(paths, filter, &mounts)?;
         wake_automounters(&paths, filter, &mounts);
         Self::among(&paths, filter, &Table::read())
+    }
+
+    /// Whether one snapshot would show all of the paths as they are.
+    pub fn is_one_sound_volume(&self) -> bool {
+        let sound = |(_, within): &(PathBuf, Result<Within>)| {
+            within.as_ref().ok().filter(|it| it.doubt.is_none()).map(|it| (it.volume.clone(), it.top.clone()))
+        };
+        let volumes = Vec::from_iter(self.named.values().map(sound));
+        self.inner.is_empty()
+            && volumes.first().is_some_and(|first| first.is_some() && volumes.iter().all(|it| it == first))
     }
 
     fn among(paths: &[PathBuf], filter: &Filter, table: &Table) -> Result<Self> {
@@ -214,7 +226,14 @@ fn volume_of(real: &Path, table: &Table, logical: &mut LogicalVolumes) -> Result
             let home =
                 if rustix::fs::access(&row.point, Access::WRITE_OK).is_ok() { &row.point } else { top };
             let volume = Volume::Btrfs(top.to_string_lossy().into());
-            return Ok(Within { volume, top: top.into(), home: home.into(), rest: below(top), doubt });
+            return Ok(Within {
+                volume,
+                top: top.into(),
+                home: home.into(),
+                live: top.into(),
+                rest: below(top),
+                doubt,
+            });
         }
         "zfs" => {
             ensure!(!source.contains('@'), Invalid, "it is a snapshot already");
@@ -236,7 +255,7 @@ fn volume_of(real: &Path, table: &Table, logical: &mut LogicalVolumes) -> Result
         kind => return Err(error!(Invalid, "it is on {kind}, which is none of LVM, Btrfs and ZFS")),
     };
     let rest = row.root.iter().skip(1).chain(&below(&row.point)).collect();
-    Ok(Within { volume, top: PathBuf::new(), home: PathBuf::new(), rest, doubt })
+    Ok(Within { volume, top: PathBuf::new(), home: PathBuf::new(), live: row.point.clone(), rest, doubt })
 }
 
 fn is_subvolume(path: &Path) -> bool {

@@ -76,6 +76,11 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
                 judge_ending(command, ending, verdict);
                 judge_failure(command, ending, verdict);
             }
+            Event::Lapsed(order) => {
+                verdict
+                    .expect(Claim::FaultsAreBorne, facts.has_wrong_clocks, || format!("{order} has lapsed"));
+                verdict.count("order lapsed under a leader whose clock was ahead", 1);
+            }
             Event::Fault(what) => verdict.count(format!("fault: {what}"), 1),
             _ => {}
         }
@@ -96,6 +101,9 @@ fn epoch_of(event: Option<&Event>) -> Option<u64> {
 fn judge_complete(tag: &str, saved: &Saved, facts: &Facts, verdict: &mut Verdict) {
     let restores = facts.restores(&saved.snapshot);
     verdict.expect(Claim::CompleteRestores, restores, || facts.describe(&saved.snapshot));
+    if saved.volumes.iter().any(|volume| volume.source == "journal") {
+        verdict.expect(Claim::GuidedRestores, restores, || facts.describe(&saved.snapshot));
+    }
     verdict.count("retries that backups reported", saved.retries);
     verdict.count("complete backups that uploaded over 32 MiB", u64::from(saved.bytes_new > 32 << 20));
     let spared_bytes = saved.bytes_read.saturating_sub(saved.bytes_new);

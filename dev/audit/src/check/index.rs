@@ -13,7 +13,7 @@ use crate::{
 
 /// A round may rightly miss a pack while its writer, or a restore that pins it, awaits eviction. The keeper waits for
 /// evictions at least once in this many rounds.
-const ROUNDS_TO_FREE: u32 = 4;
+pub const ROUNDS_TO_FREE: u32 = 4;
 
 #[derive(PartialEq)]
 enum Collection {

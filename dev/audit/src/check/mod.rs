@@ -16,8 +16,11 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
-pub use self::verdict::{Claim, Demands};
 use self::{facts::Facts, verdict::Verdict};
+pub use self::{
+    index::ROUNDS_TO_FREE,
+    verdict::{Claim, Demands},
+};
 use crate::record::{self, Record};
 
 /// Prints the verdict, and says whether every promise was tested and kept.

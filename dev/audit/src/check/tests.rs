@@ -42,8 +42,14 @@ fn series(is_kept: bool, is_marked: bool) -> Event {
 }
 
 fn backed_up(tag: &str, snapshot: &str, ending: Ending) -> Event {
-    let saved =
-        Some(Saved { snapshot: snapshot.into(), bytes_read: 9, bytes_new: 4, retries: 0, disks: vec![] });
+    let saved = Some(Saved {
+        snapshot: snapshot.into(),
+        bytes_read: 9,
+        bytes_new: 4,
+        retries: 0,
+        disks: vec![],
+        volumes: vec![],
+    });
     Event::BackedUp { tag: tag.into(), ending, saved }
 }
 
@@ -287,4 +293,26 @@ fn each_claim_can_fail() {
         let verdict = judge(&[with(label, &replacement)]);
         assert!(verdict.violations.contains_key(&claim) && !verdict.passed(), "{claim:?}\n{verdict}");
     }
+}
+
+fn is_broken(claim: Claim, record: Record) -> bool {
+    judge(&[record]).violations.contains_key(&claim)
+}
+
+#[test]
+fn only_a_logs_snapshot_may_vanish_from_a_host_whose_content_is_unannounced() {
+    for (path, is_lost) in [("/database-log", false), ("/databases", true)] {
+        let host = "solo-unannounced-db".into();
+        let snapshots = vec![Snapshot { host, paths: vec![path.into()], ..row("s", "t", false) }];
+        let record = vec![Event::Listed { host: None, snapshots }, nothing_listed()];
+        assert!(!is_broken(Claim::ListedWasSent, record.clone()));
+        assert_eq!(is_broken(Claim::ConfirmedStays, record), is_lost);
+    }
+}
+
+#[test]
+fn only_a_wrong_clock_excuses_an_order_that_lapses() {
+    let lapsed = || Event::Lapsed("an order".into());
+    assert!(is_broken(Claim::FaultsAreBorne, vec![lapsed()]));
+    assert!(!is_broken(Claim::FaultsAreBorne, vec![Event::Fault("WrongClocks".into()), lapsed()]));
 }

@@ -3,6 +3,7 @@
 
 mod erasure;
 mod guards;
+mod ledger_log;
 mod limits;
 mod losses;
 mod mirror;
@@ -15,6 +16,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
+use parking_lot::Mutex;
+
+use crate::load::each_at_once;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -24,6 +28,9 @@ pub struct Options {
     /// The binary of an earlier release, which the upgrade starts from
     #[arg(long)]
     earlier: Option<PathBuf>,
+    /// How many drills run at once
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    at_once: u8,
     /// By default all, and the upgrade only with --earlier
     drills: Vec<Drill>,
 }
@@ -78,17 +85,23 @@ pub fn run(options: &Options) -> Result<bool> {
         drills.extend(Drill::value_variants());
         drills.retain(|&drill| drill != Drill::Upgrade || options.earlier.is_some());
     }
-    let mut passed = true;
-    for drill in drills {
-        let dir = tempfile::tempdir()?;
-        match stage(drill, options, dir.path()) {
-            Ok(()) => println!("{drill:?}: as documented"),
-            Err(error) => {
-                println!("{drill:?}: {error:#}; see {:?}", dir.keep());
-                passed = false;
+    let queue = Mutex::new(drills.into_iter());
+    let next = || queue.lock().next();
+    let play = |_| {
+        let mut passed = true;
+        while let Some(drill) = next() {
+            let dir = tempfile::tempdir()?;
+            match stage(drill, options, dir.path()) {
+                Ok(()) => println!("{drill:?}: as documented"),
+                Err(error) => {
+                    println!("{drill:?}: {error:#}; see {:?}", dir.keep());
+                    passed = false;
+                }
             }
         }
-    }
+        Ok(passed)
+    };
+    let passed = each_at_once(0..options.at_once, play)?.into_iter().all(|passed| passed);
     println!("{}", if passed { "PASSED" } else { "FAILED" });
     Ok(passed)
 }

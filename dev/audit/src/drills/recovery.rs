@@ -3,13 +3,13 @@
 
 use std::{collections::BTreeSet, fs, path::Path, time::Duration};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::de::IgnoredAny;
 
-use super::scene::Scene;
+use super::{ledger_log, scene::Scene};
 use crate::{
     command::POLL,
-    local::cluster::{Health, Node, Shape},
+    local::cluster::{Cluster, Health, Node, Shape},
     record::{Ending, Snapshot},
 };
 
@@ -19,6 +19,7 @@ const LONGEST_ATTEMPT: Duration = Duration::from_secs(120);
 
 pub fn interrupted(cairn: &Path, dir: &Path) -> Result<()> {
     let mut scene = Scene::new(cairn, dir, Shape { nodes: 6, racks: 3, disks: 0 }, "4s", 4)?;
+    scene.cluster.restart_all()?;
     (0..3).try_for_each(|_| scene.night())?;
     // The node that is away keeps its copies of the forgotten snapshots' records.
     scene.cluster.nodes[0].kill()?;
@@ -26,10 +27,8 @@ pub fn interrupted(cairn: &Path, dir: &Path) -> Result<()> {
         scene.cluster.succeed::<IgnoredAny>(&["forget", &backup.snapshot])?;
     }
     scene.night()?;
-    // Only the leader is sure to have every commit. Without such a copy, a recovery lists the trash again, as the limits say.
-    let leader = scene.cluster.until("a node leads", |health| health.leader.is_some())?.leader;
-    scene.cluster.nodes[1..].iter_mut().try_for_each(Node::kill)?;
-    let mut others = scene.cluster.nodes[1..].iter().filter(|node| Some(&node.name) != leader.as_ref());
+    let kept = kill_all_and_find_best_log(&mut scene.cluster)?;
+    let mut others = scene.cluster.nodes[1..].iter().filter(|node| node.name != kept);
     others.try_for_each(|node| fs::remove_dir_all(node.dir.join("data/ledger")))?;
     scene.cluster.nodes.iter_mut().try_for_each(Node::start)?;
     // This ends when the ledger's silence has been waited out, and by then every node has started.
@@ -51,6 +50,18 @@ pub fn interrupted(cairn: &Path, dir: &Path) -> Result<()> {
     scene.night()?;
     scene.cluster.until_healthy()?;
     scene.collect_and_verify()
+}
+
+/// Kills the nodes that still run, and names one whose log has every commit: a follower, if any has. Without such a copy a
+/// recovery lists the trash again, as the limits say. Only the disks can tell, since the nodes' jobs commit until the end.
+fn kill_all_and_find_best_log(cluster: &mut Cluster) -> Result<String> {
+    let leader = cluster.until("a node leads", |health| health.leader.is_some())?.leader;
+    cluster.nodes[1..].iter_mut().try_for_each(Node::kill)?;
+    let rank = |node: &Node| {
+        Ok((ledger_log::end(&node.dir)?, leader.as_ref() != Some(&node.name), node.name.clone()))
+    };
+    let ranks = cluster.nodes[1..].iter().map(rank).collect::<Result<Vec<_>>>()?;
+    ranks.into_iter().max().and_then(|(end, _, name)| end.and(Some(name))).context("no node has a log")
 }
 
 /// Says whether the recovery is over.

@@ -27,6 +27,8 @@ use crate::{
 pub const STREAM_NAME: &str = "stream";
 /// Where a snapshot of a guest has its disk.
 pub const DISK_PATH: &str = "guest/disk.raw";
+/// The variable that says where backups and `cairn watch-writes` meet.
+pub const WRITES_SOCKET: &str = "CAIRN_WRITES_SOCKET";
 /// The codes of the errors by which the cluster says no.
 const REFUSALS: [&str; 5] = ["denied", "held", "over_quota", "revoked", "no_such_snapshot"];
 
@@ -120,6 +122,13 @@ impl Actor {
     pub fn start_backup(&self, source: &Path, cache: Option<&Path>, options: &[&str]) -> Result<Backup> {
         self.start_sending(self.keys.manifest(source)?, cache, |command| {
             _ = command.args(options).arg(source)
+        })
+    }
+
+    /// Asks the service at `socket` what has changed.
+    pub fn start_guided(&self, source: &Path, socket: &Path, options: &[&str]) -> Result<Backup> {
+        self.start_sending(self.keys.manifest(source)?, Some(&self.cache()), |command| {
+            command.env(WRITES_SOCKET, socket).args(options).arg(source);
         })
     }
 

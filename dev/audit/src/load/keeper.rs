@@ -19,6 +19,7 @@ use super::{
     wait_until,
 };
 use crate::{
+    check::ROUNDS_TO_FREE,
     manifest::{ChunkPrefix, parse_prefix},
     record::{Ending, Event, Snapshot, Status, is_solo},
 };
@@ -95,6 +96,12 @@ impl Keeper {
             }
             Ok(is_quiet)
         })
+    }
+
+    /// Shows that unneeded content goes, once the load has ended, since a busy machine may have spoilt each earlier try.
+    pub fn test_discarding(&self) -> Result<()> {
+        wait_until(|| self.discard())?;
+        (0..ROUNDS_TO_FREE).try_for_each(|_| self.collect("0s").and_then(|_| self.dump()))
     }
 
     /// Puts P5 to the test, whatever was drawn. A backup reuses chunks that no snapshot needs, and stays open until

@@ -7,7 +7,7 @@ pub mod guest;
 pub mod host;
 mod image;
 mod keeper;
-mod mapped;
+pub mod mapped;
 pub mod nights;
 pub mod probe;
 pub mod rewinds;
@@ -23,12 +23,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-pub use actor::{Actor, DISK_PATH, STREAM_NAME};
+pub use actor::{Actor, DISK_PATH, STREAM_NAME, WRITES_SOCKET};
 use anyhow::{Result, bail};
 pub use keeper::{Keeper, KeeperOptions};
 use serde::de::DeserializeOwned;
 
-use crate::{command::Running, record::Ending};
+use crate::{command::Running, outage, record::Ending};
 
 /// For salvage and repair, which may have to wait for a fault to end.
 const PATIENCE: Duration = Duration::from_secs(180);
@@ -64,14 +64,20 @@ impl Places {
         command
     }
 
-    /// Runs a command with an empty cache.
+    /// Runs a command with an empty cache, and again if the audit itself has kept it from the cluster for too long.
     pub fn ask<T: DeserializeOwned>(
         &self,
         credential: &Path,
         arguments: &[&str],
     ) -> Result<(Ending, Option<T>)> {
-        let cache = tempfile::tempdir_in(&self.work)?;
-        Running::start(self.command(credential, cache.path()).args(arguments))?.finish()
+        loop {
+            let (cache, began) = (tempfile::tempdir_in(&self.work)?, Instant::now());
+            let (ending, output) =
+                Running::start(self.command(credential, cache.path()).args(arguments))?.finish()?;
+            if !(ending.has_code("no_cluster") && outage::has_overrun_since(began)) {
+                return Ok((ending, output));
+            }
+        }
     }
 
     pub fn succeed<T: DeserializeOwned>(&self, credential: &Path, arguments: &[&str]) -> Result<T> {

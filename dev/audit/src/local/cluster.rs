@@ -21,6 +21,7 @@ use super::{machine::Volume, relay::Relay};
 use crate::{
     command::{Process, Running},
     disk::swap_for_empty,
+    outage::Outage,
     record::{Ending, Margin},
 };
 
@@ -226,8 +227,10 @@ impl Cluster {
 
     /// Kills every node at once, and waits until they have mended.
     pub fn restart_all(&mut self) -> Result<()> {
+        let outage = Outage::begin();
         self.nodes.iter_mut().try_for_each(Node::kill)?;
         self.nodes.iter_mut().try_for_each(Node::start)?;
+        drop(outage);
         self.until_healthy().map(drop)
     }
 
@@ -379,6 +382,14 @@ impl Node {
         self.signal(Signal::KILL)?;
         self.process = None;
         self.volumes.iter().try_for_each(Volume::cut_power)
+    }
+
+    /// Stops it in order, as for a reboot.
+    pub fn stop(&mut self) -> Result<()> {
+        self.signal(Signal::TERM)?;
+        let has_ended = self.process.take().context("the node isn't running")?.wait_for(PATIENCE)?;
+        ensure!(has_ended, "{} didn't stop; see {:?}", self.name, self.log);
+        Ok(())
     }
 
     pub fn has_journalled_shards(&self) -> bool {

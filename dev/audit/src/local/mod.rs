@@ -2,7 +2,7 @@
 
 pub mod cluster;
 mod faults;
-mod machine;
+pub mod machine;
 mod relay;
 mod sites;
 mod upgrade;
@@ -19,7 +19,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::faults::Fault;
 use self::{
-    cluster::{Cluster, Setup, Shape},
+    cluster::{Cluster, Node, Setup, Shape},
     faults::Injector,
 };
 use crate::{
@@ -32,6 +32,8 @@ use crate::{
 
 /// During an upgrade each actor runs for this long, again and again.
 const SPELL: Duration = Duration::from_secs(20);
+/// A new cluster's ledger is smaller.
+const GROWN_STATE_BYTES: u64 = 20_000;
 
 /// An actor, or several of one kind, which run for the time that they are given.
 type Player<'a> = &'a (dyn Fn(Duration) -> Result<()> + Sync);
@@ -66,7 +68,7 @@ pub struct Options {
     /// Passes though some claims that take a rare draw were never tested. A broken claim still fails the run
     #[arg(long)]
     short: bool,
-    /// Adds the slower faults, an actor for each further feature, a mirror in S3 on loopback, and a fill from it
+    /// Adds the slower faults, an actor for each further feature, a mirror in S3 on loopback, and a fill from it. Needs root
     #[arg(long)]
     full: bool,
     /// Makes every kill a power cut. With --full, disks also hang and fill up, and paths are cut. Needs root
@@ -84,6 +86,9 @@ pub struct Options {
     /// Draws only these faults of nodes
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
+    /// Begins with these faults, and goes on past the --duration until it has met each
+    #[arg(long, value_delimiter = ',', conflicts_with = "sites")]
+    first: Vec<Fault>,
     /// Ends by removing more shards than the code bears, so the check must fail
     #[arg(long)]
     plant_loss: bool,
@@ -161,13 +166,20 @@ fn play(options: &Options) -> Result<bool> {
             || under_load(&players, duration, || sites.inject(faults.cluster, &places, &recorder, duration)),
             || each_at_once(newer, |play| play(duration)).map(drop),
         )?,
+        None if !options.first.is_empty() => both(
+            || under_load(&players, duration, || faults.inject_for(duration, &options.first)),
+            || each_at_once(newer, |play| play(duration)).map(drop),
+        )?,
         None => both(
-            || faults.inject_for(duration),
+            || faults.inject_for(duration, &[]),
             || each_at_once(players.iter().chain(&newer), |play| play(duration)).map(drop),
         )?,
     }
     keeper.test_the_index()?;
     keeper.span_a_collection()?;
+    if !options.short {
+        keeper.test_discarding()?;
+    }
     if options.act_large {
         expect_large(&cluster, &recorder)?;
     }
@@ -189,8 +201,8 @@ fn set_up(options: &Options, dir: &Path) -> Result<Cluster> {
     fs::create_dir(dir).with_context(|| format!("can't make {dir:?}; name a new folder"))?;
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
-    // The sites' relays look each caller up among all sockets of the network, so other runs beside them would slow them.
-    if options.machines || (options.sites && options.full) {
+    // A full run mounts a volume, and the sites' relays look each caller up among all sockets of the network.
+    if options.machines || options.full {
         machine::isolate()?;
     }
     if options.full {
@@ -232,5 +244,14 @@ fn expect_large(cluster: &Cluster, recorder: &Recorder) -> Result<()> {
         cluster.nodes.iter().any(|node| node.dir.join("data/ledger/part").exists()),
         "every node has kept the catalog"
     );
-    recorder.note(Event::Fault("the index was split, and nodes did without the catalog".into()))
+    let stored_bytes =
+        |node: &Node| fs::metadata(node.dir.join("data/ledger/snapshot")).map_or(0, |it| it.len());
+    let most = cluster.nodes.iter().map(stored_bytes).max().unwrap_or_default();
+    ensure!(
+        most > GROWN_STATE_BYTES,
+        "no voter has stored its packed tables: the largest state has {most} bytes"
+    );
+    recorder.note(Event::Fault(
+        "the index was split, tables were stored, and nodes did without the catalog".into(),
+    ))
 }

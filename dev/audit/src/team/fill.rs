@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     check::Claim,
-    load::{Actor, Places, files},
+    load::{Actor, Places, each_at_once, files},
     local::cluster::{Cluster, Node, Setup, Shape},
     record::{Ending, Event, Saved, Snapshot},
     s3::URL,
@@ -22,6 +22,7 @@ use crate::{
 /// Each try may run half as long again as the one before, so the kills meet every step.
 const FIRST_TRY: Duration = Duration::from_millis(100);
 const MOST_KILLS: i32 = 10;
+const RESTORES_AT_ONCE: usize = 8;
 /// The code of the error for what a fill hasn't brought yet.
 const NOT_YET: &str = "needs_recovery";
 
@@ -108,16 +109,17 @@ impl Fill {
         let new: Vec<Snapshot> = cluster.succeed(&["snapshots"])?;
         let what = "what the new cluster lacks, or lists besides";
         actor.probe(Claim::FillRestores, what, BTreeSet::new(), &expected ^ &ids(&new))?;
-        for row in &new {
+        let admin = cluster.admin();
+        let restore = |row: &Snapshot| {
             let Some((_, sent, was_filling)) = backups.iter().find(|(snapshot, ..)| *snapshot == row.id)
             else {
-                actor.restore_for(Claim::FillRestores, &cluster.admin(), row, &[])?;
-                continue;
+                return actor.restore_for(Claim::FillRestores, &admin, row, &[]);
             };
             let claim = if *was_filling { Claim::FillTakesBackups } else { Claim::FillRestores };
-            let (ending, digest, _) = actor.restore_as(&cluster.admin(), row, &[])?;
-            actor.probe(claim, &row.id, (Ending::Succeeded, Some(sent)), (ending, digest.as_ref()))?;
-        }
-        Ok(())
+            let (ending, digest, _) = actor.restore_as(&admin, row, &[])?;
+            actor.probe(claim, &row.id, (Ending::Succeeded, Some(sent)), (ending, digest.as_ref()))
+        };
+        let share = |first| new.iter().skip(first).step_by(RESTORES_AT_ONCE).try_for_each(restore);
+        each_at_once(0..RESTORES_AT_ONCE, share).map(drop)
     }
 }

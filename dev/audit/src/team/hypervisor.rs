@@ -39,7 +39,7 @@ fn run(team: &Team, host: &str, claim: Claim, hardware: &str) -> Result<()> {
     // The path of a socket must be short.
     let (actor, folder) = (team.enrol(host)?, tempfile::tempdir()?);
     let (mut guest, mut content) = Guest::create(folder.path(), hardware)?;
-    for _ in team.rounds() {
+    for _ in team.many_rounds() {
         guest.work(&mut content)?;
         if fastrand::u8(..8) == 0 {
             guest.io("flush")?;

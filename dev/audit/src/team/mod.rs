@@ -2,12 +2,15 @@
 //! knows what the documents say must come back, and notes that beside what did.
 
 mod customers;
+mod databases;
 mod erasure;
 pub mod fill;
 mod guards;
+mod guided;
 mod hypervisor;
 mod jobs;
 mod mirror;
+mod orders;
 mod pool;
 mod readers;
 mod roles;
@@ -29,7 +32,11 @@ use crate::{
 
 type Part = fn(&Team) -> Result<()>;
 
-const PARTS: [(&str, Part); 15] = [
+const PARTS: [(&str, Part); 19] = [
+    ("guided", guided::run),
+    ("postgresql", databases::postgresql),
+    ("mariadb", databases::mariadb),
+    ("orders", orders::run),
     ("customers", customers::run),
     ("holds", guards::holds),
     ("quota", guards::quota),
@@ -70,8 +77,19 @@ impl Team {
 
     /// Counts until the time is up, with a rest before each number.
     fn rounds(&self) -> impl Iterator<Item = usize> {
+        self.rounds_from(0)
+    }
+
+    /// For an actor whose claim only some rounds test. On a busy machine the time alone would allow too few.
+    fn many_rounds(&self) -> impl Iterator<Item = usize> {
+        self.rounds_from(12)
+    }
+
+    fn rounds_from(&self, least: usize) -> impl Iterator<Item = usize> {
         let end = Instant::now() + self.duration;
-        (0..).take_while(move |_| Instant::now() < end).inspect(|_| sleep(random_time(0..3000)))
+        (0..)
+            .take_while(move |&round| round < least || Instant::now() < end)
+            .inspect(|_| sleep(random_time(0..3000)))
     }
 
     fn credential(&self, name: &str) -> PathBuf {

@@ -30,7 +30,7 @@ pub fn run(team: &Team) -> Result<()> {
     let (mut here, mut there) = (Member::add(team, "first")?, Member::add(team, "second")?);
     // The series' newest snapshot, and the member that made it.
     let mut newest: Option<(Snapshot, String)> = None;
-    for round in team.rounds() {
+    for round in team.many_rounds() {
         guest.work(&mut content)?;
         if fastrand::u8(..4) > 0 {
             guest.shut_down()?;

@@ -2,6 +2,8 @@
 
 mod content;
 mod databases;
+mod disk_map;
+pub mod guest;
 mod hosting;
 mod mail;
 mod servers;

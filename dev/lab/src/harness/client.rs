@@ -115,6 +115,16 @@ impl Client {
         })
     }
 
+    /// The same for the newest level that its nodes support, which may be of an earlier release.
+    pub fn wait_at_own_level(&self) -> Result<()> {
+        let has_risen = |shown: &Value| {
+            shown["nodes"]
+                .as_array()
+                .is_some_and(|all| all.iter().all(|node| node["supports"] == shown["level"]))
+        };
+        wait_for("the level to rise", || Ok(self.json(&["level"]).ok().filter(has_risen).map(drop)))
+    }
+
     /// Waits until no backup is open or awaits salvage.
     pub fn wait_settled(&self) -> Result<Value> {
         self.wait_for_status("all writers to settle", |status| status["unsettled_writers"] == 0)

@@ -76,7 +76,8 @@ pub struct LocalCluster {
     children: Vec<Child>,
     /// `cairn dev` keeps other clusters off its ports by holding the same numbers in UDP. These take over once it is dead.
     reservations: Vec<UdpSocket>,
-    root: TempDir,
+    root: PathBuf,
+    removed: Option<TempDir>,
 }
 
 impl LocalCluster {
@@ -87,15 +88,22 @@ impl LocalCluster {
 
     pub fn start_in(parent: &Path, binary: &Path, spec: ClusterSpec) -> Result<Self> {
         let root = tempfile::Builder::new().prefix("cairn-").tempdir_in(parent)?;
-        let hooks = Hooks(root.path().join("hooks"));
-        fs::create_dir(&hooks.0)?;
+        let mut cluster = Self::start_at(root.path(), binary, spec)?;
+        cluster.removed = Some(root);
+        Ok(cluster)
+    }
+
+    /// Carries on with the cluster that `root` holds, if any. Its files stay when it is dropped.
+    pub fn start_at(root: &Path, binary: &Path, spec: ClusterSpec) -> Result<Self> {
+        let hooks = Hooks(root.join("hooks"));
+        fs::create_dir_all(&hooks.0)?;
         let admin = Client {
             hooks: Some(hooks),
             variables: spec.variables.clone(),
-            ..Client::new(binary, &root.path().join("cluster/admin.toml"), root.path())
+            ..Client::new(binary, &root.join("cluster/admin.toml"), root)
         };
-        let mut cluster =
-            Self { admin, spec, nodes: Vec::new(), children: Vec::new(), reservations: Vec::new(), root };
+        let (nodes, children, reservations, removed) = Default::default();
+        let mut cluster = Self { admin, spec, nodes, children, reservations, root: root.into(), removed };
         cluster.reopen()?;
         Ok(cluster)
     }
@@ -140,7 +148,7 @@ impl LocalCluster {
 
     /// A path in the cluster's scratch folder.
     pub fn path(&self, name: &str) -> PathBuf {
-        self.root.path().join(name)
+        self.root.join(name)
     }
 
     /// What `cairn dev` and the nodes have written to standard error.
@@ -264,9 +272,7 @@ impl LocalCluster {
     }
 
     pub fn node_cpu(&self, node: usize) -> Duration {
-        let stats = process_stat(self.node_pid(node)).into_iter();
-        let ticks: u64 = stats.flat_map(|fields| [11, 12].map(|at| fields[at].parse().unwrap_or(0))).sum();
-        Duration::from_millis(ticks * 10)
+        cpu_of(self.node_pid(node))
     }
 
     pub fn resident_bytes(&self, node: usize) -> Result<u64> {
@@ -300,4 +306,11 @@ fn address_of(node_dir: &Path) -> Option<String> {
 fn process_stat(pid: u32) -> Option<Vec<String>> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     Some(stat.rsplit_once(") ")?.1.split(' ').map(String::from).collect())
+}
+
+/// The processor time that a process has used.
+pub fn cpu_of(pid: u32) -> Duration {
+    let stats = process_stat(pid).into_iter();
+    let ticks: u64 = stats.flat_map(|fields| [11, 12].map(|at| fields[at].parse().unwrap_or(0))).sum();
+    Duration::from_millis(ticks * 10)
 }

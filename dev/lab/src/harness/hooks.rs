@@ -15,6 +15,13 @@ impl Hooks {
         Ok(fs::write(self.0.join(step), "")?)
     }
 
+    /// All that reach the step will wait there, until it is disarmed and released.
+    pub fn arm_for_all(&self, step: &str) -> Result<()> {
+        // A process takes the hook by renaming it, which leaves both names of one file in place.
+        fs::write(self.hit(step), "")?;
+        Ok(fs::hard_link(self.hit(step), self.0.join(step))?)
+    }
+
     /// Waits until a process is at the step, and returns its id.
     pub fn reached(&self, step: &str) -> Result<u32> {
         wait_for(step, || Ok(fs::read_to_string(self.hit(step)).ok().and_then(|pid| pid.parse().ok())))

@@ -1,11 +1,13 @@
 //! Real clusters of real processes on this machine. Read [`LocalCluster`] and [`Client`] first.
 
 mod client;
+mod clock;
 mod cluster;
 mod hooks;
 mod metrics;
 mod process;
 mod qemu;
+mod watcher;
 
 use std::time::{Duration, Instant};
 
@@ -13,11 +15,13 @@ use anyhow::{Result, ensure};
 
 pub use self::{
     client::Client,
-    cluster::{ClusterSpec, LocalCluster},
+    clock::Clock,
+    cluster::{ClusterSpec, LocalCluster, cpu_of},
     hooks::Hooks,
     metrics::{scrape, scrape_with},
     process::{Finished, Process, Signal, signal},
     qemu::Qemu,
+    watcher::Watcher,
 };
 
 /// Long enough for two busy cores. It only ever ends a wait that has gone wrong.

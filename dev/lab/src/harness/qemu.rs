@@ -1,7 +1,6 @@
 //! A guest that has disks but no system. `qemu-io` writes in its place.
 
 use std::{
-    cell::RefCell,
     io::{BufRead, BufReader, Write},
     os::unix::net::UnixStream,
     path::Path,
@@ -9,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use super::{Process, wait_for};
@@ -16,7 +16,7 @@ use super::{Process, wait_for};
 /// Dropping it kills QEMU.
 pub struct Qemu {
     process: Process,
-    line: RefCell<BufReader<UnixStream>>,
+    line: Mutex<BufReader<UnixStream>>,
 }
 
 impl Qemu {
@@ -51,7 +51,7 @@ impl Qemu {
     }
 
     pub fn call(&self, command: &str, arguments: Value) -> Result<Value> {
-        let mut line = self.line.borrow_mut();
+        let mut line = self.line.lock();
         line.get_mut()
             .write_all(json!({"execute": command, "arguments": arguments}).to_string().as_bytes())?;
         for answer in (&mut *line).lines() {
@@ -97,6 +97,10 @@ impl Qemu {
             ["query-jobs", "query-block-exports", "query-fdsets"].map(|it| self.call(it, json!({})).ok());
         let nodes = self.call("query-named-block-nodes", json!({"flat": true}))?.to_string();
         Ok(lists.iter().all(|list| *list == Some(json!([]))) && !nodes.contains("/dev/fdset"))
+    }
+
+    pub fn cpu(&self) -> std::time::Duration {
+        super::cluster::cpu_of(self.process.pid())
     }
 
     pub fn quit(self) -> Result<()> {

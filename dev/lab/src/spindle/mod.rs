@@ -125,7 +125,11 @@ impl Spindle {
             .arg("-lm"))?;
         File::create(&image)?.set_len(bytes)?;
         [&served, &folder].into_iter().try_for_each(fs::create_dir)?;
-        let server = Process::start(Command::new(program).arg("-r").args([&reads, &image, &served]))?;
+        let mut serve = Command::new(program);
+        if let Some(folder) = std::env::var_os("CAIRN_DISK_TRACES") {
+            serve.arg("-t").arg(Path::new(&folder).join(home.path().file_name().unwrap_or_default()));
+        }
+        let server = Process::start(serve.arg("-r").args([&reads, &image, &served]))?;
         let (device, former_settings) = Default::default();
         let mut disk = Self {
             folder,
@@ -174,13 +178,18 @@ impl Spindle {
                 run(Command::new("mount").args(["-o", state]).arg(&self.folder))?;
             }
             evict_below(&self.folder)?;
-            return run(Command::new("blockdev").args(["--flushbufs", &self.device])).map(drop);
+            return self.evict_device();
         }
         wait_for("the disk to be idle", || Ok(run(Command::new("umount").arg(&self.folder)).ok()))?;
         // A copy of the mount in another namespace would keep the caches, and the night would be warm.
         let alone = || File::options().read(true).custom_flags(OFlags::EXCL.bits() as i32).open(&self.device);
         wait_for("every other mount of the disk to end", || Ok(alone().ok().map(drop)))?;
         self.mount()
+    }
+
+    /// Drops the device's own pages, which hold ext4's folders and inodes.
+    pub fn evict_device(&self) -> Result<()> {
+        run(Command::new("blockdev").args(["--flushbufs", &self.device])).map(drop)
     }
 
     /// Drops its files' bytes from the page cache, while they stay open.
@@ -237,7 +246,7 @@ impl Spindle {
         )?)
     }
 
-    fn counts(&self) -> Result<Work> {
+    pub fn counts(&self) -> Result<Work> {
         // The text must be taken in one read.
         let mut text = [0; 512];
         let len = File::open(self.home.path().join("served/counts"))?.read(&mut text)?;

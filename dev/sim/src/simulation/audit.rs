@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use cairn_core::{ChunkId, GroupId, NodeId, ObjectId, Result};
 use cairn_ledger::{Command, LOST_LEDGER_HOLD, Policy, keeping::GetRetention, successors::WhoMayKnowMore};
-use cairn_store::{Redundancy, ShardHeader};
+use cairn_store_client::{Redundancy, ShardHeader};
 use futures::future::join_all;
 
 use super::{
@@ -47,6 +47,7 @@ pub async fn audit(run: &Run) {
         check_that_nothing_is_lost(run).await;
         super::lameness::demand_progress(run).await;
         Box::pin(super::journals::fail_disks_beneath(run)).await;
+        Box::pin(super::strain::strain(run)).await;
         until_settled(cluster).await;
     }
 

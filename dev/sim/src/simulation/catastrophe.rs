@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use cairn_core::NodeId;
 use cairn_ledger::{Command, NodeState, messages::Status};
+use cairn_ledger_policy::Assess;
 use futures::future::join_all;
 use tokio::time::sleep;
 

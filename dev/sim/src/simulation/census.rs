@@ -10,7 +10,8 @@ use cairn_env::Env;
 use cairn_format::pack::decode_header;
 use cairn_ledger::ClusterMap;
 use cairn_node::STORE_FOLDER;
-use cairn_store::{ShardHeader, Shelf};
+use cairn_store_client::ShardHeader;
+use cairn_store_disk::ShardStore;
 use cairn_world::Drive;
 
 use crate::Machine;
@@ -52,11 +53,11 @@ impl Store {
     }
 
     /// Call it on a copy, since opening a shelf tidies it.
-    pub async fn open(&self, env: &Env) -> Arc<Shelf> {
+    pub async fn open(&self, env: &Env) -> Arc<ShardStore> {
         let top = self.drive.mount();
         let folder = self.folder.map_or(Ok(top.clone()), |name| top.folder(name)).expect("the copy works");
         let home = self.home.as_ref().and_then(|home| home.mount().folder(STORE_FOLDER).ok());
-        Shelf::open_with(env, folder, home).await.expect("the copy works")
+        ShardStore::open_with(env, folder, home).await.expect("the copy works")
     }
 }
 
@@ -70,7 +71,7 @@ pub fn content(drive: &Drive, path: &str) -> Option<Vec<u8>> {
 struct Shard {
     node: NodeId,
     header: ShardHeader,
-    shelf: Arc<Shelf>,
+    shelf: Arc<ShardStore>,
 }
 
 /// A host that went back in time may have given an object's id to another, in another group (rule 26).

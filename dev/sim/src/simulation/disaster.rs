@@ -56,7 +56,7 @@ pub async fn audit(run: &Run) {
     let (backups, ledger) = (run.backups.lock().clone(), cluster.ledger());
     for (index, saved) in backups.iter().enumerate() {
         let Some(snapshot) = saved.snapshot.and_then(|id| ledger.snapshots().get(id)) else { continue };
-        if ledger.snapshots().wholeness(snapshot) == Wholeness::Whole {
+        if ledger.snapshots().wholeness(&snapshot) == Wholeness::Whole {
             // A late command may still forget a snapshot that was meant to go.
             let restored = run.restore(index).await.unwrap_or(Ok(()));
             restored.expect("P1: a snapshot that is said to be whole restores");

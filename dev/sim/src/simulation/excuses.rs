@@ -99,8 +99,9 @@ impl Run {
 
     fn had_outage_since(&self, began: Instant) -> bool {
         // A node that a fault has stopped is restarted at a random moment.
-        self.machines().iter().any(|machine| machine.process.is_crashed())
-            || self.excuses.outage.lock().is_some_and(|end| began < end + RETURN)
+        let is_any_stopped = self.machines().iter().any(|machine| machine.process.is_crashed());
+        self.scenario.fault_gap.is_some()
+            && (is_any_stopped || self.excuses.outage.lock().is_some_and(|end| began < end + RETURN))
     }
 
     fn is_beyond_the_code(&self) -> bool {

@@ -18,6 +18,7 @@ const YEAR_MILLIS: usize = 365 * 24 * 3600 * 1000;
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
     Kill,
+    Stop,
     PowerLoss,
     PowerLossInMidWrite,
     ClusterPowerLoss,
@@ -43,7 +44,7 @@ enum Fault {
     SplitRanges,
 }
 
-const FAULTS: [(Fault, &str); 24] = [
+const FAULTS: [(Fault, &str); 25] = [
     (Fault::Kill, "fault: node killed"),
     (Fault::PowerLoss, "fault: power loss"),
     (Fault::PowerLossInMidWrite, "fault: power loss in mid-write"),
@@ -68,6 +69,7 @@ const FAULTS: [(Fault, &str); 24] = [
     (Fault::Evictions, "fault: writers evicted in mid-write"),
     (Fault::CacheDamage, "fault: cache damaged"),
     (Fault::SplitRanges, "index ranges split"),
+    (Fault::Stop, "fault: node stopped"),
 ];
 
 pub(super) struct Storm {
@@ -206,6 +208,10 @@ impl Storm {
         let mut cuts = Vec::new();
         match (fault, client) {
             (Fault::Kill, _) => node.crash(),
+            (Fault::Stop, _) => {
+                let _ = timeout_at(run.storm_ends, run.cluster.stop(id)).await;
+                node.crash();
+            }
             (Fault::PowerLoss, _) => node.lose_power(),
             (Fault::PowerLossInMidWrite, _) => {
                 let cluster = run.cluster.clone();

@@ -13,6 +13,7 @@ use cairn_ledger::{
     ClusterMap, Ledger,
     messages::{GetStatus, Status},
 };
+use cairn_ledger_policy::Assess;
 use cairn_world::{Process, World};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};

@@ -4,7 +4,8 @@ use std::sync::atomic::Ordering;
 
 use cairn_core::{ErrorCode, NodeId, Principal};
 use cairn_env::Env;
-use cairn_ledger::{Command, LedgerClient, keeping::GetRetention};
+use cairn_ledger::{Command, keeping::GetRetention};
+use cairn_ledger_client::LedgerClient;
 use cairn_node::LEDGER_FOLDER;
 use cairn_recovery::{Wish, take_over};
 use tokio::time::{sleep, timeout};
@@ -17,7 +18,7 @@ pub const STRANDED: &str = "stranded";
 const HOLD: &str = "lasting";
 
 /// The members, in random order but with the voters first, and how many of them vote.
-async fn voters_first(run: &Run) -> (Vec<NodeId>, usize) {
+pub async fn voters_first(run: &Run) -> (Vec<NodeId>, usize) {
     until_sound(run).await;
     let status = until_healthy(run).await;
     let mut nodes = Vec::from_iter(status.map.members().map(|node| node.id));

@@ -1,6 +1,7 @@
 //! One seed: draw a cluster, run a workload under a storm of faults, heal, and audit.
 
 mod audit;
+mod bare_quorum;
 mod catastrophe;
 mod census;
 mod destruction;
@@ -18,6 +19,7 @@ mod outage;
 mod recovery;
 mod rising;
 mod sites;
+mod strain;
 mod unequal;
 mod watch;
 mod wear;
@@ -61,6 +63,7 @@ enum Finale {
     Outage,
     MinorityCutOff,
     OldVoters,
+    BareQuorum,
     SiteLoss,
 }
 
@@ -147,8 +150,8 @@ impl Scenario {
             (disks > 0).then_some(Finale::Outage),
             None,
         ];
-        let spare_finale =
-            [Some(Finale::MinorityCutOff), Some(Finale::OldVoters), None][(seed / 4 % 3) as usize];
+        let spare_finale = [Some(Finale::MinorityCutOff), Some(Finale::OldVoters), Some(Finale::BareQuorum)]
+            [(seed / 4 % 3) as usize];
         let scenario = Self {
             nodes,
             racks,
@@ -206,6 +209,10 @@ impl Scenario {
             disks: self.disks,
             settings: Settings { code: self.code, lease: self.lease, ..Settings::default() },
             configure: Arc::new(move |config| {
+                // The seeds that save their state most often also get their views in pages.
+                if self.log_bytes < 16 << 10 {
+                    config.ledger.part_bytes = 512;
+                }
                 (config.ledger.log_bytes, config.ledger.voter_patience) =
                     (self.log_bytes, self.voter_patience);
                 if self.splits_ledger {
@@ -386,6 +393,7 @@ pub fn simulate(seed: u64) -> (u64, Tally) {
                     Some(Finale::Outage) => outage::hide_disks(&run).await,
                     Some(Finale::MinorityCutOff) => Box::pin(minority::cut_off(&run)).await,
                     Some(Finale::OldVoters) => Box::pin(minority::return_with_old_disks(&run)).await,
+                    Some(Finale::BareQuorum) => Box::pin(bare_quorum::restart_the_rest(&run)).await,
                     Some(Finale::SiteLoss) => Box::pin(sites::lose_each_site(&run)).await,
                     None => {}
                 }

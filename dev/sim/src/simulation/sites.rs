@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use cairn_core::{Code, NodeId, Principal};
 use cairn_ledger::{SiteLoss, messages::Status};
+use cairn_ledger_policy::Assess;
 use cairn_world::Dice;
 use tokio::time::{sleep, timeout};
 

@@ -1,7 +1,8 @@
 //! Nodes of unequal size. The small ones fill, so the planner moves their slots in the middle of the storm.
 
 use cairn_core::NodeId;
-use cairn_ledger::{messages::Status, policy::balance::Plan};
+use cairn_ledger::messages::Status;
+use cairn_ledger_policy::{Assess, balance::Plan};
 use cairn_world::Dice;
 
 use super::{Run, Scenario};

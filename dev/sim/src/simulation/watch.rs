@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 use cairn_client::Cluster;
 use cairn_core::{Entry, IdRange, LedgerId, NodeId, ObjectId, Position, Result};
 use cairn_index::Union;
-use cairn_ledger::{Lease, Ledger, Role};
+use cairn_ledger::{Ledger, Role};
+use cairn_ledger_client::Lease;
 use futures::future::select_all;
 use tokio::time::{sleep, timeout};
 

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use cairn_core::{ChunkId, ErrorKind, HostId, NodeId, ObjectKind, ObjectRef, SourceId};
 use cairn_format::pack::PackBuilder;
-use cairn_ledger::{Command, Lease, Role, queries::GetMap};
+use cairn_ledger::{Command, Role, queries::GetMap};
+use cairn_ledger_client::Lease;
 use cairn_sim::{Backup, Blueprint, Host, TestCluster, Tree, World};
-use cairn_store::{ObjectWriter, ShardHeader, messages::Put};
+use cairn_store_client::{ObjectWriter, ShardHeader, messages::Put};
 use tokio::time::sleep;
 
 use crate::successors::{lose_ledger, start};

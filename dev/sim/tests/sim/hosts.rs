@@ -8,10 +8,11 @@ use cairn_format::{
     keys::{HostKeys, Owner},
     snapshot::SnapshotRecord,
 };
-use cairn_ledger::{Command, LOST_LEDGER_HOLD, Lease, Role};
+use cairn_ledger::{Command, LOST_LEDGER_HOLD, Role};
+use cairn_ledger_client::Lease;
 use cairn_node::{HOSTS_FOLDER, LEDGER_FOLDER};
 use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
-use cairn_store::ObjectWriter;
+use cairn_store_client::ObjectWriter;
 use tokio::time::sleep;
 
 const SECOND: Duration = Duration::from_secs(1);

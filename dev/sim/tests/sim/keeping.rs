@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use cairn_core::{ChunkId, ErrorKind, HostId, ObjectRef, Result, SourceId};
 use cairn_format::pack::PackBuilder;
-use cairn_ledger::{Batch, Command, Lease, Policy, Role, Rules, Scope};
+use cairn_ledger::{Batch, Command, Policy, Role, Rules, Scope};
+use cairn_ledger_client::Lease;
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
-use cairn_store::ObjectWriter;
+use cairn_store_client::ObjectWriter;
 use tokio::time::sleep;
 
 const END: Duration = Duration::from_secs(600);
@@ -229,5 +230,49 @@ fn a_job_that_waits_for_its_turn_has_not_stopped() {
         };
         host.ledger.ask(turn).await.unwrap();
         assert_eq!(silent().await, 0);
+    });
+}
+
+#[test]
+fn a_scheduled_expiry_that_fails_is_tried_again_before_the_next_period() {
+    const PERIOD: Duration = Duration::from_secs(120);
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
+        let web = cluster.enrol("web").await;
+        let schedule = |every| {
+            Command::SetPolicy(Policy { collect_every: Some(every), keep_last: 1, ..Policy::default() })
+        };
+        submit(&cluster, schedule(Duration::from_secs(1))).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        submit(&cluster, schedule(PERIOD)).await.unwrap();
+        world.net().fail_calls_of("collect.clock");
+        for first in 0..3 {
+            web.back_up(&Tree::of(first..5)).await.unwrap();
+        }
+        let listed = || cluster.ledger().snapshots().count_of(WEB);
+        sleep(PERIOD * 9 / 8).await;
+        assert_eq!(listed(), 3);
+        world.net().heal();
+        sleep(PERIOD / 2).await;
+        assert_eq!(listed(), 2);
+    });
+}
+
+/// A known issue.
+#[test]
+#[should_panic = "open bug view-ledger-check-fetches-every-pack"]
+fn the_view_of_a_hosts_check_does_not_grow_with_other_hosts_packs() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let (web, db) = (cluster.enrol("web").await, cluster.enrol("db").await);
+        web.back_up(&Tree::of(0..20)).await.unwrap();
+        let (_process, host) = web.connect();
+        let packs_in_view = async || {
+            let lease = Lease::open(&host.ledger, Role::Reader { snapshot: None }).await.unwrap();
+            lease.pin(true).await.unwrap().packs.iter().count()
+        };
+        let before = packs_in_view().await;
+        db.back_up(&Tree::of(40..60)).await.unwrap();
+        assert_eq!(packs_in_view().await, before, "open bug view-ledger-check-fetches-every-pack");
     });
 }

@@ -12,9 +12,10 @@ use std::{
 use cairn_client::{Options, Session};
 use cairn_core::{Level, NodeId, ObjectId, Position, Principal, SourceId, Timestamp};
 use cairn_ledger::{Command, NodeState, Proposal, messages::GetStatus};
+use cairn_ledger_policy::Assess;
 use cairn_node::STORE_FOLDER;
 use cairn_sim::{Backup, Blueprint, TestCluster, Tree, World};
-use cairn_store::Shelf;
+use cairn_store_disk::ShardStore;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -29,7 +30,7 @@ fn level_on_disk(cluster: &TestCluster, node: NodeId) -> Level {
 
 async fn shards_on(cluster: &TestCluster, node: NodeId) -> BTreeSet<ObjectId> {
     let folder = cluster.machine(node).drive.copy().mount().folder(STORE_FOLDER).unwrap();
-    let shelf = Shelf::open(&cluster.admin.env, folder).await.unwrap();
+    let shelf = ShardStore::open(&cluster.admin.env, folder).await.unwrap();
     shelf.list(.., usize::MAX).iter().map(|shard| shard.object.id).collect()
 }
 

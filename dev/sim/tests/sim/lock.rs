@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use cairn_collect::Options;
 use cairn_core::{Epoch, ErrorKind, NodeId, OperatorRole, Principal, SnapshotId, WriterId};
-use cairn_ledger::{
-    Actor, Command, LedgerClient, OperatorSpec, Outcome, PackSet, Policy, queries::GetPosition,
-};
+use cairn_ledger::{Actor, Command, OperatorSpec, Outcome, PackSet, Policy, queries::GetPosition};
+use cairn_ledger_client::LedgerClient;
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use tokio::time::{Instant, sleep};
 
@@ -302,6 +301,19 @@ fn under_a_lock_a_restore_goes_on_whichever_two_nodes_are_down() {
             host.restore(snapshot, &tree).await.unwrap();
             pair.iter().for_each(|&node| cluster.restart(node));
         }
+        // During an election the index moves to other servers, so its two go once more while a third node leads.
+        let servers = loop {
+            cluster.until_healthy().await;
+            let (map, leader) = (cluster.ledger().map().clone(), cluster.leader().unwrap().id);
+            let serves = |&node: &NodeId| map.ranges_served_by(node).next().is_some();
+            if !serves(&leader) {
+                break Vec::from_iter((1..=6).map(NodeId).filter(serves));
+            }
+            cluster.stop(leader).await;
+            cluster.restart(leader);
+        };
+        servers.iter().for_each(|&node| cluster.machine(node).process.crash());
+        host.restore(snapshot, &tree).await.unwrap();
         assert!(world.net().calls().contains_key("index.search"), "an index server always answered");
     });
 }

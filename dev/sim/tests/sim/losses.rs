@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use cairn_client::{Options, Session};
-use cairn_core::{ObjectId, Result, SnapshotId};
+use cairn_core::{NodeId, ObjectId, Result, SnapshotId};
+use cairn_format::{chunk::Chunk, snapshot::Details};
 use cairn_ledger::{Command, Wholeness, messages::GetStatus};
 use cairn_sim::{Backup, Blueprint, Host, TestCluster, Tree};
 use tokio::time::{sleep, timeout};
@@ -17,7 +18,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 fn wholeness(cluster: &TestCluster, id: SnapshotId) -> Wholeness {
     let ledger = cluster.ledger();
-    ledger.snapshots().wholeness(ledger.snapshots().get(id).unwrap())
+    ledger.snapshots().wholeness(&ledger.snapshots().get(id).unwrap())
 }
 
 async fn pack_of(cluster: &TestCluster, host: &Host, file: u64) -> Result<ObjectId> {
@@ -250,6 +251,56 @@ fn a_damaged_parent_voids_the_cache() {
         let before = host.drive.used_bytes();
         host.back_up(&Tree::of(200..201)).await?;
         assert!(host.drive.used_bytes() < before);
+        Ok(())
+    });
+}
+
+/// A snapshot of folders within one another, so that its mark takes many waves.
+async fn commit_chain(host: &Host, depth: usize) -> Result<SnapshotId> {
+    let ((_process, connection), paths) = (host.connect(), vec![b"/deep".to_vec()]);
+    let session = Session::open(&connection, host.keys, Options::new(host.keys.source(&paths))).await?;
+    let mut root = None;
+    for _ in 0..depth {
+        let folder = Chunk::tree(&host.keys, Vec::from_iter(root), "folder".into());
+        root = Some(folder.reference);
+        session.store(vec![folder.into()]).await?;
+    }
+    let root = root.expect("it has a folder");
+    session.commit(&Details { root, paths, tags: Vec::new(), files: 0, bytes: 0, flawed_files: 0 }).await
+}
+
+/// A known issue.
+#[test]
+#[should_panic = "open bug assessment-starts-over-after-fault"]
+fn an_assessment_keeps_its_marks_when_a_node_restarts() {
+    scenario(Blueprint::new(6), async |cluster, host| {
+        commit_chain(&host, 12).await?;
+        let hit = host.back_up(&Tree::of([8])).await?;
+        let waves = || cluster.world.steps().get("collect.marking").copied().unwrap_or(0);
+        let lose = async |file| {
+            cluster.admin.ledger.submit(Command::Reject(vec![pack_of(cluster, &host, file).await?])).await
+        };
+        let other = host.back_up(&Tree::of([208])).await?;
+        lose(8).await?;
+        until_damaged_are(cluster, &[hit]).await;
+        let undisturbed = waves();
+        assert!(undisturbed > 1, "{undisturbed}");
+
+        let stops = Vec::from_iter((0..undisturbed).map(|_| cluster.world.stop_at("collect.marking")));
+        lose(208).await?;
+        for (number, mut stop) in (1..).zip(stops) {
+            stop.reached().await;
+            if number == undisturbed {
+                // It is no voter, so the leader goes on.
+                cluster.restart(NodeId(6));
+            }
+        }
+        until_damaged_are(cluster, &[hit, other]).await;
+        let repeated = waves() - 2 * undisturbed;
+        assert!(
+            repeated < undisturbed,
+            "open bug assessment-starts-over-after-fault: {repeated} of {undisturbed} waves"
+        );
         Ok(())
     });
 }

@@ -17,7 +17,9 @@ mod majority;
 mod mirror;
 mod nodes_notes;
 mod old_programs;
+mod orders;
 mod outgrown;
+mod pack_pages;
 mod parity;
 mod placement;
 mod reach;
@@ -25,6 +27,7 @@ mod reading;
 mod recovered_state;
 mod recovery;
 mod regressions;
+mod restarts;
 mod reuse;
 mod salvage;
 mod seats;
@@ -34,6 +37,7 @@ mod successors;
 mod uncommitted;
 mod unmet;
 mod upgrade;
+mod waiting;
 
 use cairn_sim::{Blueprint, TestCluster, Tree, World, features_of, simulate};
 

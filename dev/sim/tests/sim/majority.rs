@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use cairn_core::{ErrorCode, NodeId, Principal, Result};
-use cairn_ledger::{Command, LedgerClient, Outcome, messages::GetStatus};
+use cairn_ledger::{Command, Outcome, messages::GetStatus};
+use cairn_ledger_client::LedgerClient;
 use cairn_recovery::Wish;
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use tokio::time::sleep;
@@ -78,6 +79,21 @@ fn three_voters_of_nine_nodes_confirm_nothing_while_the_six_recover_and_go_on() 
 
         admin.submit(Command::RevokeHost("web".into())).await.unwrap();
         assert!(admin.has_fragile_change(), "a revocation applies, and isn't confirmed");
+    });
+}
+
+#[test]
+fn a_hold_lasts_on_three_nodes_whose_ledger_the_others_never_had() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, copies(7)).await;
+        cluster.enrol("web").await;
+        let nodes = voters_first(&cluster).await;
+        let (gone, left) = nodes.split_at(4);
+        stop(&cluster, gone);
+        assert_eq!(cluster.recover_with(wish(false, gone)).await, Ok(vec![]));
+        let admin = admin_of(&cluster, "admin", left);
+        hold(&admin, "case").await.unwrap();
+        assert!(!admin.has_fragile_change());
     });
 }
 
@@ -225,8 +241,8 @@ fn a_minority_cannot_become_most_by_taking_in_nodes_that_were_invited_before() {
 }
 
 #[test]
-fn commits_share_their_rounds_and_in_a_large_cluster_ask_nobody() {
-    for (nodes, most_calls) in [(9, 8 * 10), (40, 0)] {
+fn commits_share_their_rounds_and_in_a_large_cluster_those_are_few() {
+    for (nodes, most_calls) in [(9, 8 * 10), (40, 39 * 2)] {
         World::run(1, async |world| {
             let cluster = TestCluster::start(&world, copies(nodes)).await;
             let mut hosts = Vec::new();

@@ -260,10 +260,8 @@ fn a_purge_that_cannot_commit_removes_no_pack_that_the_next_push_relies_on() {
 
 #[test]
 fn a_leader_of_the_release_before_is_asked_for_no_push_that_it_would_take_for_a_plain_one() {
-    use cairn_ledger::{
-        LedgerClient,
-        messages::{Routed, ToLeader},
-    };
+    use cairn_ledger::messages::{Routed, ToLeader};
+    use cairn_ledger_client::LedgerClient;
 
     #[derive(Clone, serde::Serialize, serde::Deserialize)]
     struct Push {

@@ -166,8 +166,8 @@ fn a_recovery_asks_the_node_that_has_a_dead_members_address() {
             .await;
         sleep(SECOND).await;
         let seeds = vec![cluster.machine(NodeId(1)).process.endpoint()];
-        let inquest = cairn_recovery::Inquest::hold(&cluster.admin.env, seeds).await.unwrap();
-        assert!(inquest.endpoints().iter().any(|node| node.node == Some(NodeId(5))));
+        let survey = cairn_recovery::Survey::hold(&cluster.admin.env, seeds).await.unwrap();
+        assert!(survey.endpoints().iter().any(|node| node.node == Some(NodeId(5))));
     });
 }
 
@@ -375,7 +375,7 @@ fn a_record_whose_every_copy_is_rotten_is_stored_again_from_the_ledger() {
     World::run(1, async |world| {
         let cluster = TestCluster::start(&world, Blueprint::new(1)).await;
         let id = cluster.enrol("web").await.back_up(&Tree::of(0..8)).await.unwrap();
-        let snapshot = || cluster.ledger().snapshots().get(id).unwrap().clone();
+        let snapshot = || cluster.ledger().snapshots().get(id).unwrap();
         let reads =
             async || cluster.admin.objects.read(snapshot().object, 0..snapshot().object.len).await.is_ok();
         rot_record(&cluster.machine(NodeId(1)).drive, &snapshot().record.sealed);
@@ -383,4 +383,30 @@ fn a_record_whose_every_copy_is_rotten_is_stored_again_from_the_ledger() {
         sleep(SECOND * 600).await;
         assert!(reads().await);
     });
+}
+
+/// A known issue. The second recovery halts a working ledger, and so knows every snapshot.
+#[test]
+#[should_panic = "open bug old-doubt-taints-later-recoveries"]
+fn the_doubt_of_a_recovery_that_has_ended_is_not_the_next_ones() {
+    for was_in_doubt in [false, true] {
+        World::run(1, async |world| {
+            let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+            cluster.enrol("web").await.back_up(&Tree::of(0..8)).await.unwrap();
+            sleep(SECOND * 2).await;
+            lose_ledger(&cluster, &[1, 2, 3]);
+            cluster.machines().iter().filter(|_| was_in_doubt).for_each(|machine| machine.drive.wipe());
+            start(&cluster, &[1, 2, 3]).await;
+            assert_eq!(cluster.recover(false).await, Ok(vec![]));
+            assert_eq!(cluster.ledger().may_lack_snapshots(), was_in_doubt);
+            assert!(cluster.ledger().recovery().is_none());
+
+            let cluster = cluster.reconnected();
+            cluster.until_healthy().await;
+            assert_eq!(cluster.recover(true).await, Ok(vec![]));
+            let doubts = cluster.ledger().may_lack_snapshots();
+            assert!(was_in_doubt || !doubts);
+            assert!(!doubts, "open bug old-doubt-taints-later-recoveries");
+        });
+    }
 }

@@ -13,13 +13,14 @@ use cairn_core::{
 };
 use cairn_env::{Access, Rpc};
 use cairn_ledger::{
-    ClusterMap, Command, Ledger, LedgerClient, Policy, Proposal, Role,
+    ClusterMap, Command, Ledger, Policy, Proposal, Role,
     changes::{Change, GetTicket},
     level::{GetLevels, Hold, Raise},
     messages::{LeaderRpc, Routed, Submit, Succeed, ToLeader},
     queries::GetMap,
     successors::Seal,
 };
+use cairn_ledger_client::LedgerClient;
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;

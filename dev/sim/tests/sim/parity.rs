@@ -5,7 +5,7 @@ use std::time::Duration;
 use cairn_core::{NodeId, ObjectRef, Result, SnapshotId};
 use cairn_ledger::{Command, slowness::Part};
 use cairn_sim::{Backup, Blueprint, Host, TestCluster, Tree};
-use cairn_store::messages::Parity;
+use cairn_store_client::messages::Parity;
 use cairn_world::Link;
 use tokio::time::sleep;
 
@@ -275,7 +275,7 @@ fn no_survey_waits_for_a_node_that_is_marked_down() {
         let pack = places(cluster, Tree::file(&host.keys, 8).id()).await?[0].pack;
         // Its heartbeats keep the map current.
         let _lease =
-            cairn_ledger::Lease::open(&cluster.admin.ledger, cairn_ledger::Role::Maintenance).await?;
+            cairn_ledger_client::Lease::open(&cluster.admin.ledger, cairn_ledger::Role::Maintenance).await?;
         let mut stop = cluster.world.stop_at("store.verifying");
         let objects = cluster.admin.objects.clone();
         let survey = cluster.admin.env.spawn(async move { objects.count_shards(&[pack], true).await });
@@ -299,7 +299,8 @@ fn no_comparison_waits_for_a_node_that_hangs_and_is_marked_down() {
             let hung = holder(cluster, pack, slot);
             // Its heartbeats keep the map current.
             let _lease =
-                cairn_ledger::Lease::open(&cluster.admin.ledger, cairn_ledger::Role::Maintenance).await?;
+                cairn_ledger_client::Lease::open(&cluster.admin.ledger, cairn_ledger::Role::Maintenance)
+                    .await?;
             let began = tokio::time::Instant::now();
             cluster.machine(hung).drive.hang_until(began + Duration::from_secs(3600));
             assert_eq!(cluster.admin.objects.verify_parity(pack, true).await?, Parity::Agrees);

@@ -322,7 +322,7 @@ fn a_recovery_with_no_ledger_and_no_placement_keeps_the_protections_that_a_node_
         assert_eq!(cluster.recover(false).await, Ok(vec![]));
         let ledger = cluster.ledger();
         assert_eq!((ledger.lock().period, ledger.retention().fleet.keep_daily), (SECOND * 900, 9));
-        assert_eq!(ledger.holds().on(ledger.snapshots().get(*first).unwrap()), Some("case"));
+        assert_eq!(ledger.holds().on(&ledger.snapshots().get(*first).unwrap()), Some("case"));
         assert!(ledger.holds().0[LOST_LEDGER_HOLD].snapshots.contains(first));
         host.restore(*first, &Tree::of(0..4)).await.unwrap();
     });
@@ -366,7 +366,7 @@ fn voters_that_went_back_in_time_do_not_overwrite_the_saved_placement() {
 fn an_observer_sends_an_earlier_releases_listing_to_the_leader() {
     World::run(1, async |world| {
         let Split { cluster, observer, .. } = &Split::start(&world).await;
-        let listing = ListSnapshots { host: None, ids: SnapshotId(0)..=SnapshotId(u64::MAX) };
+        let listing = ListSnapshots { host: None, ids: SnapshotId(0)..=SnapshotId(u64::MAX), only: None };
         let request = ToLeader { level: Level::FLOOR, ..ToLeader::new(None, listing) };
         let answer = cluster.admin.env.call(&cluster.machine(*observer).process.endpoint(), &request).await;
         assert!(matches!(answer, Ok(Routed::Redirect(Some(_)))));

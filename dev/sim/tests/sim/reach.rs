@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use cairn_core::IdRange;
-use cairn_ledger::{Lease, Role, messages::GetStatus};
+use cairn_ledger::{Role, messages::GetStatus};
+use cairn_ledger_client::Lease;
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use tokio::time::{sleep, timeout};
 
@@ -135,5 +136,21 @@ fn a_leader_whose_large_packets_are_lost_makes_way() {
             .until("another node leads", async || cluster.leader().is_some_and(|it| it.id != leader.id))
             .await;
         cluster.enrol("web").await.back_up(&Tree::of(0..20)).await.unwrap();
+    });
+}
+
+#[test]
+fn hosts_work_though_the_leaders_large_packets_are_lost_on_the_way_to_them() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(20)).await;
+        let (host, tree) = (cluster.enrol("web").await, Tree::of(0..20));
+        cluster.until_healthy().await;
+        let leader = cluster.leader().unwrap().process;
+        (1..=3).for_each(|process| world.net().cut_large(leader.name(), &format!("web.{process}")));
+        let ((_process, connection), before) = (host.connect(), world.elapsed());
+        timeout(MINUTE, connection.ledger.ask(GetStatus)).await.expect("another node passes it on").unwrap();
+        assert!(world.elapsed() - before > Duration::from_secs(1), "no reply was lost");
+        let snapshot = timeout(MINUTE, host.back_up(&tree)).await.expect("the backup ends").unwrap();
+        timeout(MINUTE, host.restore(snapshot, &tree)).await.expect("the restore ends").unwrap();
     });
 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use cairn_client::{ChunkReader, Wants};
 use cairn_format::chunk::{Chunk, ChunkRef};
-use cairn_ledger::{Lease, Role};
+use cairn_ledger::Role;
+use cairn_ledger_client::Lease;
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
@@ -162,5 +163,30 @@ fn a_pack_that_is_wanted_across_many_windows_is_read_once_and_a_spool_that_fails
         }
         // The pack has four data shards.
         assert!(costs[0] == 4 && costs[1] > 12 && costs[2] > 4, "{costs:?}");
+    });
+}
+
+#[test]
+fn what_lies_on_the_way_to_a_path_is_fetched_once_for_its_keys_and_only_a_little_is_kept() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let (host, other) = (cluster.enrol("web1").await, cluster.enrol("web2").await);
+        host.back_up(&Tree::of(0..70)).await.unwrap();
+        let reader = ChunkReader::new(&cluster.admin, cluster.ledger().position());
+        let locates = || world.net().calls().get("index.locate").copied().unwrap_or(0);
+        let fetches = async |keys, file| {
+            let (before, chunk) = (locates(), Tree::file(&host.keys, file));
+            assert!(reader.read_on_the_way(keys, chunk.reference).await.ok().is_none_or(|it| it == chunk));
+            locates() > before
+        };
+        let (own, others) = (&host.keys, &other.keys);
+        assert_eq!(
+            [fetches(own, 1).await, fetches(own, 1).await, fetches(others, 1).await],
+            [true, false, true]
+        );
+        for file in 2..70 {
+            assert!(fetches(own, file).await);
+        }
+        assert_eq!([fetches(own, 69).await, fetches(own, 1).await], [false, true]);
     });
 }

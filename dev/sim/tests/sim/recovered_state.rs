@@ -7,7 +7,7 @@ use cairn_ledger::{
     Command, Ledger, NodeState, Wholeness, WriterPacks, messages::GetStatus, queries::GetLosses,
 };
 use cairn_node::LEDGER_FOLDER;
-use cairn_recovery::Inquest;
+use cairn_recovery::Survey;
 use cairn_sim::{Blueprint, Machine, TestCluster, Tree, World};
 use tokio::time::{sleep, timeout};
 
@@ -143,8 +143,8 @@ fn a_node_that_has_yet_to_open_its_log_is_waited_for() {
         let slow = cluster.machine(NodeId(2));
         slow.process.set_work_delay(SECOND * 5);
         let seeds = cluster.machines().iter().map(|machine| machine.process.endpoint()).collect();
-        let inquest = Inquest::hold(&cluster.admin.env, seeds).await.unwrap();
-        assert_eq!(inquest.endpoints().len(), 3);
+        let survey = Survey::hold(&cluster.admin.env, seeds).await.unwrap();
+        assert_eq!(survey.endpoints().len(), 3);
     });
 }
 
@@ -329,7 +329,7 @@ fn an_old_majority_that_was_drained_behind_a_cut_is_taken_back_with_its_backups(
         world.net().heal();
         sleep(SECOND * 20).await;
         let rescuer = world.start("rescuer", Principal::Admin).env();
-        let refusal = Inquest::hold(&rescuer, vec![near[0].process.endpoint()]).await.err().unwrap();
+        let refusal = Survey::hold(&rescuer, vec![near[0].process.endpoint()]).await.err().unwrap();
         assert!(
             far_names.iter().all(|name| refusal.message.contains(&format!("--node {name}"))),
             "{refusal}"

@@ -6,7 +6,7 @@ use cairn_client::Cluster;
 use cairn_core::{LedgerId, NodeId, Principal, Result, SnapshotId};
 use cairn_ledger::Command;
 use cairn_node::LEDGER_FOLDER;
-use cairn_recovery::{Inquest, Plan, adopt};
+use cairn_recovery::{Plan, Survey, adopt};
 use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -67,13 +67,13 @@ async fn lose_and_recover(world: World) -> Result<usize> {
     sleep(SECOND).await;
 
     let env = world.start("rescuer", Principal::Admin).env();
-    let inquest =
-        Inquest::hold(&env, machines.iter().map(|machine| machine.process.endpoint()).collect()).await?;
-    let plan = Plan::draw(&inquest, LedgerId(99), Clone::clone)?;
+    let survey =
+        Survey::hold(&env, machines.iter().map(|machine| machine.process.endpoint()).collect()).await?;
+    let plan = Plan::draw(&survey, LedgerId(99), Clone::clone)?;
     assert!(plan.ledger.last_writer() > last_writer);
     plan.carry_out(&env).await?;
     left.iter().for_each(|machine| cluster.restart(machine.id));
-    let admin = Cluster::connect(env, inquest.endpoints());
+    let admin = Cluster::connect(env, survey.endpoints());
     let _interrupted = timeout(dice.up_to(SECOND), adopt(&admin, |_| Some(0), drop)).await;
     adopt(&admin, |_| Some(0), drop).await?;
     assert!(cluster.ledger().lineage().has_inherited(last_writer), "a writer's number may recur");
@@ -108,7 +108,7 @@ fn a_snapshot_record_that_lost_every_copy_is_written_again() {
     World::run(1, async |world| {
         let cluster = TestCluster::start(&world, Blueprint::new(6)).await;
         let id = cluster.enrol("web").await.back_up(&Tree::of(0..20)).await.unwrap();
-        let snapshot = cluster.ledger().snapshots().get(id).unwrap().clone();
+        let snapshot = cluster.ledger().snapshots().get(id).unwrap();
         for machine in cluster.machines() {
             machine.process.crash();
             let files = machine.drive.files().into_iter().map(|(path, _)| path);
@@ -150,8 +150,8 @@ fn a_node_that_is_still_loading_its_disk_is_not_taken_for_gone() {
             }
 
             let seeds = cluster.machines().iter().map(|machine| machine.process.endpoint()).collect();
-            let inquest = Inquest::hold(&cluster.admin.env, seeds).await.unwrap();
-            let plan = Plan::draw(&inquest, LedgerId(99), Clone::clone).unwrap();
+            let survey = Survey::hold(&cluster.admin.env, seeds).await.unwrap();
+            let plan = Plan::draw(&survey, LedgerId(99), Clone::clone).unwrap();
             assert_eq!(plan.ledger.map().members().filter(|node| node.up).count(), 3);
             assert_eq!(plan.listed_snapshots, Some(1));
         });
@@ -169,9 +169,9 @@ fn a_node_says_what_it_remembers_only_once_it_has_read_its_ledger() {
             sleep(SECOND * 10).await;
             drop(stop);
         };
-        let (inquest, ()) =
-            tokio::join!(biased; Inquest::hold(&cluster.admin.env, vec![node.process.endpoint()]), release);
-        let plan = Plan::draw(&inquest.unwrap(), LedgerId(99), Clone::clone).unwrap();
+        let (survey, ()) =
+            tokio::join!(biased; Survey::hold(&cluster.admin.env, vec![node.process.endpoint()]), release);
+        let plan = Plan::draw(&survey.unwrap(), LedgerId(99), Clone::clone).unwrap();
         assert_eq!(plan.listed_snapshots, Some(0));
     });
 }
@@ -191,7 +191,7 @@ fn the_nodes_are_asked_afresh_after_a_wait_for_one_that_loads() {
             drop(stop);
         };
         let seeds = cluster.machines().iter().map(|machine| machine.process.endpoint()).collect();
-        let (inquest, ()) = tokio::join!(biased; Inquest::hold(&cluster.admin.env, seeds), meanwhile);
-        assert_eq!(inquest.unwrap().endpoints().len(), 3);
+        let (survey, ()) = tokio::join!(biased; Survey::hold(&cluster.admin.env, seeds), meanwhile);
+        assert_eq!(survey.unwrap().endpoints().len(), 3);
     });
 }

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use cairn_core::{ErrorKind, NodeId};
 use cairn_ledger::{
-    Command, LedgerClient, NodeState,
+    Command, NodeState,
     messages::{GetDoubts, GetStatus, NodeReport, Report},
 };
+use cairn_ledger_client::LedgerClient;
 use cairn_node::STORE_FOLDER;
 use cairn_sim::{Backup, Blueprint, TestCluster, Tree, World};
 use cairn_world::Drive;

@@ -1,6 +1,8 @@
 //! Relying on other hosts' chunks without downloading them, and without trusting those hosts.
 
+mod digests;
 mod lying;
+mod rack;
 
 use std::time::Duration;
 
@@ -34,7 +36,7 @@ fn size(chunks: &[Chunk]) -> u64 {
 }
 
 #[test]
-fn shared_content_is_not_downloaded_whatever_its_code_or_compression() {
+fn a_little_shared_content_is_not_downloaded_whatever_its_code_or_compression() {
     for nodes in [1, 3, 6] {
         scenario(Blueprint::new(nodes), async |cluster, first| {
             let text = |number: u64| -> String {
@@ -58,6 +60,44 @@ fn shared_content_is_not_downloaded_whatever_its_code_or_compression() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn compressed_copies_are_downloaded_only_over_a_fast_link_and_forgeries_are_found_either_way() {
+    scenario(Blueprint::new(6), async |cluster, first| {
+        let half_noise = |_| [cluster.world.dice().bytes(128 << 10).to_vec(), vec![0; 128 << 10]].concat();
+        let chunks = Vec::from_iter((0..160).map(half_noise).map(|it| Chunk::data(&first.keys, it.into())));
+        let sealed = |chunk: &Chunk| {
+            let mut stored = Vec::new();
+            chunk.seal_into(&mut stored).map(|()| stored).expect("it can be sealed")
+        };
+        for pack in chunks.chunks(40) {
+            let mut stored = Vec::from_iter(pack.iter().map(|chunk| (chunk.id(), sealed(chunk))));
+            stored[20].1 = sealed(&Chunk { content: pack[21].content.clone(), ..pack[20].clone() });
+            plant(cluster, &first, &stored).await?;
+        }
+        // Of 40 batches, 8 come before the first download, and 4 have a forgery.
+        for (name, limit, downloads) in [("slow", Some(2_000_000), 4..14), ("fast", None, 32..80)] {
+            let (host, net) = (cluster.enrol(name).await, cluster.world.net());
+            let (process, connection) = host.connect();
+            // A dry run leaves the forgeries for the next host to find.
+            let options = Options { verify_reuse: true, dry_run: true, ..Options::new(SourceId(2)) };
+            let session = Session::open(&connection, host.keys, options).await?;
+            if let Some(bytes_per_second) = limit {
+                net.set_link(process.name(), Link { bytes_per_second, delay: Duration::ZERO });
+            }
+            for batch in chunks.chunks(4) {
+                session.store(batch.iter().cloned().map(Into::into).collect()).await?;
+                session.flush().await?;
+            }
+            let calls = net.calls_by(process.name()).into_iter();
+            let reads: usize =
+                calls.filter(|((_, method), _)| *method == "store.read").map(|(_, count)| count).sum();
+            assert!(downloads.contains(&reads), "{reads} reads over the {name} link");
+            assert_eq!(session.totals().chunks_new, 4);
+        }
+        Ok(())
+    });
 }
 
 #[test]

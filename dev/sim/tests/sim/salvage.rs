@@ -5,9 +5,10 @@ use std::time::Duration;
 use cairn_client::ChunkReader;
 use cairn_core::{ChunkId, HostId, NodeId, ObjectId, ObjectKind, ObjectRef, Principal, SourceId, WriterId};
 use cairn_format::pack::PackBuilder;
-use cairn_ledger::{Lease, Role};
+use cairn_ledger::Role;
+use cairn_ledger_client::Lease;
 use cairn_sim::{Blueprint, TestCluster, World};
-use cairn_store::{ObjectWriter, ShardHeader, messages::Put};
+use cairn_store_client::{ObjectWriter, ShardHeader, messages::Put};
 use tokio::time::sleep;
 
 /// A backup that stored a small and a large pack, and was killed before any checkpoint.

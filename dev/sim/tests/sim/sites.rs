@@ -4,9 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use cairn_core::{ErrorCode, NodeId, Principal};
 use cairn_ledger::{
-    Command, Counting, LedgerClient, NodeSpec, SiteLoss, SlotMove,
+    Command, Counting, NodeSpec, SiteLoss, SlotMove,
     messages::{GetStatus, Status},
 };
+use cairn_ledger_client::LedgerClient;
+use cairn_ledger_policy::Assess;
 use cairn_recovery::Wish;
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use tokio::time::{sleep, timeout};
@@ -219,6 +221,23 @@ fn work_goes_on_if_the_leader_restarts_just_after_the_link_between_the_sites_was
         host.restore(snapshot, &tree).await.unwrap();
         assert!(matches!(restored, Ok(Ok(()))), "open bug restart-gives-lead-to-the-site-without-the-data");
     });
+}
+
+#[test]
+fn the_leaders_site_keeps_the_lead_if_the_leader_is_stopped_just_after_the_link_was_cut() {
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let cluster = start(&world, &[4, 4], "3+3").await;
+            let (host, tree) = (cluster.enrol("web").await, Tree::of(0..16));
+            let leader = cluster.leader().unwrap().id;
+            world.net().partition(&names(&nodes_of(&cluster, "dc1")), &names(&nodes_of(&cluster, "dc2")));
+            sleep(SECOND * 5).await;
+            let snapshot = host.back_up(&tree).await.unwrap();
+            cluster.stop(leader).await;
+            cluster.restart(leader);
+            timeout(MINUTE, host.restore(snapshot, &tree)).await.expect("work goes on").unwrap();
+        });
+    }
 }
 
 #[test]
@@ -494,7 +513,7 @@ fn the_last_node_of_a_returning_site_gets_the_whole_wait() {
 }
 
 #[test]
-#[should_panic = "open bug restart-just-after-site-loss-stops-cluster"]
+#[should_panic = "open bug crash-beside-silent-voter-stops-ledger"]
 fn a_voter_may_restart_just_after_the_loss_of_a_site() {
     World::run(1, async |world| {
         let cluster = start(&world, &[3, 3], "3+3").await;
@@ -502,7 +521,7 @@ fn a_voter_may_restart_just_after_the_loss_of_a_site() {
         stop(&cluster, &[nodes_of(&cluster, "dc2"), vec![restarted]].concat());
         cluster.restart(restarted);
         let backup = timeout(MINUTE * 2, host.back_up(&Tree::of(0..4))).await;
-        assert!(matches!(backup, Ok(Ok(_))), "open bug restart-just-after-site-loss-stops-cluster");
+        assert!(matches!(backup, Ok(Ok(_))), "open bug crash-beside-silent-voter-stops-ledger");
     });
 }
 

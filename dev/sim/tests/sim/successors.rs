@@ -4,15 +4,17 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cairn_core::{ErrorKind, Level, NodeId, OperatorRole, Principal, SourceId};
 use cairn_ledger::{
-    Command, LOST_LEDGER_HOLD, LedgerClient, NodeState, Policy, Role,
+    Command, LOST_LEDGER_HOLD, NodeState, Policy, Role,
     level::{GetLevels, Hold},
     messages::GetStatus,
     successors::WhichPredecessors,
 };
+use cairn_ledger_client::LedgerClient;
 use cairn_node::LEDGER_FOLDER;
 use cairn_recovery::Wish;
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
-use cairn_store::messages::Read;
+use cairn_store_client::messages::Read;
+use cairn_world::Link;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -82,7 +84,7 @@ fn returning_nodes_bring_back_their_lock_holds_rules_revocations_and_groups() {
                 host.restore(*snapshot, tree).await.unwrap();
             }
             let ledger = cluster.ledger();
-            assert_eq!(ledger.holds().on(ledger.snapshots().get(saved[0].0).unwrap()), Some("case"));
+            assert_eq!(ledger.holds().on(&ledger.snapshots().get(saved[0].0).unwrap()), Some("case"));
             assert_eq!((ledger.lock().period, ledger.settings().policy.keep_last), (DAY, 30));
             assert_eq!(stolen.back_up(&Tree::of(0..1)).await.unwrap_err().kind, ErrorKind::Denied);
         });
@@ -252,11 +254,23 @@ async fn resume_old_majority(cluster: &TestCluster) {
 
 #[test]
 fn a_host_that_reaches_the_successor_has_no_backup_confirmed_by_the_old_majority() {
+    the_old_majority_confirms_no_backup(None);
+}
+
+#[test]
+fn a_small_backup_does_not_outrun_the_answer_of_a_distant_successor() {
+    the_old_majority_confirms_no_backup(Some(Link { bytes_per_second: 1 << 30, delay: SECOND / 5 }));
+}
+
+fn the_old_majority_confirms_no_backup(successors_link: Option<Link>) {
     let went_on = std::cell::Cell::new(0);
     for seed in 1..=10 {
         World::run(seed, async |world| {
             let (cluster, host) = recover_beside_old_majority(&world).await;
             resume_old_majority(&cluster).await;
+            if let Some(link) = successors_link {
+                names(&[4, 5]).iter().for_each(|name| world.net().set_link(name, link));
+            }
             // An old leader that keeps its place still carries out the recovery's request to halt.
             let is_halted = cluster.machine(NodeId(1)).replica().unwrap().read().is_halted();
             let refusal = host.back_up(&Tree::of(0..8)).await.unwrap_err();

@@ -33,7 +33,9 @@ fn a_list_that_two_old_disks_have_shortened_is_in_doubt() {
         start(&cluster, &[1, 2, 3, 4]).await;
         let cluster = cluster.reconnected();
         assert_eq!(doubts(&cluster).await, ["node5"]);
-        assert!(cluster.ledger().snapshots().get(confirmed).is_none());
+        // The dead node may be further ahead than the four, so `cluster.ledger()` could be its copy.
+        let leader = cluster.leader().expect("the four go on");
+        assert!(leader.replica().unwrap().read().snapshots().get(confirmed).is_none());
     });
 }
 

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, mem};
 
-use cairn_core::{Result, envelope::checksum, error};
+use cairn_core::{ChunkId, Result, envelope::checksum, error};
 
 use super::{
     Amendment, Entry, OldLeaf, Tag,
@@ -39,8 +39,12 @@ pub struct Branch {
 }
 
 impl DirectoryNode {
+    pub fn has_branches(chunk: &Chunk) -> bool {
+        Tag::Branches.marks(chunk)
+    }
+
     pub fn decode(chunk: &Chunk) -> Result<Self> {
-        let node = if Tag::Branches.marks(chunk) {
+        let node = if Self::has_branches(chunk) {
             let names: Vec<&[u8]> = Tag::Branches.decode(chunk)?;
             let valid = names.len() >= 2
                 && names.len() == chunk.children.len()
@@ -90,6 +94,8 @@ pub struct DirectoryBuilder {
     /// The old leaf whose names `leaf` is taking, and those after it.
     old: Option<OldLeaf>,
     ahead: VecDeque<OldLeaf>,
+    /// If this is set, it gets the id and the entries of each leaf that is ended or kept.
+    pub leaves: Option<Vec<(ChunkId, Vec<Entry>)>>,
 }
 
 impl DirectoryBuilder {
@@ -129,6 +135,9 @@ impl DirectoryBuilder {
         self.leave_old(keys, false, nodes);
         if self.leaf.is_empty() {
             self.old = None;
+            if let Some(leaves) = &mut self.leaves {
+                leaves.push((old.node.id(), entries));
+            }
             self.branches.push(keys, Branch { first_name: old.first_name, node: old.node.reference }, nodes);
         } else {
             self.old = Some(old);
@@ -136,9 +145,22 @@ impl DirectoryBuilder {
         }
     }
 
+    /// Like [`Self::keep`], for any leaf that hasn't been read. So the entries before it can't join it, however few they are.
+    pub fn keep_unread(&mut self, keys: &HostKeys, leaf: Branch, nodes: &mut Vec<Chunk>) {
+        self.end_last_leaf(keys, nodes);
+        self.branches.push(keys, leaf, nodes);
+    }
+
+    /// Afterwards every entry so far is in a leaf.
+    pub fn end_last_leaf(&mut self, keys: &HostKeys, nodes: &mut Vec<Chunk>) {
+        self.ahead.clear();
+        self.leave_old(keys, true, nodes);
+        self.old = None;
+    }
+
     /// Returns the directory's top node.
     pub fn finish(mut self, keys: &HostKeys, nodes: &mut Vec<Chunk>) -> ChunkRef {
-        self.leave_old(keys, true, nodes);
+        self.end_last_leaf(keys, nodes);
         if self.branches.is_empty() {
             self.end_leaf(keys, self.plain_leaf(keys), nodes);
         }
@@ -189,7 +211,11 @@ impl DirectoryBuilder {
     }
 
     fn end_leaf(&mut self, keys: &HostKeys, leaf: Chunk, nodes: &mut Vec<Chunk>) {
-        let first_name = self.leaf.drain(..).next().map(|entry| entry.name).unwrap_or_default();
+        let first_name = self.leaf.first().map(|entry| entry.name.clone()).unwrap_or_default();
+        match &mut self.leaves {
+            Some(leaves) => leaves.push((leaf.id(), mem::take(&mut self.leaf))),
+            None => self.leaf.clear(),
+        }
         let branch = Branch { first_name, node: leaf.reference };
         nodes.push(leaf);
         self.leaf_bytes = 0;

@@ -42,7 +42,7 @@ impl Extent {
     /// Decodes this extent's tree chunk into regions whose lengths add up to this one's: two or more, one patch,
     /// or what a layer of an image gives.
     pub fn parts(&self, node: &Chunk) -> Result<Vec<Region>> {
-        if Tag::Layer.marks(node) {
+        if super::Layer::is(node) {
             return overlay::parts(&(*self).into(), node);
         } else if Tag::Sections.marks(node) {
             return Ok(Span::parts(node, self.len)?.into_iter().map(|span| span.extent.into()).collect());

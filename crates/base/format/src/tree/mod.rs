@@ -13,8 +13,10 @@ mod layer;
 mod levels;
 mod overlay;
 mod patch;
+mod prints;
 mod row;
 mod sections;
+mod sparse_layer;
 #[cfg(test)]
 mod tests;
 
@@ -24,23 +26,25 @@ pub use directory::{Branch, DirectoryBuilder, DirectoryNode};
 pub use entry::{Content, Entry, HardLink, Kind, Special, Stamp, Time, Xattr};
 pub use extent::{Extent, FileBuilder, SMALL_HOLE_BYTES};
 pub use layer::{
-    BLOCK_BYTES, Below, BlockChunk, BlockMap, Layer, MAX_DEPTH, Print, PrintKey, SECTION_BLOCKS,
-    SECTION_BYTES, Slot,
+    BLOCK_BYTES, Below, BlockChunk, BlockMap, Layer, MAX_DEPTH, SECTION_BLOCKS, SECTION_BYTES, Slot, Sweep,
 };
 pub use overlay::Overlay;
 pub use patch::{
     History, MAX_BASES, Match, Patch, Piece, Region, apply as apply_patch, encode_patch,
     follow as follow_patch,
 };
+pub use prints::{Print, PrintKey};
 pub use sections::{ImageBuilder, Span};
 use serde::{Deserialize, Serialize};
+pub use sparse_layer::{Placed, SparseLayer, StoredLayer};
 
 use crate::{
     chunk::{Chunk, ChunkKind, ChunkRef},
     keys::HostKeys,
 };
 
-const VERSION: u8 = 1;
+/// The newest. A tag has the version that brought it, so that an older build asks for an upgrade and reports no damage.
+const VERSION: u8 = 2;
 
 /// The byte after the version, which says what a node lists.
 #[derive(Clone, Copy)]
@@ -56,11 +60,17 @@ enum Tag {
     Sections = b'S' as isize,
     /// Some blocks of one such section.
     Layer = b'L' as isize,
+    /// The same, with a [`Sweep`] for each data chunk. This needs level 7.
+    SweptLayer = b'W' as isize,
 }
 
 impl Tag {
+    fn version(self) -> u8 {
+        if matches!(self, Self::SweptLayer) { 2 } else { 1 }
+    }
+
     fn marks(self, chunk: &Chunk) -> bool {
-        chunk.reference.kind == ChunkKind::Tree && chunk.content.get(1) == Some(&(self as u8))
+        chunk.reference.kind == ChunkKind::Tree && chunk.content.starts_with(&[self.version(), self as u8])
     }
 
     fn encode<T: Serialize>(self, keys: &HostKeys, children: Vec<ChunkRef>, rows: &[T]) -> Chunk {
@@ -68,7 +78,7 @@ impl Tag {
     }
 
     fn encode_body<T: Serialize>(self, keys: &HostKeys, children: Vec<ChunkRef>, body: &T) -> Chunk {
-        Chunk::tree(keys, children, envelope::encode(&(VERSION, self as u8, body)).into())
+        Chunk::tree(keys, children, envelope::encode(&(self.version(), self as u8, body)).into())
     }
 
     fn decode<'a, T: Deserialize<'a>>(self, chunk: &'a Chunk) -> Result<Vec<T>> {

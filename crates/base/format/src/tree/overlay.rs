@@ -6,8 +6,8 @@ use bytes::Bytes;
 use cairn_core::{ChunkId, Result, error};
 
 use super::{
-    Extent, Region, SMALL_HOLE_BYTES,
-    layer::{BLOCK_BYTES, BlockMap, Layer, Print, PrintKey, Slot},
+    Extent, Print, PrintKey, Region, SMALL_HOLE_BYTES,
+    layer::{BLOCK_BYTES, BlockMap, Layer, Slot},
 };
 use crate::{chunk::Chunk, keys::HostKeys};
 

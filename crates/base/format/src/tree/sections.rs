@@ -4,7 +4,7 @@ use std::mem;
 
 use cairn_core::{Result, error};
 
-use super::{Extent, Tag};
+use super::{Extent, SECTION_BYTES, Tag};
 use crate::{
     chunk::{Chunk, ChunkKind},
     keys::HostKeys,
@@ -67,15 +67,25 @@ impl From<Extent> for Span {
 pub struct ImageBuilder(Vec<Vec<Span>>);
 
 impl ImageBuilder {
+    /// The most bytes from `offset` on, and within `room_bytes`, that one full list covers. It is one section at least.
+    pub fn largest_span(offset: u64, room_bytes: u64) -> u64 {
+        let lens = std::iter::successors(Some(SECTION_BYTES), |len| len.checked_mul(FANOUT as u64));
+        lens.take_while(|&len| len <= room_bytes && offset.is_multiple_of(len))
+            .last()
+            .unwrap_or(SECTION_BYTES)
+    }
+
+    /// Takes a section, or a span whose length [`Self::largest_span`] gives at this offset.
     pub fn push(&mut self, keys: &HostKeys, mut span: Span, nodes: &mut Vec<Chunk>) {
-        for level in &mut self.0 {
-            level.push(span);
-            if level.len() < FANOUT {
+        for level in span.extent.len.div_ceil(SECTION_BYTES).ilog(FANOUT as u64) as usize.. {
+            self.0.resize(self.0.len().max(level + 1), Vec::new());
+            assert!(self.0[..level].iter().all(Vec::is_empty), "a list begins at a multiple of its length");
+            self.0[level].push(span);
+            if self.0[level].len() < FANOUT {
                 return;
             }
-            span = Span::join(keys, mem::take(level), nodes);
+            span = Span::join(keys, mem::take(&mut self.0[level]), nodes);
         }
-        self.0.push(vec![span]);
     }
 
     /// `None` if nothing was pushed.

@@ -10,7 +10,6 @@ mod tests;
 mod wire;
 
 use std::{
-    collections::HashMap,
     io,
     ops::Range,
     time::{Duration, Instant},
@@ -31,7 +30,7 @@ use crate::protocol::{
 /// Every range starts at a multiple of this, and ends at one or at the export's end.
 pub const ALIGNMENT_BYTES: u32 = 4096;
 /// More than QEMU works on at once. They fit any socket's buffer, so sending never waits for the replies to be read.
-const READS_IN_FLIGHT: usize = 64;
+const READS_IN_FLIGHT: usize = 512;
 /// Longer reads are split, so that the server's disk works on some while others are sent.
 const READ_BYTES: u32 = 512 << 10;
 /// The most that one request maps. Its length has 32 bits.
@@ -53,7 +52,10 @@ pub struct Client {
 struct Pending<'b> {
     offset: u64,
     bytes: &'b mut [u8],
-    filled: Vec<Range<usize>>,
+    /// So much of its start has come, and these other ranges.
+    head: usize,
+    strays: Vec<Range<usize>>,
+    parts: usize,
 }
 
 /// The header of a reply, or of one part of it.
@@ -148,33 +150,36 @@ impl Client {
         let mut unsent = ranges.iter().flat_map(|range| {
             range.clone().step_by(most as usize).map(|start| start..range.end.min(start + u64::from(most)))
         });
-        let mut pending = HashMap::new();
+        // The reads by their cookies, from the first on.
+        let (first, mut reads, mut in_flight) = (self.last_cookie + 1, Vec::with_capacity(ranges.len()), 0);
+        let mut requests = Vec::new();
         self.wire.renew_patience();
         loop {
             // Topping up by halves takes few system calls.
-            if pending.len() <= READS_IN_FLIGHT / 2 {
-                let requests =
-                    Vec::from_iter(unsent.by_ref().take(READS_IN_FLIGHT - pending.len()).map(|range| {
-                        let request = self.request(command::READ, range.clone());
-                        let bytes =
-                            bytes.split_off_mut(..request.len.get() as usize).expect("the lengths agree");
-                        pending.insert(
-                            self.last_cookie,
-                            Pending { offset: range.start, bytes, filled: Vec::new() },
-                        );
-                        request
-                    }));
+            if in_flight <= READS_IN_FLIGHT / 2 {
+                for range in unsent.by_ref().take(READS_IN_FLIGHT - in_flight) {
+                    let (offset, len) = (range.start, (range.end - range.start) as usize);
+                    let bytes = bytes.split_off_mut(..len).expect("the lengths agree");
+                    reads.push(Some(Pending { offset, bytes, head: 0, strays: Vec::new(), parts: 0 }));
+                    requests.push(self.request(command::READ, range));
+                }
+                in_flight += requests.len();
                 self.wire.send(requests.as_bytes())?;
+                requests.clear();
             }
-            if pending.is_empty() {
+            if in_flight == 0 {
                 return Ok(());
             }
             let part = self.next_part()?;
-            let read = pending.get_mut(&part.cookie).ok_or_else(|| broken("a reply to no request"))?;
+            let place =
+                usize::try_from(part.cookie.wrapping_sub(first)).ok().and_then(|at| reads.get_mut(at));
+            let unknown = || broken("a reply to no request");
+            let place = place.ok_or_else(unknown)?;
+            let read = place.as_mut().ok_or_else(unknown)?;
             read.take(&mut self.wire, &part)?;
             if part.is_last {
                 demand(read.is_filled(), "a reply that doesn't give each byte once")?;
-                pending.remove(&part.cookie);
+                (*place, in_flight) = (None, in_flight - 1);
                 self.wire.renew_patience();
             }
         }
@@ -284,20 +289,25 @@ impl Pending<'_> {
     }
 
     fn claim(&mut self, offset: u64, len: u32) -> Result<&mut [u8]> {
-        demand(self.filled.len() < MAX_PARTS, "a reply of too many parts")?;
+        self.parts += 1;
+        demand(self.parts <= MAX_PARTS, "a reply of too many parts")?;
         let outside = || broken("data that wasn't asked for");
         let start = offset
             .checked_sub(self.offset)
             .and_then(|start| usize::try_from(start).ok())
             .ok_or_else(outside)?;
         let range = start..start.saturating_add(len as usize);
-        self.filled.push(range.clone());
+        if range.start == self.head && self.strays.is_empty() {
+            self.head = range.end;
+        } else {
+            self.strays.push(range.clone());
+        }
         self.bytes.get_mut(range).ok_or_else(outside)
     }
 
     fn is_filled(&mut self) -> bool {
-        self.filled.sort_unstable_by_key(|range| range.start);
-        self.filled.iter().try_fold(0, |end, range| (range.start == end).then_some(range.end))
+        self.strays.sort_unstable_by_key(|range| range.start);
+        self.strays.iter().try_fold(self.head, |end, range| (range.start == end).then_some(range.end))
             == Some(self.bytes.len())
     }
 }

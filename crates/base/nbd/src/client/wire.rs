@@ -1,7 +1,7 @@
 //! A connection on which no wait is endless.
 
 use std::{
-    io::{self, BufReader, ErrorKind, Read, Write},
+    io::{self, BufRead, BufReader, ErrorKind, Read, Write},
     net::{TcpStream, ToSocketAddrs},
     os::unix::net::UnixStream,
     time::{Duration, Instant},
@@ -21,8 +21,8 @@ impl<T: Read + Write + Send> Stream for T {}
 pub struct Wire {
     stream: BufReader<Box<dyn Stream>>,
     pub patience: Duration,
-    /// The socket's own timeout would let a server that drips bytes go on for ever.
-    deadline: Instant,
+    /// The socket's own timeout would let a server that drips bytes go on for ever. It is set when the first wait begins.
+    deadline: Option<Instant>,
 }
 
 impl Wire {
@@ -44,16 +44,12 @@ impl Wire {
                 Box::new(stream)
             }
         };
-        Ok(Self {
-            stream: BufReader::with_capacity(64 << 10, stream),
-            patience,
-            deadline: Instant::now() + patience,
-        })
+        Ok(Self { stream: BufReader::with_capacity(128 << 10, stream), patience, deadline: None })
     }
 
     /// Gives the server its whole time for the next answer.
     pub fn renew_patience(&mut self) {
-        self.deadline = Instant::now() + self.patience;
+        self.deadline = None;
     }
 
     pub fn send(&mut self, bytes: &[u8]) -> Result<()> {
@@ -62,7 +58,10 @@ impl Wire {
 
     pub fn fill(&mut self, mut bytes: &mut [u8]) -> Result<()> {
         while !bytes.is_empty() {
-            let is_late = self.stream.buffer().is_empty() && Instant::now() > self.deadline;
+            let is_late = self.stream.buffer().is_empty() && {
+                let now = Instant::now();
+                now > *self.deadline.get_or_insert(now + self.patience)
+            };
             match if is_late { Err(ErrorKind::TimedOut.into()) } else { self.stream.read(bytes) } {
                 Ok(0) => return Err(self.explain(ErrorKind::BrokenPipe.into())),
                 Ok(len) => bytes = &mut bytes[len..],
@@ -74,7 +73,13 @@ impl Wire {
     }
 
     pub fn receive<T: FromBytes + IntoBytes>(&mut self) -> Result<T> {
-        self.receive_after(&[])
+        match T::read_from_prefix(self.stream.buffer()).map(|(frame, _)| frame).ok() {
+            Some(frame) => {
+                self.stream.consume(size_of::<T>());
+                Ok(frame)
+            }
+            None => self.receive_after(&[]),
+        }
     }
 
     /// A frame whose first bytes have been received already.

@@ -21,6 +21,8 @@ use crate::{
 
 /// Entries kept from before a snapshot: a few seconds' worth at peak.
 const KEPT_ENTRIES: u64 = if cfg!(test) { 4 } else { 10_000 };
+/// A start replays the log, and a byte of it takes many times as long as a byte of the saved state.
+const STATE_PER_LOG: usize = 64;
 const FORK_PAUSE: Duration = Duration::from_secs(10);
 
 /// Committed steps, beginning with the next that the machine needs.
@@ -140,6 +142,8 @@ impl<M: Machine> Raft<M> {
             // The voters have gone back in time. Two histories in one machine would make a state that never was.
             if committed.forks_from(last_applied) {
                 self.drive(|state| state.has_met_fork = true);
+                // As the leader it could apply nothing more, not even a halt.
+                self.resign();
                 tracing::error!("the ledger's log differs from what this node has applied");
                 let _ = self.replayed.set(());
                 sleep(FORK_PAUSE).await;
@@ -166,7 +170,8 @@ impl<M: Machine> Raft<M> {
             compaction.take_if(|task| task.now_or_never().is_some());
             if bytes_since_snapshot > self.settings.log_bytes
                 && compaction.is_none()
-                && bytes_since_snapshot > self.state.lock().protocol.log().snapshot().state.len()
+                && bytes_since_snapshot
+                    > self.state.lock().protocol.log().snapshot().state.len() / STATE_PER_LOG
             {
                 (bytes_since_snapshot, compaction) = (0, Some(self.env.spawn(self.clone().compact())));
             }
@@ -257,7 +262,9 @@ impl<M: Machine> Raft<M> {
         let restore = move || {
             raft.machine.restore(&snapshot.state, &commands_after(snapshot.last, &entries).1, last.index)
         };
+        self.state.lock().is_restoring = true;
         self.env.blocking(restore).await?;
+        self.state.lock().is_restoring = false;
         *self.feed.lock() = None;
         if self.machine.is_too_large_for_observers() {
             self.begin_feed(last);

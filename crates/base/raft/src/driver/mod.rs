@@ -1,6 +1,7 @@
 //! The shell around the protocol: calls, the disk, timers and the state machine.
 
 mod applying;
+mod leaving;
 mod observing;
 mod parts;
 mod peers;
@@ -27,7 +28,7 @@ use self::parts::{Feed, PartFile};
 pub use self::status::{Status, StatusBoard};
 use crate::{
     log::{Content, Entry, EntryId, Index, Snapshot, Term},
-    protocol::{Barrier, Protocol, TICK},
+    protocol::{Barrier, Protocol, Start, TICK},
     storage::{Loaded, Storage},
     voters::{Members, Voters},
 };
@@ -92,7 +93,9 @@ pub struct Settings {
     pub address: Arc<str>,
     /// Nodes to ask while this one knows no better.
     pub seeds: Vec<Endpoint>,
-    /// The log is shortened once it has outgrown both this and the last snapshot.
+    /// All nodes that its disk knows. Any of them may have taken a seat since, so a restarted voter asks them too.
+    pub members: Members,
+    /// The log is shortened once it has outgrown both this and a share of the last snapshot.
     pub log_bytes: usize,
     /// If its log of this ledger ends before this index, it waits for other voters, even if that log names none.
     pub least_to_lead_alone: Option<(LedgerId, Index)>,
@@ -135,6 +138,8 @@ struct State<O> {
     ledger: Option<LedgerId>,
     /// What peers say of themselves, which is fresher than the log.
     addresses: Members,
+    /// From the settings, for the nodes of which nothing else is known.
+    first_addresses: Members,
     /// The term that `proposals` and `reads` were made in, while this node still leads in it.
     leading: Option<Term>,
     gathered: Vec<(Bytes, oneshot::Sender<O>)>,
@@ -148,6 +153,8 @@ struct State<O> {
     has_met_fork: bool,
     last_applied: EntryId,
     has_only_part: bool,
+    /// The machine is taking in a saved state, which may take many seconds.
+    is_restoring: bool,
     /// The part has turned out to be wrong.
     must_fetch_part: bool,
     /// Its ledger has been replaced, so it calls nobody and answers nobody.
@@ -163,7 +170,10 @@ struct State<O> {
 impl<O> State<O> {
     fn endpoint(&self, node: NodeId) -> Option<Endpoint> {
         let listed = || self.protocol.log().voters().address(node).or_else(|| self.hearsay.1.address(node));
-        Some(Endpoint { address: self.addresses.get(&node).or_else(listed)?.clone(), node: Some(node) })
+        Some(Endpoint {
+            address: self.addresses.get(&node).or_else(listed).or(self.first_addresses.get(&node))?.clone(),
+            node: Some(node),
+        })
     }
 
     fn has_working_disk(&self, patience: Duration) -> bool {
@@ -198,7 +208,8 @@ impl<M: Machine> Raft<M> {
         let seeds = settings.seeds.iter().filter_map(|seed| Some((seed.node?, seed.address.clone())));
         let mut addresses: Members = seeds.collect();
         addresses.insert(settings.node, settings.address.clone());
-        let mut protocol = Protocol::new(settings.node, saved, addresses.keys().copied(), env.random());
+        let contacts = addresses.keys().chain(settings.members.keys()).copied();
+        let mut protocol = Protocol::new(settings.node, saved, contacts, env.random());
         if let Some((_, index)) = settings.least_to_lead_alone.filter(|&(id, _)| Some(id) == ledger) {
             protocol.lead_alone_only_from(index);
         }
@@ -206,6 +217,7 @@ impl<M: Machine> Raft<M> {
             protocol,
             ledger,
             addresses,
+            first_addresses: settings.members.clone(),
             leading: None,
             gathered: Vec::new(),
             last_batch: Instant::now(),
@@ -217,6 +229,7 @@ impl<M: Machine> Raft<M> {
             has_met_fork: false,
             last_applied: EntryId::default(),
             has_only_part: false,
+            is_restoring: false,
             must_fetch_part: false,
             has_withdrawn: false,
             hearsay: Default::default(),
@@ -297,6 +310,16 @@ impl<M: Machine> Raft<M> {
         self.drive(|state| state.protocol.resign());
     }
 
+    /// Do this on every voter that runs, before [`Raft::trust_disk`] on any. It may cost an election.
+    pub fn prepare_for_trust(self: &Arc<Self>) -> Start {
+        self.drive(|state| state.protocol.prepare_for_trust())
+    }
+
+    /// Lets that process vote once a bare quorum has answered it. That is safe only if its disk isn't old.
+    pub fn trust_disk(self: &Arc<Self>, start: Start) {
+        self.drive(|state| state.protocol.trust_disk(start));
+    }
+
     /// Waits until the machine meets a commit that it can't apply. The node has then stopped voting, and must exit.
     pub async fn stopped(&self) -> Error {
         self.stopped.wait().await.clone()
@@ -363,6 +386,10 @@ impl<M: Machine> Raft<M> {
         self.applied.subscribe().wait_for(|&applied| applied >= index).await.expect("we hold the sender");
     }
 
+    fn is_loading(&self, state: &State<M::Output>) -> bool {
+        state.is_restoring || !self.replayed.initialized()
+    }
+
     fn not_leading(&self) -> Error {
         error!(Unavailable, "node {} doesn't lead the ledger now", self.settings.node)
     }
@@ -371,12 +398,12 @@ impl<M: Machine> Raft<M> {
     fn drive<T>(self: &Arc<Self>, change: impl FnOnce(&mut State<M::Output>) -> T) -> T {
         let mut state = self.state.lock();
         let result = change(&mut state);
+        let calls = state.protocol.poll_calls().into_iter();
         self.release_waiters(&mut state);
         self.publish(&state);
         if state.protocol.has_write() {
             self.has_write.notify_one();
         }
-        let calls = state.protocol.poll_calls().into_iter();
         let calls: Vec<_> = calls.map(|call| (state.endpoint(call.receipt.to), call)).collect();
         let ledger = state.ledger.filter(|_| !state.has_withdrawn);
         drop(state);
@@ -387,10 +414,11 @@ impl<M: Machine> Raft<M> {
     }
 
     fn release_waiters(&self, state: &mut State<M::Output>) {
-        let State { protocol, leading, proposals, reads, responses, disk_failure, .. } = state;
+        let State { protocol, leading, gathered, proposals, reads, responses, disk_failure, .. } = state;
         let term = (protocol.leader() == Some(self.settings.node)).then(|| protocol.term());
         if std::mem::replace(leading, term) != term {
             proposals.retain(|(id, _)| id.index <= protocol.commit() && protocol.log().holds(*id));
+            gathered.clear();
             reads.clear();
         }
         let confirmed = if reads.is_empty() { 0 } else { protocol.confirmed_read_round() };
@@ -436,6 +464,10 @@ impl<M: Machine> Raft<M> {
                 let is_dismissed = state.protocol.is_voting()
                     && !self.status.now().voters.contains(self.settings.node)
                     && state.protocol.leader().is_none();
+                // As the leader it would serve nobody meanwhile.
+                if self.is_loading(state) {
+                    state.protocol.hold_back();
+                }
                 if state.disk_failure.is_none() && !is_dismissed {
                     state.protocol.tick();
                 }

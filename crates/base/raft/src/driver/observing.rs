@@ -1,7 +1,7 @@
 //! Following the commits without voting. An observer asks a voter for what comes next, again and again, and
 //! keeps no log. No commit waits for it. If the state is large, it is sent [only a part](super::parts).
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{LedgerId, NodeId, Principal, Result, error};
 use cairn_env::{Endpoint, rpc};
@@ -24,6 +24,8 @@ use crate::{
 /// this, and asks another.
 pub(super) const HOLD: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// In so many attempts in a row, an observer passes over the nodes that are slow, down or silent.
+const CHOOSY_ATTEMPTS: u32 = 8;
 /// The leader has the news first, but serves only this many observers. The other voters share the rest.
 const LEADERS_OBSERVERS: usize = 3;
 /// A voter delays each answer by this much for each of its observers. Entries then gather, and it answers at
@@ -76,8 +78,8 @@ pub(super) struct Observer {
     /// Since the last good answer.
     attempts: u32,
     timeouts: u32,
-    /// The node that last failed to answer. It may be frozen, and the next wait would be twice as long.
-    silent: Option<Endpoint>,
+    /// The nodes that have failed to answer since then. They may be frozen, and the next wait would be twice as long.
+    silent: BTreeSet<Arc<str>>,
     assembly: Assembly,
     /// When it last asked, if the answer had all the news.
     up_to_date_at: Option<Instant>,
@@ -181,9 +183,18 @@ impl<M: Machine> Raft<M> {
         // On an overloaded machine every answer is late, so patience grows until one arrives.
         let patience = HOLD * (2 << observer.timeouts.min(5));
         let asked = Instant::now();
-        let answer = timeout(patience, self.env.call(&source, &request)).await;
+        let leader = self.status.now().leader;
+        let answer = tokio::select! {
+            biased;
+            answer = timeout(patience, self.env.call(&source, &request)) => answer,
+            // A new leader has called this node, whose source may have fallen silent with the last.
+            _ = self.status.until(|status| status.leader.is_some() && status.leader != leader) => {
+                observer.attempts = 0;
+                return None;
+            }
+        };
         observer.timeouts = if answer.is_err() { observer.timeouts + 1 } else { 0 };
-        observer.silent = answer.is_err().then(|| source.clone());
+        observer.silent.extend(answer.is_err().then(|| source.address.clone()));
         let Ok(Ok(observed)) = answer else {
             self.drive(|state| state.hearsay.0.take_if(|leader| leader.address == source.address));
             return None;
@@ -191,6 +202,7 @@ impl<M: Machine> Raft<M> {
         self.meet(observed.ledger).await.ok()?;
         if observed.may_stay {
             (observer.source, observer.attempts) = (Some(source), 0);
+            observer.silent.clear();
             observer.up_to_date_at = observed.has_all_news().then_some(asked);
         }
         self.drive(|state| {
@@ -204,8 +216,7 @@ impl<M: Machine> Raft<M> {
 
     /// The leader every few attempts, and otherwise any voter or seed.
     fn choose_source(&self, observer: &Observer) -> Option<Endpoint> {
-        let (attempt, silent) = (observer.attempts, observer.silent.as_ref().map(|silent| &silent.address));
-        let state = self.state.lock();
+        let (attempt, state) = (observer.attempts, self.state.lock());
         let voters = state.hearsay.1.nodes().chain(state.protocol.log().voters().nodes());
         let mut sources: Vec<_> = voters.filter_map(|node| state.endpoint(node)).collect();
         // Most seeds don't vote, so they are asked only to find a leader.
@@ -215,8 +226,13 @@ impl<M: Machine> Raft<M> {
         sources.retain(|source| {
             source.node != Some(self.settings.node) && source.address != self.settings.address
         });
-        if sources.iter().any(|source| Some(&source.address) != silent) {
-            sources.retain(|source| Some(&source.address) != silent);
+        let is_likely = |source: &Endpoint| {
+            !observer.silent.contains(&source.address)
+                && state.slow_nodes.iter().all(|slow| slow.address != source.address)
+        };
+        // The others may have stopped voting, and what this node knows may be out of date.
+        if attempt <= CHOOSY_ATTEMPTS && sources.iter().any(is_likely) {
+            sources.retain(is_likely);
         }
         let any = || sources.get(self.env.random().checked_rem(sources.len() as u64)? as usize).cloned();
         state.hearsay.0.clone().filter(|_| attempt % 2 == 1).or_else(any)
@@ -284,7 +300,10 @@ impl<M: Machine> Raft<M> {
         state.observers.insert(observer, Instant::now());
         let can_delegate =
             state.leading.is_some() && !state.protocol.log().voters().is_only(self.settings.node);
-        if state.is_observing() || can_delegate && state.observers.len() > LEADERS_OBSERVERS {
+        if state.is_observing()
+            || self.is_loading(&state)
+            || can_delegate && state.observers.len() > LEADERS_OBSERVERS
+        {
             state.observers.remove(&observer);
             return None;
         }

@@ -48,6 +48,10 @@ impl<M: Machine> Raft<M> {
 
 impl<O> State<O> {
     fn propose_gathered(&mut self) {
+        // They are turned away once the heir leads, and can then be sent straight to it.
+        if self.protocol.is_handing_over() {
+            return;
+        }
         for (command, tell) in self.gathered.drain(..) {
             self.last_batch = Instant::now();
             if let Some(index) = self.protocol.propose(command) {

@@ -55,6 +55,11 @@ impl Protocol {
         }
     }
 
+    /// This node doesn't stand at the next tick, but still votes. Safety doesn't depend on it.
+    pub fn hold_back(&mut self) {
+        self.resigned_ticks = self.resigned_ticks.max(2);
+    }
+
     fn reassure(&mut self) {
         (self.silent_ticks, self.patience_ticks) = (0, self.draw(PATIENCE_TICKS));
     }
@@ -104,13 +109,17 @@ impl Protocol {
     }
 
     pub(super) fn stand(&mut self) {
+        self.stand_as(false);
+    }
+
+    pub(super) fn stand_as(&mut self, is_heir: bool) {
         // A node that an uncommitted entry dismisses may hold the only log that can win.
         if !self.log.voters_at(self.commit).contains(self.me) && !self.log.voters().contains(self.me) {
             return self.follow(None);
         }
         let last = self.log.last();
         let others = self.log.voters().nodes().filter(|&node| node != self.me);
-        let requests = others.map(|node| (node, Request::PreVote { last })).collect();
+        let requests = others.map(|node| (node, Request::PreVote { last, is_heir })).collect();
         self.patience_ticks = self.draw(RETRY_TICKS) + PROBE_TICKS;
         self.canvass(Stage::Promises(BTreeMap::new()), requests);
     }
@@ -124,9 +133,9 @@ impl Protocol {
         self.count_ballots();
     }
 
-    pub(super) fn handle_pre_vote(&mut self, from: NodeId, last: EntryId) -> Response {
-        if self.backed() == Some(from) {
-            // It has given up that candidacy or term.
+    pub(super) fn handle_pre_vote(&mut self, from: NodeId, last: EntryId, is_heir: bool) -> Response {
+        if self.backed() == Some(from) || is_heir && matches!(self.role, Role::Follower { .. }) {
+            // The node that this one backs has given up its candidacy or term.
             self.lose_leader();
         }
         if self.backed().is_some_and(|node| node == self.me || self.silent_ticks < LOYAL_TICKS) {

@@ -1,5 +1,7 @@
 //! Taking in another node's log.
 
+use std::collections::BTreeSet;
+
 use cairn_core::NodeId;
 
 use super::Protocol;
@@ -10,11 +12,18 @@ use crate::{
 };
 
 impl Protocol {
-    pub(super) fn handle_beat(&mut self, leader: NodeId, commit: EntryId) -> Response {
+    pub(super) fn handle_beat(
+        &mut self,
+        leader: NodeId,
+        commit: EntryId,
+        bare_quorum: Option<BTreeSet<NodeId>>,
+    ) -> Response {
         self.follow(Some(leader));
         if self.log.holds(commit) {
             self.commit = self.commit.max(commit.index);
         }
+        self.pledges.bare_quorum = bare_quorum;
+        self.pledge_if_leaving();
         Response::Yes
     }
 

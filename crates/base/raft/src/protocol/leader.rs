@@ -23,6 +23,8 @@ const BEAT_TICKS: u32 = 2;
 const ISOLATION_TICKS: u32 = 40;
 /// A new voter may lag by one or two of these. Under load, a slower disk than the quorum's never has the last commit.
 const LAG_TICKS: u32 = 20;
+/// A voter that has answered no beat for this long is absent.
+const ABSENCE_TICKS: u32 = 8;
 
 pub(super) struct Leader {
     followers: BTreeMap<NodeId, Progress>,
@@ -34,6 +36,20 @@ pub(super) struct Leader {
     /// The commit at the last two multiples of [`LAG_TICKS`], the older first.
     recent_commits: [Index; 2],
     age_ticks: u32,
+    /// It is about to stop, and hands over to the first of these that has all of its log.
+    pub heirs: BTreeSet<NodeId>,
+}
+
+impl Leader {
+    pub fn has_sent(&self, node: NodeId, index: Index) -> bool {
+        self.followers.get(&node).is_some_and(|progress| progress.matched >= index && progress.is_present())
+    }
+}
+
+impl Progress {
+    fn is_present(&self) -> bool {
+        self.was_beat_answered && self.ticks_since_answer < ABSENCE_TICKS
+    }
 }
 
 #[derive(Default)]
@@ -44,6 +60,8 @@ struct Progress {
     beats: Lane,
     ticks_since_beat: u32,
     ticks_since_answer: u32,
+    /// The last beat that has ended was answered.
+    was_beat_answered: bool,
     commit_sent: Index,
     read_round_sent: u64,
     read_round_confirmed: u64,
@@ -70,6 +88,7 @@ impl Protocol {
             wanted,
             recent_commits,
             age_ticks: 0,
+            heirs: BTreeSet::new(),
         });
         self.append(Content::Blank);
         self.enlist_followers();
@@ -143,8 +162,8 @@ impl Protocol {
     }
 
     fn reached(&self, leader: &Leader, mine: u64, theirs: impl Fn(&Progress) -> u64) -> u64 {
-        let value =
-            |node| if node == self.me { mine } else { leader.followers.get(&node).map_or(0, &theirs) };
+        let counted = |node| leader.followers.get(&node).filter(|_| !self.pledges.shuns(node));
+        let value = |node| if node == self.me { mine } else { counted(node).map_or(0, &theirs) };
         self.log.voters().reached(value)
     }
 
@@ -169,6 +188,18 @@ impl Protocol {
             return self.follow(None);
         }
         self.enlist_followers();
+        self.note_bare_quorum();
+        self.pledge_if_leaving();
+    }
+
+    pub(super) fn note_bare_quorum(&mut self) {
+        let Role::Leader(leader) = &self.role else { return };
+        let is_present =
+            |node: &NodeId| *node == self.me || leader.followers.get(node).is_some_and(Progress::is_present);
+        let (voters, absent): (BTreeSet<_>, BTreeSet<_>) = self.log.voters().nodes().partition(is_present);
+        let is_bare = voters.len() == absent.len() + 1 && !absent.is_empty();
+        self.pledges.bare_quorum =
+            (is_bare && self.commit >= leader.first_index && self.are_voters_settled()).then_some(voters);
     }
 
     pub(super) fn replicate(&mut self) {
@@ -195,7 +226,8 @@ impl Protocol {
                 (progress.beats, progress.ticks_since_beat) = (Lane::Busy, 0);
                 (progress.commit_sent, progress.read_round_sent) = (commit, leader.read_round);
                 let commit = self.log.id_at(commit).expect("the log reaches back to the commit");
-                calls.push((node, Purpose::Beat { read_round: leader.read_round }, Request::Beat { commit }));
+                let beat = Request::Beat { commit, bare_quorum: self.pledges.bare_quorum.clone() };
+                calls.push((node, Purpose::Beat { read_round: leader.read_round }, beat));
             }
         }
         for (node, purpose, request) in calls {
@@ -210,12 +242,13 @@ impl Protocol {
 
     pub(super) fn handle_beaten(&mut self, from: NodeId, read_round: u64, response: Option<Response>) {
         let Some(progress) = self.progress(from) else { return };
-        if let Some(Response::Yes) = response {
-            (progress.beats, progress.ticks_since_answer) = (Lane::Free, 0);
-            progress.read_round_confirmed = progress.read_round_confirmed.max(read_round);
-        } else {
+        progress.was_beat_answered = matches!(response, Some(Response::Yes));
+        if !progress.was_beat_answered {
             progress.beats = Lane::Resting;
+            return;
         }
+        (progress.beats, progress.ticks_since_answer) = (Lane::Free, 0);
+        progress.read_round_confirmed = progress.read_round_confirmed.max(read_round);
     }
 
     pub(super) fn handle_appended(&mut self, from: NodeId, response: Option<Response>) {

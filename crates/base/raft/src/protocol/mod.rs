@@ -7,15 +7,18 @@
 mod election;
 mod follower;
 mod leader;
+mod leaving;
+mod pledges;
 mod recovery;
 mod saving;
 #[cfg(test)]
 mod tests;
 
 use cairn_core::NodeId;
+pub use recovery::Start;
 pub use saving::{Barrier, Record, Saved, Standing, Write};
 
-use self::{election::Election, leader::Leader, recovery::Recovery, saving::Saving};
+use self::{election::Election, leader::Leader, pledges::Pledges, recovery::Recovery, saving::Saving};
 use crate::{
     log::{Index, Log, Snapshot, Term},
     message::{Message, Request, Response, Ticket},
@@ -60,6 +63,8 @@ enum Purpose {
     Probe,
     Survey,
     Fetch,
+    Pledge,
+    TakeOver,
 }
 
 pub struct Protocol {
@@ -73,6 +78,10 @@ pub struct Protocol {
     saving: Saving,
     assembly: Assembly,
     ticket: Ticket,
+    pledges: Pledges,
+    has_handed_over: bool,
+    /// The leader of this term has asked this node to take over, and its late calls mustn't undo that.
+    inherited_term: Option<Term>,
     /// Since the node that it backs was last heard.
     /// Time counts in ticks, so a node that was itself stalled blames nobody.
     silent_ticks: u32,
@@ -101,6 +110,9 @@ impl Protocol {
             log,
             assembly: Assembly::default(),
             ticket: seed,
+            pledges: Pledges::default(),
+            has_handed_over: false,
+            inherited_term: None,
             silent_ticks: 0,
             patience_ticks: 0,
             resigned_ticks: 0,
@@ -160,6 +172,7 @@ impl Protocol {
             _ if is_term_saved => self.tick_election(),
             _ => {}
         }
+        self.tell_pledge();
     }
 
     /// The response may be sent only once the barrier [is saved](Protocol::is_saved).
@@ -174,36 +187,43 @@ impl Protocol {
         }
         let is_beat = matches!(request.body, Request::Beat { .. } | Request::Probe);
         let body = match request.body {
-            Request::Survey { as_voter } => self.handle_survey(as_voter.then_some(from)),
+            Request::Survey { as_voter } => self.handle_survey(from, as_voter),
             Request::Fetch(cursor) => self.handle_fetch(cursor),
             _ if matches!(self.role, Role::Restarted(_)) => {
                 self.note_summons(from);
                 Response::Refused
             }
-            _ if request.term < self.term() => Response::Refused,
-            Request::PreVote { last } => self.handle_pre_vote(from, last),
+            _ if request.term < self.term() || self.pledges.shuns(from) => Response::Refused,
+            Request::Append(_) | Request::Beat { .. } if self.inherited_term == Some(request.term) => {
+                Response::Refused
+            }
+            Request::PreVote { last, is_heir } => self.handle_pre_vote(from, last, is_heir),
             Request::Vote { last, ticket } => self.handle_vote(from, last, ticket),
             Request::Append(piece) => self.handle_append(from, piece),
-            Request::Beat { commit } => self.handle_beat(from, commit),
+            Request::Beat { commit, bare_quorum } => self.handle_beat(from, commit, bare_quorum),
+            Request::Pledge(pledge) => self.handle_pledge(from, pledge),
+            Request::TakeOver => self.handle_take_over(from),
             Request::Probe => self.handle_probe(),
         };
         let barrier = if is_beat { self.saving.standing_barrier() } else { self.saving.full_barrier() };
-        (Message { term: self.term(), body }, barrier)
+        (self.message(body), barrier)
     }
 
     /// `None` stands for a call that failed.
     pub fn handle_response(&mut self, receipt: Receipt, response: Option<Message<Response>>) {
+        let from = receipt.to;
         let (term, body) = response.map_or((0, None), |response| (response.term, Some(response.body)));
         self.learn_term(term);
-        let from = receipt.to;
         match receipt.purpose {
             Purpose::Survey => self.handle_surveyed(from, term, body),
             Purpose::Fetch => self.handle_fetched(body),
             _ if receipt.term != self.term() => {}
-            Purpose::Ballot => self.handle_ballot(from, body),
+            Purpose::Ballot => self.handle_ballot(from, body.filter(|_| !self.pledges.shuns(from))),
             Purpose::Append => self.handle_appended(from, body),
             Purpose::Beat { read_round } => self.handle_beaten(from, read_round, body),
             Purpose::Probe => self.handle_probed(from, body),
+            Purpose::Pledge => self.handle_pledged(from, body),
+            Purpose::TakeOver => self.has_handed_over &= matches!(body, Some(Response::Yes)),
         }
     }
 
@@ -213,6 +233,7 @@ impl Protocol {
             return Vec::new();
         }
         self.replicate();
+        self.hand_over_if_ready();
         std::mem::take(&mut self.calls)
     }
 
@@ -238,6 +259,9 @@ impl Protocol {
     }
 
     fn enter_term(&mut self, term: Term, vote: Option<NodeId>) {
+        if term != self.term() {
+            self.pledges.term_changed();
+        }
         self.set_standing(Standing { term, vote, ..self.standing });
     }
 
@@ -247,8 +271,12 @@ impl Protocol {
     }
 
     fn call(&mut self, to: NodeId, purpose: Purpose, body: Request) {
-        let term = self.term();
-        self.calls.push(Call { receipt: Receipt { to, term, purpose }, message: Message { term, body } });
+        let receipt = Receipt { to, term: self.term(), purpose };
+        self.calls.push(Call { receipt, message: self.message(body) });
+    }
+
+    fn message<B>(&self, body: B) -> Message<B> {
+        Message { term: self.term(), body }
     }
 
     fn draw(&mut self, range: std::ops::Range<u32>) -> u32 {

@@ -11,7 +11,8 @@
 //!    acknowledgements, so their logs hold all that such a leader can ever commit.
 //! 3. **Catch up** with the best of those logs. It needs no leader, so that a whole cluster can restart.
 //!
-//! That is safe with one old disk. In case there are more, it also gives the remaining voters a moment to answer.
+//! That is safe with one old disk. In case there are more, it also gives the other nodes a moment to answer. Fewer
+//! witnesses do if they hold its [pledge](super::pledges), or if the admin says that its disk is current.
 //!
 //! The voters may change meanwhile, and those that it waits for may be gone for good. So while it lacks witnesses, it
 //! keeps asking those who have answered too. A newer report is as safe as the first, which might have been lost.
@@ -22,11 +23,12 @@ use std::{
 };
 
 use cairn_core::NodeId;
+use serde::{Deserialize, Serialize};
 
 use super::{Protocol, Purpose, Role, Standing};
 use crate::{
     log::{EntryId, Term},
-    message::{Report, Request, Response},
+    message::{Pledge, Report, Request, Response, Ticket},
     transfer::{Cursor, Piece},
     voters::Voters,
 };
@@ -34,10 +36,16 @@ use crate::{
 /// A disk that says "you are the only voter" may date from before the cluster grew. Waiting a few beats gives
 /// the real leader time to call.
 const SOLE_VOTER_TICKS: u32 = 5;
-/// How long after the fence the voters beyond the needed witnesses may take. A dead process fails the call at once.
+/// How long after the fence the nodes beyond the needed witnesses may take. A dead process fails the call at once.
 const STRAGGLER_TICKS: u32 = 30;
 /// How often those who have answered are asked again. Most restarts are over sooner, and ask nobody twice.
 const REFRESH_TICKS: u32 = 10;
+
+/// Names a node's process.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Start {
+    ticket: Ticket,
+}
 
 /// Whom to call when there aren't witnesses enough.
 #[derive(Clone, Copy)]
@@ -63,6 +71,10 @@ pub(super) struct Recovery {
     reports: BTreeMap<NodeId, Report>,
     /// Whom this node is catching up with, and how far it must get.
     donor: Option<(NodeId, EntryId)>,
+    /// The pledge of its last process, once all of the holders have shown it.
+    pub pledge: Option<Pledge>,
+    /// The admin has said that its disk is current.
+    is_trusted: bool,
 }
 
 impl Recovery {
@@ -76,11 +88,19 @@ impl Recovery {
             fence: None,
             reports: BTreeMap::new(),
             donor: None,
+            pledge: None,
+            is_trusted: false,
         }
     }
 
     fn forget_reports(&mut self) {
         self.unheard.extend(std::mem::take(&mut self.reports).into_keys());
+    }
+
+    fn held_pledge(&self) -> Option<Pledge> {
+        let held_by = |node| self.reports.get(node).and_then(|report| report.pledge.as_ref());
+        let mut shown = self.reports.values().flat_map(|report| &report.pledge);
+        shown.find(|&pledge| pledge.holders.iter().all(|holder| held_by(holder) == Some(pledge))).cloned()
     }
 
     /// Whose log is the best, its end and its voters. `own` wins a tie.
@@ -92,16 +112,33 @@ impl Recovery {
 }
 
 impl Protocol {
-    pub(super) fn handle_survey(&mut self, summoner: Option<NodeId>) -> Response {
-        if let Some(summoner) = summoner {
-            self.note_summons(summoner);
+    pub(super) fn handle_survey(&mut self, from: NodeId, is_summons: bool) -> Response {
+        if is_summons {
+            self.note_summons(from);
         }
-        Response::Surveyed(self.report())
+        Response::Surveyed(Report { pledge: self.pledges.held.get(&from).cloned(), ..self.report() })
+    }
+
+    /// Ends the pledges that this node holds, since a trusted voter may count again without asking it.
+    pub fn prepare_for_trust(&mut self) -> Start {
+        if !matches!(self.role, Role::Restarted(_)) {
+            self.learn_term(self.term() + 1);
+        }
+        Start { ticket: self.ticket }
+    }
+
+    /// Takes the admin's word that this process has started from its latest disk, and that every voter has been
+    /// [prepared](Self::prepare_for_trust) or switched off. It then counts as a witness itself, so any quorum will do. The word is of
+    /// no use to an empty or damaged disk, nor to a later process.
+    pub fn trust_disk(&mut self, start: Start) {
+        if let Role::Restarted(recovery) = &mut self.role {
+            recovery.is_trusted |= start.ticket == self.ticket && self.standing.is_witness;
+        }
     }
 
     pub fn report(&self) -> Report {
         let (is_witness, voters) = (self.standing.is_witness, self.log.voters().clone());
-        Report { is_witness, last: self.log.last(), voters }
+        Report { is_witness, last: self.log.last(), voters, pledge: None }
     }
 
     pub(super) fn handle_fetch(&self, cursor: Cursor) -> Response {
@@ -152,6 +189,9 @@ impl Protocol {
         if recovery.donor.is_some() || !(may_be_voter || recovery.is_summoned) {
             return;
         }
+        if recovery.fence.is_none() {
+            recovery.pledge = recovery.held_pledge();
+        }
         let is_witness = |node| recovery.reports.get(&node).is_some_and(|report| report.is_witness);
         let is_ready = if voters.is_only(me) {
             self.standing.is_witness
@@ -159,9 +199,17 @@ impl Protocol {
                 && recovery.age_ticks >= SOLE_VOTER_TICKS
                 && recovery.unheard.is_empty()
         } else {
-            let awaits_straggler = recovery.age_ticks < recovery.patient_until_ticks
-                && voters.nodes().any(|node| recovery.unheard.contains(&node));
-            voters.is_witnessed(me, is_witness) && !awaits_straggler
+            let is_pledged = recovery.pledge.as_ref().is_some_and(|pledge| {
+                pledge.voters == voters
+                    && pledge.last <= last
+                    && pledge.holders.iter().copied().all(is_witness)
+            });
+            let is_trusted = recovery.is_trusted && voters.is_quorum(|node| node == me || is_witness(node));
+            // Old disks don't know the nodes that have taken a seat since. A newcomer counts only once a leader has sent it the log.
+            let awaits_straggler = may_be_voter
+                && recovery.age_ticks < recovery.patient_until_ticks
+                && !recovery.unheard.is_empty();
+            is_pledged || (voters.is_witnessed(me, is_witness) || is_trusted) && !awaits_straggler
         };
         if !is_ready {
             let nodes = voters.nodes().chain(recovery.unheard.iter().copied());

@@ -6,7 +6,8 @@ use std::{
     time::Duration,
 };
 
-use cairn_backup::{Counters, Source};
+use cairn_backup::Source;
+use cairn_content::report::Counters;
 use cairn_core::{Context as _, Error, Result};
 use cairn_env::Env;
 use cairn_jobs::{Attendance, Listener, Notice, Outcome, Progress, Report, Runner, Verbosity};
@@ -110,7 +111,7 @@ pub fn summary(report: &Report) -> String {
     }
 }
 
-fn disk_line(disk: &cairn_backup::image::DiskReport) -> String {
+fn disk_line(disk: &cairn_content::image::DiskReport) -> String {
     let [read, changed, checked] =
         [disk.bytes_read, disk.bytes_changed, disk.bytes_checked].map(units::bytes);
     let name = cairn_core::escape(&disk.name);

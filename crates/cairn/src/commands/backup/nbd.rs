@@ -2,7 +2,7 @@
 
 use std::{ffi::OsString, path::Path};
 
-use cairn_backup::image::{Address, Export};
+use cairn_content::image::{Address, Export};
 use cairn_core::{Result, error};
 use cairn_jobs::Input;
 

@@ -14,8 +14,8 @@ use std::{
     time::Duration,
 };
 
-use cairn_backup::Observer;
 use cairn_client::Cluster;
+use cairn_content::report::Observer;
 use cairn_env::Task;
 use tokio::sync::watch;
 
@@ -74,7 +74,7 @@ async fn the_timeout_is_extended_only_while_the_backup_moves() -> io::Result<()>
     let path = folder.path().join("notify");
     let listener = UnixDatagram::bind(&path)?;
     listener.set_nonblocking(true)?;
-    let counters = cairn_backup::Counters::default();
+    let counters = cairn_content::report::Counters::default();
     let (queue, queued) = watch::channel(0);
     let a_wait_three_minutes_of_work_and_a_hang = async {
         tokio::time::sleep(INTERVAL / 2).await;

@@ -110,6 +110,13 @@ pub fn of_runs(job: &Job) -> String {
             profiles,
         ));
     }
+    let changes = |run: &Run| {
+        Vec::from_iter(run.changes.iter().map(|line| [units::local_time(run.time), escape(line)]))
+    };
+    let changes = Vec::from_iter(runs.iter().flat_map(changes));
+    if !changes.is_empty() {
+        parts.push(output::table(["ENDED", "CHANGES FOUND BY"], changes));
+    }
     // A failed command's last lines. They are indented, so that they can't pass for ours.
     for (run, reason) in runs.iter().filter_map(|run| Some((run, run.reason.as_ref()?))) {
         let lines: String = reason.lines().skip(1).map(|line| format!("  | {}\n", escape(line))).collect();
@@ -117,6 +124,14 @@ pub fn of_runs(job: &Job) -> String {
             (!lines.is_empty()).then(|| format!("more on {}:\n{lines}", units::local_time(run.time))),
         );
     }
+    parts.extend(job.jump.as_ref().map(|jump| {
+        let (time, [sent, usual]) =
+            (units::local_time(jump.time), [jump.bytes, jump.usual_bytes].map(units::bytes));
+        format!(
+            "at {time} it sent {sent}, against at most {usual} before; the snapshot before that is {}\n",
+            jump.before
+        )
+    }));
     parts.extend(
         job.test
             .as_ref()

@@ -5,6 +5,7 @@ mod commands;
 mod converting;
 mod databases;
 mod endings;
+mod following;
 mod frozen_share;
 mod shares;
 mod subvolumes;
@@ -33,21 +34,28 @@ struct Host {
 
 impl Host {
     fn new() -> Result<Self> {
-        let (cluster, work) = (crate::start(ClusterSpec::nodes(1))?, tempfile::tempdir()?);
+        Self::of(ClusterSpec::nodes(1))
+    }
+
+    fn of(spec: ClusterSpec) -> Result<Self> {
+        let (cluster, work) = (crate::start(spec)?, tempfile::tempdir()?);
         fs::set_permissions(&work, fs::Permissions::from_mode(0o755))?;
         Ok(Self { client: cluster.host("web")?, work, _cluster: cluster })
     }
 
     fn as_root_with(programs: &str) -> Result<Option<Self>> {
-        let host = Self::new()?;
+        Self::new()?.if_root_with(programs)
+    }
+
+    fn if_root_with(self, programs: &str) -> Result<Option<Self>> {
         let probe = format!(
             "[ $(id -u) = 0 ]; for program in {programs}; do command -v $program; done; losetup --find"
         );
-        if host.sh(&probe).is_err() {
+        if self.sh(&probe).is_err() {
             eprintln!("skipped: it takes root, loop devices and {programs}");
             return Ok(None);
         }
-        Ok(Some(host))
+        Ok(Some(self))
     }
 
     fn path(&self, name: &str) -> PathBuf {

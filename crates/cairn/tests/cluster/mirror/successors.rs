@@ -686,7 +686,8 @@ fn a_backup_that_is_made_during_a_fill_can_be_pushed() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_fill_that_an_early_release_left_among_the_packs_goes_on() -> Result<()> {
     use cairn_core::ObjectId;
-    use cairn_ledger::{Adoption, Command, Lease, Role};
+    use cairn_ledger::{Adoption, Command, Role};
+    use cairn_ledger_client::Lease;
 
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let ((_, url), files) = (in_folder(&cluster), source(&cluster, 1, 2)?);

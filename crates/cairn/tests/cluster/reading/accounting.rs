@@ -13,7 +13,7 @@ use super::{Scene, script};
 use crate::text;
 
 /// `sql` runs statements on `app/db` and ends cleanly, and `killed` ends as a killed program does, with its log left behind.
-const SQLITE: &str = r#"
+pub const SQLITE: &str = r#"
     run_sql() { python3 -c "import os, sqlite3; db = sqlite3.connect('app/db', isolation_level=None); db.executescript('$1'); $2"; }
     sql() { run_sql "$1" 'db.close()'; }
     killed() { run_sql "$1" 'os._exit(0)'; }
@@ -55,7 +55,7 @@ fn no_kill_leaves_a_database_beside_the_log_of_another() -> Result<()> {
             strace -f -o /dev/null -e trace=renameat2 -e inject=renameat2:signal=KILL:when=$call "$0" restore latest $W --strip-prefix $W && break
             if cmp -s app/db ../saved/db; then own=saved; else own=later; fi
             cmp app/db ../$own/db; [ ! -e app/db-wal ] || cmp app/db-wal ../$own/db-wal
-            cat app/db-wal* >../logs; [ -s ../logs ]; in_place; [ $(rows) = 2 ]
+            find app -name '*db-wal*' -exec cat {} + >../logs; [ -s ../logs ]; in_place; [ $(rows) = 2 ]
         done
         [ $call -gt 3 -a $(rows) = 2 ]; [ "$(ls -A app | xargs)" = 'db db-notes db-shm db-wal' ]"#;
     script(&[SQLITE, body].concat())
@@ -80,6 +80,18 @@ fn a_newer_log_is_restored_or_reported_if_its_database_is_the_snapshots() -> Res
         rm -r app; cp -a ../standby app; touch app/db-shm
         fails in_place --overwrite if-newer 2>../said; grep 'db-wal: .*may lack the rows' ../said; [ $(rows) = 2 ]
         rm app/db-wal; fails in_place --overwrite never; [ ! -e app/db-wal ]"#;
+    script(&[SQLITE, body].concat())
+}
+
+#[test]
+fn a_chosen_database_comes_with_its_saved_log_or_that_is_named() -> Result<()> {
+    let body = r#"killed 'insert into t values (2)'; put app/db-notes-journal; cairn backup app
+        sql 'delete from t'; in_place --path $W/app/db; [ $(rows) = 2 ]
+        rm -r app; in_place --path $W/app/db --path $W/app/db-notes; [ "$(ls app | xargs)" = 'db db-notes db-wal' -a $(rows) = 2 ]
+        code=0; cairn dump latest $W/app/db >../db 2>../said || code=$?; [ $code = 3 ]; grep db-wal ../said; cmp ../db app/db
+        cairn dump latest $W/app/db-notes; in_place --exclude '*-journal'
+        rm -r app; in_place --exclude db --exclude db-wal
+        fails in_place --exclude '*-wal' 2>../said; grep 'app/db: .*db-wal, which is excluded' ../said"#;
     script(&[SQLITE, body].concat())
 }
 
@@ -234,10 +246,10 @@ fn a_users_xattr_is_restored_under_a_default_acl_that_lets_no_owner_write() -> R
 }
 
 /// Draws from a seed, by SplitMix64.
-struct Dice(u64);
+pub struct Dice(pub u64);
 
 impl Dice {
-    fn below(&mut self, bound: usize) -> usize {
+    pub fn below(&mut self, bound: usize) -> usize {
         self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
         let mixed = (self.0 ^ self.0 >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         ((mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb) >> 33) as usize % bound
@@ -269,7 +281,7 @@ impl Dice {
 }
 
 /// It follows no symlink.
-fn files_in(folder: &Path) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
+pub fn files_in(folder: &Path) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
     let mut files = BTreeMap::new();
     for entry in fs::read_dir(folder)? {
         let (kind, path) = entry.and_then(|entry| Ok((entry.file_type()?, entry.path())))?;

@@ -522,7 +522,11 @@ fn reading_data_finds_a_rotten_copy_of_a_snapshots_record_and_has_it_replaced() 
     // The node may find and mend it before the check has counted it, and then it rots again.
     cairn_lab::harness::wait_for("the check counts the rotten copy", || {
         assert_eq!(rotten(&[])?, 0);
-        if rotten(&["--read-data"])? == 1 { Ok(Some(())) } else { rot_copy().map(|_| None) }
+        if rotten(&["--read-data"])? == 1 {
+            return Ok(Some(()));
+        }
+        assert!(rot_copy()? > 0, "the check overlooked a copy that is still rotten");
+        Ok(None)
     })?;
     cairn_lab::harness::wait_for("the repair", || Ok((rotten(&["--read-data"])? == 0).then_some(())))
 }

@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 use cairn_lab::{
     fleet::noise,
-    harness::{Process, Signal, wait_for},
+    harness::{Process, Signal, scrape, wait_for},
 };
 
 use super::{Scene, assert_refused, text};
@@ -56,6 +56,27 @@ fn export(scene: &Scene, snapshot: &str) -> Result<Process> {
         text(&socket),
     ]))?;
     wait_for("the export", || Ok(UnixStream::connect(&socket).ok())).map(|_| server)
+}
+
+#[test]
+fn a_thin_disk_that_is_read_extent_by_extent_costs_the_nodes_few_requests() -> Result<()> {
+    const EXTENTS: u64 = 600;
+    let Some((mut scene, _)) = saved_guest()? else { return Ok(()) };
+    let disk = fs::File::create(scene.source.join("vda.raw"))?;
+    (1..=EXTENTS).try_for_each(|number| disk.write_all_at(&noise(number, 4096), number * (3 << 20)))?;
+    let (snapshot, metrics) = (scene.back_up()?, scene.cluster.serve_metrics(0)?);
+    let reads = || {
+        let page = scrape(&metrics)?;
+        let count = |line: &str| {
+            line.strip_prefix(r#"cairn_request_seconds_count{method="store.read"} "#)?.parse().ok()
+        };
+        anyhow::Ok(page.lines().find_map(count).unwrap_or(0u64))
+    };
+    let (_server, before) = (export(&scene, &snapshot)?, reads()?);
+    shell(&scene, r#"qemu-img compare -f raw -F raw source/vda.raw "$U""#)?;
+    let requests = reads()? - before;
+    assert!((1..EXTENTS / 4).contains(&requests), "{requests} requests");
+    Ok(())
 }
 
 #[test]

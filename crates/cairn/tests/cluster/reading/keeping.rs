@@ -26,6 +26,16 @@ fn one_folder_under_two_named_paths_is_restored_once() -> Result<()> {
 }
 
 #[test]
+fn a_draft_goes_though_its_folder_has_been_made_read_only() -> Result<()> {
+    script(
+        r#"put site/docs/page; chown -R 33:33 site; chmod 555 site/docs; cairn backup site
+        put site/docs/.cairn-draft-4194305-0000000000000007; install -o 33 -m 600 $CAIRN_CONFIG key; cp "$0" cairn
+        setpriv --reuid 33 --regid 33 --clear-groups ./cairn --config key restore latest site --strip-prefix $W/site
+        [ "$(ls -A site/docs) $(stat -c %a site/docs)" = 'page 555' ]"#,
+    )
+}
+
+#[test]
 fn a_draft_goes_though_its_process_id_is_in_use_again() -> Result<()> {
     script(
         r#"put home/notes; cairn backup home; draft=home/.cairn-draft-1-0000000000000007; put $draft; sleep 0.3

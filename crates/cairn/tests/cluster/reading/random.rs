@@ -41,6 +41,36 @@ fn the_same_holds_for_a_guests_disk_that_many_backups_have_changed() -> Result<(
     expect_cheap_reads(&scene, SAVED_AS, &fs::read(disk.folder.join("raw"))?)
 }
 
+#[test]
+fn small_files_that_are_copied_from_a_mount_are_fetched_together() -> Result<()> {
+    if fs::File::options().read(true).write(true).open("/dev/fuse").is_err() {
+        eprintln!("skipped: this machine has no FUSE");
+        return Ok(());
+    }
+    let (scene, name) = (Scene::new()?, |number| format!("{}/{number:03}", number / 100));
+    (0..400).try_for_each(|number| scene.write(&name(number), &noise(number, 9000)))?;
+    scene.back_up()?;
+    let mountpoint = scene.cluster.path("mountpoint");
+    fs::create_dir(&mountpoint)?;
+    let mount = Process::start(&mut scene.host.command(&["mount", "latest", text(&mountpoint)]))?;
+    let (shown, counts) = (scene.beneath(&mountpoint), format!("/proc/{}/io", scene.cluster.node_pid(0)));
+    let reads = || {
+        anyhow::Ok(fs::read_to_string(&counts)?.split_whitespace().nth(5).unwrap_or_default().parse::<u64>()?)
+    };
+    let costs = wait_for("the mount", || Ok(shown.exists().then_some(()))).and_then(|()| {
+        let (reads_before, bytes_before) = (reads()?, scene.bytes_served()?);
+        for number in 0..400 {
+            ensure!(fs::read(shown.join(name(number)))? == noise(number, 9000), "file {number} differs");
+        }
+        Ok((reads()? - reads_before, scene.bytes_served()? - bytes_before))
+    });
+    mount.signal(Signal::INT);
+    mount.wait()?.ok()?;
+    let (reads, bytes) = costs?;
+    assert!(reads < 300 && bytes < 8 << 20, "{reads} reads of {bytes} bytes");
+    Ok(())
+}
+
 /// The latest snapshot has the 32 MiB of `image` at `path`.
 fn expect_cheap_reads(scene: &Scene, path: &str, image: &[u8]) -> Result<()> {
     if fs::File::options().read(true).write(true).open("/dev/fuse").is_err() {

@@ -14,9 +14,10 @@ use cairn_format::{
     tree::{Content, DirectoryBuilder, Entry, Kind, Time},
 };
 use cairn_lab::harness::Client;
-use cairn_ledger::{Batch, Command, Lease, Role};
+use cairn_ledger::{Batch, Command, Role};
+use cairn_ledger_client::Lease;
 use cairn_net::{Identity, TcpNetwork};
-use cairn_store::ObjectWriter;
+use cairn_store_client::ObjectWriter;
 
 pub struct Rogue {
     pub keys: HostKeys,

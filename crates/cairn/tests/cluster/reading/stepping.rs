@@ -12,8 +12,9 @@ use cairn_lab::{
     fleet::{noise, write},
     harness::{ClusterSpec, LocalCluster},
 };
-use cairn_ledger::{Batch, Command, Lease, Role};
-use cairn_store::ObjectWriter;
+use cairn_ledger::{Batch, Command, Role};
+use cairn_ledger_client::Lease;
+use cairn_store_client::ObjectWriter;
 
 use super::rogue::{Rogue, connect};
 

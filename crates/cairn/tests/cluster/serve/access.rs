@@ -180,10 +180,7 @@ fn odd_names_can_be_listed_found_and_downloaded_and_stay_text() -> Result<()> {
     );
     assert_eq!(site.read(ann, &id, "download", "ann/mail")?.refusal(), "400 too_large");
     fs::write(site.folder.path().join("www.tar"), site.read(ann, &id, "download", "ann/www")?.body)?;
-    site.shell(
-        0,
-        &format!("mkdir out; tar -C out -xf www.tar; diff -r home/ann/www out/{}", site.home("ann/www")),
-    )?;
+    site.shell(0, "mkdir out; tar -C out -xf www.tar; diff -r home/ann/www out/www")?;
     Ok(())
 }
 

@@ -69,7 +69,7 @@ fn a_customer_gets_a_deleted_folder_back_and_undoes_that() -> Result<()> {
         Answer::of(&mut curl, method, &Value::Null).map(|answer| answer.status)
     };
     assert_eq!((with_cookie("POST", "/restores")?, with_cookie("GET", "/v1/points")?), (403, 401));
-    for route in ["/jobs", "/hosts", "/hosts/web1", "/accounts", "/points?account=bob"] {
+    for route in ["/jobs", "/orders", "/audit", "/hosts", "/hosts/web1", "/accounts", "/points?account=bob"] {
         assert_eq!(with_cookie("GET", route)?, 403, "{route}");
     }
     browser.press("Sign out", ENTER)?;
@@ -172,6 +172,7 @@ fn support_sees_the_mirrors_lag_and_gets_links_only_to_what_it_can_open() -> Res
         browser.see("newest snapshot")?;
         let page = browser.source()?;
         assert_eq!([page.contains("/snapshots/"), page.contains("/search")], [can_open; 2]);
+        assert_eq!(page.contains("outside this console"), !can_open);
     }
     Ok(())
 }

@@ -137,6 +137,28 @@ fn a_repeated_request_makes_one_token_and_revives_none() -> Result<()> {
 }
 
 #[test]
+fn a_server_takes_up_its_hosts_rotated_credential_and_no_other_hosts() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (web, other, data, rotated) =
+        (cluster.host("web1")?, cluster.host("web2")?, cluster.path("data"), cluster.path("new.toml"));
+    fs::create_dir(&data)?;
+    fs::write(data.join("page"), "text")?;
+    web.snapshot(&data)?;
+    let server = Server::start(&web, cluster.path("console"), &[])?;
+    let token = server.staff_token(&["noc"])?;
+    let list = || server.get(As::Token(&token), "/v1/snapshots");
+    list()?.json()?;
+
+    cluster.admin().run(&["host", "rotate", "web1", "--out", text(&rotated)])?.ok()?;
+    fs::copy(&other.config, &web.config)?;
+    assert_eq!([list()?.refusal(), list()?.refusal()], ["403 revoked"; 2]);
+    fs::copy(&rotated, &web.config)?;
+    let newest = web.snapshot(&data)?;
+    wait_for("the new credential", || Ok(list()?.json().ok()))?;
+    server.get(As::Token(&token), &format!("/v1/snapshots/{newest}/files"))?.json().map(drop)
+}
+
+#[test]
 fn a_server_copes_with_foreign_cookies_old_proxies_and_a_recovery() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let web = cluster.host("web1")?;

@@ -5,7 +5,7 @@ use super::{
     *,
 };
 
-fn signed_in(server: &Server, token: &str, first_words: &str) -> Result<Browser> {
+pub fn signed_in(server: &Server, token: &str, first_words: &str) -> Result<Browser> {
     let browser = Browser::start()?;
     browser.open(&server.url)?;
     browser.press("Token", &format!("{token}{ENTER}"))?;
@@ -13,7 +13,7 @@ fn signed_in(server: &Server, token: &str, first_words: &str) -> Result<Browser>
 }
 
 impl Site {
-    fn anns_browser(&self) -> Result<Browser> {
+    pub fn anns_browser(&self) -> Result<Browser> {
         signed_in(
             &self.server,
             &self.server.token(json!({ "person": "Ann", "account": "ann" }))?,
@@ -21,12 +21,12 @@ impl Site {
         )
     }
 
-    fn show(&self, browser: &Browser, task: &Value) -> Result<()> {
+    pub fn show(&self, browser: &Browser, task: &Value) -> Result<()> {
         browser.open(&format!("{}/tasks/{}", self.server.url, word(&task["id"])))
     }
 }
 
-fn console(cluster: &LocalCluster) -> Result<Server> {
+pub fn console(cluster: &LocalCluster) -> Result<Server> {
     Server::start(cluster.admin(), cluster.path("console"), &[])
 }
 

@@ -541,14 +541,13 @@ fn a_file_that_is_open_for_writing_does_not_make_way_for_a_folder() -> Result<()
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_folder_that_its_owner_has_closed_is_restored_with_an_undo_point() {
-    let Some(site) = Site::start(&[]).unwrap() else { panic!("known issue: not tried") };
-    site.back_up().unwrap();
-    site.shell(ANN, "find home/ann/www -depth -exec chmod 644 {} ';'").unwrap();
-    let task = site.restore("1", "merge", "ann/www").unwrap();
-    assert!(!word(&task["error"]["message"]).contains("Permission denied"), "known issue: {task}");
-    assert_eq!(task["state"], "done");
+fn a_folder_that_its_owner_has_closed_is_restored_with_an_undo_point() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.back_up()?;
+    site.shell(ANN, "find home/ann/www -depth -exec chmod 644 {} ';'")?;
+    let task = site.restore("1", "merge", "ann/www")?;
+    assert_eq!(task["state"], "done", "{task}");
+    Ok(())
 }
 
 #[test]
@@ -576,6 +575,38 @@ fn a_database_and_its_log_are_restored_and_put_back_only_together() -> Result<()
     let undo = site.undo(&task)?;
     let sizes = shell("stat -c '%n %s' db*")?;
     assert_eq!((word(&undo["state"]), &*sizes), ("done".into(), "db 4096\ndb-wal 14\n"), "{undo}");
+    Ok(())
+}
+
+#[test]
+fn a_customer_who_chooses_only_a_database_gets_its_saved_log_if_they_may_read_it() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    let shell = |user, script: &str| site.shell(user, &format!("cd home/ann/www; {script}"));
+    shell(
+        ANN,
+        r"printf 'SQLite format 3\0' >db; truncate -s 4096 db; printf '\067\177\006\202saved rows' >db-wal",
+    )?;
+    let id = site.back_up()?;
+    let archive = site.read(As::User(ANN), &id, "download", "ann/www/db")?.text();
+    assert!(
+        archive.contains("db-wal") && archive.contains("saved rows") && archive.contains("SQLite format")
+    );
+    shell(ANN, "rm db-wal; truncate -s 8192 db")?;
+    let (before, task) = (site.state_of("ann")?, site.restore("1", "merge", "ann/www/db")?);
+    assert_eq!(
+        (word(&task["state"]), &*shell(ANN, "tail -c 10 db-wal")?),
+        ("done".into(), "saved rows"),
+        "{task}"
+    );
+    let undo = site.undo(&task)?;
+    assert_eq!((word(&undo["state"]), site.state_of("ann")?), ("done".into(), before), "{undo}");
+
+    shell(0, r"umask 77; printf '\067\177\006\202secret' >db-wal")?;
+    let id = site.back_up()?;
+    shell(0, "rm db-wal")?;
+    assert_eq!(site.read(As::User(ANN), &id, "download", "ann/www/db")?.refusal(), "403 denied");
+    let task = site.restore("2", "merge", "ann/www/db")?;
+    assert_eq!((word(&task["state"]), &*shell(ANN, "echo db*")?), ("failed".into(), "db\n"), "{task}");
     Ok(())
 }
 

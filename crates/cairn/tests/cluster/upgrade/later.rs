@@ -8,8 +8,9 @@ use cairn_core::{ChunkId, ErrorKind, Level, ObjectId, ObjectKind, ObjectRef, Sou
 use cairn_env::OsDisk;
 use cairn_format::{chunk::Chunk, pack::PackBuilder};
 use cairn_lab::harness::{Client, ClusterSpec};
-use cairn_ledger::{Batch, Command, Lease, Role};
-use cairn_store::ObjectWriter;
+use cairn_ledger::{Batch, Command, Role};
+use cairn_ledger_client::Lease;
+use cairn_store_client::ObjectWriter;
 use serde_json::json;
 
 use crate::reading::rogue::{self, Rogue};

@@ -86,7 +86,7 @@ fn a_write_just_after_a_volumes_snapshot_is_saved_by_the_next_job() -> Result<()
 fn measure_a_table_with_2_percent_of_its_pages_changed() -> Result<()> {
     let Some(host) = host_with_units()? else { return Ok(()) };
     host.sh("mdadm --create /dev/md/data --run --level=1 --raid-devices=2 --assume-clean /dev/vd[bc]
-        vgcreate vg /dev/md/data; lvcreate --size 400m --name data vg")?;
+        udevadm settle; vgcreate vg /dev/md/data; lvcreate --size 400m --name data vg")?;
     super::format_for_good(&host, "ext4 -b 4096", "/dev/vg/data", "/data")?;
     host.sh("head -c 64M /dev/urandom >/data/table")?;
     let measure = |what: &str, job: &str| {

@@ -537,6 +537,32 @@ mod tests {
         }
     }
 
+    /// A known issue.
+    #[tokio::test]
+    #[should_panic = "open bug packs-sent-twice-when-starved-node"]
+    async fn a_pack_is_sent_once_over_a_line_that_takes_minutes_for_it() {
+        use tokio::io::AsyncWriteExt;
+        let (server, bucket) = silent_server(1).await;
+        let serving = async {
+            let (mut line, _) = next_request(&server).await;
+            let carrying = async {
+                for _ in 0..8 {
+                    line.read_exact(&mut vec![0; PACK_BYTES / 8]).await?;
+                    tokio::time::pause();
+                    tokio::time::advance(Duration::from_secs(40)).await;
+                    tokio::time::resume();
+                }
+                line.write_all(b"HTTP/1.1 200 OK\r\netag: \"1\"\r\ncontent-length: 0\r\n\r\n").await
+            };
+            // Only a second request ends this.
+            tokio::join!(carrying, next_request(&server)).0
+        };
+        tokio::select! {
+            written = bucket.create("pack".into(), vec![vec![0; PACK_BYTES].into()]) => assert_eq!(written, Ok(true)),
+            _ = serving => panic!("open bug packs-sent-twice-when-starved-node"),
+        }
+    }
+
     #[tokio::test]
     async fn only_the_servers_own_word_shows_that_an_object_is_gone() {
         let page = |key| {

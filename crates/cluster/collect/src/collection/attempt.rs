@@ -8,7 +8,8 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{ErrorKind, Result, error};
-use cairn_ledger::{Lease, Ledger, Replica, Role, Settings};
+use cairn_ledger::{Ledger, Replica, Role, Settings};
+use cairn_ledger_client::Lease;
 use cairn_reader::Cluster;
 use cairn_upkeep::clock::agreed_time;
 use tokio::{
@@ -104,8 +105,8 @@ async fn run(
         calm_since,
         next_bookmark: uses_bookmarks.then(|| Instant::now() + first_budget),
         has_unsaved_work: false,
+        rests: false,
         is_spoilt: false,
-        worthwhile_copied_bytes: 0,
     };
     let outcome = match round.coordinator.load::<Notes>().await {
         // Whoever began that round may have cancelled it, so only a caller that asks for the same may finish it.
@@ -156,9 +157,9 @@ fn has_salvage_due(ledger: &Ledger) -> bool {
 /// What the round has spared of backups that have since turned out to have crashed. Before its salvage, nobody knows
 /// how many packs such a backup has, so it counts as one.
 fn packs_salvaged_since(ledger: &Ledger, rules: &Nominate) -> u64 {
-    let salvaged = ledger.packs().writers().filter(|(writer, packs)| {
+    let salvaged = ledger.packs().salvaged_writers().filter(|(writer, packs)| {
         let is_new_copy = packs.host.is_none() && *writer > rules.collector;
-        packs.salvaged.is_some() && (rules.spared.contains(writer) || is_new_copy)
+        rules.spared.contains(writer) || is_new_copy
     });
     let awaiting = ledger.writers().filter(|writer| writer.closed.is_some() && writer.is_backup());
     let awaiting = awaiting.filter(|writer| rules.spared.contains(&writer.id));
@@ -234,7 +235,7 @@ impl Round<'_> {
             let newest = self.roots_of(0).await;
             let snapshots = self.replica.read().snapshots().clone();
             let forgotten =
-                self.view.roots.iter().filter(|&&(id, _)| snapshots.get(id).is_none()).count() as u64;
+                self.view.roots.iter().filter(|&&(id, _)| !snapshots.is_listed(id)).count() as u64;
             self.progress.send_modify(|progress| progress.snapshots_pinned = forgotten);
             return self.coordinator.add_roots(&newest).await;
         };

@@ -7,7 +7,7 @@ use cairn_ledger::{
     View,
     messages::{GetStatus, Status},
 };
-use cairn_mark::{GiveWay, Stretch};
+use cairn_mark::Stretch;
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -35,6 +35,11 @@ impl Round<'_> {
             Some(remnants) => remnants,
             None => self.take_victims(is_cramped).await?,
         };
+        let Notes { batch, victims, extracted, .. } = &mut self.notes;
+        batch.joined = extracted.clone().unwrap_or_default();
+        // It may have been the disks of the marks that ran out of space.
+        batch.makes_extract =
+            extracted.is_none() && (!victims.is_empty() || batch.readable_bytes.is_some()) && !is_cramped;
         self.coordinator.perform(&BeginBatch).await?;
         Ok(self.begin_plan(Scope::AllMarks))
     }
@@ -69,6 +74,9 @@ impl Round<'_> {
         let Notes { stage: Stage::Carry(Scope::AllMarks), batch, nominate, .. } = &self.notes else {
             return Ok(());
         };
+        if batch.readable_bytes.is_some() {
+            return Ok(());
+        }
         let status = self.status_with_reports().await?;
         let is_cramped = match remnants::bytes_of(&batch.victims) {
             0 => {
@@ -154,34 +162,66 @@ impl Round<'_> {
         let victims = batch.victims.iter().map(|victim| victim.pack.id).collect();
         let portions = share_out(&batch.victims, self.coordinator.roster().size());
         let remnants = batch.victims.iter().filter(|it| it.is_remnant()).map(|it| it.pack.id).collect();
-        let plan = Plan { join, victims, portions, scope, remnants };
+        let makes_extract = scope == Scope::AllMarks && batch.makes_extract;
+        let later_victims = makes_extract.then(|| self.notes.victims.iter().map(|it| it.pack.id).collect());
+        let reads_extract = scope == Scope::AllMarks && self.notes.extracted.is_some();
+        if scope == Scope::AllMarks {
+            self.cluster
+                .env
+                .step(if reads_extract { "collect.read_extract" } else { "collect.read_index" })
+                .await;
+        }
+        let plan = Plan { join, victims, portions, scope, remnants, later_victims, reads_extract };
         let rest = self.coordinator.perform(&plan).await?.concat();
         self.has_unsaved_work = true;
         if !rest.is_empty() {
             return Ok(Stage::Plan(scope, rest));
         }
         batch.joined = std::mem::take(&mut batch.joining);
+        if makes_extract {
+            self.notes.extracted = Some(batch.joined.clone());
+        }
         Ok(Stage::Carry(scope))
     }
 
     pub async fn carry(&mut self, scope: Scope) -> Result<Stage> {
         self.enter(scope.phase());
         let mut has_more = false;
+        let (status, workers) = (self.cluster.ledger.ask(GetStatus).await?, self.coordinator.roster().size());
+        let disks =
+            status.reports.values().map(|report| report.disks.len().max(1)).sum::<usize>().max(workers);
+        // Victims stay condemned until their rescue has ended, and the next lost disk takes more of remnants.
+        let is_urgent = scope == Scope::NewMarks || remnants::bytes_of(&self.notes.batch.victims) > 0;
+        let is_limited = !is_urgent && self.may_give_way(&status);
+        let rate = self.deadline().bytes_per_second(self.notes.debt_bytes(), disks).filter(|_| is_limited);
         let carry = Carry {
+            only_measures: self.notes.batch.readable_bytes.is_some(),
+            disks: disks / workers,
+            bytes_per_second: rate.map(|rate| rate / workers as u64),
             position: self.view.position,
             budget: self.budget(),
             barred: self.notes.batch.barred.clone(),
         };
         for carried in self.coordinator.perform(&carry).await? {
             self.has_unsaved_work |= !(carried.relied_on.is_empty() && carried.stuck.is_empty());
+            self.has_unsaved_work |= !carried.readable_bytes.is_empty();
+            for (pack, bytes) in carried.readable_bytes {
+                *self.notes.batch.readable_bytes.get_or_insert_default().entry(pack).or_default() += bytes;
+            }
             self.notes.batch.relied_on.extend(carried.relied_on);
             self.spare(|victim| carried.stuck.contains(&victim.pack.id));
             self.progress.send_modify(|progress| progress.bytes_copied += carried.copied_bytes);
+            self.notes.batch.copied_bytes += carried.copied_bytes;
             has_more |= carried.has_more;
         }
         self.cluster.env.step("collect.carried").await;
         if has_more {
             return Ok(Stage::Carry(scope));
+        }
+        if let Some(readable_bytes) = self.notes.batch.readable_bytes.take() {
+            self.note_measured(&readable_bytes);
+            self.cluster.env.step("collect.remnants_measured").await;
+            return Ok(Stage::TakeBatch);
         }
         self.notes.batch.victims.retain(|victim| !victim.is_remnant());
         self.lower_claim();
@@ -198,7 +238,7 @@ impl Round<'_> {
         self.enter(Phase::Draining);
         // A fence has to fit between two faults, and its work is only what backups have added meanwhile.
         if self.calm_since.is_some() {
-            self.coordinator.perform(&GiveWay(false)).await?;
+            self.let_rest(false).await?;
         }
         let fence = Fence::condemn(self.lease, self.replica, self.notes.batch.ids()).await?;
         env.step("collect.condemned").await;

@@ -11,22 +11,29 @@ use cairn_core::{Entry, ErrorKind, HostId, NodeId, ObjectId, ObjectRef, Place, P
 use cairn_env::Task;
 use cairn_format::{
     chunk::is_tree,
-    pack::{Pack, PackBuilder, TARGET_BYTES, decode_header},
+    pack::{Pack, PackBuilder, ROW_BYTES, TARGET_BYTES, decode_header},
 };
-use cairn_ledger::{Batch, Command, Lease, PackSet, Role};
+use cairn_ledger::{Batch, Command, PackSet, Role};
+use cairn_ledger_client::Lease;
 use cairn_mark::{Budget, LAYERS, Share, Step, Wave};
 use cairn_reader::ChunkReader;
-use cairn_store::{ObjectWriter, Ranges, Scattered, Scrutiny};
+use cairn_store_client::{ObjectWriter, Ranges, Scattered, Scrutiny};
 use futures::{StreamExt, future::join_all, stream};
 use serde::{Deserialize, Serialize};
 
 use super::{copies::Fate, job::Collection, moves::Move, remnants, wear};
 
-/// How many batches of about a pack's worth are being read at once.
+/// How many batches of about a pack's worth are being read at once, at least. See [`Carry::at_once`].
 const READ_AHEAD: usize = 3;
 /// How many packs are being written at once, so that the disks needn't wait for each other's syncs, and how many bytes.
 const WRITES_AT_ONCE: usize = 3;
 const WRITING_BYTES: usize = 48 << 20;
+/// Those counts grow with a worker's disks up to this many, which bounds its memory.
+const MOST_DISKS: usize = 24;
+/// They suffice for this many. A pack's shards lie on about ten disks, so each disk then has several reads to sort.
+const DISKS_SERVED: usize = 4;
+/// A pack may wait this long on the nodes, so that many workers' shards share a sync.
+const WRITE_PATIENCE: Duration = Duration::from_millis(250);
 /// Keeps a batch of small victims to a few dozen requests.
 const BATCH_PACKS: usize = 32;
 /// Copies are committed once there are this many chunks or packs. A crash wastes no more work than that.
@@ -39,6 +46,18 @@ pub struct Carry {
     pub budget: Duration,
     /// The nodes that are to get none of the copies.
     pub barred: Vec<NodeId>,
+    /// It copies nothing, and only reports [`Carried::readable_bytes`].
+    pub only_measures: bool,
+    /// How many of the cluster's disks fall to each worker.
+    pub disks: usize,
+    /// How fast each worker must copy. It goes faster while no backups wait for the disks.
+    pub bytes_per_second: Option<u64>,
+}
+
+impl Carry {
+    fn at_once(&self, least: usize) -> usize {
+        least * self.disks.clamp(DISKS_SERVED, MOST_DISKS) / DISKS_SERVED
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -50,6 +69,8 @@ pub struct Carried {
     pub stuck: PackSet,
     /// Whether the budget ended before the moves did.
     pub has_more: bool,
+    /// How much room the copies out of each pack would take.
+    pub readable_bytes: BTreeMap<ObjectId, u64>,
 }
 
 impl Step<Collection> for Carry {
@@ -60,7 +81,7 @@ impl Step<Collection> for Carry {
         // The replica says which host wrote each victim.
         share.replica.reach(self.position).await;
         let reader = ChunkReader::new(&share.cluster, self.position);
-        let mut carrier = Carrier::new(share.clone(), self.barred);
+        let mut carrier = Carrier::new(share.clone(), &self);
         let mut wave = Wave::take(&share, |share| &share.job.moves).await?;
         let (budget, mut undone) = (Budget::new(self.budget), Vec::new());
         while undone.is_empty()
@@ -69,16 +90,27 @@ impl Step<Collection> for Carry {
             let mut batches = cut(moves).into_iter();
             let reads = budget.ration(&mut batches).map(|batch| {
                 let (share, reader) = (share.clone(), reader.clone());
-                share
-                    .cluster
-                    .env
-                    .clone()
-                    .spawn(async move { share.pace.run(fetch(&share, &reader, batch)).await })
+                let bytes: f64 = batch.iter().map(|step| f64::from(step.entry().place.len)).sum();
+                let time =
+                    self.bytes_per_second.map(|rate| Duration::from_secs_f64(bytes / rate.max(1) as f64));
+                share.cluster.env.clone().spawn(async move {
+                    if let Some(time) = time {
+                        share.pace.admit(time, share.roster().size()).await;
+                    }
+                    fetch(&share, &reader, batch).await
+                })
             });
-            let mut reads = stream::iter(reads).buffered(READ_AHEAD);
+            let mut reads = stream::iter(reads).buffered(self.at_once(READ_AHEAD));
             while let Some(batch) = reads.next().await {
                 for fetched in batch {
-                    carrier.settle(fetched).await?;
+                    if self.only_measures {
+                        let bytes =
+                            fetched.own.map_or(0, |stored| stored.len() as u64 + u64::from(ROW_BYTES));
+                        *carrier.report.readable_bytes.entry(fetched.entry.place.pack.id).or_default() +=
+                            bytes;
+                    } else {
+                        carrier.settle(fetched).await?;
+                    }
                 }
             }
             drop(reads);
@@ -228,6 +260,8 @@ struct Carrier {
     large_pack_bytes: usize,
     /// Oldest first, with their lengths.
     writes: VecDeque<(Write, usize)>,
+    most_writes: usize,
+    most_writing_bytes: usize,
     uncommitted: Batch,
     /// Whose bytes those packs hold.
     charges: Vec<(ObjectId, HostId, u32)>,
@@ -236,12 +270,14 @@ struct Carrier {
 }
 
 impl Carrier {
-    fn new(share: Arc<Share<Collection>>, barred: Vec<NodeId>) -> Self {
+    fn new(share: Arc<Share<Collection>>, carry: &Carry) -> Self {
         let (data, trees, writes, uncommitted, charges, entries, report) = Default::default();
         let large_pack_bytes = wear::pack_bytes(share.replica.read().settings().code);
         Self {
             share,
-            barred,
+            barred: carry.barred.clone(),
+            most_writes: carry.at_once(WRITES_AT_ONCE),
+            most_writing_bytes: carry.at_once(WRITING_BYTES),
             writer: None,
             data,
             trees,
@@ -291,11 +327,17 @@ impl Carrier {
                 self.writer.insert(writer)
             }
         };
-        let (share, writer, len) = (self.share.clone(), writer.clone(), pack.len());
-        self.writes
-            .push_back((cluster.env.spawn(async move { share.pace.run(writer.put_pack(pack)).await }), len));
-        while self.writes.len() >= WRITES_AT_ONCE
-            || self.writes.iter().map(|(_, len)| len).sum::<usize>() > WRITING_BYTES
+        let (writer, len) = (writer.clone(), pack.len());
+        // The last packs aren't full, and the step waits for them.
+        let patience = if len >= TARGET_BYTES { WRITE_PATIENCE } else { Duration::ZERO };
+        self.writes.push_back((
+            cluster.env.spawn(async move {
+                writer.put_pack_within(pack, patience).await.map(|(stored, pack, _)| (stored, pack))
+            }),
+            len,
+        ));
+        while self.writes.len() >= self.most_writes
+            || self.writes.iter().map(|(_, len)| len).sum::<usize>() > self.most_writing_bytes
         {
             self.await_write().await?;
         }

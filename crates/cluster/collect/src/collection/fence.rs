@@ -1,7 +1,8 @@
 //! The collector's dealings with the ledger: condemn, drain, mark, retire (rules 12-15).
 
 use cairn_core::{Epoch, Result, WriterId, ensure};
-use cairn_ledger::{Command, Lease, Outcome, PackSet, Replica, View, unexpected};
+use cairn_ledger::{Command, Outcome, PackSet, Replica, View};
+use cairn_ledger_client::{Lease, unexpected};
 use futures::future::try_join_all;
 
 /// The drain counts its own wake-ups, as the leases' clock does. A stall of this process then costs a backup one step.

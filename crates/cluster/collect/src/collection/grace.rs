@@ -30,7 +30,7 @@ pub fn spared_writers(ledger: &Ledger, now: Timestamp, grace: Duration) -> BTree
     let is_within = |time: Timestamp, period| now.since(time).max(time.since(now)) < period;
     let (mut spared, mut unfinished) = (BTreeSet::new(), BTreeMap::<_, Unfinished>::new());
     let run_of = |(host, source)| (host, ledger.snapshots().series(host, source).next().map(|_| source));
-    for (writer, packs) in ledger.packs().writers() {
+    for (writer, packs) in ledger.packs().salvaged_writers() {
         let Some(salvaged) = packs.salvaged else { continue };
         spared.extend(is_within(salvaged, grace).then_some(writer));
         if let Some(series) = ledger.unfinished_series_of(writer) {

@@ -18,6 +18,8 @@ pub struct Collection {
     pub moves: Mutex<Sorter<Move>>,
     /// The copies of the unmarked chunks that lie in victims, in case a later mark reaches them.
     pub doomed: Mutex<Sorter<FlatEntry>>,
+    /// The copies of the chunks that lie in any victim of a round with several batches.
+    pub extract: Mutex<Sorter<FlatEntry>>,
 }
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -28,7 +30,7 @@ pub struct Records {
 
 impl Job for Collection {
     /// The name changes with the records and the notes, so that a round's workers are all of its leader's kind.
-    const METHODS: Methods = methods!("collection.v3");
+    const METHODS: Methods = methods!("collection.v4");
     const RECALLS_TREES: bool = true;
     type Records = Records;
 
@@ -37,6 +39,7 @@ impl Job for Collection {
             usage: Mutex::default(),
             moves: scratch.set("moves").into(),
             doomed: scratch.set("doomed").into(),
+            extract: scratch.set("extract").into(),
         }
     }
 
@@ -47,9 +50,10 @@ impl Job for Collection {
 
     /// The pattern names every field, so that a new set can't be left out of bookmarks.
     fn for_each_set(&self, mut act: impl FnMut(&mut dyn Saved) -> Result<()>) -> Result<()> {
-        let Self { usage, moves, doomed } = self;
+        let Self { usage, moves, doomed, extract } = self;
         act(&mut *usage.lock())?;
         act(&mut *moves.lock())?;
-        act(&mut *doomed.lock())
+        act(&mut *doomed.lock())?;
+        act(&mut *extract.lock())
     }
 }

@@ -41,6 +41,7 @@ mod broken;
 mod carry;
 mod choose;
 mod copies;
+mod deadline;
 mod erasure;
 mod fence;
 mod grace;

@@ -72,7 +72,7 @@ impl Nominate {
             Condition::Lost
         } else if self.target == ledger.settings().code && group.is_too_wide(self.target) {
             Condition::TooWide
-        } else if code.data < self.target.data && pack.len as usize > cairn_store::SMALL_OBJECT_BYTES {
+        } else if code.data < self.target.data && pack.len as usize > cairn_store_client::SMALL_OBJECT_BYTES {
             Condition::Narrowed
         } else {
             Condition::Sound

@@ -1,6 +1,6 @@
 //! All that a coordinator knows of its round. It goes into each bookmark, beside the workers' shares.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{Epoch, NodeId, ObjectId};
 use cairn_ledger::{Ledger, PackSet};
@@ -29,6 +29,10 @@ pub struct Notes {
     pub retired: Retired,
     /// Of the remnants for which there was no room.
     pub uncopied_bytes: u64,
+    /// Whether the remnants' `live_bytes` count only what can be read.
+    pub are_remnants_measured: bool,
+    /// The segments that the workers' extract stands for, once a plan has made it.
+    pub extracted: Option<BTreeSet<ObjectId>>,
 }
 
 /// What comes next. A stage that joins lists the ids that it has yet to cover.
@@ -57,6 +61,11 @@ pub struct Batch {
     pub has_new_marks: bool,
     /// The nodes that are to get none of its copies.
     pub barred: Vec<NodeId>,
+    pub copied_bytes: u64,
+    /// Whether its first plan makes the extract.
+    pub makes_extract: bool,
+    /// Set for a batch that only measures remnants: how much of each has been read.
+    pub readable_bytes: Option<BTreeMap<ObjectId, u64>>,
 }
 
 impl Batch {
@@ -75,6 +84,8 @@ impl Notes {
             victims,
             chosen_after_loss: Epoch(0),
             uncopied_bytes: 0,
+            are_remnants_measured: false,
+            extracted: None,
             batch,
             progress,
             retired,
@@ -90,6 +101,12 @@ impl Notes {
             self.take_batch_anew();
         }
         self.victims.retain(|victim| !is_retired(&victim));
+    }
+
+    /// About how much the round has yet to copy.
+    pub fn debt_bytes(&self) -> u64 {
+        let victims = self.victims.iter().chain(&self.batch.victims);
+        victims.map(|victim| victim.live_bytes).sum::<u64>().saturating_sub(self.batch.copied_bytes)
     }
 
     pub fn take_batch_anew(&mut self) {

@@ -1,15 +1,18 @@
 //! Which chunks must leave the victims. Workers join their marks against the index, and send each move to the
 //! worker that empties that victim.
 //!
-//! A batch's first plan reads the whole index, and keeps the entries of the victims' unmarked chunks. Segments never
-//! change, so a later plan finds all that the index says of the victims in those entries and the segments that are
-//! new. That keeps a fence short, which matters because every interruption needs a new one.
+//! A round's first plan reads the whole index. If more batches follow, it keeps an *extract*: the entries of the chunks
+//! in any of the round's victims. Segments never change, so a later batch finds all that the index says of its victims
+//! in the extract and the segments that are new.
+//!
+//! In the same way, a batch's first plan keeps the entries of its victims' unmarked chunks for the plans of its fences.
+//! That keeps a fence short, which matters because every interruption needs a new one.
 
 use std::sync::Arc;
 
 use cairn_core::{Entry, ObjectId, Result};
 use cairn_ledger::{PackList, PackSet};
-use cairn_mark::{FlatEntry, Join, PackTable, Parcel, Share, Slice, Step, Stretch};
+use cairn_mark::{Extract, FlatEntry, Join, PackTable, Parcel, Share, Slice, Step, Stretch};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -61,8 +64,11 @@ pub struct Plan {
     pub portions: Vec<u32>,
     pub scope: Scope,
     /// Those of the victims that stay. Only what no sound pack has leaves them.
-    #[serde(default)]
     pub remnants: PackSet,
+    /// The victims of later batches, if this plan is to make the extract.
+    pub later_victims: Option<PackList>,
+    /// Whether the extract stands for some of the segments that the join leaves out.
+    pub reads_extract: bool,
 }
 
 impl Step<Collection> for Plan {
@@ -70,14 +76,27 @@ impl Step<Collection> for Plan {
     type Report = Vec<Stretch>;
 
     async fn run(self, share: Arc<Share<Collection>>) -> Result<Vec<Stretch>> {
-        let Self { join, victims, portions, scope, remnants } = self;
+        let Self { join, victims, portions, scope, remnants, later_victims, reads_extract } = self;
         let prepare = move |share: &Share<Collection>| {
             share.new_marks.write().sort();
-            Ok(Victims::new(&victims, &share.table()))
+            let table = share.table();
+            let all = later_victims.map(|later| Bits::of(later.iter().chain(victims.iter()), &table));
+            Ok((Victims::new(&victims, &table), all))
         };
-        let (victims, table) = (share.compute(prepare).await?, share.table());
+        let ((victims, all_victims), table) = (share.compute(prepare).await?, share.table());
         let plan = move |share: &Share<Collection>, mut slice: Slice, parcels: &mut [Parcel<Collection>]| {
+            if let Some(all) = &all_victims {
+                let entries = slice.chunks_in(|number| all.has(number)).flatten();
+                share.job.extract.lock().add(&Vec::from_iter(entries.map(FlatEntry::from)))?;
+            }
             let marks = match scope {
+                // Such a slice is wide, and all the marks in it may not fit in RAM.
+                Scope::AllMarks if reads_extract => {
+                    let chunks = slice.chunks_in(|number| victims.bits.has(number));
+                    let mut prefixes = Vec::from_iter(chunks.map(|copies| copies[0].chunk.prefix()));
+                    prefixes.dedup();
+                    share.marks.read().among(&prefixes)?
+                }
                 Scope::AllMarks => slice.marks(share)?,
                 // The new segments are small, so this slice is wide, and the old marks in it may not fit in RAM.
                 Scope::NewMarks => {
@@ -93,7 +112,7 @@ impl Step<Collection> for Plan {
                 _ => Standing::Offered,
             };
             let mut doomed = Vec::new();
-            for copies in slice.chunks_in(|number| victims.has(number)) {
+            for copies in slice.chunks_in(|number| victims.bits.has(number)) {
                 let Some(layer) = marks.first_with(copies[0].chunk.prefix()) else {
                     doomed.extend(copies.iter().map(FlatEntry::from));
                     continue;
@@ -109,7 +128,8 @@ impl Step<Collection> for Plan {
             }
             share.job.doomed.lock().add(&doomed)
         };
-        let rest = join.for_each_slice(&share, plan).await?;
+        let extract: Extract<Collection> = |share| &share.job.extract;
+        let rest = join.for_each_slice_with(&share, reads_extract.then_some(extract), plan).await?;
         // Until then, the new marks must stay apart from those that have been dealt with.
         if rest.is_empty() {
             share.compute(Share::absorb_new_marks).await?;
@@ -120,21 +140,29 @@ impl Step<Collection> for Plan {
 
 struct Victims {
     ranks: FxHashMap<ObjectId, u32>,
-    /// A bit for each pack of the table. Most entries are in no victim, and this says so from the processor's cache.
-    bits: Vec<u64>,
+    bits: Bits,
 }
 
 impl Victims {
     fn new(victims: &PackList, table: &PackTable) -> Self {
+        Self { ranks: victims.iter().zip(0..).collect(), bits: Bits::of(victims.iter(), table) }
+    }
+}
+
+/// A bit for each pack of the table. Most entries are in no victim, and this says so from the processor's cache.
+struct Bits(Vec<u64>);
+
+impl Bits {
+    fn of(packs: impl Iterator<Item = ObjectId>, table: &PackTable) -> Self {
         let mut bits = vec![0; table.count().div_ceil(64)];
-        for number in victims.iter().filter_map(|pack| table.number(pack)) {
+        for number in packs.filter_map(|pack| table.number(pack)) {
             bits[number as usize / 64] |= 1 << (number % 64);
         }
-        Self { ranks: victims.iter().zip(0..).collect(), bits }
+        Self(bits)
     }
 
     fn has(&self, number: u32) -> bool {
-        self.bits[number as usize / 64] >> (number % 64) & 1 != 0
+        self.0[number as usize / 64] >> (number % 64) & 1 != 0
     }
 }
 

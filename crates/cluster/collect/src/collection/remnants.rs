@@ -6,22 +6,21 @@
 //!
 //! They go before the victims, and may take all the room that backups could. Their copies free nothing, so they never
 //! take a node's reserve, or the room for the shards that it has yet to rebuild. Every round counts the chunks that can't
-//! be read again, so a batch that copies next to nothing is followed by one of victims.
+//! be read again. So unless all remnants fit at once, a batch that copies nothing first measures what can be read of them.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use cairn_core::{GroupId, HostId, NodeId, ObjectRef, Place, Result};
-use cairn_ledger::{Ledger, Node, messages::Status, policy::usage::Loads};
+use cairn_core::{GroupId, HostId, NodeId, ObjectId, ObjectRef, Place, Result};
+use cairn_ledger::{Ledger, Node, messages::Status};
+use cairn_ledger_policy::{Assess, usage::Loads};
 use cairn_mark::Share;
 use tokio::time::sleep;
 
 use super::{job::Collection, notes::Batch, round::Round, victims::Candidate};
 
-/// Each batch reads the whole index, so a narrower code is better than batches below this size.
+/// Each batch raises a fence, so a narrower code is better than batches below this size.
 const WORTHWHILE_BYTES: u64 = 64 << 20;
-/// A batch is futile if less than one in this many of its bytes can be read.
-const FUTILE_SHARE: u64 = 8;
 /// By then the nodes' reports show the last batch.
 const REPORTS_DELAY: Duration = Duration::from_secs(1);
 
@@ -95,9 +94,7 @@ impl Round<'_> {
     pub async fn take_remnants(&mut self, is_cramped: bool) -> Result<Option<Batch>> {
         let wanted_bytes = bytes_of(&self.notes.victims);
         self.lower_claim();
-        let copied_bytes = self.progress.borrow().bytes_copied;
-        let was_futile = copied_bytes < std::mem::take(&mut self.worthwhile_copied_bytes);
-        if wanted_bytes == 0 || was_futile && !self.notes.victims.iter().all(Candidate::is_remnant) {
+        if wanted_bytes == 0 {
             return Ok(None);
         }
         sleep(REPORTS_DELAY).await;
@@ -106,6 +103,10 @@ impl Round<'_> {
         } else {
             Room::find(&self.status_with_reports().await?, wanted_bytes)
         };
+        if room.bytes < wanted_bytes && !self.notes.are_remnants_measured {
+            let victims = self.notes.victims.extract_if(.., |pack| pack.is_remnant()).collect();
+            return Ok(Some(Batch { victims, readable_bytes: Some(BTreeMap::new()), ..Batch::default() }));
+        }
         let mut left_bytes = room.bytes;
         let fits = |pack: &mut Candidate| {
             let rest = left_bytes.checked_sub(pack.live_bytes).filter(|_| pack.is_remnant());
@@ -113,7 +114,6 @@ impl Round<'_> {
         };
         let mut victims = Vec::from_iter(self.notes.victims.extract_if(.., fits));
         victims.sort_by_key(|pack| (pack.host, pack.pack.id));
-        self.worthwhile_copied_bytes = copied_bytes + bytes_of(&victims) / FUTILE_SHARE;
         if victims.is_empty() && self.notes.victims.iter().all(Candidate::is_remnant) {
             let packs = std::mem::take(&mut self.notes.victims).len() as u64;
             tracing::error!(
@@ -125,6 +125,21 @@ impl Round<'_> {
             self.notes.uncopied_bytes = wanted_bytes;
         }
         Ok((!victims.is_empty()).then(|| Batch { victims, barred: room.barred, ..Batch::default() }))
+    }
+
+    /// Ends a batch that has only measured. The remnants with anything to copy wait for a batch again.
+    pub fn note_measured(&mut self, readable_bytes: &BTreeMap<ObjectId, u64>) {
+        for remnant in std::mem::take(&mut self.notes.batch).victims {
+            match readable_bytes.get(&remnant.pack.id) {
+                Some(0) => self.progress.send_modify(|progress| progress.packs_unreadable += 1),
+                Some(&bytes) => self
+                    .notes
+                    .victims
+                    .push(Candidate { live_bytes: bytes.min(remnant.live_bytes), ..remnant }),
+                None => {}
+            }
+        }
+        self.notes.are_remnants_measured = true;
     }
 
     /// Gives backups the room that remnants no longer need. It never raises the claim, since each round counts again the

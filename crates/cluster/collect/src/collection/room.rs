@@ -4,7 +4,10 @@ use cairn_core::Code;
 use cairn_ledger::{
     ClusterMap,
     messages::{NodeReport, Status},
-    policy::groups::{self, Placer},
+};
+use cairn_ledger_policy::{
+    Assess,
+    groups::{self, Placer},
 };
 use cairn_mark::is_nearly_full;
 

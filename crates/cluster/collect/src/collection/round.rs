@@ -8,7 +8,11 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cairn_core::{Error, NodeId, Result, error};
-use cairn_ledger::{Lease, Replica, View, messages::GetStatus};
+use cairn_ledger::{
+    Replica, View,
+    messages::{GetStatus, Status},
+};
+use cairn_ledger_client::Lease;
 use cairn_mark::{Coordinator, ENDLESS, Enlistment, GiveWay, is_nearly_full};
 use cairn_reader::Cluster;
 use cairn_upkeep::clock::agreed_time;
@@ -18,6 +22,7 @@ use tokio::{sync::watch, time::Instant};
 use super::{
     bookmarks,
     broken::Broken,
+    deadline::Deadline,
     fence::Fence,
     job::Collection,
     lifetimes::Roots,
@@ -68,10 +73,10 @@ pub struct Round<'a> {
     /// A dry run takes none.
     pub next_bookmark: Option<Instant>,
     pub has_unsaved_work: bool,
+    /// Whether the workers have been told to rest beside backups.
+    pub rests: bool,
     /// Whether going on from a bookmark would only meet the same failure.
     pub is_spoilt: bool,
-    /// What the bytes copied must have reached for the last batch of remnants to have been worth its turn.
-    pub worthwhile_copied_bytes: u64,
 }
 
 impl Round<'_> {
@@ -79,10 +84,23 @@ impl Round<'_> {
         self.progress.send_modify(|progress| progress.phase = phase);
     }
 
+    pub fn deadline(&self) -> Deadline {
+        Deadline::new(self.replica.read().settings().policy.collect_every, self.coordinator.worked())
+    }
+
+    /// A store that is short of room needs the round more than its backups need the disks.
+    pub fn may_give_way(&self, status: &Status) -> bool {
+        !self.attempt.is_cramped && !status.reports.values().any(is_nearly_full)
+    }
+
     pub async fn set_pace(&mut self) -> Result<()> {
-        let reports = self.cluster.ledger.ask(GetStatus).await?.reports;
-        let has_time = !self.attempt.is_cramped && !reports.values().any(is_nearly_full);
-        self.coordinator.perform(&GiveWay(has_time)).await.map(drop)
+        let status = self.cluster.ledger.ask(GetStatus).await?;
+        self.let_rest(self.may_give_way(&status) && self.deadline().allows_rests()).await
+    }
+
+    pub async fn let_rest(&mut self, rests: bool) -> Result<()> {
+        self.rests = rests;
+        self.coordinator.perform(&GiveWay(rests)).await.map(drop)
     }
 
     /// Walks until no tree is left, of the roots that this attempt or an earlier one has added.
@@ -127,6 +145,10 @@ impl Round<'_> {
 
     /// Call it only between steps that have succeeded, and with all that they reported in the notes.
     pub async fn bookmark_if_due(&mut self) -> Result<()> {
+        if self.rests && !self.deadline().allows_rests() {
+            self.cluster.env.step("collect.hurried").await;
+            self.let_rest(false).await?;
+        }
         if !self.has_unsaved_work || !self.budget().is_zero() {
             return Ok(());
         }

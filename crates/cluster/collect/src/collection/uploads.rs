@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use cairn_core::{ErrorKind, GroupId, HostId, IdRange, ObjectId, ObjectRef, Result, ensure};
 use cairn_format::pack::{self, Pack, PackBuilder};
-use cairn_ledger::{Batch, Command, Lease, Ledger, Replica, Role};
+use cairn_ledger::{Batch, Command, Ledger, Replica, Role};
+use cairn_ledger_client::Lease;
 use cairn_reader::Cluster;
-use cairn_store::{ObjectWriter, Redundancy, Scrutiny};
+use cairn_store_client::{ObjectWriter, Redundancy, Scrutiny};
 use cairn_upkeep::{clock::agreed_time, recoding::has_room_for};
 use futures::{StreamExt, TryStreamExt, stream};
 

@@ -11,9 +11,10 @@ mod routing;
 
 use std::{sync::Arc, time::Duration};
 
-use cairn_core::{ChunkId, Epoch, ErrorKind, Place, Position, Result, WriterId, error};
+use cairn_core::{ChunkId, Epoch, ErrorKind, NodeId, Place, Position, Result, WriterId, error};
 use cairn_env::Env;
-use cairn_ledger::{ClusterMap, LedgerClient};
+use cairn_ledger::ClusterMap;
+use cairn_ledger_client::LedgerClient;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -57,6 +58,11 @@ impl IndexClient {
             ledger,
             stakes: Arc::default(),
         }
+    }
+
+    /// Names a node that this host will call in any case. In a wide cluster, the first few lookups go through it.
+    pub fn begin_through(&self, node: Option<NodeId>) {
+        self.routing.relays.lock().neighbour = node;
     }
 
     /// Says which chunks lie in packs that are offered as of `epoch` or later (rule 9). With `claim`, the

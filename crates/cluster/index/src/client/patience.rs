@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use cairn_env::Outage;
-use cairn_ledger::LedgerClient;
+use cairn_ledger_client::LedgerClient;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 

@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cairn_core::{ChunkId, IdRange, NodeId, Position, Result, error};
 use cairn_env::Rpc;
-use cairn_ledger::{ClusterMap, LedgerClient, Node};
+use cairn_ledger::{ClusterMap, Node};
+use cairn_ledger_client::LedgerClient;
 use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -28,7 +29,7 @@ const MAP_PATIENCE: Duration = Duration::from_secs(1);
 pub(super) struct Routing {
     ledger: LedgerClient,
     shunned_until: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
-    relays: Arc<Mutex<Relays>>,
+    pub(super) relays: Arc<Mutex<Relays>>,
 }
 
 /// The servers to ask about a range, in order.

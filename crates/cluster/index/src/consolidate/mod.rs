@@ -20,10 +20,11 @@ use std::{collections::BTreeSet, sync::Arc};
 use cairn_core::{ObjectId, Position, Principal, Result};
 use cairn_env::Router;
 use cairn_ledger::{
-    LedgerClient, Replica,
+    Replica,
     messages::{Routed, ToLeader},
 };
-use cairn_store::Objects;
+use cairn_ledger_client::LedgerClient;
+use cairn_store_client::Objects;
 use parking_lot::Mutex;
 pub(crate) use plan::delta_backlog_limit;
 pub use plan::{Job, range_bits};

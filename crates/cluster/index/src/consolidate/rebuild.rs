@@ -3,7 +3,7 @@
 use cairn_core::{Entry, GroupId, IdRange, ObjectId, Result, SegmentRef, WriterId, error};
 use cairn_format::pack::decode_header;
 use cairn_ledger::{Command, Ledger, Listing};
-use cairn_store::{Redundancy, messages::MAX_BATCH};
+use cairn_store_client::{Redundancy, messages::MAX_BATCH};
 use futures::{StreamExt, stream};
 
 use super::{plan::NODE_ENTRIES, worker::Worker};

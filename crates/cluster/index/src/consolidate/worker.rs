@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use cairn_core::{Entry, IdRange, Result, SegmentRef, ensure};
-use cairn_ledger::{Command, Lease, Replica, Role};
-use cairn_store::ObjectWriter;
+use cairn_ledger::{Command, Replica, Role};
+use cairn_ledger_client::Lease;
+use cairn_store_client::ObjectWriter;
 use tokio::time::timeout;
 
 use super::Job;

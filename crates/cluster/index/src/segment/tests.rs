@@ -111,7 +111,9 @@ fn entries_out_of_order_or_out_of_range_are_refused() {
 #[test]
 fn the_widest_full_segment_fits_an_object() {
     let layout = Layout::widest(MAX_SEGMENT_ENTRIES as u32);
-    assert!(Header::len(layout.entries) as usize + layout.body_bytes() <= cairn_store::MAX_OBJECT_BYTES);
+    assert!(
+        Header::len(layout.entries) as usize + layout.body_bytes() <= cairn_store_client::MAX_OBJECT_BYTES
+    );
 }
 
 #[test]

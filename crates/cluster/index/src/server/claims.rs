@@ -82,8 +82,8 @@ impl Claims {
     }
 
     /// The writers that have claimed any of these keys, and so may have them in a delta.
-    pub fn holders(&self, keys: &[Key]) -> BTreeSet<WriterId> {
-        keys.iter().filter_map(|&key| self.holder(key)).collect()
+    pub fn holders(&self, keys: impl Iterator<Item = Key>) -> BTreeSet<WriterId> {
+        keys.filter_map(|key| self.holder(key)).collect()
     }
 
     /// Takes the leader's word on how long a claimant has sent no heartbeat.

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cairn_core::{ChunkId, Entry, ErrorKind, IdRange, Place, Result, SegmentRef, error};
-use cairn_ledger::{Lease, Replica, Role};
+use cairn_ledger::{Replica, Role};
+use cairn_ledger_client::Lease;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 

@@ -17,8 +17,9 @@ use std::{cmp::Reverse, collections::BTreeSet, ops::Range, sync::Arc, time::Dura
 
 use cairn_core::{ErrorKind, Place, Position, Principal, Result, ensure};
 use cairn_env::{Disk, Router};
-use cairn_ledger::{LedgerClient, Replica, messages::Contend, slowness::Part};
-use cairn_store::Objects;
+use cairn_ledger::{Replica, messages::Contend, slowness::Part};
+use cairn_ledger_client::LedgerClient;
+use cairn_store_client::Objects;
 use parking_lot::{Mutex, RwLock};
 use tokio::{
     sync::{Notify, Semaphore, watch},
@@ -172,47 +173,52 @@ impl IndexServer {
         // A backup claims a chunk before it stores it. So for the few seconds until its delta is gathered, its claims say
         // whether that delta matters to a lookup. Where a claim is missing, the cost is a second upload.
         let is_lazy = claim && self.state.read().serves_small_share();
-        let met = if is_lazy { self.claims.lock().holders(&keys) } else { BTreeSet::new() };
-        let visible = |Served { coverage, knows_claims_after, .. }: &Served| {
-            if !is_lazy {
-                return coverage.visible;
+        let mut met = BTreeSet::new();
+        let (mut answers, searched) = loop {
+            let visible = |Served { coverage, knows_claims_after, .. }: &Served| {
+                if !is_lazy {
+                    return coverage.visible;
+                }
+                let claims = self.claims.lock();
+                coverage.visible_but_for(|writer| {
+                    !met.contains(&writer)
+                        && (knows_claims_after.is_some_and(|after| writer > after)
+                            || claims.has_claimed(writer))
+                })
+            };
+            // Whoever waits for another's chunk must see that one's newest delta.
+            let awaited = if met.is_empty() { question.position } else { arrival };
+            let lags = |served @ Served { coverage, .. }: &Served| {
+                let is_behind = || visible(served) < awaited || coverage.lacks_gathered(arrival);
+                !served.is_stalled() && if coverage.is_warm { is_behind() } else { question.is_last_resort }
+            };
+            self.wait_for_ranges(&keys, arrival, deadline, lags).await;
+            // Not knowing isn't "absent": of a range that it lacks, a server says only what it finds. The last one to be asked
+            // may lag by the newest deltas, since uploading those few chunks again is cheaper than waiting.
+            let reach = |served @ Served { coverage, .. }: &Served| {
+                let (visible, may_lag) = (visible(served), question.is_last_resort && !coverage.is_hampered);
+                (coverage.is_warm && (visible >= question.position || may_lag)).then_some(visible)
+            };
+            let Findings { searched, places } = self.find(&keys, reach).await?;
+            let answers = self.offered(keys.len(), places);
+            // A claim outlasts its upload by up to a minute, so only those on chunks that weren't found are worth a wait.
+            if is_lazy && met.is_empty() {
+                let missing = keys.iter().zip(&answers).filter(|(_, answer)| answer.is_none());
+                met = self.claims.lock().holders(missing.map(|(&key, _)| key));
+                if !met.is_empty() {
+                    continue;
+                }
             }
-            let claims = self.claims.lock();
-            coverage.visible_but_for(|writer| {
-                !met.contains(&writer)
-                    && (knows_claims_after.is_some_and(|after| writer > after) || claims.has_claimed(writer))
-            })
+            break (answers, searched);
         };
-        // Whoever waits for another's chunk must see that one's newest delta.
-        let awaited = if met.is_empty() { question.position } else { arrival };
-        let lags = |served @ Served { coverage, .. }: &Served| {
-            let is_behind = || visible(served) < awaited || coverage.lacks_gathered(arrival);
-            !served.is_stalled() && if coverage.is_warm { is_behind() } else { question.is_last_resort }
-        };
-        self.wait_for_ranges(&keys, arrival, deadline, lags).await;
-        // Not knowing isn't "absent": of a range that it lacks, a server says only what it finds. The last one to be asked
-        // may lag by the newest deltas, since uploading those few chunks again is cheaper than waiting.
-        let reach = |served @ Served { coverage, .. }: &Served| {
-            let (visible, may_lag) = (visible(served), question.is_last_resort && !coverage.is_hampered);
-            (coverage.is_warm && (visible >= question.position || may_lag)).then_some(visible)
-        };
-        let mut findings = self.find(&keys, reach).await?;
 
-        let mut answers = vec![None; keys.len()];
         let ledger = self.replica.read();
         let mut claims = match ledger.open_writer(peer, writer) {
             Err(error) if error.is(ErrorKind::Denied) => return Err(error),
             open => (claim && open.is_ok()).then(|| self.claims.lock()),
         };
-        // Newest pack first. That is the copy that collection keeps, so no backup pins one that is on its way out.
-        findings.places.sort_unstable_by_key(|&(at, place)| (at, Reverse(place.pack.id)));
-        for (at, place) in findings.places {
-            if answers[at].is_none() && ledger.packs().is_offered(place.pack.id) {
-                answers[at] = Some(Answer::Present(place));
-            }
-        }
         let mut turn = claims.as_mut().map(|claims| claims.turn(&ledger, writer));
-        for (stretch, visible) in findings.searched {
+        for (stretch, visible) in searched {
             for at in stretch {
                 answers[at].get_or_insert_with(|| {
                     let is_free = turn.as_mut().is_none_or(|turn| turn.claim(keys[at], visible));
@@ -225,6 +231,19 @@ impl IndexServer {
             self.contention.notify_one();
         }
         Ok(Answers { answers, map_version: ledger.map().version, contended })
+    }
+
+    /// For each of so many keys, its place in a pack that is offered now.
+    fn offered(&self, keys: usize, mut places: Vec<(usize, Place)>) -> Vec<Option<Answer>> {
+        let (mut answers, ledger) = (vec![None; keys], self.replica.read());
+        // Newest pack first. That is the copy that collection keeps, so no backup pins one that is on its way out.
+        places.sort_unstable_by_key(|&(at, place)| (at, Reverse(place.pack.id)));
+        for (at, place) in places {
+            if answers[at].is_none() && ledger.packs().is_offered(place.pack.id) {
+                answers[at] = Some(Answer::Present(place));
+            }
+        }
+        answers
     }
 
     async fn locate(

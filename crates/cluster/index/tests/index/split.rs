@@ -85,6 +85,25 @@ fn a_delta_is_fetched_only_once_a_lookup_meets_its_claims() {
 }
 
 #[test]
+fn a_lookup_that_finds_its_chunks_waits_for_no_later_delta_of_their_claimant() {
+    on_split(12, async |cluster| {
+        sleep(SECOND).await;
+        let _no_gathering = cluster.world.stop_at("consolidate.opened");
+        let (first, second) =
+            (Writer::backup(cluster, "first").await, Writer::backup(cluster, "second").await);
+        first.lookup(0..4, true).await;
+        let expected = Vec::from_iter(first.store(0..2).await.iter().map(|entry| Present(entry.place)));
+        let third = Writer::backup(cluster, "third").await;
+        assert_eq!(third.lookup(0..2, true).await.answers, expected);
+        first.store(2..4).await;
+        sleep(SECOND / 2).await;
+        let before = fetches(cluster);
+        assert_eq!(second.lookup(0..2, true).await.answers, expected);
+        assert_eq!(fetches(cluster), before);
+    });
+}
+
+#[test]
 fn a_waiter_finds_a_chunk_whose_delta_was_gathered_before_it_asked_again() {
     on_split(12, async |cluster| {
         let (first, waiter) = (Writer::job(cluster).await, Writer::job(cluster).await);
@@ -185,5 +204,25 @@ fn in_a_large_cluster_a_host_asks_through_one_node_and_does_without_it_if_it_mus
         backup.assert_finds(&entries).await;
         relay.process.crash();
         backup.assert_finds(&entries).await;
+    });
+}
+
+#[test]
+fn in_a_middling_cluster_the_first_lookups_go_through_a_node_that_the_host_calls_anyway() {
+    on_split(26, async |cluster| {
+        let entries = populate(cluster, 0, 1, 500).await;
+        let backup = Writer::backup(cluster, "web").await;
+        backup.cluster.index.begin_through(Some(NodeId(7)));
+        let nodes_asked = || {
+            let calls = cluster.world.net().calls_by(backup.process.name()).into_keys();
+            let asked = calls.filter(|(_, method)| method.starts_with("index.")).map(|(to, _)| to);
+            std::collections::BTreeSet::from_iter(asked).len()
+        };
+        assert_eq!(backup.lookup(500..1000, true).await.answers, [Absent; 500]);
+        assert_eq!(nodes_asked(), 1);
+        for _ in 0..4 {
+            backup.assert_finds(&entries).await;
+        }
+        assert!(nodes_asked() > 12);
     });
 }

@@ -5,10 +5,11 @@ use cairn_core::{
 };
 use cairn_format::pack::PackBuilder;
 use cairn_index::{Answer, Lookups, Union, write_delta};
-use cairn_ledger::{Batch, Command, Lease, Outcome, Role};
+use cairn_ledger::{Batch, Command, Outcome, Role};
+use cairn_ledger_client::Lease;
 use cairn_reader::Cluster;
 use cairn_sim::{Blueprint, TestCluster, World};
-use cairn_store::ObjectWriter;
+use cairn_store_client::ObjectWriter;
 use cairn_world::Process;
 
 pub const SECOND: Duration = Duration::from_secs(1);

@@ -8,7 +8,8 @@ use std::{
 
 use cairn_core::NodeId;
 use cairn_env::Backoff;
-use cairn_ledger::{ClusterMap, SlotMove, messages::NodeReport, policy::domains::Domains};
+use cairn_ledger::{ClusterMap, SlotMove, messages::NodeReport};
+use cairn_ledger_policy::domains::Domains;
 use tokio::time::Instant;
 
 /// A node that has failed to get some shards, and gets no others for this long, stands still.

@@ -9,10 +9,11 @@ use std::{
 use cairn_core::{ErrorKind, LedgerId, Level, NodeId, Principal};
 use cairn_env::{Endpoint, Router};
 use cairn_ledger::{
-    Command, LedgerClient, NodeSpec, Outcome, Replica, Settings,
+    Command, NodeSpec, Outcome, Replica, Settings,
     messages::{GetStatus, Status},
     queries::ListHosts,
 };
+use cairn_ledger_client::LedgerClient;
 use cairn_ledger_service::{self as service, LedgerService};
 use cairn_world::{Drive, Process, World};
 use tokio::time::{sleep, timeout};

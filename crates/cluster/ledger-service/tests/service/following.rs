@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use cairn_core::{ErrorCode, NodeId, Principal};
 use cairn_ledger::{
-    Command, LedgerClient,
+    Command,
     messages::{Report, Status, ToLeader},
 };
+use cairn_ledger_client::LedgerClient;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{

@@ -1,7 +1,8 @@
 //! Writers stay open while they are heard from, and only then.
 
 use cairn_core::{ErrorKind, Principal, SourceId};
-use cairn_ledger::{Lease, LedgerClient, Role, messages::Supersede};
+use cairn_ledger::{Role, messages::Supersede};
+use cairn_ledger_client::{Lease, LedgerClient};
 use cairn_world::Process;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -28,6 +29,18 @@ fn a_silent_writer_is_evicted_after_its_lease_and_told_so() {
         sleeper.resume();
         assert!(lease.lost().await.is(ErrorKind::Fenced));
         assert_eq!(cluster.status().await.summary.open_backups, 1);
+    });
+}
+
+/// A process that stops drops its tasks one by one, while others still run.
+#[test]
+fn the_end_of_the_heartbeats_task_is_no_news() {
+    for_each_seed(1, async |world| {
+        let cluster = Cluster::found(world, 1).await;
+        let (process, lease) = open_backup(&cluster, "writer").await;
+        process.crash();
+        assert!(timeout(LEASE, lease.lost()).await.is_err());
+        assert!(timeout(LEASE, lease.epoch_after(lease.opened().epoch)).await.is_err());
     });
 }
 

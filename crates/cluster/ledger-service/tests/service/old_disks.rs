@@ -1,9 +1,9 @@
 //! More old disks at once than rule 20 bears. The ledger either finds its commits, or halts.
 
 use cairn_core::{Code, NodeId, Principal};
-use cairn_ledger::{
-    Command, LedgerClient, Role, keeping::GetRetention, lasting::IsLasting, messages::Status,
-};
+use cairn_ledger::{Command, Role, keeping::GetRetention, lasting::IsLasting, messages::Status};
+use cairn_ledger_client::LedgerClient;
+use cairn_ledger_policy::Assess;
 use cairn_world::Image;
 use tokio::time::sleep;
 

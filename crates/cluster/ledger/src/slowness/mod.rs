@@ -2,7 +2,7 @@
 //!
 //! Each node [`Meters`] its parts, and reports the totals. The leader's [`Judge`] compares the nodes, and its verdict
 //! goes into the map as [`crate::Node::slow`]. Whatever has a choice of nodes then prefers the others, and
-//! requests that are under way leave it ([`crate::LedgerClient::until_slow`]).
+//! requests that are under way leave it (`LedgerClient::until_slow`).
 //!
 //! # Rule 31: Slowness changes preferences only
 //!
@@ -14,7 +14,6 @@ mod judge;
 mod meters;
 #[cfg(test)]
 mod tests;
-mod verdicts;
 
 use serde::{Deserialize, Serialize};
 

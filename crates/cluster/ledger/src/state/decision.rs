@@ -1,6 +1,6 @@
 //! The choices that a command carries, and the checks that they must pass.
 //!
-//! The leader chooses with [`crate::policy`], on a state that may be a few commits old. What is checked here is only
+//! The leader chooses with `cairn-ledger-policy`, on a state that may be a few commits old. What is checked here is only
 //! what safety needs, so that policy can change without changing the meaning of a log.
 //!
 //! # Rule 24: What a released command does never changes
@@ -75,7 +75,7 @@ impl ClusterMap {
         self.groups.iter().skip(first.0 as usize).find(|group| group.is_on(data_shards, nodes))
     }
 
-    pub(crate) fn group_for(&mut self, layout @ &Layout { data_shards, ref nodes, .. }: &Layout) -> Group {
+    pub fn group_for(&mut self, layout @ &Layout { data_shards, ref nodes, .. }: &Layout) -> Group {
         if let Some(group) = self.find_group(layout) {
             return group.clone();
         }
@@ -87,7 +87,7 @@ impl ClusterMap {
     }
 
     /// Passes over a move that no longer fits, such as a repeat. A node never holds two slots of one group.
-    pub(crate) fn move_slots(&mut self, moves: &[SlotMove], at: Position) {
+    pub fn move_slots(&mut self, moves: &[SlotMove], at: Position) {
         for &SlotMove { group, slot, from, to } in moves {
             // A slot may go back to a node that had it, should the new one fail before it is filled.
             let is_free = |group: &Group| group.slot_of(to).is_none_or(|held| held == usize::from(slot));

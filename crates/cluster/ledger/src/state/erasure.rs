@@ -88,8 +88,8 @@ impl Ledger {
     }
 
     /// A snapshot that is listed or in the trash. One that is merely pinned may be half collected.
-    fn listed_or_forgotten(&self, id: SnapshotId) -> Option<&Snapshot> {
-        self.snapshots.get(id).or_else(|| self.snapshots.trash.get(&id).map(|old| &old.snapshot))
+    fn listed_or_forgotten(&self, id: SnapshotId) -> Option<Snapshot> {
+        self.snapshots.get(id).or_else(|| self.snapshots.trash.get(&id).map(|old| old.snapshot))
     }
 
     pub(super) fn revise(&mut self, by: Principal, time: Timestamp, revisions: Revisions) -> Result<()> {
@@ -198,21 +198,21 @@ impl Ledger {
         bytes: u64,
     ) -> bool {
         let (id, revised_by) = (record.id(), record.revised_by());
-        let is_other_version = |own: &&Snapshot| {
+        let is_other_version = |own: &Snapshot| {
             self.level() >= Level::FIFTH
                 && own.record.writer == record.writer
                 && own.record.revised_by() != revised_by
         };
-        let Some(own) = self.listed_or_forgotten(id).filter(is_other_version).cloned() else { return false };
+        let Some(own) = self.listed_or_forgotten(id).filter(is_other_version) else { return false };
         let other = Snapshot { record, object, bytes, ..own.clone() };
         if revised_by < own.record.revised_by() {
             self.keep_as_former(time, other);
             return true;
         }
         self.snapshots.records.remove(own.object, id);
-        match self.snapshots.trash.get_mut(&id) {
+        match self.snapshots.trash.get(&id) {
             Some(forgotten) => {
-                forgotten.snapshot = other;
+                self.snapshots.trash.insert(id, Forgotten { snapshot: other, ..forgotten });
                 self.snapshots.records.insert(object, id);
             }
             None => {

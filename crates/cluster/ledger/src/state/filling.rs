@@ -56,7 +56,8 @@ impl Ledger {
                 self.snapshots.copying.unfilled.extend(is_copying.then_some(id));
                 has_news = true;
             }
-            if row.forgotten.is_none() && self.snapshots.trash.get(&id).is_some_and(Forgotten::is_from_mirror)
+            if row.forgotten.is_none()
+                && self.snapshots.trash.get(&id).is_some_and(|old| old.is_from_mirror())
             {
                 // The old cluster has brought it back, and has pushed again since.
                 self.undelete(&[id])?;

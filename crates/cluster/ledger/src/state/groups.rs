@@ -18,7 +18,7 @@ impl Ledger {
         let groups = self.map.standing_groups().filter(|_| self.recovery.is_none());
         let mut empty: BTreeSet<GroupId> = groups.map(|group| group.id).collect();
         let segments = self.segments.kept().map(|segment| segment.object.group);
-        let listed = segments.chain(self.snapshots().kept().map(|snapshot| snapshot.object.group));
+        let listed = segments.chain(self.records().iter().map(|(_, group, _)| group));
         for used in self.packs.groups().chain(listed).chain(self.granted_groups()) {
             empty.remove(&used);
         }

@@ -1,7 +1,7 @@
 //! The two halves of the state. Commands need both. A node that has only the placement runs none, and is sent the rows that
 //! they changed.
 
-use cairn_core::Result;
+use cairn_core::{Level, Result};
 
 use super::{
     Ledger,
@@ -44,7 +44,7 @@ rows::rows!(Ledger {
         34 disowned: Rows,
         35 down_since: Rows,
     }
-    catalog { 25 audit: Rows, 33 used_tickets: Rows, 36 erasure_notices: Rows }
+    catalog { 25 audit: Rows, 33 used_tickets: Rows, 36 erasure_notices: Rows, 40 orders: Rows }
     unstored { lacks_catalog }
 });
 
@@ -62,7 +62,9 @@ impl Ledger {
     /// The rows that turn the placement of `earlier` into this one. Without `earlier`, they are all of it.
     pub fn placement_changes(&self, earlier: Option<&Self>) -> Vec<u8> {
         let mut changes = Vec::new();
-        Comparison::run(earlier, self, Output::Changes(&mut changes));
+        let is_packed = earlier.is_none() && self.level() >= Level::SEVENTH;
+        let output = if is_packed { Output::Pieces(&mut changes) } else { Output::Changes(&mut changes) };
+        Comparison::run(earlier, self, output);
         changes
     }
 

@@ -49,7 +49,7 @@ impl Ledger {
         }
         // Rules are found by the jobs' names.
         for jobs in [&inventory.jobs, &other.hosts.jobs] {
-            self.hosts.jobs.include(jobs, &hosts, self.age);
+            self.include_jobs(jobs, &hosts);
         }
         self.inherit_rules(other, &hosts);
         self.operators.include(self.age, &other.operators, other.age, &hosts);
@@ -95,6 +95,9 @@ impl Ledger {
             Scope::Fleet => Some(scope),
             Scope::Host(host) => hosts.get(&host).map(|&host| Scope::Host(host)),
             Scope::Job(host, job) => hosts.get(&host).map(|&host| Scope::Job(host, job)),
+            Scope::Guest { host, job, subject } => {
+                hosts.get(&host).map(|&host| Scope::Guest { host, job, subject })
+            }
         };
         let mut theirs = other.keeping.clone();
         theirs.rules =
@@ -149,7 +152,7 @@ impl Ledger {
                     self.forget(time, &[id]).expect("it isn't held");
                     continue;
                 }
-                let is_undone = |own: &Forgotten| match &inventory.undone {
+                let is_undone = |own: Forgotten| match &inventory.undone {
                     Some(undone) => undone.contains(&own.deed()),
                     // The other ledger has come past the command that forgot it.
                     None => own.unlisted <= other.position,
@@ -162,7 +165,7 @@ impl Ledger {
             let locked_until = self.age.after(other.age.until(old.locked_until));
             if is_new && let Some(snapshot) = former.or_else(|| self.snapshots.unlist(id)) {
                 self.put_in_trash(Forgotten { snapshot, since: self.age, locked_until, ..old.clone() });
-            } else if let Some(own) = self.snapshots.trash.get(&id).cloned() {
+            } else if let Some(own) = self.snapshots.trash.get(&id) {
                 let since = if own.unlisted < old.unlisted { self.age } else { own.since };
                 self.put_in_trash(Forgotten {
                     since,
@@ -247,10 +250,10 @@ impl Ledger {
             return Ok(());
         }
         self.check_awaited_are_found()?;
-        let is_held = |snapshot| self.holds().on(snapshot).is_some();
+        let is_held = |snapshot: &Snapshot| self.holds().on(snapshot).is_some();
         let mut listed = self.snapshots.iter().filter(|snapshot| self.is_locked() || is_held(snapshot));
         listed.try_for_each(|snapshot| {
-            self.check_is_whole(snapshot, "is locked or held", "wait until it isn't")
+            self.check_is_whole(&snapshot, "is locked or held", "wait until it isn't")
         })?;
         // To forget a snapshot during the recovery is to give it up.
         let is_inherited =
@@ -260,7 +263,7 @@ impl Ledger {
                 self.check_is_whole(&old.snapshot, "is locked", "wait out its lock")?;
             } else if is_held(&old.snapshot) {
                 self.check_is_whole(&old.snapshot, "is under a hold", "release the hold")?;
-            } else if is_inherited(old)
+            } else if is_inherited(&old)
                 && old.snapshot.former_of.is_none()
                 && self.age < old.since.after(self.settings().policy.grace())
             {
@@ -315,6 +318,7 @@ impl super::Holds {
 impl Keeping {
     /// The rules that count in `scope`: its own, those under its job's `name`, or else the next wider one's.
     pub(super) fn rules_in(&self, scope: Scope, name: Scope, policy: &Policy) -> Rules {
+        let name = scope.job_of_guest().unwrap_or(name);
         let narrow = scope
             .host()
             .and_then(|host| [scope, name, Scope::Host(host)].iter().find_map(|it| self.rules.get(it)));

@@ -12,12 +12,14 @@ use cairn_core::{
 use cairn_format::snapshot::{MAX_NOTE_BYTES, Public};
 use serde::{Deserialize, Serialize};
 
-use super::{Decision, Figures, Ledger, Outcome, Role, Snapshot, TestRestore};
+use super::{
+    Decision, Figures, Ledger, Outcome, Role, Snapshot, TestRestore, lazy::Lazy, packed, table::Stored,
+};
 
 /// A week of nights, and one more. From level 4 the last successes are among them.
 const RUNS_KEPT: usize = 8;
-/// Allows a job for each customer of a shared server. Past this, the job that ran longest ago makes room.
-pub(super) const MAX_JOBS_PER_HOST: usize = 4096;
+/// With all its runs and their figures.
+const USUAL_JOB_BYTES: usize = 2048;
 /// Fewer successes than this show no rhythm.
 const RUNS_FOR_RHYTHM: usize = 3;
 
@@ -44,6 +46,8 @@ pub struct Job {
     /// As its last backup stated it.
     #[n(9)]
     pub schedule: Option<JobSchedule>,
+    #[n(10)]
+    pub intake: super::Intake,
 }
 
 /// How often a job is meant to run.
@@ -147,23 +151,67 @@ impl Job {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Jobs(
-    #[serde(with = "super::cautious")] imbl::OrdMap<HostId, super::Shared<BTreeMap<SourceId, Job>>>,
-);
+pub struct Jobs(#[serde(with = "super::cautious")] imbl::OrdMap<HostId, HostJobs>);
+
+/// A run changes one job, and copies none of the others, however many a pool has.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(transparent)]
+struct HostJobs(#[serde(with = "super::cautious")] imbl::OrdMap<SourceId, Lazy<Job>>);
 
 super::rows::rows!(Jobs { placement {} catalog { 1 0: Rows } });
 
+/// For each host its id and its number of jobs, and for each of those its source and its row's value.
+impl Stored for Jobs {
+    fn write(&self, out: &mut Vec<u8>) {
+        for (host, jobs) in &self.0 {
+            packed::put(out, &(host, jobs.0.len()));
+            for (source, job) in &jobs.0 {
+                packed::put(out, source);
+                job.write(out);
+            }
+        }
+    }
+
+    fn append(&mut self, mut bytes: &[u8]) -> Result<()> {
+        while !bytes.is_empty() {
+            let (host, count): (HostId, usize) = packed::try_take(&mut bytes)?;
+            let job = |_| {
+                packed::try_take(&mut bytes)
+                    .map(|(source, job)| -> (SourceId, Lazy<Job>) { (source, Lazy::packed(job)) })
+            };
+            self.0.insert(host, HostJobs((0..count).map(job).collect::<Result<_>>()?));
+        }
+        Ok(())
+    }
+
+    fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    fn size_hint(&self) -> usize {
+        self.0.values().map(|jobs| jobs.0.len() * USUAL_JOB_BYTES).sum()
+    }
+}
+
 impl Jobs {
     pub fn get(&self, host: HostId, source: SourceId) -> Option<&Job> {
-        self.0.get(&host)?.get(&source)
+        self.0.get(&host)?.0.get(&source).map(|job| &**job)
     }
 
     pub(super) fn get_mut(&mut self, host: HostId, source: SourceId) -> Option<&mut Job> {
-        self.0.get_mut(&host)?.get_mut(&source)
+        self.0.get_mut(&host)?.0.get_mut(&source).map(|job| &mut **job)
     }
 
     pub fn of_host(&self, host: HostId) -> impl Iterator<Item = (SourceId, &Job)> {
-        self.0.get(&host).into_iter().flat_map(|jobs| jobs.iter()).map(|(&source, job)| (source, job))
+        self.of_host_from(host, SourceId(0))
+    }
+
+    pub fn of_host_from(&self, host: HostId, first: SourceId) -> impl Iterator<Item = (SourceId, &Job)> {
+        self.0
+            .get(&host)
+            .into_iter()
+            .flat_map(move |jobs| jobs.0.range(first..))
+            .map(|(&source, job)| (source, &**job))
     }
 
     /// For a host that has been unable to run its jobs until `now`.
@@ -191,27 +239,14 @@ impl Jobs {
         names
     }
 
-    /// Adds the jobs and the names that only `other` has. `hosts` gives the id here of each of its hosts.
-    pub(super) fn include(&mut self, other: &Self, hosts: &BTreeMap<HostId, HostId>, now: super::Age) {
-        for (theirs, &host) in hosts {
-            for (source, job) in other.of_host(*theirs) {
-                if self.in_the_way_of(host, source).is_none() {
-                    let own = self.0.entry(host).or_default().entry(source);
-                    let own = own.or_insert_with(|| Job { last_tried: now, ..job.clone() });
-                    own.name = own.name.or(job.name);
-                }
-            }
-        }
-    }
-
     fn entry(&mut self, host: HostId, source: SourceId) -> &mut Job {
-        self.0.entry(host).or_default().entry(source).or_default()
+        self.0.entry(host).or_default().0.entry(source).or_default()
     }
 
     /// The job that must go before `source` can have one.
-    fn in_the_way_of(&self, host: HostId, source: SourceId) -> Option<SourceId> {
-        let jobs = self.0.get(&host)?;
-        if jobs.len() >= MAX_JOBS_PER_HOST && !jobs.contains_key(&source) {
+    fn in_the_way_of(&self, host: HostId, source: SourceId, max_jobs: usize) -> Option<SourceId> {
+        let jobs = &self.0.get(&host)?.0;
+        if jobs.len() >= max_jobs && !jobs.contains_key(&source) {
             // A failure that nobody has seen goes last, and so does a job that is on its first run.
             let worth = |job: &Job| {
                 let is_news = job.runs.is_empty() || job.failure().is_some();
@@ -224,14 +259,28 @@ impl Jobs {
 }
 
 impl Ledger {
+    /// Adds the jobs and the names that only `other` has. `hosts` gives the id here of each of its hosts.
+    pub(super) fn include_jobs(&mut self, other: &Jobs, hosts: &BTreeMap<HostId, HostId>) {
+        for (theirs, &host) in hosts {
+            let (max_jobs, jobs) = (self.max_jobs_of(host), &mut self.hosts.jobs);
+            for (source, job) in other.of_host(*theirs) {
+                if jobs.in_the_way_of(host, source, max_jobs).is_none() {
+                    let own = jobs.0.entry(host).or_default().0.entry(source);
+                    let own = own.or_insert_with(|| Job { last_tried: self.age, ..job.clone() }.into());
+                    own.name = own.name.or(job.name);
+                }
+            }
+        }
+    }
+
     /// `None` at level 1, whose state has no jobs, and for an erasure's writer.
     pub(super) fn job_mut(&mut self, host: HostId, source: SourceId) -> Option<&mut Job> {
         if self.level() < Level::SECOND || self.is_erasure(host, source) {
             return None;
         }
-        if let Some(least) = self.hosts.jobs.in_the_way_of(host, source) {
+        if let Some(least) = self.hosts.jobs.in_the_way_of(host, source, self.max_jobs_of(host)) {
             self.keep_rules_without_name(host, least);
-            self.hosts.jobs.0.entry(host).or_default().remove(&least);
+            self.hosts.jobs.0.entry(host).or_default().0.remove(&least);
         }
         Some(self.hosts.jobs.entry(host, source))
     }
@@ -289,6 +338,13 @@ impl Ledger {
         // An import is no run: it says nothing of how the job is doing.
         if public.comparison.as_ref().is_some_and(|comparison| comparison.is_import) {
             return;
+        }
+        if level >= Level::SEVENTH {
+            job.intake.note_snapshot(
+                snapshot,
+                is_readable && (public.place.is_some() || public.is_log),
+                time,
+            );
         }
         let ending = if public.is_complete() { Ending::Complete } else { Ending::Incomplete };
         // The limits have passed a committed record's reason, but not that of one which a recovery found.
@@ -362,6 +418,7 @@ impl Ledger {
         ensure!(is_known, NoSuchJob, "there is no such job; see `cairn job list`");
         if let Some(job) = self.job_mut(host, source) {
             job.is_dismissed = true;
+            job.intake.jump.take_if(|_| by.sees_all_hosts());
         }
         // From here on the jobs alone say whether the host has failed.
         if let Some(host) = self.hosts.get_mut(host) {

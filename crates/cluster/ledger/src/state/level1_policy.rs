@@ -1,5 +1,5 @@
 //! The choices of the first release, whose commands carry no decision. Replaying its logs needs exactly these, so
-//! never change what this file does. Today's choices are in [`crate::policy`].
+//! never change what this file does. Today's choices are in `cairn-ledger-policy`.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 

@@ -3,14 +3,22 @@
 //! The leader checks these before it logs a command, so a refused one costs the other nodes nothing. From level 2
 //! they are checked again when it is applied, since many commands can pass the leader at once.
 
-use cairn_core::{Principal, Result, WriterId, ensure};
+use cairn_core::{HostId, Level, Principal, Result, WriterId, ensure};
 use cairn_format::snapshot::{MAX_NOTE_BYTES, SnapshotRecord};
+use itertools::Itertools;
 
 use super::{Batch, Command, Ledger, Role, Writer};
 
-/// The records of one host's snapshots. That is 50,000 of a few paths, or 600 of 10,000 paths. A voter holds them
-/// several times over: in its state, its log and its snapshots.
+/// The records of one host's snapshots. That is 50,000 of a few paths, or 600 of 10,000 paths.
 const MAX_HOST_BYTES: u64 = 32 << 20;
+/// What each member adds to that from level 7: a snapshot a day for a year, of 200 guests.
+const MAX_MEMBER_BYTES: u64 = 64 << 20;
+/// Allows a job for each customer of a shared server. Past this, the job that ran longest ago makes room.
+pub(super) const MAX_JOBS_PER_MACHINE: usize = 4096;
+/// More members raise no limit, since any one of them could use up all of it.
+const MAX_COUNTED_MEMBERS: usize = 64;
+/// Nor do more than this raise the limit on jobs, each of which takes up to 7 KiB.
+const MAX_JOBS_PER_HOST: usize = 65_536;
 /// Lets the backups that were admitted together near the limit all commit.
 const HOST_SLACK_BYTES: u64 = 8 << 20;
 /// What a snapshot takes in the ledger besides its sealed bytes.
@@ -36,12 +44,19 @@ impl Ledger {
         {
             self.check_quota(by, bytes)?;
         }
+        if let Command::NoteRun { figures, .. } | Command::Finish { figures: Some(figures), .. } = command {
+            figures
+                .profile
+                .iter()
+                .flat_map(|profile| &profile.changes)
+                .try_for_each(|note| check_note(note))?;
+        }
         match command {
-            Command::Open { role: Role::Backup { .. }, .. } => self.check_room(by, 0, MAX_HOST_BYTES),
+            Command::Open { role: Role::Backup { .. }, .. } => self.check_room(by, 0, 0),
             Command::OpenBackup { intent, .. } => {
                 check_note(&intent.label)?;
                 SnapshotRecord::check_size(2, intent.record_bytes)?;
-                self.check_room(by, intent.record_bytes, MAX_HOST_BYTES)
+                self.check_room(by, intent.record_bytes, 0)
             }
             Command::NoteTest(test) => check_note(test.failure.as_deref().unwrap_or_default()),
             Command::NoteFailure { label, reason, .. } => check_note(label).and(check_note(reason)),
@@ -75,7 +90,7 @@ impl Ledger {
                 if self.writer(snapshot.writer).is_none() {
                     return Ok(());
                 }
-                self.check_room(by, bytes, MAX_HOST_BYTES + HOST_SLACK_BYTES)
+                self.check_room(by, bytes, HOST_SLACK_BYTES)
             }
             _ => Ok(()),
         }
@@ -85,15 +100,27 @@ impl Ledger {
         self.writers.of_host(by.host())
     }
 
-    fn check_room(&self, by: Principal, record_bytes: u64, limit: u64) -> Result<()> {
+    /// How many members raise the host's limits. One that was revoked still does, since its snapshots stay.
+    fn counted_members(&self, host: HostId) -> usize {
+        let host = self.hosts.get(host).filter(|_| self.level() >= Level::SEVENTH);
+        let names = host.iter().flat_map(|host| host.enrolment.members.values()).map(|member| &member.name);
+        names.unique().take(MAX_COUNTED_MEMBERS).count()
+    }
+
+    pub(super) fn max_jobs_of(&self, host: HostId) -> usize {
+        (MAX_JOBS_PER_MACHINE * (1 + self.counted_members(host))).min(MAX_JOBS_PER_HOST)
+    }
+
+    fn check_room(&self, by: Principal, record_bytes: u64, slack: u64) -> Result<()> {
+        let limit = MAX_HOST_BYTES + MAX_MEMBER_BYTES * self.counted_members(by.host()) as u64;
         let (count, sealed_bytes) = self.snapshots.size_of_host(by.host());
         let used = sealed_bytes + count as u64 * SNAPSHOT_OVERHEAD_BYTES;
         ensure!(
-            used + record_bytes <= limit,
+            used + record_bytes <= limit + slack,
             Invalid,
-            "the records of this host's snapshots fill the {} MiB that the ledger allows a host; \
+            "the records of this host's snapshots fill the {} MiB that the ledger allows it; \
              the admin must forget some, see `cairn forget` and `cairn policy`",
-            MAX_HOST_BYTES >> 20
+            limit >> 20
         );
         Ok(())
     }

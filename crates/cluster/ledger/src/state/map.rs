@@ -25,7 +25,7 @@ pub struct ClusterMap {
     /// Index servers split the id space into `2^range_bits` ranges.
     pub range_bits: u8,
     /// The index servers of each of those ranges.
-    pub(crate) range_servers: Vec<Vec<NodeId>>,
+    pub range_servers: Vec<Vec<NodeId>>,
     /// What nodes may write. It never falls.
     #[serde(default)]
     pub level: Level,
@@ -296,7 +296,7 @@ impl ClusterMap {
     }
 
     /// Adds or updates a node, and says whether it has only now become a member.
-    pub(crate) fn admit_node(&mut self, spec: NodeSpec) -> Result<(NodeId, bool)> {
+    pub fn admit_node(&mut self, spec: NodeSpec) -> Result<(NodeId, bool)> {
         let id = self.invite_node(spec.clone())?;
         let node = self.node_mut(id)?;
         node.spec = spec;
@@ -308,7 +308,7 @@ impl ClusterMap {
     }
 
     /// A node that has never started holds nothing, so it is removed at once.
-    pub(crate) fn begin_leaving(&mut self, id: NodeId) -> Result<()> {
+    pub fn begin_leaving(&mut self, id: NodeId) -> Result<()> {
         let node = self.node_mut(id)?;
         node.state = match node.state {
             NodeState::Invited => NodeState::Removed,
@@ -319,7 +319,7 @@ impl ClusterMap {
     }
 
     /// Undoes [`Self::begin_leaving`].
-    pub(crate) fn stay(&mut self, id: NodeId) -> Result<()> {
+    pub fn stay(&mut self, id: NodeId) -> Result<()> {
         let node = self.node_mut(id)?;
         let name = &node.spec.name;
         match node.state {
@@ -342,7 +342,7 @@ impl ClusterMap {
         Ok(())
     }
 
-    pub(crate) fn set_health(&mut self, id: NodeId, up: bool, full: bool) -> Result<()> {
+    pub fn set_health(&mut self, id: NodeId, up: bool, full: bool) -> Result<()> {
         let node = self.node_mut(id)?;
         (node.up, node.full) = (up, full);
         Ok(())

@@ -3,13 +3,14 @@
 //! A command that is refused changes nothing but the position and the age.
 
 mod absences;
-mod access;
 mod admission;
 mod age;
 mod audit;
 mod cautious;
 mod collection;
 mod command;
+mod command_table;
+mod database_logs;
 mod decision;
 mod departure;
 mod disowned;
@@ -29,8 +30,11 @@ mod halves;
 mod history;
 mod hosts;
 mod imports;
+mod index_servers;
 mod inheritance;
+mod intake;
 mod jobs;
+mod lazy;
 mod level1_policy;
 mod level4;
 mod limits;
@@ -39,7 +43,9 @@ mod members;
 mod mirror;
 mod namesakes;
 mod operators;
+mod orders;
 mod outcome;
+mod packed;
 mod packs;
 mod placement;
 mod protections;
@@ -63,6 +69,7 @@ mod shared;
 mod snapshot;
 mod snapshots;
 mod stored;
+mod table;
 mod take_over;
 #[cfg(test)]
 mod tests;
@@ -81,12 +88,14 @@ use cairn_core::{
     WriterId, ensure,
 };
 
+pub(crate) use self::snapshot::Outline;
 pub use self::{
     admission::stopped,
     age::Age,
     audit::{Actor, Audit, Event, Trail},
     collection::Collection,
     command::{Command, Proposal},
+    command_table::Subject,
     decision::{Decision, Layout, SlotMove},
     disowned::Disowned,
     electorate::{Counting, Electorate},
@@ -102,11 +111,13 @@ pub use self::{
     hosts::{Host, Hosts},
     imports::sort_by_age,
     inheritance::{LOST_LEDGER_HOLD, LOST_SNAPSHOTS_HOLD},
+    intake::{Intake, Jump},
     jobs::{Ending, Intent, Job, JobSchedule, Jobs, Run},
     map::{ClusterMap, Group, Node, NodeSpec, NodeState, Slot},
     members::HostMember,
     mirror::{Horizon, KnownMirror, KnownMirrors, MirrorLag, Mirroring, Uploaders},
     operators::{Operator, OperatorSpec, Operators},
+    orders::{Assignment, Lapse, NewOrder, Order, OrderId, OrderKind, Orders, Stage, Task, TaskNote, Terms},
     outcome::{Grant, Opened, Outcome, Parent, View},
     packs::{LivePacks, PackSet, Packs, WriterPacks},
     protections::Protections,
@@ -125,7 +136,7 @@ pub use self::{
     snapshot::{Snapshot, Wholeness},
     snapshots::Snapshots,
     tombstones::Tombstones,
-    trash::{Forgotten, KeptLocks, Lock},
+    trash::{Forgotten, KeptLocks, Lock, TrashEntry},
     view::Applied,
     work::{Acknowledgement, Adoption, Batch, Reliance, Role},
     writer_table::RunningBackups,
@@ -207,6 +218,9 @@ pub struct Ledger {
     #[n(36)]
     #[serde(with = "cautious")]
     erasure_notices: imbl::OrdMap<WriterId, ErasureNotice>,
+    /// From level 7.
+    #[n(40)]
+    orders: Orders,
 }
 
 impl Ledger {
@@ -306,6 +320,9 @@ impl Ledger {
                 self.note_failure(by, time, source, writer, label, reason)
             }
             Command::NoteRun { source, writer, figures } => self.note_run(by, source, writer, figures),
+            Command::PlaceOrder(order) => self.place_order(by, time, *order)?,
+            Command::CancelOrder(id) => self.cancel_order(id)?,
+            Command::NoteTask { order, note } => self.note_task(by, time, order, note)?,
             Command::NoteTest(test) => self.note_test(by, time, test)?,
             Command::DismissJob { host, source } => self.dismiss_job(by, host, source)?,
             Command::Grant { writer, avoid } => {

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, time::Duration};
 
 use cairn_core::{HostId, SourceId};
 
-use super::{Age, Ledger, Rules, Scope, jobs::MAX_JOBS_PER_HOST};
+use super::{Age, Ledger, Rules, Scope};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Name {
@@ -49,9 +49,10 @@ impl Ledger {
         host: HostId,
         is_running: impl Fn(SourceId) -> bool,
     ) -> Vec<KnownSeries> {
-        let is_crowded = self.hosts.jobs.of_host(host).count() >= MAX_JOBS_PER_HOST;
+        let is_crowded = self.hosts.jobs.of_host(host).count() >= self.max_jobs_of(host);
         let describe = |source| {
             let (job, last) = (self.hosts.jobs.get(host, source), self.snapshots.last_begun(host, source));
+            let last = last.as_ref();
             let mark = last.and_then(|last| last.public().job);
             let is_inherited = last.is_some_and(|last| self.lineage.has_inherited(last.record.writer));
             // A run that was only recalled from its record has no figures. Any other has told the job's name.
@@ -75,6 +76,17 @@ impl Ledger {
         let mut all = Vec::from_iter(self.sources(host).into_iter().map(describe));
         all.sort_by_key(|series| Reverse(series.last_tried));
         all
+    }
+
+    /// The rules that the series' guest has within its job. They are stored under its subject, and under the series that was named.
+    /// Guests without UUIDs may share a subject, so a series keeps less than `of_job` only if both say so.
+    pub(super) fn rules_of_guest(&self, host: HostId, series: &KnownSeries, of_job: &Rules) -> Option<Rules> {
+        let (Name::Hashed(job), Some(subject)) = (series.name, series.subject) else { return None };
+        let under = |subject| self.keeping.rules.get(&Scope::Guest { host, job, subject });
+        let (named, shared) = (under(series.source.0), under(subject));
+        named.or(shared)?;
+        let (named, shared) = (named.unwrap_or(of_job).clone(), shared.unwrap_or(of_job).clone());
+        Some(if named == shared { named } else { named.or_longer(shared) })
     }
 
     /// The rules of the series' job. If it can't be told which job that is, they keep all that any may, or the `host_rules`.

@@ -78,4 +78,7 @@ pub struct View {
     pub roots: Vec<(SnapshotId, ChunkId)>,
     /// After `Mark`: the victims that are pinned, and so won't be retired this round.
     pub spared: PackSet,
+    /// Set if `packs` lacks its live packs, which are too many for one reply. The client [fetches](crate::messages::GetPackPage) them.
+    #[serde(default)]
+    pub packs_ticket: Option<u64>,
 }

@@ -1,13 +1,20 @@
 //! Which packs are live, condemned and lost.
 
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
 use cairn_core::{GroupId, HostId, Numbered, ObjectId, ObjectRef, Position, SourceId, Timestamp, WriterId};
-use imbl::{OrdMap, ordmap::DiffItem};
+use imbl::OrdMap;
+use itertools::Either;
 use roaring::RoaringBitmap;
+
+use super::{
+    packed::{self, Mask, Packed},
+    table::{Change, Row, Stored, Table},
+};
 
 pub type PackSet = BTreeSet<ObjectId>;
 
@@ -26,8 +33,7 @@ pub struct WriterPacks {
 
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Packs {
-    #[serde(with = "super::cautious")]
-    live: OrdMap<WriterId, WriterPacks>,
+    live: Table<WriterId, WriterPacks>,
     condemned: Arc<PackSet>,
     lost: super::Shared<PackSet>,
     /// The lost packs that can never be found again.
@@ -58,39 +64,88 @@ super::rows::rows!(Packs {
 
 /// The packs that were live at one position. It shares its memory with the ledger.
 #[derive(Clone, Default)]
-pub struct LivePacks(OrdMap<WriterId, WriterPacks>);
+pub struct LivePacks(Table<WriterId, WriterPacks>);
 
 impl LivePacks {
     pub fn contains(&self, pack: ObjectId) -> bool {
-        self.0.get(&pack.writer()).is_some_and(|packs| packs.has(pack.sequence()))
+        group_in(&self.0, pack).is_some()
     }
 
     /// The writers whose packs differ `later`, in order, each with its packs before and after.
     pub(super) fn changes_to<'a>(
         &'a self,
         later: &'a Self,
-    ) -> impl Iterator<Item = (WriterId, Option<&'a WriterPacks>, Option<&'a WriterPacks>)> {
-        self.0.diff(&later.0).map(|change| match change {
-            DiffItem::Add(&writer, new) => (writer, None, Some(new)),
-            DiffItem::Remove(&writer, old) => (writer, Some(old), None),
-            DiffItem::Update { old: (&writer, old), new: (_, new) } => (writer, Some(old), Some(new)),
-        })
+    ) -> impl Iterator<Item = Change<'a, WriterId, WriterPacks>> {
+        self.0.changes_to(&later.0)
+    }
+
+    /// About `bytes` of them from the writer `first` on, for [`Packs::add_page`], and the writer that comes next.
+    pub fn page(&self, first: WriterId, bytes: usize) -> (Vec<u8>, Option<WriterId>) {
+        let mut page = Vec::new();
+        let next = self.0.write_from(std::ops::Bound::Included(first), bytes.max(1), &mut page);
+        (page, next)
     }
 
     /// Those that are no longer live `later`, in order. It looks only at the writers whose packs have changed.
     pub fn retired_by<'a>(&'a self, later: &'a Self) -> impl Iterator<Item = ObjectId> + 'a {
         self.changes_to(later).flat_map(|(writer, old, new)| {
-            let retired = old.map(|old| old.all() - new.map(WriterPacks::all).unwrap_or_default());
+            let retired = old.map(|old| old.all() - new.map(|new| new.all()).unwrap_or_default());
             retired.into_iter().flatten().map(move |sequence| ObjectId::new(writer, sequence))
         })
     }
 }
 
-impl WriterPacks {
-    fn has(&self, sequence: u32) -> bool {
-        self.sequences.iter().any(|(_, live)| live.contains(sequence))
+/// What a packed row has before its masks.
+type Provenance = (Option<HostId>, Option<Timestamp>, Option<(HostId, SourceId)>);
+
+impl Packed for WriterPacks {
+    fn pack(&self, out: &mut Vec<u8>) {
+        let Self { host, salvaged, sequences, attempted } = self;
+        packed::put(out, &(host, salvaged, attempted));
+        packed::put_masks(out, sequences.iter().map(|(group, live)| (group, live)));
     }
 
+    fn unpack(mut bytes: &[u8]) -> Self {
+        let (host, salvaged, attempted): Provenance = packed::take(&mut bytes);
+        let sequences = packed::masks(bytes).map(|(group, live)| (group, live.to_bitmap())).collect();
+        Self { host, salvaged, sequences, attempted }
+    }
+
+    fn is_large(&self) -> bool {
+        packed::exceed_masks(self.sequences.iter().map(|(_, live)| live))
+    }
+}
+
+/// A writer's live packs in each of its groups. Nothing is unpacked for this.
+fn by_group(row: Row<'_, WriterPacks>) -> impl Iterator<Item = (GroupId, Either<Mask<'_>, &RoaringBitmap>)> {
+    match row {
+        Row::Packed(mut bytes) => {
+            packed::take::<Provenance>(&mut bytes);
+            Either::Left(packed::masks(bytes).map(|(group, live)| (group, Either::Left(live))))
+        }
+        Row::Large(packs) => {
+            Either::Right(packs.sequences.iter().map(|(group, live)| (*group, Either::Right(live))))
+        }
+    }
+}
+
+fn group_in(live: &Table<WriterId, WriterPacks>, pack: ObjectId) -> Option<GroupId> {
+    let sequence = pack.sequence();
+    let mut groups = by_group(live.row(&pack.writer())?);
+    groups
+        .find(|(_, live)| live.either(|mask| mask.contains(sequence), |all| all.contains(sequence)))
+        .map(|it| it.0)
+}
+
+fn ids(
+    writer: WriterId,
+    (group, live): (GroupId, Either<Mask<'_>, &RoaringBitmap>),
+) -> impl Iterator<Item = (ObjectId, GroupId)> {
+    live.map_either(Mask::iter, RoaringBitmap::iter)
+        .map(move |sequence| (ObjectId::new(writer, sequence), group))
+}
+
+impl WriterPacks {
     fn all(&self) -> RoaringBitmap {
         self.sequences.iter().fold(RoaringBitmap::new(), |all, (_, live)| all | live)
     }
@@ -111,47 +166,67 @@ impl WriterPacks {
 impl Packs {
     /// What no shard says of these packs: which there were, who wrote them, and which were rejected. None is live in the result.
     pub fn provenance(&self) -> Self {
-        let emptied = |(&writer, packs): (&WriterId, &WriterPacks)| {
+        let mut awaited = self.awaited.clone();
+        let emptied = |(writer, packs): (WriterId, Cow<WriterPacks>)| {
+            *awaited.entry(writer).or_default() |= packs.all();
             (writer, WriterPacks { sequences: Vec::new(), ..*packs })
         };
-        let mut awaited = self.awaited.clone();
-        self.live.iter().for_each(|(&writer, packs)| *awaited.entry(writer).or_default() |= packs.all());
         Self {
+            live: self.writers().map(emptied).collect(),
             awaited,
-            live: self.live.iter().map(emptied).collect(),
             rejected: self.rejected.clone(),
             ..Self::default()
         }
     }
 
+    /// Takes the live packs out if they need more than about `bytes`, so that they can be sent in [pages](LivePacks::page).
+    pub fn take_live_beyond(&mut self, bytes: usize) -> Option<LivePacks> {
+        (self.live.size_hint() > bytes).then(|| LivePacks(std::mem::take(&mut self.live)))
+    }
+
+    /// The pages must come in order. A node has sent them, so each row is checked.
+    pub fn add_page(&mut self, page: &[u8]) -> cairn_core::Result<()> {
+        let last = self.live.keys().next_back().map_or(std::ops::Bound::Unbounded, std::ops::Bound::Excluded);
+        self.live.append(page)?;
+        self.live.rows((last, std::ops::Bound::Unbounded)).try_for_each(|(_, row)| match row {
+            Row::Packed(mut bytes) => {
+                packed::try_take::<Provenance>(&mut bytes).and_then(|_| packed::check_masks::<GroupId>(bytes))
+            }
+            Row::Large(_) => Ok(()),
+        })
+    }
+
+    pub(super) fn table(&mut self) -> &mut dyn Stored {
+        &mut self.live
+    }
+
     /// Adds to a [`Packs::provenance`] that of a later state, whose charges are lost. Its packs aren't awaited, so their
     /// adoption charges for them.
     pub(super) fn include_later(&mut self, later: Self) {
-        self.live.extend(later.live);
+        self.live.extend(later.live.range(..));
         self.rejected.extend(later.rejected);
     }
 
     /// Says whose packs those of `writer` are, unless that is known.
     pub(super) fn attribute(&mut self, writer: WriterId, host: HostId) {
         let unknown = Some(WriterPacks::UNKNOWN_HOST);
-        let packs =
-            self.live.entry(writer).or_insert_with(|| WriterPacks { host: unknown, ..Default::default() });
-        if packs.host == unknown {
-            packs.host = Some(host);
-        }
+        self.live.update(writer, |packs| {
+            let packs = packs.get_or_insert_with(|| WriterPacks { host: unknown, ..Default::default() });
+            if packs.host == unknown {
+                packs.host = Some(host);
+            }
+        });
     }
 
     /// Notes that the packs of `writer` are those of a backup that hasn't ended.
     pub(super) fn note_unfinished(&mut self, writer: WriterId, series: (HostId, SourceId)) {
         self.attribute(writer, series.0);
-        self.live[&writer].attempted = Some(series);
+        self.live.alter(writer, |packs| packs.attempted = Some(series));
     }
 
     /// A recovery ends such a backup, and its grace period begins then.
     pub(super) fn begin_grace(&mut self, writer: WriterId, time: Timestamp) {
-        if let Some(packs) = self.live.get_mut(&writer).filter(|packs| packs.attempted.is_some()) {
-            packs.salvaged.get_or_insert(time);
-        }
+        self.live.alter(writer, |packs| packs.salvaged = packs.salvaged.or(packs.attempted.map(|_| time)));
     }
 
     /// Whether the ledger that this one succeeds had the pack, and it has yet to be adopted.
@@ -181,10 +256,7 @@ impl Packs {
 
     /// Drops the [`Packs::provenance`] of packs that were not adopted.
     pub(super) fn end_adoption(&mut self) {
-        self.live = std::mem::take(&mut self.live)
-            .into_iter()
-            .filter(|(_, packs)| !packs.sequences.is_empty())
-            .collect();
+        self.live = self.live.range(..).filter(|(_, packs)| !packs.sequences.is_empty()).collect();
         self.rejected.retain(|pack| self.lost.contains(pack));
     }
 
@@ -194,8 +266,7 @@ impl Packs {
 
     /// The group of a live pack.
     pub fn group_of(&self, pack: ObjectId) -> Option<GroupId> {
-        let sequences = &self.live.get(&pack.writer())?.sequences;
-        sequences.iter().find(|(_, live)| live.contains(pack.sequence())).map(|(group, _)| *group)
+        group_in(&self.live, pack)
     }
 
     pub fn is_live(&self, pack: ObjectId) -> bool {
@@ -249,13 +320,27 @@ impl Packs {
         self.omitted.keys().filter(|pack| !self.lost.contains(pack)).copied()
     }
 
-    pub fn of_writer(&self, writer: WriterId) -> Option<&WriterPacks> {
-        self.live.get(&writer)
+    pub fn of_writer(&self, writer: WriterId) -> Option<Cow<'_, WriterPacks>> {
+        self.live.borrow(&writer)
+    }
+
+    /// Whether the writer has a live pack, or during an adoption had one.
+    pub fn has_writer(&self, writer: WriterId) -> bool {
+        self.live.contains_key(&writer)
     }
 
     /// The writers that have live packs.
-    pub fn writers(&self) -> impl Iterator<Item = (WriterId, &WriterPacks)> {
-        self.live.iter().map(|(&writer, packs)| (writer, packs))
+    pub fn writers(&self) -> impl Iterator<Item = (WriterId, Cow<'_, WriterPacks>)> {
+        self.live.rows(..).map(|(writer, row)| (writer, row.value()))
+    }
+
+    /// Those of them that are crashed backups.
+    pub fn salvaged_writers(&self) -> impl Iterator<Item = (WriterId, Cow<'_, WriterPacks>)> {
+        let is_salvaged = |row: &Row<WriterPacks>| match *row {
+            Row::Packed(mut bytes) => packed::take::<Provenance>(&mut bytes).1.is_some(),
+            Row::Large(packs) => packs.salvaged.is_some(),
+        };
+        self.live.rows(..).filter(move |(_, row)| is_salvaged(row)).map(|(writer, row)| (writer, row.value()))
     }
 
     /// Every live pack, with its group.
@@ -268,41 +353,51 @@ impl Packs {
         &self,
         is_wanted: impl Fn(GroupId) -> bool,
     ) -> impl Iterator<Item = (ObjectId, GroupId)> {
-        let all =
-            self.live.iter().flat_map(|(&writer, packs)| packs.sequences.iter().map(move |it| (writer, it)));
-        all.filter(move |(_, (group, _))| is_wanted(*group))
-            .flat_map(|(writer, (group, live))| live.iter().map(move |n| (ObjectId::new(writer, n), *group)))
+        let all = self.live.rows(..).flat_map(|(writer, row)| by_group(row).map(move |it| (writer, it)));
+        all.filter(move |(_, (group, _))| is_wanted(*group)).flat_map(|(writer, live)| ids(writer, live))
     }
 
     /// The live packs of `first` and of all later writers.
     pub fn iter_from(&self, first: WriterId) -> impl Iterator<Item = (ObjectId, GroupId)> {
-        self.live.range(first..).flat_map(|(&writer, _)| self.written_by(writer))
+        self.live
+            .rows(first..)
+            .flat_map(|(writer, row)| by_group(row).flat_map(move |live| ids(writer, live)))
     }
 
     pub fn written_by(&self, writer: WriterId) -> impl Iterator<Item = (ObjectId, GroupId)> {
-        let sequences = self.live.get(&writer).into_iter().flat_map(|packs| &packs.sequences);
-        sequences.flat_map(move |(group, live)| live.iter().map(move |n| (ObjectId::new(writer, n), *group)))
+        self.live.row(&writer).into_iter().flat_map(by_group).flat_map(move |live| ids(writer, live))
     }
 
     /// The groups that have live packs, with repeats.
     pub fn groups(&self) -> impl Iterator<Item = GroupId> {
-        self.live.values().flat_map(|packs| &packs.sequences).map(|(group, _)| *group)
+        self.live.rows(..).flat_map(|(_, row)| by_group(row)).map(|(group, _)| group)
     }
 
     pub fn count(&self) -> u64 {
-        self.live.values().flat_map(|packs| &packs.sequences).map(|(_, live)| live.len()).sum()
+        let all = self.live.rows(..).flat_map(|(_, row)| by_group(row));
+        all.map(|(_, live)| live.either(Mask::len, RoaringBitmap::len)).sum()
     }
 
     pub(super) fn commit(&mut self, pack: ObjectRef, host: Option<HostId>) {
-        if self.is_live(pack.id) {
-            return;
-        }
-        let packs =
-            self.live.entry(pack.id.writer()).or_insert_with(|| WriterPacks { host, ..Default::default() });
-        match packs.sequences.iter_mut().find(|(group, _)| *group == pack.group) {
-            Some((_, live)) => drop(live.insert(pack.id.sequence())),
-            None => packs.sequences.push((pack.group, [pack.id.sequence()].into())),
-        }
+        self.commit_all(&[pack], host);
+    }
+
+    /// The packs are all one writer's.
+    pub(super) fn commit_all(&mut self, new: &[ObjectRef], host: Option<HostId>) {
+        let Some(first) = new.first() else { return };
+        self.live.update(first.id.writer(), |packs| {
+            let sequences =
+                &mut packs.get_or_insert_with(|| WriterPacks { host, ..Default::default() }).sequences;
+            for pack in new {
+                if sequences.iter().any(|(_, live)| live.contains(pack.id.sequence())) {
+                    continue;
+                }
+                match sequences.iter_mut().find(|(group, _)| *group == pack.group) {
+                    Some((_, live)) => drop(live.insert(pack.id.sequence())),
+                    None => sequences.push((pack.group, [pack.id.sequence()].into())),
+                }
+            }
+        });
     }
 
     pub(super) fn note_salvage(
@@ -311,9 +406,7 @@ impl Packs {
         time: Timestamp,
         series: Option<(HostId, SourceId)>,
     ) {
-        if let Some(packs) = self.live.get_mut(&writer) {
-            (packs.salvaged, packs.attempted) = (Some(time), series);
-        }
+        self.live.alter(writer, |packs| (packs.salvaged, packs.attempted) = (Some(time), series));
     }
 
     /// Replaces the set of condemned packs.
@@ -335,14 +428,15 @@ impl Packs {
             self.rejected.remove(pack);
             self.omitted.remove(pack);
         }
-        let Some(packs) = self.live.get_mut(&writer) else { return };
-        packs.sequences.retain_mut(|(_, live)| {
-            retired.iter().for_each(|pack| _ = live.remove(pack.sequence()));
-            !live.is_empty()
+        self.live.update(writer, |packs| {
+            packs.take_if(|packs| {
+                packs.sequences.retain_mut(|(_, live)| {
+                    retired.iter().for_each(|pack| _ = live.remove(pack.sequence()));
+                    !live.is_empty()
+                });
+                packs.sequences.is_empty()
+            })
         });
-        if packs.sequences.is_empty() {
-            self.live.remove(&writer);
-        }
     }
 
     /// Whether this is news.

@@ -9,13 +9,17 @@
 //! The leader asks the nodes for each new pack's length. A host isn't charged for what a fill copied for it, until that
 //! has been collected.
 
-use std::collections::BTreeMap;
+use std::{borrow::Cow, collections::BTreeMap};
 
 use cairn_core::{HostId, Level, Numbered, ObjectId, ObjectRef, Principal, Result, WriterId, ensure};
 use imbl::OrdMap;
 use roaring::RoaringBitmap;
 
-use super::{Ledger, Packs};
+use super::{
+    Ledger, Packs,
+    packed::{self, Mask, Packed},
+    table::{Stored, Table},
+};
 
 /// A length for each pack would be most of the ledger. So packs of one writer in which a host has about equally many
 /// bytes share a sum, and each counts for their mean. Once all have gone, so has exactly that sum.
@@ -28,11 +32,29 @@ struct Share {
     packs: RoaringBitmap,
 }
 
+impl Packed for Vec<Share> {
+    fn pack(&self, out: &mut Vec<u8>) {
+        packed::put_masks(
+            out,
+            self.iter().map(|Share { host, class, bytes, packs }| ((host, class, bytes), packs)),
+        );
+    }
+
+    fn unpack(bytes: &[u8]) -> Self {
+        let share =
+            |((host, class, bytes), packs): (_, Mask)| Share { host, class, bytes, packs: packs.to_bitmap() };
+        packed::masks(bytes).map(share).collect()
+    }
+
+    fn is_large(&self) -> bool {
+        packed::exceed_masks(self.iter().map(|share| &share.packs))
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Charges {
     /// Sorted by host.
-    #[serde(with = "super::cautious")]
-    shares: OrdMap<WriterId, Vec<Share>>,
+    shares: Table<WriterId, Vec<Share>>,
     #[serde(with = "super::cautious")]
     totals: OrdMap<HostId, u64>,
     /// What collection has copied since it last retired packs, or out of lost packs that have yet to go. It doesn't count while
@@ -59,8 +81,19 @@ impl Charges {
 
     /// The hosts that are charged for some of this pack. Only the catalog knows of any.
     pub fn hosts_of(&self, pack: ObjectId) -> Vec<HostId> {
-        let shares = self.shares.get(&pack.writer()).into_iter().flatten();
-        shares.filter(|share| share.packs.contains(pack.sequence())).map(|share| share.host).collect()
+        let shares = self.shares_of(pack.writer());
+        shares.iter().filter(|share| share.packs.contains(pack.sequence())).map(|share| share.host).collect()
+    }
+
+    fn shares_of(&self, writer: WriterId) -> Cow<'_, [Share]> {
+        match self.shares.borrow(&writer).unwrap_or_default() {
+            Cow::Borrowed(shares) => shares.into(),
+            Cow::Owned(shares) => shares.into(),
+        }
+    }
+
+    pub(super) fn table(&mut self) -> &mut dyn Stored {
+        &mut self.shares
     }
 
     pub fn fill_allowance_of(&self, host: HostId) -> u64 {
@@ -80,7 +113,21 @@ impl Charges {
 
     /// A pack counts once for each host. Says whether this is that time.
     pub(super) fn add(&mut self, pack: ObjectId, host: HostId, bytes: u32) -> bool {
-        let (shares, class) = (self.shares.entry(pack.writer()).or_default(), bytes.max(1).ilog2() as u8 / 2);
+        self.add_all(&[(pack, bytes)], host) == 1
+    }
+
+    /// The packs are all one writer's. It returns how many of them are new to the host.
+    fn add_all(&mut self, packs: &[(ObjectId, u32)], host: HostId) -> usize {
+        let Some((first, _)) = packs.first() else { return 0 };
+        self.shares.update(first.writer(), |shares| {
+            let shares = shares.get_or_insert_default();
+            let new = packs.iter().filter(|&&(pack, bytes)| Self::add_to(shares, pack, host, bytes));
+            new.inspect(|&&(_, bytes)| *self.totals.entry(host).or_default() += u64::from(bytes)).count()
+        })
+    }
+
+    fn add_to(shares: &mut Vec<Share>, pack: ObjectId, host: HostId, bytes: u32) -> bool {
+        let class = bytes.max(1).ilog2() as u8 / 2;
         let first = shares.partition_point(|share| share.host < host);
         let own = || shares[first..].iter().take_while(|share| share.host == host);
         if own().any(|share| share.packs.contains(pack.sequence())) {
@@ -93,7 +140,6 @@ impl Charges {
         let share = &mut shares[first + found.unwrap_or(0)];
         share.packs.insert(pack.sequence());
         share.bytes += u64::from(bytes);
-        *self.totals.entry(host).or_default() += u64::from(bytes);
         true
     }
 
@@ -101,8 +147,9 @@ impl Charges {
     pub(super) fn note_retirement(&mut self, lost: impl Iterator<Item = ObjectId>) {
         let (copied, mut paid) = (std::mem::take(&mut self.copied), BTreeMap::<HostId, u64>::new());
         for pack in lost {
-            let shares = self.shares.get(&pack.writer()).into_iter().flatten();
-            for share in shares.filter(|share| share.packs.contains(pack.sequence())) {
+            for share in
+                self.shares_of(pack.writer()).iter().filter(|share| share.packs.contains(pack.sequence()))
+            {
                 *paid.entry(share.host).or_default() += share.bytes / share.packs.len();
             }
         }
@@ -112,30 +159,33 @@ impl Charges {
 
     /// The packs are all that writer's.
     pub(super) fn remove(&mut self, writer: WriterId, retired: &[ObjectId]) {
-        let Some(shares) = self.shares.get_mut(&writer) else { return };
         let retired: RoaringBitmap = retired.iter().map(|pack| pack.sequence()).collect();
-        shares.retain_mut(|share| {
+        let mut is_left = |share: &mut Share| {
             let gone = share.packs.intersection_len(&retired);
             let freed = (u128::from(share.bytes) * u128::from(gone) / u128::from(share.packs.len())) as u64;
             share.packs -= &retired;
             share.bytes -= freed;
             self.totals[&share.host] -= freed;
             !share.packs.is_empty()
+        };
+        self.shares.update(writer, |shares| {
+            shares.take_if(|shares| {
+                shares.retain_mut(&mut is_left);
+                shares.is_empty()
+            })
         });
-        if shares.is_empty() {
-            self.shares.remove(&writer);
-        }
     }
 
     /// For a writer that has settled, or has been adopted. Some of its packs may never have been committed or found.
     pub(super) fn retain_live(&mut self, writer: WriterId, packs: &Packs) {
-        let all = self.shares.get(&writer).into_iter().flatten().flat_map(|share| &share.packs);
+        let shares = self.shares_of(writer);
+        let all = shares.iter().flat_map(|share| &share.packs);
         let dead = all.map(|n| ObjectId::new(writer, n)).filter(|&pack| !packs.is_live(pack));
         self.remove(writer, &Vec::from_iter(dead));
     }
 
     pub(super) fn end_adoption(&mut self, packs: &Packs) {
-        self.shares.clone().keys().for_each(|&writer| self.retain_live(writer, packs));
+        self.shares.clone().keys().for_each(|writer| self.retain_live(writer, packs));
     }
 }
 
@@ -185,9 +235,10 @@ impl Ledger {
         }
     }
 
-    pub(super) fn charge(&mut self, pack: ObjectId, host: HostId, bytes: u32) {
+    /// The packs are all one writer's.
+    pub(super) fn charge_all(&mut self, packs: &[ObjectRef], host: HostId) {
         if self.level() >= Level::THIRD && self.hosts.knows(host) {
-            self.charges.add(pack, host, bytes);
+            self.charges.add_all(&Vec::from_iter(packs.iter().map(|pack| (pack.id, pack.len))), host);
         }
     }
 }
@@ -209,5 +260,5 @@ fn a_charge_counts_once_and_ends_with_its_packs() {
         [(12_011, 300), (12_001, 300), (6001, 0)]
     );
     assert_eq!(after(&packs), (0, 0));
-    assert!(charges.shares.is_empty());
+    assert_eq!(charges.shares.len(), 0);
 }

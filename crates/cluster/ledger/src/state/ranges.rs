@@ -37,7 +37,7 @@ impl ClusterMap {
         IdRange::ALL.split(self.range_bits).zip(&self.range_servers).filter(is_served).map(|(range, _)| range)
     }
 
-    pub(crate) fn halve_ranges_to(&mut self, bits: u8) -> Result<()> {
+    pub fn halve_ranges_to(&mut self, bits: u8) -> Result<()> {
         ensure!(bits <= MAX_RANGE_BITS, Invalid, "the index can't have 2^{bits} ranges");
         while self.range_bits < bits {
             // Both halves stay where their entries are, each with a different server first.

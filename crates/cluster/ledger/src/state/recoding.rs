@@ -8,7 +8,7 @@ impl Ledger {
     /// The series of which this writer's packs are a failed attempt, unless a later one has made a snapshot.
     pub fn unfinished_series_of(&self, writer: WriterId) -> Option<(HostId, SourceId)> {
         let (host, source) = self.packs.of_writer(writer)?.attempted?;
-        let mut records = self.snapshots.series(host, source).map(|snapshot| &snapshot.record);
+        let mut records = self.snapshots.series(host, source).map(|snapshot| snapshot.record);
         records.all(|record| record.writer < writer || record.is_import()).then_some((host, source))
     }
 

@@ -1,19 +1,20 @@
 //! The names of the snapshots' records that nodes must keep. This is all that the placement has of snapshots.
 
 use cairn_core::{GroupId, ObjectId, ObjectRef, SnapshotId, WriterId};
-use imbl::{OrdSet, ordset::DiffItem};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::table::{Stored, Table};
 
 /// A record's id and group, and its snapshot.
 type Entry = (ObjectId, GroupId, SnapshotId);
 
-/// A copy shares its memory with the ledger. Only the ids are stored, and the rest is filled in from the snapshots.
+/// A copy shares its memory with the ledger. Below level 7 only the ids are stored, and the rest is filled in from the snapshots.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct KeptRecords {
-    entries: OrdSet<Entry>,
+    entries: Table<Entry, ()>,
     /// `MoveRecord` can give two snapshots one object, which goes once either lets go of it. No leader asks for that, but what
     /// a command does never changes (rule 24).
-    disowned: OrdSet<ObjectId>,
+    disowned: Table<ObjectId, ()>,
 }
 
 super::rows::rows!(KeptRecords { placement { 1 entries: Rows, 2 disowned: Rows } });
@@ -30,34 +31,40 @@ impl KeptRecords {
 
     /// The snapshot whose record this object is, if that is kept.
     pub fn snapshot_of(&self, record: ObjectId) -> Option<SnapshotId> {
-        let &(id, _, snapshot) = self.entries.get_next(&bare(record))?;
-        (id == record && !self.disowned.contains(&id)).then_some(snapshot)
+        let ((id, _, snapshot), _) = self.entries.rows(bare(record)..).next()?;
+        (id == record && !self.disowned.contains_key(&id)).then_some(snapshot)
     }
 
     /// The last record that this writer has stored, of those that are kept.
     pub(super) fn last_of(&self, writer: WriterId) -> Option<ObjectId> {
         let all = bare(ObjectId::new(writer, 0))..bare(ObjectId::new(WriterId(writer.0 + 1), 0));
-        self.entries.range(all).next_back().map(|&(id, ..)| id)
+        self.entries.rows(all).next_back().map(|((id, ..), _)| id)
     }
 
     /// Those that are no longer kept `later`, in order. It looks only at what has changed.
     pub fn dropped_by<'a>(&'a self, later: &'a Self) -> impl Iterator<Item = ObjectId> + 'a {
-        self.entries.diff(&later.entries).filter_map(|change| match change {
-            DiffItem::Remove(&(id, ..)) => Some(id),
-            DiffItem::Add(_) => None,
-        })
+        self.entries.changes_to(&later.entries).filter_map(|((id, ..), _, kept)| kept.is_none().then_some(id))
     }
 
     pub fn snapshots(&self) -> impl Iterator<Item = SnapshotId> {
         self.iter().map(|(.., snapshot)| snapshot)
     }
 
+    /// The snapshots whose records lie in the wanted groups.
+    pub fn in_groups(&self, is_wanted: impl Fn(GroupId) -> bool) -> impl Iterator<Item = SnapshotId> {
+        self.iter().filter(move |&(_, group, _)| is_wanted(group)).map(|(.., snapshot)| snapshot)
+    }
+
     pub(super) fn iter(&self) -> impl Iterator<Item = Entry> {
-        self.entries.iter().copied()
+        self.entries.keys()
+    }
+
+    pub(super) fn tables(&mut self) -> [&mut dyn Stored; 2] {
+        [&mut self.entries, &mut self.disowned]
     }
 
     pub(super) fn insert(&mut self, object: ObjectRef, snapshot: SnapshotId) {
-        self.entries.insert((object.id, object.group, snapshot));
+        self.entries.insert((object.id, object.group, snapshot), ());
         self.disowned.remove(&object.id);
     }
 
@@ -65,29 +72,31 @@ impl KeptRecords {
         self.entries.remove(&(object.id, object.group, snapshot));
         self.disowned.remove(&object.id);
         if self.snapshot_of(object.id).is_some() {
-            self.disowned.insert(object.id);
+            self.disowned.insert(object.id, ());
         }
     }
 
     /// Call it after decoding, with the object of every snapshot that is kept.
     pub(super) fn fill_in(&mut self, mut kept: Vec<(ObjectRef, SnapshotId)>) {
         kept.sort_unstable_by_key(|(object, _)| object.id);
-        let mut stored = std::mem::take(&mut self.entries).into_iter().peekable();
+        let (mut stored, mut entries) = (self.entries.keys().peekable(), Vec::new());
         for namesakes in kept.chunk_by(|(one, _), (other, _)| one.id == other.id) {
             let id = namesakes[0].0.id;
-            self.entries.extend(std::iter::from_fn(|| stored.next_if(|entry| entry.0 < id)));
-            self.entries.extend(namesakes.iter().map(|&(object, snapshot)| (id, object.group, snapshot)));
+            entries.extend(std::iter::from_fn(|| stored.next_if(|entry| entry.0 < id)));
+            entries.extend(namesakes.iter().map(|&(object, snapshot)| (id, object.group, snapshot)));
             if stored.next_if(|entry| entry.0 == id).is_none() {
-                self.disowned.insert(id);
+                self.disowned.insert(id, ());
             }
         }
-        self.entries.extend(stored);
+        entries.extend(stored);
+        self.entries = entries.into_iter().map(|entry| (entry, ())).collect();
     }
 }
 
 impl Serialize for KeptRecords {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut ids = Vec::from_iter(self.iter().map(|(id, ..)| id).filter(|id| !self.disowned.contains(id)));
+        let mut ids =
+            Vec::from_iter(self.iter().map(|(id, ..)| id).filter(|id| !self.disowned.contains_key(id)));
         ids.dedup();
         ids.serialize(serializer)
     }
@@ -95,7 +104,7 @@ impl Serialize for KeptRecords {
 
 impl<'de> Deserialize<'de> for KeptRecords {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let entries = Vec::deserialize(deserializer)?.into_iter().map(bare).collect();
-        Ok(Self { entries, disowned: OrdSet::new() })
+        let entries = Vec::deserialize(deserializer)?.into_iter().map(|id| (bare(id), ())).collect();
+        Ok(Self { entries, disowned: Table::default() })
     }
 }

@@ -279,6 +279,7 @@ impl Ledger {
             single_voter_commits: _,
             used_tickets: _,
             erasure_notices: _,
+            orders: _,
             declared_gone: _,
             down_since: _,
             lacks_catalog: _,
@@ -318,17 +319,14 @@ impl Ledger {
     }
 
     pub fn inventory(&self) -> Inventory {
-        Inventory {
-            snapshots: self.snapshots.iter().cloned().collect(),
-            ..self.inventory_without_snapshots()
-        }
+        Inventory { snapshots: self.snapshots.iter().collect(), ..self.inventory_without_snapshots() }
     }
 
     pub fn inventory_without_snapshots(&self) -> Inventory {
         Inventory {
             jobs: self.hosts.jobs.clone(),
             distrusted: self.snapshots.distrusted().collect(),
-            trash: self.snapshots.forgotten().cloned().collect(),
+            trash: self.snapshots.forgotten().collect(),
             audit: self.audit.clone(),
             charges: self.charges.clone(),
             ..self.inventory_of_placement()
@@ -349,7 +347,7 @@ impl Ledger {
             if let Some(proposal) = proposal {
                 let ids = if let Command::Undelete(ids) = &proposal.command { &ids[..] } else { &[] };
                 let in_trash = ids.iter().filter_map(|id| later.snapshots.trash.get(id));
-                let deeds = Vec::from_iter(in_trash.map(Forgotten::deed));
+                let deeds = Vec::from_iter(in_trash.map(|old| old.deed()));
                 if later.apply_briefly(position, proposal).is_ok() {
                     undone.extend(deeds);
                 }
@@ -362,17 +360,17 @@ impl Ledger {
     /// The little of the inventory that a merge needs, if it also has that of `earlier`.
     fn inventory_since(&self, earlier: &Self, undone: BTreeSet<Forgetting>) -> Inventory {
         let undeleted = BTreeSet::from_iter(undone.iter().map(|&(id, ..)| id));
-        let is_news = |id| earlier.snapshots.get(id).is_none() || undeleted.contains(&id);
+        let is_news = |id| !earlier.snapshots.is_listed(id) || undeleted.contains(&id);
         let listed = self.snapshots.iter().filter(|it| is_news(it.id));
-        let snapshots = Vec::from_iter(listed.cloned());
+        let snapshots = Vec::from_iter(listed);
         let trash = self
             .snapshots
             .forgotten()
-            .filter(|&old| earlier.snapshots.trash.get(&old.snapshot.id) != Some(old));
+            .filter(|old| earlier.snapshots.trash.get(&old.snapshot.id).as_ref() != Some(old));
         let name_in = |ledger: &Self, host, source| ledger.hosts.jobs.get(host, source)?.name;
         let jobs = self.hosts.jobs.names(|host, source| name_in(earlier, host, source).is_none());
         let audit = self.audit.since(earlier.position);
-        let (trash, undone) = (trash.cloned().collect(), Some(undone));
+        let (trash, undone) = (trash.collect(), Some(undone));
         Inventory { snapshots, trash, jobs, audit, undone, ..Inventory::default() }
     }
 
@@ -439,7 +437,7 @@ impl Ledger {
         map.version = first;
         map.level = map.level.max(Level::SECOND);
         map.client_level = map.client_level.max(Level::SECOND);
-        map.range_servers = crate::policy::index::servers(map.clone());
+        map.range_servers = map.clone().choose_index_servers();
         map.version += 1;
         let witnesses = map.members().filter(|node| node.up).map(|node| node.id).collect();
         let mut ledger = Self {
@@ -627,7 +625,7 @@ impl Ledger {
     fn charge_adopted(&mut self, packs: &[ObjectRef]) {
         for pack in packs {
             let host = self.packs.of_writer(pack.id.writer()).and_then(|packs| packs.host);
-            host.into_iter().for_each(|host| self.charge(pack.id, host, pack.len));
+            host.into_iter().for_each(|host| self.charge_all(&[*pack], host));
         }
     }
 
@@ -637,7 +635,7 @@ impl Ledger {
         if next.is_none() {
             // A pack that is gone has left no list of its chunks, so any snapshot may now rest on a forged copy of one.
             if self.packs.give_up_awaited() {
-                let all = self.snapshots.iter().chain(self.snapshots.forgotten().map(|old| &old.snapshot));
+                let all = self.snapshots.iter().chain(self.snapshots.forgotten().map(|old| old.snapshot));
                 self.snapshots.inherit_distrust(Vec::from_iter(all.map(|snapshot| snapshot.id)));
             }
             self.packs.end_adoption();

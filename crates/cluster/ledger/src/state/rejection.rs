@@ -51,7 +51,7 @@ impl Ledger {
         self.map.raise_level(level, client_level);
         if was_below_sixth && self.level() >= Level::SIXTH {
             // From now on the nodes' notes have the longer locks and the rejections, so the earlier ones must be among them.
-            self.snapshots.trash.clone().into_iter().for_each(|(_, old)| self.put_in_trash(old));
+            self.snapshots.trash.clone().values().for_each(|old| self.put_in_trash(old));
             let rejected = self.packs.lost().iter().copied().filter(|&pack| !self.packs.may_be_found(pack));
             self.disown_packs(&Vec::from_iter(rejected));
         }

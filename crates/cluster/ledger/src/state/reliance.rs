@@ -41,7 +41,7 @@ impl Bound {
     fn with(self, writers: impl IntoIterator<Item = WriterId>, packs: &Packs) -> Self {
         let Self { mut up_to, later } = self;
         let all = later.into_iter().map(WriterId).chain(writers);
-        let with_packs = all.filter(|&writer| writer > up_to && packs.of_writer(writer).is_some());
+        let with_packs = all.filter(|&writer| writer > up_to && packs.has_writer(writer));
         let mut later: RoaringTreemap = with_packs.map(|writer| writer.0).collect();
         if let Some(last) = later.len().checked_sub(MOST_WRITERS + 1).and_then(|rank| later.select(rank)) {
             later.remove_range(..=last);
@@ -133,7 +133,7 @@ impl Ledger {
         let earlier = self.snapshots.bounds_of_hosts.remove(&host).map(Arc::unwrap_or_clone);
         let Some(reliance) = reliance else { return };
         let earlier = earlier.unwrap_or_else(|| {
-            let mut forgotten = self.snapshots.forgotten().map(|old| &old.snapshot);
+            let mut forgotten = self.snapshots.trash_entries().map(|(_, old)| old);
             let has_snapshots =
                 self.snapshots.kept_of_host(host).next().is_some() || forgotten.any(|old| old.host == host);
             Bound { up_to: if has_snapshots { self.last_writer } else { WriterId(0) }, ..Bound::default() }
@@ -181,7 +181,7 @@ impl Ledger {
         ensure!(
             !reliance.trusts_parent
                 || parent
-                    .is_some_and(|parent| self.snapshots.wholeness_as_parent(parent) == Wholeness::Whole),
+                    .is_some_and(|parent| self.snapshots.wholeness_as_parent(&parent) == Wholeness::Whole),
             Stale,
             "a pack was lost, and this backup's parent isn't known to be whole"
         );
@@ -205,13 +205,12 @@ impl Ledger {
         });
         let is_parent = |id| self.writers.with_parent(id).any(|other| other != writer.id);
         // The job's next backup doesn't follow an import, and so still needs the bound of its last one.
-        let is_followed = |earlier: &&Snapshot| writer.date.is_none() || earlier.record.is_import();
-        let earlier = self
-            .snapshots
-            .series(snapshot.host, snapshot.record.source)
-            .filter(is_followed)
-            .map(|earlier| earlier.id);
-        let outdated: Vec<_> = earlier.filter(|&id| bounds.contains_key(&id) && !is_parent(id)).collect();
+        let is_import = |id| self.snapshots.get(id).is_some_and(|earlier| earlier.record.is_import());
+        let is_followed = |id| writer.date.is_none() || is_import(id);
+        let earlier = self.snapshots.ids_of_series(snapshot.host, snapshot.record.source).map(|(_, id)| id);
+        let outdated = Vec::from_iter(
+            earlier.filter(|&id| bounds.contains_key(&id) && !is_parent(id) && is_followed(id)),
+        );
         let bounds = &mut self.snapshots.bounds;
         outdated.into_iter().for_each(|id| bounds.drop_of(id));
         bounds.of.extend(bound.map(|bound| (snapshot.id, Arc::new(bound))));

@@ -68,12 +68,25 @@ pub enum Scope {
     Fleet,
     Host(HostId),
     Job(HostId, SourceId),
+    /// From level 7, one guest of the job with this hashed name. The [mark](cairn_format::series::JobMark) in each of its
+    /// records has both numbers, so the rules follow it to a new series, and outlast the ledger's entry for the job.
+    Guest {
+        host: HostId,
+        job: SourceId,
+        subject: u64,
+    },
 }
 
 impl Scope {
     pub fn host(self) -> Option<HostId> {
-        let (Self::Host(host) | Self::Job(host, _)) = self else { return None };
+        let (Self::Host(host) | Self::Job(host, _) | Self::Guest { host, .. }) = self else { return None };
         Some(host)
+    }
+
+    /// The scope of a guest's job.
+    pub(super) fn job_of_guest(self) -> Option<Self> {
+        let Self::Guest { host, job, .. } = self else { return None };
+        Some(Self::Job(host, job))
     }
 }
 
@@ -119,7 +132,7 @@ pub struct Retention {
     pub holds: Holds,
     /// The series that haven't tried a backup for their `end_after`, by the ledger's age, which no clock can hasten.
     pub silent: BTreeSet<(HostId, SourceId)>,
-    /// The snapshots that running backups compare themselves with, and may ask to hold.
+    /// The snapshots that running backups compare themselves with, and may ask to hold. Those that open orders name are among them.
     #[serde(default)]
     pub parents: BTreeSet<SnapshotId>,
     /// The first snapshot of each of this many days stays, whatever the rules.
@@ -131,6 +144,9 @@ pub struct Retention {
     /// These may yet turn out to be damaged.
     #[n(8)]
     pub unverified: BTreeSet<SnapshotId>,
+    /// The series whose guests have rules of their own, which count in place of those in `own`.
+    #[n(9)]
+    pub of_guests: BTreeMap<(HostId, SourceId), Rules>,
 }
 
 impl Retention {
@@ -139,14 +155,19 @@ impl Retention {
         Self { fleet, ..Self::default() }
     }
 
-    /// The narrowest rules count, and those alone.
+    /// The rules that expiry goes by. The narrowest count, and those alone.
+    pub fn rules_of_series(&self, host: HostId, source: SourceId) -> &Rules {
+        self.of_guests.get(&(host, source)).unwrap_or_else(|| self.rules_for(Scope::Job(host, source)))
+    }
+
+    /// The rules of the fleet, a host or a job, for all its guests that have none of their own.
     pub fn rules_for(&self, scope: Scope) -> &Rules {
         let of_host = || self.own.get(&Scope::Host(scope.host()?));
         self.own.get(&scope).or_else(of_host).unwrap_or(&self.fleet)
     }
 
     pub fn can_expire(&self) -> bool {
-        self.own.values().chain([&self.fleet]).any(Rules::can_expire)
+        self.own.values().chain(self.of_guests.values()).chain([&self.fleet]).any(Rules::can_expire)
     }
 }
 
@@ -165,7 +186,7 @@ pub struct Keeping {
 super::rows::rows!(Keeping { placement { 1 rules: Rows, 2 holds: Rows, 3 daily_floor: OneRow } });
 
 impl Keeping {
-    fn daily_floor(&self) -> u32 {
+    pub(super) fn daily_floor(&self) -> u32 {
         self.daily_floor.unwrap_or(DEFAULT_DAILY_FLOOR)
     }
 
@@ -198,7 +219,7 @@ impl Ledger {
         let listed = |parent| self.snapshots.get(self.snapshots.get_kept(parent)?.lasting_id());
         let parents = open().filter_map(|writer| Some((writer.series()?, listed(writer.parent?)?)));
         let own = parents.filter(|((_, source), parent)| parent.record.source == *source);
-        retention.parents = own.map(|(_, parent)| parent.id).collect();
+        retention.parents = own.map(|(_, parent)| parent.id).chain(self.ordered_snapshots()).collect();
         for host in self.hosts.iter().map(|host| host.id).chain([HostId(0)]) {
             // A run that fails before it knows its paths may be noted under another series than its own. It has been tried,
             // also if its failure is dismissed.
@@ -217,7 +238,9 @@ impl Ledger {
                 let scope = Scope::Job(host, series.source);
                 let own = self.rules_of(host, series, retention.rules_for(Scope::Host(host)));
                 retention.own.extend(own.map(|own| (scope, own)));
-                let end_after = retention.rules_for(scope).end_after;
+                let of_guest = self.rules_of_guest(host, series, retention.rules_for(scope));
+                retention.of_guests.extend(of_guest.map(|own| ((host, series.source), own)));
+                let end_after = retention.rules_of_series(host, series.source).end_after;
                 if !end_after.is_zero()
                     && !is_shut_out
                     && last_stray.is_none_or(|tried| self.age >= tried.after(end_after))
@@ -273,7 +296,7 @@ impl Ledger {
         ensure!(zone.is_none_or(|zone| zone.len() <= MAX_ZONE_BYTES), Invalid, "that is no time zone");
         let is_known = match scope {
             Scope::Fleet => true,
-            Scope::Host(host) => self.hosts.knows(host),
+            Scope::Host(host) | Scope::Guest { host, .. } => self.hosts.knows(host),
             // It may be the hash of a name that no backup has given yet.
             Scope::Job(host, _) if self.level() >= Level::FOURTH => self.hosts.knows(host),
             Scope::Job(host, source) => self.sources(host).contains(&source),
@@ -286,6 +309,13 @@ impl Ledger {
         let key = self.stored_under(scope);
         self.keeping.rules.remove(&scope);
         self.keeping.rules.remove(&key);
+        if let Scope::Job(host, name) = key
+            && self.level() >= Level::SEVENTH
+        {
+            // A fill copies a job's rules to each of its series. One command replaces those too, however many guests it has.
+            let namesakes = self.hosts.jobs.of_host(host).filter(|(_, job)| job.name == Some(name));
+            namesakes.for_each(|(source, _)| _ = self.keeping.rules.remove(&Scope::Job(host, source)));
+        }
         self.keeping.rules.extend(rules.map(|rules| (key, rules)));
         Ok(())
     }
@@ -331,6 +361,6 @@ impl Ledger {
     pub(super) fn check_not_held(&self, ids: &[SnapshotId]) -> Result<()> {
         ids.iter()
             .filter_map(|&id| self.snapshots.get(id))
-            .try_for_each(|snapshot| self.holds().check(snapshot))
+            .try_for_each(|snapshot| self.holds().check(&snapshot))
     }
 }

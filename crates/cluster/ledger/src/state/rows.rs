@@ -12,7 +12,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::shared::Shared;
 
-const ROW: &str = "a row of the ledger";
+pub(super) const ROW: &str = "a row of the ledger";
 /// The last byte of a value says how the rest is encoded. The first form is far quicker, and fits unless an added field is set.
 const BY_POSITION: u8 = 0;
 const BY_NUMBER: u8 = 1;
@@ -29,6 +29,8 @@ pub(super) enum Output<'a> {
     Sums(&'a mut Sums),
     /// The placement's new rows, for [`put_all`].
     Changes(&'a mut Vec<u8>),
+    /// The same for a whole placement of level 7, whose tables go in pieces, with their rows still packed.
+    Pieces(&'a mut Vec<u8>),
 }
 
 pub(super) struct Comparison<'a> {
@@ -63,13 +65,23 @@ impl<'a> Comparison<'a> {
         }
     }
 
-    fn row<V: Serialize>(&mut self, key: &impl Serialize, old: Option<&V>, new: Option<&V>) {
+    pub fn takes_pieces(&self) -> bool {
+        matches!(self.output, Output::Pieces(_))
+    }
+
+    pub fn piece(&mut self, piece: &[u8]) {
+        if let Output::Pieces(bytes) = &mut self.output {
+            write_parts(bytes, &self.path, piece);
+        }
+    }
+
+    pub fn row<V: Serialize>(&mut self, key: &impl Serialize, old: Option<&V>, new: Option<&V>) {
         #[cfg(test)]
         ROWS_ENCODED.set(ROWS_ENCODED.get() + 1);
         let fields = self.path.len();
         self.path.extend(envelope::encode(key));
         match &mut self.output {
-            Output::Changes(bytes) => write_row(bytes, &self.path, new),
+            Output::Changes(bytes) | Output::Pieces(bytes) => write_row(bytes, &self.path, new),
             Output::Sums(sums) => {
                 let hash = |value| {
                     let mut row = Vec::with_capacity(1024);
@@ -91,13 +103,11 @@ thread_local!(pub(super) static ROWS_ENCODED: std::cell::Cell<usize> = const { s
 
 /// A row that has gone has an empty value.
 fn write_row(bytes: &mut Vec<u8>, path: &[u8], value: Option<&impl Serialize>) {
-    let value = value.map_or_else(Vec::new, |value| {
-        let by_position = envelope::encode_exactly(value).map(|bytes| (bytes, BY_POSITION));
-        let (mut bytes, form) = by_position.unwrap_or_else(|| (numbered::encode(value), BY_NUMBER));
-        bytes.push(form);
-        bytes
-    });
-    for part in [path, &value] {
+    write_parts(bytes, path, &value.map_or_else(Vec::new, encode));
+}
+
+fn write_parts(bytes: &mut Vec<u8>, path: &[u8], value: &[u8]) {
+    for part in [path, value] {
         bytes.extend((part.len() as u32).to_le_bytes());
         bytes.extend(part);
     }
@@ -116,6 +126,13 @@ pub(super) fn put_all(state: &mut impl Rows, mut bytes: &[u8]) -> Result<()> {
         bytes = rest;
     }
     Ok(())
+}
+
+pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
+    let by_position = envelope::encode_exactly(value).map(|bytes| (bytes, BY_POSITION));
+    let (mut bytes, form) = by_position.unwrap_or_else(|| (numbered::encode(value), BY_NUMBER));
+    bytes.push(form);
+    bytes
 }
 
 pub(super) fn decode<V: DeserializeOwned>(value: &[u8]) -> Result<Option<V>> {

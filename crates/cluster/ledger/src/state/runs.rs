@@ -1,6 +1,6 @@
 //! The figures of a job's runs, and its last test restore. All is from level 3, and is only ever shown.
 //!
-//! Monitors and metrics have no keys, so everything here but a test's reason is in the clear. It holds no name or path.
+//! Monitors and metrics have no keys, so everything here but the encrypted notes is in the clear, and holds no name or path.
 
 use bytes::Bytes;
 use cairn_core::{Level, Numbered, Principal, Result, SnapshotId, SourceId, Timestamp, WriterId, ensure};
@@ -24,6 +24,17 @@ pub struct Figures {
     pub is_sequel: bool,
 }
 
+impl Figures {
+    /// The first level that has all of these.
+    pub(super) fn level(&self) -> Level {
+        match &self.profile {
+            Some(profile) if profile.changes.is_some() => Level::SEVENTH,
+            _ if self.is_sequel => Level::SIXTH,
+            _ => Level::THIRD,
+        }
+    }
+}
+
 /// The kind of a failure, for whoever can't decrypt its reason.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -42,6 +53,9 @@ pub struct Profile {
     pub spent: Spent,
     pub bytes_read: u64,
     pub read: WhyRead,
+    /// From level 7. How the backup found its changes on each volume, as an encrypted note.
+    #[n(4)]
+    pub changes: Option<Bytes>,
 }
 
 /// Where a run's time went, in milliseconds.

@@ -89,3 +89,10 @@ pub struct Hours {
     pub from: u16,
     pub until: u16,
 }
+
+impl Settings {
+    /// How often a writer renews its lease. This is also how soon it hears of a new epoch.
+    pub fn heartbeat_interval(&self) -> Duration {
+        (self.lease / 4).min(Duration::from_secs(1))
+    }
+}

@@ -2,9 +2,16 @@
 
 use std::ops::RangeInclusive;
 
-use cairn_core::{Epoch, HostId, Numbered, ObjectRef, Position, Principal, Result, SnapshotId, ensure};
+use cairn_core::{
+    Epoch, HostId, Numbered, ObjectRef, Position, Principal, Result, SnapshotId, Timestamp, WriterId, ensure,
+};
 use cairn_format::snapshot::{Public, SnapshotRecord};
 use serde::{Deserialize, Serialize};
+
+use super::{
+    packed::{self, Packed},
+    rows,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Snapshot {
@@ -22,6 +29,48 @@ pub struct Snapshot {
     /// Set if this is what that snapshot was before an erasure. It is then in the trash or pinned, and never listed.
     #[n(8)]
     pub former_of: Option<SnapshotId>,
+}
+
+/// What a backup asks of each snapshot of its series. It heads the snapshot's row, so that no record is decoded for it.
+/// No command goes by it, since a later release may read a record that this one can't.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Outline {
+    pub precedence: (bool, Timestamp, WriterId),
+    /// See [`Comparison::with`](cairn_format::series::Comparison::with).
+    pub compared_with: Option<WriterId>,
+    pub is_emptied: bool,
+    /// See [`JobMark::subject`](cairn_format::series::JobMark::subject).
+    pub subject: Option<u64>,
+}
+
+impl Outline {
+    pub fn is_import(&self) -> bool {
+        !self.precedence.0
+    }
+
+    pub fn writer(&self) -> WriterId {
+        self.precedence.2
+    }
+}
+
+impl Packed for Snapshot {
+    fn pack(&self, out: &mut Vec<u8>) {
+        let Public { comparison, emptied_paths, job, .. } = self.public();
+        let outline = Outline {
+            precedence: self.record.precedence_if(comparison.as_ref().is_some_and(|it| it.is_import)),
+            compared_with: comparison.map(|comparison| comparison.with),
+            // A record of level 1 doesn't say what it lacks, but its size shows.
+            is_emptied: emptied_paths > 0 || self.record.version() == 1 && self.bytes == 0,
+            subject: job.map(|mark| mark.subject),
+        };
+        packed::put(out, &outline);
+        out.extend(rows::encode(self));
+    }
+
+    fn unpack(mut bytes: &[u8]) -> Self {
+        packed::take::<Outline>(&mut bytes);
+        packed::whole(bytes)
+    }
 }
 
 impl Snapshot {

@@ -10,20 +10,19 @@ use cairn_format::snapshot::SnapshotRecord;
 use imbl::OrdMap;
 
 use super::{
-    Batch, Forgotten, KeptRecords, Ledger, Reliance, Role, Shared, Snapshot, Wholeness,
+    Batch, Forgotten, KeptRecords, Ledger, Outline, Reliance, Role, Shared, Snapshot, TrashEntry, Wholeness,
     reliance::Bounds,
-    series::{SeriesSummary, Summaries},
+    series::{HostSummary, SeriesSummary, Summaries},
+    table::{Stored, Table},
     trash::Trash,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Snapshots {
-    #[serde(with = "super::cautious")]
-    listed: OrdMap<SnapshotId, Snapshot>,
-    #[serde(with = "super::cautious")]
-    by_source: OrdMap<(HostId, SourceId, Position), SnapshotId>,
+    listed: Table<SnapshotId, Snapshot>,
+    by_source: Table<(HostId, SourceId, Position), SnapshotId>,
     /// Forgotten but pinned, each with the position that forgot it.
-    pinned: Shared<BTreeMap<SnapshotId, (Snapshot, Position)>>,
+    pub(super) pinned: Shared<BTreeMap<SnapshotId, (Snapshot, Position)>>,
     pub(super) records: KeptRecords,
     last_loss: Epoch,
     assessed_loss: Epoch,
@@ -33,7 +32,7 @@ pub struct Snapshots {
     distrusted: Shared<BTreeSet<SnapshotId>>,
     #[serde(default)]
     pub(super) bounds: Bounds,
-    #[serde(default, with = "super::cautious")]
+    #[serde(default)]
     pub(super) trash: Trash,
     /// `None` if a pack has been given up since the store was last known to be whole.
     #[n(11)]
@@ -46,9 +45,8 @@ pub struct Snapshots {
     pub(super) copying: super::fill_stages::Copying,
     #[serde(skip)]
     summaries: Summaries,
-    /// The size of the listed snapshots' files.
     #[serde(skip)]
-    bytes: u128,
+    totals: Table<HostId, HostSummary>,
 }
 
 super::rows::rows!(Snapshots {
@@ -66,7 +64,7 @@ super::rows::rows!(Snapshots {
         12 bounds_of_hosts: Rows,
         13 copying: Rows,
     }
-    unstored { summaries, bytes }
+    unstored { summaries, totals }
 });
 
 impl Snapshots {
@@ -76,22 +74,66 @@ impl Snapshots {
 
     /// The size of the listed snapshots' files, as their hosts reported it.
     pub fn bytes(&self) -> u64 {
-        self.bytes.try_into().unwrap_or(u64::MAX)
+        self.totals.values().map(|host| host.bytes).sum::<u128>().try_into().unwrap_or(u64::MAX)
+    }
+
+    pub(super) fn tables(&mut self) -> impl Iterator<Item = &mut dyn Stored> {
+        let own: [&mut dyn Stored; _] =
+            [&mut self.listed, &mut self.by_source, &mut self.trash, &mut self.summaries, &mut self.totals];
+        own.into_iter().chain(self.records.tables())
+    }
+
+    /// A snapshot that `by_source` names.
+    fn indexed(&self, id: SnapshotId) -> Snapshot {
+        self.get(id).expect("a series has only listed snapshots")
+    }
+
+    pub fn is_listed(&self, id: SnapshotId) -> bool {
+        self.listed.contains_key(&id)
+    }
+
+    pub fn in_trash(&self, id: SnapshotId) -> Option<Forgotten> {
+        self.trash.get(&id)
+    }
+
+    /// As [`Snapshots::forgotten`], without unpacking a record.
+    pub fn trash_entries(&self) -> impl Iterator<Item = (SnapshotId, TrashEntry)> {
+        self.trash.rows(..).map(|(id, row)| (id, row.head()))
+    }
+
+    /// The ids of a host's listed snapshots, by source and then age.
+    pub fn ids_of_host(&self, host: HostId) -> impl Iterator<Item = SnapshotId> {
+        let range = (host, SourceId(0), Position(0))..=(host, SourceId(u64::MAX), Position(u64::MAX));
+        self.by_source.range(range).map(|(_, id)| id)
+    }
+
+    /// The ids of one series, oldest first, each with the position that committed it.
+    pub(crate) fn ids_of_series(
+        &self,
+        host: HostId,
+        source: SourceId,
+    ) -> impl DoubleEndedIterator<Item = (Position, SnapshotId)> {
+        let range = (host, source, Position(0))..=(host, source, Position(u64::MAX));
+        self.by_source.range(range).map(|((.., committed), id)| (committed, id))
+    }
+
+    pub(crate) fn outline(&self, id: SnapshotId) -> Option<Outline> {
+        self.listed.row(&id).map(|row| row.head())
     }
 
     /// A listed snapshot.
-    pub fn get(&self, id: SnapshotId) -> Option<&Snapshot> {
+    pub fn get(&self, id: SnapshotId) -> Option<Snapshot> {
         self.listed.get(&id)
     }
 
     /// A snapshot that is listed, pinned or in the trash.
-    pub fn get_kept(&self, id: SnapshotId) -> Option<&Snapshot> {
-        let pinned = || self.pinned.get(&id).map(|(snapshot, _)| snapshot);
-        self.get(id).or_else(pinned).or_else(|| self.trash.get(&id).map(|old| &old.snapshot))
+    pub fn get_kept(&self, id: SnapshotId) -> Option<Snapshot> {
+        let pinned = || self.pinned.get(&id).map(|(snapshot, _)| snapshot.clone());
+        self.get(id).or_else(pinned).or_else(|| self.trash.get(&id).map(|old| old.snapshot))
     }
 
     /// What is in the trash.
-    pub fn forgotten(&self) -> impl Iterator<Item = &Forgotten> {
+    pub fn forgotten(&self) -> impl Iterator<Item = Forgotten> {
         self.trash.values()
     }
 
@@ -106,65 +148,58 @@ impl Snapshots {
     }
 
     /// The listed snapshots, by id, from `first` on.
-    pub fn from(&self, first: SnapshotId) -> impl Iterator<Item = &Snapshot> {
+    pub fn from(&self, first: SnapshotId) -> impl Iterator<Item = Snapshot> {
         self.listed.range(first..).map(|(_, snapshot)| snapshot)
     }
 
     /// The listed snapshots, by host, then source, then age, oldest first.
-    pub fn iter(&self) -> impl Iterator<Item = &Snapshot> {
-        self.by_source.values().map(|id| &self.listed[id])
+    pub fn iter(&self) -> impl Iterator<Item = Snapshot> {
+        self.by_source.values().map(|id| self.indexed(id))
     }
 
-    pub fn of_host(&self, host: HostId) -> impl Iterator<Item = &Snapshot> {
-        let range = (host, SourceId(0), Position(0))..=(host, SourceId(u64::MAX), Position(u64::MAX));
-        self.by_source.range(range).map(|(_, id)| &self.listed[id])
+    pub fn of_host(&self, host: HostId) -> impl Iterator<Item = Snapshot> {
+        self.ids_of_host(host).map(|id| self.indexed(id))
     }
 
     pub fn count_of(&self, host: HostId) -> usize {
-        self.summaries_of(host).map(|(_, summary)| summary.count).sum()
-    }
-
-    fn summaries_of(&self, host: HostId) -> impl Iterator<Item = (SourceId, &SeriesSummary)> {
-        let own = self.summaries.range((host, SourceId(0))..=(host, SourceId(u64::MAX)));
-        own.map(|(&(_, source), summary)| (source, summary))
+        self.totals.get(&host).unwrap_or_default().count
     }
 
     /// The series that have a listed snapshot, in order.
     pub fn all_series(&self) -> impl Iterator<Item = (HostId, SourceId)> {
-        self.summaries.keys().copied()
+        self.summaries.keys()
     }
 
     /// The listed snapshots that were committed after `position`. It takes one look at each series.
-    pub(super) fn committed_after(&self, position: Position) -> impl Iterator<Item = &Snapshot> {
+    pub(super) fn committed_after(&self, position: Position) -> impl Iterator<Item = Snapshot> {
         let first = Position(position.0.saturating_add(1));
-        let later = self.summaries.keys().flat_map(move |&(host, source)| {
+        let later = self.summaries.keys().flat_map(move |(host, source)| {
             self.by_source.range((host, source, first)..=(host, source, Position(u64::MAX)))
         });
-        later.map(|(_, id)| &self.listed[id])
+        later.map(|(_, id)| self.indexed(id))
     }
 
     /// How many snapshots [`Snapshots::kept_of_host`] gives, and their sealed bytes.
     pub(super) fn size_of_host(&self, host: HostId) -> (usize, u64) {
-        let listed = self.summaries_of(host).map(|(_, summary)| (summary.count, summary.record_bytes));
+        let listed = self.totals.get(&host).into_iter().map(|sum| (sum.count, sum.record_bytes));
         let pinned = self.pinned.values().filter(|(snapshot, _)| snapshot.host == host);
         let all = listed.chain(pinned.map(|(snapshot, _)| (1, snapshot.record.sealed.len() as u64)));
         all.fold((0, 0), |sum, (count, bytes)| (sum.0 + count, sum.1 + bytes))
     }
 
     /// One series, oldest first.
-    pub fn series(&self, host: HostId, source: SourceId) -> impl DoubleEndedIterator<Item = &Snapshot> {
-        let range = (host, source, Position(0))..=(host, source, Position(u64::MAX));
-        self.by_source.range(range).map(|(_, id)| &self.listed[id])
+    pub fn series(&self, host: HostId, source: SourceId) -> impl DoubleEndedIterator<Item = Snapshot> {
+        self.ids_of_series(host, source).map(|(_, id)| self.indexed(id))
     }
 
     /// The one that began last. A run that overran commits after a later one, and yet has the older files.
     /// An import counts only in a series that has nothing else.
-    pub fn last_begun(&self, host: HostId, source: SourceId) -> Option<&Snapshot> {
+    pub fn last_begun(&self, host: HostId, source: SourceId) -> Option<Snapshot> {
         self.get(self.summaries.get(&(host, source))?.last_begun)
     }
 
     /// The one that was committed last, and likewise.
-    pub fn newest(&self, host: HostId, source: SourceId) -> Option<&Snapshot> {
+    pub fn newest(&self, host: HostId, source: SourceId) -> Option<Snapshot> {
         self.series(host, source)
             .rfind(|snapshot| !snapshot.record.is_import())
             .or_else(|| self.last_begun(host, source))
@@ -172,11 +207,23 @@ impl Snapshots {
 
     /// The series in which the host has a listed snapshot.
     pub fn sources(&self, host: HostId) -> impl Iterator<Item = SourceId> {
-        self.summaries_of(host).map(|(source, _)| source)
+        self.sources_from(host, SourceId(0))
     }
 
-    pub(super) fn kept_of_host(&self, host: HostId) -> impl Iterator<Item = &Snapshot> {
-        let pinned = self.pinned.values().map(|(snapshot, _)| snapshot);
+    pub(crate) fn sources_from(&self, host: HostId, first: SourceId) -> impl Iterator<Item = SourceId> {
+        self.summaries.rows((host, first)..=(host, SourceId(u64::MAX))).map(|((_, source), _)| source)
+    }
+
+    /// The host's series that last saved this [subject](cairn_format::series::JobMark::subject), or don't say what they saved.
+    pub(crate) fn sources_of_subject(&self, host: HostId, subject: u64) -> impl Iterator<Item = SourceId> {
+        let may_be_own =
+            move |id| self.outline(id).and_then(|last| last.subject).is_none_or(|it| it == subject);
+        let all = self.summaries.range((host, SourceId(0))..=(host, SourceId(u64::MAX)));
+        all.filter(move |(_, summary)| may_be_own(summary.last_begun)).map(|((_, source), _)| source)
+    }
+
+    pub(super) fn kept_of_host(&self, host: HostId) -> impl Iterator<Item = Snapshot> {
+        let pinned = self.pinned.values().map(|(snapshot, _)| snapshot.clone());
         self.of_host(host).chain(pinned.filter(move |snapshot| snapshot.host == host))
     }
 
@@ -186,14 +233,14 @@ impl Snapshots {
         host: HostId,
         source: SourceId,
         position: Position,
-    ) -> Option<&Snapshot> {
-        self.get(*self.by_source.get(&(host, source, position))?)
+    ) -> Option<Snapshot> {
+        self.get(self.by_source.get(&(host, source, position))?)
     }
 
     /// The roots of collection: the snapshots that are listed, pinned or in the trash.
-    pub fn kept(&self) -> impl Iterator<Item = &Snapshot> {
-        let pinned = self.pinned.values().map(|(snapshot, _)| snapshot);
-        self.listed.values().chain(pinned).chain(self.forgotten().map(|old| &old.snapshot))
+    pub fn kept(&self) -> impl Iterator<Item = Snapshot> {
+        let pinned = self.pinned.values().map(|(snapshot, _)| snapshot.clone());
+        self.listed.values().chain(pinned).chain(self.forgotten().map(|old| old.snapshot))
     }
 
     /// The epoch that the last loss of a pack began.
@@ -233,14 +280,14 @@ impl Snapshots {
     }
 
     /// The listed snapshots that are whole only if copies which nobody has verified are right.
-    pub fn unverified(&self) -> impl Iterator<Item = &Snapshot> {
+    pub fn unverified(&self) -> impl Iterator<Item = Snapshot> {
         self.distrusted().filter(|id| !self.damaged.contains(id)).filter_map(|id| self.get(id))
     }
 
     /// What a listing says. Retention holds a whole series for a snapshot that is unassessed, so it loses no older one
     /// for the sake of an unverified one. The next backup is verified, and ends that.
     pub fn wholeness_as_listed(&self, snapshot: &Snapshot) -> Wholeness {
-        let is_last = || self.last_begun(snapshot.host, snapshot.record.source) == Some(snapshot);
+        let is_last = || self.last_begun(snapshot.host, snapshot.record.source).as_ref() == Some(snapshot);
         match self.wholeness(snapshot) {
             Wholeness::Whole if self.is_distrusted(snapshot.id) && is_last() => Wholeness::Unassessed,
             wholeness => wholeness,
@@ -278,43 +325,41 @@ impl Snapshots {
     pub(super) fn list(&mut self, snapshot: Snapshot) {
         let (host, source) = (snapshot.host, snapshot.record.source);
         // A recovery may give a snapshot the place of another.
-        let has_new_place = self.by_source.insert((host, source, snapshot.committed), snapshot.id).is_none();
+        let place = (host, source, snapshot.committed);
+        let has_new_place = self.by_source.update(place, |id| id.replace(snapshot.id)).is_none();
         let summary = self.summaries.get(&(host, source)).filter(|_| has_new_place);
-        let summary = summary.and_then(|summary| summary.with(&snapshot, self.get(summary.last_begun)?));
+        let summary = summary.and_then(|summary| summary.with(&snapshot, &self.get(summary.last_begun)?));
         self.records.insert(snapshot.object, snapshot.id);
-        self.bytes += u128::from(snapshot.bytes);
-        if let Some(replaced) = self.listed.insert(snapshot.id, snapshot) {
-            self.bytes -= u128::from(replaced.bytes);
-        }
+        self.listed.insert(snapshot.id, snapshot);
         self.summarise(host, source, summary);
     }
 
     /// Unless the new summary is `known`, this reads the series.
     fn summarise(&mut self, host: HostId, source: SourceId, known: Option<SeriesSummary>) {
         let read = || {
-            let ids = self.by_source.range((host, source, Position(0))..=(host, source, Position(u64::MAX)));
-            SeriesSummary::of(&Vec::from_iter(ids.filter_map(|(_, &id)| self.get(id))))
+            let series = Vec::from_iter(self.ids_of_series(host, source).filter_map(|(_, id)| self.get(id)));
+            SeriesSummary::of(&Vec::from_iter(&series))
         };
-        match known.or_else(read) {
-            Some(summary) => self.summaries.insert((host, source), summary),
-            None => self.summaries.remove(&(host, source)),
-        };
+        let summary = known.or_else(read);
+        let old = self.summaries.update((host, source), |old| std::mem::replace(old, summary));
+        self.totals.update(host, |sum| *sum = sum.unwrap_or_default().after(old, summary));
     }
 
-    /// Call it once the stored fields have been decoded.
+    /// Call it once a state from below level 7 has been decoded.
     pub(super) fn fill_in_unstored(&mut self) {
-        let mut series = Vec::from_iter(self.by_source.keys().map(|&(host, source, _)| (host, source)));
+        let mut series = Vec::from_iter(self.by_source.keys().map(|(host, source, _)| (host, source)));
         series.dedup();
         series.into_iter().for_each(|(host, source)| self.summarise(host, source, None));
-        self.bytes = self.listed.values().map(|snapshot| u128::from(snapshot.bytes)).sum();
         self.records.fill_in(self.kept().map(|snapshot| (snapshot.object, snapshot.id)).collect());
     }
 
     pub(super) fn replace_record(&mut self, id: SnapshotId, object: ObjectRef) {
-        let pinned = self.pinned.get_mut(&id).map(|(snapshot, _)| snapshot);
-        let trashed = self.trash.get_mut(&id).map(|old| &mut old.snapshot);
-        if let Some(snapshot) = self.listed.get_mut(&id).or(pinned).or(trashed) {
-            self.records.remove(std::mem::replace(&mut snapshot.object, object), id);
+        let replace = |snapshot: &mut Snapshot| std::mem::replace(&mut snapshot.object, object);
+        let old = (self.listed.alter(id, replace))
+            .or_else(|| self.pinned.get_mut(&id).map(|(snapshot, _)| replace(snapshot)))
+            .or_else(|| self.trash.alter(id, |old| replace(&mut old.snapshot)));
+        if let Some(old) = old {
+            self.records.remove(old, id);
             self.records.insert(object, id);
         }
     }
@@ -324,7 +369,6 @@ impl Snapshots {
         let snapshot = self.listed.remove(&id)?;
         let (host, source) = (snapshot.host, snapshot.record.source);
         let had_its_place = self.by_source.remove(&(host, source, snapshot.committed)) == Some(id);
-        self.bytes -= u128::from(snapshot.bytes);
         let summary = self.summaries.get(&(host, source)).filter(|_| had_its_place);
         self.summarise(host, source, summary.and_then(|summary| summary.without(&snapshot)));
         Some(snapshot)
@@ -392,7 +436,9 @@ impl Ledger {
         self.commit(id, batch);
         self.note_reliance(&snapshot, reliance);
         self.note_snapshot(&snapshot, time);
+        let log = snapshot.public().is_log.then_some(snapshot.record.source);
         self.snapshots.list(snapshot);
+        log.into_iter().for_each(|source| self.thin_log(time, by.host(), source));
         if let Some(host) = self.hosts.get_mut(by.host()).filter(|_| !is_import) {
             (host.last_success, host.last_failure) = (Some(time), None);
         }

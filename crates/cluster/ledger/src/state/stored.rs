@@ -4,7 +4,7 @@
 //!
 //! At level 2 both are written in that level's frozen types, so that the release that wrote them can still read them. Level 3 has the
 //! original fields of the types in memory. Level 4 adds commands at the end, and its state is level 3's followed by its [`Additions`].
-//! From level 5, every field is written under its number.
+//! From level 5, every field is written under its number. From level 7 the largest tables follow apart, with their rows still packed.
 
 use cairn_core::{
     Level, Result, ensure,
@@ -14,7 +14,7 @@ use cairn_core::{
 use cairn_format::ledger::{convert, level1, level2};
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{Command, Ledger, Proposal, level4::Additions};
+use super::{Ledger, Proposal, level4::Additions, rows, table::Stored};
 
 /// An entry above level 1 begins with this byte and its level. One of level 1 begins with a byte from 0 to 3.
 const LEVEL_MARK: u8 = 0x7f;
@@ -47,11 +47,55 @@ impl Ledger {
             Level::SECOND => format.encode(&convert::<_, level2::Ledger>(self).expect(FITS)),
             Level::THIRD => format.encode(self),
             Level::FOURTH => format.encode(&(self, Additions::of(self))),
-            _ => format.wrap(&numbered::encode(self)),
+            Level::FIFTH | Level::SIXTH => format.wrap(&numbered::encode(self)),
+            _ => format.wrap_with(|bytes| self.write_sections(bytes)),
         }
     }
 
+    /// The tables that level 7 stores apart, in their order. A new one goes last.
+    fn tables(&mut self) -> Vec<&mut dyn Stored> {
+        let mut tables = vec![self.packs.table(), self.garbage.table(), self.charges.table()];
+        tables.extend(self.snapshots.tables());
+        tables.push(&mut self.hosts.jobs);
+        tables
+    }
+
+    fn write_sections(&self, bytes: &mut Vec<u8>) {
+        fn section(bytes: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+            let start = bytes.len() + size_of::<u64>();
+            bytes.resize(start, 0);
+            write(bytes);
+            let len = (bytes.len() - start) as u64;
+            bytes[start - size_of::<u64>()..start].copy_from_slice(&len.to_le_bytes());
+        }
+        let (mut whole, mut rest) = (self.clone(), self.clone());
+        rest.tables().into_iter().for_each(Stored::clear);
+        section(bytes, |bytes| bytes.extend(numbered::encode(&rest)));
+        bytes.reserve(whole.tables().iter().map(|table| table.size_hint()).sum());
+        whole.tables().iter().for_each(|table| section(bytes, |bytes| table.write(bytes)));
+    }
+
+    fn from_sections(mut bytes: &[u8], name: &str) -> Result<Self> {
+        let mut section = || {
+            let (len, rest) = bytes.split_first_chunk()?;
+            let section;
+            (section, bytes) = rest.split_at_checked(u64::from_le_bytes(*len).try_into().ok()?)?;
+            Some(section)
+        };
+        let mut ledger: Self = numbered::decode(section().ok_or_else(rows::malformed)?, name)?;
+        for table in ledger.tables() {
+            // A state from before a table was set apart has it among the other fields.
+            table.append(section().unwrap_or_default())?;
+        }
+        ensure!(bytes.is_empty(), Corrupt, "{name} has stray bytes at its end");
+        Ok(ledger)
+    }
+
     pub fn decode(bytes: &[u8]) -> Result<Self> {
+        if Self::level_of(bytes) >= Level::SEVENTH {
+            let format = state_format(Level::NEWEST);
+            return Self::from_sections(format.open_versioned(bytes)?.1, format.name);
+        }
         let mut ledger = Self::decode_stored_fields(bytes)?;
         ledger.snapshots.fill_in_unstored();
         Ok(ledger)
@@ -132,38 +176,5 @@ impl Proposal {
     fn frozen<Frozen: Serialize + DeserializeOwned>(&self) -> Option<Frozen> {
         let frozen = convert(self).ok()?;
         convert(&frozen).is_ok_and(|back: Self| back == *self).then_some(frozen)
-    }
-}
-
-impl Command {
-    /// The first level that has this command. Level 2's frozen types tell which of level 3's are older still.
-    fn first_level(&self) -> Level {
-        match self {
-            Self::Inherit(_)
-            | Self::ReadOn { .. }
-            | Self::NoteLevelHold(_)
-            | Self::HandOnGrace { .. }
-            | Self::MoveRecord { .. } => Level::FOURTH,
-            Self::ConfirmJob { .. } | Self::SetDailyFloor(_) | Self::DeclareGone(_) | Self::CountAgain(_) => {
-                Level::FIFTH
-            }
-            Self::FillPacks { .. } | Self::AdvanceFill(_) => Level::FIFTH,
-            Self::AddHostMember { .. } | Self::RevokeHostMember { .. } => Level::FIFTH,
-            Self::NoteReach { .. } => Level::SEVENTH,
-            Self::EndMirrorSchedule(_) => Level::SEVENTH,
-            Self::KeepSalvaged { .. } => Level::SIXTH,
-            Self::NoteRun { figures, .. } | Self::Finish { figures: Some(figures), .. }
-                if figures.is_sequel =>
-            {
-                Level::SIXTH
-            }
-            Self::EnrolHosts(_) | Self::FillSnapshots { .. } => Level::FIFTH,
-            Self::KnowMirror { .. } | Self::TakeOverMirror(_) | Self::NoteRottenInMirror(_) => Level::SIXTH,
-            Self::SetCounting(_) => Level::FIFTH,
-            Self::Revise(revisions) if !revisions.paths_for_host.is_empty() => Level::SEVENTH,
-            Self::NoteAccess { .. } | Self::Revise(_) => Level::FIFTH,
-            Self::AddOperator(spec) if spec.role.host_group().is_some() => Level::FIFTH,
-            _ => Level::THIRD,
-        }
     }
 }

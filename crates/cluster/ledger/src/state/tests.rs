@@ -1,6 +1,7 @@
 //! The rules that the state machine enforces by itself. The model check in `cairn-sim` explores their
 //! interleavings.
 
+mod database_logs;
 mod enrolments;
 mod erasure;
 mod fourth;
@@ -9,12 +10,12 @@ mod halves;
 mod history;
 mod jobs;
 mod notes;
+mod pools;
+mod table;
 mod take_over;
 mod views;
 
-use cairn_core::{
-    ChunkId, Code, ErrorKind, HostId, IdRange, NodeId, ObjectRef, SegmentRef, SnapshotId, SourceId,
-};
+use cairn_core::{ChunkId, ErrorKind, HostId, IdRange, NodeId, ObjectRef, SegmentRef, SnapshotId, SourceId};
 use cairn_format::snapshot::SnapshotRecord;
 
 use super::*;
@@ -23,6 +24,31 @@ const NODE: Principal = Principal::Node(NodeId(1));
 const ALICE: Principal = Principal::Host { id: HostId(1), credential: 0 };
 const BOB: Principal = Principal::Host { id: HostId(2), credential: 0 };
 const BACKUP: Role = Role::Backup { source: SourceId(1) };
+
+/// Stands in for the leader's policy: a writer gets the first nodes that are active, and no slot moves.
+fn decide(ledger: &Ledger, command: &Command) -> Option<Decision> {
+    let (map, code) = (ledger.map(), ledger.settings().code);
+    let layout = |data_shards: u8| {
+        let active = map.members().filter(|node| node.is_active()).map(|node| node.id);
+        Layout {
+            data_shards,
+            nodes: active.take((data_shards + code.parity).into()).collect(),
+            first: Default::default(),
+        }
+    };
+    let groups = match command {
+        Command::Open { role: Role::Reader { .. }, .. } => vec![],
+        Command::Open { .. } | Command::OpenBackup { .. } | Command::Grant { .. } => {
+            vec![layout(code.data), layout(1)]
+        }
+        Command::Spread { .. } => vec![layout(code.data)],
+        Command::AddNode(_) | Command::SetNodeHealth { .. } | Command::Drain(_) | Command::Evacuate(_) => {
+            vec![]
+        }
+        _ => return None,
+    };
+    Some(Decision { groups, ..Decision::default() })
+}
 
 struct Bench(Ledger);
 
@@ -61,8 +87,7 @@ impl Bench {
         let untouched = Ledger { position, ..self.0.clone() };
         let decision = match self.0.level() {
             Level::FIRST => None,
-            _ => crate::policy::decide(&self.0, &Default::default(), by, &command, 0)
-                .map_err(|error| error.kind)?,
+            _ => decide(&self.0, &command),
         };
         let proposal = Proposal {
             by,
@@ -102,10 +127,6 @@ impl Bench {
         let collector = self.open(NODE, Role::Maintenance).writer;
         self.run(NODE, Command::Condemn { collector, victims: [victim].into() }).unwrap();
         (collector, self.0.epoch)
-    }
-
-    fn set_up(&mut self, node: u32, up: bool) {
-        self.run(NODE, Command::SetNodeHealth { node: NodeId(node), up, full: false }).unwrap();
     }
 }
 
@@ -332,65 +353,4 @@ fn a_host_is_confined_to_its_own_writers_and_snapshots() {
     bench.run(Principal::Admin, Command::RevokeHost("bob".into())).unwrap();
     bench.credential_for("bob", 1, false);
     assert_eq!(bench.run(BOB, finish(&bob)), Err(ErrorKind::Denied));
-}
-
-#[test]
-fn codes_narrow_as_nodes_fail_but_never_to_one_copy() {
-    let mut bench = Bench::new(&["a", "b", "c", "d", "e", "f"], "4+2");
-    let mut codes = Vec::new();
-    for node in 1..=5 {
-        bench.set_up(node, false);
-        codes.push(bench.open(ALICE, BACKUP).grant.map(|grant| grant.wide.code().to_string()));
-    }
-    assert_eq!(
-        codes,
-        [Some("3+2"), Some("2+2"), Some("1+2"), Some("1+1"), None].map(|code| code.map(String::from))
-    );
-    bench.set_up(1, true);
-    assert!(bench.0.map.groups.iter().all(|group| group.code().parity == 2));
-}
-
-#[test]
-fn groups_spread_over_failure_domains() {
-    let mut bench = Bench::new(&["a", "a", "a", "b", "b", "b", "c", "c", "c"], "4+2");
-    for _ in 0..9 {
-        let grant = bench.open(ALICE, BACKUP).grant.unwrap();
-        for (group, each) in [(grant.wide, 2), (grant.copies, 1)] {
-            let in_domain = |domain| {
-                group.nodes().filter(|&n| bench.0.map.node(n).unwrap().spec.domain == domain).count()
-            };
-            assert_eq!(["a", "b", "c"].map(in_domain), [each; 3]);
-        }
-    }
-}
-
-#[test]
-fn a_drained_node_stays_until_its_successor_holds_the_last_write() {
-    let mut bench = Bench::small();
-    let writing = bench.open(ALICE, BACKUP);
-    assert_eq!(bench.run(NODE, Command::Drain(NodeId(3))), Err(ErrorKind::Invalid));
-    bench
-        .run(
-            NODE,
-            Command::AddNode(NodeSpec {
-                name: "new".into(),
-                address: "".into(),
-                domain: "d".into(),
-                is_witness: false,
-            }),
-        )
-        .unwrap();
-    bench.run(NODE, Command::Drain(NodeId(3))).unwrap();
-    let filled = |bench: &mut Bench, as_of| {
-        bench.run(NODE, Command::Filled { node: NodeId(4), as_of }).unwrap();
-        bench.run(NODE, Command::Remove(NodeId(3))).unwrap();
-        bench.0.map.node(NodeId(3)).unwrap().state
-    };
-    let early = bench.0.position;
-    assert_eq!(filled(&mut bench, early), NodeState::Draining);
-    bench.run(ALICE, finish(&writing)).unwrap();
-    assert_eq!(filled(&mut bench, early), NodeState::Draining);
-    let late = bench.0.position;
-    assert_eq!(filled(&mut bench, late), NodeState::Removed);
-    assert_eq!(bench.0.map.groups[0].code(), Code { data: 1, parity: 2 });
 }

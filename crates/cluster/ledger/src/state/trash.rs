@@ -20,7 +20,14 @@ use std::{collections::BTreeSet, time::Duration};
 use cairn_core::{HostId, Level, Numbered, Position, Result, SnapshotId, Timestamp, ensure};
 use imbl::OrdMap;
 
-use super::{Age, Ledger, Snapshot};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Age, Ledger, Snapshot,
+    packed::{self, Packed},
+    rows,
+    table::Table,
+};
 
 /// A mistyped lock can't be taken back.
 const LONGEST_LOCK: Duration = Duration::from_secs(10 * 366 * 86_400);
@@ -44,7 +51,31 @@ impl Forgotten {
     }
 }
 
-pub(super) type Trash = OrdMap<SnapshotId, Forgotten>;
+/// What a pass over the whole trash asks of each snapshot. It heads the snapshot's row.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct TrashEntry {
+    pub host: HostId,
+    pub since: Age,
+    pub locked_until: Age,
+    /// See [`Snapshot::former_of`].
+    pub is_former_version: bool,
+}
+
+impl Packed for Forgotten {
+    fn pack(&self, out: &mut Vec<u8>) {
+        let Self { ref snapshot, since, locked_until, .. } = *self;
+        let is_former_version = snapshot.former_of.is_some();
+        packed::put(out, &TrashEntry { host: snapshot.host, since, locked_until, is_former_version });
+        out.extend(rows::encode(self));
+    }
+
+    fn unpack(mut bytes: &[u8]) -> Self {
+        packed::take::<TrashEntry>(&mut bytes);
+        packed::whole(bytes)
+    }
+}
+
+pub(super) type Trash = Table<SnapshotId, Forgotten>;
 
 #[derive(Clone, Debug, Default, PartialEq, Numbered)]
 pub struct Lock {
@@ -119,18 +150,21 @@ impl Ledger {
         self.snapshots
             .trash
             .get(&id)
-            .is_some_and(|old| self.age < end(old) || self.holds().on(&old.snapshot).is_some())
+            .is_some_and(|old| self.age < end(&old) || self.holds().on(&old.snapshot).is_some())
     }
 
     /// The forgotten snapshots that a collection with this grace period would let go.
     pub fn discardable(&self, grace: Duration) -> impl Iterator<Item = SnapshotId> {
-        let is_due = move |old: &&Forgotten| self.age >= old.since.after(grace).max(old.locked_until);
-        let due = self.snapshots.trash.values().filter(is_due).map(|old| &old.snapshot);
+        let is_due =
+            move |(_, old): &(_, TrashEntry)| self.age >= old.since.after(grace).max(old.locked_until);
+        let due = self.snapshots.trash_entries().filter(is_due);
+        let due = due.filter_map(|(id, _)| self.snapshots.in_trash(id)).map(|old| old.snapshot);
         let (heeds_losses, may_stand_in) =
             (self.level() >= Level::SEVENTH && !grace.is_zero(), self.stand_ins());
-        let is_kept =
-            move |snapshot| self.holds().on(snapshot).is_some() || heeds_losses && may_stand_in(snapshot);
-        due.filter(move |&snapshot| !is_kept(snapshot)).map(|snapshot| snapshot.id)
+        let is_kept = move |snapshot: &Snapshot| {
+            self.holds().on(snapshot).is_some() || heeds_losses && may_stand_in(snapshot)
+        };
+        due.filter(move |snapshot| !is_kept(snapshot)).map(|snapshot| snapshot.id)
     }
 
     /// Tells the forgotten snapshots that may be the last intact ones of their hosts. Those that were made after the loss
@@ -155,7 +189,7 @@ impl Ledger {
     pub fn next_deadline(&self) -> Option<Age> {
         let grace = self.settings().policy.grace();
         let of_trash =
-            self.snapshots.trash.values().flat_map(|old| [old.since.after(grace), old.locked_until]);
+            self.snapshots.trash_entries().flat_map(|(_, old)| [old.since.after(grace), old.locked_until]);
         of_trash.chain(self.lock.earlier.map(|(_, end)| end)).filter(|&end| end > self.age).min()
     }
 
@@ -235,7 +269,7 @@ impl Ledger {
     pub(super) fn set_lock(&mut self, period: Duration) -> Result<()> {
         ensure!(period <= LONGEST_LOCK, Invalid, "a lock can't be taken back, so it may be 10 years at most");
         self.lock.set(period, self.age);
-        for (_, old) in self.snapshots.trash.clone() {
+        for old in self.snapshots.trash.clone().values() {
             self.put_in_trash(Forgotten {
                 locked_until: old.locked_until.max(old.since.after(period)),
                 ..old
@@ -247,7 +281,7 @@ impl Ledger {
     /// The hosts of those of these snapshots that are listed, or else of those that are in the trash.
     pub(super) fn hosts_of(&self, ids: &[SnapshotId], in_trash: bool) -> Vec<(HostId, SnapshotId)> {
         let find = |&id| match in_trash {
-            true => self.snapshots.trash.get(&id).map(|old| &old.snapshot),
+            true => self.snapshots.trash.get(&id).map(|old| old.snapshot),
             false => self.snapshots.get(id),
         };
         ids.iter().filter_map(find).map(|snapshot| (snapshot.host, snapshot.id)).collect()

@@ -190,9 +190,9 @@ impl Ledger {
             last_loss: self.snapshots.last_loss(),
             grant,
             parent: parent.map(|snapshot| Parent {
-                snapshot: snapshot.clone(),
-                wholeness: self.snapshots.wholeness_as_parent(snapshot),
+                wholeness: self.snapshots.wholeness_as_parent(&snapshot),
                 is_distrusted: self.snapshots.is_distrusted(snapshot.id),
+                snapshot,
             }),
             predecessors: self
                 .writers
@@ -226,8 +226,9 @@ impl Ledger {
                 parent.or_else(|| self.snapshots.newest(owner.host(), source).map(|snapshot| snapshot.id))
             }
             Role::Reader { snapshot: Some(id) } => {
-                let in_trash = || parent.and(self.snapshots.trash.get(&id)).map(|old| &old.snapshot);
+                let in_trash = || parent.and(self.snapshots.trash.get(&id)).map(|old| old.snapshot);
                 let found = self.snapshots.get(id).or_else(in_trash);
+                let found = found.as_ref();
                 let visible = found.is_some_and(|it| it.is_visible_to(owner));
                 ensure!(visible, NoSuchSnapshot, "there is no snapshot {id}; see `cairn snapshots`");
                 self.check_is_filled(id)?;
@@ -328,7 +329,7 @@ impl Ledger {
     }
 
     /// The writer, if it may be given more groups.
-    pub(crate) fn writer_to_place(&self, by: Principal, id: WriterId) -> Result<&Writer> {
+    pub fn writer_to_place(&self, by: Principal, id: WriterId) -> Result<&Writer> {
         let writer = self.open_writer(by, id)?;
         ensure!(!matches!(writer.role, Role::Reader { .. }), Denied, "a reader can't write");
         ensure!(writer.groups.len() < MAX_GROUPS_PER_WRITER, Fenced, "writer {id} has tried too many groups");
@@ -376,11 +377,12 @@ impl Ledger {
 
     /// Commits a batch that has been checked. Its segments are those of writer `id`.
     pub(super) fn commit(&mut self, id: WriterId, batch: Batch) {
-        for &pack in &batch.packs {
-            let writer = &self.writers[&pack.id.writer()];
+        self.note_intake(id, &batch);
+        for packs in batch.packs.chunk_by(|a, b| a.id.writer() == b.id.writer()) {
+            let writer = &self.writers[&packs[0].id.writer()];
             let host = writer.is_backup().then(|| writer.owner.host());
-            self.packs.commit(pack, host);
-            host.into_iter().for_each(|host| self.charge(pack.id, host, pack.len));
+            self.packs.commit_all(packs, host);
+            host.into_iter().for_each(|host| self.charge_all(packs, host));
         }
         for segment in batch.segments {
             if self.writer_mut(id).committed.insert(segment.object.id.sequence()) {
@@ -410,6 +412,7 @@ impl Ledger {
             packs: Default::default(),
             roots: Vec::new(),
             spared: PackSet::new(),
+            packs_ticket: None,
         })
     }
 
@@ -466,7 +469,7 @@ impl Ledger {
         let packs = batch.packs.clone();
         self.commit(salvager, batch);
         if let Some((host, _)) = series {
-            packs.iter().for_each(|pack| self.charge(pack.id, host, pack.len));
+            packs.iter().for_each(|pack| self.charge_all(&[*pack], host));
         }
         self.packs.note_salvage(id, time, series);
         self.packs.note_salvage(salvager, time, series);

@@ -2,7 +2,8 @@
 
 use cairn_core::{LedgerId, Level, OperatorRole, Principal, Timestamp};
 use cairn_format::keys::KeyId;
-use cairn_ledger::{Age, Command, HostMember, Ledger, NewHost, OperatorSpec, Proposal, Role, policy};
+use cairn_ledger::{Age, Command, HostMember, Ledger, NewHost, OperatorSpec, Proposal, Role};
+use cairn_ledger_policy as policy;
 
 use super::{apply, script};
 

@@ -7,9 +7,10 @@ use std::{
 
 use cairn_core::{Entry, ErrorKind, HostId, IdRange, ObjectId, ObjectRef, Result};
 use cairn_format::pack::{Listed, PackBuilder, TARGET_BYTES, decode_header};
-use cairn_ledger::{Batch, Command, Lease, Role, WriterPacks};
+use cairn_ledger::{Batch, Command, Role, WriterPacks};
+use cairn_ledger_client::Lease;
 use cairn_reader::Cluster;
-use cairn_store::ObjectWriter;
+use cairn_store_client::ObjectWriter;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 

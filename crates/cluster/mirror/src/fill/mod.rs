@@ -19,7 +19,7 @@ use cairn_ledger::{
     team::{GetLock, ListOperators},
 };
 use cairn_reader::Cluster;
-use cairn_store::ObjectWriter;
+use cairn_store_client::ObjectWriter;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 

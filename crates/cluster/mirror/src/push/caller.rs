@@ -3,7 +3,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cairn_core::{Result, SnapshotId, Timestamp};
-use cairn_ledger::{LedgerClient, leader_rpc};
+use cairn_ledger::leader_rpc;
+use cairn_ledger_client::LedgerClient;
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Address};

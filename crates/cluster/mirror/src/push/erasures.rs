@@ -6,7 +6,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use cairn_core::{Principal, Result, SnapshotId};
-use cairn_ledger::{Ledger, LedgerClient, leader_rpc};
+use cairn_ledger::{Ledger, leader_rpc};
+use cairn_ledger_client::LedgerClient;
 use serde::{Deserialize, Serialize};
 
 use super::{Options, Progress, Pusher, identity, push, revocations::remnant_of};

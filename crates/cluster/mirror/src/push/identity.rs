@@ -4,7 +4,8 @@
 //! `ADDRESS?id=ID`.
 
 use cairn_core::{Result, ensure, error};
-use cairn_ledger::{Command, KnownMirror, Ledger, LedgerClient, Replica};
+use cairn_ledger::{Command, KnownMirror, Ledger, Replica};
+use cairn_ledger_client::LedgerClient;
 
 use super::{Pusher, namesakes};
 use crate::{Access, Address, Name, Site};

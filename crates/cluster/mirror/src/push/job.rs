@@ -317,7 +317,7 @@ impl Step<Pushing> for WriteLayer {
 
 #[test]
 fn a_push_of_the_last_release_enlists_no_worker_but_can_ask_after_its_share() {
-    let Methods { enlist, probe, deliver, send_ahead, perform } = Pushing::METHODS;
+    let Methods { enlist, probe, deliver, send_ahead, perform, .. } = Pushing::METHODS;
     assert_ne!(enlist, "mirror.enlist");
     assert_eq!(
         [probe, deliver, send_ahead, perform],

@@ -55,7 +55,7 @@ impl Listing {
             if aim == Aim::Revise && revised.versions_of(snapshot.id).is_empty() {
                 continue;
             }
-            if !add(&mut listing, snapshot, None)? {
+            if !add(&mut listing, &snapshot, None)? {
                 listing.left_out += 1;
                 // Any record that the mirror has may be the only one that restores.
                 if let Some((&shown, hidden)) = revised.earlier_than(&snapshot.record).split_last() {
@@ -72,7 +72,7 @@ impl Listing {
         for forgotten in ledger.snapshots().forgotten() {
             let record = &forgotten.snapshot.record;
             match old.get(&record.digest()) {
-                Some(&date) if !clock.keeps(clock.dated(date)) && is_protected(forgotten) => {
+                Some(&date) if !clock.keeps(clock.dated(date)) && is_protected(&forgotten) => {
                     listing.protect(record)
                 }
                 // What was erased before the mirror got the snapshot never goes there.
@@ -84,7 +84,7 @@ impl Listing {
         // The mirror must stop showing what was erased from a forgotten snapshot, too. An undo needs the versions in between.
         unsent.sort_by_cached_key(|it| it.snapshot.record.revised_by());
         let (date, mut with_new_version) = (Some(clock.now), BTreeSet::new());
-        for forgotten @ Forgotten { snapshot, .. } in unsent {
+        for forgotten @ Forgotten { snapshot, .. } in &unsent {
             let hides_one = with_new_version.contains(&snapshot.lasting_id())
                 || revised.earlier_than(&snapshot.record).iter().any(|row| stays(&listing, row));
             if !hides_one && !is_protected(forgotten) {
@@ -189,6 +189,7 @@ fn the_version_that_hides_an_erased_path_stays_as_long_as_an_earlier_one() {
         packs: Default::default(),
         roots: Vec::new(),
         spared: Default::default(),
+        packs_ticket: None,
     };
     let clock = Clock { now: Timestamp(100), delay: Duration::from_millis(10), may_date: true };
     // The revision's own delay is over.

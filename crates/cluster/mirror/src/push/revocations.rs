@@ -4,7 +4,8 @@
 
 use cairn_core::{Result, error};
 use cairn_env::wire;
-use cairn_ledger::{Command, LOST_LEDGER_HOLD, Ledger, LedgerClient, Remnant, leader_rpc};
+use cairn_ledger::{Command, LOST_LEDGER_HOLD, Ledger, Remnant, leader_rpc};
+use cairn_ledger_client::LedgerClient;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 

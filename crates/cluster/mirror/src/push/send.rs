@@ -18,7 +18,7 @@ use cairn_format::{
 };
 use cairn_mark::{FlatPlace, Share, Step, Wave};
 use cairn_reader::{ChunkReader, ChunkSource};
-use cairn_store::{Ranges, Scrutiny};
+use cairn_store_client::{Ranges, Scrutiny};
 use futures::{
     StreamExt, TryStreamExt,
     future::{join_all, try_join_all},

@@ -8,6 +8,7 @@ mod spool;
 #[cfg(test)]
 mod tests;
 mod visits;
+mod ways;
 
 use std::{borrow::Cow, sync::Arc, time::Duration};
 
@@ -72,6 +73,7 @@ struct Shared {
     source: Source,
     position: Mutex<Position>,
     patience: Duration,
+    ways: Mutex<ways::Ways>,
 }
 
 /// Verifies and decodes a stored chunk, given its number in the batch.
@@ -153,13 +155,25 @@ impl ChunkReader {
     /// Waits for silent nodes for about `patience`, in all.
     pub fn with_patience(cluster: &Cluster, position: Position, patience: Duration) -> Self {
         let (env, source) = (cluster.env.clone(), Source::Cluster(Box::new(cluster.clone())));
-        Self::over(Arc::new(Shared { env, source, position: position.into(), patience }))
+        Self::over(Arc::new(Shared {
+            env,
+            source,
+            position: position.into(),
+            patience,
+            ways: Mutex::default(),
+        }))
     }
 
     /// The source does all the waiting.
     pub fn of_source(env: Env, source: Arc<dyn ChunkSource>) -> Self {
         let (source, patience) = (Source::Other(source), Duration::ZERO);
-        Self::over(Arc::new(Shared { env, source, position: Mutex::default(), patience }))
+        Self::over(Arc::new(Shared {
+            env,
+            source,
+            position: Mutex::default(),
+            patience,
+            ways: Mutex::default(),
+        }))
     }
 
     pub fn env(&self) -> &Env {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cairn_core::{ChunkId, Level, ObjectRef, Place, Result};
-use cairn_store::{Ranges, Scattered};
+use cairn_store_client::{Ranges, Scattered};
 use futures::future::BoxFuture;
 
 use crate::Cluster;

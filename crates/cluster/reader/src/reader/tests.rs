@@ -2,7 +2,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use cairn_core::{Level, ObjectRef};
 use cairn_env::{Endpoint, Network, OsRuntime, Payload};
-use cairn_store::{Ranges, Scattered};
+use cairn_store_client::{Ranges, Scattered};
 use futures::{FutureExt, future::BoxFuture};
 
 use super::*;
@@ -39,7 +39,13 @@ impl Network for Silent {
 async fn a_read_of_an_export_waits_though_an_earlier_one_has_waited_in_vain() {
     let store = Arc::new(Silent(u64::MAX.into()));
     let (env, source) = (Env::new(OsRuntime::current(), store.clone()), Source::Other(store.clone()));
-    let shared = Shared { env, source, position: Mutex::default(), patience: Duration::from_millis(300) };
+    let shared = Shared {
+        env,
+        source,
+        position: Mutex::default(),
+        patience: Duration::from_millis(300),
+        ways: Mutex::default(),
+    };
     let reader = ChunkReader::over(shared.into()).patient_with_each_read();
     let read = || reader.read_with(&[ChunkId([1; 32])], |_, _| Ok(()));
     assert!(read().await.is_err());

@@ -15,9 +15,10 @@ mod unproven;
 use cairn_core::{Result, SnapshotId, Timestamp, ensure};
 use cairn_format::snapshot::Public;
 use cairn_ledger::{
-    Command, LedgerClient, Replica, Retention, Scope, Snapshot, Wholeness, keeping::GetRetention,
-    queries::GetPosition, sort_by_age,
+    Command, Replica, Retention, Snapshot, Wholeness, keeping::GetRetention, queries::GetPosition,
+    sort_by_age,
 };
+use cairn_ledger_client::LedgerClient;
 
 use self::rules::Dated;
 pub use self::rules::{Reason, counts, time_zone};
@@ -64,7 +65,7 @@ pub async fn expired(ledger: &LedgerClient, replica: &Replica, retention: Retent
         let snapshots = state.snapshots();
         let verdicts = snapshots.all_series().flat_map(|(host, source)| {
             let series =
-                snapshots.series(host, source).map(|it| (it.clone(), snapshots.wholeness_as_listed(it)));
+                snapshots.series(host, source).map(|it| (it.clone(), snapshots.wholeness_as_listed(&it)));
             plan(&retention, series.collect(), now)
         });
         verdicts.filter(|verdict| verdict.reasons.is_empty()).collect()
@@ -124,7 +125,7 @@ pub fn plan(
         });
         let dated = Vec::from_iter(dated);
         let (host, source) = history_of(&history[0].0);
-        let rules = retention.rules_for(Scope::Job(host, source));
+        let rules = retention.rules_of_series(host, source);
         // The dates must agree, since the series may have run again after the ledger was asked.
         let has_ended = retention.silent.contains(&(host, source))
             && history.last().is_some_and(|(newest, _)| now.since(newest.record.time) >= rules.end_after);

@@ -8,15 +8,23 @@
 //! still shows the writer open. Salvage then lists the writer's packs on the nodes, indexes each that has `k` shards,
 //! at full width, and settles the writer. While silent nodes could hold more, it commits only the packs. A node that has
 //! restarted, or has gained or lost a disk, since the writer opened can't vouch that it never had a shard.
+//!
+//! A pack that lacks a shard is copied. If the store has no room for that, then from level 7 it is indexed where it lies, and
+//! repair completes it like any pack that has lost a shard.
 
 mod verdict;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use cairn_core::{Entry, ErrorKind, HostId, IdRange, ObjectRef, Result, WriterId, ensure, error};
+use cairn_core::{Entry, ErrorKind, HostId, IdRange, Level, ObjectRef, Result, WriterId, ensure, error};
 use cairn_format::pack::{self, PackBuilder};
-use cairn_ledger::{Batch, Command, Group, Lease, Ledger, LedgerClient, NodeState, Replica, Role, Writer};
-use cairn_store::{Listing, ObjectWriter, Objects, Scrutiny};
+use cairn_ledger::{Batch, Command, Group, Ledger, NodeState, Replica, Role, Writer};
+use cairn_ledger_client::{Lease, LedgerClient};
+use cairn_store_client::{Listing, ObjectWriter, Objects, Scrutiny};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
@@ -42,6 +50,8 @@ struct Salvager {
 enum Way {
     Adopt,
     Copy,
+    /// It lacks shards, and there is no room for a copy.
+    AdoptIncomplete,
     /// It was never acknowledged.
     CopyIfConfirmed,
 }
@@ -81,11 +91,13 @@ impl Salvager {
     }
 
     async fn persevere(self: Arc<Self>, id: WriterId) {
-        let (mut backoff, mut tried) = (BACKOFF, BTreeMap::new());
+        let (mut backoff, mut tried, mut lacks_room) = (BACKOFF, BTreeMap::new(), false);
         loop {
             let turn = self.turns.acquire().await;
             let Some(writer) = self.replica.read().writer(id).cloned() else { return };
-            match self.salvage(&writer, &mut tried).await {
+            let outcome = self.salvage(&writer, &mut tried, lacks_room).await;
+            lacks_room |= outcome.as_ref().is_err_and(|error| error.is(ErrorKind::Full));
+            match outcome {
                 Ok(()) => return,
                 Err(error) if backoff == BACKOFF => {
                     tracing::info!(%error, writer = %id, "salvage must wait")
@@ -98,9 +110,30 @@ impl Salvager {
     }
 
     /// `tried` has the packs of earlier attempts, each with whether it was saved.
-    async fn salvage(&self, writer: &Writer, tried: &mut BTreeMap<ObjectRef, bool>) -> Result<()> {
-        let Plan { adopt, copy, copy_if_room, is_partial } = self.plan(writer).await?;
-        let packs = [(adopt, Way::Adopt), (copy, Way::Copy), (copy_if_room, Way::CopyIfConfirmed)];
+    async fn salvage(
+        &self,
+        writer: &Writer,
+        tried: &mut BTreeMap<ObjectRef, bool>,
+        lacks_room: bool,
+    ) -> Result<()> {
+        let Plan { adopt, mut copy, mut copy_if_room, is_partial } = self.plan(writer).await?;
+        let mut incomplete = Vec::new();
+        if lacks_room {
+            copy_if_room.clear();
+            let ledger = self.replica.read();
+            // Of two packs with one name, only one can keep it (rule 26).
+            let mut names = BTreeSet::from_iter(adopt.iter().map(|pack| pack.id));
+            let may_stay = |pack: &mut ObjectRef| {
+                ledger.level() >= Level::SEVENTH && !ledger.packs().is_live(pack.id) && names.insert(pack.id)
+            };
+            incomplete.extend(copy.extract_if(.., may_stay));
+        }
+        let packs = [
+            (adopt, Way::Adopt),
+            (incomplete, Way::AdoptIncomplete),
+            (copy, Way::Copy),
+            (copy_if_room, Way::CopyIfConfirmed),
+        ];
         let packs = packs.into_iter().flat_map(|(packs, way)| packs.into_iter().map(move |pack| (pack, way)));
         if !is_partial {
             let rest = packs.filter(|(pack, _)| tried.get(pack) != Some(&true)).collect();
@@ -203,7 +236,10 @@ impl Salvager {
         );
         let bytes = compared.bytes.get(0..pack.len);
         let listed = self.ledger.judge_newer(pack::decode_whole(pack, &bytes)).await?;
-        if way == Way::Adopt && compared.is_unanimous {
+        if way == Way::AdoptIncomplete {
+            self.ledger.env().step("salvage.incomplete_adopted").await;
+        }
+        if way == Way::AdoptIncomplete || (way == Way::Adopt && compared.is_unanimous) {
             return Ok((pack, listed.iter().map(|listed| listed.entry).collect()));
         }
         let (stored, copy) = output.put_pack(PackBuilder::copying(&listed, &bytes, Some(host))).await?;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_core::{GroupId, NodeId, ObjectId, ObjectKind, ObjectRef};
 use cairn_ledger::Group;
-use cairn_store::Listing;
+use cairn_store_client::Listing;
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Plan {
@@ -77,7 +77,7 @@ pub fn judge(
 mod tests {
     use cairn_core::LedgerId;
     use cairn_ledger::Slot;
-    use cairn_store::ShardHeader;
+    use cairn_store_client::ShardHeader;
 
     use super::*;
 

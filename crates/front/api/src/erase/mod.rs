@@ -7,7 +7,7 @@ use std::time::Duration;
 use cairn_core::{Result, SnapshotId, Timestamp, escape};
 use cairn_erase::{Eraser, Report};
 use cairn_ledger::team::ListOperators;
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 use serde::Serialize;
 
 use crate::{

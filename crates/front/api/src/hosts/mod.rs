@@ -3,23 +3,24 @@
 mod enrol;
 mod members;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use cairn_core::{Level, Result, Timestamp, ensure, error};
 use cairn_env::Access;
 use cairn_format::snapshot::Uploaded;
 pub use cairn_ledger::keeping::HostUsage;
 use cairn_ledger::{
-    Command, Host, LedgerClient,
+    Command, Host,
     fleet::{Age, GetFleet, Trouble},
     keeping::GetUsage,
     queries::ListHosts,
 };
+use cairn_ledger_client::LedgerClient;
 use serde::Serialize;
 use utoipa::ToSchema;
 
 pub use self::{
-    enrol::{AddPlan, Enrolled, Written, import, plan_add, rotate},
+    enrol::{AddPlan, Enrolled, Written, import, plan_add, rotate, rotate_all},
     members::{add_member, revoke_member},
 };
 use crate::{
@@ -50,6 +51,8 @@ pub struct Listed {
     #[schema(value_type = Option<String>)]
     pub last_failure: Option<Timestamp>,
     pub incomplete: bool,
+    pub encrypted: bool,
+    pub jumped: bool,
     pub old: bool,
     /// By the last backups of its jobs.
     #[schema(value_type = Object)]
@@ -106,6 +109,8 @@ pub async fn list(call: &Call) -> Result<Vec<Listed>> {
         last_success: host.last_success,
         last_failure: trouble.failed,
         incomplete: trouble.is_incomplete,
+        encrypted: trouble.is_rewritten,
+        jumped: trouble.has_jumped,
         old: trouble.is_old,
         uploaded,
         trouble,
@@ -143,6 +148,27 @@ pub async fn revoke(call: &Call, name: String) -> Result<Revoked> {
     Ok(Revoked { revoked: name, is_complete: pass_on_revocation(call).await })
 }
 
+/// The same for several hosts. If a name is unknown, none is revoked.
+pub async fn revoke_all(call: &Call, names: Vec<String>) -> Result<Vec<Revoked>> {
+    call.credential()?.require(Access::Monitors)?;
+    change_hosts(&call.ledger()?, &names, Command::RevokeHost).await?;
+    let is_complete = pass_on_revocation(call).await;
+    Ok(names.into_iter().map(|revoked| Revoked { revoked, is_complete }).collect())
+}
+
+/// Checks every name first. The leader takes changes one at a time, so the commands go in parts that keep nobody waiting.
+pub(crate) async fn change_hosts(
+    ledger: &LedgerClient,
+    names: &[String],
+    command: impl Fn(String) -> Command,
+) -> Result<()> {
+    find_all(ledger, names).await?;
+    for names in names.chunks(100) {
+        ledger.change(names.iter().cloned().map(&command).collect()).await?;
+    }
+    Ok(())
+}
+
 pub async fn plan_removal(call: &Call, name: String) -> Result<RemovalPlan> {
     call.credential()?.require(Access::Monitors)?;
     let snapshots = call.ledger()?.snapshots(Some(name.clone()), ANY_ID).await?.len();
@@ -167,6 +193,12 @@ impl RemovalPlan {
 }
 
 pub(crate) async fn find(ledger: &LedgerClient, name: &str) -> Result<Host> {
-    let known = ledger.ask(ListHosts).await?.into_iter().find(|host| host.name == name);
-    known.ok_or_else(|| error!(NoSuchHost, "no host is called {name:?}; see `cairn host list`"))
+    Ok(find_all(ledger, &[name.into()]).await?.remove(0))
+}
+
+pub(crate) async fn find_all(ledger: &LedgerClient, names: &[String]) -> Result<Vec<Host>> {
+    let known: HashMap<_, _> =
+        ledger.ask(ListHosts).await?.into_iter().map(|host| (host.name.clone(), host)).collect();
+    let unknown = |name| error!(NoSuchHost, "no host is called {name:?}; see `cairn host list`");
+    names.iter().map(|name| known.get(name).cloned().ok_or_else(|| unknown(name))).collect()
 }

@@ -2,16 +2,16 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use cairn_backup::series::{Label, job_name, name_id};
 use cairn_core::{HostId, Result, SnapshotId, SourceId, Timestamp};
 use cairn_credentials::credential::Credential;
 use cairn_env::Access;
 use cairn_format::{keys::Keyring, series::is_called};
 use cairn_ledger::{
-    Cause, Ending, Run, TestRestore,
+    Cause, Ending, Profile, Run, TestRestore,
     fleet::{Age, ListJobs, ListedJob},
     report::ListFleetJobs,
 };
+use cairn_series::{Label, job_name, name_id};
 use futures::future::try_join_all;
 
 use super::OLD_AFTER;
@@ -25,6 +25,7 @@ pub struct Found {
     pub listed: ListedJob,
     pub label: Label,
     pub keys: Keyring,
+    pub is_revoked: bool,
 }
 
 pub fn means_fleet(call: &Call, host: Option<&str>) -> Result<bool> {
@@ -33,6 +34,16 @@ pub fn means_fleet(call: &Call, host: Option<&str>) -> Result<bool> {
 
 /// By host, and then by the time of their last runs. A fleet's jobs come with only their last run and those after `since`.
 pub async fn fetch(call: &Call, host: Option<String>, since: Timestamp) -> Result<Vec<Found>> {
+    fetch_with(call, host, since, false).await
+}
+
+/// The same. The fleet has its revoked hosts only `with_revoked`.
+pub async fn fetch_with(
+    call: &Call,
+    host: Option<String>,
+    since: Timestamp,
+    with_revoked: bool,
+) -> Result<Vec<Found>> {
     let (credential, ledger) = (call.credential()?, call.ledger()?);
     let age = Age { now: ledger.env().wall_clock(), old_after: OLD_AFTER };
     let (is_fleet, hosts) =
@@ -44,7 +55,7 @@ pub async fn fetch(call: &Call, host: Option<String>, since: Timestamp) -> Resul
             ledger.env().spawn(fetch_some_hosts(
                 call.clone(),
                 hosts.clone(),
-                ListFleetJobs { after, since, age, end },
+                ListFleetJobs { after, since, age, end, with_revoked },
             ))
         };
         jobs.extend(try_join_all(ranges(hosts.ids().collect()).map(start)).await?.into_iter().flatten());
@@ -113,7 +124,13 @@ fn open(
         let keys =
             sibling.map_or_else(|| hosts.keyring_of(credential, listed.host), |last| last.keys.clone());
         let label = keys.all().iter().find_map(|keys| Label::open(keys, &listed.job.label));
-        found.push(Found { host, listed, label: label.unwrap_or_default(), keys });
+        found.push(Found {
+            is_revoked: hosts.is_revoked(listed.host),
+            host,
+            listed,
+            label: label.unwrap_or_default(),
+            keys,
+        });
     }
 }
 
@@ -160,6 +177,12 @@ impl Found {
             (_, None) => Some("only the host and the admin can read why"),
         };
         self.keys.open_note(&run.reason).or(kind.map(Into::into))
+    }
+
+    /// A line for each volume. There are none without the key.
+    pub fn changes(&self, profile: &Profile) -> Vec<String> {
+        let text = profile.changes.as_ref().and_then(|note| self.keys.open_note(note));
+        text.iter().flat_map(|text| text.lines()).map(Into::into).collect()
     }
 
     pub fn why_test_failed(&self, test: &TestRestore) -> Option<String> {

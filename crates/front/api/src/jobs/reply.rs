@@ -22,6 +22,9 @@ pub struct Job {
     pub paths: String,
     pub failed: bool,
     pub incomplete: bool,
+    pub encrypted: bool,
+    /// A backup of the last week that sent far more than usual.
+    pub jump: Option<Jump>,
     pub mixed: bool,
     pub old: bool,
     pub dismissed: bool,
@@ -33,6 +36,19 @@ pub struct Job {
     pub name: Option<String>,
     #[serde(skip)]
     pub trouble: Trouble,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Jump {
+    #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
+    pub time: Timestamp,
+    pub bytes: u64,
+    pub usual_bytes: u64,
+    /// The snapshot before it.
+    #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
+    pub before: SnapshotId,
 }
 
 /// A run that crashed has no figures.
@@ -60,6 +76,8 @@ pub struct Run {
     pub spent: Option<Spent>,
     #[schema(value_type = Option<Object>)]
     pub opened: Option<WhyRead>,
+    /// For each volume, how the backup found its changes, and why no faster way.
+    pub changes: Vec<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
@@ -148,6 +166,15 @@ impl Job {
             paths: found.label.paths.clone(),
             failed: trouble.failed.is_some(),
             incomplete: trouble.is_incomplete,
+            encrypted: trouble.is_rewritten,
+            jump: (job.intake.jump(Timestamp(0)).filter(|_| trouble.has_jumped)).map(
+                |cairn_ledger::Jump { time, bytes, usual_bytes, before }| Jump {
+                    time,
+                    bytes,
+                    usual_bytes,
+                    before,
+                },
+            ),
             mixed: trouble.is_mixed,
             old: trouble.is_old,
             dismissed: job.is_dismissed,
@@ -179,6 +206,7 @@ impl Run {
             bytes_uploaded: figures.map(|figures| figures.bytes_uploaded),
             bytes_read: profile.map(|profile| profile.bytes_read),
             spent: profile.map(|profile| Spent::default().plus(profile.spent)),
+            changes: profile.map(|profile| found.changes(profile)).unwrap_or_default(),
             opened: profile.map(|profile| profile.read),
         }
     }

@@ -2,11 +2,11 @@
 
 use std::collections::HashMap;
 
-use cairn_core::{ErrorKind, Result, SnapshotId, ensure};
+use cairn_core::{ErrorKind, Result, SnapshotId, ensure, error};
 use cairn_env::Access;
-use cairn_format::{series::Totals, snapshot::seal_note};
+use cairn_format::{keys::HostKeys, series::Totals, snapshot::seal_note};
 use cairn_ledger::{Command, TestRestore};
-use cairn_restore::read::{Pinned, restore_sample};
+use cairn_snapshot::read::{Pinned, restore_sample};
 use serde::Serialize;
 
 use super::{LAST_RUN_ONLY, Test, called, found};
@@ -22,6 +22,10 @@ pub struct TestRequest {
     pub files: u32,
     /// The most bytes to read of those files.
     pub size: u64,
+}
+
+impl TestRequest {
+    pub const USUAL_SAMPLE: Totals = Totals { files: 100, bytes: 256 << 20 };
 }
 
 #[derive(Serialize)]
@@ -41,7 +45,7 @@ pub async fn test(call: &Call, host: Option<String>, request: &TestRequest) -> R
     ensure!(credential.may(Access::Writers), Denied, "only a host or the admin may record a test restore");
     ensure!(request.size > 0, Invalid, "a test of 0 bytes would show nothing; raise --size");
     ensure!(request.files > 0, Invalid, "a test of no files would show nothing");
-    let (ledger, cluster) = (call.ledger()?, call.cluster()?);
+    let ledger = call.ledger()?;
     let mut snapshots = ledger.snapshots(host, SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
     snapshots.sort_by_key(|(snapshot, _)| snapshot.record.time);
     let newest: HashMap<_, _> =
@@ -52,29 +56,48 @@ pub async fn test(call: &Call, host: Option<String>, request: &TestRequest) -> R
 
     let mut tests = Vec::new();
     for (job, snapshot) in due.take(request.jobs as usize) {
-        let pinned = match Pinned::open(&cluster, snapshot, |record| credential.keys_for(record)).await {
+        let sample = Totals { files: request.files.into(), bytes: request.size };
+        let test = match restore_and_note(call, snapshot, &job.keys, sample).await {
             // It has expired since it was listed.
             Err(error) if error.is(ErrorKind::NotFound) => continue,
-            pinned => pinned,
+            test => test?,
         };
-        let sample = async {
-            let pinned = pinned?;
-            let restored =
-                restore_sample(&pinned.tree, Totals { files: request.files.into(), bytes: request.size })
-                    .await;
-            pinned.release().await;
-            restored
-        };
-        let (restored, failure) = match sample.await {
-            Ok(restored) => (restored, None),
-            Err(error) => {
-                (Totals::default(), Some(seal_note(&job.keys, ledger.env().random(), &error.message)))
-            }
-        };
-        let test = TestRestore { time: ledger.env().wall_clock(), snapshot, restored, failure };
-        ledger.submit(Command::NoteTest(test.clone())).await?;
         tests.push(Tested { host: job.host.clone(), job: job.name(), test: Test::of(job, &test) });
     }
     ensure!(!tests.is_empty(), NoSuchSnapshot, "there is no snapshot to test; see `cairn job list`");
     Ok(tests)
+}
+
+/// Tests one of the caller's own snapshots, with a sample of the usual size. It fails if the test does.
+pub(crate) async fn test_snapshot(call: &Call, snapshot: SnapshotId) -> Result<Totals> {
+    let (keys, sample) = (call.credential()?.keyring()?, TestRequest::USUAL_SAMPLE);
+    let TestRestore { restored, failure, .. } = restore_and_note(call, snapshot, &keys, sample).await?;
+    failure.map_or(Ok(restored), |note| Err(error!(Io, "{}", keys.open_note(&note).unwrap_or_default())))
+}
+
+async fn restore_and_note(
+    call: &Call,
+    snapshot: SnapshotId,
+    keys: &HostKeys,
+    sample: Totals,
+) -> Result<TestRestore> {
+    let (credential, ledger) = (call.credential()?, call.ledger()?);
+    let restored = match Pinned::open(&call.cluster()?, snapshot, |record| credential.keys_for(record)).await
+    {
+        Err(error) if error.is(ErrorKind::NotFound) => return Err(error),
+        Err(error) => Err(error),
+        Ok(pinned) => {
+            let restored = restore_sample(&pinned.tree, sample).await;
+            pinned.release().await;
+            restored
+        }
+    };
+    let failure = restored.as_ref().err().map(|error| seal_note(keys, ledger.env().random(), &error.message));
+    let test = TestRestore {
+        time: ledger.env().wall_clock(),
+        snapshot,
+        restored: restored.unwrap_or_default(),
+        failure,
+    };
+    ledger.submit(Command::NoteTest(test.clone())).await.map(|_| test)
 }

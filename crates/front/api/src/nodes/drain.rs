@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use cairn_core::{NodeId, Result, error};
-use cairn_ledger::{Command, LedgerClient, NodeState, messages::WhoLeads, policy::forecast};
+use cairn_ledger::{Command, NodeState, messages::WhoLeads};
+use cairn_ledger_client::LedgerClient;
+use cairn_ledger_policy::{Assess, forecast};
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -58,6 +60,14 @@ pub async fn plan_drain(call: &Call, name: &str) -> Result<DrainPlan> {
         ends_sites,
         forecast: Forecast::of(&planned),
     })
+}
+
+/// Why a drain of this node would be refused, if it would.
+pub async fn obstacle_to_drain(call: &Call, name: &str) -> Result<Option<String>> {
+    let status = status::fetch(&call.ledger()?).await?;
+    let node = status.map.named(name).ok_or_else(|| error!(NoSuchNode, "no node is called {name:?}"))?.id;
+    let plan = move || forecast::Forecast::of_drain(&status.map, &status.usage(), node).err();
+    Ok(call.ledger()?.env().blocking(plan).await.map(|refusal| refusal.message))
 }
 
 impl DrainPlan {

@@ -2,10 +2,8 @@
 
 use cairn_core::{Result, ensure, error};
 use cairn_env::Access;
-use cairn_ledger::{
-    Command,
-    policy::{forecast, usage::Loads},
-};
+use cairn_ledger::Command;
+use cairn_ledger_policy::{Assess, forecast, usage::Loads};
 use serde::Serialize;
 
 use crate::{Call, status};

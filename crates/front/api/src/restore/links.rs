@@ -4,10 +4,8 @@ use std::path::Path;
 
 use cairn_core::{Result, ensure, escape};
 use cairn_format::tree::Kind;
-use cairn_restore::{
-    read::{Pinned, SnapshotPath},
-    restore::leads_elsewhere,
-};
+use cairn_restore::leads_elsewhere;
+use cairn_snapshot::read::{Pinned, SnapshotPath};
 
 use crate::{Call, Topic};
 

@@ -4,6 +4,7 @@ pub mod guest;
 mod links;
 mod namesakes;
 mod owners;
+mod rbd;
 
 use std::{
     path::PathBuf,
@@ -14,11 +15,9 @@ use std::{
 use cairn_core::{Error, Result, SnapshotId, error, escape};
 use cairn_env::OsDisk;
 use cairn_format::series::FlawedFile;
-pub use cairn_restore::restore::{Guard, Overwrite, Progress};
-use cairn_restore::{
-    read::{Pinned, SnapshotPath, View},
-    restore::{self as engine, Notice, Remark, Unsaved},
-};
+use cairn_restore::{self as engine, Notice, Remark, Unsaved};
+pub use cairn_restore::{Guard, Overwrite, Progress};
+use cairn_snapshot::read::{Pinned, SnapshotPath, View};
 use cairn_source::patterns::Patterns;
 use serde::Serialize;
 
@@ -33,7 +32,7 @@ use crate::{
 
 /// Bounds the reply. There is a notice for every problem.
 const LISTED_PROBLEMS: usize = 1000;
-/// How long an interrupted restore may take to remove its drafts.
+/// How long an interrupted restore may take to remove its drafts. One that has files aside takes as long as it needs.
 const WIND_DOWN: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
@@ -43,6 +42,8 @@ pub struct Request {
     pub target: PathBuf,
     /// None means all that lies in `strip_prefix`.
     pub paths: Vec<SnapshotPath>,
+    /// Adds the logs that the snapshot has beside any SQLite database among the `paths`.
+    pub adds_logs: bool,
     /// The folder of the snapshot that the target stands for. `None` is `/`.
     pub strip_prefix: Option<SnapshotPath>,
     /// Patterns of what to leave out, and files of such patterns.
@@ -52,7 +53,8 @@ pub struct Request {
     pub ownership: Ownership,
     /// Removes from the restored folders what the snapshot lacks.
     pub delete: bool,
-    /// Replaces and deletes files even if some of the snapshot can't be read.
+    /// Replaces and deletes files even if some of the snapshot can't be read. It is off because one of those files may be the
+    /// last copy of what is lost. Turn it on once you have looked for such a copy. See `journal/accountable-restores.md`.
     pub despite_damage: bool,
     pub guard: Option<Guard>,
     /// See [`engine::Request::refuses_links`].
@@ -147,7 +149,10 @@ async fn restore_pinned(
     mut watcher: impl Watcher,
 ) -> Result<Restored> {
     let (prefix, progress) = (request.prefix(), Arc::new(Progress::default()));
-    let chosen = behind_links(call, pinned, &request.target, &prefix, chosen).await?;
+    let mut chosen = behind_links(call, pinned, &request.target, &prefix, chosen).await?;
+    if request.adds_logs {
+        chosen = engine::sqlite::with_saved_logs(&pinned.tree, &chosen).await?;
+    }
     let mut views = pinned.spare_views(&chosen, excluded.as_ref()).await;
     engine::keep_views_of_writable(&request.target, &prefix, &mut views);
     let views = &views;
@@ -201,12 +206,14 @@ async fn restore_pinned(
         cancelled.await;
         progress.interrupt();
         tokio::time::sleep(WIND_DOWN).await;
+        progress.until_tidy().await;
     };
     tokio::select! {
+        biased;
         restored = engine::restore(&pinned.tree, work, progress.clone(), report) => restored?,
         () = wind_down => return Err(error!(
             Interrupted,
-            "interrupted; the restore is incomplete, and may have left drafts, which the next one removes"
+            "interrupted; the restore is incomplete, and may have left drafts and replaced files, which the next one removes and puts back"
         )),
     }
     changes.sort_by(|a, b| a.path.cmp(&b.path));
@@ -231,6 +238,14 @@ fn pass_on(call: &Call, path: &SnapshotPath, remark: Remark) {
         Remark::SetAside(name) => call.note(
             Topic::LeftAlone,
             format!("{path} is kept as {}, since SQLite would apply that log to the restored database", escape(&name)),
+        ),
+        Remark::PutBack(files) => call.inform(
+            Topic::LeftAlone,
+            format!("{path}: put back {files} files that a killed restore had replaced or deleted; run that one again, unless this is it"),
+        ),
+        Remark::Renamed(name) => call.inform(
+            Topic::LeftAlone,
+            format!("{path} is restored as {}: it holds what an unfinished restore had set aside when the backup ran", escape(&name)),
         ),
         Remark::ReplacedUnasked => call.note(
             Topic::ReplacedOnShare,

@@ -3,7 +3,7 @@
 use cairn_core::{Result, SnapshotId, error};
 use cairn_format::series::is_called;
 use cairn_ledger::Snapshot;
-use cairn_restore::read::{Choice, SnapshotPath};
+use cairn_snapshot::read::{Choice, SnapshotPath};
 
 use crate::{Call, Topic, mirrors, snapshot_choice::Which};
 
@@ -45,7 +45,10 @@ pub async fn follow(
         (Some((own, ..)), Some((named, ..))) if own == named => Ok(None),
         (Some((id, then, ..)), _) => {
             call.note(Topic::OtherSeries, format!("using snapshot {id}, which has this guest as {then}"));
-            Ok(Some((Which { snapshot: id.to_string(), at: None, ..which.clone() }, then)))
+            Ok(Some((
+                Which { snapshot: id.to_string(), at: None, before_loss: false, ..which.clone() },
+                then,
+            )))
         }
         (None, Some((id, .., its_tags))) if its_tags == tags => Err(error!(
             NoSuchSnapshot,

@@ -4,10 +4,8 @@ use std::path::PathBuf;
 
 use cairn_core::{Context, ErrorKind, Result, error, escape_path};
 use cairn_format::tree::{Entry, Kind};
-use cairn_restore::{
-    read::{Pinned, SnapshotPath, write_file},
-    restore::{Accounts, Owners},
-};
+use cairn_restore::{Accounts, Owners};
+use cairn_snapshot::read::{Pinned, SnapshotPath, write_file};
 
 /// Far more than a million accounts take.
 const MOST_ACCOUNT_BYTES: u64 = 128 << 20;

@@ -67,18 +67,26 @@ pub enum Concern {
     Unverified,
     /// Jobs have too little time to compare all their unchanged data in 28 days.
     LateSpotChecks,
+    /// Hosts have found most files of a path or a home encrypted.
+    Encrypted,
     /// The cluster needs more nodes or disks soon.
     LowSpace,
     /// The last push to the mirror failed.
     MirrorFailed,
     /// The cluster was filled from a mirror, and has none of its own yet.
     MirrorNotTakenOver,
+    /// The cluster has no retention policy or no lock, or has had no test restore.
+    NotSetUp,
 }
 
 impl Finding {
     pub(super) fn new(concern: Concern, message: String) -> Self {
         let severity = match concern {
-            Concern::Redundancy | Concern::Sites | Concern::Waiting | Concern::MoreWaiting => Severity::Info,
+            Concern::Redundancy
+            | Concern::Sites
+            | Concern::Waiting
+            | Concern::MoreWaiting
+            | Concern::NotSetUp => Severity::Info,
             Concern::LedgerMargin
             | Concern::LateSpotChecks
             | Concern::GoneNodes

@@ -6,6 +6,7 @@ mod mirror;
 mod node_row;
 mod outlook;
 mod redundancy;
+mod safeguards;
 mod sites;
 
 use std::time::Duration;
@@ -13,11 +14,14 @@ use std::time::Duration;
 use cairn_core::{Code, Epoch, Error, Level, Result, Timestamp, error, escape};
 use cairn_env::Access;
 use cairn_ledger::{
-    LedgerClient, Node,
+    Node,
     fleet::{Age, GetFleet, ListLateChecks},
+    keeping::GetSafeguards,
     messages::{GetStatus, Status},
     queries::{GetMirroring, ListAwaited, ListOtherMirrors},
 };
+use cairn_ledger_client::LedgerClient;
+use cairn_ledger_policy::Assess;
 use cairn_node::RollCall;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -30,6 +34,7 @@ pub use self::{
     node_row::NodeRow,
     outlook::{Addition, Outlook, Transfer, TransferKind},
     redundancy::{Losses, Resilience, Wait},
+    safeguards::Safeguard,
     sites::SiteRow,
 };
 use crate::{Call, jobs::OLD_AFTER, json::as_text};
@@ -120,6 +125,8 @@ pub async fn status(call: &Call, request: Request) -> Result<Health> {
     let (mirroring, lag) = if hosts.is_some() { ledger.ask(GetMirroring).await? } else { Default::default() };
     let knows_checks = hosts.is_some() && status.map.level >= cairn_core::Level::SEVENTH;
     let late_checks = if knows_checks { ledger.ask(ListLateChecks).await? } else { Vec::new() };
+    let safeguards = if knows_checks { Some(ledger.ask(GetSafeguards).await?) } else { None };
+    let missing = safeguards.into_iter().flat_map(|it| Safeguard::missing(it, status.summary.snapshots > 0));
     let late_spot_checks = Vec::from_iter(late_checks.into_iter().map(LateSpotCheck::of));
     let others = if mirroring.others.is_empty() { Vec::new() } else { ledger.ask(ListOtherMirrors).await? };
     let now = ledger.env().wall_clock();
@@ -129,7 +136,9 @@ pub async fn status(call: &Call, request: Request) -> Result<Health> {
         healthy: status.is_healthy(),
         findings: findings::all(&redundancy, &outlook, &mirroring)
             .into_iter()
+            .chain(hosts.as_ref().and_then(Attention::finding))
             .chain(LateSpotCheck::finding(&late_spot_checks))
+            .chain(missing.map(|it| Finding::new(Concern::NotSetUp, it.advice().into())))
             .collect(),
         leader: map.node(status.leader).map(|node| node.spec.name.clone()),
         code: map.settings.code,
@@ -192,7 +201,7 @@ fn no_leader(silent: Option<Vec<Node>>) -> Error {
     };
     error!(
         NoCluster,
-        "the cluster has no leader; {advice}; or see troubleshooting/lost-ledger.md in the manual"
+        "the cluster has no leader; {advice}; or see `cairn recover --trust-disks` and troubleshooting/lost-ledger.md in the manual"
     )
 }
 

@@ -2,14 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use cairn_ledger::{
-    Node,
-    messages::Status,
-    policy::{
-        balance::Plan,
-        capacity::{Capacity, Shortfall},
-        usage::Usage,
-    },
+use cairn_ledger::{Node, messages::Status};
+use cairn_ledger_policy::{
+    Assess,
+    balance::Plan,
+    capacity::{Capacity, Shortfall},
+    usage::Usage,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -86,6 +84,9 @@ impl Outlook {
 }
 
 fn advice(status: &Status, lack: &Shortfall) -> String {
+    if lack.node_bytes == 0 {
+        return "the nodes have no usable room; free some on their disks, or add disks".into();
+    }
     let more = |count: u64, noun, bytes| {
         format!("{count} more {noun}{} of {}", if count == 1 { "" } else { "s" }, cairn_units::bytes(bytes))
     };

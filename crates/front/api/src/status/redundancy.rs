@@ -1,9 +1,8 @@
 //! What the cluster can lose, and what keeps it from bearing more.
 
 use cairn_core::{Timestamp, escape};
-use cairn_ledger::{
-    Margin, NodeState, PackCondition, messages::Status, policy::domains::Domains, queries::Awaited,
-};
+use cairn_ledger::{Margin, NodeState, PackCondition, messages::Status, queries::Awaited};
+use cairn_ledger_policy::{Assess, domains::Domains};
 use cairn_units as units;
 use serde::Serialize;
 use utoipa::ToSchema;

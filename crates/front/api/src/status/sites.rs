@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use cairn_core::escape;
 use cairn_ledger::{SiteLoss, messages::Status};
+use cairn_ledger_policy::Assess;
 use serde::Serialize;
 use utoipa::ToSchema;
 

@@ -26,7 +26,7 @@ pub struct Posted {
 
 /// It is the same for all tokens with one grant, since each visit from a panel brings a new one, and all tabs share the cookie.
 fn proof_of(caller: &Caller) -> String {
-    digest(&("form", &caller.server.secret, &caller.grant, caller.tenure()))
+    digest(&("form", &caller.server.secret(), &caller.grant, caller.tenure()))
 }
 
 pub fn proof(caller: &Caller) -> Html {
@@ -47,7 +47,7 @@ pub fn fields_of(scope: &Scope) -> Html {
 }
 
 /// A browser would change the line breaks in a name.
-pub fn path_value(path: &cairn_restore::read::SnapshotPath) -> String {
+pub fn path_value(path: &cairn_snapshot::read::SnapshotPath) -> String {
     utf8_percent_encode(&path.to_json(), &const { NON_ALPHANUMERIC.remove(b'/') }).to_string()
 }
 
@@ -88,7 +88,7 @@ impl Posted {
 
     /// It is safe in an address.
     pub fn snapshot(&self) -> Result<&str> {
-        self.field("snapshot").parse::<cairn_restore::read::Choice>().map(|_| self.field("snapshot"))
+        self.field("snapshot").parse::<cairn_snapshot::read::Choice>().map(|_| self.field("snapshot"))
     }
 
     pub fn paths(&self) -> Result<Vec<FilePath>> {

@@ -16,7 +16,9 @@ use serde::Deserialize;
 
 use super::{
     files::{folder_link, search_form},
-    layout::{Page, Reload, badge, host_link, link, moment, page, pager, sentence, table, text, window},
+    layout::{
+        Page, Reload, badge, host_link, link, moment, page, pager, plain, sentence, table, text, window,
+    },
 };
 use crate::{
     caller::Caller,
@@ -31,6 +33,9 @@ pub struct Narrowing {
     /// A part of a host's name.
     #[serde(default)]
     name: String,
+    /// One of [`STATES`], or nothing for all hosts.
+    #[serde(default)]
+    state: String,
     /// A job's id.
     job: Option<String>,
     #[serde(default)]
@@ -41,23 +46,31 @@ fn has_failed_test(job: &Job) -> bool {
     job.test.as_ref().is_some_and(|test| test.result == TestResult::Failed)
 }
 
-/// `jobs` include its troubled ones.
+/// Whether a host is in a state, given at least its troubled jobs.
+type IsIn = fn(&hosts::Listed, &[&Job]) -> bool;
+
+/// Each with its tone and its name.
+const STATES: [(IsIn, &str, &str); 9] = [
+    (|host, _| host.revoked, "", "revoked"),
+    (|host, _| host.encrypted, "bad", "encrypted"),
+    (|host, _| host.last_failure.is_some(), "bad", "failed"),
+    (|_, jobs| jobs.iter().any(|job| !job.dismissed && has_failed_test(job)), "bad", "test failed"),
+    (|host, _| host.jumped, "warn", "jump"),
+    (|host, _| host.incomplete, "warn", "incomplete"),
+    (|host, _| host.old, "warn", "late"),
+    (|_, jobs| jobs.iter().any(|job| !job.dismissed && job.mixed), "warn", "mixed"),
+    (|host, _| host.last_success.is_none(), "warn", "no backup"),
+];
+
 fn host_badges(host: &hosts::Listed, jobs: &[&Job]) -> Html {
-    let any = |is_so: fn(&Job) -> bool| jobs.iter().any(|job| !job.dismissed && is_so(job));
-    badges([
-        (host.revoked, "", "revoked"),
-        (host.last_failure.is_some(), "bad", "failed"),
-        (any(has_failed_test), "bad", "test failed"),
-        (host.incomplete, "warn", "incomplete"),
-        (host.old, "warn", "late"),
-        (any(|job| job.mixed), "warn", "mixed"),
-        (host.last_success.is_none(), "warn", "no backup"),
-    ])
+    badges(STATES.map(|(is_in, tone, name)| (is_in(host, jobs), tone, name)))
 }
 
 pub fn job_badges(job: &Job) -> Html {
     badges([
+        (job.encrypted, "bad", "encrypted"),
         (job.failed, "bad", "failed"),
+        (job.jump.is_some(), "warn", "jump"),
         (has_failed_test(job), "bad", "test failed"),
         (job.incomplete, "warn", "incomplete"),
         (job.old, "warn", "late"),
@@ -81,10 +94,20 @@ pub fn why(job: &Job) -> String {
     let of_test = job.test.as_ref().and_then(|test| test.reason.as_deref());
     let late = job.old.then_some("it has not succeeded on time; check the host and its timer");
     let mixed = job.mixed.then_some("its dumps may differ; see `cairn job confirm`");
-    Vec::from_iter([of_run, of_test, late, mixed].into_iter().flatten()).join("\n")
+    let jump = job.jump.as_ref().map(|jump| {
+        let (time, [sent, usual]) = (moment(jump.time), [jump.bytes, jump.usual_bytes].map(bytes));
+        format!(
+            "on {time} it sent {sent}, against at most {usual} before; the snapshot before that is {}",
+            jump.before
+        )
+    });
+    plain(&Vec::from_iter([of_run, of_test, late, mixed, jump.as_deref()].into_iter().flatten()).join("\n"))
 }
 
-pub async fn list(caller: Caller, Query(Narrowing { name, skip, .. }): Query<Narrowing>) -> Reply<Page> {
+pub async fn list(
+    caller: Caller,
+    Query(Narrowing { name, state, skip, .. }): Query<Narrowing>,
+) -> Reply<Page> {
     let mut hosts = hosts::list(caller.fleet()?).await?;
     let Some(jobs) = caller.server.jobs.get(caller.fleet()?).await.transpose()? else {
         return Ok(page(Some(&caller), "Hosts", Reload::Soon, super::overview::loading()));
@@ -93,13 +116,20 @@ pub async fn list(caller: Caller, Query(Narrowing { name, skip, .. }): Query<Nar
     jobs.troubled.iter().for_each(|job| troubled.entry(job.host.as_str()).or_default().push(job));
     let jobs_of = |host: &hosts::Listed| troubled.get(host.name.as_str()).map_or(&[][..], Vec::as_slice);
     hosts.retain(|host| host.name.to_lowercase().contains(&name.trim().to_lowercase()));
+    if let Some((is_in, ..)) = STATES.iter().find(|(.., name)| *name == state) {
+        hosts.retain(|host| is_in(host, jobs_of(host)) && host.revoked == (state == "revoked"));
+    }
     hosts.sort_by_cached_key(|host| {
         let is_well =
             !host.old && !host.incomplete && host.last_success.is_some() && jobs_of(host).is_empty();
-        (host.revoked, host.last_failure.is_none(), is_well, host.name.clone())
+        (host.revoked, !host.encrypted, host.last_failure.is_none(), is_well, host.name.clone())
     });
     let shown = window(skip, ROWS_SHOWN, hosts.len());
-    let address = link(&Scope::new(caller.clone(), None), "/hosts", &[("name", &name), ("skip", "")]);
+    let address = link(
+        &Scope::new(caller.clone(), None),
+        "/hosts",
+        &[("name", &name), ("state", &state), ("skip", "")],
+    );
     let rows = hosts[shown.clone()].iter().map(|host| {
         [
             html! { a href=(host_link(&host.name)) { (host.name) } },
@@ -113,6 +143,11 @@ pub async fn list(caller: Caller, Query(Narrowing { name, skip, .. }): Query<Nar
         form.line role="search" {
             label for="name" { "Find a host" }
             input #name type="search" name="name" value=(name);
+            label for="state" { "State" }
+            select #state name="state" {
+                option value="" { "any" }
+                @for (.., word) in STATES { option selected[word == state] { (word) } }
+            }
             button { "Search" }
         }
         (table(["Host", "State", "Last backup", "Last upload", "Release"], rows, "There is no such host. The admin enrols one with `cairn host add`."))
@@ -140,22 +175,30 @@ pub async fn show(
     let all = if credential.may(Access::Monitors) { hosts::list(call).await? } else { Vec::new() };
     let latest = job.is_none().then_some(1);
     let listing = call.another(drop);
-    let snapshots = snapshots::list(
+    let mut snapshots = snapshots::list(
         &listing,
         &snapshots::Request { host, job: job.clone(), latest, ..Default::default() },
     )
     .await?;
+    // A credential may read a job's name, and yet have no key to its snapshots.
+    let names = HashMap::<_, _>::from_iter(jobs.iter().map(|job| (&job.id, &job.job)));
+    for snapshot in &mut snapshots {
+        snapshot.job = names.get(&snapshot.job).map_or(&snapshot.job, |name| name).clone();
+    }
     let is_in_other_group = |group| all.iter().any(|host| host.name == name && host.group != group);
     let can_search = snapshots.iter().any(|snapshot| snapshot.can_open)
         || credential.has_keys() && !credential.group().is_some_and(is_in_other_group);
     let snapshots = html! {
+        @if credential.group().is_some_and(is_in_other_group) {
+            p.note { "This host is outside this console's group, so its files and the names of its jobs can't be read here." }
+        }
         @if listing.may_be_stale() { p.note.warn { (sentence(STALE)) } }
         (snapshot_table(&scope, &snapshots))
     };
     if let (Some(_), Some(job)) = (job, jobs.first()) {
         let content = html! {
             p { (job_badges(job)) "On " a href=(host_link(&name)) { (name) } " " span.quiet { (job.paths) } }
-            @for reason in why(job).lines() { p.note.warn { (reason) } }
+            @if !why(job).is_empty() { p.note.warn.output { (why(job)) } }
             h2 { "Recent runs" } (run_table(job))
             h2 { "Snapshots" } (snapshots)
         };
@@ -206,7 +249,7 @@ fn run_table(job: &Job) -> Html {
             ]),
             text(run.took.map(|took| cairn_units::period(Duration::from_millis(took.0))).unwrap_or_default()),
             text(run.bytes_uploaded.map(bytes).unwrap_or_default()),
-            text(run.reason.as_deref().unwrap_or_default()),
+            text(plain(run.reason.as_deref().unwrap_or_default())),
         ]
     });
     table(["Ended", "Result", "Took", "Uploaded", "Reason"], rows, "No run is recorded.")

@@ -19,6 +19,8 @@ pub enum Reload {
     Soon,
     /// The same, but it has controls. For as long as it has a part called `news`, only that and the heading are renewed.
     News,
+    /// It follows something that takes hours, and asks the leader each time.
+    Often,
     /// People leave it open, to watch.
     EachMinute,
 }
@@ -28,6 +30,7 @@ impl Reload {
         match self {
             Self::Never => None,
             Self::Soon | Self::News => Some(3),
+            Self::Often => Some(10),
             Self::EachMinute => Some(60),
         }
     }
@@ -73,8 +76,12 @@ fn navigation(caller: &Caller) -> Html {
                 a href="/" { "Overview" }
                 @if credential.may(Access::Monitors) {
                     a href="/hosts" { "Hosts" }
+                    a href="/jobs" { "Jobs" }
+                    a href="/orders" { "Orders" }
+                    a href="/audit" { "Audit record" }
                 } @else {
                     a href=(host_link(credential.name())) { "This host" }
+                    a href="/jobs" { "Jobs" }
                     a href="/accounts" { "Accounts" }
                 }
             } @else {
@@ -139,6 +146,20 @@ pub fn count(number: u64, noun: &str) -> String {
 pub fn sentence(message: &str) -> String {
     let mut letters = message.trim_end_matches('.').chars();
     format!("{}{}.", letters.next().unwrap_or(' ').to_uppercase(), letters.as_str())
+}
+
+/// What a command has printed, without its colours.
+pub fn plain(output: &str) -> String {
+    anstream::adapter::strip_str(output).to_string()
+}
+
+/// A message without its closing advice, if that is for the command line.
+pub fn without_commands(message: &str) -> &str {
+    let is_for_terminal = |advice: &str| advice.contains("`cairn ") || advice.contains(" --");
+    message
+        .rsplit_once("; ")
+        .filter(|(_, advice)| is_for_terminal(advice))
+        .map_or(message, |(cause, _)| cause)
 }
 
 /// `tone` is `good`, `warn` or `bad`. The word says the same, for those who can't see the colour.

@@ -1,10 +1,13 @@
 //! The web pages. They are rendered here and need no script, and `maud` escapes every value that goes into them.
 
+mod audit;
 mod chart;
+mod databases;
 mod files;
 mod form;
 mod hosts;
 mod layout;
+mod orders;
 mod overview;
 mod restores;
 mod selections;
@@ -31,6 +34,9 @@ pub fn all() -> Router<Arc<Shared>> {
         .route("/jobs", get(overview::troubled_jobs))
         .route("/hosts", get(hosts::list))
         .route("/hosts/{name}", get(hosts::show))
+        .route("/orders", get(orders::list))
+        .route("/orders/{id}", get(orders::show))
+        .route("/audit", get(audit::list))
         .route("/accounts", get(hosts::accounts))
         .route("/points", get(files::points))
         .route("/search", get(files::search))
@@ -40,6 +46,10 @@ pub fn all() -> Router<Arc<Shared>> {
         .route("/restores/new", post(restores::select))
         .route("/snapshots/{snapshot}/restore/{selection}", get(restores::confirm))
         .route("/restores", post(restores::begin))
+        .route("/databases", get(databases::list))
+        .route("/databases/restore", post(databases::begin))
+        .route("/databases/tasks/{id}", get(databases::task))
+        .route("/databases/tasks/{id}/undo", post(databases::undo))
         .route("/tasks/{id}", get(restores::task))
         .route("/tasks/{id}/cancel", post(restores::cancel))
         .route("/tasks/{id}/undo", post(restores::undo))

@@ -1,6 +1,6 @@
 //! The cluster's health, and the jobs that need a look.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use axum::{
     extract::Query,
@@ -9,6 +9,7 @@ use axum::{
 use cairn_api::{
     Call, Severity,
     jobs::{self, Job, Period},
+    nodes,
     status::{self, Concern, Finding, Health},
 };
 use cairn_core::{Result, error};
@@ -32,6 +33,8 @@ use super::{
 use crate::{caller::Caller, failure::Reply, text::Time, tokens::Role};
 
 const JOBS_ON_OVERVIEW: usize = 10;
+/// Planning a drain takes time, and one at a time is enough.
+const DRAINS_PLANNED: usize = 1;
 const JOBS_PER_PAGE: usize = 100;
 /// How long a page waits for the jobs before it says that they are loading.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -44,6 +47,7 @@ pub struct Jobs {
     /// Failed ones first, and then the most recent.
     pub troubled: Vec<Job>,
     hours: Vec<Period>,
+    last_hour: Period,
 }
 
 type Reading = watch::Receiver<Option<(Instant, Result<Arc<Jobs>>)>>;
@@ -80,9 +84,10 @@ fn begin_reading(call: Call) -> Reading {
 
 async fn read_jobs(call: &Call) -> Result<Jobs> {
     let read = Time::now();
-    let (hours, mut troubled) = jobs::periods(call, None, Duration::from_secs(3600), 24).await?;
+    let jobs::Periods { each: hours, latest: last_hour, mut troubled } =
+        jobs::periods(call, None, Duration::from_secs(3600), 24).await?;
     troubled.sort_by_key(|job| std::cmp::Reverse((job.failed, job.runs.last().map(|run| run.time))));
-    Ok(Jobs { read, troubled, hours })
+    Ok(Jobs { read, troubled, hours, last_hour })
 }
 
 pub fn loading() -> Html {
@@ -97,9 +102,18 @@ pub async fn home(caller: Caller) -> Reply<Response> {
     let (health, jobs) =
         tokio::join!(status::status(call, status::Request::default()), caller.server.jobs.get(call));
     let reload = if jobs.is_none() && health.is_ok() { Reload::Soon } else { Reload::EachMinute };
+    let mut obstacles = Vec::new();
+    for node in health
+        .iter()
+        .flat_map(|health| &health.nodes)
+        .filter(|node| node.state == "down")
+        .take(DRAINS_PLANNED)
+    {
+        obstacles.extend(nodes::obstacle_to_drain(call, &node.name).await.ok());
+    }
     let content = or_failure(health.map_err(|error| caller.server.heed(error)).map(|health| {
         html! {
-            (summary(&health))
+            (summary(&health, jobs.as_ref().and_then(|jobs| jobs.as_deref().ok()), &obstacles))
             (jobs.map_or_else(loading, |jobs| or_failure(jobs.map(|jobs| recent(&jobs)))))
             h2 { "Nodes" }
             (nodes(&health))
@@ -120,18 +134,36 @@ fn words_of(finding: &Finding) -> String {
     sentence(&format!("{subject}{}", finding.message))
 }
 
-fn summary(health: &Health) -> Html {
+/// `obstacles` says for the first nodes that are down what keeps them from being drained.
+fn summary(health: &Health, jobs: Option<&Jobs>, obstacles: &[Option<String>]) -> Html {
     let attention = health.hosts.iter().flat_map(|hosts| {
+        let have = if hosts.encrypted.len() == 1 {
+            "has files that look encrypted"
+        } else {
+            "have files that look encrypted"
+        };
         [
-            (&hosts.failed, "failed"),
-            (&hosts.incomplete, "made an incomplete backup"),
-            (&hosts.old, "didn't back up on time"),
-            (&hosts.never, "never finished a backup"),
+            (&hosts.encrypted, have, "encrypted"),
+            (&hosts.jumped, "sent far more than usual", "jump"),
+            (&hosts.failed, "failed", "failed"),
+            (&hosts.incomplete, "made an incomplete backup", "incomplete"),
+            (&hosts.old, "didn't back up on time", "late"),
+            (&hosts.never, "never finished a backup", "no backup"),
         ]
     });
+    let troubled = BTreeSet::from_iter(attention.clone().flat_map(|(names, ..)| names)).len();
     html! {
         dl.tiles {
             div { dt { "Cluster" } dd { @if health.healthy { (badge("good", "Healthy")) } @else { (badge("bad", "Not healthy")) } } }
+            @if health.hosts.is_some() { div { dt { "Hosts" } dd {
+                @if troubled == 0 { (badge("good", "All well")) }
+                @else { (badge("bad", &format!("{troubled} need{} a look", if troubled == 1 { "s" } else { "" }))) }
+            } } }
+            @if let Some(Jobs { last_hour: hour, .. }) = jobs { div { dt { "In the last hour" } dd {
+                (badge(if hour.complete > 0 { "good" } else { "" }, &format!("{} complete", hour.complete)))
+                @if hour.incomplete > 0 { (badge("warn", &format!("{} incomplete", hour.incomplete))) }
+                (badge(if hour.failed > 0 { "bad" } else { "" }, &format!("{} failed", hour.failed)))
+            } } }
             div { dt { "Used" } dd { (bytes(health.space.used_bytes)) } }
             div { dt { "Free" } dd { (bytes(health.space.free_bytes)) } }
             div { dt { "Snapshots" } dd { (health.snapshots) } }
@@ -146,17 +178,25 @@ fn summary(health: &Health) -> Html {
             "Last push to the mirror" @if !health.other_mirrors.is_empty() { " " (mirror.url) } ": " (mirror.last_push.map_or("never".into(), moment)) "."
             @if let Some(since) = mirror.behind_since { " The first snapshot that it lacks is of " (moment(since)) "." }
         } }
-        @for node in health.nodes.iter().filter(|node| node.state == "down") {
-            p.note.bad { "Node " (node.name) " is down. Start it, or drain it if it is gone for good." }
+        @for (place, node) in health.nodes.iter().filter(|node| node.state == "down").enumerate() {
+            p.note.bad {
+                "Node " (node.name) " is down. "
+                @match obstacles.get(place) {
+                    Some(None) => "Start it, or drain it if it is gone for good.",
+                    Some(Some(obstacle)) => { "Start it. If it is gone for good, it can't be drained yet: " (obstacle) "." }
+                    None => "Start it.",
+                }
+            }
         }
         @for finding in &health.findings {
             p.note.bad[finding.severity == Severity::Warning].warn[finding.severity == Severity::Note] { (words_of(finding)) }
         }
-        @for (names, trouble) in attention.filter(|(names, _)| !names.is_empty()) {
+        @for (names, trouble, state) in attention.filter(|(names, ..)| !names.is_empty()) {
             p.note.warn {
                 (count(names.len() as u64, "host")) " " (trouble) ": "
                 @for name in names.iter().take(10) { a href=(host_link(name)) { (name) } " " }
-                @if names.len() > 10 { a href="/hosts" { "and more" } }
+                @if names.len() > 10 { "and more. " }
+                a href={ "/hosts?state=" (state.replace(' ', "+")) } { "Show these hosts" }
             }
         }
     }
@@ -213,7 +253,7 @@ fn nodes(health: &Health) -> Html {
 #[derive(Deserialize)]
 pub struct Paging {
     #[serde(default)]
-    skip: usize,
+    pub skip: usize,
 }
 
 pub async fn troubled_jobs(caller: Caller, Query(Paging { skip }): Query<Paging>) -> Reply<Page> {

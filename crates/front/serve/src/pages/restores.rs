@@ -11,7 +11,7 @@ use maud::{Html, html};
 use super::{
     files::folder_link,
     form::{self, Posted, hidden},
-    layout::{Page, Reload, badge, count, link, moment, page, sentence, table, text},
+    layout::{Page, Reload, badge, count, link, moment, page, sentence, table, text, without_commands},
     selections,
 };
 use crate::{
@@ -146,6 +146,7 @@ pub async fn undo(Path(id): Path<String>, posted: Posted) -> Reply<Redirect> {
 /// Its tone, and its state in words.
 fn standing(task: &Task) -> (&'static str, String) {
     let (tone, words) = match task.progress.state {
+        _ if task.is_cancelling && !task.progress.has_ended() => ("warn", "is being cancelled"),
         State::Queued => ("warn", "is waiting for its turn"),
         State::Preparing => ("warn", "is being prepared"),
         State::Restoring => ("warn", "is under way"),
@@ -181,7 +182,7 @@ fn news(scope: &Scope, task: &Task) -> Html {
     let progress = &task.progress;
     let is_broken_off = matches!(progress.state, State::Failed | State::Cancelled);
     html! {
-        @if let Some(reason) = &progress.error { p.note.bad role="alert" { (sentence(&reason.message)) } }
+        @if let Some(reason) = &progress.error { p.note.bad role="alert" { (sentence(without_commands(&reason.message))) } }
         @if is_broken_off && progress.has_written { p.note.warn {
             @if progress.target.is_some() { "The copy is incomplete. Your other files weren't changed." }
             @else { "It stopped partway, so some files may have been changed or removed already. Run it again to finish it." }
@@ -227,8 +228,21 @@ fn news(scope: &Scope, task: &Task) -> Html {
         @if let Some(target) = &progress.target { p { "The copy's folder is " strong { (target.0) } "." } }
         @if progress.problem_count > 0 {
             h2 { (count(progress.problem_count, "problem")) }
-            ul { @for problem in &progress.problems { li { (problem) } } }
+            ul { @for problem in &progress.problems { li { (without_commands(problem)) } } }
             @if progress.problem_count > progress.problems.len() as u64 { p { "These are only the first " (progress.problems.len()) "." } }
+        }
+    }
+}
+
+fn retry_form(scope: &Scope, task: &Task) -> Html {
+    html! {
+        form method="post" action="/restores" {
+            (form::fields_of(scope))
+            (hidden("snapshot", &task.snapshot))
+            @for path in &task.paths { (hidden("path", &form::path_value(&path.0))) }
+            @for (_, value, ..) in MODES.iter().filter(|(mode, ..)| *mode == task.mode) { (hidden("mode", value)) }
+            div.actions { button.primary { "Try again" } }
+            (without_undo())
         }
     }
 }
@@ -252,10 +266,11 @@ pub async fn task(caller: Caller, Path(id): Path<String>, Query(query): Query<Fo
     let (progress, may_change) = (&task.progress, !caller.grant.read_only);
     let content = html! {
         div id=[(!progress.has_ended()).then_some("news")] { (news(&scope, &task)) }
-        @if may_change && !progress.has_ended() {
+        @if may_change && !progress.has_ended() && !task.is_cancelling {
             form method="post" action={ "/tasks/" (task.id) "/cancel" } { (form::fields_of(&scope)) button { "Cancel" } }
         }
         @if may_change && progress.has_ended() {
+            @if task.undoes.is_none() && matches!(progress.state, State::Failed | State::Cancelled) { (retry_form(&scope, &task)) }
             @if let Some(first) = &first {
                 @if let Some(later) = first.undone_by.as_ref().filter(|undo| **undo != task.id) {
                     p.note.good { "Another undo has done the rest. " a href=(task_link(&scope, later)) { "See that undo" } }

@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 
 use cairn_core::{Result, error};
 use cairn_credentials::credential::random_secret;
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 use parking_lot::Mutex;
 
 use super::form::Posted;

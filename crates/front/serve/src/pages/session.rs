@@ -14,7 +14,7 @@ use serde::Deserialize;
 
 use super::{
     form::Posted,
-    layout::{Page, Reload, page, sentence},
+    layout::{Page, Reload, page, sentence, without_commands},
 };
 use crate::{
     Shared,
@@ -54,7 +54,7 @@ pub async fn log_in(
 ) -> Reply<Response> {
     let stored = server.tokens.check(login.token.trim())?;
     let is_customer = stored.token.grant.role == Role::Customer;
-    let secret = if is_customer { login.token.trim().into() } else { stored.session(&server.secret) };
+    let secret = if is_customer { login.token.trim().into() } else { stored.session(&server.secret()) };
     Caller::with_token(&server, stored)?;
     let secure = if peer == Peer::Encrypted { "; Secure" } else { "" };
     let cookie = format!("{COOKIE}={secret}; Path=/; HttpOnly; SameSite=Lax{secure}");
@@ -81,8 +81,10 @@ pub fn failed(status: StatusCode, error: &Error) -> Page {
         StatusCode::SERVICE_UNAVAILABLE => "The backups can't be reached just now",
         _ => "That didn't work",
     };
+    let message =
+        if status == StatusCode::FORBIDDEN { &error.message } else { without_commands(&error.message) };
     let content = html! {
-        p.note.bad role="alert" { (sentence(&error.message)) }
+        p.note.bad role="alert" { (sentence(message)) }
         p { a href="/" { "Back to the start" } }
         p.quiet { "Error code: " (error.code.name()) }
     };

@@ -4,7 +4,7 @@ use cairn_api::snapshot_choice::Which;
 use cairn_core::{ErrorCode, Result};
 use cairn_format::snapshot::seal_note;
 use cairn_ledger::{Command, Snapshot};
-use cairn_restore::read::Choice;
+use cairn_snapshot::read::Choice;
 
 use super::Scope;
 

@@ -1,4 +1,5 @@
-//! A file's bytes, or a folder as a tar archive. A browser only ever saves these, and never shows them.
+//! A file's bytes, or a folder or an SQLite database with its logs as a tar archive.
+//! A browser only ever saves these, and never shows them.
 
 use std::{
     io::{self, BufWriter, Write},
@@ -14,7 +15,8 @@ use bytes::Bytes;
 use cairn_api::snapshot_choice::Which;
 use cairn_core::{Result, ensure, error};
 use cairn_format::tree::{Entry, Kind};
-use cairn_restore::read::{Pinned, SnapshotPath, write_file, write_tar};
+use cairn_restore::sqlite::with_saved_logs;
+use cairn_snapshot::read::{Pinned, SnapshotPath, write_file, write_tar};
 use futures::stream;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::{runtime::Handle, sync::mpsc, task};
@@ -47,9 +49,11 @@ impl Scope {
             file @ Some(Entry { kind: Kind::File(_), .. }) => file,
             Some(_) => return Err(error!(Invalid, "{path} is neither a file nor a folder")),
         };
+        let paths = with_saved_logs(&opened.tree, std::slice::from_ref(&path)).await?;
+        let file = file.filter(|_| paths.len() == 1);
         let mut name = String::from_utf8_lossy(path.components().last().unwrap_or(b"snapshot")).into_owned();
         if file.is_none() {
-            self.check_archive(&opened, &path).await?;
+            self.check_archive(&opened, &paths).await?;
             name += ".tar";
         }
         let headers = [
@@ -64,7 +68,7 @@ impl Scope {
         let (sender, pieces) = mpsc::channel(PIECES_AHEAD);
         let writing = task::spawn_blocking(move || {
             let mut out = BufWriter::with_capacity(PIECE_BYTES, Pipe(sender));
-            let written = Handle::current().block_on(write(&opened, &path, file, &mut out));
+            let written = Handle::current().block_on(write(&opened, &paths, file, &mut out));
             // Before the last piece, since the client may then ask for the next file at once.
             drop((self, places));
             let written = written.and_then(|()| Ok(out.flush()?));
@@ -80,16 +84,15 @@ impl Scope {
         Ok((headers, length, Body::from_stream(body)).into_response())
     }
 
-    async fn check_archive(&self, pinned: &Pinned, path: &SnapshotPath) -> Result<()> {
-        let most = self.caller.server.settings.max_archive_bytes;
+    async fn check_archive(&self, pinned: &Pinned, paths: &[SnapshotPath]) -> Result<()> {
+        let (path, most) = (&paths[0], self.caller.server.settings.max_archive_bytes);
         let is_large = |survey: &Survey| survey.bytes.saturating_add(survey.entries * HEAD_BYTES) > most;
         let is_refused = |survey: &Survey| is_large(survey) || !survey.closed.is_empty();
-        let survey =
-            Survey::of(self.owner(), &pinned.tree, std::slice::from_ref(path), is_refused, |_, _| {}).await?;
+        let survey = Survey::of(self.owner(), &pinned.tree, paths, is_refused, |_, _| {}).await?;
         if let Some(closed) = survey.closed.first() {
             return Err(error!(
                 Denied,
-                "{closed} belonged to another user, so this folder can't be downloaded whole; download its parts, or restore it"
+                "{closed} belonged to another user, so {path} can't be downloaded whole; download its parts, or restore it"
             ));
         }
         ensure!(
@@ -104,13 +107,13 @@ impl Scope {
 
 async fn write(
     pinned: &Pinned,
-    path: &SnapshotPath,
+    paths: &[SnapshotPath],
     file: Option<Entry>,
     out: &mut impl Write,
 ) -> Result<()> {
     match file {
-        Some(file) => write_file(&pinned.tree, path.parent(), file, out).await,
-        None => write_tar(&pinned.tree, &pinned.covered_paths().await?, path.clone(), out).await,
+        Some(file) => write_file(&pinned.tree, paths[0].parent(), file, out).await,
+        None => write_tar(&pinned.tree, &pinned.covered_paths().await?, paths, &paths[0].parent(), out).await,
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use cairn_core::{ErrorKind, Result, escape};
 use cairn_format::snapshot::{Details, Private};
 use cairn_ledger::Snapshot;
-use cairn_restore::read::{SnapshotPath, Tree};
+use cairn_snapshot::read::{SnapshotPath, Tree};
 
 use super::rights;
 use crate::accounts::Owner;

@@ -3,7 +3,7 @@
 use cairn_api::{ls::Listed, snapshot_choice::Which};
 use cairn_core::{Result, ensure};
 use cairn_format::tree::{Entry, Kind};
-use cairn_restore::read::{Depth, SnapshotPath, Step, Walk};
+use cairn_snapshot::read::{Depth, SnapshotPath, Step, Walk};
 use serde::Serialize;
 use utoipa::ToSchema;
 

@@ -7,6 +7,7 @@ mod listing;
 mod points;
 pub mod rights;
 mod search;
+mod usage;
 
 use std::{ops::Deref, sync::Arc};
 
@@ -14,15 +15,13 @@ use cairn_api::{
     Call, Severity, Topic,
     snapshot_choice::{Purpose, Which},
 };
-use cairn_backup::series::this_machine;
 use cairn_core::{Result, ensure, error, escape};
 use cairn_format::tree::Entry;
 use cairn_ledger::{Snapshot, Wholeness, queries::GetPosition};
 use cairn_reader::ChunkReader;
-use cairn_restore::{
-    read::{Choice, Pinned, SnapshotPath, Tree, Wanted},
-    restore::Unsaved,
-};
+use cairn_restore::Unsaved;
+use cairn_series::this_machine;
+use cairn_snapshot::read::{Choice, Pinned, SnapshotPath, Tree, Wanted};
 use parking_lot::Mutex;
 
 use self::audit::is_refusal;
@@ -31,6 +30,7 @@ pub use self::{
     listing::{Folder, MAX_PAGE},
     points::Point,
     search::Matches,
+    usage::AccountUsage,
 };
 use crate::{
     accounts::{Account, Owner},

@@ -3,7 +3,7 @@
 use cairn_core::{ErrorKind, Result};
 use cairn_ledger::{Snapshot, Wholeness};
 use cairn_reader::ChunkReader;
-use cairn_restore::read::Choice;
+use cairn_snapshot::read::Choice;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use utoipa::ToSchema;

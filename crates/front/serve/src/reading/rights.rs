@@ -7,7 +7,7 @@ use cairn_format::{
     nfs4_acl,
     tree::{Entry, Kind},
 };
-use cairn_restore::read::{Depth, SnapshotPath, Step, Tree, Walk};
+use cairn_snapshot::read::{Depth, SnapshotPath, Step, Tree, Walk};
 
 use crate::accounts::Owner;
 

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use cairn_api::find::{self, Found};
 use cairn_core::{ErrorKind, Result, ensure};
 use cairn_env::Access;
-use cairn_restore::read::Choice;
+use cairn_snapshot::read::Choice;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 use utoipa::ToSchema;

@@ -89,7 +89,7 @@ pub async fn register_account(
     Ok(Json(Account::of((Ok(()), account))))
 }
 
-/// Removes an account, with its tokens, tasks and undo points. Its files and backups stay.
+/// Removes an account, with its tokens, tasks and undo points, and unregisters its databases. Its files and backups stay.
 #[utoipa::path(
     delete,
     path = "/v1/accounts/{name}",
@@ -97,6 +97,7 @@ pub async fn register_account(
 )]
 pub async fn remove_account(caller: Caller, Path(name): Path<String>) -> Reply<StatusCode> {
     caller.check_is_panel()?;
+    caller.server.unregister_databases(&name, None)?;
     caller.server.accounts.remove(&name)?;
     tracing::info!(person = caller.grant.person, account = name, "an account is removed");
     caller.server.tasks.sweep(&caller.server.accounts)?;

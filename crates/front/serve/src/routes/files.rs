@@ -7,7 +7,7 @@ use axum::{
 };
 use cairn_api::snapshot_choice::Which;
 use cairn_core::Result;
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 use serde::Deserialize;
 use utoipa::IntoParams;
 

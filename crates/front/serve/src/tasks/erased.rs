@@ -6,7 +6,7 @@
 use cairn_api::Call;
 use cairn_core::{Level, Result, Timestamp};
 use cairn_ledger::versions::ListErasures;
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 
 use super::{Task, Tasks};
 

@@ -169,9 +169,11 @@ impl Tasks {
     }
 
     pub fn cancel(&self, customer: &Customer, id: &str) -> Result<Task> {
-        let task = self.get(customer, id)?;
-        self.all.lock().entry(id.into()).and_modify(|stored| stored.wanted = None);
-        Ok(task)
+        self.get(customer, id)?;
+        self.all.lock().entry(id.into()).and_modify(|stored| {
+            (stored.wanted, stored.task.is_cancelling) = (None, !stored.task.progress.has_ended());
+        });
+        self.get(customer, id)
     }
 
     /// Returns once none is running.
@@ -185,7 +187,7 @@ impl Tasks {
         let Some(stored) = all.get_mut(id) else { return };
         stored.task.progress = progress;
         if stored.task.progress.has_ended() {
-            (stored.used, stored.room) = (Time::now(), 0);
+            (stored.used, stored.room, stored.task.is_cancelling) = (Time::now(), 0, false);
             let has_failed = matches!(stored.task.progress.state, State::Failed | State::Cancelled);
             stored.failed = (has_failed && stored.task.undoes.is_none()).then(Time::now);
             let point = self.undo_point(id);

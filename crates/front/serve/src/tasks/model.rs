@@ -125,6 +125,9 @@ pub struct Task {
     /// Whether files that its undo point held have since been erased. The point goes once that erasure is final.
     #[serde(default)]
     pub is_erased: bool,
+    /// Someone has asked to cancel it. It may take some seconds to stop, or finish first.
+    #[serde(default)]
+    pub is_cancelling: bool,
     #[serde(flatten)]
     pub progress: Progress,
 }

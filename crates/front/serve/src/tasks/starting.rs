@@ -54,6 +54,7 @@ impl Scope {
             undone_by: None,
             can_undo: false,
             is_erased: false,
+            is_cancelling: false,
             progress: Progress { target, ..Progress::default() },
         };
         self.begin(ticket, task, Some(&snapshot), !without_undo && mode != Mode::Beside).await
@@ -83,6 +84,7 @@ impl Scope {
             undoes: Some(id.into()),
             can_undo: false,
             is_erased: false,
+            is_cancelling: false,
             progress: Progress::default(),
             ..done
         };

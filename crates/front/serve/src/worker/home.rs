@@ -7,7 +7,7 @@ use std::{
 };
 
 use cairn_core::{Context, Result};
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 use cairn_sys::{Mounts, open_beneath};
 use parking_lot::Mutex;
 use rustix::fs::{self, Mode, OFlags};

@@ -26,7 +26,7 @@ use cairn_api::{
     restore::{self, Request, Restored},
 };
 use cairn_core::{Context, ErrorKind, Result, ensure, error};
-use cairn_restore::read::Change;
+use cairn_snapshot::read::{Change, SnapshotPath};
 use nix::unistd::{Gid, Uid, setgroups, setresgid, setresuid};
 use parking_lot::Mutex;
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
@@ -125,19 +125,35 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
     let mut request = plan.request(&home, mode, copy.as_ref());
     let mut unchosen_logs = Vec::new();
     if let Some(draft) = draft {
-        let rehearsal = Request { dry_run: true, ..request.clone() };
-        let Restored { changes, problems, .. } = follower.restore(call, &rehearsal).await?;
-        if let Some(unseen) = problems.into_iter().find(|it| it.error.is(ErrorKind::Unavailable)) {
-            return Err(unseen.error)
-                .context(|| "nothing was changed; try again, as the backup can't be read just now");
-        }
-        let mut changes = changes.unwrap_or_default();
-        unchosen_logs = undo::unchosen_logs(&changes, &asked);
-        let regrouped = foreign.iter().filter(|file| file.would_change(&giver));
-        changes
-            .extend(regrouped.map(|file| Difference { path: file.path.clone(), change: Change::Attributes }));
-        let intents = undo::intents_of(changes, |path| plan.saved_at(path))?;
-        request.guard = Some(draft.save(&home, intents, &giver, follower)?);
+        let changes_modes = matches!(mode, Mode::Merge | Mode::Replace);
+        let opened = if changes_modes { undo::open_folders(&home, &asked, &giver) } else { Vec::new() };
+        let saving = async {
+            let rehearsal = Request { dry_run: true, ..request.clone() };
+            let Restored { changes, problems, .. } = follower.restore(call, &rehearsal).await?;
+            if let Some(unseen) = problems.into_iter().find(|it| it.error.is(ErrorKind::Unavailable)) {
+                return Err(unseen.error)
+                    .context(|| "nothing was changed; try again, as the backup can't be read just now");
+            }
+            let mut changes = changes.unwrap_or_default();
+            unchosen_logs = undo::unchosen_logs(&changes, &asked);
+            let regrouped = foreign.iter().filter(|file| file.would_change(&giver));
+            changes.extend(
+                regrouped.map(|file| Difference { path: file.path.clone(), change: Change::Attributes }),
+            );
+            let is_restored = |path: &SnapshotPath| {
+                plan.saved_at(path).is_some() && asked.iter().any(|it| it.contains(path))
+            };
+            changes.extend(
+                opened
+                    .into_iter()
+                    .filter(is_restored)
+                    .map(|path| Difference { path, change: Change::Attributes }),
+            );
+            let intents = undo::intents_of(changes, |path| plan.saved_at(path))?;
+            draft.save(&home, intents, &giver, follower)
+        };
+        let (guard, closed) = (saving.await, undo::close_folders(&home, &giver));
+        request.guard = Some(guard.and_then(|guard| closed.map(|()| guard))?);
         call.ledger()?.env().step("serve.saved").await;
     }
     follower.begin_writing()?;
@@ -173,8 +189,7 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
     problems.iter().for_each(|it| add_problem(format!("{}: {}", it.path, it.error)));
     for log in unchosen_logs.iter().filter(|log| crate::text::local(log).symlink_metadata().is_err()) {
         add_problem(format!(
-            "{log}: moved into the undo point, as its SQLite database was restored without it; \
-             to get the rows of a saved log too, restore the whole folder"
+            "{log}: moved into the undo point, as it doesn't belong to the SQLite database that was restored"
         ));
     }
     if mode == Mode::Replace {

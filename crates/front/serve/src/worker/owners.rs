@@ -4,7 +4,7 @@
 use std::os::unix::fs::MetadataExt;
 
 use cairn_format::tree::{Entry, Kind};
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 
 use super::{groups::GroupGiver, home::Home};
 use crate::{

@@ -17,7 +17,8 @@ use cairn_format::{
     acl::permissions_without_acl,
     tree::{Entry, Kind},
 };
-use cairn_restore::read::{Pinned, SnapshotPath};
+use cairn_restore::sqlite::with_saved_logs;
+use cairn_snapshot::read::{Pinned, SnapshotPath};
 use rustix::{
     fs::{Access, AtFlags, accessat, mkdirat},
     io::Errno,
@@ -70,6 +71,7 @@ impl Plan {
     }
 
     async fn survey(&mut self, pinned: &Pinned, owner: &Owner) -> Result<()> {
+        self.paths = with_saved_logs(&pinned.tree, &self.paths).await?;
         let (paths, tree, links) = (&self.paths, &pinned.tree, pinned.links());
         let (covered, lacks) = (pinned.covered_paths().await?, Lacks::of(&pinned.snapshot, tree)?);
         for path in paths {
@@ -131,6 +133,8 @@ impl Plan {
             which: self.which.clone(),
             target: local(&target),
             paths: self.paths.clone(),
+            // The plan has added them, and judged who may read them.
+            adds_logs: false,
             strip_prefix: Some(prefix),
             excludes: self.excludes.clone(),
             exclude_files: Vec::new(),

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 
 use super::UndoPoint;
 use crate::text::Time;

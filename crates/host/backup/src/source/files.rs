@@ -2,7 +2,8 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::Metadata,
+    fs::{File, Metadata},
+    io::Read,
     os::unix::{
         ffi::OsStrExt,
         fs::{FileTypeExt, MetadataExt},
@@ -11,6 +12,14 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
+use cairn_changes::Follower;
+use cairn_content::{
+    read::HEAD_BYTES,
+    report::{Counters, Report},
+    stages::{Setup, Stages},
+    thin_images::Recorded,
+    totals::Finder,
+};
 use cairn_core::{Error, Result};
 use cairn_env::{Env, limits::Limits};
 use cairn_format::{
@@ -19,28 +28,27 @@ use cairn_format::{
     surroundings::{Link, Surroundings, View, link_hash},
     tree::Kind,
 };
+use cairn_series::{Layout, Survey, looks_encrypted};
 use cairn_source::{
     filter::Filter,
+    inspect,
     mounts::{Mounts, Role, Row, Table},
     selection::{Selection, follows},
     stand_ins::StandIns,
+    trust::volume,
 };
+use cairn_walk as walk;
+use cairn_walk::{Guidance, Scope, VolumeReport, coverage::Met};
 use parking_lot::Mutex;
 
-use crate::{
-    coverage::Met,
-    mount_points::Ways,
-    report::{Counters, Report},
-    series::{Finder, Layout, Survey},
-    stages::{Setup, Stages},
-    thin_images::Recorded,
-    walk::{self, Scope},
-};
+use crate::mount_points::Ways;
 
 /// Every node keeps a snapshot's record in memory. Any further views are restored as copies.
 const MOST_VIEWS_BYTES: usize = 512 << 10;
 /// More than a walk's threads and their helpers take.
 const MOST_TASKS: u64 = 128;
+/// Raise this when a release saves other names, or saves them otherwise. Every host then looks at every file once.
+const WALK_RULES: u32 = 1;
 
 pub struct Files {
     selection: Selection,
@@ -55,6 +63,10 @@ pub struct Files {
     followed: BTreeSet<u64>,
     /// The parent's before a pass, and the new snapshot's after it.
     pub thin_images: Mutex<Recorded>,
+    /// What the next pass follows changes with.
+    pub guidance: Mutex<Option<Guidance>>,
+    /// Those that the last pass has met.
+    pub volumes: Mutex<Vec<(VolumeReport, Option<Follower>)>>,
 }
 
 /// A named link that goes unrecorded only makes a restore more careful. One above the named paths is recorded twice: with its
@@ -96,7 +108,7 @@ impl Files {
         }
         let ways = Ways::of(&mounts, &selection, &paths, &stand_ins);
         let followed = followed_links(&paths, &filter, &mounts);
-        let (met, bare_mounts, thin_images) = Default::default();
+        let (met, bare_mounts, thin_images, guidance, volumes) = Default::default();
         let mut files = Self {
             selection,
             filter,
@@ -107,6 +119,8 @@ impl Files {
             bare_mounts,
             followed,
             thin_images,
+            guidance,
+            volumes,
         };
         files.bare_mounts = files.find_bare_mounts();
         Ok((files, paths))
@@ -130,9 +144,24 @@ impl Files {
             let (own, real) = (folder.metadata().ok()?, folder.canonicalize().unwrap_or(folder.into()));
             Some(((own.dev(), own.ino()), real.file_name()?.as_bytes().into()))
         });
-        let scope = self.scope(own_cache);
+        let guidance = self.guidance.lock().clone();
+        self.volumes.lock().clear();
+        let tally = survey.tally();
+        if tally.is_some() {
+            stages.reader.heads.appoint(looks_encrypted);
+        }
+        let scope = Scope {
+            onlooker: tally.as_ref().map(|(root, tally)| (*root, &**tally as _)),
+            own_cache,
+            guidance: guidance.as_ref(),
+            settings: self.settings(),
+            mount_points: self.mount_points(),
+            ..self.scope()
+        };
         stages.reader.thin_images.inherit(&self.thin_images.lock(), stages.parent);
-        let walked = walk::walk(stages, &scope, cores)?;
+        let mut walked = walk::walk(stages, &scope, cores)?;
+        *self.volumes.lock() = std::mem::take(&mut walked.volumes);
+        survey.differences = std::mem::take(&mut walked.differences);
         if !stages.only_counts() {
             self.look_back(survey, walked.held_still, stages.report);
             let is_saved = |path: &Path| {
@@ -141,21 +170,38 @@ impl Files {
                     Some(Some(Kind::File(_)))
                 )
             };
-            *self.thin_images.lock() =
-                stages.reader.thin_images.judge(is_saved, &self.ways, &self.mounts, stages.report);
+            *self.thin_images.lock() = stages.reader.thin_images.judge(
+                is_saved,
+                |real| self.ways.through_links(real).collect(),
+                &self.mounts,
+                stages.report,
+            );
             // A rollback leaves these in the places of nested subvolumes.
             self.met.stubs().for_each(|path| survey.add_part(path));
             self.met.keys().for_each(|path| survey.pass_over(&path));
             super::conclude(&walked, stages, survey)?;
+            let is_encrypted = |path: &Path, content| {
+                let read = || self.head_of(path).is_some_and(|head| looks_encrypted(&head));
+                stages.reader.heads.of(content).unwrap_or_else(read)
+            };
+            survey.judge_rewrites(&|node| walked.node(node), walked.root, &is_encrypted);
         }
         Ok(walked.root)
+    }
+
+    /// The start of a regular file that the walk has just saved without reading that.
+    fn head_of(&self, path: &Path) -> Option<Vec<u8>> {
+        let (place, mut head) = (self.stand_ins.locate(path), Vec::with_capacity(HEAD_BYTES));
+        place.symlink_metadata().ok().filter(Metadata::is_file)?;
+        let file = inspect::open_file(rustix::fs::CWD, place.as_os_str().as_bytes(), false).ok()?;
+        File::from(file).take(HEAD_BYTES as u64).read_to_end(&mut head).ok().map(|_| head)
     }
 
     /// Adds up the files' sizes without reading them.
     pub fn measure_bytes(&self) -> Option<u64> {
         let counters = Counters::default();
         let setup = Setup::new(HostKeys::new(Key([0; 32]), Key([0; 32])), 1 << 16, &counters);
-        setup.run(|stages| walk::walk(stages, &self.scope(None), 2).map(|walked| walked.root)).ok()?;
+        setup.run(|stages| walk::walk(stages, &self.scope(), 2).map(|walked| walked.root)).ok()?;
         Some(counters.bytes.load(Relaxed))
     }
 
@@ -279,7 +325,7 @@ impl Files {
             &away,
         );
         for (path, cause) in self.stand_ins.doubts.iter().flat_map(|doubts| doubts()) {
-            report.flaw(&path, crate::report::Flaw::VolumeSnapshot(cause));
+            report.flaw(&path, cairn_content::report::Flaw::VolumeSnapshot(cause));
         }
         let flaws = report.observer.first_flaws();
         for point in self.late_mounts(&table, &layout) {
@@ -335,13 +381,31 @@ impl Files {
         lasting.map(|(point, _)| point).filter(is_late).cloned().collect()
     }
 
-    fn scope(&self, own_cache: Option<((u64, u64), Vec<u8>)>) -> Scope<'_> {
+    /// See [`Scope::settings`].
+    fn settings(&self) -> Option<u64> {
+        let links = self.selection.links.iter().flat_map(|(named, real)| [named, real]);
+        let paths = Vec::from_iter(self.ways.paths().chain(links).map(|path| path.as_os_str().as_bytes()));
+        let is_own = self.stand_ins.foreign().next().is_none() && self.stand_ins.date.is_none();
+        is_own.then(|| volume::hash((WALK_RULES, paths, &self.followed, self.filter.digest())))
+    }
+
+    fn mount_points(&self) -> Vec<PathBuf> {
+        let tables = [self.mounts.table(), &Table::read()];
+        let points = BTreeSet::from_iter(tables.iter().flat_map(|table| table.rows()).map(|row| &row.point));
+        points.into_iter().flat_map(|point| self.ways.through_links(point).chain([point.clone()])).collect()
+    }
+
+    fn scope(&self) -> Scope<'_> {
         Scope {
             selection: &self.selection,
             filter: &self.filter,
             mounts: &self.mounts,
             met: &self.met,
-            own_cache,
+            own_cache: None,
+            guidance: None,
+            settings: None,
+            mount_points: Vec::new(),
+            onlooker: None,
         }
     }
 }

@@ -9,31 +9,42 @@ use std::{
     sync::Arc,
 };
 
+use cairn_changes::Miss;
+use cairn_content::{
+    image::{DiskReport, Disks, Images},
+    report::{Counters, Flaw},
+    stages::Stages,
+    store::{Inventory, Outboxes, ParentSnapshot},
+};
 use cairn_core::{Error, Result, ensure};
 use cairn_env::Env;
 use cairn_format::{chunk::ChunkRef, surroundings::Surroundings};
+use cairn_series::{Layout, Survey};
 use cairn_source::{
     filter::Filter,
     mounts::{self, Mounts},
     stand_ins::StandIns,
     trust::Trust,
 };
+use cairn_walk as walk;
+use cairn_walk::{Streams, VolumeReport, Walked};
 use parking_lot::Mutex;
 
 use self::files::Files;
-use crate::{
-    image::{DiskReport, Disks, Images},
-    report::Counters,
-    series::{Layout, Survey},
-    stages::Stages,
-    store::{Inventory, Outboxes, ParentSnapshot},
-    walk::{self, Streams, Walked},
-};
 
 /// What to back up.
 pub struct Source {
     pub(crate) paths: Vec<PathBuf>,
     kind: Kind,
+    contents: Option<Arc<dyn Contents>>,
+}
+
+/// What a source holds, where its files don't show that: the databases of a server, for example.
+pub trait Contents: Send + Sync {
+    /// The folder that the parts are named in, and the size of each part that was saved. Losses are judged by these alone.
+    fn parts(&self) -> (PathBuf, Vec<(PathBuf, u64)>);
+    /// What the snapshot lacks, and why.
+    fn flaws(&self) -> Vec<(PathBuf, String)>;
 }
 
 enum Kind {
@@ -58,7 +69,7 @@ impl Source {
         filter: Filter,
     ) -> Result<Self> {
         let (files, paths) = Files::new(mounts, stand_ins, paths, filter)?;
-        Ok(Self { kind: Kind::Files(files.into()), paths })
+        Ok(Self { kind: Kind::Files(files.into()), paths, contents: None })
     }
 
     /// A file at `path`, counted from `/`, with what `stream` gives. If that fails, no snapshot is saved.
@@ -71,7 +82,7 @@ impl Source {
         Self::saved_as(path, Kind::Stream(Mutex::new(streams)))
     }
 
-    /// A `folder`, counted from `/`, with the disks and files of one [`Moment`](crate::image::Moment).
+    /// A `folder`, counted from `/`, with the disks and files of one [`Moment`](cairn_content::image::Moment).
     pub fn images(folder: &Path, disks: Arc<dyn Disks>) -> Result<Self> {
         Self::saved_as(folder, Kind::Images(Images::new(disks).into()))
     }
@@ -84,12 +95,31 @@ impl Source {
             Invalid,
             "{path:?} can't name a file in a snapshot; use a name such as dump.sql"
         );
-        Ok(Self { paths: vec![absolute], kind })
+        Ok(Self { paths: vec![absolute], kind, contents: None })
+    }
+
+    /// `contents` is asked once all has been read.
+    pub fn holding(self, contents: Arc<dyn Contents>) -> Self {
+        Self { contents: Some(contents), ..self }
     }
 
     /// What the backup's last pass did with each disk.
     pub fn disk_reports(&self) -> Vec<DiskReport> {
         self.as_images().map(Images::reports).unwrap_or_default()
+    }
+
+    /// How the backup's last pass found the changes of each volume.
+    pub fn volume_reports(&self) -> Vec<VolumeReport> {
+        let reports = |files: &Files| files.volumes.lock().iter().map(|(report, _)| report.clone()).collect();
+        self.as_files().map(reports).unwrap_or_default()
+    }
+
+    /// Lets go of the volumes. Once a day, after a snapshot `is_saved`, a scan checks the journal that it went by.
+    pub(crate) fn end_following(&self, is_saved: bool) -> Vec<Miss> {
+        let take =
+            |files: &Files| Vec::from_iter(files.volumes.lock().iter_mut().filter_map(|(_, it)| it.take()));
+        let followers = self.as_files().map(take).into_iter().flatten();
+        followers.filter(|_| is_saved).filter_map(|mut follower| follower.check()).collect()
     }
 
     /// Absolute, and sorted.
@@ -131,6 +161,24 @@ impl Source {
         cores: usize,
         survey: &mut Survey,
     ) -> Result<ChunkRef> {
+        let root = self.read_tree(stages, cache_folder, cores, survey)?;
+        if let Some(contents) = &self.contents {
+            for (path, problem) in contents.flaws() {
+                stages.report.flaw(&path, Flaw::Lacking(problem));
+            }
+            let (folder, parts) = contents.parts();
+            survey.weigh_disks(&folder, [Vec::new(), parts]);
+        }
+        Ok(root)
+    }
+
+    fn read_tree(
+        &self,
+        stages: &Stages,
+        cache_folder: Option<&Path>,
+        cores: usize,
+        survey: &mut Survey,
+    ) -> Result<ChunkRef> {
         match &self.kind {
             Kind::Files(files) => files.read(stages, cache_folder, cores, survey),
             Kind::Stream(streams) => {
@@ -141,8 +189,7 @@ impl Source {
                 // An inventory of the parent would list each unchanged chunk.
                 let no_parent = ParentSnapshot { parent: None, reloaded: None.into(), ..*stages.parent };
                 let inventory = &Inventory::of(&no_parent);
-                let outboxes =
-                    &Outboxes { inventory, spares: stages.outboxes.spares.clone(), ..*stages.outboxes };
+                let outboxes = &Outboxes { inventory, ..*stages.outboxes };
                 let stages = &Stages { inventory, outboxes, ..*stages };
                 let folder = &self.paths[0];
                 let before = images.weigh_parents(stages, folder, |path| !survey.knows(path));

@@ -71,7 +71,7 @@ pub fn saved_marks(host: &Host) -> Vec<String> {
 }
 
 /// `top` is where the source's files really are.
-fn try_each_change_at_each_step(host: &mut Host, top: &Path) {
+pub fn try_each_change_at_each_step(host: &mut Host, top: &Path) {
     let plant = "rm -rf ./*; mkdir -p a/sub m z/sub; echo 0 >0; echo m >m/file
         cd a; echo a1 >file; echo a2 >sub/file; echo both >link; ln -s a3 symlink
         cd ../z; echo z1-longer >file; echo z2-longer >sub/file; ln ../a/link link; ln -s z3 symlink";
@@ -101,26 +101,32 @@ fn try_each_change_at_each_step(host: &mut Host, top: &Path) {
     assert!(losses.is_empty(), "{losses:#?}");
 }
 
-fn try_each_change_on(program: &str) {
+fn try_each_change_on(program: &str, is_guided: bool) {
     let Some(mut rig) = Rig::with(program) else { return };
     rig.run(&format!("truncate -s 1G image; {program} image; mount image $M"));
     let top = rig.host.path("");
+    rig.host.sources.take_if(|_| !is_guided);
     try_each_change_at_each_step(&mut rig.host, &top);
 }
 
 #[test]
 fn no_change_at_any_step_loses_a_file_on_ext4() {
-    try_each_change_on("mkfs.ext4");
+    try_each_change_on("mkfs.ext4", false);
+}
+
+#[test]
+fn no_change_at_any_step_loses_a_file_in_a_guided_search() {
+    try_each_change_on("mkfs.ext4", true);
 }
 
 #[test]
 fn no_change_at_any_step_loses_a_file_on_xfs() {
-    try_each_change_on("mkfs.xfs");
+    try_each_change_on("mkfs.xfs", false);
 }
 
 #[test]
 fn no_change_at_any_step_loses_a_file_on_btrfs() {
-    try_each_change_on("mkfs.btrfs");
+    try_each_change_on("mkfs.btrfs", false);
 }
 
 #[test]
@@ -496,4 +502,22 @@ fn short_lived_files_on_a_share_are_no_flaw() {
         change_by(&top, &format!("rm session{step}; touch session{}", step + 1));
     });
     assert_eq!(host.back_up().flaws, [""; 0], "nothing is missing");
+}
+
+/// A known issue.
+#[test]
+#[should_panic = "open bug folder-leaves-newly-marked-one"]
+fn a_folder_that_leaves_one_which_has_just_got_its_marker_is_no_flaw() {
+    for (step, marked, other) in (0..4).flat_map(|step| [(step, "a", "z"), (step, "z", "a")]) {
+        let mut host = Host::new();
+        ["0", "a/sub/file", "m/file", "z/sub/file"].iter().for_each(|name| host.write(name, name));
+        let (top, script) = (host.path(""), format!("touch {marked}/.skip; mv {marked}/sub {other}/moved"));
+        at_each_step(&mut host, move |now| _ = (now == step).then(|| change_by(&top, &script)));
+        let flaws = without_marks(|| {
+            host.back_up_only(&[""], Filter { markers: vec![b".skip".into()], ..Filter::default() })
+        })
+        .flaws;
+        assert!(host.saved_names().iter().any(|name| name.ends_with("/file")));
+        assert_eq!(flaws, [""; 0], "open bug folder-leaves-newly-marked-one, at step {step} in {marked}");
+    }
 }

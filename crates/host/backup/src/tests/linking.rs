@@ -1,6 +1,6 @@
 //! The names of one file stay one file, whichever chunks each was given.
 
-use cairn_restore::read::{FirstNames, Identity};
+use cairn_snapshot::read::{FirstNames, Identity};
 
 use super::*;
 

@@ -143,3 +143,27 @@ fn on_an_overlay_over_tmpfs_a_second_write_is_noticed() {
         drop(assert_both_writes_are_saved(host, |host| drop(host.back_up())))
     });
 }
+
+/// A known issue. With 8 files in place of 200 there is no flaw.
+#[test]
+#[should_panic = "open bug backup-exit-though-nothing-missing-over"]
+fn hundreds_of_short_lived_files_on_an_overlay_are_no_flaw() {
+    let mut flaws = None;
+    // On a file system that gives a removed file's number to the next, the outcome would depend on other programs.
+    on_overlay("/dev/shm".as_ref(), "", |mut host| {
+        host.write("kept", "kept");
+        let top = host.path("");
+        let paths =
+            move |step: usize| Vec::from_iter((0..200).map(|at| top.join(format!("session{step}-{at}"))));
+        paths(0).into_iter().for_each(|new| fs::write(new, "new").unwrap());
+        displacing::at_each_step(&mut host, move |step| {
+            rig::next_tick();
+            paths(step).into_iter().for_each(|old| fs::remove_file(old).unwrap());
+            paths(step + 1).into_iter().for_each(|new| fs::write(new, "new").unwrap());
+        });
+        flaws = Some(host.back_up().flaws);
+    });
+    let flaws =
+        flaws.expect("skipped: it takes an overlay to show open bug backup-exit-though-nothing-missing-over");
+    assert_eq!(flaws, [""; 0], "open bug backup-exit-though-nothing-missing-over");
+}

@@ -2,6 +2,7 @@
 
 mod changes;
 mod displacing;
+mod following;
 mod guarding;
 mod images;
 mod linking;
@@ -9,6 +10,7 @@ mod mapping;
 mod mounting;
 mod moving;
 mod nights;
+mod outlines;
 mod own_keys;
 mod patching;
 mod pinned;
@@ -18,6 +20,7 @@ mod rechecking;
 mod renaming;
 mod resuming;
 pub mod rig;
+mod rounds;
 mod selecting;
 mod settling;
 mod shapes;
@@ -43,7 +46,22 @@ use std::{
     time::Duration,
 };
 
+use cairn_changes::Sources;
 use cairn_client::{Offer, passes::Parent};
+use cairn_content::{
+    cut::{
+        Days,
+        signatures::{self, Signatures},
+    },
+    report::{Counters, Flaw, LeftOut, Observer, Shortage},
+    resume::Progress,
+    stages::{self, Setup},
+    store::{
+        Destination,
+        cache::{self, FileCache},
+    },
+    thin_images,
+};
 use cairn_core::{ChunkId, Error, ErrorKind, ObjectId, Result, SourceId, ensure};
 use cairn_format::{
     chunk::{Chunk, ChunkKind, ChunkRef},
@@ -51,29 +69,18 @@ use cairn_format::{
     series::FlawedFile,
     tree::{Content, DirectoryNode, Entry, Kind, Region},
 };
+use cairn_series::Survey;
 use cairn_source::{
     mounts::Mounts,
     trust::{SettleTime, Trust},
     unchanged::Lists,
 };
+use cairn_walk::Guidance;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use self::rig::{change_by, next_tick};
-use super::{
-    cut::{
-        Days,
-        signatures::{self, Signatures},
-    },
-    resume::Progress,
-    series::Survey,
-    stages::Setup,
-    store::{
-        Destination,
-        cache::{self, FileCache},
-    },
-    *,
-};
+use super::{tidying::Tidying, *};
 
 const KEYS: HostKeys = HostKeys::new(Key([1; 32]), Key([2; 32]));
 /// Which makes a section 512 KiB.
@@ -194,6 +201,12 @@ struct Outcome {
     bytes_read: u64,
     bytes_checked: u64,
     made_inventory: bool,
+    visited: u64,
+    leaves_read: u64,
+    rounds: u64,
+    sweeps: u64,
+    /// For each volume, where its changes came from.
+    sources: Vec<String>,
 }
 
 pub struct Host {
@@ -225,11 +238,19 @@ pub struct Host {
     series: SourceId,
     parent_series: Option<SourceId>,
     days: Days,
+    /// Without them, every file is looked at.
+    sources: Option<Sources>,
+    /// Without them, a volume is scanned only from its top.
+    parent_files: Option<u64>,
+    backups: u64,
+    parent_backup: u64,
 }
 
 impl Host {
     fn new() -> Self {
+        cairn_content::limit::make_all_small();
         let [source, cache] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let sources = Some(Sources::new(&cache.path().join("changes"), Duration::ZERO).asking(Path::new("")));
         Self {
             source,
             cache,
@@ -251,6 +272,10 @@ impl Host {
             series: SourceId(1),
             parent_series: None,
             days: Days::default(),
+            sources,
+            parent_files: None,
+            backups: 0,
+            parent_backup: 0,
         }
     }
 
@@ -286,6 +311,18 @@ impl Host {
             last_opened: self.last_opened.clone(),
             ..Record::default()
         };
+        self.backups += 1;
+        if let Some(files) = source.as_files() {
+            let (backup, parent_backup) = (self.backups, self.parent_backup);
+            let guidance = |sources| Guidance {
+                sources,
+                backup,
+                parent_backup,
+                parent_files: self.parent_files,
+                is_dry_run: false,
+            };
+            *files.guidance.lock() = self.sources.clone().map(guidance);
+        }
         let cache = FileCache::of(self.cache.path(), SourceId(1)).ok();
         let options = signatures::Options {
             cache_folder: self.cache.path(),
@@ -314,7 +351,10 @@ impl Host {
             root.map(|root| (root, stages.inventory.is_made()))
         })?;
         self.uptime = setup.trust.record().encode();
-        cache.inspect(|cache| cache.tidy(root, self.days.is_cleaning_due()).unwrap());
+        drop(setup);
+        assert!(source.end_following(true).is_empty());
+        cache.into_iter().for_each(|cache| Tidying::of(cache, root, self.days.is_cleaning_due()).run());
+        self.parent_backup = self.backups;
         self.parent = Some(Parent { root, is_whole: true });
         let mut read = record.read.into_inner();
         read.sort();
@@ -324,6 +364,11 @@ impl Host {
         Ok(Outcome {
             totals,
             made_inventory,
+            visited: record.counters.names_visited.load(Relaxed),
+            leaves_read: record.counters.leaves_read.load(Relaxed),
+            rounds: record.counters.rounds.load(Relaxed),
+            sweeps: record.counters.sweeps.load(Relaxed),
+            sources: source.volume_reports().into_iter().map(|volume| volume.source).collect(),
             bytes_read: record.counters.bytes_read.load(Relaxed),
             bytes_checked: record.counters.bytes_checked.load(Relaxed),
             read,

@@ -360,6 +360,8 @@ fn churn_on(programs: &str, before: &str, after: &str) {
     let run = |seed| {
         let mut rig = Rig::with(programs)?;
         rig.run(before);
+        // One seed in two has its looks guided by the volume's changes.
+        rig.host.sources.take_if(|_| seed % 2 == 0);
         let tree = Churn::plant(rig.host.source.path(), seed);
         rig.run(after);
         Some(churn(&mut rig.host, seed, tree))
@@ -398,6 +400,18 @@ fn whatever_exists_throughout_is_saved_or_named_on_ext4() {
 #[test]
 fn whatever_exists_throughout_is_saved_or_named_on_xfs() {
     churn_on("mkfs.xfs", "truncate -s 1G image; mkfs.xfs image; mount image $M", ":");
+}
+
+#[test]
+fn whatever_exists_throughout_is_saved_or_named_in_rounds() {
+    for seed in seeds() {
+        let Some((_watcher, mut rig)) = super::rounds::journaled(["ext4", "xfs"][seed as usize % 2], ":")
+        else {
+            return;
+        };
+        let tree = Churn::plant(rig.host.source.path(), seed);
+        assert_ne!(churn(&mut rig.host, seed, tree), 0, "naming everything is no way to pass");
+    }
 }
 
 #[test]

@@ -434,7 +434,7 @@ fn the_log_of_a_job_that_another_has_followed_goes_within_days_unless_it_runs_ag
 
 #[test]
 fn a_bit_that_flips_while_a_patch_is_made_fails_the_backup() {
-    use crate::cut::{FilePatches, New, Patcher, sharing::Privacy};
+    use cairn_content::cut::{FilePatches, New, Patcher, sharing::Privacy};
 
     for flip in [0, 1] {
         let mut table = Table::saved();

@@ -5,10 +5,10 @@ use std::{
     os::unix::fs::{PermissionsExt, symlink},
 };
 
+use cairn_content::cut::sharing::PRIVATE_BYTES;
 use rustix::fs::{XattrFlags, setxattr};
 
 use super::*;
-use crate::cut::sharing::PRIVATE_BYTES;
 
 impl Host {
     /// A host whose source everyone may reach, whatever the umask.

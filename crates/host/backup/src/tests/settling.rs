@@ -68,7 +68,7 @@ fn a_snapshot_of_a_volume_gives_no_stamp_to_a_file_that_changed_just_before() {
     next_tick();
     let reads = [Clock::default(), Clock::after_a_jump(), Clock::after_a_jump()].map(|clock| {
         let mut stand_ins = StandIns::default();
-        stand_ins.count_as_origin(&host.path(""), &host.path(""), clock, None).unwrap();
+        stand_ins.count_as_origin(&host.path(""), &host.path(""), clock, Default::default()).unwrap();
         host.trust = Some(Trust::new(Vec::new(), &host.uptime).reading(&stand_ins));
         host.back_up().read.len()
     });

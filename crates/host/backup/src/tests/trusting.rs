@@ -217,7 +217,7 @@ fn a_dump_to_a_device_clears_what_its_cache_takes_for_zeros() {
     let device = rig.run("truncate -s 1M image; losetup --find --show image");
     let out = fs::File::options().write(true).open(&device).unwrap();
     rig.run(&format!("cat {device} >/dev/null; yes | head -c 8192 | dd of=image conv=notrunc status=none"));
-    let mut thin = cairn_restore::read::Thin::over(std::os::fd::AsFd::as_fd(&out)).unwrap();
+    let mut thin = cairn_snapshot::read::Thin::over(std::os::fd::AsFd::as_fd(&out)).unwrap();
     thin.write_all(&[0; 1 << 20]).and_then(|()| out.sync_all()).unwrap();
     rig.run(&format!("losetup --detach {device}"));
     assert!(fs::read(rig.work.path().join("image")).unwrap() == [0; 1 << 20]);

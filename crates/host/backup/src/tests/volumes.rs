@@ -104,7 +104,7 @@ fn a_file_gets_no_stamp_from_a_snapshot_that_was_begun_in_its_tick() {
     let later = cairn_source::trust::Clock::default();
     let reads = [too_early, later, later].map(|clock| {
         let mut stand_ins = StandIns::default();
-        stand_ins.count_as_origin(&host.path(""), &host.path(""), clock, None).unwrap();
+        stand_ins.count_as_origin(&host.path(""), &host.path(""), clock, Default::default()).unwrap();
         host.trust = Some(Trust::new(Vec::new(), &host.uptime).reading(&stand_ins));
         host.back_up().read.len()
     });
@@ -120,7 +120,9 @@ fn no_stamp_counts_that_comes_from_a_snapshot_that_broke() {
     (0..2).for_each(|_| _ = host.back_up());
     let reads = [true, false, false].map(|breaks| {
         let mut stand_ins = StandIns::default();
-        stand_ins.count_as_origin(&host.path(""), &host.path(""), Default::default(), None).unwrap();
+        stand_ins
+            .count_as_origin(&host.path(""), &host.path(""), Default::default(), Default::default())
+            .unwrap();
         stand_ins.broken.lock().extend(breaks.then_some(device));
         host.trust = Some(Trust::new(Vec::new(), &host.uptime).reading(&stand_ins));
         host.back_up().read.len()

@@ -28,7 +28,7 @@ impl Shared {
     fn activity(&self) -> Activity {
         let stages = [
             (self.packer.is_uploading(), WaitsFor::Upload),
-            (self.memory.available_permits() < self.memory_bytes, WaitsFor::Index),
+            (self.content.window.used_bytes() > 0, WaitsFor::Index),
             (self.claims.any_put_off(), WaitsFor::OtherHosts),
         ];
         let busy = stages.into_iter().find_map(|(is_busy, stage)| is_busy.then_some(stage));

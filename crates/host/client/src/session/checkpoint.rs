@@ -16,7 +16,8 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Options, Shared};
+use super::{Options, Shared, reach::EarlyDoubts};
+use crate::waits::Wait;
 
 /// A checkpoint comes early once this many entries wait, about 2 MB of them.
 const MAX_UNPUBLISHED_ENTRIES: usize = 32_768;
@@ -148,7 +149,8 @@ impl Shared {
         private: &Private,
         figures: impl Fn() -> Option<Figures>,
     ) -> Result<SnapshotId> {
-        let _turn = self.checkpoints.turn.lock().await;
+        let (stopwatch, committing) = (&self.options.stopwatch, self.begin(Wait::Commit));
+        let _turn = stopwatch.time(Wait::Checkpoints, self.checkpoints.turn.lock()).await;
         let opened = self.lease.opened();
         let snapshot = SnapshotRecord::seal_in(
             &self.keys,
@@ -162,13 +164,18 @@ impl Shared {
         let encoded = Bytes::from(snapshot.encode());
         let put_record =
             self.objects.put(ObjectKind::SnapshotRecord, encoded.len(), |_| vec![encoded.clone()]);
-        let ((batch, entries), record) =
-            self.work.unless_failed(futures::future::try_join(self.write_delta(), put_record)).await?;
+        let storing = futures::future::try_join(self.write_delta(), put_record);
+        let storing = stopwatch.time(Wait::Record, storing);
+        let both = futures::future::try_join(storing, EarlyDoubts::ask(&self.cluster.ledger));
+        let (((batch, entries), record), early) = self.work.unless_failed(both).await?;
         self.cluster.env.step("backup.record_stored").await;
         let (mut checked_loss, mut refused_at, mut held_reliance) =
             (opened.last_loss, None, Some(self.reliance()));
+        let mut is_calm = early.if_fresh().is_some_and(|doubts| doubts.groups.is_empty());
         loop {
-            self.work.unless_failed(self.await_readable(&batch.packs)).await?;
+            if !std::mem::take(&mut is_calm) {
+                self.work.unless_failed(self.await_readable(&batch.packs)).await?;
+            }
             // Only the ledger's answer counts from here: a heartbeat can't tell a finished writer from an
             // evicted one.
             let (batch, snapshot, reliance) = (batch.clone(), snapshot.clone(), held_reliance.clone());
@@ -205,7 +212,8 @@ impl Shared {
         }
         self.lease.note_ended();
         self.cluster.env.step("backup.finished").await;
-        self.remember(&entries, Some(snapshot.id())).await;
+        drop(committing);
+        stopwatch.time(Wait::Cache, self.remember(&entries, Some(snapshot.id()))).await;
         Ok(snapshot.id())
     }
 }

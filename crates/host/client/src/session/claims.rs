@@ -10,7 +10,12 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
-use super::{Nature, Origin, Shared, dedup::Verdict, verify::Met, work::Unfinished};
+use super::{
+    Nature, Origin, Shared,
+    dedup::{Errand, Verdict},
+    verify::Met,
+    work::Unfinished,
+};
 
 /// About 7 MB of bookkeeping, for 4 GB of content. Past this, claims are ignored.
 const MAX_PUT_OFF: usize = 65_536;
@@ -27,6 +32,8 @@ const REREAD_BATCH: usize = 32;
 pub(super) struct Claims {
     queue: Mutex<Queue>,
     arrived: Notify,
+    /// Each flush that is under way holds a clone.
+    flushes: Arc<()>,
 }
 
 #[derive(Default)]
@@ -37,6 +44,11 @@ struct Queue {
 }
 
 impl Claims {
+    /// The source has nothing more to offer until the result is dropped.
+    pub(super) fn note_flush(&self) -> Arc<()> {
+        self.flushes.clone()
+    }
+
     pub(super) fn any_put_off(&self) -> bool {
         self.queue.lock().waiting > 0
     }
@@ -98,8 +110,11 @@ impl Shared {
                 self.claims.arrived.notified().await;
                 (backoff, last_progress) = (BACKOFF, Instant::now());
             }
-            // The hosts that we wait for may be waiting for us.
-            self.checkpoints.hurry();
+            // The hosts that we wait for may be waiting for us. While the source goes on, its lookups say so, and closing
+            // packs on a guess would only make them small.
+            if Arc::strong_count(&self.claims.flushes) > 1 {
+                self.checkpoints.hurry();
+            }
             backoff.wait().await;
             {
                 let mut queue = self.claims.queue.lock();
@@ -111,7 +126,7 @@ impl Shared {
                 verdicts.extend(
                     self.look_up(
                         &batch.iter().map(|put_off| put_off.chunk.clone()).collect::<Vec<_>>(),
-                        true,
+                        Errand::Poll,
                     )
                     .await?,
                 );
@@ -140,7 +155,7 @@ impl Shared {
     }
 
     async fn upload_after_all(self: &Arc<Self>, chunks: Vec<PutOff>) {
-        let memory = self.reserve(chunks.iter().map(|chunk| chunk.len).sum()).await;
+        let memory = self.content.window.take(chunks.iter().map(|chunk| chunk.len).sum()).await;
         let (shared, keys) = (self.clone(), self.keys);
         self.work.start(async move {
             let reread = move |PutOff { chunk, unfinished, .. }| {

@@ -1,17 +1,76 @@
 //! Finding out which chunks are stored already.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use cairn_core::{ChunkId, Epoch, ObjectId, Place, Result};
+use cairn_env::Env;
 use cairn_format::chunk::ChunkRef;
 use cairn_index::Answer;
 use cairn_ledger::{PackSet, queries::WhichOffered};
-use tokio::sync::OwnedSemaphorePermit;
+use cairn_store_client::SMALL_OBJECT_BYTES;
+use parking_lot::{Mutex, Once};
+use tokio::time::Instant;
 
-use super::{Nature, Offer, Shared, cache::Hit, loans::Room, verify::Met};
+use super::{
+    Nature, Offer, Shared,
+    cache::Hit,
+    verify::Met,
+    window::{Room, Window},
+};
+use crate::waits::Wait;
 
 /// What a chunk costs in memory beside its content.
 const CHUNK_OVERHEAD_BYTES: usize = 256;
+/// Content in memory while the nodes are prompt, for each core and in all.
+const OWN_BYTES_PER_CORE: usize = 4 << 20;
+const MOST_OWN_BYTES: usize = 16 << 20;
+/// What one core gets through in a second. It is between the rates of text and of data that doesn't compress.
+const CORE_BYTES_A_SECOND: f64 = 128e6;
+/// This much is likely to become a pack for the wide group, so the handshakes with its nodes are made beside the lookup.
+const WIDE_BYTES: usize = 2 * SMALL_OBJECT_BYTES;
+/// The wait of a batch is a mean over about this many.
+const LOOKUPS_AVERAGED: u32 = 8;
+
+/// The content that waits in memory, from its offer until it is found stored or has been sealed.
+pub(super) struct Content {
+    pub window: Window,
+    own_bytes: usize,
+    bytes_a_second: f64,
+    wait: Mutex<Option<Duration>>,
+    preparation: Once,
+}
+
+impl Content {
+    pub fn new(env: &Env) -> Self {
+        let own_bytes = (env.cores() * OWN_BYTES_PER_CORE).min(MOST_OWN_BYTES);
+        let bytes_a_second = env.cores() as f64 * CORE_BYTES_A_SECOND;
+        Self {
+            window: Window::new(env, own_bytes),
+            own_bytes,
+            bytes_a_second,
+            wait: Mutex::default(),
+            preparation: Once::new(),
+        }
+    }
+
+    /// Makes room for what the cores get through while a batch waits for the nodes, so that they never run dry.
+    fn note_wait(&self, took: Duration) {
+        let mut wait = self.wait.lock();
+        let mean = wait.map_or(took, |mean| (mean * (LOOKUPS_AVERAGED - 1) + took) / LOOKUPS_AVERAGED);
+        *wait = Some(mean);
+        self.window.resize(self.own_bytes / 2 + (mean.as_secs_f64() * self.bytes_a_second) as usize);
+    }
+}
+
+/// Why chunks are looked up.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Errand {
+    /// They are the parent's, so their copies are neither verified nor claimed.
+    Locate,
+    Offer,
+    /// They were put off for another host's claims.
+    Poll,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Verdict {
@@ -37,33 +96,25 @@ impl Shared {
             offer.chunk.content.len() + size_of_val(&offer.chunk.children[..]) + CHUNK_OVERHEAD_BYTES
         };
         let bytes: usize = offers.iter().map(size).sum();
-        let is_short = self.memory.available_permits() < bytes.min(self.memory_bytes);
-        let memory = match is_short.then(|| self.packer.loans.borrow(bytes)).flatten() {
-            Some(loan) => loan,
-            None => Arc::new([self.reserve(bytes).await]),
-        };
+        // Content that can't be uploaded would only take the spare memory that the uploads need.
+        let memory =
+            self.content.window.take_or_borrow_after(bytes, self.packer.until_upload_can_start()).await;
         let mut reuse = self.reuse.lock();
         offers.retain(|offer| reuse.meet(offer.chunk.id()));
         drop(reuse);
+        if bytes >= WIDE_BYTES && !self.options.dry_run && self.options.limit_bytes_per_second.is_none() {
+            self.content.preparation.call_once(|| self.objects.prepare(bytes));
+        }
         if !offers.is_empty() {
             self.work.start(self.clone().sort_out(offers, memory));
         }
         Ok(())
     }
 
-    pub(super) async fn reserve(&self, bytes: usize) -> OwnedSemaphorePermit {
-        let permits = bytes.min(self.memory_bytes) as u32;
-        self.memory.clone().acquire_many_owned(permits).await.expect("the semaphore is never closed")
-    }
-
     async fn sort_out(self: Arc<Self>, offers: Vec<Offer>, memory: Room) -> Result<()> {
         let chunks: Vec<_> = offers.iter().map(|offer| Met::InMemory(offer.chunk.clone())).collect();
-        let verdicts = self.look_up(&chunks, !self.options.dry_run).await?;
+        let verdicts = self.look_up(&chunks, Errand::Offer).await?;
         drop(chunks);
-        let lens = || offers.iter().map(|offer| offer.chunk.content.len());
-        let stored =
-            lens().zip(&verdicts).filter(|(_, verdict)| verdict.pack().is_some()).map(|(len, _)| len);
-        self.packer.loans.note_looked_up(lens().sum(), stored.sum());
         let (mut missing, mut claimed) = (Vec::new(), Vec::new());
         for (Offer { chunk, origin, nature }, verdict) in offers.into_iter().zip(verdicts) {
             match (verdict, origin) {
@@ -86,30 +137,30 @@ impl Shared {
         if self.parent.as_ref().is_some_and(|parent| parent.is_distrusted) {
             return Ok(vec![None; chunks.len()]);
         }
-        let verdicts = self.ask_indexes(chunks.iter().map(|chunk| chunk.id).collect(), false, None).await?;
+        let verdicts =
+            self.ask_indexes(chunks.iter().map(|chunk| chunk.id).collect(), Errand::Locate, &[]).await?;
         Ok(verdicts.into_iter().map(Verdict::pack).collect())
     }
 
     /// For chunks that the parent doesn't vouch for.
-    pub(super) async fn look_up(&self, chunks: &[Met], claim: bool) -> Result<Vec<Verdict>> {
-        self.ask_indexes(chunks.iter().map(|chunk| chunk.reference().id).collect(), claim, Some(chunks)).await
+    pub(super) async fn look_up(&self, chunks: &[Met], errand: Errand) -> Result<Vec<Verdict>> {
+        self.ask_indexes(chunks.iter().map(|chunk| chunk.reference().id).collect(), errand, chunks).await
     }
 
     /// Asks the cached index, then the index servers, and takes up the packs that they name.
-    async fn ask_indexes(
-        &self,
-        ids: Vec<ChunkId>,
-        claim: bool,
-        verify: Option<&[Met]>,
-    ) -> Result<Vec<Verdict>> {
+    async fn ask_indexes(&self, ids: Vec<ChunkId>, errand: Errand, chunks: &[Met]) -> Result<Vec<Verdict>> {
+        let verifies = errand != Errand::Locate;
+        let claim = verifies && !self.options.dry_run;
         loop {
+            let looking_up = (errand != Errand::Poll).then(|| self.begin(Wait::Lookups));
             let epoch = self.reuse.lock().epoch();
             let remembered = self.cache.get(&ids).await;
             let mut verdicts = self.judge_hits(&remembered, epoch).await?;
-            let mut found = Vec::new();
+            let (mut found, mut lookup_time) = (Vec::new(), None);
             let open: Vec<usize> = (0..ids.len()).filter(|&at| verdicts[at] == Verdict::Missing).collect();
             if !open.is_empty() {
                 let asked: Vec<ChunkId> = open.iter().map(|&at| ids[at]).collect();
+                let began = Instant::now();
                 let lookups = self.cluster.index.lookup(self.lease.writer(), epoch, &asked, claim).await;
                 if lookups.contended {
                     self.checkpoints.hurry();
@@ -136,22 +187,24 @@ impl Shared {
                         Answer::Absent => Verdict::Missing,
                     };
                 }
+                lookup_time = (errand == Errand::Offer).then(|| began.elapsed());
             }
+            drop(looking_up);
             if self.reuse.lock().adopt(epoch, verdicts.iter().filter_map(|verdict| verdict.pack())) {
                 let is_unfamiliar = |&&(at, place): &&(usize, Place)| {
-                    verify.is_some() && remembered[at].is_none_or(|hit| hit.pack != place.pack.id)
+                    verifies && remembered[at].is_none_or(|hit| hit.pack != place.pack.id)
                 };
-                for at in self
-                    .unverified(
-                        verify.unwrap_or_default(),
-                        found.iter().filter(is_unfamiliar).copied().collect(),
-                    )
-                    .await
-                {
-                    verdicts[at] = Verdict::Missing;
+                let (unverified, verifying) =
+                    self.unverified(chunks, found.iter().filter(is_unfamiliar).copied().collect()).await;
+                unverified.into_iter().for_each(|at| verdicts[at] = Verdict::Missing);
+                if let Some(lookup) = lookup_time {
+                    // A copy that was found takes at least another round trip, and far longer if its shard must be rebuilt.
+                    self.content.note_wait(
+                        lookup + if found.is_empty() { Duration::ZERO } else { verifying.max(lookup) },
+                    );
                 }
                 // A copy that is remembered isn't verified again, so it must have been now.
-                if verify.is_some() {
+                if verifies {
                     let copy = |at: usize| Some((ids[at], verdicts[at].pack()?));
                     self.cache.note(epoch, found.iter().filter_map(|&(at, _)| copy(at)));
                     self.give_receipts((0..ids.len()).filter_map(copy));

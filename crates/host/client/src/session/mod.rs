@@ -3,7 +3,7 @@
 //! A chunk flows through [`dedup`] (is it stored already?), perhaps [`claims`] (is another host storing it?)
 //! and [`packer`] (seal, pack, upload). [`checkpoint`] publishes what is durable, and [`reuse`] keeps the
 //! books that make collection safe meanwhile. [`reach`] keeps it from relying on packs whose nodes are away,
-//! and [`moves`] from holding up a drain.
+//! and [`moves`] from holding up a drain. A [`window`] bounds the content in memory, and another the uploads.
 //!
 //! # Rule 1: The order of writes
 //!
@@ -20,7 +20,7 @@ mod cache;
 mod checkpoint;
 mod claims;
 mod dedup;
-mod loans;
+mod downloads;
 mod losses;
 mod moves;
 mod opening;
@@ -31,36 +31,50 @@ mod reuse;
 mod revising;
 mod sites;
 mod verify;
+mod window;
 mod work;
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use bytes::Bytes;
-use cairn_core::{ChunkId, ObjectId, Result, SnapshotId, SourceId, error};
+use cairn_core::{ChunkId, ObjectId, ObjectRef, Result, SnapshotId, SourceId, error};
 use cairn_env::Disk;
 use cairn_format::{
-    chunk::{Chunk, ChunkRef},
+    chunk::{Chunk, ChunkRef, Effort},
     keys::HostKeys,
     snapshot::{Details, Private, Public, Uploaded},
 };
 use cairn_ledger::{
-    Figures, Intent, Lease, Parent, Wholeness,
+    Figures, Intent, Parent, Wholeness,
     messages::{GetDoubts, Supersede},
 };
-use cairn_store::ObjectWriter;
+use cairn_ledger_client::Lease;
+use cairn_store_client::ObjectWriter;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use tokio::sync::Semaphore;
 
 pub use self::revising::Draft;
 use self::{
-    activity::Gauges, cache::CachedIndex, checkpoint::Checkpoints, claims::Claims, opening::open_lease,
-    packer::Packer, reach::Reach, reuse::Reuse, work::Work,
+    activity::Gauges,
+    cache::CachedIndex,
+    checkpoint::Checkpoints,
+    claims::Claims,
+    dedup::Content,
+    downloads::Downloads,
+    opening::open_lease,
+    packer::Packer,
+    reach::{EarlyDoubts, Reach},
+    reuse::Reuse,
+    work::Work,
 };
-use crate::{ChunkReader, Cluster};
+use crate::{
+    ChunkReader, Cluster, Stopwatch,
+    waits::{Wait, Waiting},
+};
 
 #[derive(Clone)]
 pub struct Options {
@@ -88,6 +102,8 @@ pub struct Options {
     pub trusts_unassessed_parent: bool,
     /// Spares that search its downloads. It may block.
     pub cached_trees: Option<CachedTrees>,
+    /// All passes of a backup share it.
+    pub stopwatch: Stopwatch,
 }
 
 pub type CachedTrees = Arc<dyn Fn(&ChunkRef) -> Option<Chunk> + Send + Sync>;
@@ -113,6 +129,7 @@ impl Options {
             can_be_read_again: true,
             trusts_unassessed_parent: false,
             cached_trees: None,
+            stopwatch: Stopwatch::default(),
         }
     }
 }
@@ -132,6 +149,9 @@ pub struct Nature {
     pub life: Life,
     /// Whether the parent has another version of its file. Only the report depends on this.
     pub is_change: bool,
+    /// How hard to compress it, if not as usual. It is meant for private chunks, since another host would have to download
+    /// a shared one to verify it.
+    pub effort: Option<Effort>,
 }
 
 /// A guess at when snapshots will stop needing a chunk. Each kind has packs of its own, so that packs tend to die
@@ -204,38 +224,36 @@ struct Shared {
     /// For the nodes that verify other writers' copies.
     patience: cairn_index::Patience,
     work: Work,
-    /// A permit for each byte of content that waits in memory.
-    memory: Arc<Semaphore>,
-    memory_bytes: usize,
+    content: Content,
     reuse: Mutex<Reuse>,
+    /// The packs whose parity a node has vouched for (rule 27).
+    agreeing: Mutex<BTreeSet<ObjectRef>>,
     distrusted: Mutex<FxHashSet<ChunkId>>,
     cache: CachedIndex,
     claims: Claims,
+    downloads: Downloads,
     packer: Packer,
     checkpoints: Checkpoints,
     totals: Mutex<Totals>,
     gauges: Gauges,
 }
 
-/// Content in memory, for each core and in all. It must cover a lookup's round trip at full speed, and stay
-/// well inside a client's 128 MiB on two cores and 256 MiB on many.
-const MEMORY_BYTES_PER_CORE: usize = 4 << 20;
-const MAX_MEMORY_BYTES: usize = 16 << 20;
-
 impl Session {
     pub async fn open(cluster: &Cluster, keys: HostKeys, options: Options) -> Result<Self> {
-        let ledger = &cluster.ledger;
-        let (lease, mut doubts) =
-            futures::future::try_join(open_lease(cluster, &options), ledger.ask(GetDoubts(Vec::new())))
-                .await?;
-        if ledger.map().await?.settings.policy.max_backups > 0 {
-            // It may have waited for hours since.
-            doubts = ledger.ask(GetDoubts(Vec::new())).await?;
-        }
+        let (ledger, _opening) = (&cluster.ledger, options.stopwatch.begin(Wait::Opening));
+        let (lease, early) =
+            futures::future::try_join(open_lease(cluster, &options), EarlyDoubts::ask(ledger)).await?;
+        // It may have waited hours for its turn since.
+        let mut doubts = match early.if_fresh() {
+            Some(doubts) => doubts,
+            None => ledger.ask(GetDoubts(Vec::new())).await?,
+        };
         if !options.dry_run {
             sites::report_reach(cluster).await?;
         }
         let opened = lease.opened();
+        // The snapshot's record goes to this node in any case.
+        cluster.index.begin_through(opened.grant.as_ref().and_then(|grant| grant.copies.nodes().next()));
         let mut parent = opened.parent.clone();
         if let Some(parent) = &mut parent {
             doubts = reach::await_counts(ledger, doubts).await?;
@@ -250,15 +268,13 @@ impl Session {
             // Waiting for the salvage of a crashed run is cheaper than sending its packs again.
             ledger.learn_position(ledger.ask(Supersede(opened.predecessors.clone())).await?);
         }
-        let memory_bytes = (cluster.env.cores() * MEMORY_BYTES_PER_CORE).min(MAX_MEMORY_BYTES);
         let map = ledger.map().await?;
         let shared = Arc::new(Shared {
             objects: ObjectWriter::new(&cluster.objects, &lease, options.limit_bytes_per_second),
             reader: ChunkReader::with_patience(cluster, opened.position, Duration::ZERO),
             patience: cairn_index::Patience::new(cluster.ledger.clone()),
             work: Work::new(cluster.env.clone()),
-            memory: Arc::new(Semaphore::new(memory_bytes)),
-            memory_bytes,
+            content: Content::new(&cluster.env),
             reuse: Mutex::new(Reuse::new(opened.epoch)),
             cache: CachedIndex::new(
                 cluster.env.clone(),
@@ -268,9 +284,11 @@ impl Session {
             ),
             parent,
             reach: Reach::new(doubts.groups),
+            agreeing: Mutex::default(),
             distrusted: Mutex::default(),
             claims: Claims::default(),
-            packer: Packer::new(cluster.env.cores(), &map, options.limit_bytes_per_second),
+            downloads: Downloads::default(),
+            packer: Packer::new(&cluster.env, &map, options.limit_bytes_per_second),
             checkpoints: Checkpoints::default(),
             totals: Mutex::default(),
             gauges: Gauges::default(),
@@ -279,6 +297,10 @@ impl Session {
             options,
             lease,
         });
+        if !shared.options.dry_run {
+            // The record goes to these nodes, and their handshakes can pass while the source is read.
+            shared.objects.prepare(0);
+        }
         shared.report_activity();
         shared.work.watch(shared.clone().follow_epochs());
         shared.work.watch(shared.clone().follow_doubts());
@@ -296,6 +318,10 @@ impl Session {
         self.0.parent.as_ref()
     }
 
+    pub(crate) fn stopwatch(&self) -> &Stopwatch {
+        &self.0.options.stopwatch
+    }
+
     pub fn lease(&self) -> &Lease {
         &self.0.lease
     }
@@ -305,6 +331,7 @@ impl Session {
     pub async fn store(&self, offers: Vec<Offer>) -> Result<()> {
         let bytes = offers.iter().map(|offer| offer.chunk.content.len() as u64).sum();
         self.0.gauges.offered_bytes.fetch_add(bytes, Relaxed);
+        let _waiting = self.0.begin(Wait::Source);
         self.0.work.unless_failed(self.0.accept(offers)).await
     }
 
@@ -335,6 +362,7 @@ impl Session {
     /// For each chunk, an offered pack with a copy, which stays until the commit. The copy isn't verified, so the caller
     /// must have its own reason to trust it.
     pub async fn locate(&self, chunks: &[ChunkRef]) -> Result<Vec<Option<ObjectId>>> {
+        let _waiting = self.0.begin(Wait::Source);
         self.0.work.unless_failed(self.0.locate(chunks)).await
     }
 
@@ -392,6 +420,10 @@ impl Drop for Session {
 }
 
 impl Shared {
+    fn begin(&self, wait: Wait) -> Waiting {
+        self.options.stopwatch.begin(wait)
+    }
+
     /// The parent, if the snapshot may refer to its chunks without looking them up.
     fn trusted_parent(&self) -> Option<&Parent> {
         self.parent.as_ref().filter(|parent| parent.wholeness == Wholeness::Whole)
@@ -404,6 +436,7 @@ impl Shared {
     }
 
     async fn flush(self: &Arc<Self>) -> Result<()> {
+        let (_waiting, _flushing) = (self.begin(Wait::Source), self.claims.note_flush());
         self.work.finished().await?;
         self.upload_open_pack();
         self.work.finished().await

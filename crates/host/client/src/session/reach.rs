@@ -17,19 +17,37 @@ use std::{
 
 use cairn_core::{GroupId, ObjectId, ObjectRef, Result, ensure};
 use cairn_ledger::{
-    LedgerClient, PackCondition, PackSet, Parent,
+    PackCondition, PackSet, Parent,
     admission::WaitsFor,
     messages::{Doubts, GetDoubts, IsInDoubt},
 };
+use cairn_ledger_client::LedgerClient;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::Shared;
+use crate::waits::Wait;
 
 /// How often a backup asks again while there are doubts.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A stream can have no second pass, so its commit waits for missing nodes as long as any command waits out an outage.
 const PATIENCE_OF_A_STREAM: Duration = Duration::from_secs(300);
+
+/// The leader takes a second to notice a silent node, so an answer this young is as good as a new one.
+const FRESH_FOR: Duration = Duration::from_millis(100);
+
+/// The leader's doubts, asked beside another request to save a round trip.
+pub(super) struct EarlyDoubts(Doubts, Instant);
+
+impl EarlyDoubts {
+    pub async fn ask(ledger: &LedgerClient) -> Result<Self> {
+        Ok(Self(ledger.ask(GetDoubts(Vec::new())).await?, Instant::now()))
+    }
+
+    pub fn if_fresh(self) -> Option<Doubts> {
+        (self.1.elapsed() < FRESH_FOR).then_some(self.0)
+    }
+}
 
 pub(super) struct Reach(Mutex<Known>);
 
@@ -122,7 +140,7 @@ impl Shared {
                 "too many nodes are down or repairing to read all that this backup refers to"
             );
             *self.gauges.commit_waits_for.lock() = Some(WaitsFor::Nodes);
-            sleep(POLL_INTERVAL).await;
+            self.options.stopwatch.time(Wait::Nodes, sleep(POLL_INTERVAL)).await;
         }
         Ok(())
     }

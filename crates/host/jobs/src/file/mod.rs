@@ -1,5 +1,6 @@
 //! Reads the file of jobs. Every mistake that can be seen in it is found here, with its line, before anything runs.
 
+mod databases;
 mod guests;
 mod options;
 #[cfg(test)]
@@ -8,10 +9,11 @@ mod tests;
 use std::{collections::BTreeSet, ops::Range, path::Path, time::Duration};
 
 use cairn_core::{Context, Error, Result, error, escape_path};
+use cairn_ledger::OrderKind;
 use serde::Deserialize;
 use toml::Spanned;
 
-use crate::{Dump, Files, Input, Job, Names, Options, Script, Snapshot, values};
+use crate::{Dump, Files, Input, Job, Names, Options, Script, Snapshot, layout, values};
 
 /// One dump that hangs mustn't cost the others their snapshot. The packaged units end a run after two silent hours.
 const DUMP_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -36,12 +38,18 @@ enum OneOrMore {
 struct File {
     #[serde(default)]
     job: Vec<Spanned<Written>>,
+    /// Lets one signed command have a fleet restore itself. It is off because whoever may sign orders can then roll this host's
+    /// jobs back. Turn it on where a recovery by hand would take too long. See `journal/orders.md`.
+    #[serde(default)]
+    orders: Texts,
 }
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct Written {
     name: Text,
+    /// It belongs to the file, and is here only to be refused in plain words.
+    orders: Texts,
     paths: Texts,
     files_from: Texts,
     exclude: Texts,
@@ -50,6 +58,9 @@ struct Written {
     exclude_larger_than: Text,
     exclude_caches: bool,
     one_file_system: bool,
+    /// Saves a script that lays the disks out again. It is off because only a backup of the whole machine has a use for it. Turn
+    /// it on in that job, as the packaged file does. See `journal/booting-a-dead-server.md`.
+    layout: bool,
     options: Texts,
     before: Commands,
     after: Commands,
@@ -60,6 +71,8 @@ struct Written {
     hours: Text,
     every: Text,
     stop_at: Text,
+    /// Reads each volume as of one instant. It is off because it needs root, and free space on LVM, Btrfs or ZFS. Turn it on for
+    /// files that must match each other, such as a database's. See `journal/volume-snapshots.md`.
     snapshot: bool,
     snapshot_size: Text,
     after_snapshot: Commands,
@@ -73,6 +86,13 @@ struct Written {
     skip: Texts,
     scratch: Text,
     freeze: Option<Spanned<bool>>,
+    databases: Text,
+    servers: Texts,
+    volume: Option<Spanned<bool>>,
+    ignore_unlogged: Option<Spanned<bool>>,
+    log_of: Text,
+    window: Text,
+    max_unsaved: Text,
 }
 
 /// Fails if the file has a mistake that leaves its meaning in doubt.
@@ -85,10 +105,24 @@ pub fn check(path: &Path) -> Result<Vec<Job>> {
     read_with(path, true)
 }
 
+/// The kinds of order that the host takes.
+pub fn allowed_orders(path: &Path) -> Result<Vec<OrderKind>> {
+    parse_file(path, |text| each(&syntax_of(text)?.orders, order_kind))
+}
+
+fn order_kind(text: &str) -> Result<OrderKind, &'static str> {
+    let known = OrderKind::ALL.into_iter().find(|kind| kind.name() == text);
+    known.ok_or("the kinds of order are restore, run, test and accept-loss")
+}
+
 fn read_with(path: &Path, is_strict: bool) -> Result<Vec<Job>> {
+    parse_file(path, |text| parse(text, is_strict))
+}
+
+fn parse_file<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T, Mistake>) -> Result<T> {
     let text = std::fs::read_to_string(path)
         .context(|| format!("can't read {} as UTF-8 text", escape_path(path)))?;
-    parse(&text, is_strict).map_err(|mistake| describe(path, &text, mistake))
+    parse(&text).map_err(|mistake| describe(path, &text, mistake))
 }
 
 fn describe(path: &Path, text: &str, (span, problem): Mistake) -> Error {
@@ -101,9 +135,18 @@ fn describe(path: &Path, text: &str, (span, problem): Mistake) -> Error {
     error!(Invalid, "{}, line {line}: {problem}{hint}", escape_path(path))
 }
 
+fn syntax_of(text: &str) -> Result<File, Mistake> {
+    toml::from_str(text).map_err(|cause| (cause.span().unwrap_or_default(), cause.message().into()))
+}
+
 fn parse(text: &str, is_strict: bool) -> Result<Vec<Job>, Mistake> {
-    let file: File =
-        toml::from_str(text).map_err(|cause| (cause.span().unwrap_or_default(), cause.message().into()))?;
+    let file = syntax_of(text)?;
+    // Neither mistake may cost a night's backups.
+    if is_strict {
+        each(&file.orders, order_kind)?;
+        let misplaced = file.job.iter().flat_map(|job| &job.get_ref().orders);
+        refuse(spans(misplaced), "`orders` counts only at the top of the file, before the first [[job]]")?;
+    }
     if file.job.is_empty() {
         return Err((0..0, "the file has no job; begin each with [[job]]".into()));
     }
@@ -113,7 +156,8 @@ fn parse(text: &str, is_strict: bool) -> Result<Vec<Job>, Mistake> {
         let is_new = names.insert(job.name.clone());
         is_new.then_some(job).ok_or((written.span(), "an earlier job has the same name".into()))
     };
-    file.job.iter().map(job).collect()
+    let mut jobs = file.job.iter().map(job).collect::<Result<Vec<_>, _>>()?;
+    databases::pair(&mut jobs, &file.job).map(|()| jobs)
 }
 
 fn value<T, E: ToString>(text: &Text, parse: impl Fn(&str) -> Result<T, E>) -> Result<Option<T>, Mistake> {
@@ -170,6 +214,7 @@ impl Written {
             )?;
         }
         let input = match &self.dump {
+            _ if let Some(databases) = self.databases(&files, &header)? => databases,
             _ if let Some(guests) = self.guests(&files, &header)? => guests,
             Some(_) if self.snapshot => return Err(lacks("either `dump` or `snapshot`, not both")),
             Some(_) if self.unnamed_series => {
@@ -231,8 +276,13 @@ impl Written {
     }
 
     fn files(&self) -> Result<Files, Mistake> {
+        let mut paths = each(&self.paths, whole_path)?;
+        if self.layout && !paths.iter().any(|path| Path::new(layout::FOLDER).starts_with(path)) {
+            paths.push(layout::FOLDER.into());
+        }
         Ok(Files {
-            paths: each(&self.paths, whole_path)?,
+            paths,
+            saves_layout: self.layout,
             files_from: each(&self.files_from, whole_path)?,
             exclude: each(&self.exclude, options::pattern)?,
             exclude_files: each(&self.exclude_file, whole_path)?,

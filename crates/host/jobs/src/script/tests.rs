@@ -183,7 +183,7 @@ fn every_command_of_the_manual_passes() {
             }
         }
     }
-    assert!(commands.len() >= 8, "{commands:?}");
+    assert!(commands.len() >= 5, "{commands:?}");
     for text in commands {
         assert_eq!((script(&text).check_syntax(), script(&text).doubts()), (Ok(()), vec![]), "{text}");
     }

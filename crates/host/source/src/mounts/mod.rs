@@ -186,6 +186,13 @@ impl Mounts {
         latest().and_then(|latest| latest.at(directory, name)).or_else(|| self.first.at(directory, name))
     }
 
+    /// Whether the mount of `folder` may show other owners than its file system has.
+    pub fn may_map_ids(&self, folder: BorrowedFd) -> bool {
+        let latest = self.latest.read().clone();
+        let mapping = || latest.table.rows().iter().chain(self.first.table.rows()).filter(|row| row.maps_ids);
+        mapping().next().is_some() && id_of(folder).is_none_or(|id| mapping().any(|row| row.id == id))
+    }
+
     /// Whether `folder` was hidden by a mount when the backup began, so that this mount is away now.
     pub fn was_hidden(&self, folder: BorrowedFd) -> bool {
         let path = fs::read_link(format!("/proc/thread-self/fd/{}", folder.as_raw_fd()));

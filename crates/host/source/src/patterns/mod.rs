@@ -43,6 +43,8 @@ pub struct Patterns {
     takes_both_forms: bool,
     /// As they were given, unless they are too many for a snapshot to record.
     pub(crate) texts: Option<Vec<String>>,
+    /// A hash of them all.
+    pub(crate) digest: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -314,6 +316,7 @@ impl Builder {
             dead_ends,
             takes_both_forms: false,
             texts: Some(Vec::new()),
+            digest: 0,
         };
         Self { patterns, glob_steps, count: 0, text_bytes: 0 }
     }
@@ -323,6 +326,7 @@ impl Builder {
         let parsed = syntax::parse(text);
         let parsed = parsed.map_err(|cause| error!(Invalid, "bad exclude pattern {shown:?}: {cause}"))?;
         self.count += 1;
+        self.patterns.digest = crate::trust::volume::hash((self.patterns.digest, text));
         self.text_bytes += text.len() + 1;
         match &mut self.patterns.texts {
             Some(texts) if self.text_bytes <= MOST_RECORDED_BYTES => texts.push(text.into()),

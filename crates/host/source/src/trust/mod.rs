@@ -17,7 +17,7 @@ mod file_system;
 pub mod first_sight;
 mod server_clock;
 mod settle;
-mod spot_check;
+pub mod spot_check;
 pub mod volume;
 mod zfs;
 
@@ -56,9 +56,6 @@ const MOST_VOLUMES: usize = 2000;
 const MOST_UNCHECKED: usize = 2000;
 /// Raise this when a release has stamped files that it shouldn't have. Every host then reads everything once.
 const STAMP_RULES: u32 = 2;
-
-/// Files whose inodes are neighbours mostly lie together on the disk, so this many are checked by the same backup.
-const INODES_CHECKED_TOGETHER: u64 = 64;
 
 /// What can be relied on while one open file is read.
 #[derive(Clone, Copy, Default)]
@@ -168,8 +165,20 @@ impl Trust {
     }
 
     /// The pieces in which a file is checked while its stamp is unchanged.
-    pub fn stripes(&self, status: &Status, stripe_bytes: u64) -> Stripes<'_> {
-        self.spot_check.stripes(status.stamp.inode / INODES_CHECKED_TOGETHER, status.size, stripe_bytes)
+    pub fn stripes(&self, inode: u64, size: u64, stripe_bytes: u64) -> Stripes<'_> {
+        self.spot_check.stripes(inode / spot_check::INODES_CHECKED_TOGETHER, size, stripe_bytes)
+    }
+
+    /// The inodes of the files that must be opened whatever their stamps say.
+    pub fn parents_unchecked(&self) -> impl Iterator<Item = u64> {
+        self.parent.iter().flat_map(|parent| &parent.unchecked).copied()
+    }
+
+    /// Whether the parent is known to have had this very mount of this volume here.
+    pub fn is_parents_volume(&self, ground: &Ground) -> bool {
+        self.parent.as_ref().is_some_and(|parent| parent.volumes.len() < MOST_VOLUMES)
+            && ground.known.volume == ground.then
+            && ground.then != Volume::default()
     }
 
     /// Like [`Assurance::has_own_pages`], for a device that the pass has met.
@@ -355,6 +364,11 @@ impl Trust {
     /// The volume of which this device is a snapshot that Cairn made.
     pub fn origin(&self, device: u64) -> Option<&Origin> {
         self.origins.get(&device)
+    }
+
+    /// A volume's snapshot has another device each time, so the names of one file are told by its origin's.
+    pub fn lasting_device(&self, device: u64) -> u64 {
+        self.origins.get(&device).map_or(device, |origin| origin.device)
     }
 
     /// From just before Cairn made the first of the volumes' snapshots, if it made any.

@@ -24,6 +24,8 @@ const CYCLE_MILLISECONDS: u64 = 28 * 24 * HOUR_MILLISECONDS;
 const LEAST_SHARE_MILLISECONDS: u64 = HOUR_MILLISECONDS;
 /// Larger files get longer stripes, which bounds the time that choosing takes.
 const MOST_STRIPES: u64 = 4096;
+/// Files whose inodes are neighbours mostly lie together on the disk, so this many are checked by the same backup.
+pub(super) const INODES_CHECKED_TOGETHER: u64 = 64;
 /// What opening a file costs, in bytes read.
 const OPENING_BYTES: u64 = 64 << 10;
 /// A backup plans for this part of its budget, so that a slower night needn't fall back.
@@ -105,8 +107,15 @@ impl SpotCheck {
 
     /// `subject` must be the same in every backup.
     pub fn stripes(&self, subject: u64, size: u64, least_bytes: u64) -> Stripes<'_> {
-        let stripe_bytes = size.div_ceil(MOST_STRIPES).max(least_bytes);
+        let stripe_bytes = stripe_bytes(size, least_bytes);
         Stripes { share: &self.0, seed: scatter(subject), size, stripe_bytes }
+    }
+
+    /// The [moments](moment_of) that are due, in order.
+    pub fn moments(&self) -> [Range<u64>; 2] {
+        let start = self.0.since % CYCLE_MILLISECONDS;
+        let end = start + self.0.width.load(Relaxed);
+        [0..end.saturating_sub(CYCLE_MILLISECONDS).min(start), start..end.min(CYCLE_MILLISECONDS)]
     }
 
     /// Follows each piece that was read. It falls back to the least share if the backup is late.
@@ -171,20 +180,39 @@ impl Stripes<'_> {
 
     /// Whether the stripe with this byte is due.
     pub fn is_due_at(self, offset: u64) -> bool {
-        self.is_due_within(CYCLE_MILLISECONDS, offset)
+        self.time_until(offset) % CYCLE_MILLISECONDS < self.share.width.load(Relaxed)
     }
 
-    /// The same, but only at every second of its turns. A job that runs as seldom as once in a cycle has them all.
-    pub fn is_due_at_second_turn(self, offset: u64) -> bool {
-        self.share.width.load(Relaxed) >= CYCLE_MILLISECONDS
-            || self.is_due_within(2 * CYCLE_MILLISECONDS, offset)
+    /// Two cycles have eight weeks, and its turns begin the weeks 0 and 4. This says whether the start of one is due.
+    /// A job that runs as seldom as once in a cycle has them all.
+    pub fn is_due_in_week(self, week: u8, offset: u64) -> bool {
+        let (width, cycles) = (self.share.width.load(Relaxed), 2 * CYCLE_MILLISECONDS);
+        let until = self.time_until(offset) % cycles + u64::from(week) * CYCLE_MILLISECONDS / 4;
+        width >= CYCLE_MILLISECONDS || until % cycles < width
     }
 
-    fn is_due_within(self, cycle: u64, offset: u64) -> bool {
-        // With its top bit set, the moment lies after any date.
-        let moment = scatter(self.seed ^ (offset / self.stripe_bytes)) | 1 << 63;
-        moment.wrapping_sub(self.share.since) % cycle < self.share.width.load(Relaxed)
+    /// From the position to one of the stripe's turns, far in the future.
+    fn time_until(self, offset: u64) -> u64 {
+        turn(self.seed, offset / self.stripe_bytes).wrapping_sub(self.share.since)
     }
+}
+
+fn stripe_bytes(size: u64, least_bytes: u64) -> u64 {
+    size.div_ceil(MOST_STRIPES).max(least_bytes)
+}
+
+pub fn stripes_in(size: u64, least_bytes: u64) -> u64 {
+    size.div_ceil(stripe_bytes(size, least_bytes))
+}
+
+/// The millisecond of each cycle at which this stripe of a file comes due. It fits in 32 bits.
+pub fn moment_of(inode: u64, stripe: u64) -> u64 {
+    turn(scatter(inode / INODES_CHECKED_TOGETHER), stripe) % CYCLE_MILLISECONDS
+}
+
+/// With its top bit set, the time lies after any date.
+fn turn(seed: u64, stripe: u64) -> u64 {
+    scatter(seed ^ stripe) | 1 << 63
 }
 
 /// One step of SplitMix64. If a release changed it, a piece could wait for two cycles.
@@ -217,4 +245,17 @@ fn a_position_in_the_future_leaves_the_least_share() {
     let check = SpotCheck::between(Timestamp(u64::MAX), Timestamp(1_800_000_000_000));
     assert!((1..20).contains(&check.stripes(7, u64::MAX, 1).due().count()));
     assert_eq!(check.position_if_behind(), None);
+}
+
+#[test]
+fn the_moments_that_are_due_are_those_of_the_stripes_that_are() {
+    for round in 0..200 {
+        let since = 1_800_000_000_000 + scatter(round) % CYCLE_MILLISECONDS;
+        let width = scatter(!round) % (CYCLE_MILLISECONDS * 5 / 4);
+        let check = SpotCheck::between(Timestamp(since), Timestamp(since + width));
+        let is_due =
+            |&stripe: &u64| check.moments().iter().any(|due| due.contains(&moment_of(round, stripe)));
+        let due = check.stripes(round / INODES_CHECKED_TOGETHER, 100, 1).due().map(|stripe| stripe.start);
+        assert!(due.eq((0..stripes_in(100, 1)).filter(is_due)));
+    }
 }

@@ -5,8 +5,8 @@
 //! Before every answer, the sectors seen must equal the disk's own count. The record is in memory only, so
 //! whatever goes wrong, the answer is that nothing is known to be unwritten.
 //!
-//! With it, a backup reads only the written parts of a large file on ext4 and XFS. It is off by default, because it is a
-//! resident process of root's that adds a little to every write, and can't see writes from other machines. Turn it on where
+//! With it, a backup reads only the written parts of a large file on ext4 and XFS. It is off by default, because it adds a
+//! little to every write, and can't see writes beneath the mount. Turn it on with `cairn watch-writes --sectors` where
 //! large files such as databases change in place. See `journal/changed-extents.md`.
 
 mod disk;

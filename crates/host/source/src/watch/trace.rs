@@ -61,7 +61,7 @@ impl Drop for Instance {
 
 /// A process that is being started has a copy of the pipe for a moment, and the kernel removes no instance in use.
 pub fn remove(instance: &Path) {
-    let _ = fs::write(instance.join("events/block/enable"), "0");
+    let _ = fs::write(instance.join("events/enable"), "0");
     for _ in 0..500 {
         match fs::remove_dir(instance) {
             Err(cause) if cause.kind() == ErrorKind::ResourceBusy => thread::sleep(Duration::from_millis(10)),

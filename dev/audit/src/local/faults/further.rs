@@ -36,6 +36,8 @@ pub fn play(fault: Fault, cluster: &mut Cluster) -> Result<()> {
         Fault::DiskRetired => retire_disk(cluster),
         Fault::CodeChanged => ["3+2", "4+2"].into_iter().try_for_each(|code| change_code(cluster, code)),
         Fault::DrainCancelled => cancel_drain(cluster),
+        Fault::SeatsTaken => take_seats(cluster),
+        Fault::VotersStopped => stop_voters(cluster),
         Fault::DiskHung => hang(&nodes[0]),
         Fault::DiskFull => fill(&mut nodes[0]),
         _ => cut(fault, nodes),
@@ -65,6 +67,44 @@ fn unseat_leader(cluster: &mut Cluster) -> Result<()> {
     }
     sleep(random_time(500..2500));
     Ok(())
+}
+
+/// Moves the voters to the front, and counts them.
+fn voters_first(cluster: &mut Cluster) -> Result<usize> {
+    let health = cluster.until_healthy()?;
+    cluster.nodes.sort_by_key(|node| !health.is_voter(&node.name));
+    Ok(cluster.nodes.iter().filter(|node| health.is_voter(&node.name)).count())
+}
+
+/// Without the new seats, the crashed voter couldn't count again, and no change would be confirmed.
+fn take_seats(cluster: &mut Cluster) -> Result<()> {
+    let voters = voters_first(cluster)?;
+    // Seats wait for two minutes if one rack would get most of them, so the two are of different racks.
+    let rack = cluster.nodes[0].rack;
+    cluster.nodes[1..voters].sort_by_key(|node| node.rack == rack);
+    cluster.nodes[..2].iter_mut().try_for_each(Node::kill)?;
+    cluster.until("five nodes that run have the seats", |health| {
+        let is_seated =
+            |node: &&Node| health.is_voter(&node.name) && health.state_of(&node.name) == Some("up");
+        let has_seat = |node: &Node| health.is_voter(&node.name);
+        !cluster.nodes[..2].iter().any(has_seat) && cluster.nodes[2..].iter().filter(is_seated).count() == 5
+    })?;
+    sleep(random_time(0..4000));
+    crash(&mut cluster.nodes[2..3], Duration::ZERO, 1)?;
+    cluster.until("a node leads", |health| health.leader.is_some())?;
+    cluster.succeed::<IgnoredAny>(&["host", "set", "keeper", "--quota", "none"])?;
+    cluster.nodes[..2].iter_mut().try_for_each(Node::start)
+}
+
+fn stop_voters(cluster: &mut Cluster) -> Result<()> {
+    let voters = voters_first(cluster)?;
+    let (frozen, others) = cluster.nodes[..voters].split_last_mut().context("no node is a voter")?;
+    frozen.signal(Signal::STOP)?;
+    for node in others {
+        node.stop().and_then(|()| node.start())?;
+        sleep(random_time(0..3000));
+    }
+    frozen.signal(Signal::CONT)
 }
 
 /// One node is emptied, and others crash several times a second while it is rebuilt.

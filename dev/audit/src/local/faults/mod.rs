@@ -12,19 +12,21 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use rustix::process::Signal;
 
 use super::cluster::{Cluster, DISK_NOTICE, Node};
 use crate::{
     disk::{delete_a_volume, replace_with_copy, rot_node, swap_for_copy, swap_for_empty},
-    load::random_time,
+    load::{each_at_once, random_time},
+    outage::Outage,
     record::{Event, Recorder},
 };
 
 const ROTTING: &str = "node1";
 const HEALTH_PATIENCE: Duration = Duration::from_secs(20);
+const MOST_OVERTIME: Duration = Duration::from_secs(600);
 /// So that credentials, which name only the first nodes, still lead to the cluster.
 const MOST_NEW_NODES: usize = 4;
 
@@ -65,6 +67,10 @@ pub enum Fault {
     DiskRetired,
     CodeChanged,
     DrainCancelled,
+    /// Two voters are away until spare nodes have their seats, and a third then crashes.
+    SeatsTaken,
+    /// The leader and the other voters are stopped in order, one after another, while one more is frozen.
+    VotersStopped,
     DiskHung,
     DiskFull,
     /// One or two nodes can't call the others, or be called, or both.
@@ -87,7 +93,7 @@ impl Fault {
             .collect()
     }
 
-    fn needs_machines(self) -> bool {
+    pub fn needs_machines(self) -> bool {
         self >= Self::DiskHung
     }
 
@@ -104,22 +110,30 @@ pub struct Injector<'a> {
     /// These are dealt like a pack of cards, so that a run meets each. Without any, the common ones are drawn.
     kinds: Vec<Fault>,
     undealt: Vec<Fault>,
+    /// Those that must still be met. They come before any other.
+    owed: Vec<Fault>,
     new_nodes: usize,
 }
 
 impl<'a> Injector<'a> {
     pub fn new(cluster: &'a mut Cluster, recorder: &'a Recorder, kinds: Vec<Fault>) -> Self {
-        Self { cluster, recorder, kinds, undealt: Vec::new(), new_nodes: 0 }
+        Self { cluster, recorder, kinds, undealt: Vec::new(), owed: Vec::new(), new_nodes: 0 }
     }
 
-    pub fn inject_for(&mut self, duration: Duration) -> Result<()> {
+    pub fn inject_for(&mut self, duration: Duration, first: &[Fault]) -> Result<()> {
+        self.owed = first.to_vec();
         for node in &mut self.cluster.nodes {
             node.kill()?;
             keep_copy(node)?;
             node.start()?;
         }
         let started = Instant::now();
-        while started.elapsed() < duration {
+        while started.elapsed() < duration || !self.owed.is_empty() {
+            ensure!(
+                started.elapsed() < duration + MOST_OVERTIME,
+                "the cluster was never healthy for {:?}",
+                self.owed
+            );
             self.inject_one()?;
         }
         Ok(())
@@ -127,13 +141,12 @@ impl<'a> Injector<'a> {
 
     fn draw(&mut self) -> Fault {
         use Fault::*;
+        if let Some(&fault) = self.owed.last() {
+            return fault;
+        }
         if self.undealt.is_empty() {
             self.undealt = self.kinds.clone();
             fastrand::shuffle(&mut self.undealt);
-            // No other run of a release's check can meet those that need machines, so they come early, among as many others.
-            self.undealt.sort_by_key(|fault| fault.needs_machines());
-            let early = 2 * self.undealt.iter().filter(|fault| fault.needs_machines()).count();
-            fastrand::shuffle(&mut self.undealt[self.kinds.len().saturating_sub(early)..]);
         }
         let common = [
             Killed,
@@ -158,15 +171,18 @@ impl<'a> Injector<'a> {
     pub fn inject_one(&mut self) -> Result<()> {
         use Fault::*;
         sleep(random_time(200..2000));
-        let (fault, Self { cluster, recorder, new_nodes, kinds, undealt }) = (self.draw(), self);
+        let (fault, Self { cluster, recorder, new_nodes, kinds, undealt, owed }) = (self.draw(), self);
         let (nodes, needs_health) = (cluster.nodes.len(), fault.needs_health());
         let adds_node = matches!(fault, Destroyed | Drained | Joined | DrainCancelled);
         let health = cluster.await_health(if needs_health { HEALTH_PATIENCE } else { Duration::ZERO })?;
         if needs_health && !health.healthy {
-            undealt.extend(kinds.contains(&fault).then_some(fault));
+            undealt.extend((owed.is_empty() && kinds.contains(&fault)).then_some(fault));
+            // Those that need no health come next, so that a long move leaves no load without faults.
+            owed.sort_by_key(|fault| !fault.needs_health());
             return Ok(());
         }
-        if adds_node && *new_nodes == MOST_NEW_NODES {
+        let is_owed = owed.pop().is_some();
+        if adds_node && *new_nodes >= MOST_NEW_NODES && !is_owed {
             return Ok(());
         }
         // The guide lets a drained machine be switched off once it is no longer listed.
@@ -199,14 +215,21 @@ impl<'a> Injector<'a> {
             return change_members(fault, cluster);
         }
         let victims = &mut cluster.nodes[..count];
-        victims.iter_mut().try_for_each(|node| begin(fault, node))?;
+        let (began, length) = (Instant::now(), random_time(100..5000));
+        // A power cut takes the audit seconds on a busy machine. One after another, many would keep the ledger down for too long.
+        let outage = (count > 2).then(Outage::begin);
+        let each_victim = |act: fn(Fault, &mut Node) -> Result<()>, victims: &mut [Node]| match outage {
+            Some(_) => each_at_once(victims, |node| act(fault, node)).map(drop),
+            None => victims.iter_mut().try_for_each(|node| act(fault, node)),
+        };
+        each_victim(begin, victims)?;
         for _ in
             victims.iter().filter(|node| matches!(fault, Killed | RackDown) && node.has_journalled_shards())
         {
             recorder.note(Event::Fault("a node lost power with shards in its journal".into()))?;
         }
-        sleep(random_time(100..5000));
-        victims.iter_mut().try_for_each(|node| end(fault, node))
+        sleep(if outage.is_some() { length.saturating_sub(began.elapsed()) } else { length });
+        each_victim(end, victims)
     }
 }
 

@@ -5,7 +5,7 @@ use std::{collections::HashSet, fs, path::PathBuf, process::Command};
 
 use anyhow::{Context, Result, ensure};
 use cairn_lab::{
-    harness::{Client, ClusterSpec, Finished, LocalCluster, Process, wait_for},
+    harness::{Client, Clock, ClusterSpec, LocalCluster, Process, wait_for},
     parallel::{self, cores},
     qcow::{Qcow, SAVED_AS},
     spindle::{FileSystem, Spindle, Work},
@@ -13,7 +13,7 @@ use cairn_lab::{
 
 use crate::{
     disks::SEQUENTIAL_BYTES_A_SECOND,
-    hours::{BLOCK, DAY, GUESTS_EVERY, is_kept, writes},
+    hours::{DAY, GUESTS_EVERY, is_kept},
 };
 
 #[derive(clap::Args)]
@@ -26,7 +26,7 @@ pub struct Args {
     /// The share of the disk that the guest writes between two backups
     #[arg(long, default_value_t = 0.005)]
     written: f64,
-    /// The simulated days. The backups get their dates from libfaketime, so that the spot checks come round
+    /// The simulated days. The cluster gets its dates from libfaketime, so that the spot checks come round
     #[arg(long, default_value_t = 60)]
     days: u64,
     /// Where to put the disks and the image [default: the temporary folder]
@@ -56,6 +56,8 @@ struct Store {
 pub fn run(args: &Args) -> Result<()> {
     let programs = if args.cairn.is_empty() { vec![crate::cairn_binary()?] } else { args.cairn.clone() };
     let (dir, mut spec) = (args.dir.clone().unwrap_or_else(std::env::temp_dir), args.cluster.clone());
+    let mut clock = Clock::new(false)?;
+    spec.variables = clock.variables();
     let image_bytes = (args.mebibytes as u64) << 20;
     let sizes = vec![(2 << 30) + 16 * image_bytes / spec.nodes as u64; spec.nodes];
     let disks = parallel::map(&sizes, cores(), |&bytes| Spindle::new(&dir, bytes, FileSystem::Ext4))?;
@@ -76,7 +78,8 @@ pub fn run(args: &Args) -> Result<()> {
         writes.iter().for_each(|&(at, len)| versions[at as usize / BLOCK..][..len / BLOCK].fill(hour));
         ideal.extend(versions.iter().copied().enumerate().take_while(|_| is_kept(hour, last)));
         image.write(&writes)?;
-        let id = image.back_up(&host, |backup| run_hours_ago(last - hour, backup))?.snapshot()?;
+        clock.advance(GUESTS_EVERY)?;
+        let id = image.back_up(&host, Process::run)?.snapshot()?;
         let is_measured =
             |days_later| (hour + days_later * DAY..hour + (days_later + MEASURED_DAYS) * DAY).contains(&last);
         let is_restored = hour % DAY == 0 && [0, OLD_DAYS].into_iter().any(is_measured);
@@ -156,13 +159,6 @@ fn print_room(admin: &Client, ideal_bytes: f64) -> Result<()> {
     Ok(())
 }
 
-fn run_hours_ago(hours: u64, command: &mut Command) -> Result<Finished> {
-    command.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1").env("DONT_FAKE_MONOTONIC", "1");
-    let finished = Process::run(command.env("FAKETIME", format!("-{hours}h")))?;
-    ensure!(!finished.stderr.contains("LD_PRELOAD"), "install libfaketime");
-    Ok(finished)
-}
-
 fn under(wrapper: &[&str], command: &Command) -> Command {
     let mut wrapped = Command::new(wrapper[0]);
     wrapped.args(&wrapper[1..]).arg(command.get_program()).args(command.get_args());
@@ -198,8 +194,10 @@ impl Store {
             status["nodes"].to_string().contains("\"down\"")
         })?;
         let folder = tempfile::tempdir_in(&host.scratch)?;
+        // With its cache on a tmpfs a restore has no spool, and makes ten times the seeks.
+        let cache = tempfile::tempdir_in("/var/tmp")?;
         let (host, target) =
-            (Client { cache: folder.path().join("cache"), ..host.clone() }, folder.path().join("target"));
+            (Client { cache: cache.path().into(), ..host.clone() }, folder.path().join("target"));
         let mut restore =
             under(&["taskset", "-c", "0,1"], host.command(&["restore", &snapshot.id]).arg(&target));
         let (_, work) = self.cold(|| Process::run(&mut restore)?.ok())?;
@@ -210,4 +208,22 @@ impl Store {
         self.cluster.restart(node)?;
         self.cluster.admin().wait_healthy().map(|_| work)
     }
+}
+
+const BLOCK: usize = 4096;
+
+/// Offsets and lengths. `extents` has the numbers of the disk's mebibytes, the busiest first. Half of the bytes are in runs
+/// of 16 to 256 KiB, and the rest in lone blocks.
+fn writes(extents: &[usize], share: f64) -> Vec<(u64, usize)> {
+    const MIB: usize = 1 << 20;
+    let total = ((extents.len() * MIB / BLOCK) as f64 * share).ceil() as usize;
+    let (mut writes, mut written) = (Vec::new(), 0);
+    while written < total {
+        let blocks = (total / 2).saturating_sub(written).clamp(1, 4 << fastrand::usize(..5));
+        let extent = extents[(extents.len() as f64 * fastrand::f64().powi(4)) as usize];
+        let offset = extent * MIB + fastrand::usize(..=MIB / BLOCK - blocks) * BLOCK;
+        writes.push((offset as u64, blocks * BLOCK));
+        written += blocks;
+    }
+    writes
 }

@@ -1,22 +1,16 @@
 //! Cairn's development binary: workloads and benchmarks.
 
 mod aged_guest;
-mod aging;
 mod catalog;
-mod client;
-mod cold;
 mod data_paths;
 mod day;
 mod disks;
-mod finds;
 mod guests;
 mod hour;
 mod hours;
 mod image_reads;
-mod images;
 mod index;
 mod night;
-mod restores;
 mod round;
 mod small_backups;
 mod tools;
@@ -38,8 +32,6 @@ struct Arguments {
 enum Command {
     /// Time a fleet's nightly window, with peers beside Cairn
     Window(window::Args),
-    /// Time the window, restores and collection of an aged fleet on cold, slow disks. It needs root
-    Cold(cold::Args),
     /// Time one aged server's cold night on a modelled spinning disk, with peers and floors. It needs root
     Night(night::Args),
     /// Time first backups, restores, dumps and a changing table, beside their floors and the peers
@@ -51,20 +43,12 @@ enum Command {
     /// Time such windows on many machines, with the target's counts of backups and snapshots
     #[command(subcommand)]
     Wide(hours::wide::Command),
-    /// Measure one client's memory, its smallest backup, and what a kill costs it
-    Client(client::Args),
-    /// Time restores from cold modelled disks, onto one, and over an earlier restore. It needs root
-    Restores(restores::Args),
     /// Age a guest's disk on modelled disks, and measure its room, its restores and its collection
     AgedGuest(aged_guest::Args),
     /// Time random reads, a restore and a dump of a saved disk image, new or aged
     ImageReads(image_reads::Args),
     /// Time the job that saves every guest of a hypervisor, after scattered writes
     Guests(guests::Args),
-    /// Measure backups of disk images over NBD, by size and age
-    Images(images::Args),
-    /// Time `find` and `host usage` among many snapshots
-    Finds(finds::Args),
     /// Time the fleet's listings among millions of snapshots, and the restart of a node that doesn't vote
     Catalog(catalog::Args),
     /// Give one node with modelled disks its share of a large fleet's window and of a mass restore
@@ -78,8 +62,6 @@ enum Command {
     /// Play whole days on a store with the target's counts of packs and snapshots, and tiny chunks
     #[command(subcommand)]
     Day(day::Command),
-    /// Time a restore after many nights, with a node down, against the first night's
-    Aging(aging::Args),
     /// Fill, load and time the index alone
     #[command(subcommand)]
     Index(index::Command),
@@ -95,23 +77,17 @@ fn main() -> Result<()> {
     match Arguments::parse().command {
         Command::Window(args) => window::run(&args),
         Command::Wide(command) => hours::wide::run(&command),
-        Command::Cold(args) => cold::run(&args),
         Command::Night(args) => night::run(&args),
         Command::Index(command) => index::run(&command),
-        Command::Restores(args) => restores::run(&args),
         Command::AgedGuest(args) => aged_guest::run(&args),
         Command::ImageReads(args) => image_reads::run(&args),
         Command::Guests(args) => guests::run(&args),
         Command::Catalog(args) => catalog::run(&args),
-        Command::Images(args) => images::run(&args),
-        Command::Finds(args) => finds::run(&args),
-        Command::Client(args) => client::run(&args),
         Command::DataPaths(args) => data_paths::run(&args),
         Command::Hour(args) => hour::run(&args),
         Command::Hours(args) => hours::run(&args),
         Command::Round(args) => round::run(&args),
         Command::Day(command) => day::run(&command),
-        Command::Aging(args) => aging::run(&args),
         Command::NodeShare(args) => disks::share::run(&args),
         Command::SmallBackups(args) => small_backups::run(&args),
         Command::Disks(args) => disks::run(&args),

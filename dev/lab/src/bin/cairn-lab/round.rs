@@ -18,8 +18,9 @@ use cairn_format::{
     snapshot::Details,
 };
 use cairn_lab::harness::{ClusterSpec, LocalCluster, Process};
-use cairn_ledger::{Batch, Command, Lease, Role, queries::GetPosition};
-use cairn_store::ObjectWriter;
+use cairn_ledger::{Batch, Command, Role, queries::GetPosition};
+use cairn_ledger_client::Lease;
+use cairn_store_client::ObjectWriter;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{index, spread};

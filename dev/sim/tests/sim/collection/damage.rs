@@ -274,7 +274,7 @@ fn a_pack_that_is_found_and_lost_again_during_the_tally_stays_for_its_snapshot()
 }
 
 /// Each disk's file and offset at which these bytes lie.
-fn find_on_disks(cluster: &TestCluster, bytes: &[u8]) -> Vec<(Machine, String, u64)> {
+pub fn find_on_disks(cluster: &TestCluster, bytes: &[u8]) -> Vec<(Machine, String, u64)> {
     let mut found = Vec::new();
     for machine in cluster.machines() {
         for (path, _) in machine.drive.files().into_iter().filter(|(path, _)| path.ends_with(".volume")) {

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use cairn_collect::{Options, Update, collect};
 use cairn_core::SourceId;
-use cairn_ledger::{Command, Lease, Policy, Role};
+use cairn_ledger::{Command, Policy, Role};
+use cairn_ledger_client::Lease;
 use cairn_sim::{Blueprint, Tree, World};
 use cairn_upkeep::tasks::{CancelTask, ListTasks};
 use tokio::{

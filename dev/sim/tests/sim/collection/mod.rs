@@ -24,9 +24,10 @@ use cairn_collect::{Options, Progress};
 use cairn_core::{ChunkId, NodeId, ObjectId, ObjectKind, Place, Result, SnapshotId, SourceId};
 use cairn_env::Task;
 use cairn_format::{chunk::Chunk, pack::PackBuilder, snapshot::Details};
-use cairn_ledger::{Batch, Command, Lease, Role, queries::GetPosition};
+use cairn_ledger::{Batch, Command, Role, queries::GetPosition};
+use cairn_ledger_client::Lease;
 use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
-use cairn_store::ObjectWriter;
+use cairn_store_client::ObjectWriter;
 use tokio::time::sleep;
 
 /// Where the coordinator can be stopped, in order.

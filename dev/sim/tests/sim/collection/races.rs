@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use cairn_core::{ErrorKind, NodeId, SourceId};
-use cairn_ledger::{Lease, Role};
+use cairn_ledger::Role;
+use cairn_ledger_client::Lease;
 use cairn_sim::{Backup, Blueprint, Tree};
 use tokio::time::sleep;
 
@@ -77,7 +78,7 @@ fn a_member_that_loses_its_marks_makes_the_round_start_over() {
             sleep(Duration::from_secs(1)).await;
             drop(stop);
             collection.await?;
-            assert_eq!(cluster.world.net().calls()["collection.v3.probe"], 2 * 6, "at {step}");
+            assert_eq!(cluster.world.net().calls()["collection.v4.probe"], 2 * 6, "at {step}");
             assert!(places_of_file(cluster, &host, 160).await?.is_empty(), "at {step}");
             host.restore(new, &tree).await
         });

@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use cairn_client::ChunkReader;
 use cairn_core::{ErrorKind, ObjectRef};
-use cairn_ledger::{messages::GetStatus, policy::capacity::Capacity};
+use cairn_ledger::messages::GetStatus;
+use cairn_ledger_policy::{Assess, capacity::Capacity};
 
 use super::{damage::until_damaged_are, *};
 
@@ -283,11 +284,10 @@ fn garbage_does_not_wait_for_all_the_remnants_that_cannot_be_read() {
 }
 
 #[test]
-#[should_panic = "open bug unreadable-remnants-lengthen-rounds"]
 fn remnants_that_cannot_be_read_do_not_lengthen_every_round() {
     scenario(small_store(), async |cluster, host| {
         let [_, all] = fences_beside_unreadable_remnants(cluster, &host).await?;
-        assert!(all <= 3, "open bug unreadable-remnants-lengthen-rounds: the round raised {all} fences");
+        assert!(all <= 3, "the round raised {all} fences");
         Ok(())
     });
 }

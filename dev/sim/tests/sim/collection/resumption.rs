@@ -139,7 +139,12 @@ fn a_backup_of_dead_content_between_two_attempts_survives_the_round() {
             drop((stop, resumed));
             collection.await?;
             assert!(places_of_file(cluster, &host, 160).await?.is_empty(), "at {step}");
-            assert!(cluster.machines().iter().all(|machine| bookmarks(machine).is_empty()), "at {step}");
+            for machine in cluster.machines() {
+                let left = bookmarks(&machine);
+                let is_only_the_note =
+                    matches!(&left[..], [(path, 0)] if path.contains("bookmark-ended-by-"));
+                assert!(left.is_empty() || is_only_the_note, "at {step}: {left:?}");
+            }
             host.restore(kept, &tree).await?;
             other.restore(snapshot, &revived).await
         });
@@ -147,7 +152,8 @@ fn a_backup_of_dead_content_between_two_attempts_survives_the_round() {
 }
 
 #[test]
-fn a_round_starts_over_if_a_members_bookmark_is_missing_or_rotten_or_the_member_stays_away() {
+fn a_round_starts_over_if_a_members_bookmark_is_missing_or_rotten_or_the_member_and_its_deputys_copy_stay_away()
+ {
     let harms: [fn(&Machine, &str, u64); 4] = [
         |machine, path, _| machine.drive.lose_file(path),
         |machine, path, _| machine.drive.rot(path, 0),
@@ -162,10 +168,16 @@ fn a_round_starts_over_if_a_members_bookmark_is_missing_or_rotten_or_the_member_
             stop.reached().await;
             let member = cluster.machine(MEMBER);
             member.process.crash();
-            let files = bookmarks(&member).into_iter().filter(|(_, size)| *size > 0);
+            let files =
+                bookmarks(&member).into_iter().filter(|(path, size)| *size > 0 && !path.contains("-of-"));
             assert_eq!(files.map(|(path, size)| harm(&member, &path, size)).count(), 1);
             if case < 3 {
                 cluster.restart(MEMBER);
+            } else {
+                for machine in cluster.machines() {
+                    let copies = bookmarks(&machine).into_iter().filter(|(path, _)| path.ends_with("-of-6"));
+                    copies.for_each(|(path, _)| machine.drive.lose_file(&path));
+                }
             }
             drop(stop);
             collection.await?;
@@ -177,20 +189,29 @@ fn a_round_starts_over_if_a_members_bookmark_is_missing_or_rotten_or_the_member_
 }
 
 #[test]
-#[should_panic = "open bug round-needs-all-its-nodes"]
 fn a_round_keeps_its_marks_though_a_member_stays_away() {
-    scenario(Blueprint::new(6), async |cluster, host| {
-        leave_garbage(cluster, &host).await?;
-        let collection = start_shaken(cluster).await;
-        let mut stop = cluster.world.stop_at("collect.copied");
-        stop.reached().await;
-        let marks = count(cluster, "collect.marked");
-        cluster.machine(MEMBER).process.crash();
-        drop(stop);
-        collection.await?;
-        assert!(count(cluster, "collect.marked") == marks, "open bug round-needs-all-its-nodes");
-        Ok(())
-    });
+    for step in &STEPS[1..6] {
+        scenario(Blueprint::new(6), async |cluster, host| {
+            let (kept, tree) = leave_garbage(cluster, &host).await?;
+            let collection = start_shaken(cluster).await;
+            let (mut stop, mut resumed) =
+                (cluster.world.stop_at(step), cluster.world.stop_at("collect.resumed"));
+            stop.reached().await;
+            cluster.machine(MEMBER).process.crash();
+            drop(stop);
+            resumed.reached().await;
+            // Some of what this brings back to life is in the part of the id space that the deputy has taken over.
+            let revived = Tree::of(100..140);
+            let snapshot = host.back_up(&revived).await?;
+            drop(resumed);
+            collection.await?;
+            assert_eq!(count(cluster, "collect.deputy_stood_in"), 1, "at {step}");
+            assert!(*step == "collect.marked" || count(cluster, "collect.marked") == 1, "at {step}");
+            assert!(places_of_file(cluster, &host, 160).await?.is_empty(), "at {step}");
+            host.restore(kept, &tree).await?;
+            host.restore(snapshot, &revived).await
+        });
+    }
 }
 
 #[test]
@@ -343,6 +364,40 @@ fn the_bookmark_of_a_round_that_has_ended_starts_no_other() {
         cluster.until("that node leads", leads).await;
         sleep(FAULT_GAP * 6).await;
         assert_eq!(cluster.ledger().epoch(), epoch);
+        Ok(())
+    });
+}
+
+/// The worker that misses the end has its own part of the bookmark, and the copy of the other's.
+#[test]
+fn a_deputy_does_not_resume_a_round_that_has_ended_without_it() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        leave_garbage(cluster, &host).await?;
+        let leader = cluster.leader().unwrap().id;
+        let others = Vec::from_iter(cluster.machines().iter().map(|it| it.id).filter(|&it| it != leader));
+        let (worker, bystander) = (others[0], others[1]);
+        let mut marking = cluster.world.stop_at("collect.marking");
+        let collection = start_collection(cluster);
+        marking.reached().await;
+        cluster.machine(bystander).process.pause();
+        let mut bookmarked = cluster.world.stop_at("collect.bookmarked");
+        drop(marking);
+        bookmarked.reached().await;
+        cluster.machine(bystander).process.resume();
+        cluster.until("it is up", async || cluster.ledger().map().is_up(bystander)).await;
+        sleep(FAULT_GAP).await;
+        cluster.machine(worker).process.pause();
+        drop(bookmarked);
+        collection.await?;
+        assert_eq!(count(cluster, "collect.deputy_stood_in"), 1);
+
+        cluster.machine(worker).process.crash();
+        cluster.restart(worker);
+        cluster.until_healthy().await;
+        let resumptions = count(cluster, "collect.resumed");
+        cluster.machine(leader).process.lose_power();
+        cluster.collect().await?;
+        assert_eq!(count(cluster, "collect.resumed"), resumptions);
         Ok(())
     });
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use cairn_ledger::{NodeState, SlotMove, messages::GetStatus, queries::ListAwaited};
+use cairn_ledger_policy::Assess;
 use tokio::time::timeout;
 
 use super::*;

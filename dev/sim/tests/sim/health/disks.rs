@@ -4,11 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use cairn_core::{NodeId, ObjectKind, ObjectRef};
 use cairn_ledger::{
-    Command, Lease, Role,
+    Command, Role,
     messages::{DiskState, GetStatus, NodeReport, Status},
 };
+use cairn_ledger_client::Lease;
+use cairn_ledger_policy::Assess;
 use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
-use cairn_store::ObjectWriter;
+use cairn_store_client::ObjectWriter;
+use cairn_store_disk::ShardStore;
 use cairn_world::{Drive, Image};
 use tokio::time::{Instant, sleep};
 
@@ -208,6 +211,61 @@ fn only_what_a_dead_disk_held_is_rebuilt_and_its_return_leaves_one_copy() {
         // A shelf leaves up to 16 KiB of garbage alone, or a few percent.
         assert!(held().iter().sum::<u64>() <= before.iter().sum::<u64>() * 104 / 100 + 3 * (16 << 10));
         filled.assert_complete().await;
+    });
+}
+
+/// A disk brings such shards back if it was away while its node gave up one slot of a group and took another.
+#[test]
+fn a_shard_of_a_former_slot_does_not_hide_the_right_one_on_another_disk() {
+    each_seed(1, async |world| {
+        let filled = Filled::new(&world, 6, 2).await;
+        let (cluster, env) = (&filled.cluster, &filled.cluster.admin.env);
+        let open = async |drive: Drive| ShardStore::open(env, drive.mount()).await.unwrap();
+        let mut strays = Vec::new();
+        for store in [open(filled.disk(LONE, 0).copy()).await, open(filled.disk(LONE, 1).copy()).await] {
+            for header in store.list(.., usize::MAX).into_iter().filter(|header| header.code.data > 1) {
+                let payload = store.read(vec![(header, 0..header.payload_len())]).await.remove(0).unwrap();
+                strays.push((header, header.frame(&payload)));
+            }
+        }
+        assert!(strays.len() >= 8, "{}", strays.len());
+
+        // They are too many for repair to rebuild what is hidden.
+        let nodes = [2, 3, 4, 5, 6].map(NodeId);
+        for node in nodes {
+            cluster.machine(node).process.crash();
+            for store in [open(filled.disk(node, 0)).await, open(filled.disk(node, 1)).await] {
+                for (header, body) in strays.iter().filter(|(it, _)| store.find(it.object.id).is_none()) {
+                    store.put(*header, body.clone()).await.unwrap();
+                }
+            }
+        }
+        nodes.into_iter().for_each(|node| cluster.restart(node));
+        sleep(MINUTE).await;
+        filled.assert_complete().await;
+        cluster.until_healthy().await;
+        filled.assert_restores().await;
+    });
+}
+
+#[test]
+fn failed_nodes_are_not_called_full_while_room_is_kept_for_a_loss() {
+    each_seed(1, async |world| {
+        let filled = Filled::new(&world, 6, 1).await;
+        for node in [3, 4, 5].map(NodeId) {
+            let disk = filled.disk(node, 0);
+            filled.cluster.machine(node).process.crash();
+            volumes(&disk).iter().for_each(|path| disk.lose_file(path));
+            filled.cluster.restart(node);
+        }
+        let keeps_room = |status: &Status| status.claimed_bytes > 0;
+        assert!(first(&filled.cluster, MINUTE, keeps_room).await.is_some());
+        filled.disk(NODE, 0).die();
+        assert!(first(&filled.cluster, MINUTE, has_failed(NODE)).await.is_some());
+        sleep(SECOND).await;
+        let status = filled.cluster.admin.ledger.ask(GetStatus).await.unwrap();
+        assert!(keeps_room(&status));
+        assert_eq!(status.map.members().filter(|node| node.full).count(), 0);
     });
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use cairn_core::NodeId;
 use cairn_ledger::{Command, Margin, SlotMove, messages::Status};
+use cairn_ledger_policy::Assess;
 use cairn_sim::{Backup, Blueprint, TestCluster, Tree};
 use parking_lot::Mutex;
 use tokio::time::sleep;

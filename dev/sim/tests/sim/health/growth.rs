@@ -6,8 +6,8 @@ use cairn_core::{ErrorKind, NodeId, ObjectRef, SnapshotId};
 use cairn_ledger::{
     Command,
     messages::{GetStatus, Status},
-    policy::balance::Plan,
 };
+use cairn_ledger_policy::{Assess, balance::Plan};
 use cairn_sim::{Backup, Blueprint, Host, TestCluster, Tree, World};
 use tokio::time::sleep;
 

@@ -13,6 +13,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cairn_core::NodeId;
 use cairn_ledger::messages::{GetStatus, Status};
+use cairn_ledger_policy::Assess;
 use cairn_sim::{Blueprint, TestCluster, World};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};

@@ -2,12 +2,14 @@
 
 use cairn_core::{NodeId, ObjectKind, SourceId};
 use cairn_ledger::{
-    Command, Lease, Role,
+    Command, Role,
     messages::{DiskState, Status},
 };
+use cairn_ledger_client::Lease;
+use cairn_ledger_policy::Assess;
 use cairn_node::LEDGER_FOLDER;
 use cairn_sim::{Blueprint, Host, TestCluster, Tree, World};
-use cairn_store::ObjectWriter;
+use cairn_store_client::ObjectWriter;
 use cairn_world::Drive;
 use tokio::time::sleep;
 

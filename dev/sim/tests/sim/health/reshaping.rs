@@ -10,6 +10,7 @@ use std::{
 
 use cairn_core::{ErrorKind, NodeId, Result};
 use cairn_ledger::{Command, NodeState, Policy, messages::Status};
+use cairn_ledger_policy::Assess;
 use cairn_sim::{Blueprint, Machine, TestCluster, World};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
@@ -220,7 +221,7 @@ fn recoding_lasts_until_slow_moves_have_made_room_and_the_old_packs_are_gone() {
         first(&cluster, MINUTE * 30, |status| !status.map.is_recoding).await.expect("it ends");
         let packs: Vec<_> = cluster.ledger().packs().iter().collect();
         for pack in cluster.admin.objects.survey(&packs, false).await.unwrap() {
-            let is_small = pack.header.unwrap().object.len as usize <= cairn_store::SMALL_OBJECT_BYTES;
+            let is_small = pack.header.unwrap().object.len as usize <= cairn_store_client::SMALL_OBJECT_BYTES;
             assert!(pack.code.data == 4 || is_small, "{pack:?}");
         }
         until_settled(&cluster, 6).await;
@@ -539,9 +540,9 @@ fn a_record_under_the_wide_code_moves_to_the_narrower_one_and_a_recovery_finds_i
             Details { paths, ..cluster.ledger().snapshots().get(first).unwrap().record.open(&host.keys)? };
         let (_process, connection) = host.connect();
         let role = cairn_ledger::Role::Backup { source: host.keys.source(&details.paths) };
-        let lease = cairn_ledger::Lease::open(&connection.ledger, role).await?;
+        let lease = cairn_ledger_client::Lease::open(&connection.ledger, role).await?;
         let (opened, output) =
-            (lease.opened(), cairn_store::ObjectWriter::new(&connection.objects, &lease, None));
+            (lease.opened(), cairn_store_client::ObjectWriter::new(&connection.objects, &lease, None));
         let snapshot =
             SnapshotRecord::seal(&host.keys, opened.writer, opened.host.clone(), opened.time, &details)
                 .with_additions(&host.keys, &details, &Default::default(), &Default::default());

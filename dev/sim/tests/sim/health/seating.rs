@@ -2,6 +2,7 @@
 
 use cairn_core::{Code, NodeId};
 use cairn_ledger::{Command, NodeState, messages::Status, queries::ListHosts};
+use cairn_ledger_policy::Assess;
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use tokio::time::{sleep, timeout};
 

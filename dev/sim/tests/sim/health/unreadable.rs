@@ -2,6 +2,7 @@
 
 use cairn_client::{Options, Session};
 use cairn_core::{NodeId, SourceId};
+use cairn_ledger_policy::Assess;
 use cairn_node::INDEX_FOLDER;
 use cairn_sim::{Backup, Blueprint, Host, TestCluster, Tree, World};
 use tokio::time::sleep;
@@ -324,6 +325,7 @@ fn a_node_that_cannot_read_its_log_does_not_wait_for_one_that_has_left() {
         let tree = Tree::of(0..4);
         let snapshot = host.back_up(&tree).await?;
         let (left, new) = (NodeId(1), cluster.add_node().await?);
+        cluster.until("it has joined", async || cluster.ledger().map().is_active(new)).await;
         cluster.until_healthy().await;
         cluster.admin.ledger.submit(cairn_ledger::Command::Drain(left)).await?;
         cluster.until("it is drained", async || cluster.ledger().map().members().count() == 3).await;

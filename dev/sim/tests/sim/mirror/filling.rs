@@ -11,6 +11,7 @@ use cairn_mirror::{Mirror, Site, push::Options};
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 
 use super::{Memory, Objects, URL, blueprint_with, push};
+use crate::collection::{damage::find_on_disks, places};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -22,6 +23,15 @@ struct Original {
 }
 
 impl Original {
+    /// One whose next push changes nothing.
+    async fn as_pushed(bucket: Memory, cluster: &TestCluster) -> Self {
+        let mirror = open(&bucket, cluster).await.unwrap();
+        let founding =
+            (mirror.site.remnant(&mirror.manifest()).await.unwrap(), mirror.manifest().last_writer);
+        let after_next_push = bucket.0.lock().objects.clone();
+        Self { bucket, founding, after_next_push }
+    }
+
     fn that_goes_on_with(commands: Vec<Command>) -> Self {
         World::run(1, async |world| {
             let bucket = Memory::default();
@@ -30,10 +40,7 @@ impl Original {
             let hold = Command::AddHold { name: "case".into(), host: None, snapshots };
             cluster.admin.ledger.submit(hold).await.unwrap();
             push(&cluster).await.unwrap();
-            let mirror = open(&bucket, &cluster).await.unwrap();
-            let founding =
-                (mirror.site.remnant(&mirror.manifest()).await.unwrap(), mirror.manifest().last_writer);
-            let earlier = bucket.0.lock().objects.clone();
+            let Self { bucket, founding, after_next_push: earlier } = Self::as_pushed(bucket, &cluster).await;
             for command in commands {
                 cluster.admin.ledger.submit(command).await.unwrap();
             }
@@ -151,4 +158,48 @@ fn a_take_over_by_a_cluster_that_was_made_below_level_6_names_what_differs_and_u
         take_over(true).await.unwrap();
         assert!(cluster.ledger().holds().0.is_empty());
     });
+}
+
+/// What each of two hosts is charged after a fill. Collection has put their data into one pack before the push.
+fn charges_after_a_fill(is_header_unreadable: bool) -> [u64; 2] {
+    const NAMES: [&str; 2] = ["web", "db"];
+    let original = World::run(1, async |world| {
+        let bucket = Memory::default();
+        let cluster = TestCluster::start(&world, blueprint_with(&bucket, 1)).await;
+        let mut chunks = Vec::new();
+        for (name, first) in NAMES.into_iter().zip([0, 10_000].map(|first| first + Tree::FIRST_TINY_FILE)) {
+            let (host, kept) = (cluster.enrol(name).await, Vec::from_iter(first..first + 1000));
+            let old = host.back_up(&Tree(vec![Vec::from_iter(first..first + 3000)])).await.unwrap();
+            host.back_up(&Tree(vec![kept])).await.unwrap();
+            cluster.forget(vec![old]).await.unwrap();
+            chunks.push(Tree::file(&host.keys, first).id());
+        }
+        cluster.collect().await.unwrap();
+        let pack = places(&cluster, chunks[0]).await.unwrap()[0].pack;
+        assert_eq!(places(&cluster, chunks[1]).await.unwrap()[0].pack, pack);
+        if is_header_unreadable {
+            // The header is so long that no chunk shares a block with its end.
+            let end = cluster.admin.objects.read(pack, pack.len - 64..pack.len - 32).await.unwrap();
+            let [(machine, path, offset)] = &find_on_disks(&cluster, &end)[..] else {
+                panic!("it has one copy")
+            };
+            machine.drive.rot(path, *offset);
+        }
+        push(&cluster).await.unwrap();
+        Original::as_pushed(bucket, &cluster).await
+    });
+    World::run(2, async |world| {
+        let cluster = original.successor(&world, Level::NEWEST, blueprint_with(&original.bucket, 1)).await;
+        original.fill(&cluster).await.unwrap();
+        let ledger = cluster.ledger();
+        NAMES.map(|name| ledger.charges().of(ledger.hosts().named(name).unwrap().id))
+    })
+}
+
+/// A known issue.
+#[test]
+#[should_panic = "open bug push-cant-read-header-pack-several"]
+fn a_fill_charges_the_hosts_of_a_pack_whose_header_the_push_could_not_read() {
+    let (due, charged) = (charges_after_a_fill(false), charges_after_a_fill(true));
+    assert_eq!(charged, due, "open bug push-cant-read-header-pack-several");
 }

@@ -81,7 +81,7 @@ impl Lost {
         let mut nights = Vec::new();
         for &(id, host, night) in &self.snapshots {
             let is_parent = |ledger: Ledger| {
-                ledger.snapshots().wholeness_as_parent(ledger.snapshots().get(id).unwrap())
+                ledger.snapshots().wholeness_as_parent(&ledger.snapshots().get(id).unwrap())
                     == Wholeness::Whole
             };
             let was_parent = is_parent(cluster.ledger());

@@ -7,7 +7,7 @@ const LEN: u64 = 3 * BLOCK_BYTES as u64 + 9;
 fn chain() -> [Chunk; 3] {
     let data = Chunk::data(&KEYS, [1, 2, 3].map(|byte| [byte; BLOCK_BYTES]).concat().into());
     let (mut bottom, mut top) = (Layer::empty(LEN), Layer::empty(LEN));
-    bottom.map.chunks.push(BlockChunk { reference: data.reference, blocks: 3 });
+    bottom.map.chunks.push(BlockChunk { reference: data.reference, blocks: 3, sweep: Sweep::default() });
     bottom.map.slots[1..].copy_from_slice(&[0, 1, 2].map(|block| Slot::Data { chunk: 0, block }));
     bottom.prints.fill(*b"printed.");
     let bottom = bottom.encode(&KEYS);
@@ -47,6 +47,21 @@ fn golden_layers_give_back_their_blocks() {
     assert_eq!(nodes[0].content, b"\x01S\x02\x80\x80\x80\x02\x00\x89\x60\x01\x07"[..]);
     assert_eq!(Span::parts(&nodes[0], image.len).unwrap(), sections);
     assert!(Span::parts(&nodes[0], image.len + 1).is_err());
+}
+
+#[test]
+fn a_golden_layer_with_a_sweep_gives_back_that_and_the_same_blocks() {
+    for (sweep, byte) in [(Sweep::InWeek(7), 7), (Sweep::Unplanned, 8)] {
+        let plain @ [data, bottom, top] = &chain();
+        let mut layer = Layer::decode(bottom, LEN, None).unwrap();
+        layer.map.chunks[0].sweep = sweep;
+        let mut swept = layer.encode(&KEYS);
+        assert_eq!(swept.content, [b"\x02W", &bottom.content[2..], &[1, byte]].concat());
+        assert_eq!(Layer::decode(&swept, LEN, None).unwrap(), layer);
+        assert_eq!(read(&[data.clone(), swept.clone(), top.clone()]), read(plain));
+        swept.content = [b"\x02W", &bottom.content[2..], &[0]].concat().into();
+        assert!(Layer::decode(&swept, LEN, None).is_err());
+    }
 }
 
 #[test]

@@ -2,6 +2,8 @@
 
 mod checker;
 mod cluster;
+mod histories;
+mod outages;
 
 use cairn_core::NodeId;
 use cairn_world::Dice;
@@ -90,7 +92,7 @@ fn a_promise_lapses_at_a_restart() {
         protocol.handle_request(candidate, Message { term, body }).0.body
     };
     let mut before = start(1);
-    let Response::Promised(ticket) = ask(&mut before, 5, Request::PreVote { last }) else {
+    let Response::Promised(ticket) = ask(&mut before, 5, Request::PreVote { last, is_heir: false }) else {
         panic!("no promise")
     };
     assert!(matches!(ask(&mut start(2), 6, Request::Vote { last, ticket }), Response::Refused));

@@ -132,7 +132,10 @@ fn a_fill_keeps_a_lock_that_outlasts_the_policys() {
     let row =
         MirroredSnapshot { record, object: object(&opened, 0), bytes: 0, host: ALICE.host(), forgotten };
     new.admin(Command::FillSnapshots { writer: opened.writer, snapshots: vec![row] });
-    assert_eq!(new.0.snapshots.trash[&id].locked_until, old.0.snapshots.trash[&id].locked_until);
+    assert_eq!(
+        new.0.snapshots.trash.get(&id).unwrap().locked_until,
+        old.0.snapshots.trash.get(&id).unwrap().locked_until
+    );
 }
 
 #[test]

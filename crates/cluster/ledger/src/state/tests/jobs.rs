@@ -23,8 +23,8 @@ fn failure(source: u64, writer: Option<WriterId>, reason: Bytes) -> Command {
 }
 
 /// Skips the bench's copying and encoding, for tests that make large states.
-fn apply(ledger: &mut Ledger, time: u64, command: Command) -> Result<Outcome, ErrorKind> {
-    let decision = crate::policy::decide(ledger, &Default::default(), ALICE, &command, 0).unwrap();
+pub(super) fn apply(ledger: &mut Ledger, time: u64, command: Command) -> Result<Outcome, ErrorKind> {
+    let decision = decide(ledger, &command);
     let proposal = Proposal { decision, ..Proposal::new(ALICE, Timestamp(time), command) };
     ledger.apply(Position(ledger.position.0 + 1), proposal).map_err(|error| error.kind)
 }
@@ -102,7 +102,7 @@ fn the_fleets_jobs_come_once_each_over_several_pages() {
     apply(&mut ledger, 2, failure(0, None, "second".into())).unwrap();
     let page = |after, since| {
         let age = Age { now: Timestamp(0), old_after: Duration::MAX };
-        ListFleetJobs { after, since: Timestamp(since), age, end: None }
+        ListFleetJobs { after, since: Timestamp(since), age, end: None, with_revoked: false }
             .answer(&ledger, Principal::Admin)
             .unwrap()
     };
@@ -358,7 +358,7 @@ fn save_named(bench: &mut Bench, source: u64, subject: Option<u64>) {
     bench.run(ALICE, command).unwrap();
 }
 
-fn sealed_with(public: &cairn_format::snapshot::Public) -> Bytes {
+pub(super) fn sealed_with(public: &cairn_format::snapshot::Public) -> Bytes {
     let public = cairn_core::numbered::encode(public);
     [&b"cairn record\x05"[..], &(public.len() as u32).to_le_bytes(), &public].concat().into()
 }

@@ -77,7 +77,7 @@ fn a_snapshot_keeps_the_longer_lock_that_it_was_forgotten_under() {
     assert_eq!(Vec::from_iter(new.0.discardable(Duration::ZERO)), [free]);
     new.0.age = new.0.age.after(DAY * 12);
     new.purge();
-    assert!(new.0.snapshots.trash.is_empty() && new.0.kept_locks.undeleted.is_empty());
+    assert!(new.0.snapshots.trash.len() == 0 && new.0.kept_locks.undeleted.is_empty());
 }
 
 #[test]

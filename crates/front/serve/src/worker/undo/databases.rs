@@ -3,10 +3,8 @@
 use std::{collections::BTreeSet, io, os::fd::AsFd};
 
 use cairn_api::diff::Difference;
-use cairn_restore::{
-    read::{Change, SnapshotPath},
-    restore::{displace, sqlite},
-};
+use cairn_restore::{displace, sqlite};
+use cairn_snapshot::read::{Change, SnapshotPath};
 
 use crate::worker::home::{Home, name_of};
 

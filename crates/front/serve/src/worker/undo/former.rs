@@ -17,7 +17,7 @@ use cairn_format::{
     acl::{ACCESS_ACL, DEFAULT_ACL},
     tree::Xattr,
 };
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 use nix::unistd::{Group, User};
 use rustix::fs::FileType;
 use tar::EntryType;

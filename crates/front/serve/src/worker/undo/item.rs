@@ -8,7 +8,8 @@ use std::{
 
 use cairn_core::{Context, Result};
 use cairn_format::tree::{Entry, Kind, Time, Xattr};
-use cairn_restore::{read::SnapshotPath, restore::for_another_group};
+use cairn_restore::for_another_group;
+use cairn_snapshot::read::SnapshotPath;
 use cairn_source::inspect::{Status, link_target, open_file, xattrs_at};
 use rustix::{
     fs::{self, AtFlags, FileType, Gid, Mode, Timespec, Timestamps, XattrFlags},

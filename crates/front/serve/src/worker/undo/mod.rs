@@ -4,6 +4,7 @@
 //! [`Record`] for each path that will change, and for each folder on the way. The list is written last, and both are synced
 //! before anything changes.
 
+mod closed;
 mod databases;
 mod former;
 mod item;
@@ -18,11 +19,12 @@ use std::{
 };
 
 use cairn_core::{Context, Result, ensure, envelope::Envelope};
-use cairn_restore::read::SnapshotPath;
+use cairn_snapshot::read::SnapshotPath;
 use serde::{Deserialize, Serialize};
 
 use self::item::Item;
 pub(super) use self::{
+    closed::{close_folders, open_folders},
     databases::unchosen_logs,
     item::Likeness,
     saving::{Draft, intents_of},

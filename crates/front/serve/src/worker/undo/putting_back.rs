@@ -13,10 +13,8 @@ use std::{
 };
 
 use cairn_core::{Context, ErrorKind, Result, ensure, error};
-use cairn_restore::{
-    read::SnapshotPath,
-    restore::{displace, draft_name, is_abandoned_draft, remove_draft},
-};
+use cairn_restore::{displace, draft_name, is_abandoned_draft, remove_draft};
+use cairn_snapshot::read::SnapshotPath;
 use cairn_source::inspect::Status;
 use rustix::{
     fs::{self, AtFlags, FileType, Mode, OFlags},
@@ -239,10 +237,7 @@ impl Saved {
             draft.map(|draft| draft.save(home, intents.collect(), giver, follower)).transpose()?;
             Ok((other_names(home, &steps, follower)?, steps))
         });
-        let unlocked = std::mem::take(&mut *home.unlocked.lock());
-        for (path, &mode) in unlocked.iter().rev() {
-            Item::find(home, path)?.map(|folder| folder.set_mode(home, path, mode, giver)).transpose()?;
-        }
+        super::close_folders(home, giver)?;
         let (names, steps) = prepared?;
         follower.begin_writing()?;
         let mut undo =

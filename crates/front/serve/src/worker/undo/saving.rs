@@ -10,10 +10,8 @@ use std::{
 
 use cairn_api::diff::Difference;
 use cairn_core::{Context, Result, ensure};
-use cairn_restore::{
-    read::{Change, SnapshotPath},
-    restore::Guard,
-};
+use cairn_restore::Guard;
+use cairn_snapshot::read::{Change, SnapshotPath};
 use rustix::{
     fs::{SeekFrom, seek},
     io::Errno,

@@ -6,7 +6,14 @@ use std::{
     os::unix::net::{UnixListener, UnixStream},
 };
 
+use cairn_content::{
+    image::{Address, Disk, DiskReport, Disks, Errand, LateCheck, Moment, Outset},
+    totals::Finder,
+};
+use cairn_core::Level;
+use cairn_core::Timestamp;
 use cairn_format::{
+    series::{Part, Totals},
     snapshot::{Details, Private},
     tree::{BLOCK_BYTES, Extent},
 };
@@ -14,11 +21,7 @@ use cairn_nbd::protocol::{self, OptionRequest, U32, command, context, magic, opt
 use cairn_source::trust::SpotCheck;
 use zerocopy::{FromZeros, IntoBytes};
 
-use crate::{
-    image::{Address, Disk, DiskReport, Disks, Moment, Outset},
-    series::Finder,
-    tests::*,
-};
+use crate::tests::*;
 
 #[derive(Default)]
 pub struct Drive {
@@ -36,6 +39,9 @@ pub struct Drive {
     /// The notes that the last backup was given.
     pub notes: Vec<String>,
     pub served_bytes: u64,
+    pub takes_two_clients: bool,
+    /// How much the last backup asked for the zeros of.
+    pub mapped_bytes: u64,
 }
 
 impl Drive {
@@ -65,33 +71,41 @@ impl Drive {
         self.allocated[blocks].fill(is_allocated);
     }
 
-    fn greet(&self, stream: &mut UnixStream) -> io::Result<()> {
+    /// Returns whether the client gets the map of zeros, and whether the bitmap.
+    fn greet(&self, stream: &mut UnixStream) -> io::Result<[bool; 2]> {
         stream.write_all(b"NBDMAGICIHAVEOPT\0\x03").and(stream.read_exact(&mut [0; 4]))?;
-        let mut asked = OptionRequest::new_zeroed();
+        let (mut asked, mut agreed) = (OptionRequest::new_zeroed(), [false; 2]);
         while asked.option != option::GO {
             stream.read_exact(asked.as_mut_bytes())?;
-            stream.read_exact(&mut vec![0; asked.len.get() as usize])?;
+            let mut names = vec![0; asked.len.get() as usize];
+            stream.read_exact(&mut names)?;
             let export = [&[0; 2][..], &self.bytes.len().to_be_bytes(), &[0, 3]].concat();
             let contexts = [&b"\0\0\0\0base:allocation"[..], b"\0\0\0\x01qemu:dirty-bitmap:b"];
-            let replies: &[(u32, &[u8])] = match asked.option.get() {
-                option::GO => &[(option_reply::INFO, &export)],
+            let replies = match asked.option.get() {
+                option::GO => vec![(option_reply::INFO, &export[..])],
                 option::SET_META_CONTEXT => {
-                    &contexts.map(|it| (option_reply::META_CONTEXT, it))[..2 - usize::from(self.lacks_bitmap)]
+                    agreed = contexts.map(|it| names.windows(it.len() - 4).any(|name| *name == it[4..]));
+                    agreed[1] &= !self.lacks_bitmap;
+                    (0..2)
+                        .filter(|&it| agreed[it])
+                        .map(|it| (option_reply::META_CONTEXT, contexts[it]))
+                        .collect()
                 }
-                _ => &[],
+                _ => Vec::new(),
             };
             for (kind, data) in replies.iter().chain(&[(option_reply::ACK, &[][..])]) {
                 let fields = [asked.option.get(), *kind, data.len() as u32].map(U32::new);
                 stream.write_all(&[&magic::OPTION_REPLY.to_be_bytes(), fields.as_bytes(), data].concat())?;
             }
         }
-        Ok(())
+        Ok(agreed)
     }
 
-    fn serve(&mut self, mut stream: UnixStream) -> io::Result<()> {
-        self.greet(&mut stream)?;
+    fn serve(drive: &Mutex<Self>, mut stream: UnixStream) -> io::Result<()> {
+        let [has_zeros, has_bitmap] = drive.lock().greet(&mut stream)?;
         let mut request = protocol::Request::new_zeroed();
         while stream.read_exact(request.as_mut_bytes()).is_ok() && request.command != command::DISC {
+            let drive = &mut *drive.lock();
             let (start, len) = (request.offset.get() as usize, request.len.get() as usize);
             let mut send = |flags: u16, kind: u16, data: &[u8]| {
                 let head = [magic::STRUCTURED_REPLY, u32::from(flags) << 16 | u32::from(kind)].map(U32::new);
@@ -101,14 +115,14 @@ impl Drive {
                 )
             };
             if request.command == command::READ {
-                self.served_bytes += len as u64;
+                drive.served_bytes += len as u64;
                 send(
                     reply::FLAG_DONE,
                     reply::OFFSET_DATA,
-                    &[request.offset.as_bytes(), &self.bytes[start..][..len]].concat(),
+                    &[request.offset.as_bytes(), &drive.bytes[start..][..len]].concat(),
                 )?;
-                if self.is_live {
-                    self.write(0..1);
+                if drive.is_live {
+                    drive.write(0..1);
                 }
                 continue;
             }
@@ -118,11 +132,19 @@ impl Drive {
                     runs.flat_map(|run| [(run.len() * BLOCK_BYTES) as u32, flags[usize::from(run[0])]]);
                 Vec::from_iter([id].into_iter().chain(words).flat_map(u32::to_be_bytes))
             };
-            if !self.lacks_bitmap {
-                send(0, reply::BLOCK_STATUS, &status(1, &self.marked, [0, context::STATE_DIRTY]))?;
+            if has_bitmap {
+                send(
+                    if has_zeros { 0 } else { reply::FLAG_DONE },
+                    reply::BLOCK_STATUS,
+                    &status(1, &drive.marked, [0, context::STATE_DIRTY]),
+                )?;
             }
-            let is_right = !std::mem::take(&mut self.races_a_discard);
-            let allocated = Vec::from_iter(self.allocated.iter().map(|&it| it && is_right));
+            if !has_zeros {
+                continue;
+            }
+            drive.mapped_bytes += len as u64;
+            let is_right = !std::mem::take(&mut drive.races_a_discard);
+            let allocated = Vec::from_iter(drive.allocated.iter().map(|&it| it && is_right));
             // A hole alone doesn't promise zeros.
             send(
                 reply::FLAG_DONE,
@@ -137,6 +159,7 @@ impl Drive {
 struct Hypervisor {
     drive: Arc<Mutex<Drive>>,
     folder: TempDir,
+    errand: Errand,
 }
 
 impl Disks for Hypervisor {
@@ -144,9 +167,15 @@ impl Disks for Hypervisor {
         self.drive.lock().notes = notes.values().cloned().collect();
         let cluster_bytes = self.drive.lock().cluster_bytes;
         let may_change = self.drive.lock().is_live;
+        let takes_two_clients = self.drive.lock().takes_two_clients;
         let (socket, drive) = (self.folder.path().join("s"), self.drive.clone());
         let listener = UnixListener::bind(&socket)?;
-        std::thread::spawn(move || listener.accept().and_then(|(stream, _)| drive.lock().serve(stream)));
+        std::thread::spawn(move || {
+            for stream in listener.incoming().flatten().take(1 + usize::from(takes_two_clients)) {
+                let drive = drive.clone();
+                std::thread::spawn(move || Drive::serve(&drive, stream));
+            }
+        });
         let disk = Disk {
             name: "vda.raw".into(),
             address: Address::unix(socket, ""),
@@ -154,6 +183,7 @@ impl Disks for Hypervisor {
             note: "next".into(),
             cluster_bytes,
             is_staged: false,
+            takes_two_clients,
             may_change,
             is_encrypted: false,
         };
@@ -162,6 +192,14 @@ impl Disks for Hypervisor {
             files: vec![("definition".into(), b"text".into())],
             ..Moment::default()
         })
+    }
+
+    fn is_hurried(&self) -> bool {
+        self.errand == Errand::SaveFirst
+    }
+
+    fn errand(&self) -> Errand {
+        self.errand.clone()
     }
 
     fn confirm(&self) -> Result<()> {
@@ -177,6 +215,7 @@ pub struct Guest {
     pub parent: Option<Parent>,
     record: Option<(Details, Private)>,
     pub spot_check: SpotCheck,
+    pub level: Level,
     pub flaws: Vec<String>,
     /// What the last backup took the disk of its parent to hold. `None` spares it that work.
     pub bytes_before: Option<u64>,
@@ -192,6 +231,7 @@ impl Guest {
             parent,
             record,
             spot_check,
+            level: Level::NEWEST,
             flaws,
             bytes_before: None,
         };
@@ -200,16 +240,24 @@ impl Guest {
     }
 
     pub fn back_up(&mut self) -> Result<DiskReport> {
-        let hypervisor = Hypervisor { drive: self.drive.clone(), folder: tempfile::tempdir()? };
+        self.run(Errand::Save)
+    }
+
+    pub fn run(&mut self, errand: Errand) -> Result<DiskReport> {
+        let is_dry = errand == Errand::Check;
+        let hypervisor = Hypervisor { drive: self.drive.clone(), folder: tempfile::tempdir()?, errand };
         let (source, observer) = (Source::images(Path::new("g"), Arc::new(hypervisor))?, Record::default());
         let (images, cache) = (source.as_images().unwrap(), FileCache::of(self.cache.path(), SourceId(1))?);
         *images.outset.lock() = Outset {
             parent: self.record.clone(),
             is_same_series: true,
             is_forced: false,
+            level: self.level,
             spot_check: self.spot_check.clone(),
         };
+        *images.late_check.lock() = LateCheck::open(self.cache.path().join("late"), Timestamp(1), None).0;
         self.drive.lock().served_bytes = 0;
+        self.drive.lock().mapped_bytes = 0;
         let mut setup = Setup::new(KEYS, CHUNK_BYTES, &observer);
         (setup.destination, setup.parent, setup.cache) = (Some(&self.store as _), self.parent, Some(&cache));
         let root = setup.run(|stages| {
@@ -220,14 +268,22 @@ impl Guest {
             assert!(!stages.inventory.is_made());
             root
         })?;
+        images.late_check.lock().close(Timestamp(1));
+        let report = source.disk_reports().remove(0);
+        if is_dry {
+            return Ok(report);
+        }
         cache.tidy(root, cache.has_grown_by_a_quarter())?;
         let details =
             Details { root, paths: source.paths(), tags: Vec::new(), files: 0, bytes: 0, flawed_files: 0 };
-        self.record = Some((details, Private { disks: images.saved_disks(), ..Private::default() }));
+        let mut private = Private { disks: images.saved_disks(), ..Private::default() };
+        let totals = Some(Totals { files: 1, bytes: report.bytes_of_data });
+        private.contents.parts.push(Part { path: b"/g/vda.raw".into(), totals, is_passing: false });
+        self.record = Some((details, private));
         self.parent = Some(Parent { root, is_whole: true });
         self.flaws = observer.flaws.lock().clone();
         self.drive.lock().marked.fill(false);
-        Ok(source.disk_reports().remove(0))
+        Ok(report)
     }
 
     fn chunk(&self, reference: ChunkRef) -> Chunk {

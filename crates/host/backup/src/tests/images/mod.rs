@@ -1,16 +1,18 @@
 //! Backups of disk images.
 
 mod guest;
+mod late_checks;
+mod sweeps;
 
 use std::collections::HashSet;
 
+use cairn_content::image::Reason;
 use cairn_core::Timestamp;
-use cairn_format::tree::{BLOCK_BYTES, MAX_DEPTH};
+use cairn_format::tree::{BLOCK_BYTES, Layer, MAX_DEPTH};
 use cairn_source::trust::SpotCheck;
 
 use self::guest::Guest;
 use super::*;
-use crate::image::Reason;
 
 const MIB: usize = 1 << 20;
 
@@ -153,11 +155,7 @@ fn an_idle_disk_costs_one_block_and_the_layers_of_one_section() {
     let mut guest = saved_guest(44 * MIB);
     let (image, offered) = (guest.image(), guest.store.offered.load(Relaxed));
     // Only the last section with data is half full.
-    guest
-        .store
-        .chunks
-        .lock()
-        .retain(|_, chunk| !chunk.content.starts_with(b"\x01L") || chunk.children.len() == 32);
+    guest.store.chunks.lock().retain(|_, chunk| !Layer::is(chunk) || chunk.children.len() == 32);
     guest.cache = tempfile::tempdir().unwrap();
     assert_eq!(guest.back_up().unwrap().read_whole, None);
     assert_eq!((guest.drive.lock().served_bytes, guest.image()), (BLOCK_BYTES as u64, image));

@@ -13,7 +13,8 @@ use anyhow::{Context, Result, ensure};
 use cairn_core::Level;
 use cairn_credentials::credential::Credential;
 use cairn_lab::harness::{ClusterSpec, LocalCluster};
-use cairn_ledger::{Lease, LedgerClient, Role, messages::GetStatus};
+use cairn_ledger::{Role, messages::GetStatus};
+use cairn_ledger_client::{Lease, LedgerClient};
 use tokio::time::sleep;
 
 use crate::{day::plant, index::connect, percentile, spread};

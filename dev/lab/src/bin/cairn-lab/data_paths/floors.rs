@@ -25,6 +25,8 @@ pub const SAMPLE_BYTES: usize = 32 << 20;
 
 pub struct Floors {
     pub first_backup: f64,
+    /// Of data that another host has stored, whose copy is downloaded and compared.
+    pub second_host: f64,
     pub restore: f64,
     pub dump: f64,
     read: f64,
@@ -79,12 +81,25 @@ impl Floors {
 
         let (mut compressor, mut expander) =
             (zstd::bulk::Compressor::new(3)?, zstd::bulk::Decompressor::new()?);
-        let mut compress =
-            |_| chunks().map(|chunk| compressor.compress(chunk)).collect::<io::Result<Vec<_>>>();
-        let compressed = compress(0)?;
-        let stored_share = (compressed.concat().len() as f64 / PIECE_BYTES as f64).min(1.0);
-        let expand = |_| {
-            compressed.iter().try_for_each(|it| expander.decompress_to_buffer(it, &mut secret[..]).map(drop))
+        // Real data is uneven, so these pieces come from all over the file.
+        let (count, len) = (SAMPLE_BYTES / PIECE_BYTES, file.metadata()?.len());
+        let mut pieces = vec![vec![0; PIECE_BYTES]; count];
+        for (number, piece) in (0..).zip(&mut pieces) {
+            file.read_exact_at(piece, len / count as u64 * number)?;
+        }
+        let mut compress = |offset: u64| {
+            let chunks = pieces[offset as usize / PIECE_BYTES].chunks(CHUNK_BYTES);
+            chunks.map(|chunk| compressor.compress(chunk)).collect::<io::Result<Vec<_>>>()
+        };
+        let compressed = (0..SAMPLE_BYTES as u64)
+            .step_by(PIECE_BYTES)
+            .map(&mut compress)
+            .collect::<io::Result<Vec<_>>>()?;
+        let stored_bytes: usize = compressed.iter().flatten().map(Vec::len).sum();
+        let stored_share = (stored_bytes as f64 / SAMPLE_BYTES as f64).min(1.0);
+        let expand = |offset: u64| {
+            let mut chunks = compressed[offset as usize / PIECE_BYTES].iter();
+            chunks.try_for_each(|it| expander.decompress_to_buffer(it, &mut secret[..]).map(drop))
         };
         let (compress, expand) =
             if stored_share < 1.0 { (cost(compress)?, cost(expand)?) } else { (0.0, 0.0) };
@@ -104,6 +119,7 @@ impl Floors {
         let first_backup = read + cut + name + upload;
         Ok(Self {
             first_backup,
+            second_host: read + cut + name + carry + expand,
             restore: download + write,
             dump: download + pipe,
             read,

@@ -1,34 +1,36 @@
-//! The bulk paths of one client, beside their floors and the peers: first backups, restores and dumps of a large file, and the
+//! The bulk paths of one client, beside their floors and the peers: first backups by two hosts, restores and dumps of a large file, and the
 //! backups of a table whose pages are rewritten, as a file and as a command's output.
 //!
 //! The tools take turns, and every restore and dump is compared with its source.
 
-mod floors;
+pub mod floors;
 
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io::Write,
+    io::{self, Read, Write},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     process::Command,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cairn_lab::{
     fleet::Content,
     harness::{Finished, Process},
+    manifest::{Manifest, disk_usage},
 };
 use fastrand::Rng;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use self::floors::{Floors, SAMPLE_BYTES};
 use crate::{
-    percentile, spread,
+    spread,
     tools::{Selection, Source, Tool},
 };
 
 const HOST: &str = "server";
+const SECOND_HOST: &str = "twin";
 const FILE: &str = "table";
 const MIB: usize = 1 << 20;
 const PAGE_BYTES: usize = 8 << 10;
@@ -42,6 +44,9 @@ pub struct Args {
     /// What to measure
     #[arg(long, value_delimiter = ',', default_value = "random,rows,table,dump")]
     parts: Vec<Part>,
+    /// For the part `sample`: a file of real data, or a folder
+    #[arg(long)]
+    sample: Option<PathBuf>,
     /// The size of the file
     #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u32).range((SAMPLE_BYTES / MIB) as i64..))]
     mebibytes: u32,
@@ -68,6 +73,8 @@ enum Part {
     Random,
     /// A new file of text
     Rows,
+    /// A copy of `--sample`
+    Sample,
     /// A file that changes
     Table,
     /// The same from a command
@@ -83,18 +90,14 @@ impl Timings {
         self.0.entry(path).or_default().entry(label.into()).or_default().push(process);
     }
 
-    fn print(&self, title: &str, path: &str, gigabytes: f64, floor: f64) {
-        println!("{title}, {path}: the processor's floor is {floor:.2} s a GB");
+    fn print(&self, title: &str, path: &str, gigabytes: f64, floor: Option<f64>) {
+        let said = floor.map(|floor| format!(": the processor's floor is {floor:.2} s a GB"));
+        println!("{title}, {path}{}", said.unwrap_or_default());
         for (label, runs) in self.0.get(path).into_iter().flatten() {
             let wall = Vec::from_iter(runs.iter().map(|run| run.elapsed.as_secs_f64() / gigabytes));
             let cpu = Vec::from_iter(runs.iter().map(|run| run.cpu.as_secs_f64() / gigabytes));
             let peak = runs.iter().map(|run| run.peak_bytes >> 20).max().unwrap_or(0);
-            let ratio = percentile(cpu.iter().copied(), 0.5) / floor;
-            println!(
-                "  {} s a GB; processor {}, or {ratio:.1} floors; {peak} MiB: {label}",
-                spread(&wall),
-                spread(&cpu)
-            );
+            println!("  {} s a GB; processor {}; {peak} MiB: {label}", spread(&wall), spread(&cpu));
         }
     }
 }
@@ -111,18 +114,43 @@ pub fn run(args: &Args) -> Result<()> {
     let folder = tempfile::tempdir_in(args.dir.clone().unwrap_or_else(std::env::temp_dir))?;
     let scratch = &folder.path().canonicalize()?;
     let bench = Bench { args, scratch, root: scratch.join("data"), file: scratch.join("data").join(FILE) };
-    fs::create_dir(&bench.root)?;
     args.parts.iter().try_for_each(|part| match part {
-        Part::Random => bench.new_file("random bytes", Content::Media),
-        Part::Rows => bench.new_file("rows", Content::Text),
+        Part::Random => bench.generate(Content::Media).and_then(|_| bench.new_data("random bytes")),
+        Part::Rows => bench.generate(Content::Text).and_then(|_| bench.new_data("rows")),
+        Part::Sample => bench.copy_sample().and_then(|()| bench.new_data("the sample")),
         Part::Table => bench.changing_file("a changed table", false),
         Part::Dump => bench.changing_file("a changed dump", true),
     })
 }
 
+fn overwrite(path: &Path) -> Result<()> {
+    let stat = path.symlink_metadata()?;
+    if stat.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| overwrite(&entry?.path()))?;
+    } else if stat.is_file() {
+        io::copy(&mut io::repeat(b'x').take(stat.len()), &mut File::options().write(true).open(path)?)?;
+    }
+    Ok(())
+}
+
 impl Bench<'_> {
     fn gigabytes(&self) -> f64 {
-        f64::from(self.args.mebibytes) * MIB as f64 / 1e9
+        disk_usage(&self.root) as f64 / 1e9
+    }
+
+    fn clear(&self) -> Result<()> {
+        fs::remove_dir_all(&self.root).ok();
+        Ok(fs::create_dir(&self.root)?)
+    }
+
+    fn copy_sample(&self) -> Result<()> {
+        let sample = self.args.sample.as_ref().context("this part needs --sample")?;
+        ensure!(
+            sample.is_dir() || sample.metadata()?.len() >= SAMPLE_BYTES as u64,
+            "the sample needs 32 MiB"
+        );
+        self.clear()?;
+        Process::run(Command::new("cp").arg("-aH").args([sample, &self.file]))?.ok().map(drop)
     }
 
     fn source(&self) -> Source<'_> {
@@ -131,6 +159,7 @@ impl Bench<'_> {
 
     /// In pieces, since a child's peak of memory is never below this process's.
     fn generate(&self, content: Content) -> Result<File> {
+        self.clear()?;
         let (mut file, mut rng) = (File::create(&self.file)?, Rng::new());
         (0..self.args.mebibytes).try_for_each(|_| file.write_all(&content.bytes(&mut rng, MIB)))?;
         file.sync_all()?;
@@ -142,7 +171,7 @@ impl Bench<'_> {
         let (stores, mut tools) = (tempfile::tempdir_in(self.scratch)?, Vec::new());
         for (number, label) in self.args.selection.tools.iter().enumerate() {
             let tool = self.args.selection.start(label, &stores.path().join(number.to_string()))?;
-            tool.enrol(&[HOST])?;
+            tool.enrol(&[HOST, SECOND_HOST])?;
             tools.push((label.as_str(), tool));
         }
         let (all, mut few) = (sched_getaffinity(None)?, CpuSet::new());
@@ -155,13 +184,15 @@ impl Bench<'_> {
         Ok(sched_setaffinity(None, &all)?)
     }
 
-    fn restore(&self, tool: &dyn Tool, snapshot: &str) -> Result<Finished> {
-        let folder = tempfile::tempdir_in(self.scratch)?;
-        let (restored, mut process) = tool.restore(self.source(), snapshot, folder.path())?;
+    /// Leaves in `folder` what it has restored, with every byte changed.
+    fn restore(&self, tool: &dyn Tool, snapshot: &str, folder: &Path) -> Result<Finished> {
+        fs::remove_dir_all(folder.join("cache")).ok();
+        let (restored, mut process) = tool.restore(self.source(), snapshot, folder)?;
         // Cairn syncs what it has restored, and the peers don't.
-        process.elapsed += Process::run(Command::new("sync").arg(restored.join(FILE)))?.ok()?.elapsed;
-        Process::run(Command::new("cmp").arg(&self.file).arg(restored.join(FILE)))?.ok()?;
-        Ok(process)
+        process.elapsed += Process::run(Command::new("sync").arg("-f").arg(&restored))?.ok()?.elapsed;
+        let manifest = |path: &Path| Manifest::with(path, tool.detail());
+        manifest(&self.file)?.expect_same(&manifest(&restored.join(FILE))?)?;
+        overwrite(&restored).map(|()| process)
     }
 
     /// Pipes the command's output to `cksum`, and checks that it is the file's. The reader's time is counted too.
@@ -175,20 +206,29 @@ impl Bench<'_> {
         Ok(process)
     }
 
-    fn new_file(&self, title: &str, content: Content) -> Result<()> {
-        let mut timings = Timings::default();
-        self.generate(content)?;
+    fn new_data(&self, title: &str) -> Result<()> {
+        let (mut timings, is_file) = (Timings::default(), self.file.is_file());
         for _ in 0..self.args.runs {
             self.with_tools(|tools| {
                 for (label, tool) in tools {
                     let backup = tool.backup(self.source(), 0)?;
                     timings.note("first backup", label, backup.process);
-                    timings.note("restore", label, self.restore(&**tool, &backup.snapshot)?);
-                    timings.note(
-                        "dump",
-                        label,
-                        self.drain(&tool.dump(HOST, &backup.snapshot, Some(&self.file)))?,
-                    );
+                    let twin = tool.backup(Source { host: SECOND_HOST, ..self.source() }, 0)?;
+                    timings.note("a second host's", label, twin.process);
+                    let folder = tempfile::tempdir_in(self.scratch)?;
+                    for path in ["restore", "restore over changed files"] {
+                        timings.note(path, label, self.restore(&**tool, &backup.snapshot, folder.path())?);
+                    }
+                    if is_file {
+                        timings.note(
+                            "dump",
+                            label,
+                            self.drain(&tool.dump(HOST, &backup.snapshot, Some(&self.file)))?,
+                        );
+                    }
+                }
+                if !is_file {
+                    return Ok(());
                 }
                 let copy = tempfile::NamedTempFile::new_in(self.scratch)?;
                 let mut dd = Command::new("dd");
@@ -198,10 +238,15 @@ impl Bench<'_> {
                 Ok(())
             })?;
         }
-        let floors = Floors::measure(&self.file)?;
-        for (path, floor) in
-            [("first backup", floors.first_backup), ("restore", floors.restore), ("dump", floors.dump)]
-        {
+        let floors = is_file.then(|| Floors::measure(&self.file)).transpose()?;
+        let floor = |of: fn(&Floors) -> f64| floors.as_ref().map(of);
+        for (path, floor) in [
+            ("first backup", floor(|it| it.first_backup)),
+            ("a second host's", floor(|it| it.second_host)),
+            ("restore", floor(|it| it.restore)),
+            ("restore over changed files", floor(|it| it.restore)),
+            ("dump", floor(|it| it.dump)),
+        ] {
             timings.print(title, path, self.gigabytes(), floor);
         }
         Ok(())
@@ -247,7 +292,11 @@ impl Bench<'_> {
                     for _ in 0..self.args.runs {
                         let read = match is_piped {
                             true => self.drain(&tool.dump(HOST, &backup.snapshot, None)),
-                            false => self.restore(&**tool, &backup.snapshot),
+                            false => self.restore(
+                                &**tool,
+                                &backup.snapshot,
+                                tempfile::tempdir_in(self.scratch)?.path(),
+                            ),
                         };
                         timings.note("reading it back", label, read?);
                     }
@@ -257,12 +306,12 @@ impl Bench<'_> {
         })?;
         let (floors, new) = (Floors::measure(&self.file)?, self.args.percent / 100.0);
         let in_chunks = 1.0 - (1.0 - new).powi(PAGES_IN_A_CHUNK);
-        timings.print(title, "backup", self.gigabytes(), floors.changed(is_piped, in_chunks, new));
+        timings.print(title, "backup", self.gigabytes(), Some(floors.changed(is_piped, in_chunks, new)));
         timings.print(
             title,
             "reading it back",
             self.gigabytes(),
-            if is_piped { floors.dump } else { floors.restore },
+            Some(if is_piped { floors.dump } else { floors.restore }),
         );
         Ok(())
     }

@@ -14,8 +14,9 @@ use cairn_format::{
     pack::PackBuilder,
     snapshot::{Details, SnapshotRecord},
 };
-use cairn_ledger::{Batch, Command, Lease, Ledger, Reliance, Role, queries::GetPosition};
-use cairn_store::ObjectWriter;
+use cairn_ledger::{Batch, Command, Ledger, Reliance, Role, queries::GetPosition};
+use cairn_ledger_client::Lease;
+use cairn_store_client::ObjectWriter;
 
 use super::history::{CHUNKS_A_PACK, Folder, History, is_in_version, stored};
 use crate::{

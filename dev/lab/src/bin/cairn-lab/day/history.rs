@@ -118,7 +118,7 @@ fn an_expiry_kills_one_pack_in_a_hundred_and_thins_as_many() {
     let (history, mut packs, mut dead, mut thinned) = (History { series: 3, nights: 28 }, 0, 0, 0);
     for folder in history.folders(2) {
         for first in folder.chunks().step_by(CHUNKS_A_PACK as usize) {
-            let body = history.pack(history.pack_of(first)).finish().take_body();
+            let body = history.pack(history.pack_of(first)).finish().take_body().concat();
             assert!(body.starts_with(&stored(first)));
             let chunks = first..first + CHUNKS_A_PACK;
             let count = |oldest| chunks.clone().filter(|&chunk| folder.keeps(chunk, oldest..=27)).count();

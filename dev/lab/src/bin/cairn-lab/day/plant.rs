@@ -11,15 +11,14 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use cairn_core::{
     ChunkId, Code, IdRange, LedgerId, NodeId, ObjectId, ObjectKind, ObjectRef, Position, Principal,
-    SegmentRef, SourceId, Spares, Timestamp, envelope::Envelope,
+    SegmentRef, SourceId, Timestamp, envelope::Envelope,
 };
 use cairn_env::OsDisk;
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_lab::parallel;
-use cairn_ledger::{
-    Batch, Command, Ledger, NodeSpec, Opened, Outcome, Proposal, Role, Settings, genesis, policy,
-};
-use cairn_store::ShardHeader;
+use cairn_ledger::{Batch, Command, Ledger, NodeSpec, Opened, Outcome, Proposal, Role, Settings, genesis};
+use cairn_ledger_policy as policy;
+use cairn_store_client::ShardHeader;
 
 use super::history::History;
 
@@ -144,8 +143,7 @@ pub fn plant_objects(
     let own = Vec::from_iter(objects.filter(|(.., group)| slots[group.0 as usize].is_some()));
     let volumes = Vec::from_iter((1..).zip(own.chunks(SHARDS_A_VOLUME)));
     parallel::map(&volumes, parallel::cores(), |&(number, objects): &(usize, _)| {
-        let (mark, spares, mut volume, mut table) =
-            (fastrand::u64(..), Spares::default(), Vec::new(), Vec::new());
+        let (mark, mut volume, mut table) = (fastrand::u64(..), Vec::new(), Vec::new());
         for &(kind, id, group) in objects {
             let ((slot, code), pieces) = (slots[group.0 as usize].expect("it is ours"), bytes_of(kind, id));
             let object = ObjectRef { id, group, len: pieces.iter().map(|piece| piece.len() as u32).sum() };
@@ -153,7 +151,7 @@ pub fn plant_objects(
                 ShardHeader { ledger: ledger.id(), object, kind, code, slot: slot as u8, is_closed: false };
             let encoded = header.encode();
             table.extend([&(volume.len() as u64).to_le_bytes()[..], &encoded].concat());
-            let bodies = cairn_store::encode_shards(&spares, header, &pieces);
+            let bodies = cairn_store_client::encode_shards(header, &pieces);
             volume.extend([&mark.to_le_bytes()[..], &encoded, &bodies[slot]].concat());
         }
         let folder = disks[number % disks.len()].join("volumes");

@@ -1,4 +1,4 @@
-//! The nodes' modelled spinning disks under backups, repair and the scrub, against their sequential rate.
+//! The nodes' modelled spinning disks under backups, repair, collection and the scrub, against their sequential rate.
 
 pub mod share;
 mod streams;
@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use cairn_lab::{
-    harness::{ClusterSpec, LocalCluster, Process},
+    harness::{ClusterSpec, LocalCluster, Process, wait_for},
     parallel,
     spindle::{CAPPED_BYTES_A_SECOND, FileSystem, Spindle, Work},
 };
@@ -73,6 +73,9 @@ pub struct Args {
     /// Time a repair first, with as many hosts backing up beside it. `--hosts 0` times it alone
     #[arg(long)]
     lose: Option<Loss>,
+    /// Time a round that frees a third of what was stored first, beside more idle backups than nodes, and the hosts' backups
+    #[arg(long, requires = "stored_megabytes")]
+    collect: bool,
     /// Afterwards, time the scrub
     #[arg(long)]
     scrub: bool,
@@ -113,6 +116,11 @@ fn measure(args: &Args, binary: &Path) -> Result<()> {
     if args.stored_megabytes > 0 {
         let mut earlier = Streams::new(&cluster, 0..EARLIER_HOSTS, args.stored_megabytes / EARLIER_HOSTS)?;
         earlier.back_up(None)?;
+        if args.collect {
+            let mut beside = hosts(&cluster, EARLIER_HOSTS + 2 * args.hosts)?;
+            time_collection(args, &cluster, &disks, &mut earlier, &mut beside)?;
+            all.push(beside);
+        }
         all.push(earlier);
     }
     if args.lose.is_some() {
@@ -213,6 +221,61 @@ fn time_repair(
     );
     // This compares every rebuilt shard with the others, also parity, which a restore doesn't read.
     admin.run(&["check", "--read-data"])?.ok().map(drop)
+}
+
+/// The hosts `beside` begin once the round is copying.
+fn time_collection(
+    args: &Args,
+    cluster: &LocalCluster,
+    disks: &[Spindle],
+    stored: &mut Streams,
+    beside: &mut Streams,
+) -> Result<()> {
+    const FIRST_IDLE_HOST: u64 = 1000;
+    let admin = cluster.admin();
+    for snapshot in stored.thin()? {
+        admin.run(&["forget", &snapshot])?.ok()?;
+    }
+    admin.wait_settled()?;
+    disks.iter().try_for_each(Spindle::evict_files)?;
+    let idle = Streams::new(cluster, (FIRST_IDLE_HOST..).take(args.cluster.nodes + 1), 0)?;
+    let is_copying = || anyhow::Ok(admin.json(&["task", "list"])?.to_string().contains("copying"));
+    let ((report, copying, window), work) = idle.idle_during(|| {
+        modelled(disks, &mut || {
+            scope(|scope| {
+                let round = scope.spawn(|| admin.json(&["gc", "--grace", "0s"]));
+                wait_for("the round to copy", || Ok((is_copying()? || round.is_finished()).then_some(())))?;
+                let began = Instant::now();
+                let window = scope.spawn(|| {
+                    sleep(Duration::from_millis(250) * args.slowdown);
+                    beside.back_up(args.megabytes_a_second)
+                });
+                while is_copying()? {
+                    sleep(Duration::from_millis(200));
+                }
+                let copying = began.elapsed().as_secs_f64();
+                Ok((
+                    round.join().expect("it doesn't panic")?,
+                    copying,
+                    window.join().expect("it doesn't panic")?,
+                ))
+            })
+        })
+    })?;
+    let megabytes = report["bytes_copied"].as_f64().unwrap_or(f64::NAN) / 1e6;
+    println!(
+        "{} collection: {megabytes:.0} MB in {copying:.1} s of copying and {:.1} s in all, {:.1} MB/s for each disk at its full speed; \
+         {} MB read, {} MB written, {} seeks, {} flushes, {:.1} ms of the heads a MB; backups beside it {window:.2} s",
+        admin.binary.display(),
+        work.seconds,
+        megabytes / copying * f64::from(args.slowdown) / disks.len() as f64,
+        work.read_bytes / MEGABYTE,
+        work.write_bytes / MEGABYTE,
+        work.seeks,
+        work.flushes,
+        1e3 * work.head_seconds / f64::from(args.slowdown) / megabytes,
+    );
+    Ok(())
 }
 
 /// The slope of the middle of a repair, from samples of the time and the missing shards. Its beginning and end take

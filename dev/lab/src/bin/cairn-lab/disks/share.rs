@@ -20,8 +20,9 @@ use cairn_lab::{
     parallel,
     spindle::{FileSystem, Spindle, Work},
 };
-use cairn_ledger::{Intent, Lease};
-use cairn_store::{
+use cairn_ledger::Intent;
+use cairn_ledger_client::Lease;
+use cairn_store_client::{
     ShardHeader,
     messages::{Piece, Put, Read},
 };

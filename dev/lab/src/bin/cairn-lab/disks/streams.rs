@@ -22,6 +22,8 @@ pub struct Streams {
     /// Each with the seed of its content, and the pipe that it reads.
     hosts: Vec<(u64, Client, PathBuf)>,
     megabytes: u64,
+    /// Whether every third megabyte is left out.
+    is_thinned: bool,
     snapshots: Vec<String>,
 }
 
@@ -29,7 +31,12 @@ impl Streams {
     pub fn new(cluster: &LocalCluster, seeds: impl Iterator<Item = u64>, megabytes: u64) -> Result<Self> {
         let host =
             |seed| Ok((seed, cluster.host(&format!("host{seed}"))?, cluster.path(&format!("pipe{seed}"))));
-        Ok(Self { hosts: seeds.map(host).collect::<Result<_>>()?, megabytes, snapshots: Vec::new() })
+        Ok(Self {
+            hosts: seeds.map(host).collect::<Result<_>>()?,
+            megabytes,
+            is_thinned: false,
+            snapshots: Vec::new(),
+        })
     }
 
     /// Runs them all at once, and gives the seconds that this took.
@@ -53,6 +60,30 @@ impl Streams {
         Ok(began.elapsed().as_secs_f64())
     }
 
+    /// Backs up two thirds of each stream again, and gives the earlier snapshots. Without those, every pack is partly garbage.
+    pub fn thin(&mut self) -> Result<Vec<String>> {
+        self.is_thinned = true;
+        self.hosts.iter().try_for_each(|(.., pipe)| fs::remove_file(pipe))?;
+        let earlier = std::mem::take(&mut self.snapshots);
+        self.back_up(None).map(|_| earlier)
+    }
+
+    /// Keeps a backup of each host open while `job` runs.
+    pub fn idle_during<T>(&self, job: impl FnOnce() -> Result<T>) -> Result<T> {
+        let open = |(_, host, pipe): &(u64, Client, PathBuf)| {
+            mkfifoat(CWD, pipe, Mode::RWXU)?;
+            anyhow::Ok((host.start_backup(pipe, &[])?, File::options().write(true).open(pipe)?))
+        };
+        let backups = self.hosts.iter().map(open).collect::<Result<Vec<_>>>()?;
+        let outcome = job()?;
+        for (backup, mut file) in backups {
+            file.write_all(b"idle")?;
+            drop(file);
+            backup.wait()?.snapshot()?;
+        }
+        Ok(outcome)
+    }
+
     /// Restores each stream below `dir`, and compares it.
     pub fn verify(&self, dir: &Path) -> Result<()> {
         let backups = Vec::from_iter(self.hosts.iter().zip(&self.snapshots));
@@ -67,6 +98,9 @@ impl Streams {
     }
 
     fn content(&self, seed: u64) -> impl Iterator<Item = Vec<u8>> {
-        (0..self.megabytes).map(move |megabyte| noise(seed << 32 | megabyte, MEGABYTE as usize))
+        let is_thinned = self.is_thinned;
+        (0..self.megabytes)
+            .filter(move |megabyte| !is_thinned || megabyte % 3 > 0)
+            .map(move |megabyte| noise(seed << 32 | megabyte, MEGABYTE as usize))
     }
 }

@@ -17,13 +17,17 @@ pub struct Hour {
     /// Hour 0 has the first backups.
     pub number: u64,
     pub is_measured: bool,
+    /// Whether its jobs begin at random times, and not together.
+    pub is_spread: bool,
     pub has_update: bool,
     pub fault: Option<Fault>,
     pub has_mass_restore: bool,
     /// The hour in which the store's size is compared with the ideal, if any.
     pub weighed_at: Option<u64>,
-    /// Whether its snapshots may be restored even if they expire before that.
+    /// Whether the mass restore may ask for its snapshots.
     pub may_be_restored: bool,
+    /// Whether customers may, during a measured window.
+    pub precedes_window: bool,
 }
 
 impl Calendar {
@@ -40,11 +44,13 @@ impl Calendar {
             Hour {
                 number,
                 is_measured: number > self.last_aging,
+                is_spread: number == self.last_aging + 2,
                 has_update: update.is_some(),
                 fault: update.and_then(|turn| Some(self.faults[turn.checked_sub(1)?])),
                 has_mass_restore: number == self.last,
                 weighed_at: Some(self.last),
-                may_be_restored: number + GUESTS_EVERY > self.last_aging,
+                may_be_restored: number + DAY >= self.last,
+                precedes_window: number + GUESTS_EVERY > self.last_aging,
             }
         })
     }

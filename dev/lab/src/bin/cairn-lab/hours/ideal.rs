@@ -12,9 +12,10 @@ use std::{
 };
 
 use anyhow::Result;
+use cairn_lab::fleet::guest::BLOCK_BYTES as BLOCK;
 use parking_lot::Mutex;
 
-use super::source::{BLOCK, MIB};
+const MIB: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Ideal {

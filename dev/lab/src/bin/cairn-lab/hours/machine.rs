@@ -1,220 +1,226 @@
-//! The fleet's machines, their jobs, and the snapshots that those have made.
+//! One machine of the fleet, its job, and the snapshots that this has made.
 
-use std::{fs::File, path::Path, time::Instant};
-
-use anyhow::Result;
-use cairn_lab::{
-    harness::Client,
-    parallel::{self, cores},
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::PathBuf,
+    sync::{Arc, mpsc},
+    thread::scope,
+    time::{Duration, Instant},
 };
-use parking_lot::Mutex;
+
+use anyhow::{Context, Result};
+use cairn_lab::harness::{Client, Finished, Process};
+use serde_json::Value;
 
 use super::{
-    calendar::{DAY, Hour, is_kept},
+    calendar::{Hour, is_kept},
+    hypervisor::{Hypervisor, Stock},
     ideal::Ideal,
-    report::Backup,
-    restore::{Expected, Order, Part},
-    running::{on_two_cores_each, persist},
+    report::Run,
+    restore::Part,
+    running::{join, persist},
+    server::Server,
     shape::Shape,
-    source::{MIB, Source},
+    states::{self, Shares},
 };
 
-const LARGEST_SERVER: f64 = 10.0;
-const LARGEST_HYPERVISOR: f64 = 4.0;
-/// As in a job of `cairn run`.
-const GUESTS_AT_ONCE: usize = 2;
+pub enum Kind {
+    Server(Server),
+    Hypervisor(Hypervisor),
+}
 
-/// The servers and then the hypervisors, each with the largest first.
-pub struct Fleet(Vec<Machine>);
-
-struct Machine {
+pub struct Machine {
     number: usize,
     /// Its rank among the machines that this process plays, which gives it its cores.
-    slot: usize,
-    /// The hours between its backups.
+    pub slot: usize,
+    /// The hours between its backups, and which of them is its turn.
     every: u64,
-    host: Client,
-    /// Its rank among the hypervisors, if it is one.
-    hypervisor: Option<usize>,
-    jobs: Vec<Job>,
+    turn: u64,
+    pub host: Client,
+    folder: PathBuf,
+    pub kind: Kind,
+    changed_bytes: u64,
+    /// A server has one, and a hypervisor one for each guest.
+    pub series: Vec<Series>,
 }
 
-struct Job {
-    source: Source,
-    changed_bytes: Option<u64>,
-    /// What the next snapshot must hold, if it may be restored.
-    next: Option<Expected>,
+#[derive(Default)]
+pub struct Series {
+    /// What the next snapshot must hold.
+    next: Expected,
     /// Oldest first.
-    snapshots: Vec<Snapshot>,
+    pub snapshots: Vec<Snapshot>,
 }
 
-struct Snapshot {
-    id: String,
-    hour: u64,
-    expected: Option<Expected>,
+/// Each is known only if it may be restored.
+#[derive(Default)]
+pub struct Expected {
+    pub whole: Option<Part>,
+    pub account: Option<Part>,
 }
 
-/// A machine's size over the mean. Most have about half, and the first has nearly `largest` if there are many.
-fn weight(rank: usize, count: usize, largest: f64) -> f64 {
-    let share_from = |rank: usize| (1.0 - rank as f64 / count as f64).powf(2.0 * largest - 1.0);
-    (1.0 + count as f64 * (share_from(rank) - share_from(rank + 1))) / 2.0
-}
-
-/// The first hour of the turn in which a backup falls. Retention goes by it, so that every hypervisor keeps days and weeks.
-fn turn(hour: u64, every: u64) -> u64 {
-    hour - hour % every
+pub struct Snapshot {
+    pub id: String,
+    pub hour: u64,
+    pub expected: Expected,
 }
 
 impl Machine {
-    fn new(args: &Shape, admin: &Client, slot: usize, number: usize) -> Result<Self> {
-        let (name, hypervisor) = (format!("machine{number}"), number.checked_sub(args.servers));
-        let root = admin.scratch.join(&name);
-        let sources = if let Some(rank) = hypervisor {
-            let guests = args.guests.get() as f64 * weight(rank, args.hypervisors, LARGEST_HYPERVISOR);
-            let folders = (0..guests.round() as usize).map(|guest| root.join(format!("guest{guest}")));
-            folders
-                .map(|it| Source::guest(it, args.guest_mib.get(), args.written, args.plain_images))
-                .collect::<Result<_>>()?
+    pub fn new(
+        shape: &Shape,
+        admin: &Client,
+        slot: usize,
+        number: usize,
+        stock: &Arc<Stock>,
+    ) -> Result<Self> {
+        let (name, rank) = (format!("machine{number}"), number.checked_sub(shape.servers));
+        let (folder, weight, mut host) =
+            (admin.scratch.join(&name), shape.weight(number), admin.add_host(&name)?);
+        fs::create_dir(&folder)?;
+        let (kind, job, series) = if rank.is_some() {
+            let hypervisor = Hypervisor::boot(&folder, shape, weight, stock)?;
+            let (job, series) = (hypervisor.job(), hypervisor.len());
+            (Kind::Hypervisor(hypervisor), job, series)
         } else {
-            let [files, table_bytes] = [args.files as usize, args.table_mib * MIB]
-                .map(|mean| (mean as f64 * weight(number, args.servers, LARGEST_SERVER)) as usize);
-            vec![Source::server(root, files, table_bytes, args)?]
+            let mut server = Server::new(&folder, shape, weight)?;
+            if let Some(volume) = server.volume.as_mut().filter(|_| shape.service) {
+                volume.follow(&mut host)?;
+            }
+            let job = format!("paths = [{:?}]", server.root);
+            (Kind::Server(server), job, 1)
         };
-        let jobs = sources.into_iter().map(|source| Job {
-            source,
-            changed_bytes: None,
-            next: None,
-            snapshots: Vec::new(),
-        });
-        let every = hypervisor.map_or(1, |_| args.guests_every);
-        Ok(Self { number, slot, every, host: admin.add_host(&name)?, hypervisor, jobs: jobs.collect() })
+        fs::write(folder.join("jobs"), format!("[[job]]\nname = 'hourly'\n{job}\n"))?;
+        let (every, turn) = rank.map_or((1, 0), |rank| (shape.guests_every, rank as u64));
+        let series = Vec::from_iter((0..series).map(|_| Series::default()));
+        Ok(Self { number, slot, every, turn, host, folder, kind, changed_bytes: 0, series })
     }
 
-    /// Each job, with the hours between its backups.
-    fn jobs(&mut self) -> impl Iterator<Item = (&mut Job, u64)> {
-        self.jobs.iter_mut().zip(std::iter::repeat(self.every))
+    pub fn snapshots(&self) -> impl Iterator<Item = &[Snapshot]> {
+        self.series.iter().map(|it| &it.snapshots[..])
     }
 
     /// Whether it is in the half that the mass restore brings back.
-    fn is_victim(&self) -> bool {
-        self.slot.is_multiple_of(2)
+    pub fn is_victim(&self) -> bool {
+        self.number.is_multiple_of(2)
     }
 
-    fn is_due(&self, hour: &Hour) -> bool {
-        let has_turn = (hour.number + self.hypervisor.unwrap_or(0) as u64).is_multiple_of(self.every);
+    pub fn is_due(&self, hour: &Hour) -> bool {
+        let has_turn = (hour.number + self.turn).is_multiple_of(self.every);
         hour.number == 0 || has_turn && !(hour.has_mass_restore && self.is_victim())
     }
-}
 
-impl Fleet {
-    /// The machines are dealt to the parts in turn.
-    pub fn new(args: &Shape, admin: &Client, root: &Path, (part, parts): (u64, u64)) -> Result<Self> {
-        let admin = Client { scratch: root.into(), ..admin.clone() };
-        let numbers = Vec::from_iter((part as usize..args.machines()).step_by(parts as usize).enumerate());
-        parallel::map(&numbers, cores(), |&(slot, number)| Machine::new(args, &admin, slot, number)).map(Self)
-    }
-
-    /// Makes the changes that this hour's backups will find.
-    pub fn advance(&mut self, hour: &Hour, ideal: &Ideal) -> Result<()> {
-        let due = self.0.iter_mut().filter(|machine| machine.is_due(hour));
-        let jobs = Vec::from_iter(due.flat_map(Machine::jobs).map(|(job, every)| (Mutex::new(job), every)));
-        let advance = |job: &mut Job, every| {
-            let is_weighed = hour.weighed_at.is_some_and(|last| is_kept(turn(hour.number, every), last));
-            if hour.number > 0 {
-                job.changed_bytes = job.source.change(hour)?;
-            }
-            if is_weighed || hour.may_be_restored {
-                job.next = Some(job.source.survey(is_weighed.then_some(ideal))?);
-            }
-            Ok(())
-        };
-        parallel::map(&jobs, cores(), |(job, every)| advance(&mut job.lock(), *every)).map(drop)
-    }
-
-    /// Writes the changes out, so that no restore has to wait for them when it syncs.
-    pub fn sync(&self) -> Result<()> {
-        Ok(rustix::fs::syncfs(File::open(&self.0[0].host.scratch)?)?)
-    }
-
-    /// All machines that are due begin at once.
-    pub fn back_up(&mut self, hour: &Hour) -> Result<Vec<Backup>> {
-        let due = self.0.iter_mut().filter(|machine| machine.is_due(hour));
-        let began = Instant::now();
-        on_two_cores_each(due.map(|machine| (machine.slot, machine)), |machine| {
-            let back_up = |job: &mut Job| {
-                let (finished, failures) = persist(|| job.source.back_up(&machine.host))?;
-                let backup = Backup {
-                    machine: machine.number,
-                    is_guest: machine.hypervisor.is_some(),
-                    seconds: began.elapsed().as_secs_f64(),
-                    own_seconds: finished.elapsed.as_secs_f64(),
-                    cpu_seconds: finished.cpu.as_secs_f64(),
-                    peak_bytes: finished.peak_bytes,
-                    changed_bytes: job.changed_bytes,
-                    report: finished.json()?,
-                    failures,
-                };
-                job.snapshots.push(Snapshot {
-                    id: finished.snapshot()?,
-                    hour: hour.number,
-                    expected: job.next.take(),
-                });
-                Ok(backup)
-            };
-            let jobs = Vec::from_iter(machine.jobs.iter_mut().map(Mutex::new));
-            parallel::map(&jobs, GUESTS_AT_ONCE, |job| back_up(&mut job.lock()))
-        })
+    /// Retention goes by the first hour of a backup's turn, so that every hypervisor keeps days and weeks.
+    fn keeps(every: u64, taken: u64, now: u64) -> bool {
+        is_kept(taken - taken % every, now)
     }
 
     /// Returns the ids of the snapshots that are kept no longer.
-    pub fn take_expired(&mut self, now: u64) -> Vec<String> {
-        let jobs = self.0.iter_mut().flat_map(Machine::jobs);
-        jobs.flat_map(|(job, every)| {
-            job.snapshots.extract_if(.., move |it| !is_kept(turn(it.hour, every), now))
-        })
-        .map(|it| it.id)
-        .collect()
+    pub fn take_expired(&mut self, now: u64) -> impl Iterator<Item = String> {
+        let every = self.every;
+        let series = self.series.iter_mut();
+        series
+            .flat_map(move |it| it.snapshots.extract_if(.., move |it| !Self::keeps(every, it.hour, now)))
+            .map(|it| it.id)
     }
 
-    pub fn snapshots_of(&self, hour: u64) -> Vec<Order> {
-        self.orders(|_, all| all.last().filter(|it| it.hour == hour), |it| Some(&it.whole))
+    /// Makes the changes that this hour's backup will find.
+    pub fn advance(&mut self, hour: &Hour, shape: &Shape, ideal: &Ideal) -> Result<()> {
+        let ideal = hour.weighed_at.filter(|&last| Self::keeps(self.every, hour.number, last)).map(|_| ideal);
+        let is_wanted_whole = ideal.is_some() || hour.may_be_restored && self.is_victim();
+        match &mut self.kind {
+            Kind::Server(server) => {
+                self.changed_bytes = if hour.number > 0 { server.change(hour, shape)? } else { 0 };
+                ideal.iter().try_for_each(|ideal| ideal.add(&server.root))?;
+                let [whole, account] = server.parts().map(Some);
+                self.series[0].next = Expected { whole, account };
+            }
+            Kind::Hypervisor(hypervisor) => {
+                self.changed_bytes = if hour.number > 0 { hypervisor.change(shape.same_places)? } else { 0 };
+                // Customers restore only the first guest.
+                let count = if is_wanted_whole { usize::MAX } else { hour.precedes_window.into() };
+                for (number, series) in self.series.iter_mut().enumerate().take(count) {
+                    series.next.whole = Some(hypervisor.survey(number, ideal)?);
+                }
+            }
+        }
+        Ok(())
     }
 
-    /// For each job of half of the machines, the oldest snapshot of the last day.
-    pub fn mass_restore(&self, now: u64) -> Vec<Order> {
-        self.orders(
-            |machine, all| all.iter().find(|it| machine.is_victim() && it.hour + DAY >= now),
-            |it| Some(&it.whole),
-        )
-    }
-
-    pub fn newest_accounts(&self) -> Vec<Order> {
-        self.orders(|_, all| all.last(), |it| it.account.as_ref())
-    }
-
-    pub fn newest_guests(&self) -> Vec<Order> {
-        self.orders(|machine, all| machine.hypervisor.and(all.last()), |it| Some(&it.whole))
-    }
-
-    fn orders(
-        &self,
-        choose: impl for<'a> Fn(&Machine, &'a [Snapshot]) -> Option<&'a Snapshot>,
-        part: impl Fn(&Expected) -> Option<&Part>,
-    ) -> Vec<Order> {
-        let order = |machine: &Machine, job: &Job| {
-            let Snapshot { id, expected, .. } = choose(machine, &job.snapshots)?;
-            let part = part(expected.as_ref().expect("the calendar foresees every restore"))?.clone();
-            Some(Order { machine: machine.slot, host: machine.host.clone(), snapshot: id.clone(), part })
+    /// Runs its job until that succeeds. A server goes on working meanwhile.
+    pub fn back_up(&mut self, hour: &Hour, shape: &Shape) -> Result<Run> {
+        let qemus_cpu = || if let Kind::Hypervisor(it) = &self.kind { it.cpu() } else { Duration::ZERO };
+        let (qemu_before, began, mut states) = (qemus_cpu(), Instant::now(), Vec::new());
+        let ((ending, ended), stolen_before) = (mpsc::channel(), states::stolen_seconds()?);
+        let (finished, failures) = scope(|scope| {
+            let work = scope.spawn(|| match (&self.kind, ended) {
+                (Kind::Server(server), ended) if hour.is_measured => server.work(shape.busy, &ended),
+                _ => Ok(()),
+            });
+            let outcome = persist(|| self.run_job(hour.is_measured.then_some(&mut states)));
+            drop(ending);
+            join(work).and(outcome)
+        })?;
+        let ended_after = began.elapsed().as_secs_f64();
+        let job = finished.json()?[0].take();
+        let outcomes = job["guests"].as_array().cloned().unwrap_or(vec![job]);
+        let total = |name: &str| outcomes.iter().filter_map(|it| it["backup"][name].as_u64()).sum();
+        let last_commit = outcomes.iter().filter_map(|it| it["committed_after"].as_f64()).reduce(f64::max);
+        let mut waits = BTreeMap::<_, f64>::new();
+        for (kind, seconds) in outcomes.iter().filter_map(|it| it["backup"]["waits"].as_object()).flatten() {
+            *waits.entry(kind.clone()).or_default() += seconds.as_f64().unwrap_or_default();
+        }
+        let run = Run {
+            machine: self.number,
+            size: shape.weight(self.number),
+            is_hypervisor: matches!(self.kind, Kind::Hypervisor(_)),
+            backups: outcomes.len(),
+            seconds: last_commit.map_or(ended_after, |it| ended_after - finished.elapsed.as_secs_f64() + it),
+            ended_after,
+            cpu_seconds: finished.cpu.as_secs_f64(),
+            qemu_seconds: (qemus_cpu() - qemu_before).as_secs_f64(),
+            stolen_seconds: states::stolen_seconds()? - stolen_before,
+            floor_seconds: 0.0,
+            peak_bytes: finished.peak_bytes,
+            bytes_changed: self.changed_bytes,
+            bytes_read: total("bytes_read"),
+            bytes_checked: total("bytes_checked"),
+            bytes_sent: total("bytes_sent"),
+            failures,
+            waits,
+            states,
         };
-        self.0.iter().flat_map(|machine| machine.jobs.iter().filter_map(|job| order(machine, job))).collect()
+        outcomes.iter().try_for_each(|outcome| self.note_snapshot(outcome, hour.number)).map(|()| run)
     }
-}
 
-#[test]
-fn weights_have_a_mean_of_one_and_the_stated_largest() {
-    for count in [1, 8, 4000] {
-        let sum: f64 = (0..count).map(|rank| weight(rank, count, 10.0)).sum();
-        assert!((sum - count as f64).abs() < 1e-6);
+    fn run_job(&self, states: Option<&mut Vec<Shares>>) -> Result<Finished> {
+        let mut job = self.host.command(&["run", "--json", "--jobs"]);
+        let job = Process::start(
+            job.arg(self.folder.join("jobs")).arg("--state-dir").arg(self.folder.join("state")),
+        )?;
+        match states {
+            Some(states) => states::watch(job, states),
+            None => job.wait(),
+        }
     }
-    assert!((9.9..=10.0).contains(&weight(0, 4000, 10.0)));
+
+    fn note_snapshot(&mut self, outcome: &Value, hour: u64) -> Result<()> {
+        let number = match &self.kind {
+            Kind::Hypervisor(it) => it.number_of(outcome["guest"].as_str().unwrap_or_default())?,
+            Kind::Server(_) => 0,
+        };
+        let id = outcome["backup"]["snapshot"].as_str().context("the job names no snapshot")?.into();
+        let Series { next, snapshots } = &mut self.series[number];
+        snapshots.push(Snapshot { id, hour, expected: std::mem::take(next) });
+        Ok(())
+    }
+
+    /// Fails unless that series' last snapshot, read from an empty cache, has what the machine has now.
+    pub fn expect_saved(&self, series: usize) -> Result<()> {
+        let snapshot = &self.series[series].snapshots.last().context("nothing was saved")?.id;
+        match &self.kind {
+            Kind::Server(server) => server.expect_saved_in(&self.host, snapshot),
+            Kind::Hypervisor(hypervisor) => hypervisor.expect_saved_in(series, &self.host, snapshot),
+        }
+    }
 }

@@ -2,14 +2,21 @@
 //! and customers' restores. In the last hour, half of the fleet is restored. `docs/testing.md` explains the figures.
 
 mod calendar;
+mod digest;
+mod fleet;
+mod floor;
+mod hypervisor;
 mod ideal;
 mod machine;
 mod report;
 mod restore;
 mod running;
+mod server;
 mod shape;
-mod source;
+mod states;
 mod store;
+mod table;
+mod volume;
 pub mod wide;
 mod window;
 
@@ -21,16 +28,13 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use cairn_lab::harness::ClusterSpec;
 
+pub use self::calendar::{DAY, GUESTS_EVERY, is_kept};
 use self::{
     calendar::Calendar,
+    fleet::Fleet,
     ideal::Ideal,
-    machine::Fleet,
     shape::Shape,
     store::{Fault, Store},
-};
-pub use self::{
-    calendar::{DAY, GUESTS_EVERY, is_kept},
-    source::{BLOCK, writes},
 };
 
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
@@ -45,7 +49,7 @@ pub struct Args {
     /// The simulated days before the measured windows
     #[arg(long, default_value_t = 2)]
     days: u64,
-    /// The least number of measured windows. The fourth has the update
+    /// The least number of measured windows. The jobs of the second are spread over the hour, and the fourth has the update
     #[arg(long, default_value_t = 4)]
     windows: u64,
     /// Each adds four windows, of which the last has another update, and this loss at its peak
@@ -61,6 +65,9 @@ pub struct Args {
     disks: usize,
     #[arg(long, default_value_t = 4)]
     disk_gibibytes: u64,
+    /// How many times as long as real ones they take
+    #[arg(long, default_value_t = 1)]
+    slowdown: u32,
     /// Where to put the store [default: the temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -83,16 +90,16 @@ pub fn run(args: &Args) -> Result<()> {
         if hour.is_measured {
             let figures = window::measure(&mut store, &mut fleet, &hour, args.restores, usual_seconds);
             let figures = figures.with_context(context)?;
-            println!("{}", serde_json::to_string(&figures)?);
-            usual_seconds = figures.backups.median_seconds;
+            println!("\n## Hour {} {}\n", hour.number, figures.occasion());
+            table::print(&figures.runs, store.disks_rate(), &[]);
+            usual_seconds = crate::percentile(figures.runs.iter().map(|it| it.seconds), 0.5);
             windows.push(figures);
             continue;
         }
-        let backups = report::Backups::of(&fleet.back_up(&hour).with_context(context)?);
+        fleet.back_up(&hour).with_context(context)?;
         if hour.number.is_multiple_of(DAY) {
             let seconds = store.expire(&fleet.take_expired(hour.number)).with_context(context)?.seconds;
-            let (day, window) = (hour.number / DAY, backups.seconds);
-            eprintln!("day {day}: its last window took {window:.2} s, and collection {seconds:.2} s");
+            eprintln!("day {}: collection took {seconds:.2} s", hour.number / DAY);
         }
     }
     report::summarise(&windows, store.bytes_before_parity()?, ideal.bytes());

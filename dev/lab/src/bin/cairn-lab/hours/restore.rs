@@ -8,29 +8,36 @@ use std::{
 use anyhow::{Result, ensure};
 use cairn_lab::{
     harness::{Client, Process},
-    manifest::{Detail, Manifest, disk_usage},
+    manifest::disk_usage,
 };
 use tempfile::TempDir;
 
-use super::running::{on_two_cores_each, persist};
+use super::{
+    digest::{self, Digest},
+    running::{on_two_cores_each, persist},
+};
 
-/// What a snapshot must restore to.
-pub struct Expected {
-    pub whole: Part,
-    /// One customer's home, if it is a server's.
-    pub account: Option<Part>,
-}
-
+/// What a part of a snapshot must restore to.
 #[derive(Clone)]
-pub struct Part {
-    saved_as: PathBuf,
-    detail: Detail,
-    digest: String,
+pub enum Part {
+    /// The folder `inner` of the tree at `top`.
+    Folder {
+        top: PathBuf,
+        inner: PathBuf,
+        digest: Digest,
+    },
+    Image {
+        saved_as: PathBuf,
+        digest: Digest,
+    },
 }
 
 impl Part {
-    pub fn of(path: &Path, saved_as: &Path, detail: Detail) -> Result<Self> {
-        Ok(Self { saved_as: saved_as.into(), detail, digest: Manifest::with(path, detail)?.digest() })
+    fn saved_as(&self) -> PathBuf {
+        match self {
+            Self::Folder { top, inner, .. } => top.join(inner),
+            Self::Image { saved_as, .. } => saved_as.clone(),
+        }
     }
 }
 
@@ -62,7 +69,7 @@ impl Order {
         let folder = tempfile::tempdir_in(&self.host.scratch)?;
         let cold = Client { cache: folder.path().join("cache"), ..self.host.clone() };
         let mut command = cold.command(&["restore", &self.snapshot]);
-        command.arg(folder.path().join("target")).arg("--path").arg(&self.part.saved_as);
+        command.arg(folder.path().join("target")).arg("--path").arg(self.part.saved_as());
         let (_, failures) = persist(|| Process::run(&mut command))?;
         Ok(Restored { order: self, folder, seconds: began.elapsed().as_secs_f64(), failures })
     }
@@ -71,13 +78,19 @@ impl Order {
 impl Restored<'_> {
     /// Fails if anything differs. Returns the bytes restored.
     pub fn verify(&self) -> Result<u64> {
-        let Order { snapshot, part: Part { saved_as, detail, digest }, .. } = self.order;
-        let path = self.folder.path().join("target").join(saved_as.strip_prefix("/")?);
+        let Order { snapshot, part, .. } = self.order;
+        let restored =
+            |path: &Path| anyhow::Ok(self.folder.path().join("target").join(path.strip_prefix("/")?));
+        let is_equal = match part {
+            Part::Folder { top, inner, digest } => digest::of_tree(&restored(top)?, inner)? == *digest,
+            Part::Image { saved_as, digest } => digest::of_image(&restored(saved_as)?)? == *digest,
+        };
+        let saved_as = part.saved_as();
         ensure!(
-            Manifest::with(&path, *detail)?.digest() == *digest,
+            is_equal,
             "the run is void: {} restored wrongly from snapshot {snapshot}",
             saved_as.display()
         );
-        Ok(disk_usage(&path))
+        Ok(disk_usage(&restored(&saved_as)?))
     }
 }

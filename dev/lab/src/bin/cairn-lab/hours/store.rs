@@ -10,12 +10,11 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use cairn_lab::{
-    harness::{Client, LocalCluster, Process, wait_for},
+    harness::{Client, Clock, LocalCluster, Process, wait_for},
     manifest::disk_usage,
     parallel::{self, cores},
     spindle::{FileSystem, Spindle, Work},
 };
-use serde::Serialize;
 use serde_json::Value;
 
 use super::{Args, running::persist};
@@ -26,30 +25,24 @@ const IDS_AT_ONCE: usize = 10_000;
 const SETTLING: Duration = Duration::from_secs(5);
 const LONGEST_REBUILD: Duration = Duration::from_secs(3600);
 
-#[derive(Clone, Copy, Debug, clap::ValueEnum, Serialize)]
-#[serde(rename_all = "kebab-case")]
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Fault {
-    /// Kill the ledger's leader
+    /// Freeze the ledger's leader
     Leader,
-    /// Kill as many other nodes as the code has parity shards, among them the one that is being rebuilt
+    /// Freeze as many other nodes as the code has parity shards, among them the one that is being rebuilt
     Rack,
 }
 
-#[derive(Serialize)]
 pub struct Upkeep {
     pub seconds: f64,
-    pub expired: usize,
     pub failures: u64,
-    bytes_freed: Value,
-    bytes_copied: Value,
-    bytes_live: Value,
+    pub bytes_copied: u64,
 }
 
-#[derive(Serialize)]
 pub struct Rebuild {
     pub seconds: f64,
     /// What the new disk holds in the end.
-    bytes: u64,
+    pub bytes: u64,
 }
 
 pub struct Store {
@@ -57,18 +50,39 @@ pub struct Store {
     cluster: LocalCluster,
     /// They are dealt to the nodes in turn.
     disks: Arc<[Spindle]>,
+    /// It brings the spot checks round.
+    pub clock: Clock,
     data_shards: usize,
     parity_shards: usize,
+}
+
+/// A large disk's rebuild takes longer than [`Client::wait_healthy`] waits.
+pub fn seconds_until_healthy(admin: &Client) -> Result<f64> {
+    let began = Instant::now();
+    while let status = admin.run(&["status", "--json"])?.json().unwrap_or_default()
+        && status["healthy"] != true
+    {
+        ensure!(began.elapsed() < LONGEST_REBUILD, "the cluster doesn't get healthy: {status}");
+        sleep(Duration::from_millis(200));
+    }
+    Ok(began.elapsed().as_secs_f64())
+}
+
+pub fn empty(disk: &Path) -> Result<()> {
+    fs::read_dir(disk)?.try_for_each(|entry| {
+        let path = entry?.path();
+        Ok(if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?)
+    })
 }
 
 impl Store {
     pub fn start(args: &Args, dir: &Path) -> Result<Self> {
         let program = args.cairn.clone().map_or_else(crate::cairn_binary, Ok)?;
         let sizes = vec![args.disk_gibibytes << 30; args.disks * args.cluster.nodes];
-        let disks = parallel::map(&sizes, cores(), |&bytes| Spindle::new(dir, bytes, FileSystem::Ext4))?;
-        let mut spec = args.cluster.clone();
-        // A simulated hour passes at once, so no file would be old enough for its timestamps to be trusted.
-        spec.variables.push(("CAIRN_SETTLE_SECONDS".into(), "0".into()));
+        let mut disks = parallel::map(&sizes, cores(), |&bytes| Spindle::new(dir, bytes, FileSystem::Ext4))?;
+        disks.iter_mut().for_each(|disk| disk.slowdown = args.slowdown);
+        let (mut spec, clock) = (args.cluster.clone(), Clock::new(true)?);
+        spec.variables = clock.variables();
         spec.options.extend(disks.iter().map(|disk| format!("--disks={}", disk.folder.display())));
         let cluster = LocalCluster::start_in(dir, &program, spec)?;
         let status = cluster.admin().wait_healthy()?;
@@ -76,11 +90,17 @@ impl Store {
             status["code"].as_str().and_then(|it| it.split_once('+')).context("the status has no code")?;
         let (data_shards, parity_shards) = (data.parse()?, parity.parse()?);
         ensure!(parity_shards >= 2, "a loss beside a rebuild needs two parity shards; give more --nodes");
-        Ok(Self { cluster, disks: disks.into(), data_shards, parity_shards })
+        Ok(Self { cluster, disks: disks.into(), clock, data_shards, parity_shards })
     }
 
     pub fn admin(&self) -> &Client {
         self.cluster.admin()
+    }
+
+    /// The bytes a second of all modelled disks together.
+    pub fn disks_rate(&self) -> Option<f64> {
+        let rate = |disk: &Spindle| crate::disks::SEQUENTIAL_BYTES_A_SECOND / f64::from(disk.slowdown);
+        self.disks.iter().map(rate).reduce(|a, b| a + b)
     }
 
     pub fn cpu_by_node(&self) -> Vec<Duration> {
@@ -94,27 +114,23 @@ impl Store {
             failures += persist(|| Process::run(self.admin().command(&["forget"]).args(ids)))?.1;
         }
         let (collection, failed_collections) = persist(|| self.admin().run(&["gc", "--grace=0s", "--json"]))?;
-        let mut report = collection.json()?;
         Ok(Upkeep {
             seconds: began.elapsed().as_secs_f64(),
-            expired: snapshots.len(),
             failures: failures + failed_collections,
-            bytes_freed: report["bytes_freed"].take(),
-            bytes_copied: report["bytes_copied"].take(),
-            bytes_live: report["bytes_live"].take(),
+            bytes_copied: collection.json()?["bytes_copied"].as_u64().unwrap_or_default(),
         })
     }
 
-    /// The node that is to lose a disk or be down, which isn't the leader, and those that `fault` is to kill.
+    /// The node that is to lose a disk or be down, which isn't the leader, and those that `fault` is to silence.
     pub fn choose_victims(&self, fault: Option<Fault>) -> Result<(usize, Vec<usize>)> {
         let leader = self.cluster.leader()?;
         let after_leader = |steps| (leader + steps) % self.cluster.node_count();
-        let killed = match fault {
+        let silent = match fault {
             None => Vec::new(),
             Some(Fault::Leader) => vec![leader],
             Some(Fault::Rack) => self.rack((1..self.cluster.node_count()).map(after_leader))?,
         };
-        Ok((killed.iter().copied().find(|&node| node != leader).unwrap_or(after_leader(1)), killed))
+        Ok((silent.iter().copied().find(|&node| node != leader).unwrap_or(after_leader(1)), silent))
     }
 
     /// The first of `nodes` that could share a rack. `cairn dev` has no racks, so its voters aren't spread over any.
@@ -131,8 +147,9 @@ impl Store {
         rows.find(|row| row["name"] == self.cluster.node_name(node)).unwrap_or(&Value::Null)
     }
 
-    pub fn kill(&self, nodes: &[usize]) -> Result<()> {
-        nodes.iter().try_for_each(|&node| self.cluster.kill(node))
+    /// A machine without power refuses no connection, and neither does a frozen node.
+    pub fn silence(&self, nodes: &[usize]) {
+        nodes.iter().for_each(|&node| self.cluster.freeze(node));
     }
 
     /// Kills a node, and waits until the cluster has missed it.
@@ -143,10 +160,7 @@ impl Store {
 
     /// Empties the first disk of a node that is down, and starts the node.
     pub fn replace_disk(&mut self, node: usize) -> Result<()> {
-        for entry in fs::read_dir(self.first_disk(node))? {
-            let path = entry?.path();
-            if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
-        }
+        empty(&self.first_disk(node))?;
         self.cluster.restart(node)?;
         self.wait_until_down(node, false)
     }
@@ -158,7 +172,10 @@ impl Store {
     }
 
     pub fn time_rebuild(&self, node: usize) -> Result<Rebuild> {
-        Ok(Rebuild { seconds: self.seconds_until_healthy()?, bytes: disk_usage(&self.first_disk(node)) })
+        Ok(Rebuild {
+            seconds: seconds_until_healthy(self.admin())?,
+            bytes: disk_usage(&self.first_disk(node)),
+        })
     }
 
     fn wait_until_down(&self, node: usize, is_down: bool) -> Result<()> {
@@ -169,20 +186,10 @@ impl Store {
     }
 
     pub fn bring_back(&mut self, nodes: &[usize]) -> Result<()> {
-        nodes.iter().try_for_each(|&node| self.cluster.restart(node))?;
-        self.seconds_until_healthy().map(drop)
-    }
-
-    /// A large disk's rebuild takes longer than [`Client::wait_healthy`] waits.
-    fn seconds_until_healthy(&self) -> Result<f64> {
-        let began = Instant::now();
-        while let status = self.admin().run(&["status", "--json"])?.json().unwrap_or_default()
-            && status["healthy"] != true
-        {
-            ensure!(began.elapsed() < LONGEST_REBUILD, "the cluster doesn't get healthy: {status}");
-            sleep(Duration::from_millis(200));
-        }
-        Ok(began.elapsed().as_secs_f64())
+        nodes
+            .iter()
+            .try_for_each(|&node| self.cluster.kill(node).and_then(|()| self.cluster.restart(node)))?;
+        seconds_until_healthy(self.admin()).map(drop)
     }
 
     /// Runs `job` on cold disks that take a spinning one's time, if there are any, and adds up their work.

@@ -2,7 +2,7 @@
 
 use std::{
     thread::{scope, sleep},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -10,8 +10,8 @@ use cairn_lab::parallel::{self, cores};
 
 use super::{
     calendar::Hour,
-    machine::Fleet,
-    report::{Backups, Restores, Window},
+    fleet::Fleet,
+    report::{Restores, Window},
     restore::{self, Order, Restored},
     running::join,
     store::Store,
@@ -27,13 +27,14 @@ pub fn measure(
 ) -> Result<Window> {
     let expired = fleet.take_expired(hour.number);
     let orders = orders(fleet, hour, restores);
-    let (ailing, mut killed) = store.choose_victims(hour.fault)?;
+    let (ailing, mut away) = store.choose_victims(hour.fault)?;
     fleet.sync()?;
+    store.clock.advance(1)?;
     store.take_down(ailing)?;
-    killed.extend(hour.has_mass_restore.then_some(ailing));
+    away.extend(hour.has_mass_restore.then_some(ailing));
 
     let mut cpu_before = Vec::new();
-    let ((backups, upkeep, restored, rebuild), disks) = store.modelled(|store| {
+    let ((runs, upkeep, restored, rebuild), disks) = store.modelled(|store| {
         // The rebuild begins as soon as the node runs, so the disks must be slow by then.
         if !hour.has_mass_restore {
             store.replace_disk(ailing)?;
@@ -43,11 +44,12 @@ pub fn measure(
             let upkeep = scope.spawn(|| store.expire(&expired));
             let restored = orders.each_ref().map(|orders| scope.spawn(|| restore::run_all(orders)));
             let rebuild = scope.spawn(|| {
-                if killed.is_empty() {
+                if away.is_empty() {
                     return store.time_rebuild(ailing).map(Some);
                 }
                 sleep(Duration::from_secs_f64(usual_seconds / 2.0));
-                store.kill(&killed).map(|()| None)
+                store.silence(&away);
+                Ok(None)
             });
             Ok((fleet.back_up(hour)?, join(upkeep)?, restored.map(join), join(rebuild)?))
         })
@@ -56,14 +58,15 @@ pub fn measure(
     let node_cpu_seconds = node_cpu.map(|(after, before)| after.saturating_sub(before).as_secs_f64()).sum();
 
     let [accounts, guests, mass_restore] = restored.map(verify);
-    // The killed nodes are still down, so the new snapshots must do without them.
-    verify_backups(fleet, hour)?;
-    store.bring_back(&killed)?;
+    // Those nodes are still away, so the new snapshots must do without them.
+    fleet.expect_saved(hour)?;
+    store.bring_back(&away)?;
     Ok(Window {
         hour: hour.number,
+        is_spread: hour.is_spread,
         has_update: hour.has_update,
         fault: hour.fault,
-        backups: Backups::of(&backups),
+        runs,
         upkeep,
         rebuild,
         node_cpu_seconds,
@@ -84,11 +87,6 @@ pub fn verify(restored: Result<Vec<Restored>>) -> Result<Restores> {
     let restored = restored?;
     let bytes = parallel::map(&restored, cores(), Restored::verify)?.iter().sum();
     Ok(Restores::of(&restored, bytes))
-}
-
-pub fn verify_backups(fleet: &Fleet, hour: &Hour) -> Result<()> {
-    parallel::map(&fleet.snapshots_of(hour.number), cores(), |order| order.run(Instant::now())?.verify())
-        .map(drop)
 }
 
 fn draw(orders: Vec<Order>, count: usize) -> Vec<Order> {

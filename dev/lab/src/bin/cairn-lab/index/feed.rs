@@ -15,8 +15,9 @@ use cairn_client::Cluster;
 use cairn_core::{IdRange, ObjectKind};
 use cairn_index::{Union, write_delta};
 use cairn_lab::harness::{ClusterSpec, LocalCluster};
-use cairn_ledger::{Batch, Command, Lease, Role, messages::GetStatus};
-use cairn_store::ObjectWriter;
+use cairn_ledger::{Batch, Command, Role, messages::GetStatus};
+use cairn_ledger_client::Lease;
+use cairn_store_client::ObjectWriter;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{connect, entry_of, load, serve::time_restart, until_consolidated};

@@ -16,8 +16,9 @@ use cairn_lab::{
     fleet::{noise, write},
     harness::Client,
 };
-use cairn_ledger::{Batch, Command, Lease, Role, messages::GetStatus, queries::ListHosts};
-use cairn_store::ObjectWriter;
+use cairn_ledger::{Batch, Command, Role, messages::GetStatus, queries::ListHosts};
+use cairn_ledger_client::Lease;
+use cairn_store_client::ObjectWriter;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{connect, entry_of, numbers_in, until_consolidated};

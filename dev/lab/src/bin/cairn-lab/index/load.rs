@@ -13,7 +13,8 @@ use std::{
 use anyhow::{Result, ensure};
 use cairn_client::Cluster;
 use cairn_index::Answer;
-use cairn_ledger::{Lease, Role};
+use cairn_ledger::Role;
+use cairn_ledger_client::Lease;
 use futures::future::try_join_all;
 
 use super::{connect, entry_of, id_of};

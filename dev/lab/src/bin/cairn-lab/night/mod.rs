@@ -20,6 +20,7 @@ use cairn_lab::{
 
 use self::floor::{Floor, State};
 use crate::{
+    hour::machine::Machine,
     percentile,
     tools::{Selection, Source, Tool},
 };
@@ -32,7 +33,9 @@ const MEAN_FILE_BYTES: u64 = 16 << 10;
 enum Night {
     /// Nothing is cached, and timestamps hold
     Cold,
-    /// The same, but each large file was written a moment ago
+    /// The same, but the disk has stayed mounted, so its inodes can be scanned. It takes ext4 and cgroup version 1
+    Evicted,
+    /// Like `cold`, but each large file was written a moment ago
     InUse,
     /// The disk was mounted anew, with no sign of a clean end
     Crash,
@@ -64,6 +67,9 @@ pub struct Args {
     /// one, and every tool and floor finds the inodes in memory. Use it with `--files 0`
     #[arg(long)]
     watch_writes: bool,
+    /// Keep the journal of changes, as the package does. Use it with `--nights evicted`
+    #[arg(long, conflicts_with = "watch_writes")]
+    journal: bool,
     /// Also time a restore of the last night onto an empty disk
     #[arg(long)]
     restore: bool,
@@ -88,6 +94,8 @@ struct Figures {
 
 pub fn run(args: &Args) -> Result<()> {
     let scratch = tempfile::tempdir_in(&args.dir)?;
+    let machine =
+        args.nights.contains(&Night::Evicted).then(|| Machine::new("", u64::MAX >> 1)).transpose()?;
     // The databases run as another user.
     fs::set_permissions(scratch.path(), PermissionsExt::from_mode(0o755))?;
     let large_bytes = args.large_megabytes * 1_000_000;
@@ -107,8 +115,8 @@ pub fn run(args: &Args) -> Result<()> {
         symlink(cache, tool.caches())?;
         tool.enrol(&[source.host])?;
         tool.trust_timestamps(true);
-        if args.watch_writes {
-            tool.watch_writes()?;
+        if args.watch_writes || args.journal {
+            tool.watch_writes(args.journal.then_some(&disk.folder))?;
         }
         tools.push((label, tool));
     }
@@ -131,6 +139,8 @@ pub fn run(args: &Args) -> Result<()> {
         let changes = state.update(&root)?;
         let (step, floors): (_, &[Floor]) = match kind {
             Night::Cold => ("cold", &[Floor::ChangedFiles, Floor::ChangedPieces]),
+            // Measuring a floor takes a new mount.
+            Night::Evicted => ("evicted", &[]),
             Night::InUse => ("in use", &[Floor::ChangedFiles]),
             Night::Crash => ("crash", &[Floor::AllFiles]),
         };
@@ -142,7 +152,13 @@ pub fn run(args: &Args) -> Result<()> {
         for (label, tool) in &mut tools {
             // Only a new mount empties the caches of XFS, and Cairn takes one for a crash unless told otherwise.
             tool.trust_timestamps(kind != Night::Crash);
-            disk.remount()?;
+            match machine.as_ref().filter(|_| kind == Night::Evicted) {
+                // An inode goes only after its pages have, and the device's pages after that.
+                Some(machine) => {
+                    (0..3).try_for_each(|_| machine.empty_caches(&root).and(disk.evict_device()))?
+                }
+                None => disk.remount()?,
+            }
             if kind == Night::InUse {
                 write_to_large_files(&root.join("var/lib"))?;
             }

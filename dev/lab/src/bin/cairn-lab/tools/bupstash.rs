@@ -41,10 +41,6 @@ impl Bupstash {
 }
 
 impl Tool for Bupstash {
-    fn move_onto(&mut self, disks: &[&Path]) -> Result<()> {
-        super::relocate(&self.folder.join("store"), disks[0])
-    }
-
     fn prefill(&self, _: u64) -> Result<()> {
         bail!("bupstash has no index to fill")
     }
@@ -80,7 +76,7 @@ impl Tool for Bupstash {
 
     fn restore(&self, _: Source, snapshot: &str, folder: &Path) -> Result<(PathBuf, Finished)> {
         let target = folder.join("target");
-        std::fs::create_dir(&target)?;
+        std::fs::create_dir_all(&target)?;
         let mut restore = self.command(&["restore", "--quiet", "--into"]);
         restore
             .arg(&target)

@@ -9,11 +9,11 @@ use std::{
 
 use anyhow::{Context, Result};
 use cairn_lab::{
-    harness::{Client, Finished, LocalCluster, Process},
+    harness::{Client, Finished, LocalCluster, Process, Watcher},
     manifest::Detail,
 };
 
-use super::{Backup, Source, Tool, watcher::Watcher};
+use super::{Backup, Source, Tool};
 
 pub struct Cairn {
     admin: Client,
@@ -57,24 +57,6 @@ impl Tool for Cairn {
             .map(drop)
     }
 
-    fn move_onto(&mut self, disks: &[&Path]) -> Result<()> {
-        let cluster = self.cluster.as_mut().context("only a local cluster's disks can be chosen")?;
-        // The first release, which benchmarks compare with, keeps all of a node's shards in one folder.
-        let takes_disks = self.admin.run(&["dev", "--help"])?.stdout.contains("--disks");
-        cluster.kill_all()?;
-        for (node, disks) in disks.chunks(disks.len() / cluster.node_count()).enumerate() {
-            let settings = cluster.node_dir(node).join("node.toml");
-            match takes_disks {
-                true => std::fs::write(
-                    &settings,
-                    format!("disks = {disks:?}\n{}", std::fs::read_to_string(&settings)?),
-                )?,
-                false => super::relocate(&cluster.node_dir(node).join("data/store"), disks[0])?,
-            }
-        }
-        cluster.reopen()
-    }
-
     fn upgrade(&mut self, binary: &Path) -> Result<()> {
         self.cluster.as_mut().context("only a local cluster can be upgraded")?.upgrade(binary)?;
         self.admin.binary = binary.into();
@@ -93,10 +75,14 @@ impl Tool for Cairn {
         self.trusts_timestamps = trusts;
     }
 
-    fn watch_writes(&mut self) -> Result<()> {
-        if self.admin.run(&["--help"])?.stdout.contains("watch-writes") {
-            self.watcher = Some(Watcher::start(&self.admin.binary, &self.admin.scratch)?);
-        }
+    fn watch_writes(&mut self, volume: Option<&Path>) -> Result<()> {
+        let (Client { binary, scratch, .. }, help) =
+            (&self.admin, self.admin.run(&["watch-writes", "--help"])?);
+        self.watcher = match volume {
+            Some(volume) if help.stdout.contains("--only") => Some(Watcher::follow(binary, scratch, volume)?),
+            None if help.code == Some(0) => Some(Watcher::start(binary, scratch)?),
+            _ => None,
+        };
         Ok(())
     }
 
@@ -121,12 +107,6 @@ impl Tool for Cairn {
 
     fn restore(&self, source: Source, snapshot: &str, folder: &Path) -> Result<(PathBuf, Finished)> {
         self.host(source.host).restore(snapshot, source.path, folder)
-    }
-
-    fn restore_part(&self, snapshot: &str, part: &str, folder: &Path) -> Option<Command> {
-        let target = folder.join("target");
-        let words = ["restore", snapshot, target.to_str()?, "--path", part];
-        Some(Client { cache: folder.join("cache"), ..self.admin.clone() }.command(&words))
     }
 
     fn expire(&self, _: u64, snapshots: &[String]) -> Result<()> {
@@ -162,7 +142,7 @@ fn run_backup(backup: &mut Command) -> Result<Backup> {
 }
 
 /// Adds entries without chunk data to the index, from a process of its own, whose memory then goes.
-pub fn prefill(admin: &Client, chunks: u64) -> Result<()> {
+fn prefill(admin: &Client, chunks: u64) -> Result<()> {
     let mut fill = Command::new(std::env::current_exe()?);
     Process::run(
         fill.args(["index", "fill", "--entries", &chunks.to_string(), "--config"]).arg(&admin.config),

@@ -3,7 +3,6 @@
 mod bupstash;
 mod cairn;
 mod restic;
-mod watcher;
 
 use std::{
     ffi::OsStr,
@@ -14,11 +13,9 @@ use std::{
 
 use anyhow::{Result, bail};
 use cairn_lab::{
-    harness::{ClusterSpec, Finished, LocalCluster, Process},
+    harness::{ClusterSpec, Finished, LocalCluster},
     manifest::Detail,
 };
-
-pub use self::cairn::prefill;
 
 /// What a host backs up.
 #[derive(Clone, Copy)]
@@ -37,9 +34,6 @@ pub trait Tool: Send + Sync {
     fn enrol(&self, _hosts: &[&str]) -> Result<()> {
         Ok(())
     }
-
-    /// Keeps the store's bulk in these folders from now on. Cairn's nodes share them out.
-    fn move_onto(&mut self, disks: &[&Path]) -> Result<()>;
 
     /// Has the store and its hosts run this `cairn` from now on.
     fn upgrade(&mut self, _binary: &Path) -> Result<()> {
@@ -60,8 +54,8 @@ pub trait Tool: Send + Sync {
     /// Whether later backups are told that the source's timestamps hold. The peers always assume so.
     fn trust_timestamps(&mut self, _trusts: bool) {}
 
-    /// Starts the service that records written sectors, if the tool has one.
-    fn watch_writes(&mut self) -> Result<()> {
+    /// Starts the service that records written sectors, or else keeps the journal of one volume, if the tool has one.
+    fn watch_writes(&mut self, _volume: Option<&Path>) -> Result<()> {
         Ok(())
     }
 
@@ -75,11 +69,6 @@ pub trait Tool: Send + Sync {
 
     /// Restores below `folder` with an empty cache, and returns where the source's files are.
     fn restore(&self, source: Source, snapshot: &str, folder: &Path) -> Result<(PathBuf, Finished)>;
-
-    /// The command that restores one `part` as the admin. Its cache and target lie below `folder`.
-    fn restore_part(&self, _snapshot: &str, _part: &str, _folder: &Path) -> Option<Command> {
-        None
-    }
 
     /// Drops the snapshots of one night, and frees their space.
     fn expire(&self, night: u64, snapshots: &[String]) -> Result<()>;
@@ -105,14 +94,7 @@ pub trait Tool: Send + Sync {
     }
 }
 
-/// Moves a folder onto another disk, and leaves a link in its place.
-fn relocate(folder: &Path, disk: &Path) -> Result<()> {
-    let moved = disk.join("store");
-    Process::run(Command::new("mv").arg(folder).arg(&moved))?.ok()?;
-    Ok(std::os::unix::fs::symlink(moved, folder)?)
-}
-
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct Selection {
     /// The tools to run, in turn: cairn (one node), cairn:NODES, remote (see --config), restic, rustic or
     /// bupstash. Add @PATH to name a binary

@@ -86,10 +86,6 @@ impl Restic {
 }
 
 impl Tool for Restic {
-    fn move_onto(&mut self, disks: &[&Path]) -> Result<()> {
-        super::relocate(&self.folder.join("store"), disks[0])
-    }
-
     /// Real chunks, cut by rustic's fixed-size chunker. The store's own chunker is then put back.
     fn prefill(&self, chunks: u64) -> Result<()> {
         let (config, filler) = (self.folder.join("store/config"), self.folder.join("filler"));
@@ -159,16 +155,6 @@ impl Tool for Restic {
         }
         let finished = Process::run(restore.arg(&target))?.ok()?;
         Ok((target.join(source.path.strip_prefix("/")?), finished))
-    }
-
-    fn restore_part(&self, snapshot: &str, part: &str, folder: &Path) -> Option<Command> {
-        let mut command = self.command(&folder.join("cache"));
-        command.args(["restore", &format!("{snapshot}:{part}")]);
-        if self.flavour == Flavour::Restic {
-            command.args(["--no-lock", "--target"]);
-        }
-        command.arg(folder.join("target"));
-        Some(command)
     }
 
     fn expire(&self, _: u64, snapshots: &[String]) -> Result<()> {

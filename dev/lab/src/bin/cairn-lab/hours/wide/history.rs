@@ -6,8 +6,9 @@ use anyhow::Result;
 use cairn_core::{Code, HostId, Level};
 use cairn_credentials::credential::Credential;
 use cairn_format::{pack::PackBuilder, tree::DirectoryBuilder};
-use cairn_ledger::{Batch, Command, Lease, Ledger, Role};
-use cairn_store::ObjectWriter;
+use cairn_ledger::{Batch, Command, Ledger, Role};
+use cairn_ledger_client::Lease;
+use cairn_store_client::ObjectWriter;
 
 use crate::{catalog::plan, day};
 

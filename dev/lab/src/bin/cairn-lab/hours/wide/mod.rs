@@ -3,11 +3,14 @@
 mod conduct;
 mod history;
 mod meeting;
+mod node;
 mod part;
 
 use anyhow::Result;
 
-use super::calendar::Hour;
+use serde::{Deserialize, Serialize};
+
+use super::{calendar::Hour, report::Restores, table::NodeWork};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -19,19 +22,36 @@ pub enum Command {
     Root(crate::day::Store),
     /// Start all parts' windows together, expire and collect beside them, and print the figures
     Conduct(conduct::Args),
+    /// Run one node on modelled disks
+    Node(node::Args),
     /// Play a share of the fleet
-    Part(part::Args),
+    Part(Box<part::Args>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 enum Occasion {
     Plain,
+    /// The jobs begin at random times
+    Spread,
     /// Every server gets the same new files
     Update,
-    /// An update whose start is announced, so that you can bring about a fault at its peak
+    /// An update beside the rebuild of the ailing nodes' disks
+    Rebuild,
+    /// An update in which some nodes go silent. Its start is announced, so that you can bring about other faults
     Fault,
     /// Half of the fleet is restored, while the other half backs up
     Restore,
+}
+
+/// What a part hands in once a window has ended.
+#[derive(Default, Serialize, Deserialize)]
+struct Afterwards {
+    /// Of accounts, of guests and of half of the fleet.
+    restores: [Restores; 3],
+    /// A node's, for each second.
+    work: Vec<NodeWork>,
+    /// The bytes a second of its disks.
+    disks_rate: f64,
 }
 
 /// The conductor and all parts must be given the same.
@@ -47,18 +67,21 @@ struct Schedule {
 
 impl Schedule {
     fn hours(&self) -> impl Iterator<Item = (Hour, Occasion)> {
-        (0..).zip([Occasion::Plain].iter().chain(&self.windows)).map(|(number, &occasion)| {
-            let hour = Hour {
-                number,
-                is_measured: number > 0,
-                has_update: matches!(occasion, Occasion::Update | Occasion::Fault),
-                fault: None,
-                has_mass_restore: occasion == Occasion::Restore,
-                weighed_at: None,
-                may_be_restored: true,
-            };
-            (hour, occasion)
-        })
+        (1..).zip(&self.windows).map(|(number, &occasion)| (self.hour(number, occasion), occasion))
+    }
+
+    fn hour(&self, number: u64, occasion: Occasion) -> Hour {
+        Hour {
+            number,
+            is_measured: number > 0,
+            is_spread: occasion == Occasion::Spread,
+            has_update: matches!(occasion, Occasion::Update | Occasion::Rebuild | Occasion::Fault),
+            fault: None,
+            has_mass_restore: occasion == Occasion::Restore,
+            weighed_at: None,
+            may_be_restored: self.windows.get(number as usize) == Some(&Occasion::Restore),
+            precedes_window: true,
+        }
     }
 }
 
@@ -68,6 +91,7 @@ pub fn run(command: &Command) -> Result<()> {
         Command::Plant(args) => history::plant(args),
         Command::Root(store) => history::store_root(store),
         Command::Conduct(args) => conduct::run(args),
+        Command::Node(args) => node::run(args),
         Command::Part(args) => part::run(args),
     }
 }

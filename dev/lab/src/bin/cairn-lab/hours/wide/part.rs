@@ -5,9 +5,9 @@ use std::{path::PathBuf, thread::scope};
 use anyhow::{Context, Result};
 use cairn_lab::harness::Client;
 
-use super::{Schedule, meeting::Link};
+use super::{Afterwards, Occasion, Schedule, meeting::Link};
 use crate::hours::{
-    calendar::Hour, fleet_folder, machine::Fleet, restore, running::join, shape::Shape, window,
+    calendar::Hour, fleet::Fleet, fleet_folder, restore, running::join, shape::Shape, window,
 };
 
 #[derive(clap::Args)]
@@ -35,11 +35,13 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let files = fleet_folder(&args.fleet_dir)?;
     let program = args.cairn.clone().map_or_else(crate::cairn_binary, Ok)?;
-    let mut admin = Client::new(&program, &args.config, files.path());
-    // A simulated hour passes at once, so no file would be old enough for its timestamps to be trusted.
-    admin.variables.push(("CAIRN_SETTLE_SECONDS".into(), "0".into()));
-    let mut link = Link::to_conductor(&args.schedule.meet_at)?;
+    let admin = Client::new(&program, &args.config, files.path());
+    admin.wait_for_status("the cluster", |_| true)?;
     let mut fleet = Fleet::new(&args.shape, &admin, files.path(), args.part)?;
+    // The first backups aren't timed. They are the parents of all others, whose comparison covers them.
+    let first = args.schedule.hour(0, Occasion::Plain);
+    fleet.advance(&first, &Default::default()).and_then(|()| fleet.back_up(&first))?;
+    let mut link = Link::to_conductor(&args.schedule.meet_at)?;
     args.schedule.hours().try_for_each(|(hour, _)| {
         play(&mut fleet, &hour, args.restores, &mut link).with_context(|| format!("in hour {}", hour.number))
     })
@@ -50,13 +52,16 @@ fn play(fleet: &mut Fleet, hour: &Hour, restores: usize, link: &mut Link) -> Res
     fleet.sync()?;
     let orders = window::orders(fleet, hour, restores);
     link.meet(&())?;
-    let (backups, restored) = scope(|scope| {
+    // The nodes get ready between these two.
+    link.meet(&())?;
+    let (runs, restored) = scope(|scope| {
         let restored = orders.each_ref().map(|orders| scope.spawn(|| restore::run_all(orders)));
         (fleet.back_up(hour), restored.map(join))
     });
     // The checks wait for slower parts, or they would slow those further.
-    link.meet(&backups?)?;
-    let restores = restored.into_iter().map(window::verify).collect::<Result<Vec<_>>>()?;
-    window::verify_backups(fleet, hour)?;
-    link.meet(&restores)
+    link.meet(&runs?)?;
+    let [accounts, guests, half] = restored.map(window::verify);
+    link.meet(&Afterwards { restores: [accounts?, guests?, half?], ..Afterwards::default() })?;
+    fleet.expect_saved(hour)?;
+    link.meet(&())
 }

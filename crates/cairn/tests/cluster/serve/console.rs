@@ -1,0 +1,135 @@
+//! What an operator looks for is at hand, and a customer is never left without a next step.
+
+use super::{
+    browser::ENTER,
+    truth::{console, signed_in},
+    *,
+};
+
+#[test]
+fn an_operator_sees_who_was_hit_and_follows_the_order() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let [hit, spared] = ["hit1", "spared1"].map(|name| crate::orders::Server::new(&cluster, name));
+    let (hit, spared, admin) = (hit?, spared?, cluster.admin());
+    hit.back_up().and(spared.back_up()).and(hit.encrypt("ann", 0..20, ".locked")).and(hit.back_up())?;
+    admin.run(&["host", "revoke", &spared.name])?.ok()?;
+    let server = console(&cluster)?;
+    let browser = signed_in(&server, &server.staff_token(&["Olga"])?, "In the last hour")?;
+    let overview = browser.see("1 host has files that look encrypted")?;
+    let top = overview.split("Failed and late jobs").next().unwrap_or_default();
+    assert!(
+        top.contains("1 needs a look") && top.contains("2 complete") && top.contains("1 incomplete"),
+        "{top}"
+    );
+    browser.press("Show these hosts", ENTER)?;
+    assert!(!browser.see("Find a host")?.contains("spared1"));
+
+    let line = ["order", "restore", "--host=hit1", "--job=homes", "--before-loss"];
+    let id = word(&admin.json(&line)?["order"]);
+    browser.press("Orders", ENTER)?;
+    browser.see("0%: 1 unseen")?;
+    browser.press("restore homes", ENTER)?;
+    browser.see(&format!("Order {id}"))?;
+    hit.take()?.ok()?;
+    assert!(browser.see("Hosts: 1 done")?.contains("100%"));
+    assert_eq!(server.get(ROOT, "/v1/orders")?.json()?, admin.json(&["order", "list"])?);
+
+    browser.press("Audit record", ENTER)?;
+    browser.see("host revoke")?;
+    browser.press("Done by", &format!("hit1{ENTER}"))?;
+    wait_for("the search", || Ok((!browser.see("order take")?.contains("host revoke")).then_some(())))?;
+    browser.press("Jobs", ENTER)?;
+    browser.see("looks encrypted").map(drop)
+}
+
+#[test]
+fn a_hosts_page_names_its_jobs_shows_plain_output_and_outlasts_an_outage() -> Result<()> {
+    let mut cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (web, file) = (cluster.host("web1")?, cluster.path("watcher"));
+    let dump = |script| web.run(&["backup", "--job=shop", "--stdin-from-command", "--", "sh", "-c", script]);
+    dump("echo rows")?.ok()?;
+    cluster
+        .admin()
+        .run(&["operator", "add", "w", "--role=monitor", "--read-reasons", "--out", text(&file)])?
+        .ok()?;
+    let server =
+        Server::start(&Client { config: file, ..cluster.admin().clone() }, cluster.path("console"), &[])?;
+    let browser = signed_in(&server, &server.staff_token(&["Olga"])?, "In the last hour")?;
+    let jobs = cluster.path("jobs.toml");
+    fs::write(
+        &jobs,
+        r#"job = [{ name = "loud", save_as = "/x", dump = 'printf "Trace:\n    \033[31mat main\033[0m\n" >&2; exit 1' }]"#,
+    )?;
+    web.run(&["run", "--jobs", text(&jobs), "--state-dir", text(&cluster.path("state"))])?;
+    browser.open(&format!("{}/hosts/web1", server.url))?;
+    let shown = browser.see("newest snapshot")?;
+    assert!(shown.contains("\n    at main") && !shown.contains("[31m"), "{shown}");
+    assert!(shown.rsplit("newest snapshot").next().is_some_and(|table| table.contains("shop")), "{shown}");
+
+    cluster.kill(0)?;
+    browser.reload()?;
+    browser.see("has no leader, or can't be reached")?;
+    cluster.restart(0)?;
+    browser.see("newest snapshot").map(drop)
+}
+
+#[test]
+fn the_overview_advises_no_drain_that_would_be_refused() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(6))?;
+    cairn_lab::fleet::write(&cluster.path("data/file"), b"content")?;
+    cluster.host("web1")?.snapshot(&cluster.path("data"))?;
+    let dead = (cluster.leader()? + 1) % 6;
+    cluster.kill(dead)?;
+    cluster.admin().wait_for_status("a node that is down", |status| {
+        each(&status["nodes"], "state").contains(&"down".into())
+    })?;
+    assert!(cluster.admin().run(&["node", "drain", cluster.node_name(dead), "--dry-run"])?.ok().is_err());
+    let server = console(&cluster)?;
+    assert!(
+        signed_in(&server, &server.staff_token(&["Olga"])?, "is down")?
+            .see("is down")?
+            .contains("can't be drained yet")
+    );
+    Ok(())
+}
+
+#[test]
+fn a_folder_that_its_owner_has_closed_gets_its_modes_back_and_that_can_be_undone() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.back_up()?;
+    let saved = site.state_of("ann")?;
+    site.shell(ANN, "cd home/ann; echo mine >www/photos/cat.jpg; find www -depth -exec chmod 644 {} +")?;
+    let closed = site.state_of("ann")?;
+    let task = site.restore("1", "merge", "ann/www")?;
+    assert_eq!((word(&task["state"]), site.state_of("ann")?), ("done".into(), saved), "{task}");
+    assert_eq!((word(&site.undo(&task)?["state"]), site.state_of("ann")?), ("done".into(), closed));
+    Ok(())
+}
+
+#[test]
+fn a_cancelled_restore_says_so_at_once_and_can_be_tried_again() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.back_up()?;
+    site.shell(ANN, "rm home/ann/mail/1")?;
+    let browser = site.anns_browser()?;
+    site.hold_at(SAVED)?;
+    let task = site.ask_restore("1", "merge", "ann")?.json()?;
+    site.cluster.hooks().reached(SAVED)?;
+    site.show(&browser, &task)?;
+    browser.press("Cancel", ENTER)?;
+    browser.see("Restore is being cancelled")?;
+    site.cluster.hooks().release(SAVED)?;
+    browser.see("Restore was cancelled")?;
+    browser.press("Try again", ENTER)?;
+    browser.see("Restore finished")?;
+    assert_eq!(site.shell(ANN, "cat home/ann/mail/1")?, "hi\n");
+
+    for (route, words) in
+        [("latest/files?path=/a/../b", ".."), ("0123456789abcdef/files", "no such restore point")]
+    {
+        browser.open(&format!("{}/snapshots/{route}", site.server.url))?;
+        let shown = browser.see(words)?;
+        assert!(!shown.contains("deserialize") && !shown.contains("cairn "), "{shown}");
+    }
+    Ok(())
+}

@@ -1,0 +1,162 @@
+//! A host whose members share many guests.
+
+use cairn_format::{series::JobMark, snapshot::Public};
+
+use super::{
+    jobs::{apply, sealed_with},
+    *,
+};
+use crate::queries::{ListSnapshots, Only, Query};
+
+const POOL: HostId = HostId(1);
+const JOB: SourceId = SourceId(1 << 60);
+
+fn at_level(level: Level) -> Ledger {
+    let mut ledger = Bench::small().0;
+    (ledger.map.level, ledger.map.client_level) = (level, level);
+    ledger
+}
+
+fn as_admin(ledger: &mut Ledger, command: Command) {
+    ledger
+        .apply(Position(ledger.position.0 + 1), Proposal::new(Principal::Admin, Timestamp(0), command))
+        .unwrap();
+}
+
+fn add_member(ledger: &mut Ledger, name: &str, number: u32) {
+    let number = HostMember::FIRST_NUMBER + number;
+    as_admin(ledger, Command::AddHostMember { host: "alice".into(), name: name.into(), number });
+}
+
+/// Its record is padded with `padding` bytes.
+fn save(
+    ledger: &mut Ledger,
+    source: u64,
+    subject: Option<u64>,
+    padding: usize,
+) -> Result<SnapshotId, ErrorKind> {
+    let (source, intent) =
+        (SourceId(source), Intent { name: Some(JOB), record_bytes: padding as u64, ..Intent::default() });
+    let Outcome::Opened(opened) =
+        apply(ledger, 0, Command::OpenBackup { nonce: ledger.position.0, source, intent })?
+    else {
+        panic!()
+    };
+    let mut command = finish(&opened);
+    let Command::Finish { snapshot, .. } = &mut command else { unreachable!() };
+    let public =
+        Public { job: subject.map(|subject| JobMark { name: Some(JOB), subject }), ..Public::default() };
+    (snapshot.source, snapshot.sealed) =
+        (source, [&sealed_with(&public)[..], &vec![0; padding]].concat().into());
+    let id = snapshot.id();
+    apply(ledger, 0, command).map(|_| id)
+}
+
+fn set_keep_last(ledger: &mut Ledger, scope: Scope, count: Option<u32>) {
+    as_admin(
+        ledger,
+        Command::SetRules { scope, rules: count.map(|keep_last| Rules { keep_last, ..Rules::default() }) },
+    );
+}
+
+fn guest(subject: u64) -> Scope {
+    Scope::Guest { host: POOL, job: JOB, subject }
+}
+
+fn keep_last<const N: usize>(ledger: &Ledger, sources: [u64; N]) -> [u32; N] {
+    sources.map(|source| ledger.retention().rules_of_series(POOL, SourceId(source)).keep_last)
+}
+
+#[test]
+fn each_member_gives_its_pool_room_for_more_records_from_level_7() {
+    for (level, fitting) in [(Level::SIXTH, 31), (Level::SEVENTH, 95)] {
+        let mut ledger = at_level(level);
+        // A machine that gets a new credential counts once, and one that has gone still counts.
+        (0..2).for_each(|number| add_member(&mut ledger, "hv1", number));
+        as_admin(&mut ledger, Command::RevokeHostMember { host: "alice".into(), name: "hv1".into() });
+        let saved = (0..200).take_while(|&guest| save(&mut ledger, guest, None, 1 << 20).is_ok());
+        assert_eq!(saved.count(), fitting);
+    }
+}
+
+#[test]
+fn a_pool_remembers_the_runs_of_more_guests_than_one_machine_may_have() {
+    let mut ledger = at_level(Level::SEVENTH);
+    add_member(&mut ledger, "hv1", 0);
+    for source in (0..4200).map(SourceId) {
+        let failure =
+            Command::NoteFailure { source, writer: None, label: "guest".into(), reason: "why".into() };
+        apply(&mut ledger, 0, failure).unwrap();
+    }
+    assert_eq!(ledger.hosts.jobs.of_host(POOL).count(), 4200);
+}
+
+#[test]
+fn a_guest_is_told_only_of_the_series_that_may_be_its_own() {
+    let mut ledger = at_level(Level::SEVENTH);
+    let saved = [(1, Some(7)), (1, Some(7)), (2, Some(8)), (3, Some(7)), (4, None)];
+    let ids = saved.map(|(source, subject)| save(&mut ledger, source, subject, 0).unwrap());
+    let listed = |only| {
+        let page = ListSnapshots { host: None, ids: SnapshotId(0)..=SnapshotId(u64::MAX), only }
+            .answer(&ledger, ALICE);
+        let listed = Vec::from_iter(page.unwrap().snapshots.into_iter().map(|(snapshot, _)| snapshot.id));
+        ids.map(|id| listed.contains(&id))
+    };
+    assert_eq!(listed(None), [true; 5]);
+    assert_eq!(listed(Some(Only::Subject(7))), [true, true, false, true, true]);
+    assert_eq!(listed(Some(Only::Series(SourceId(2)))), [false, false, true, false, false]);
+}
+
+#[test]
+fn a_guests_longer_rules_follow_its_subject_and_shorter_ones_reach_no_other_series() {
+    let mut ledger = at_level(Level::SEVENTH);
+    [(1, 7), (2, 8)]
+        .into_iter()
+        .for_each(|(source, subject)| _ = save(&mut ledger, source, Some(subject), 0).unwrap());
+    let set_own = |ledger: &mut Ledger, source, count| {
+        [7, source].into_iter().for_each(|key| set_keep_last(ledger, guest(key), count));
+    };
+    set_own(&mut ledger, 1, Some(2));
+    [(1, 7), (3, 7)]
+        .into_iter()
+        .for_each(|(source, subject)| _ = save(&mut ledger, source, Some(subject), 0).unwrap());
+    assert_eq!(keep_last(&ledger, [1, 2, 3]), [2, 0, 0]);
+    assert!(ledger.retention().can_expire());
+    set_keep_last(&mut ledger, Scope::Job(POOL, SourceId(1)), Some(30));
+    assert_eq!(keep_last(&ledger, [1, 2, 3]), [2, 30, 30]);
+    set_own(&mut ledger, 1, Some(90));
+    assert_eq!(keep_last(&ledger, [1, 2, 3]), [90, 30, 90]);
+    set_own(&mut ledger, 3, Some(2));
+    assert_eq!(keep_last(&ledger, [1, 2, 3]), [90, 30, 2]);
+    set_own(&mut ledger, 3, None);
+    assert_eq!(keep_last(&ledger, [1, 2, 3]), [90, 30, 30]);
+    set_own(&mut ledger, 1, None);
+    assert_eq!(keep_last(&ledger, [1, 2, 3]), [30; 3]);
+    let setting =
+        Proposal::new(Principal::Admin, Timestamp(0), Command::SetRules { scope: guest(7), rules: None });
+    assert_eq!(setting.level(), Level::SEVENTH);
+}
+
+#[test]
+fn a_guests_rules_outlast_the_ledger_and_a_merge_keeps_what_either_side_keeps() {
+    let mut old = at_level(Level::SEVENTH);
+    [7, 8, 9].into_iter().for_each(|subject| _ = save(&mut old, subject, Some(subject), 0).unwrap());
+    set_keep_last(&mut old, Scope::Job(POOL, JOB), Some(30));
+    let without_guests = old.remnant();
+    set_keep_last(&mut old, guest(7), Some(2));
+    set_keep_last(&mut old, guest(8), Some(100));
+    let mut remnant = old.remnant();
+    old.add_rules_by_series(&mut remnant);
+    let inventory = Inventory { jobs: remnant.hosts.jobs.clone(), ..old.inventory() };
+    let mut new = Ledger::succeeding(remnant, &inventory, old.last_writer).unwrap();
+    assert_eq!(keep_last(&new, [7, 8, 9]), [2, 100, 30]);
+    let mut changed = new.clone();
+    changed.set_rules(Scope::Job(POOL, JOB), Some(Rules { keep_last: 40, ..Rules::default() })).unwrap();
+    assert_eq!(
+        keep_last(&changed, [7, 8, 9]),
+        [2, 100, 40],
+        "one command replaces the copies under each series"
+    );
+    new.inherit(&without_guests, &Inventory::default(), Timestamp(0));
+    assert_eq!(keep_last(&new, [7, 8, 9]), [30, 100, 30]);
+}

@@ -1,0 +1,26 @@
+//! The Read stage: gets the bytes of new and changed files, devices and pipes, and hands them to the Cut stage.
+//!
+//! It takes a [`Wanted`] file from the walk, and gives back its entry. It knows where holes are, and whether a file held
+//! still. It knows nothing of listings, chunks or patches.
+
+mod blocks;
+mod content;
+mod fetch;
+mod file;
+mod heads;
+mod pace;
+mod pipe;
+mod reader;
+mod reserve;
+mod spot_check;
+mod stream;
+mod sweep;
+mod unchanged;
+
+pub use self::{
+    file::{OpenFile, Part},
+    heads::{HEAD_BYTES, Verdicts, hash_of},
+    pace::Pace,
+    pipe::Pipes,
+    reader::{Limits, Reader, Wanted},
+};

@@ -1,0 +1,102 @@
+//! A guest's disks, as its backup asks for them.
+
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Instant};
+
+use cairn_content::image::{Address, Disk, Disks, Errand, Moment, Whereabouts};
+use cairn_core::Result;
+use cairn_env::Env;
+use cairn_guests::{Export, Keeper, Order};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+
+use super::lanes::Lane;
+use crate::{Listener, Notice};
+
+/// One backup's part in its job. The default is that of a guest which is saved alone.
+#[derive(Default)]
+pub struct Duty {
+    pub errand: Errand,
+    pub is_hurried: bool,
+    pub lane: Lane,
+    pub committed: Mutex<Option<Instant>>,
+}
+
+/// Starts a keeper for each pass. So a guest is held only once its backup has a place in the cluster.
+pub struct GuestsDisks {
+    pub order: Order,
+    pub cache_dir: PathBuf,
+    pub env: Env,
+    pub listener: Arc<dyn Listener>,
+    pub duty: Arc<Duty>,
+    pub keeper: Mutex<Option<Keeper>>,
+    pub was_frozen: Mutex<bool>,
+}
+
+impl GuestsDisks {
+    /// Fails if the keeper gave the backup up. Returns whether the guest is thawed and released.
+    pub fn end(&self, is_committed: bool) -> Result<bool> {
+        let Some(keeper) = self.keeper.lock().take() else { return Ok(true) };
+        let (kept, cleared) = keeper.end(is_committed);
+        let is_clear = cleared.map_err(|cause| self.listener.hear(Notice::Trouble(cause))).is_ok();
+        kept.map(|()| is_clear)
+    }
+}
+
+impl Disks for GuestsDisks {
+    /// A pass that is made again has left its lane.
+    fn await_turn(&self) -> BoxFuture<'_, ()> {
+        Box::pin(self.duty.lane.enter())
+    }
+
+    fn open(&self, notes: &BTreeMap<String, String>) -> Result<Moment> {
+        self.end(false)?;
+        let keeper = Keeper::start(Order { notes: notes.clone(), ..self.order.clone() }, &self.cache_dir)?;
+        let moment = self.keeper.lock().insert(keeper).moment()?;
+        *self.was_frozen.lock() = moment.frozen == Ok(true);
+        futures::executor::block_on(self.env.step("guest.held"));
+        let disk =
+            |Export { file_name, name, bitmap, note, cluster_bytes, is_staged, may_change, is_encrypted }| {
+                Disk {
+                    name: file_name,
+                    address: Address::unix(&moment.socket, name),
+                    bitmap,
+                    note,
+                    cluster_bytes,
+                    is_staged,
+                    takes_two_clients: true,
+                    may_change,
+                    is_encrypted,
+                }
+            };
+        Ok(Moment {
+            disks: moment.exports.into_iter().map(disk).collect(),
+            files: Vec::from_iter(moment.files),
+            unreadable: moment.unreadable.into_iter().map(|store| (store.name, store.kind)).collect(),
+            failed_freeze: moment.frozen.err(),
+            whereabouts: Some(Whereabouts { site: moment.site, is_stopped: moment.is_stopped }),
+        })
+    }
+
+    fn fill_stage(&self, name: &str, bytes: u64) -> Result<()> {
+        self.keeper.lock().as_mut().ok_or_else(cairn_client::passes::interrupted)?.fill_stage(name, bytes)
+    }
+
+    fn errand(&self) -> Errand {
+        self.duty.errand.clone()
+    }
+
+    fn is_hurried(&self) -> bool {
+        self.duty.is_hurried
+    }
+
+    fn note_stored(&self) {
+        self.duty.lane.leave();
+    }
+
+    fn confirm(&self) -> Result<()> {
+        self.keeper.lock().as_mut().ok_or_else(cairn_client::passes::interrupted)?.confirm()?;
+        // The keeper has now given its scratch space back.
+        self.duty.lane.stop_reading();
+        Ok(())
+    }
+}

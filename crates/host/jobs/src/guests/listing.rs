@@ -1,0 +1,86 @@
+//! Which guests a job saves, and in what order.
+
+use cairn_core::{Result, ensure};
+use cairn_guests::{Guest, Roll};
+use cairn_series::GuestSeries;
+use futures::StreamExt;
+
+use super::{Guests, Holding, as_clone};
+use crate::{Input, Job, identity, save::Run};
+
+const ASKED_AT_ONCE: usize = 8;
+
+/// The guest that has waited longest comes first, so that a job which keeps running out of time starves none. New guests
+/// come last, since a first backup may take hours. It also returns the series of the guests that this machine has saved.
+pub async fn list(
+    run: &Run<'_>,
+    Guests { hypervisor, skipped, saved, holding }: Guests,
+) -> Result<(Vec<(Guest, bool)>, Vec<GuestSeries>)> {
+    let (connection, left_out) = (run.runner.connection, skipped.clone());
+    let (scratch, is_of_member) =
+        (holding.scratch_folder(&connection.cache_dir())?, connection.credential()?.is_of_member());
+    let job = run.job.name.clone().filter(|_| !run.job.options.dry_run);
+    let call_roll = move || -> Result<_> {
+        let guests = hypervisor.guests()?;
+        let drop_departed = |job: String| {
+            let roll = Roll {
+                job: &job,
+                hypervisor: &hypervisor,
+                guests: &guests,
+                skipped: &left_out,
+                is_of_member,
+            };
+            cairn_guests::drop_departed(&scratch, roll)
+        };
+        Ok((job.map(drop_departed), guests))
+    };
+    let (troubles, mut found) = connection.ledger()?.env().blocking(call_roll).await?;
+    troubles.into_iter().flatten().for_each(|cause| run.tell(crate::Notice::Trouble(cause)));
+    found.retain(|guest| !skipped.contains(&guest.name));
+    // A mistyped pattern or URI mustn't pass for a backup.
+    ensure!(!found.is_empty(), NotFound, "there is no guest to save; check the job's `guests`");
+    // If the cluster doesn't answer, this fails once in place of each guest.
+    let known = identity::series_of_guests(run).await?;
+    let clones = clones_among(run, &found, &holding, &known).await?;
+    found.retain(|guest| !saved.contains(&guest.name));
+    found.sort_by_cached_key(|guest| {
+        let last_saved = GuestSeries::named(&known, &guest.name).and_then(|series| series.last_saved);
+        (last_saved.is_none(), last_saved)
+    });
+    Ok((found.into_iter().map(|guest| (guest.clone(), clones.contains(&guest.name))).collect(), known))
+}
+
+/// The names of the guests that must not go by their UUID alone: another guest has it too, or once had. Only libvirt rules that out.
+/// The UUID's series stays with the name that it was last saved under.
+async fn clones_among(
+    run: &Run<'_>,
+    guests: &[Guest],
+    holding: &Holding,
+    known: &[GuestSeries],
+) -> Result<Vec<String>> {
+    let env = run.runner.connection.ledger()?.env().clone();
+    let unidentified = Vec::from_iter(guests.iter().filter(|guest| guest.uuid.is_none()).cloned());
+    // A guest that doesn't answer fails at its turn.
+    let identify = move |guest: Guest| {
+        let env = env.clone();
+        async move { env.blocking(move || guest.identified().ok().filter(|guest| guest.uuid.is_some())).await }
+    };
+    let answers: Vec<_> =
+        futures::stream::iter(unidentified).map(identify).buffered(ASKED_AT_ONCE).collect().await;
+    let series_of = |guest| {
+        let job = Job { input: Input::Guest(guest, holding.clone()), ..run.job.clone() };
+        identity::first_series_id(&Run::new(run.runner, &job))
+    };
+    let mut clones = Vec::new();
+    for guest in answers.iter().flatten() {
+        let last_series = GuestSeries::named(known, &guest.name).map(|series| series.source);
+        let is_shared =
+            answers.iter().flatten().any(|other| other.uuid == guest.uuid && other.name != guest.name);
+        if last_series == Some(series_of(as_clone(guest.clone()))?)
+            || is_shared && last_series != Some(series_of(guest.clone())?)
+        {
+            clones.push(guest.name.clone());
+        }
+    }
+    Ok(clones)
+}

@@ -1,0 +1,220 @@
+//! The closed folders that a killed restore has left. They are put back before anything in their folder is looked at.
+
+use std::{
+    collections::HashSet,
+    io,
+    os::fd::{AsFd, BorrowedFd},
+};
+
+use cairn_core::error;
+use cairn_snapshot::read::{Role, SnapshotPath};
+use cairn_source::inspect::Status;
+use cairn_sys::{Mounts, open_beneath};
+use parking_lot::{Mutex, RwLock};
+use rustix::{
+    fs::{self, FileType, Mode, OFlags},
+    process::{Pid, geteuid, getpid},
+};
+
+use super::{
+    DEEPEST, Ending,
+    claims::{Claims, Reach},
+    closed_name,
+    ending::{Cleared, IS_SPENT, clear, has_problem, problem},
+    is_closed_folder, move_to_free, open_any_closed, quietly, record,
+};
+use crate::{
+    abandoned::has_ended,
+    names,
+    place::{NameInFolder, Place},
+    progress::{Notice, Remark},
+    sqlite,
+    target::Target,
+};
+
+const WAITS: &str =
+    "a killed restore has left replaced files here, and the next `cairn restore` first puts them back";
+
+const CANT_PUT_BACK: &str = "can't put back the files that a killed restore has left here";
+
+const IS_BUSY: &str =
+    "another restore is at work here, and puts these files back if it fails; restore again once it has ended";
+
+/// All passes of one restore share this.
+#[derive(Default)]
+pub struct Leftovers {
+    /// A dry run only names them.
+    pub is_dry: bool,
+    /// So does a restore that may change nothing but what its undo point holds. For that they are a problem.
+    pub is_guarded: bool,
+    /// The paths at and below which it restores.
+    pub tops: Vec<SnapshotPath>,
+    pub notices: Mutex<Vec<Notice>>,
+    /// The files, or whole SQLite databases, whose earlier versions couldn't be put back.
+    pub disputed: RwLock<HashSet<NameInFolder>>,
+    pub claims: Claims,
+}
+
+impl Leftovers {
+    /// Whether what has this name must stay, as it may hold what was written since the kill.
+    pub fn keeps(&self, folder: &Place, name: &[u8]) -> bool {
+        let disputed = self.disputed.read();
+        !disputed.is_empty()
+            && folder
+                .entered
+                .get()
+                .is_some_and(|it| disputed.contains(&(it.identity, sqlite::split(name).0.into())))
+    }
+
+    /// What lies behind a detour isn't beneath the folder above, and so needs a claim of its own.
+    pub fn claim(&self, target: &Target, folder: BorrowedFd, place: &Place, is_detour: bool) {
+        let is_covered = !is_detour && place.parent.as_ref().is_some_and(|parent| self.restores(parent));
+        if !self.is_dry && !is_covered && self.is_at_stake(place) {
+            let reach = if self.restores(place) { Reach::Tree } else { Reach::Folder };
+            self.claims.add(target.as_fd(), folder, reach);
+        }
+    }
+
+    fn restores(&self, folder: &Place) -> bool {
+        folder.role != Role::Above || {
+            let path = folder.path();
+            self.tops.iter().any(|top| top.contains(&path))
+        }
+    }
+
+    /// Whoever puts files back here later would take back some of this restore.
+    fn is_at_stake(&self, folder: &Place) -> bool {
+        self.restores(folder) || {
+            let path = folder.path();
+            self.tops.iter().any(|top| top.parent() == path)
+        }
+    }
+
+    /// `found` are the closed folders in `folder`. Returns whether anything may have changed.
+    pub fn settle(
+        &self,
+        target: &Target,
+        folder: BorrowedFd,
+        place: &Place,
+        mut found: Vec<Vec<u8>>,
+    ) -> bool {
+        let path = place.path();
+        let is_at_stake = !self.is_dry && self.is_at_stake(place);
+        found.retain(|name| {
+            let (is_abandoned, path) = (is_abandoned(folder, name), path.join(name));
+            let notice = match is_abandoned {
+                true if !self.is_dry && !self.is_guarded => return true,
+                true if is_at_stake => problem(path, error!(Io, "{WAITS}")),
+                true => Notice::Remark(path, Remark::Left(WAITS)),
+                false if is_at_stake && maker_of(name) != Some(getpid()) => {
+                    problem(path, error!(Io, "{IS_BUSY}"))
+                }
+                false => return false,
+            };
+            self.notices.lock().push(notice);
+            false
+        });
+        let has_changed = !found.is_empty();
+        if let returned @ 1.. = self.settle_within(DEEPEST, target, folder, &path, found) {
+            self.notices.lock().push(Notice::Remark(path, Remark::PutBack(returned)));
+        }
+        if has_changed && let Some(syncs) = &target.syncs {
+            // This may report any program's old error. The restore's own writes are synced apart.
+            let _ = syncs.sync_all(folder);
+        }
+        has_changed
+    }
+
+    /// Returns how many files it has put back.
+    fn settle_within(
+        &self,
+        levels: usize,
+        target: &Target,
+        folder: BorrowedFd,
+        path: &SnapshotPath,
+        mut found: Vec<Vec<u8>>,
+    ) -> u64 {
+        found.retain(|name| is_abandoned(folder, name));
+        if found.is_empty() {
+            return 0;
+        }
+        let (earlier_notices, mut returned) = (self.notices.lock().len(), 0);
+        // The restore may never enter these, as when `--delete` had begun to empty them.
+        for name in listed(folder, |name| !is_closed_folder(name) && levels > 0) {
+            if let Ok(below) = open_beneath(folder, &name, OFlags::RDONLY, Mounts::Refuse) {
+                let found = listed(below.as_fd(), is_closed_folder);
+                returned += self.settle_within(levels - 1, target, below.as_fd(), &path.join(&name), found);
+            }
+        }
+        let leads_on = has_problem(&self.notices.lock()[earlier_notices..]);
+        for name in found {
+            let settled = fs::fstat(folder).map_err(io::Error::from).and_then(|own| {
+                let cleared = settle_one(folder, path, &name, target.unique_number(), leads_on)?;
+                let disputed = |name: &Vec<u8>| ((own.st_dev, own.st_ino), sqlite::split(name).0.to_vec());
+                self.disputed.write().extend(cleared.staying.iter().map(disputed));
+                returned += cleared.returned;
+                Ok(cleared.notices)
+            });
+            let notices = settled.unwrap_or_else(|cause| {
+                let error = error!(Io, "{CANT_PUT_BACK}: {cause}");
+                vec![problem(path.join(&name), error)]
+            });
+            self.notices.lock().extend(notices);
+        }
+        returned
+    }
+}
+
+fn settle_one(
+    folder: BorrowedFd,
+    path: &SnapshotPath,
+    name: &[u8],
+    number: u64,
+    leads_on: bool,
+) -> io::Result<Cleared> {
+    let (closed, status) = open_any_closed(folder, name)?;
+    let mode = Mode::from_raw_mode(status.permissions().into());
+    // Its names decide what is moved and removed, so only one who could do that themselves may have written them.
+    if ![geteuid().as_raw(), fs::fstat(folder)?.st_uid].contains(&status.uid())
+        || mode.intersects(Mode::WGRP | Mode::WOTH)
+    {
+        let error =
+            error!(Io, "{CANT_PUT_BACK}: another user can have filled it; look into it, and remove it");
+        let staying = Vec::from_iter(record::list(closed.as_fd())?.iter().map(|it| it.name().to_vec()));
+        return Ok(Cleared { notices: vec![problem(path.join(name), error)], returned: 0, staying });
+    }
+    let ending = if mode.contains(IS_SPENT) { Ending::Discard } else { Ending::PutBack };
+    // A restore in another container only seems to have ended. It misses the old name, and so doesn't report success.
+    let ours = closed_name(number);
+    let claim = || move_to_free(folder, name, folder, &ours);
+    Ok(quietly(folder, || {
+        let name = match claim() {
+            Err(rustix::io::Errno::NOSPC | rustix::io::Errno::DQUOT) => name,
+            claimed => claimed.map(|()| &ours[..])?,
+        };
+        Ok(clear(folder, path, (name, closed.as_fd()), ending, leads_on))
+    })?)
+}
+
+fn maker_of(name: &[u8]) -> Option<Pid> {
+    Pid::from_raw(cairn_source::aside::maker_of(name)?.try_into().ok()?)
+}
+
+fn is_abandoned(folder: BorrowedFd, name: &[u8]) -> bool {
+    maker_of(name).is_some_and(|pid| {
+        Status::at(folder, name, false)
+            .is_ok_and(|found| found.file_type.is_dir() && has_ended(pid, found.stamp.ctime))
+    })
+}
+
+/// The names that are wanted and may be those of folders.
+fn listed(folder: BorrowedFd, is_wanted: impl Fn(&[u8]) -> bool) -> Vec<Vec<u8>> {
+    let mut found = Vec::new();
+    // What is missed here is found by the restore that enters it, and named by each backup until then.
+    let _ = names::list(folder, |name, kind| {
+        let may_be_folder =
+            matches!(kind, FileType::Directory | FileType::Unknown) && !matches!(name, b"." | b"..");
+        found.extend((may_be_folder && is_wanted(name)).then(|| name.to_vec()));
+    });
+    found
+}

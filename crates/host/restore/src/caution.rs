@@ -1,0 +1,132 @@
+//! What a restore may not destroy, whatever `--overwrite` says. See `journal/accountable-restores.md`.
+
+use std::{
+    collections::{BTreeSet, HashSet},
+    ffi::OsStr,
+    os::{
+        fd::BorrowedFd,
+        unix::{ffi::OsStrExt, fs::MetadataExt},
+    },
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use cairn_core::{Error, Result, error};
+use cairn_format::surroundings::link_hash;
+use cairn_snapshot::approach::{MAX_LINKS, real_path};
+use cairn_snapshot::read::SnapshotPath;
+
+use super::{
+    aside::Leftovers,
+    place::{NameInFolder, Place},
+    progress::Problem,
+    twins,
+    write::Tools,
+};
+
+pub const OWN_KEY: &str = "left as it is, since Cairn keeps a key there";
+pub const BEHIND_LINK: &str = "it lies behind a symlink that the backup isn't known to have followed; \
+                               if that leads to the right folder, make that the target, with --strip-prefix";
+pub const ONLY_ADDED: &str = "only missing files are restored there, since it is a symlink that the backup isn't known to have followed";
+
+/// What the threads that enter folders must know.
+#[derive(Default)]
+pub struct Caution {
+    /// It follows none of the symlinks that the target has.
+    pub refuses_links: bool,
+    /// It replaces and deletes files that programs are writing to.
+    pub ignores_writers: bool,
+    /// The paths that the backup was given.
+    pub named: BTreeSet<SnapshotPath>,
+    /// See [`Surroundings::followed`](cairn_format::surroundings::Surroundings::followed).
+    pub followed: BTreeSet<u64>,
+    pub keys: KeyNames,
+    pub leftovers: Arc<Leftovers>,
+}
+
+impl Caution {
+    /// Whether the symlink that the target has in the place of `folder` may lead to data that the snapshot knows nothing of.
+    /// `route` leads from the target to its end.
+    pub fn doubts_link(&self, target: BorrowedFd, folder: &Place, route: Option<&[u8]>) -> bool {
+        let absolute = |place: &Place| [b"/", place.path().relative()].concat();
+        let is_recorded = |top: PathBuf| {
+            let end = route.map(|route| PathBuf::from_iter(top.join(OsStr::from_bytes(route)).components()));
+            end.is_some_and(|end| {
+                self.followed.contains(&link_hash(&absolute(folder), end.as_os_str().as_bytes()))
+            })
+        };
+        // It is the same folder, or lies in a copy where that lay in the original.
+        let stands_for = folder.upwards().last().map(|root| OsStr::from_bytes(&absolute(root)).into());
+        // Below a named path, the snapshot had a real folder here. Above them, a folder may have moved and left a link, but a
+        // link that the backup followed must still lead where it did.
+        (twins::upwards(&folder.path()).any(|above| self.named.contains(&above))
+            || self.followed.contains(&link_hash(&absolute(folder), b"")))
+            && !real_path(target).into_iter().chain(stands_for).any(is_recorded)
+    }
+}
+
+/// The names of Cairn's key files, and of the symlinks that lead there.
+#[derive(Clone, Default)]
+pub struct KeyNames(HashSet<NameInFolder>);
+
+impl KeyNames {
+    pub fn of(files: &[PathBuf]) -> Self {
+        let mut names = Self::default();
+        files
+            .iter()
+            .filter(|file| file.symlink_metadata().is_ok())
+            .for_each(|file| names.add(file, MAX_LINKS));
+        names
+    }
+
+    fn add(&mut self, path: &Path, links_left: usize) {
+        for way in path.ancestors().filter(|way| way.symlink_metadata().is_ok_and(|found| !found.is_dir())) {
+            if let Some((above, name)) = way.parent().zip(way.file_name())
+                && let Ok(folder) = above.metadata()
+                && self.0.insert(((folder.dev(), folder.ino()), name.as_bytes().into()))
+                && let (Ok(text), 1..) = (way.read_link(), links_left)
+            {
+                self.add(&above.join(text), links_left - 1);
+            }
+        }
+    }
+
+    pub fn has(&self, folder: &Place, name: &[u8]) -> bool {
+        let identity = folder.entered.get().map(|entered| entered.identity);
+        self.0.iter().any(|(own, own_name)| Some(*own) == identity && own_name == name)
+    }
+}
+
+impl Tools {
+    /// From now on nothing is replaced, and what has been goes back. A pass that sets nothing aside has made sure otherwise.
+    pub fn note_damage(&self, path: impl FnOnce() -> SnapshotPath, error: &Error) -> Result<()> {
+        let Some(aside) = self.target.aside.get() else { return Ok(()) };
+        self.damage.get_or_init(|| Problem { path: path(), error: error.clone() });
+        aside.note_damage();
+        aside.ensure_goes_on()
+    }
+
+    /// Fails if what the folder has under this name must stay.
+    pub fn ensure_accounted_for(&self, folder: &Place, name: &[u8]) -> Result<()> {
+        if self.target.caution().keys.has(folder, name) {
+            return Err(error!(Io, "{OWN_KEY}"));
+        }
+        if self.target.caution().leftovers.keeps(folder, name) {
+            return Err(error!(
+                Io,
+                "not replaced, as it may hold work that was done since a restore was killed"
+            ));
+        }
+        if folder.is_behind_link() {
+            return Err(error!(Io, "not replaced, as {BEHIND_LINK}"));
+        }
+        match self.damage.get() {
+            Some(damage) => Err(error!(
+                Corrupt,
+                "not replaced, as {} can't be read and this may be its last copy; exclude that, or add --despite-damage",
+                damage.path
+            )),
+            None => Ok(()),
+        }
+    }
+}
