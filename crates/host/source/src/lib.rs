@@ -21,6 +21,7 @@ pub mod prefetch;
 pub mod seal;
 pub mod selection;
 pub mod spindle;
+pub mod sqlite;
 pub mod stand_ins;
 pub mod trust;
 pub mod unchanged;
