@@ -1,5 +1,7 @@
 # A plug-in for Proxmox VE
 
+This was built and then taken out again before any release. The entry describes it as it was.
+
 Proxmox freezes a guest, holds its disks and calls a *backup provider*, which is a Perl class. The manual had an outline of one, with a
 `cairn backup --nbd` for each disk. That made a snapshot for each disk, split the series at a migration, and failed one backup after each
 forgotten parent. The design below comes from reading the interface and its callers in `pve-storage`, `qemu-server`, `pve-container`,

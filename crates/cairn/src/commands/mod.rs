@@ -30,7 +30,6 @@ mod node;
 mod operator;
 mod order;
 mod policy;
-mod proxmox;
 mod recover;
 mod restore;
 mod run;
@@ -147,9 +146,6 @@ pub enum Command {
     /// Prove that a restart was clean. The packaged units do this
     #[command(hide = true, subcommand)]
     Seal(seal::Step),
-    /// Answer one call of the plug-in for Proxmox VE
-    #[command(hide = true)]
-    Proxmox(proxmox::Args),
     /// Turn an early release's backup.conf into a file of jobs. The package does this
     #[command(hide = true)]
     ConvertBackupConf(convert_backup_conf::Args),
@@ -201,7 +197,6 @@ impl Command {
             Self::Demo(args) => demo::run(args, context).await,
             Self::Completions(args) => completions::run(args),
             Self::ManPages(args) => man_pages::run(args),
-            Self::Proxmox(args) => proxmox::run(args, context).await,
             Self::Seal(step) => seal::run(step),
             Self::WatchWrites(args) => watch_writes::run(args).await,
             Self::ConvertBackupConf(args) => convert_backup_conf::run(args),

@@ -174,10 +174,7 @@ fn describe(run: &Run<'_>, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> R
         lists: files.files_from.iter().map(list).collect(),
         tags: given.tags.clone(),
         options,
-        is_stream: !matches!(
-            run.job.input,
-            Input::Files(_) | Input::Held(_) | Input::Guest(..) | Input::Guests(_)
-        ),
+        is_stream: !matches!(run.job.input, Input::Files(_) | Input::Guest(..) | Input::Guests(_)),
         guest: if let Input::Guest(guest, _) = &run.job.input {
             Some(guest.identity().into())
         } else {

@@ -35,7 +35,7 @@ pub use self::{
     dumps::Names,
     guests::{GuestOutcome, Guests, Holding},
     listener::{Listener, Notice, Progress},
-    model::{Dump, Files, Held, Input, Job, Options, Snapshot, Verbosity},
+    model::{Dump, Files, Input, Job, Options, Snapshot, Verbosity},
     night::{Night, NightReport, Verdict},
     process::Attendance,
     restoring::{

@@ -37,8 +37,6 @@ pub enum Input {
         folder: PathBuf,
         export: cairn_content::image::Export,
     },
-    /// The disks of a guest that another program holds still.
-    Held(Held),
     /// A virtual machine.
     Guest(cairn_guests::Guest, crate::Holding),
     /// It saves one snapshot of each guest.
@@ -47,19 +45,6 @@ pub enum Input {
     Databases(crate::Databases),
     /// It saves the log of each server of another job.
     DatabaseLog(Box<Job>, crate::LogOf),
-}
-
-#[derive(Clone)]
-pub struct Held {
-    /// In the snapshot.
-    pub folder: PathBuf,
-    pub disks: std::sync::Arc<dyn cairn_content::image::Disks>,
-}
-
-impl std::fmt::Debug for Held {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_tuple("Held").field(&self.folder).finish()
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -142,7 +142,7 @@ impl<'a> Run<'a> {
     pub fn paths(&self) -> Vec<PathBuf> {
         let paths = match &self.job.input {
             Input::Files(files) => [&files.paths[..], &self.listed].concat(),
-            Input::Nbd { folder, .. } | Input::Held(crate::Held { folder, .. }) => vec![folder.clone()],
+            Input::Nbd { folder, .. } => vec![folder.clone()],
             Input::Command { save_as, .. } => vec![Path::new("/").join(save_as)],
             Input::Dump(dump) => vec![dump.names.path().into()],
             Input::Guest(guest, _) => vec![Path::new("/").join(&guest.name)],
@@ -175,7 +175,6 @@ impl<'a> Run<'a> {
                 self.source_of_files(files, filter, StandIns::default())
             }
             Input::Nbd { folder, export } => Source::images(folder, Arc::new(export.clone())),
-            Input::Held(held) => Source::images(&held.folder, held.disks.clone()),
             Input::Command { words, save_as } => {
                 ensure!(!words.is_empty(), Invalid, "there is no command to run");
                 let mut command = Command::new(&words[0]);

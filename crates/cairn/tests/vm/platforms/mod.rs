@@ -1,7 +1,5 @@
-//! Guests on Proxmox VE and on Ceph. Both go through the same seeded nights.
+//! Guests on Ceph, which go through seeded nights.
 
 mod ceph;
 mod ceph_rig;
 mod nights;
-mod proxmox;
-mod vzdump;
