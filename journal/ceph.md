@@ -1,5 +1,7 @@
 # RBD snapshots as bitmaps
 
+This was built and then taken out again before any release. The entry describes it as it was.
+
 QEMU keeps no lasting bitmap for a raw disk. So a guest on Ceph was read whole after each restart, and a stopped one failed its job, as
 only libvirt could open its disks. Ceph already knows what has changed between two snapshots of an image.
 

@@ -9,7 +9,6 @@ mod late_checks;
 mod libvirt;
 mod moving;
 mod places;
-mod platforms;
 mod restoring;
 mod retention;
 mod rig;

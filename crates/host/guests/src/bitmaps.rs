@@ -52,19 +52,13 @@ pub struct Note {
     #[serde(default)]
     pub witness: Witness,
     /// A digest of the size and the backing chain, which can change without marking anything.
-    pub chain: String,
+    chain: String,
     /// A digest of the image file's timestamps, if the guest was stopped.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stamp: Option<String>,
     /// The notes of 0.5.0 have none.
     #[serde(default)]
     pub origin: Option<Origin>,
-}
-
-impl Note {
-    pub fn of_rbd_snapshot(name: String, chain: String, origin: Origin) -> Self {
-        Self { bitmap: name, witness: Witness::None, chain, stamp: None, origin: Some(origin) }
-    }
 }
 
 /// Who may write to a disk.
@@ -214,6 +208,6 @@ impl Disk {
     }
 }
 
-pub fn prefix_of(order: &Order) -> String {
+fn prefix_of(order: &Order) -> String {
     format!("{PREFIX}{:016x}-", order.series)
 }

@@ -5,7 +5,6 @@ use roxmltree::{Document, Node};
 use serde_json::Value;
 
 use crate::{
-    ceph::{Images, RbdImage},
     direct::AGENT_PORT,
     stores::{FLOPPY, Unreadable},
     tpm::{Source, Tpm},
@@ -35,8 +34,6 @@ pub struct DefinedDisk {
     pub layers: Vec<Layer>,
     /// Whether the definition says that there are no others, whatever the last one's header names.
     pub is_chain_ended: bool,
-    /// If so, its RBD snapshots can stand for it.
-    pub on_ceph: Option<RbdImage>,
 }
 
 pub struct Layer {
@@ -97,11 +94,6 @@ impl Definition {
                 .collect(),
             other_stores: other_devices(devices()).chain(stores_in_options(root)).collect(),
         })
-    }
-
-    pub fn images_on_ceph(&self, skipped: &[String]) -> Images {
-        let wanted = self.disks.iter().filter(|disk| !skipped.contains(&disk.target));
-        wanted.filter_map(|disk| Some((disk.target.clone(), disk.on_ceph.clone()?))).collect()
     }
 
     pub fn unreadable_nvram(&self) -> Option<Unreadable> {
@@ -213,7 +205,6 @@ fn disk(disk: Node) -> DefinedDisk {
         target: attribute(disk, "target", "dev").unwrap_or_default().into(),
         alias: attribute(disk, "alias", "name").unwrap_or_default().into(),
         is_chain_ended: layers.clone().last().is_some_and(|last| child(last, "backingStore").is_some()),
-        on_ceph: RbdImage::of_disk(disk),
         layers: layers.map(layer).collect(),
     }
 }

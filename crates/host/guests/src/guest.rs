@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{
-    ceph,
     monitor::{Line, Monitor},
     virsh::Virsh,
 };
@@ -33,10 +32,6 @@ pub enum Address {
     Qmp {
         socket: PathBuf,
     },
-    /// It is only these images, by the names of its disks.
-    Rbd {
-        disks: ceph::Images,
-    },
 }
 
 /// Where a job finds its guests.
@@ -51,8 +46,6 @@ pub enum Hypervisor {
         prefix: String,
         suffix: String,
     },
-    /// Each image whose name fits this one's is a guest.
-    Rbd(ceph::RbdImage),
 }
 
 impl Guest {
@@ -77,7 +70,6 @@ impl Guest {
                     || error!(NotFound, "libvirt has no guest {name:?}; `virsh list --all` names them");
                 return found.ok_or_else(unknown);
             }
-            Address::Rbd { disks } => self.uuid = ceph::identity(disks)?,
             Address::Qmp { socket } => {
                 *socket = std::path::absolute(&*socket)?;
                 let answer = Line::to_monitor(socket)?.call("query-uuid", json!({}))?;
@@ -100,7 +92,6 @@ impl Hypervisor {
     pub fn guests(&self) -> Result<Vec<Guest>> {
         let mut guests = match self {
             Self::Libvirt { uri } => Virsh::new(uri).guests()?,
-            Self::Rbd(pattern) => ceph::guests(pattern)?,
             Self::Sockets { folder, prefix, suffix } => {
                 let entries = fs::read_dir(folder).and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
                 let guest = |entry: &fs::DirEntry| {
@@ -127,17 +118,13 @@ impl FromStr for Hypervisor {
         if text == "libvirt" || (text.starts_with("qemu") && text.contains(":///")) {
             return Ok(Self::Libvirt { uri: (text != "libvirt").then(|| text.into()) });
         }
-        if text.starts_with("rbd:") && text.matches('*').count() <= 1 {
-            return text.parse().map(Self::Rbd);
-        }
         let sockets = || {
             let (folder, name) = text.split_at(text.rfind('/')? + 1);
             let (prefix, suffix) = name.split_once('*')?;
             Some(Self::Sockets { folder: folder.into(), prefix: prefix.into(), suffix: suffix.into() })
         };
         sockets().filter(|_| text.starts_with('/') && text.matches('*').count() == 1).ok_or(
-            "write \"libvirt\", a local URI such as \"qemu:///system\", QMP sockets such as \"/run/qemu/*.qmp\", or \
-             images such as \"rbd:vms/*\"",
+            "write \"libvirt\", a local URI such as \"qemu:///system\", or QMP sockets such as \"/run/qemu/*.qmp\"",
         )
     }
 }

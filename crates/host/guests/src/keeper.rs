@@ -22,7 +22,7 @@ use cairn_core::{Context, Error, ErrorKind, Result, ensure, error};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Address, Guest, agent, ceph,
+    Address, Guest, agent,
     direct::Direct,
     libvirt::Domain,
     migration,
@@ -59,11 +59,6 @@ pub struct Order {
     pub freezes: bool,
     /// A dry run neither freezes the guest nor changes its bitmaps.
     pub is_dry_run: bool,
-    /// It is a dry run that only compares the disks with the parent.
-    #[serde(default)]
-    pub is_check: bool,
-    #[serde(default)]
-    pub job: Option<String>,
 }
 
 impl Order {
@@ -119,13 +114,8 @@ enum Progress {
 enum Word {
     Shown(Moment),
     Filled,
-    /// Something has failed that the backup can do without.
-    Remark(Error),
     Held,
-    Ended {
-        kept: Result<()>,
-        cleared: Result<()>,
-    },
+    Ended { kept: Result<()>, cleared: Result<()> },
 }
 
 fn send(mut line: impl Write, message: &impl Serialize) -> io::Result<()> {
@@ -170,10 +160,6 @@ impl Keeper {
         match receive(&mut self.line).ok_or_else(gone)? {
             Word::Ended { kept, cleared } => {
                 Err(self.last_word.insert((kept, cleared)).0.clone().err().unwrap_or_else(gone))
-            }
-            Word::Remark(cause) => {
-                tracing::warn!("{:?}: {}", self.order.guest.name, cairn_core::escape(&cause.message));
-                self.hear()
             }
             word => Ok(word),
         }
@@ -230,10 +216,6 @@ impl Backup {
         Ok(heard == Some(Progress::Read))
     }
 
-    pub fn remark(&mut self, cause: Error) {
-        let _ = send(io::stdout(), &Word::Remark(cause));
-    }
-
     /// Says that the moment has held, and returns whether the backup is known to have committed it.
     pub fn confirm(&mut self) -> bool {
         Self::exchange(&Word::Held) == Some(Progress::Committed)
@@ -250,7 +232,6 @@ pub fn serve() -> Result<()> {
             // Without a reminder, the guest's next backup still clears it.
             let _ = remind(&reminder, &order);
             let (kept, is_released) = keep(&order, &scratch);
-            ceph::remove_unconfirmed(&scratch);
             let released =
                 if is_released { scratch.empty() } else { find_and_clear(&order.guest, &scratch).map(drop) };
             (kept, conclude(released, &order.guest, &scratch, &reminder))
@@ -269,14 +250,12 @@ pub fn serve() -> Result<()> {
 enum Found {
     Running(Box<dyn Machine>),
     Stopped(Box<Domain>),
-    Alone(ceph::Images),
     Gone(Error),
 }
 
 /// Finds the guest, and undoes whatever a backup has left of its freeze and its hold.
 fn find_and_clear(guest: &Guest, scratch: &Scratch) -> Result<Found> {
     let found = match &guest.address {
-        Address::Rbd { disks } => Found::Alone(disks.clone()),
         Address::Qmp { socket } => match Line::to_monitor(socket) {
             Err(cause) if cause.is(ErrorKind::NotFound) => Found::Gone(cause),
             line => Found::Running(Box::new(Direct(line?))),
@@ -296,10 +275,9 @@ fn find_and_clear(guest: &Guest, scratch: &Scratch) -> Result<Found> {
         Found::Running(machine) => running::clear(&**machine, scratch)?,
         Found::Stopped(domain) if domain.definition.is_running => running::clear(&**domain, scratch)?,
         Found::Stopped(domain) if agent::may_be_frozen(scratch) && domain.has_saved_memory()? => {}
-        Found::Stopped(_) | Found::Alone(_) | Found::Gone(_) => agent::forget_freeze(scratch),
+        Found::Stopped(_) | Found::Gone(_) => agent::forget_freeze(scratch),
     }
     stopped::clear(scratch);
-    ceph::remove_unconfirmed(scratch);
     scratch.empty().map(|()| found)
 }
 
@@ -308,11 +286,10 @@ fn keep(order: &Order, scratch: &Scratch) -> (Result<()>, bool) {
     match find_and_clear(&order.guest, scratch) {
         // Another client may be waiting for the monitor, so the guest is cleared before this connection ends.
         Ok(Found::Running(machine)) => (
-            ceph::keep_running(&*machine, order, scratch, &mut Backup(())),
+            running::keep(&*machine, order, scratch, &mut Backup(())),
             running::clear(&*machine, scratch).is_ok(),
         ),
         Ok(Found::Stopped(domain)) => (stopped::keep(&domain, order, scratch, &mut Backup(())), true),
-        Ok(Found::Alone(disks)) => (ceph::keep_alone(disks, order, scratch, &mut Backup(())), true),
         Ok(Found::Gone(cause)) => (Err(cause), true),
         // Another backup has the guest, and what there is to clear is that one's.
         Err(cause) if cause.is(ErrorKind::Unavailable) => (Err(cause), true),
@@ -357,17 +334,10 @@ pub fn remove_leftovers(cache_dir: &Path) -> Vec<Error> {
     fs::read_dir(reminders(cache_dir)).into_iter().flatten().flatten().filter_map(clear).collect()
 }
 
-/// Removes the bitmaps and the RBD snapshots of all of Cairn's series from the guest's disks, and returns how many there were.
+/// Removes the bitmaps of all of Cairn's series from the guest's disks, and returns how many there were.
 pub fn drop_bitmaps(guest: &Guest, scratch: &Path) -> Result<usize> {
     let scratch = Scratch::lock(scratch, guest)?;
-    let found = find_and_clear(guest, &scratch)?;
-    let on_ceph = match &found {
-        Found::Running(machine) => machine.images_if_all_on_ceph(&[]).unwrap_or_default(),
-        Found::Stopped(domain) => domain.definition.images_on_ceph(&[]),
-        Found::Alone(disks) => disks.clone(),
-        Found::Gone(_) => ceph::Images::new(),
-    };
-    let count = match found {
+    let count = match find_and_clear(guest, &scratch)? {
         Found::Running(machine) => {
             migration::ensure_settled(&*machine)?;
             machine.disks(&[])?.values().map(|drive| &drive.node).try_fold(0, |count, node| {
@@ -376,8 +346,7 @@ pub fn drop_bitmaps(guest: &Guest, scratch: &Path) -> Result<usize> {
             })
         }
         Found::Stopped(domain) => stopped::drop_bitmaps(&domain, &scratch),
-        Found::Alone(_) => Ok(0),
         Found::Gone(cause) => Err(cause),
     };
-    scratch.empty().and(count).and_then(|count| Ok(count + ceph::drop_snapshots(on_ceph, guest)?))
+    scratch.empty().and(count)
 }

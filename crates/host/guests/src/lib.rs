@@ -13,7 +13,6 @@
 
 mod agent;
 mod bitmaps;
-mod ceph;
 mod definition;
 mod direct;
 mod drives;
@@ -41,7 +40,6 @@ mod virsh;
 mod witness;
 
 pub use self::{
-    ceph::{Draft, RbdImage, Roll, drop_departed},
     guest::{Address, Guest, Hypervisor},
     keeper::{Export, Keeper, Moment, Order, drop_bitmaps, remove_leftovers, serve},
     libvirt::has_saved_memory,

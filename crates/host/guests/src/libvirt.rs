@@ -212,12 +212,6 @@ impl Machine for Domain {
         self.definition.disks.iter().filter(|disk| !skipped.contains(&disk.target)).map(with_drive).collect()
     }
 
-    fn images_if_all_on_ceph(&self, skipped: &[String]) -> Option<crate::ceph::Images> {
-        let has_all =
-            self.definition.disks.iter().all(|it| it.on_ceph.is_some() || skipped.contains(&it.target));
-        Some(self.definition.images_on_ceph(skipped)).filter(|images| has_all && !images.is_empty())
-    }
-
     fn unreadable(&self) -> Result<Vec<Unreadable>> {
         let mut all = stores_without_drive(self)?;
         let drives = drives(self)?

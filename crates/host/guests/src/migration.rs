@@ -73,10 +73,6 @@ pub fn bar(machine: &dyn Machine, scratch: &Scratch) -> Result<()> {
     raise().context(|| "can't keep it from migrating while it is frozen")
 }
 
-pub fn is_barred(monitor: &dyn Monitor) -> Result<bool> {
-    Ok(node_names(monitor)?.iter().any(|name| name == BAR))
-}
-
 /// For a QEMU that opens no such image, as under `-only-migratable`. A migration can then begin. But like the hold, any job
 /// that may write fails it before the guest is handed over.
 fn bar_by_job(monitor: &dyn Monitor) -> Result<()> {

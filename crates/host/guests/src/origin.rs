@@ -48,9 +48,6 @@ pub struct Origin {
     written: Option<Duration>,
     #[serde(default)]
     is_stopped: bool,
-    /// Every member sees the same image at its place.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_on_ceph: bool,
 }
 
 impl Origin {
@@ -59,7 +56,7 @@ impl Origin {
         let found = qemu.find(&path);
         let file = found.as_ref().and_then(|it| it.metadata().ok()).filter(|it| it.is_file());
         let place = match order.guest.address {
-            Address::Libvirt { .. } | Address::Rbd { .. } => Some(digest(&member)),
+            Address::Libvirt { .. } => Some(digest(&member)),
             Address::Qmp { .. } if node.ro => None,
             Address::Qmp { .. } => {
                 let real = found.and_then(|it| it.canonicalize().ok()).unwrap_or(path);
@@ -67,19 +64,7 @@ impl Origin {
             }
         };
         let written = file.and_then(|it| it.modified().ok()?.duration_since(UNIX_EPOCH).ok());
-        Self {
-            guest: order.guest.name.clone(),
-            member,
-            place,
-            written,
-            is_stopped: qemu.is_daemon,
-            is_on_ceph: false,
-        }
-    }
-
-    pub fn on_ceph(order: &Order, image_id: &str, is_stopped: bool) -> Self {
-        let (guest, member) = (order.guest.name.clone(), order.member.clone());
-        Self { guest, member, place: Some(digest(&image_id)), written: None, is_stopped, is_on_ceph: true }
+        Self { guest: order.guest.name.clone(), member, place, written, is_stopped: qemu.is_daemon }
     }
 }
 
@@ -88,8 +73,6 @@ pub fn site(order: &Order, own: &Origins) -> String {
     let address = match &order.guest.address {
         Address::Libvirt { uri } => digest(uri),
         Address::Qmp { socket } => digest(&socket.as_os_str()),
-        // Images are the same from every member.
-        Address::Rbd { .. } => return digest(&Vec::from_iter(own.values().map(|disk| &disk.place))),
     };
     let places = BTreeSet::from_iter(own.values().filter_map(|disk| disk.place.as_ref()));
     digest(&(&order.member, address, places))
@@ -133,14 +116,11 @@ pub fn check_is_current(order: &Order, own: &Origins) -> Result<()> {
     for saved in latest(order) {
         let there = saved.values().find_map(|it| it.member.as_ref());
         let Some(there) = there.filter(|there| *there != here) else { continue };
-        let is_current = |own: &Origin, saved: &Origin| match own.is_on_ceph {
-            true => own.place == saved.place,
-            false => own.written.zip(saved.written).is_some_and(is_no_older),
-        };
-        let verdicts =
-            Vec::from_iter(own.iter().filter_map(|(name, disk)| Some(is_current(disk, saved.get(name)?))));
+        let times = Vec::from_iter(
+            own.iter().filter_map(|(name, disk)| Some(disk.written.zip(saved.get(name)?.written))),
+        );
         ensure!(
-            !verdicts.is_empty() && !verdicts.contains(&false),
+            !times.is_empty() && times.iter().all(|both| both.is_some_and(is_no_older)),
             Invalid,
             "its disks here may be older than those that the machine {there:?} has saved; if it has moved there, undefine it \
              here. If this is the copy to keep, start it, or back it up once with --force"
@@ -164,8 +144,6 @@ fn a_copy_must_be_newer_than_a_backup_that_another_member_made_with_0_5_0() {
             skipped_disks: Vec::new(),
             freezes: false,
             is_dry_run: false,
-            is_check: false,
-            job: None,
         };
         let own = Origin { written: Some(Duration::from_secs(written_second)), ..Origin::default() };
         check_is_current(&order, &[("vda.raw".into(), own)].into()).is_ok()

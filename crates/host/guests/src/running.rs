@@ -15,7 +15,6 @@ use serde_json::{Value, json};
 use crate::{
     Moment, Order, agent,
     bitmaps::Disk,
-    ceph,
     drives::Drive,
     keeper::{Backup, Files},
     migration,
@@ -30,15 +29,12 @@ use crate::{
 };
 
 const LOOK_AT_ROOM_EVERY: Duration = Duration::from_millis(50);
-pub const THAW_AGAIN_EVERY: Duration = Duration::from_secs(1);
+const THAW_AGAIN_EVERY: Duration = Duration::from_secs(1);
 
 /// A running guest.
 pub trait Machine: Monitor {
     /// By their names.
     fn disks(&self, skipped: &[String]) -> Result<BTreeMap<String, Drive>>;
-    fn images_if_all_on_ceph(&self, _skipped: &[String]) -> Option<ceph::Images> {
-        None
-    }
     fn unreadable(&self) -> Result<Vec<Unreadable>>;
     /// Adds a read-only node on a file of a few bytes.
     fn add_small_node(&self, file: File, node: Value) -> Result<()>;
@@ -83,7 +79,6 @@ pub struct Listed {
 
 /// Tries to thaw the guest, and releases its disks, if a backup has left it otherwise.
 pub fn clear(machine: &dyn Machine, scratch: &Scratch) -> Result<()> {
-    ceph::resume(machine, scratch)?;
     let _ = agent::thaw(machine, scratch);
     let lifted = migration::lift_bar(machine);
     witness::clear(machine);
@@ -238,7 +233,7 @@ fn watching_room<T>(
 }
 
 /// During `work`, another thread calls `step` until that says that it is done.
-pub fn repeating<T>(pause: Duration, step: impl Fn() -> bool + Send, work: impl FnOnce() -> T) -> Result<T> {
+fn repeating<T>(pause: Duration, step: impl Fn() -> bool + Send, work: impl FnOnce() -> T) -> Result<T> {
     std::thread::scope(|scope| {
         let (_stop, stopped) = mpsc::channel::<()>();
         let repeat =

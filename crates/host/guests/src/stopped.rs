@@ -7,22 +7,19 @@ use std::{
     os::fd::AsFd,
     path::{Path, PathBuf},
     process::Command,
-    time::{Duration, Instant},
 };
 
 use cairn_core::{Context, Result, ensure, error};
 use cairn_source::trust::FileSystem;
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::{
     Moment, Order,
     bitmaps::{Disk, Node, Writers},
-    ceph::Snapshots,
     definition::{DefinedDisk, Layer, Place},
     keeper::Backup,
     libvirt::Domain,
-    monitor::{Line, Monitor, query, wait_until},
+    monitor::{Line, Monitor, query},
     open_files::{self, Qemu},
     origin,
     running::Machine,
@@ -33,23 +30,10 @@ use crate::{
 };
 
 const MONITOR: &str = "monitor";
-pub const SERVER: &str = "stopped";
-const QUIT_PATIENCE: Duration = Duration::from_secs(5);
+const SERVER: &str = "stopped";
 const FORMATS_WITH_BACKING: [&str; 4] = ["qcow", "qcow2", "qed", "vmdk"];
 
-/// Dropping it ends it. It gets a moment to close its images, since Ceph would wait for a client that has vanished.
-pub struct StorageDaemon(Daemon);
-
-impl Drop for StorageDaemon {
-    fn drop(&mut self) {
-        let (child, began) = (&mut self.0.0, Instant::now());
-        let _ = kill_process(Pid::from_child(child), Signal::TERM);
-        let _ =
-            wait_until("the daemon", || Ok(child.try_wait()?.is_some() || began.elapsed() > QUIT_PATIENCE));
-    }
-}
-
-pub fn start_daemon(scratch: &Scratch) -> Result<(StorageDaemon, Line)> {
+fn start_daemon(scratch: &Scratch) -> Result<(Daemon, Line)> {
     let (mut command, errors) = (Command::new("qemu-storage-daemon"), tools::capture()?);
     // Unless it waits, its main thread may accept the client while another is taking the monitor over, and then lose a command.
     command.args(["--chardev", "socket,id=monitor,fd=0,server=on,wait=on", "--monitor", "monitor"]);
@@ -63,7 +47,7 @@ pub fn start_daemon(scratch: &Scratch) -> Result<(StorageDaemon, Line)> {
     let line = Line::to_monitor(&scratch.socket(MONITOR)).context(|| {
         format!("qemu-storage-daemon failed: {}", tools::one_line(&errors).unwrap_or_default())
     })?;
-    Ok((StorageDaemon(daemon), line))
+    Ok((daemon, line))
 }
 
 /// Ends the daemon that a killed keeper has left.
@@ -153,25 +137,10 @@ fn stamp_of(files: &[PathBuf]) -> Result<String> {
 
 pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Backup) -> Result<()> {
     let (daemon, line) = start_daemon(scratch)?;
-    let check_is_at_rest = || {
-        let is_at_rest = !domain.definition_now()?.is_running || domain.has_let_go()?;
-        ensure!(is_at_rest, Io, "the guest was started during its backup");
-        Ok(())
-    };
-    let mut on_ceph =
-        Snapshots::find(domain.definition.images_on_ceph(&order.skipped_disks), order, scratch)?;
-    on_ceph.remark_on_locks(backup);
-    if on_ceph.prepare() {
-        // A guest that is shut off here may be running on another hypervisor.
-        if domain.definition.is_running { on_ceph.take() } else { on_ceph.take_at_rest() }?;
-        check_is_at_rest()?;
-    }
-    let ((mut exports, mut origins), mut stamps) =
-        (on_ceph.export(&line, &scratch.socket(SERVER), true)?, Vec::new());
-    let local = domain.definition.disks.iter().filter(|disk| disk.on_ceph.is_none());
-    for defined in local.filter(|disk| !order.skipped_disks.contains(&disk.target)) {
+    let (mut exports, mut stamps, mut origins) = (Vec::new(), Vec::new(), origin::Origins::new());
+    for defined in domain.definition.disks.iter().filter(|disk| !order.skipped_disks.contains(&disk.target)) {
         let look = || -> Result<Disk> {
-            let (node, qemu) = (open(domain, &line, defined)?, Qemu::daemon(daemon.0.0.id()));
+            let (node, qemu) = (open(domain, &line, defined)?, Qemu::daemon(daemon.0.id()));
             Ok(Disk::new(&defined.target, node, Writers::AllMark, order, &qemu))
         };
         let mut disk = look()?;
@@ -223,16 +192,13 @@ pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Back
     let (socket, site) = (scratch.socket(SERVER), origin::site(order, &origins));
     let moment = Moment { socket, exports, files, unreadable, frozen: Ok(false), site, is_stopped: true };
     if backup.read(&moment, |_, _| unreachable!("none of these disks is staged"))? {
-        // Nothing that the guest does can change an RBD snapshot.
-        if !stamps.is_empty() {
-            check_is_at_rest()?;
-        }
+        let is_at_rest = !domain.definition_now()?.is_running || domain.has_let_go()?;
+        ensure!(is_at_rest, Io, "the guest was started during its backup");
         for (files, before) in stamps {
             ensure!(stamp_of(&files)? == before, Io, "{:?} changed while it was read", files[0]);
         }
         // The old bitmap stays until the image next changes, since its removal would move the stamp.
-        drop(daemon);
-        on_ceph.confirm(backup)?;
+        backup.confirm();
     }
     Ok(())
 }
@@ -245,7 +211,7 @@ pub fn drop_bitmaps(domain: &Domain, scratch: &Scratch) -> Result<usize> {
         "QEMU has closed the paused guest's images; resume it first"
     );
     let ((_daemon, line), mut count) = (start_daemon(scratch)?, 0);
-    for defined in domain.definition.disks.iter().filter(|disk| disk.on_ceph.is_none()) {
+    for defined in &domain.definition.disks {
         let node = open(domain, &line, defined)?;
         line.call("blockdev-del", json!({"node-name": node.node_name}))?;
         let path = node.image.path();

@@ -2,10 +2,10 @@
 
 mod restore;
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::path::PathBuf;
 
-use cairn_core::{Result, ensure};
-use cairn_guests::{Address, Guest, RbdImage};
+use cairn_core::Result;
+use cairn_guests::{Address, Guest};
 use cairn_jobs::{Holding, Input, Options};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -19,7 +19,7 @@ pub enum Args {
     Backup(Box<Backup>),
     /// Recreate a guest's disks, as sparse raw or qcow2 files, and its definition
     Restore(restore::Args),
-    /// Remove Cairn's bitmaps and RBD snapshots from a guest's disks, so that it can go back to an internal snapshot, or be deleted. Its next backup reads everything
+    /// Remove Cairn's bitmaps from a guest's disks, so that it can go back to an internal snapshot. Its next backup reads everything
     DropBitmaps(Named),
     /// Hold a guest for the backup that has started this process
     #[command(hide = true)]
@@ -37,9 +37,6 @@ pub struct Named {
     /// libvirt's URI [default: that of virsh]
     #[arg(long, value_name = "URI", conflicts_with = "qmp")]
     connect: Option<String>,
-    /// Save these images of Ceph, without a hypervisor. May be repeated
-    #[arg(long, value_name = "DISK=rbd:POOL/IMAGE", value_parser = disk_on_ceph, conflicts_with_all = ["qmp", "connect"])]
-    from: Vec<(String, RbdImage)>,
     /// A local folder for what the guest overwrites during its backup [default: /var/lib/cairn-guests; for a user, in the cache]
     #[arg(long, value_name = "DIR")]
     scratch: Option<PathBuf>,
@@ -59,33 +56,13 @@ pub struct Backup {
     common: CommonOptions,
 }
 
-fn disk_on_ceph(text: &str) -> Result<(String, RbdImage), String> {
-    let is_plain = |disk: &str| !disk.is_empty() && !disk.contains([':', '/']);
-    let parts = text.split_once('=').filter(|(disk, _)| is_plain(disk));
-    let (disk, image) = parts.ok_or("write the disk's name and its image, such as vda=rbd:vms/vps101")?;
-    Ok((disk.into(), image.parse()?))
-}
-
-fn by_disk(images: &[(String, RbdImage)]) -> Result<BTreeMap<String, RbdImage>> {
-    let by_disk = BTreeMap::from_iter(images.iter().cloned());
-    let is_twice =
-        |(at, (_, image)): (usize, &(String, RbdImage))| images[..at].iter().any(|(_, it)| it == image);
-    ensure!(
-        by_disk.len() == images.len() && !images.iter().enumerate().any(is_twice),
-        Usage,
-        "name each disk and each image once"
-    );
-    Ok(by_disk)
-}
-
 impl Named {
-    fn guest(&self) -> Result<Guest> {
+    fn guest(&self) -> Guest {
         let address = match self.qmp.clone() {
             Some(socket) => Address::Qmp { socket },
-            None if !self.from.is_empty() => Address::Rbd { disks: by_disk(&self.from)? },
             None => Address::Libvirt { uri: self.connect.clone() },
         };
-        Ok(Guest::new(self.name.clone(), address))
+        Guest::new(self.name.clone(), address)
     }
 }
 
@@ -94,7 +71,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         Args::Backup(args) => {
             let Backup { named, no_freeze, skip_disk, common } = *args;
             let input = Input::Guest(
-                named.guest()?,
+                named.guest(),
                 Holding { scratch: named.scratch, skipped_disks: skip_disk, freezes: !no_freeze },
             );
             back_up(common.into_job(input, Options::default()), context).await
@@ -106,7 +83,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
 }
 
 fn drop_bitmaps(named: Named, context: &Context) -> Result<Exit> {
-    let guest = named.guest()?.identified()?;
+    let guest = named.guest().identified()?;
     let scratch = named.scratch.unwrap_or_else(|| cairn_guests::default_scratch(&context.cache_dir()));
     let count = cairn_guests::drop_bitmaps(&guest, &scratch)?;
     context.print(&json!({"removed": count}), || format!("bitmaps removed: {count}"))?;

@@ -21,11 +21,7 @@ pub struct Args {
     #[arg(value_parser = path_parser())]
     name: SnapshotPath,
     /// The folder for its disks and its definition. No file there is replaced
-    #[arg(required_unless_present = "to")]
-    target: Option<PathBuf>,
-    /// Restore this disk to a new image of Ceph. May be repeated. Without TARGET, nothing else is restored
-    #[arg(long, value_name = "DISK=rbd:POOL/IMAGE", value_parser = super::disk_on_ceph)]
-    to: Vec<(String, cairn_guests::RbdImage)>,
+    target: PathBuf,
     /// An id, the start of one, or `latest`
     #[arg(long, default_value = "latest")]
     snapshot: String,
@@ -33,7 +29,7 @@ pub struct Args {
     #[arg(long, default_value = "raw")]
     format: Format,
     /// Restore only this disk, such as vda. May be repeated
-    #[arg(long, requires = "target")]
+    #[arg(long)]
     disk: Vec<String>,
     /// The URI of the libvirt that is to run the guest [default: that of virsh]
     #[arg(long, value_name = "URI")]
@@ -56,7 +52,6 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         which: args.whose.which(args.snapshot),
         guest: args.name,
         target: args.target,
-        images: super::by_disk(&args.to)?,
         format: match args.format {
             Format::Raw => guest::Format::Raw,
             Format::Qcow2 => guest::Format::Qcow2,

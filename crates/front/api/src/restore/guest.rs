@@ -1,10 +1,10 @@
 //! Restoring a virtual machine's disks, its definition and its TPM. See `journal/a-guest-is-more-than-disks.md`.
 
-use std::{collections::BTreeMap, ffi::OsStr, os::unix::ffi::OsStrExt, path::PathBuf, sync::Arc};
+use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::PathBuf, sync::Arc};
 
 use cairn_core::{Result, SnapshotId, ensure, error, escape};
 use cairn_format::tree::{Entry, Kind};
-use cairn_guests::{Offered, RbdImage};
+use cairn_guests::Offered;
 pub use cairn_restore::Format;
 use cairn_restore::{Definition, NewFile, Progress, read_small, restore_disks};
 use cairn_snapshot::read::{Depth, Pinned, SnapshotPath, Step, Tree, Walk};
@@ -28,10 +28,7 @@ pub struct Request {
     pub which: Which,
     /// The guest's folder in the snapshot, which is `/NAME`.
     pub guest: SnapshotPath,
-    /// Without it, only `images` are restored.
-    pub target: Option<PathBuf>,
-    /// The new images of Ceph for these disks.
-    pub images: BTreeMap<String, RbdImage>,
+    pub target: PathBuf,
     pub format: Format,
     /// Such as `vda`. None means all, with the guest's other files.
     pub disks: Vec<String>,
@@ -86,25 +83,17 @@ async fn restore_pinned(
         progress.clone(),
         Some(files.iter().map(|file| file.entry.size()).fold(0, u64::saturating_add)),
     )?;
-    let restoring = async {
-        let drafts = super::rbd::write_drafts(&pinned.tree, request, &files, &progress).await?;
-        let changes = match &request.target {
-            Some(target) => restore_disks(&pinned.tree, &request.guest, &files, target, &progress).await?,
-            None => Vec::new(),
-        };
-        drafts.into_iter().try_for_each(cairn_guests::Draft::name).map(|()| changes)
-    };
     let changes = tokio::select! {
         biased;
         () = watcher.until_cancelled()? => return Err(error!(Interrupted, "interrupted; nothing was restored")),
-        restored = restoring => restored?,
+        restored = restore_disks(&pinned.tree, &request.guest, &files, &request.target, &progress) => restored?,
     };
     changes.into_iter().for_each(|change| call.warn(Topic::GuestChanged, change));
     name_decrypted(call, pinned, &definition, &files);
     request.put_back_tpm(call, pinned, &definition, &files).await;
     if let Some(uuid) = sleeper {
-        let next = match request.wants_all() {
-            true => format!("`virsh define` {:?}", request.path_of(WITHHELD.as_bytes())),
+        let next = match request.disks.is_empty() {
+            true => format!("`virsh define` {:?}", request.target.join(WITHHELD)),
             false => "give it the restored disks".into(),
         };
         call.doubt(
@@ -116,10 +105,7 @@ async fn restore_pinned(
         );
     }
     let describe = |NewFile { entry, name, format }| RestoredFile {
-        path: match format {
-            Format::Rbd => [b"rbd:", &name[..]].concat(),
-            _ => request.path_of(&name).into_os_string().into_encoded_bytes(),
-        },
+        path: request.target.join(OsStr::from_bytes(&name)).into_os_string().into_encoded_bytes(),
         format: disk_of(&entry).map(|_| format),
         bytes: entry.size(),
     };
@@ -150,25 +136,13 @@ fn is_among(entry: &Entry, disks: &[String]) -> bool {
 }
 
 impl Request {
-    fn wants_all(&self) -> bool {
-        self.disks.is_empty() && self.target.is_some()
-    }
-
-    fn path_of(&self, name: &[u8]) -> PathBuf {
-        self.target.clone().unwrap_or_default().join(OsStr::from_bytes(name))
-    }
-
-    pub(super) fn image_for(&self, entry: &Entry) -> Option<&RbdImage> {
-        self.images.get(str::from_utf8(disk_of(entry)?).ok()?)
-    }
-
     /// Damage to it doesn't keep the named disks from being restored.
     async fn definition_among(&self, call: &Call, pinned: &Pinned, saved: &[Entry]) -> Result<Definition> {
         let Some(entry) = saved.iter().find(|it| it.name == Definition::FILE_NAME) else {
             return Ok(Definition::default());
         };
         match read_small(&pinned.tree, &self.guest, entry).await {
-            Err(cause) if !self.wants_all() => {
+            Err(cause) if !self.disks.is_empty() => {
                 call.warn(Topic::Unreadable, format!("can't read the guest's definition: {cause}"));
                 Ok(Definition::default())
             }
@@ -192,7 +166,7 @@ impl Request {
         let (Some(file), Some(tpm), Some(uuid)) = (file, &definition.tpm, &definition.uuid) else { return };
         let state = read_small(&pinned.tree, &self.guest, &file.entry).await;
         let state = state.and_then(|state| state.ok_or_else(|| error!(Invalid, "it is too large")));
-        let restored = self.path_of(TPM);
+        let restored = self.target.join(OsStr::from_bytes(TPM));
         let problem = match state
             .and_then(|state| cairn_guests::offer_tpm(&self.uri, uuid, tpm.is_version_1, &state))
         {
@@ -212,22 +186,15 @@ impl Request {
     fn choose(&self, mut saved: Vec<Entry>, definition: &Definition) -> Result<Vec<NewFile>> {
         let (guest, disks) = (&self.guest, Vec::from_iter(saved.iter().filter_map(disk_of)));
         ensure!(!disks.is_empty(), NoSuchPath, "this snapshot has no disk {guest}/*.raw; see `cairn ls`");
-        if let Some(unknown) =
-            self.disks.iter().chain(self.images.keys()).find(|disk| !disks.contains(&disk.as_bytes()))
-        {
+        if let Some(unknown) = self.disks.iter().find(|disk| !disks.contains(&disk.as_bytes())) {
             let known = Vec::from_iter(disks.into_iter().map(escape)).join(", ");
             return Err(error!(
                 NoSuchPath,
                 "{guest} has no disk {unknown:?} in this snapshot; it has {known}"
             ));
         }
-        saved.retain(|entry| {
-            self.wants_all() || is_among(entry, &self.disks) || self.image_for(entry).is_some()
-        });
+        saved.retain(|entry| self.disks.is_empty() || is_among(entry, &self.disks));
         let new_file = |entry: Entry| match (disk_of(&entry), self.format) {
-            _ if let Some(image) = self.image_for(&entry) => {
-                NewFile { name: image.path().into(), format: Format::Rbd, entry }
-            }
             (Some(disk), format @ Format::Qcow2) if !is_among(&entry, &definition.shared) => {
                 NewFile { name: [disk, b".qcow2"].concat(), format, entry }
             }

@@ -4,7 +4,6 @@ pub mod guest;
 mod links;
 mod namesakes;
 mod owners;
-mod rbd;
 
 use std::{
     path::PathBuf,

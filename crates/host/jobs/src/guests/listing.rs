@@ -1,7 +1,7 @@
 //! Which guests a job saves, and in what order.
 
 use cairn_core::{Result, ensure};
-use cairn_guests::{Guest, Roll};
+use cairn_guests::Guest;
 use cairn_series::GuestSeries;
 use futures::StreamExt;
 
@@ -16,26 +16,7 @@ pub async fn list(
     run: &Run<'_>,
     Guests { hypervisor, skipped, saved, holding }: Guests,
 ) -> Result<(Vec<(Guest, bool)>, Vec<GuestSeries>)> {
-    let (connection, left_out) = (run.runner.connection, skipped.clone());
-    let (scratch, is_of_member) =
-        (holding.scratch_folder(&connection.cache_dir())?, connection.credential()?.is_of_member());
-    let job = run.job.name.clone().filter(|_| !run.job.options.dry_run);
-    let call_roll = move || -> Result<_> {
-        let guests = hypervisor.guests()?;
-        let drop_departed = |job: String| {
-            let roll = Roll {
-                job: &job,
-                hypervisor: &hypervisor,
-                guests: &guests,
-                skipped: &left_out,
-                is_of_member,
-            };
-            cairn_guests::drop_departed(&scratch, roll)
-        };
-        Ok((job.map(drop_departed), guests))
-    };
-    let (troubles, mut found) = connection.ledger()?.env().blocking(call_roll).await?;
-    troubles.into_iter().flatten().for_each(|cause| run.tell(crate::Notice::Trouble(cause)));
+    let mut found = run.runner.connection.ledger()?.env().blocking(move || hypervisor.guests()).await?;
     found.retain(|guest| !skipped.contains(&guest.name));
     // A mistyped pattern or URI mustn't pass for a backup.
     ensure!(!found.is_empty(), NotFound, "there is no guest to save; check the job's `guests`");

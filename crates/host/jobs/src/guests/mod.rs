@@ -143,8 +143,6 @@ impl Runner<'_> {
             skipped_disks: holding.skipped_disks.clone(),
             freezes: holding.freezes,
             is_dry_run: job.options.dry_run,
-            is_check: duty.errand == cairn_content::image::Errand::Check,
-            job: job.name.clone(),
         };
         let (listener, (keeper, was_frozen)) = (self.listener.clone(), Default::default());
         let disks = Arc::new(GuestsDisks {

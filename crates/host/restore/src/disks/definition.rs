@@ -11,9 +11,6 @@ pub const MOST_BYTES: u64 = 4 << 20;
 /// A restored disk has all that the guest saw. Beneath its holes, an old backing file would show through.
 const OUTDATED: [&str; 5] = ["source", "backingStore", "mirror", "auth", "encryption"];
 
-/// In place of a format, it says that the path is that of an image of Ceph.
-pub const RBD: &str = "rbd";
-
 /// The path and the format of the new file for a saved one, such as `vda.raw` or `nvram`.
 pub type FileFor<'a> = &'a dyn Fn(&str) -> Option<(String, &'static str)>;
 
@@ -106,22 +103,12 @@ pub fn fit(saved: &str, file_for: FileFor) -> Option<Fitted> {
         let Some(target) = target_of(disk) else { continue };
         let name = format!("the disk {}", escape(target));
         match file_for(&format!("{target}.raw")) {
-            Some((image, RBD)) if let Some(source) = plain_rbd_source(disk) => {
-                // It keeps its monitors and its user.
-                let (rest, parts) = (attributes_but(source, &["name", "namespace"]), source.children());
-                let parts = String::from_iter(parts.map(|part| &saved[part.range()]));
-                edits.push((source.range(), format!("<source{rest}{}>{parts}</source>", rbd_name(&image))));
-            }
             Some((path, format)) => {
-                if format == RBD {
-                    changes.push(format!("{name} is now on Ceph; add the <auth> that your cluster needs"));
-                }
                 let (text, dropped) = fit_disk(disk, &path, format);
                 edits.push((disk.range(), text));
                 if !dropped.is_empty() {
                     changes.push(format!(
-                        "{name} is now one plain {}, and its definition has lost {}",
-                        if format == RBD { "image" } else { "file" },
+                        "{name} is now one plain file, and its definition has lost {}",
                         dropped.join(", ")
                     ));
                 }
@@ -141,32 +128,9 @@ pub fn fit(saved: &str, file_for: FileFor) -> Option<Fitted> {
     Some(Fitted { text, changes })
 }
 
-/// The disk's `<source>`, if that is a raw image of Ceph and nothing more.
-fn plain_rbd_source<'a, 'x>(disk: Node<'a, 'x>) -> Option<Node<'a, 'x>> {
-    let is_more = |part: Node| match part.tag_name().name() {
-        "backingStore" => part.has_attribute("type"),
-        "driver" => part.attribute("type").is_some_and(|format| format != "raw"),
-        name => ["encryption", "mirror", "slices", "snapshot"].contains(&name),
-    };
-    children(disk, "source")
-        .find(|it| it.attribute("protocol") == Some(RBD) && !disk.descendants().any(is_more))
-}
-
-/// The attributes of a `<source>` that name `POOL/IMAGE` or `POOL/NAMESPACE/IMAGE`.
-fn rbd_name(image: &str) -> String {
-    match Vec::from_iter(image.split('/').map(escaped)).as_slice() {
-        [pool, namespace, name] => format!(" name='{pool}/{name}' namespace='{namespace}'"),
-        _ => format!(" name='{}'", escaped(image)),
-    }
-}
-
 /// Also returns what it has dropped, besides the old path.
 fn fit_disk(disk: Node, path: &str, format: &str) -> (String, Vec<String>) {
     let text_of = |node: Node| node.document().input_text()[node.range()].to_owned();
-    let (kind, format, source) = match format {
-        RBD => ("network", "raw", format!("<source protocol='rbd'{}/>", rbd_name(path))),
-        _ => ("file", format, format!("<source file='{}'/>", escaped(path))),
-    };
     let driver = children(disk, "driver").next();
     let tuning = driver.map(|driver| attributes_but(driver, &["name", "type"])).unwrap_or_default();
     // Only qcow2 has such a cache.
@@ -175,14 +139,14 @@ fn fit_disk(disk: Node, path: &str, format: &str) -> (String, Vec<String>) {
     let mut lines = vec![
         // A file can't be passed through as a SCSI device.
         format!(
-            "<disk type='{kind}' device='disk'{}>",
+            "<disk type='file' device='disk'{}>",
             attributes_but(disk, &["type", "device", "rawio", "sgio"])
         ),
         format!(
             "<driver name='qemu' type='{format}'{tuning}>{}</driver>",
             String::from_iter(parts.into_iter().map(text_of))
         ),
-        source,
+        format!("<source file='{}'/>", escaped(path)),
     ];
     let others = disk.children().filter(|part| part.is_element() && Some(*part) != driver);
     let (outdated, kept): (Vec<_>, Vec<_>) =

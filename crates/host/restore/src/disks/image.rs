@@ -30,7 +30,7 @@ impl<'a> Image<'a> {
     pub fn new(file: &'a File, format: Format, size: u64) -> io::Result<Self> {
         let qcow2 = match format {
             // XFS allocates ahead of a file that grows, and would so fill its holes.
-            Format::Raw | Format::Rbd => file.set_len(size).map(|()| None)?,
+            Format::Raw => file.set_len(size).map(|()| None)?,
             Format::Qcow2 => Some(Qcow2::new(size)?),
         };
         Ok(Self { file, size, qcow2, stretch: Vec::new(), start: 0, unsynced_bytes: 0 })

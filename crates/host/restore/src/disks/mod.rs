@@ -30,8 +30,6 @@ use super::{
 pub enum Format {
     Raw,
     Qcow2,
-    /// An image of Ceph, whose name is `POOL/IMAGE`. The caller writes it, and only the definition is fitted to it here.
-    Rbd,
 }
 
 /// A file of the snapshot, and the new file that is made of it.
@@ -55,12 +53,11 @@ pub async fn restore_disks(
     let enter = |opened| Folder::enter_root(&opened, &Place::root_at(from));
     let opened = Target::open(target, tree.env.random(), Some(Arc::new(Kernel)));
     let folder = opened.and_then(enter).context(|| format!("can't restore into {target:?}"))?;
-    let local = || files.iter().filter(|file| file.format != Format::Rbd);
-    if let Some(file) = local().find(|file| folder.handle(&file.name).is_ok()) {
+    if let Some(file) = files.iter().find(|file| folder.handle(&file.name).is_ok()) {
         return Err(name_is_taken(target, file));
     }
     let (mut drafts, mut changes) = (Vec::new(), Vec::new());
-    for file in local() {
+    for file in files {
         let is_definition =
             file.entry.name == Definition::FILE_NAME && file.entry.size() <= definition::MOST_BYTES;
         let draft = match is_definition {
@@ -75,7 +72,7 @@ pub async fn restore_disks(
         drafts.push(draft.context(|| format!("can't restore {} into {target:?}", escape(&file.name)))?);
         tree.env.step("restore.disk_written").await;
     }
-    for (file, draft) in local().zip(drafts) {
+    for (file, draft) in files.iter().zip(drafts) {
         if !draft.publish(&folder, &file.name, Some(&|_| true)).context(|| escape(&file.name))? {
             return Err(name_is_taken(target, file));
         }
@@ -123,13 +120,8 @@ async fn write_definition(
     let file_for = |saved_as: &str| {
         let NewFile { name, format, .. } =
             files.iter().find(|file| file.entry.name == saved_as.as_bytes())?;
-        let name = str::from_utf8(name).ok()?;
-        let path = format!("{}/{name}", target.trim_end_matches('/'));
-        Some(match format {
-            Format::Raw => (path, "raw"),
-            Format::Qcow2 => (path, "qcow2"),
-            Format::Rbd => (name.into(), definition::RBD),
-        })
+        let path = format!("{}/{}", target.trim_end_matches('/'), str::from_utf8(name).ok()?);
+        Some((path, if *format == Format::Qcow2 { "qcow2" } else { "raw" }))
     };
     let fitted = str::from_utf8(&saved).ok().and_then(|saved| definition::fit(saved, &file_for));
     let (file, draft) = folder.create(Mode::RUSR | Mode::WUSR, 0)?;

@@ -1,5 +1,0 @@
-//! Guests on Ceph, which go through seeded nights.
-
-mod ceph;
-mod ceph_rig;
-mod nights;
