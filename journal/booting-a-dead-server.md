@@ -1,5 +1,7 @@
 # Booting a dead server
 
+This was built and then taken out again before any release. The entry describes it as it was.
+
 **The problem.** A restore of `/` gave back the files, but `fstab`, the boot loader and the initramfs name partitions, arrays
 and file systems by ids that died with the disks.
 

@@ -25,13 +25,6 @@ pub use self::{
 pub struct Image(PathBuf);
 
 impl Image {
-    /// The copies are called `kernel` and `initramfs`.
-    pub fn copy_kernel_to(&self, folder: &std::path::Path) -> std::io::Result<()> {
-        ["kernel", "initramfs"]
-            .into_iter()
-            .try_for_each(|name| std::fs::copy(self.0.join(name), folder.join(name)).map(drop))
-    }
-
     /// The raw disk with Debian on it.
     pub fn root(&self) -> PathBuf {
         self.0.join("root")

@@ -127,22 +127,6 @@ impl Machine {
         self.cut_power()
     }
 
-    /// Shuts the guest down, and has the firmware boot whatever is now on the disks that were empty. Returns the console's
-    /// text once that system has ended.
-    pub fn boot_from_empty_disks(&self) -> Result<String> {
-        self.shut_down()?;
-        let mut qemu = Command::new("timeout");
-        qemu.args(
-            "600 qemu-system-x86_64 -nodefaults -no-reboot -display none -vga std -serial stdio -m 1024"
-                .split(' '),
-        );
-        for disk in 0..self.disks {
-            qemu.arg("-drive").arg(format!("file=disk{disk},format=raw,if=virtio,cache=unsafe"));
-        }
-        let ended = Process::run(qemu.current_dir(self.folder.path()))?;
-        Ok(ended.stdout + &ended.stderr)
-    }
-
     fn shut_down(&self) -> Result<()> {
         self.qemu.borrow_mut().send("systemctl poweroff")?;
         self.qemu.borrow().wait_for_end().with_context(|| console(self.folder.path()))

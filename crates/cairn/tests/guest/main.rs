@@ -4,7 +4,6 @@ mod crashes;
 mod finding;
 mod nights;
 mod quotas;
-mod rebuilding;
 mod record;
 mod room;
 mod serving;

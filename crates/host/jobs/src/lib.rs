@@ -9,7 +9,6 @@ mod dumps;
 pub mod file;
 mod guests;
 mod identity;
-mod layout;
 mod listener;
 mod model;
 mod night;

@@ -61,8 +61,6 @@ pub struct Files {
     pub exclude_larger_than: Option<u64>,
     pub one_file_system: bool,
     pub snapshot: Option<Snapshot>,
-    /// Whether it first writes down how the machine's disks are laid out.
-    pub saves_layout: bool,
 }
 
 /// The files are read from snapshots of their volumes.

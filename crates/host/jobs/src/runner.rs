@@ -226,13 +226,6 @@ impl Run<'_> {
                 unless_stopped(child.with_variable(place::VARIABLE, &self.place_name).run(), stop).await?;
             }
             let Some(files) = job.files() else { return Ok(None) };
-            // The files are worth saving without it.
-            if files.saves_layout
-                && let Err(cause) = self.on_a_thread(crate::layout::save, stop).await
-            {
-                self.tell(Notice::Flaw { path: "/".into(), problem: cause.message.clone() });
-                self.doubt.get_or_insert(cause.message);
-            }
             let owned = files.clone();
             let (listed, mut filter) = self.on_a_thread(move || save::read_lists(&owned), stop).await?;
             self.take_listed(files, listed)?;

@@ -119,7 +119,6 @@ impl Args {
                 Input::Command { words: self.paths, save_as: self.stdin_filename.unwrap_or("stdin".into()) }
             }
             None => Input::Files(Files {
-                saves_layout: false,
                 paths: self.paths.into_iter().map(PathBuf::from).collect(),
                 files_from: self.files_from,
                 read_from: self.read_from,

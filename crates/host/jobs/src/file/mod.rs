@@ -13,7 +13,7 @@ use cairn_ledger::OrderKind;
 use serde::Deserialize;
 use toml::Spanned;
 
-use crate::{Dump, Files, Input, Job, Names, Options, Script, Snapshot, layout, values};
+use crate::{Dump, Files, Input, Job, Names, Options, Script, Snapshot, values};
 
 /// One dump that hangs mustn't cost the others their snapshot. The packaged units end a run after two silent hours.
 const DUMP_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -58,9 +58,6 @@ struct Written {
     exclude_larger_than: Text,
     exclude_caches: bool,
     one_file_system: bool,
-    /// Saves a script that lays the disks out again. It is off because only a backup of the whole machine has a use for it. Turn
-    /// it on in that job, as the packaged file does. See `journal/booting-a-dead-server.md`.
-    layout: bool,
     options: Texts,
     before: Commands,
     after: Commands,
@@ -276,13 +273,8 @@ impl Written {
     }
 
     fn files(&self) -> Result<Files, Mistake> {
-        let mut paths = each(&self.paths, whole_path)?;
-        if self.layout && !paths.iter().any(|path| Path::new(layout::FOLDER).starts_with(path)) {
-            paths.push(layout::FOLDER.into());
-        }
         Ok(Files {
-            paths,
-            saves_layout: self.layout,
+            paths: each(&self.paths, whole_path)?,
             files_from: each(&self.files_from, whole_path)?,
             exclude: each(&self.exclude, options::pattern)?,
             exclude_files: each(&self.exclude_file, whole_path)?,
