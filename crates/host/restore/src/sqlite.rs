@@ -13,8 +13,8 @@ const PATHS_AT_ONCE: usize = 64;
 pub async fn saved_logs(tree: &Tree, path: &SnapshotPath) -> Result<Vec<SnapshotPath>> {
     let Some(name) = path.components().last() else { return Ok(Vec::new()) };
     let mut logs = Vec::new();
-    for part in 1..SHARED_MEMORY {
-        let log = path.parent().join(&[name, SUFFIXES[part]].concat());
+    for (part, log) in names_of(name).iter().enumerate().take(SHARED_MEMORY).skip(1) {
+        let log = path.parent().join(log);
         let begins_so = async {
             Result::<bool>::Ok(match tree.resolve(&log).await?.pop() {
                 Some(file @ Entry { kind: Kind::File(_), .. }) => {
