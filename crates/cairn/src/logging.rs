@@ -39,6 +39,14 @@ impl Options {
         let logs = tracing_subscriber::fmt().with_max_level(level).log_internal_errors(false);
         let logs = logs.with_ansi(false).with_writer(std::io::stderr);
         output::NOTES_ARE_JSON.store(self.log_format == Format::Json, Relaxed);
+        if self.log_format == Format::Text {
+            // The usual hook writes past the lock that `silence_other_threads` takes.
+            let usual = std::panic::take_hook();
+            std::panic::set_hook(Box::new(move |panic| {
+                let _turn = std::io::stderr().lock();
+                usual(panic)
+            }));
+        }
         match self.log_format {
             Format::Json => {
                 std::panic::set_hook(Box::new(|panic| output::note_as("ERROR", &panic.to_string())));
@@ -48,6 +56,12 @@ impl Options {
             Format::Text => logs.without_time().with_target(false).finish().with(own).init(),
         }
     }
+}
+
+/// Keeps standard error for this thread until the process ends, so that nothing follows a command's last line. A command
+/// doesn't wait for threads that may be stuck on a disk, and those may still have something to say.
+pub fn silence_other_threads() {
+    std::mem::forget(std::io::stderr().lock());
 }
 
 pub fn report_failure(error: &Error) {
@@ -88,4 +102,33 @@ pub fn refuse_usage(error: clap::Error) -> ! {
         }
     }
     std::process::exit(error.exit_code())
+}
+
+#[test]
+fn no_other_thread_speaks_after_a_commands_error() -> std::io::Result<()> {
+    const IS_CHILD: &str = "CAIRN_TEST_LAST_LINE";
+    if std::env::var_os(IS_CHILD).is_none() {
+        let mut child = std::process::Command::new(std::env::current_exe()?);
+        child.args(["--nocapture", "no_other_thread_speaks_after_a_commands_error"]).env(IS_CHILD, "1");
+        let said = String::from_utf8_lossy(&child.output()?.stderr).into_owned();
+        let last = r#"{"error":{"code":"invalid","message":"stopped"}}"#;
+        assert_eq!(said, format!("error: stopped\n{last}\n"));
+        return Ok(());
+    }
+    Options { log_level: None, log_format: Format::Text }.start(false, true);
+    silence_other_threads();
+    report_failure(&cairn_core::error!(Invalid, "stopped"));
+    for speak in [|| output::note("a note"), || tracing::warn!("a warning"), || panic!("a panic")] {
+        let (tell, told) = std::sync::mpsc::channel();
+        let thread = std::thread::spawn(move || {
+            tell.send(std::fs::canonicalize("/proc/thread-self")).unwrap();
+            speak()
+        });
+        let stat = told.recv().unwrap()?.join("stat");
+        let waits = || std::fs::read_to_string(&stat).is_ok_and(|stat| stat.contains(") S "));
+        while !thread.is_finished() && !waits() {
+            std::thread::yield_now();
+        }
+    }
+    std::process::exit(1)
 }

@@ -3,7 +3,9 @@
 use std::{
     fs,
     os::unix::process::{CommandExt, ExitStatusExt},
+    path::{Path, PathBuf},
     process::{Child, Command, Stdio},
+    sync::OnceLock,
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -19,6 +21,15 @@ use crate::record::Ending;
 /// A command waits out an outage of five minutes. One that takes much longer hangs.
 const HANG_AFTER: Duration = Duration::from_secs(400);
 pub const POLL: Duration = Duration::from_millis(20);
+
+/// The binary of an earlier release. Those up to 0.7.0 may print a warning after a command's error.
+static EARLIER: OnceLock<PathBuf> = OnceLock::new();
+
+pub fn note_earlier_release(binary: &Path) -> Result<()> {
+    let binary = binary.canonicalize().with_context(|| format!("can't find {binary:?}"))?;
+    EARLIER.get_or_init(|| binary);
+    Ok(())
+}
 
 /// The process group of all children. In the audit's own, a frozen one would get SIGHUP from the kernel when the shell
 /// that started the run exits, since that orphans the group. Ctrl-C doesn't reach this one, so its leader kills it
@@ -100,14 +111,26 @@ pub struct Running {
     log: NamedTempFile,
     stopped_with: Option<i32>,
     may_doubt_list: bool,
+    is_of_earlier_release: bool,
 }
 
 impl Running {
     pub fn start(command: &mut Command) -> Result<Self> {
         let (output, log) = (NamedTempFile::new()?, NamedTempFile::new()?);
+        // The hosts' link leads to the earlier release first, so it is read before the command starts.
+        let is_of_earlier_release = EARLIER
+            .get()
+            .is_some_and(|it| fs::canonicalize(command.get_program()).is_ok_and(|own| own == *it));
         let process = Process::start(command.stdout(output.reopen()?).stderr(log.reopen()?))?;
         let is_backup = command.get_args().any(|word| word == "backup" || word == "run");
-        Ok(Self { process, output, log, stopped_with: None, may_doubt_list: !is_backup })
+        Ok(Self {
+            process,
+            output,
+            log,
+            stopped_with: None,
+            may_doubt_list: !is_backup,
+            is_of_earlier_release,
+        })
     }
 
     /// No node is away, so a warning that says otherwise is a flaw.
@@ -140,7 +163,8 @@ impl Running {
         }
         let (status, log) = (self.process.0.wait()?, self.log()?);
         let output = serde_json::from_slice(&fs::read(self.output.path())?);
-        let message = last_words(&log);
+        let (code, said) = up_to_error(&log);
+        let message = last_words(said);
         let ending = match (status.code(), &output) {
             (Some(0), Ok(_)) => Ending::Succeeded,
             // A listing warns while half of the nodes are away. It must be whole all the same.
@@ -155,8 +179,17 @@ impl Running {
             }
             (Some(3), Ok(_)) if !message.is_empty() => Ending::Flawed,
             (Some(0), Err(error)) => Ending::Broke(format!("its output isn't as documented: {error}")),
-            (Some(1), _) if self.stopped_with.is_some() && message.contains("interrupted") => Ending::Killed,
-            (Some(1), _) if !message.is_empty() => Ending::Failed(with_code(message, &log)),
+            (Some(1), _)
+                if self.stopped_with.is_some() && said.len() < log.len() && !self.is_of_earlier_release =>
+            {
+                Ending::Broke(format!("a line follows its error: {log}"))
+            }
+            (Some(1), _) if self.stopped_with.is_some() && code.as_deref() == Some("interrupted") => {
+                Ending::Killed
+            }
+            (Some(1), _) if !message.is_empty() => {
+                Ending::Failed(code.map(|code| format!("{message} [{code}]")).unwrap_or(message))
+            }
             (None, _) if status.signal() == self.stopped_with => Ending::Killed,
             _ => Ending::Broke(format!("{status}: {log}")),
         };
@@ -164,13 +197,18 @@ impl Running {
     }
 }
 
-/// The last line of the log has the error's code.
-fn with_code(message: String, log: &str) -> String {
-    let last: serde_json::Value = log.lines().last().and_then(|line| line.parse().ok()).unwrap_or_default();
-    match last["error"]["code"].as_str() {
-        Some(code) => format!("{message} [{code}]"),
-        None => message,
+/// The code of a command's error, and its log up to the line that has it.
+fn up_to_error(log: &str) -> (Option<String>, &str) {
+    let mut end = log.len();
+    for line in log.split_inclusive('\n').rev() {
+        let entry: serde_json::Value = line.parse().unwrap_or_default();
+        let logged = entry["code"].as_str().filter(|_| entry["level"] == "ERROR");
+        if let Some(code) = entry["error"]["code"].as_str().or(logged) {
+            return (Some(code.to_owned()), &log[..end]);
+        }
+        end -= line.len();
     }
+    (None, log)
 }
 
 /// In a log of JSON lines, only an error counts as a message.
@@ -205,6 +243,19 @@ mod tests {
                 running.process.signal(other).unwrap();
             }
             running.stop_with(Signal::TERM).unwrap();
+            assert_eq!(running.finish::<()>().unwrap().0 == Ending::Killed, is_excused);
+        }
+    }
+
+    #[test]
+    fn only_an_earlier_release_may_warn_after_its_error() {
+        let error = r#"echo 'error: stopped' >&2; echo '{"error":{"code":"interrupted"}}' >&2"#;
+        for (warning, is_earlier, is_excused) in
+            [(":", false, true), ("echo", true, true), ("echo", false, false)]
+        {
+            let script = format!("{error}; {warning} WARN >&2; exit 1");
+            let running = Running::start(Command::new("sh").args(["-c", &script])).unwrap();
+            let running = Running { stopped_with: Some(15), is_of_earlier_release: is_earlier, ..running };
             assert_eq!(running.finish::<()>().unwrap().0 == Ending::Killed, is_excused);
         }
     }

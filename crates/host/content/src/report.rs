@@ -156,7 +156,7 @@ impl fmt::Display for LeftOut {
 pub struct Shortage {
     /// What this job's signatures may take.
     pub room_bytes: u64,
-    /// About what they would take with the finest blocks.
+    /// The limit that would let them have the finest blocks, beside the signatures of other jobs.
     pub wanted_bytes: u64,
     pub block_bytes: usize,
     /// Whether some files have no signatures at all.

@@ -128,7 +128,9 @@ impl<'a> Setup<'a> {
             always_scouts,
             walks_in_order,
         });
-        if let Some(shortage) = signatures.and_then(|signatures| signatures.finish(!report.is_stopped())) {
+        let is_complete = !report.is_stopped();
+        // A pass that was stopped hasn't met all its files, and can't tell what they need.
+        if let Some(shortage) = signatures.and_then(|it| it.finish(is_complete)).filter(|_| is_complete) {
             self.observer.short_of_cache(&shortage);
         }
         outcome

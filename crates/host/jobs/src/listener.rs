@@ -131,7 +131,7 @@ impl fmt::Display for Notice {
                     true => "some get no patches".to_owned(),
                     false => format!("each change costs {block_bytes} bytes or more"),
                 },
-                cairn_units::bytes((*wanted_bytes).max(2 * room_bytes)),
+                cairn_units::bytes(*wanted_bytes),
             ),
             Self::CostlyArchives(archives) => {
                 let name = |archive: &Archive| format!("{} ({})", escape(&archive.path), cairn_units::bytes(archive.bytes));

@@ -211,6 +211,7 @@ fn set_up(options: &Options, dir: &Path) -> Result<Cluster> {
     let racks = if options.sites { 2 } else { options.racks.into() };
     let shape = Shape { nodes: options.nodes.into(), racks, disks: options.disks };
     let setup = Setup { acts_large: options.act_large, has_machines: options.machines, ..Setup::default() };
+    options.earlier.as_deref().map(crate::command::note_earlier_release).transpose()?;
     let cairn = options.earlier.as_ref().unwrap_or(&options.cairn);
     let cluster = Cluster::create_with(cairn, &dir.join("cluster"), shape, &options.lease, setup)?;
     cluster.until_healthy().map(|_| cluster)

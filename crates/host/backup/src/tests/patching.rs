@@ -256,6 +256,23 @@ fn the_signatures_of_a_deleted_file_go_within_four_weeks_and_those_of_an_idle_on
 }
 
 #[test]
+fn a_job_whose_room_others_have_taken_is_advised_a_limit_that_is_enough() {
+    let mut host = Host::new();
+    host.base_cache_bytes = 1 << 20;
+    let others = host.cache.path().join("signatures");
+    std::fs::create_dir_all(&others).unwrap();
+    std::fs::File::create(others.join("other")).unwrap().set_len(64 << 20).unwrap();
+    let night = |host: &mut Host, seed| {
+        host.write("table", noise(seed, 16 * FILE_BYTES));
+        host.back_up().shortage
+    };
+    let shortage = night(&mut host, 0).unwrap();
+    assert_eq!((shortage.room_bytes, shortage.is_full), (0, true));
+    host.base_cache_bytes = shortage.wanted_bytes;
+    assert_eq!(night(&mut host, 1), None);
+}
+
+#[test]
 fn blocks_double_until_a_first_backup_fits_and_every_file_gains_from_its_first_change() {
     let (mut host, room_bytes) = (Host::new(), 8 * FILE_BYTES / 10);
     host.base_cache_bytes = room_bytes as u64;

@@ -60,8 +60,8 @@ pub fn doubt_log(log: &Path) {
     File::open(index_path(log)).and_then(|index| index.set_modified(long_ago)).ok();
 }
 
-/// What the log at `own` may take beside the others. Those of jobs that no longer run are removed first.
-pub fn room_for(own: &Path, limit_bytes: Option<u64>) -> io::Result<u64> {
+/// What the log at `own` may take, and what the others take. Those of jobs that no longer run are removed first.
+pub fn room_for(own: &Path, limit_bytes: Option<u64>) -> io::Result<(u64, u64)> {
     let (mut own_bytes, mut other_bytes) = (0, 0);
     for entry in fs::read_dir(own.parent().expect("a log is inside a folder"))? {
         let path = entry?.path();
@@ -80,5 +80,5 @@ pub fn room_for(own: &Path, limit_bytes: Option<u64>) -> io::Result<u64> {
     let disk = rustix::fs::statvfs(own)?;
     let available = disk.f_bavail.saturating_mul(disk.f_frsize).saturating_add(own_bytes + other_bytes);
     let default = (available / SHARE_OF_FREE).min(MOST_DEFAULT_BYTES);
-    Ok(limit_bytes.unwrap_or(default).min(available / 10 * 9).saturating_sub(other_bytes))
+    Ok((limit_bytes.unwrap_or(default).min(available / 10 * 9).saturating_sub(other_bytes), other_bytes))
 }

@@ -42,6 +42,8 @@ pub struct Log {
     pub was_coarsened: bool,
     /// Whether it has had to leave a record out.
     pub is_full: bool,
+    /// What those records would take with the coarsest blocks.
+    pub refused_bytes: u64,
 }
 
 /// What [`Log::store`] is to keep.
@@ -84,6 +86,7 @@ impl Log {
             began_empty,
             was_coarsened,
             is_full,
+            refused_bytes: 0,
         };
         log.renumber();
         Ok(log)
@@ -184,6 +187,7 @@ impl Log {
                 record.doublings = self.index.doublings;
                 *record.bytes = sealer.coarsen(mem::take(record.bytes), record.doublings).unwrap_or_default();
             } else if self.is_full {
+                self.refused_bytes += record.bytes.len() as u64;
                 return Ok(());
             } else {
                 self.shrink(record.bytes.len(), record.doublings, sealer)?;

@@ -41,6 +41,8 @@ const COSTLY_DOUBLINGS: u8 = 3;
 const QUIET_DOUBLINGS: u8 = 2;
 /// With larger chunks the least block grows too, so that a section's sheet stays at 3 MB.
 const USUAL_CHUNK_BYTES: u32 = 64 << 10;
+/// No less is advised. A log without room has nothing to estimate from until a large file is read.
+const LEAST_WANTED_BYTES: u64 = 1 << 20;
 
 pub struct Options<'o> {
     pub cache_folder: &'o Path,
@@ -59,6 +61,8 @@ pub struct Signatures {
     logs: Mutex<Logs>,
     least_doublings: u8,
     is_read_only: bool,
+    /// What the logs of other jobs take of the room that all share.
+    other_bytes: u64,
     /// How much of the lender's log has served for sheets that succeed its own.
     succeeded_bytes: AtomicU64,
     /// Whether some chunk could have been patched. A host whose large files never change loses nothing by a small cache.
@@ -132,14 +136,24 @@ impl Signatures {
         }
         let mut lender = parent_source.filter(|&other| other != source).and_then(|it| open(it, true).ok());
         let mut own = open(source, is_read_only).or_else(|e| lender.take_if(|_| is_read_only).ok_or(e))?;
+        let mut other_bytes = 0;
         if !is_read_only {
-            own.room_bytes = folder::room_for(own.path(), limit_bytes)?;
+            (own.room_bytes, other_bytes) = folder::room_for(own.path(), limit_bytes)?;
         }
         let least_doublings = (chunk_bytes / USUAL_CHUNK_BYTES).max(1).ilog2() as u8;
         own.index.doublings = own.index.doublings.max(least_doublings);
         let (sealer, logs) = (Sealer::new(&keys.host), Mutex::new(Logs { own, lender, buffer: Vec::new() }));
         let (folder, (succeeded_bytes, was_asked)) = (cache_folder.to_owned(), Default::default());
-        Ok(Self { sealer, folder, logs, least_doublings, is_read_only, succeeded_bytes, was_asked })
+        Ok(Self {
+            sealer,
+            folder,
+            logs,
+            least_doublings,
+            is_read_only,
+            other_bytes,
+            succeeded_bytes,
+            was_asked,
+        })
     }
 
     pub fn signer(&self) -> &Signer {
@@ -219,10 +233,13 @@ impl Signatures {
         }
         let sheets = own.index.slots.iter().filter(|slot| slot.doublings < MOST_DOUBLINGS);
         let finest = |bytes: u64, doublings: u8| bytes << doublings.saturating_sub(self.least_doublings);
-        let wanted_bytes = match own.index.doublings {
-            MOST_DOUBLINGS => finest(own.live_bytes().max(own.room_bytes), MOST_DOUBLINGS),
+        let own_bytes = match own.index.doublings {
+            MOST_DOUBLINGS => {
+                finest((own.live_bytes() + own.refused_bytes).max(own.room_bytes), MOST_DOUBLINGS)
+            }
             _ => sheets.map(|slot| finest(slot.len.into(), slot.doublings)).sum(),
         };
+        let wanted_bytes = self.other_bytes + own_bytes.max(2 * own.room_bytes).max(LEAST_WANTED_BYTES);
         let is_costly = own.index.doublings >= self.least_doublings + COSTLY_DOUBLINGS;
         (own.was_coarsened || (self.was_asked.load(Relaxed) && (own.is_full || is_costly))).then(|| {
             Shortage {
