@@ -70,6 +70,9 @@ fn text(erased: &Erased, is_undo: bool) -> String {
     text += &match (is_undo, erased.dry_run) {
         (false, true) => format!("would erase {}", summary(erased, "from")),
         (false, false) => format!("erased {}", summary(erased, "from")),
+        (true, _) if erased.snapshots.is_empty() && erased.unfinished.is_empty() => {
+            "the erasure has been undone already".into()
+        }
         (true, true) => format!("would bring back {}", summary(erased, "in")),
         (true, false) => format!("brought back {}", summary(erased, "in")),
     };

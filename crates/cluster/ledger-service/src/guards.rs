@@ -3,7 +3,7 @@
 
 use cairn_core::{Build, Level, Principal, Result, ensure};
 use cairn_ledger::{
-    Command, Ledger, Role,
+    Command, Ledger, RevisedSnapshot, Role,
     messages::{LeaderRpc, ToLeader},
 };
 
@@ -74,6 +74,18 @@ fn check_state(ledger: &Ledger, peer: Principal, command: &Command) -> Result<()
         Command::Forget(_) => ledger.check_fill_is_checked(),
         Command::Discard { grace } => {
             ledger.check_not_recovering().and_then(|()| policy.check_may_spare_only(peer, *grace))
+        }
+        Command::Revise(revisions) => {
+            let damaged = ledger.snapshots().damaged();
+            let harms = |new: &RevisedSnapshot| {
+                damaged.contains(&new.made_from) && !damaged.contains(&new.record.id())
+            };
+            ensure!(
+                !revisions.snapshots.iter().any(harms),
+                Stale,
+                "a whole snapshot would be replaced by a version that is damaged"
+            );
+            Ok(())
         }
         Command::SetPolicy(new) => policy.check_may_spare_only(peer, new.grace()),
         Command::RaiseLevel { .. } => Err(cairn_core::error!(

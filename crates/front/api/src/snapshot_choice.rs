@@ -236,8 +236,10 @@ impl Which {
         let pinned = match mirror {
             None => {
                 let cluster = call.cluster()?;
-                let id = choice.find(&cluster.ledger, host.map(Into::into)).await?;
-                Pinned::open(&cluster, id, |record| credential.keys_for(record)).await?
+                match choice.find(&cluster.ledger, host.map(Into::into)).await {
+                    Ok(id) => Pinned::open(&cluster, id, |record| credential.keys_for(record)).await?,
+                    Err(error) => crate::erase::open_former(call, choice, host, error).await?,
+                }
             }
             Some(mirror) => {
                 let matching = mirrors::snapshots(call, &mirror, host, choice.ids()).await?;

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 
 use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{Result, SnapshotId};
-use cairn_format::tree::Kind;
 use cairn_ledger::queries::GetPosition;
 use cairn_snapshot::read::SnapshotPath;
 
 use crate::{
-    scan::Scan,
+    difference::Difference,
     versions::{Version, outermost, stored},
 };
 
@@ -29,23 +28,31 @@ impl<'a> History<'a> {
     }
 
     /// A mirror lacks a version that came and went between two pushes, and so does a cluster that is filled from it.
-    /// The trees then show what was erased.
+    /// The trees then show what was erased. The order of the revisions can't, since an undo is later than the version that it
+    /// replaces, and has more.
     pub async fn traced(cluster: &Cluster, versions: &'a [Version]) -> Result<Self> {
         let (mut history, mut formers) = (Self::recorded(versions), BTreeMap::<_, Vec<_>>::new());
         for former in versions.iter().filter(|it| it.is_former()) {
             formers.entry(former.kept.snapshot.lasting_id()).or_default().push(former);
         }
+        formers.values_mut().for_each(|kept| kept.sort_by_cached_key(|it| it.record().revised_by()));
         let reader = ChunkReader::for_a_command(cluster, cluster.ledger.ask(GetPosition).await?);
         for version in versions {
             let Some((paths, None)) = history.last_step(version) else { continue };
             let kept = formers.get(&version.kept.snapshot.lasting_id()).into_iter().flatten();
             let earlier = kept.filter(|it| it.record().revised_by() < version.record().revised_by());
-            let Some(&goal) = earlier.max_by_key(|it| it.record().revised_by()) else { continue };
-            let Some(mut lacking) = lacking(&reader, goal, version).await? else { continue };
-            let paths = Vec::from_iter(paths.iter().filter_map(|path| SnapshotPath::parse(path).ok()));
-            let places = goal.places_of(&paths);
-            lacking.retain(|path| !places.contains(path));
-            history.bridges.insert(version.id(), (stored(&outermost([paths, lacking].concat())), goal));
+            for &goal in earlier.rev() {
+                let Difference { mut gained, loses, is_partial, .. } =
+                    Difference::of(&reader, version, goal).await?;
+                if loses || is_partial || gained.is_empty() {
+                    continue;
+                }
+                let paths = Vec::from_iter(paths.iter().filter_map(|path| SnapshotPath::parse(path).ok()));
+                let places = goal.places_of(&paths);
+                gained.retain(|path| !places.contains(path));
+                history.bridges.insert(version.id(), (stored(&outermost([paths, gained].concat())), goal));
+                break;
+            }
         }
         Ok(history)
     }
@@ -74,29 +81,6 @@ impl<'a> History<'a> {
         }
         erasures
     }
-}
-
-/// The outermost paths that only the `earlier` version has. `None` if a listing can't be read.
-async fn lacking(
-    reader: &ChunkReader,
-    earlier: &Version,
-    later: &Version,
-) -> Result<Option<Vec<SnapshotPath>>> {
-    let (scan, mut paths) = (Scan::new(reader, later.keys, false), Vec::new());
-    let mut ahead = vec![(SnapshotPath::root(), earlier.details.root, later.details.root)];
-    while let Some((folder, old, new)) = ahead.pop() {
-        let (Ok(old), Ok(new)) = (scan.list(old).await?, scan.list(new).await?) else { return Ok(None) };
-        for entry in old.entries {
-            match (entry.kind, new.get(&entry.name).map(|it| &it.kind)) {
-                (_, None) => paths.push(folder.join(&entry.name)),
-                (Kind::Directory(old), Some(&Kind::Directory(new))) if old != new => {
-                    ahead.push((folder.join(&entry.name), old, new));
-                }
-                _ => {}
-            }
-        }
-    }
-    Ok(Some(paths))
 }
 
 #[cfg(test)]

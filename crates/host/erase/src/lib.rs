@@ -4,6 +4,7 @@
 //! regions that must change ([`rewrite`]), and commits new records under the old ids ([`output`]). It keeps no state of its
 //! own: a pass that follows a killed one finds what is left to do in the snapshots themselves.
 
+mod difference;
 mod history;
 mod layers;
 mod mirrored;
@@ -32,7 +33,7 @@ use tokio::time::sleep;
 
 pub use self::{
     mirrored::{Search, Verdict},
-    undo::{Pending, mend, pending},
+    undo::{Pending, REFUSED_UNDO_HOLD, mend, pending},
 };
 use self::{output::Output, rewrite::Rewriter, survey::Survey, versions::Version};
 

@@ -1,23 +1,31 @@
 //! The erasures whose former versions are still in the trash, and taking one back.
+//!
+//! An undo only adds: what it makes has all that the present version has, and is no more damaged.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use cairn_client::Cluster;
+use cairn_client::{ChunkReader, Cluster};
 use cairn_core::{Result, SnapshotId, Timestamp, ensure, error, escape};
 use cairn_format::keys::Key;
-use cairn_ledger::{Wholeness, team::GetLock};
+use cairn_ledger::{Command, Wholeness, queries::GetPosition, team::GetLock};
 use cairn_snapshot::read::SnapshotPath;
 
 use crate::{
     Eraser, Progress, Report,
+    difference::Difference,
     history::History,
     output::Output,
     pause_before_retry,
     versions::{self, Version},
 };
+
+/// It keeps the former versions that an undo couldn't bring back, so that the admin can restore what is left of them.
+pub const REFUSED_UNDO_HOLD: &str = "refused-undo";
+/// Keeps a command small.
+const HELD_AT_ONCE: usize = 10_000;
 
 /// An erasure whose data the cluster still keeps.
 #[derive(Default)]
@@ -77,14 +85,17 @@ pub async fn mend(cluster: Cluster, admin: Key, host: String, dry_run: bool) -> 
 }
 
 impl Eraser {
-    /// Takes back the erasure of exactly these paths. [`Report::doubts`] has the snapshots for which it is too late.
+    /// Takes back the erasure of exactly these paths. [`Report::doubts`] has the snapshots that stay as they are.
     pub async fn undo(&self, dry_run: bool) -> Result<Report> {
         let (mut progress, mut attempts) = (Progress::default(), 0);
-        while let Err(cause) = self.try_to_undo(dry_run, &mut progress).await {
-            pause_before_retry(cause, &mut attempts).await?;
-        }
+        let is_known = loop {
+            match self.try_to_undo(dry_run, &mut progress).await {
+                Err(cause) => pause_before_retry(cause, &mut attempts).await?,
+                Ok(is_known) => break is_known,
+            }
+        };
         ensure!(
-            !progress.report.changed.is_empty(),
+            is_known || !progress.report.changed.is_empty(),
             NoSuchPath,
             "no erasure of exactly these paths can be undone; `cairn erase --host {} --list` shows those that can",
             escape(&self.host)
@@ -92,12 +103,18 @@ impl Eraser {
         Ok(progress.report)
     }
 
-    async fn try_to_undo(&self, dry_run: bool, progress: &mut Progress) -> Result<()> {
+    /// Says whether there is a version to go back to, or one which shows that the erasure has been undone already.
+    async fn try_to_undo(&self, dry_run: bool, progress: &mut Progress) -> Result<bool> {
         let (versions, _) = versions::list(&self.cluster.ledger, &self.admin, &self.host).await?;
         let history = History::traced(&self.cluster, &versions).await?;
         let (wanted, mut goals) = (self.stored_paths(), BTreeMap::new());
+        let has_erased = |it: &Version| it.private.erasure.as_ref().is_some_and(|it| it.paths == wanted);
+        let mut is_undone = versions.iter().any(|it| it.is_former() && has_erased(it));
+        progress.report.doubts.clear();
         for version in versions.iter().filter(|version| !version.is_former()) {
             let erasures = history.erasures_of(version);
+            // A chain that ends at a purged version may hide the erasure.
+            is_undone &= erasures.iter().all(|(paths, former)| *paths != wanted && former.is_some());
             let (own, earlier) =
                 erasures.split_at(erasures.iter().take_while(|(paths, _)| *paths == wanted).count());
             // The version before it also has what the later erasure took out.
@@ -113,16 +130,51 @@ impl Eraser {
             }
             if own.last().is_some_and(|(_, former)| former.is_none()) {
                 progress.report.doubts.insert(version.id(), error!(NotFound, "its grace period is over"));
-            } else if own.is_empty()
-                && !earlier.is_empty()
-                && version.private.erasure.as_ref().is_some_and(|it| it.paths == wanted)
-            {
+            } else if own.is_empty() && !earlier.is_empty() && has_erased(version) {
                 let reason =
                     error!(NotFound, "it can be undone only together with an earlier erasure; see --list");
                 progress.report.doubts.insert(version.id(), reason);
             }
         }
-        self.go_back(&history, goals, dry_run, progress).await
+        let is_known = !goals.is_empty() || is_undone;
+        self.refuse_harmful(&history, &mut goals, dry_run, &mut progress.report).await?;
+        self.go_back(&history, goals, dry_run, progress).await.map(|()| is_known)
+    }
+
+    /// Takes out the goals that would cost their snapshots something, and holds those.
+    async fn refuse_harmful(
+        &self,
+        history: &History<'_>,
+        goals: &mut BTreeMap<SnapshotId, &Version>,
+        dry_run: bool,
+        report: &mut Report,
+    ) -> Result<()> {
+        let (ledger, mut snapshots) = (&self.cluster.ledger, Vec::new());
+        let reader = ChunkReader::for_a_command(&self.cluster, ledger.ask(GetPosition).await?);
+        for (id, goal) in goals.clone() {
+            let present = history.by_id[&id];
+            if only_adds(&reader, present, goal).await? {
+                continue;
+            }
+            let keeping = match present.kept.in_trash {
+                None => format!("The hold {REFUSED_UNDO_HOLD} keeps that until you release it"),
+                Some(_) => "To keep that, undelete the snapshot and run this again".into(),
+            };
+            let reason = error!(
+                Corrupt,
+                "the version before the erasure is damaged, so the snapshot would lose by it; `cairn restore {} FOLDER --host {}` \
+                 gives what is left of that version. {keeping}",
+                goal.id(),
+                self.host
+            );
+            report.doubts.insert(id, reason);
+            goals.remove(&id);
+            snapshots.extend(present.kept.in_trash.is_none().then_some(id));
+        }
+        for snapshots in snapshots.chunks(HELD_AT_ONCE).filter(|_| !dry_run).map(<[_]>::to_vec) {
+            ledger.submit(Command::AddHold { name: REFUSED_UNDO_HOLD.into(), host: None, snapshots }).await?;
+        }
+        Ok(())
     }
 
     /// `goals` has the former version that each snapshot is to be like again.
@@ -147,4 +199,21 @@ impl Eraser {
         }
         Ok(())
     }
+}
+
+/// A loss that comes after this has looked makes the leader refuse the revision, and the undo then looks again.
+async fn only_adds(reader: &ChunkReader, present: &Version, goal: &Version) -> Result<bool> {
+    let wholeness = [present, goal].map(|version| version.kept.wholeness);
+    ensure!(
+        !wholeness.contains(&Wholeness::Unassessed),
+        Stale,
+        "a pack was lost, and the cluster must first find out which snapshots that has hit"
+    );
+    let Difference { loses, changes_files, .. } = Difference::of(reader, present, goal).await?;
+    Ok(match wholeness {
+        [_, Wholeness::Whole] => !loses,
+        // The files that they share are in the same chunks, so each is as readable as before.
+        [Wholeness::Damaged, _] => !loses && !changes_files,
+        _ => false,
+    })
 }

@@ -3,9 +3,11 @@
 mod bases;
 mod disks;
 mod mishaps;
+mod model;
 mod other_names;
 mod site;
 mod successors;
+mod undoing;
 mod views;
 
 use std::fs;

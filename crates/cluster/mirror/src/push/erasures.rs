@@ -27,7 +27,9 @@ impl Revising {
         let hosts = remnant_of(ledger, rows);
         let meant = hosts.host_meant(Principal::Admin, &self.host);
         let own = rows.iter().filter(|row| meant == Some(hosts.owner_of(row.host, &row.record)));
-        own.map(|row| row.record.id()).filter(|&id| ledger.snapshots().get_kept(id).is_none()).collect()
+        // An erasure can't revise one that is merely pinned.
+        let is_revisable = |id| ledger.snapshots().is_listed(id) || ledger.snapshots().in_trash(id).is_some();
+        own.map(|row| row.record.id()).filter(|&id| !is_revisable(id)).collect()
     }
 }
 

@@ -4,10 +4,10 @@ mod mirrors;
 
 use std::time::Duration;
 
-use cairn_core::{Result, SnapshotId, Timestamp, escape};
+use cairn_core::{Error, ErrorCode, Result, SnapshotId, Timestamp, escape};
 use cairn_erase::{Eraser, Report};
-use cairn_ledger::team::ListOperators;
-use cairn_snapshot::read::SnapshotPath;
+use cairn_ledger::{team::ListOperators, versions::ListVersions};
+use cairn_snapshot::read::{Choice, Pinned, SnapshotPath};
 use serde::Serialize;
 
 use crate::{
@@ -73,6 +73,8 @@ pub struct Pending {
 
 pub async fn erase(call: &Call, request: &Request) -> Result<Erased> {
     let (eraser, host) = (eraser(call, request).await?, escape(&request.host));
+    // A snapshot that the list lacks may come back with the paths.
+    call.doubt_list_unless_current().await?;
     let on_wait = |count| {
         call.inform(
             Topic::Erasure,
@@ -80,7 +82,7 @@ pub async fn erase(call: &Call, request: &Request) -> Result<Erased> {
         )
     };
     let report = match eraser.erase(request.dry_run, on_wait).await {
-        Err(error) if error.code == cairn_core::ErrorCode::NoSuchPath => {
+        Err(error) if error.code == ErrorCode::NoSuchPath => {
             for Unfinished { id, reason } in
                 mirrors::revise(call, request).await?.what_stays(call, &eraser, &Report::default()).await
             {
@@ -137,18 +139,54 @@ pub async fn erase(call: &Call, request: &Request) -> Result<Erased> {
 
 pub async fn undo(call: &Call, request: &Request) -> Result<Erased> {
     let eraser = eraser(call, request).await?;
-    let mut undone = reply(request, eraser.paths(), eraser.undo(request.dry_run).await?);
-    undone.is_complete &= mirrors::revise(call, request).await?.are_all_told;
+    end_undo(call, request, eraser.paths(), eraser.undo(request.dry_run).await).await
+}
+
+/// The mirrors are told even if nothing was left to do here, since an earlier run may not have reached them.
+async fn end_undo(
+    call: &Call,
+    request: &Request,
+    paths: &[SnapshotPath],
+    outcome: Result<Report>,
+) -> Result<Erased> {
+    let report = match outcome {
+        Err(error) if !matches!(error.code, ErrorCode::NoSuchPath | ErrorCode::NoSuchSnapshot) => {
+            return Err(error);
+        }
+        report => report,
+    };
+    let are_all_told = mirrors::revise(call, request).await?.are_all_told;
+    let mut undone = reply(request, paths, report?);
+    undone.is_complete &= are_all_told;
     Ok(undone)
+}
+
+/// Lets the admin read a former version by the id that a refused undo gave. `error` is why no snapshot has that id.
+pub(crate) async fn open_former(
+    call: &Call,
+    choice: Choice,
+    host: Option<&str>,
+    error: Error,
+) -> Result<Pinned> {
+    let (credential, ids) = (call.credential()?, choice.ids());
+    let is_meant =
+        error.code == ErrorCode::NoSuchSnapshot && ids.start() == ids.end() && credential.admin().is_ok();
+    let Some(host) = host.filter(|_| is_meant) else { return Err(error) };
+    let page = call.ledger()?.ask(ListVersions { host: host.into(), first: *ids.start() }).await?;
+    let found = page.versions.first().map(|version| &version.snapshot).filter(|it| ids.contains(&it.id));
+    let Some((id, snapshot)) = found.and_then(|it| Some((it.id, it.former_of?))) else { return Err(error) };
+    call.warn(
+        Topic::Erasure,
+        format!("{id} is a former version of snapshot {snapshot}, and may show erased paths"),
+    );
+    Pinned::open_former(&call.cluster()?, id, |record| credential.keys_for(record)).await
 }
 
 /// Takes damaged snapshots back to a version that is whole. The request's paths don't count.
 pub async fn mend(call: &Call, request: &Request) -> Result<Erased> {
     let admin = call.credential()?.admin()?.key;
-    let report = cairn_erase::mend(call.cluster()?, admin, request.host.clone(), request.dry_run).await?;
-    let mut mended = reply(request, &[], report);
-    mended.is_complete &= mirrors::revise(call, request).await?.are_all_told;
-    Ok(mended)
+    let report = cairn_erase::mend(call.cluster()?, admin, request.host.clone(), request.dry_run).await;
+    end_undo(call, request, &[], report).await
 }
 
 /// Oldest first.

@@ -28,7 +28,13 @@ async fn erasures_of(call: &Call) -> Result<Vec<Erasure>> {
         let paths = paths.iter().map(|path| SnapshotPath::parse(path)).collect::<Result<_>>()?;
         match notice.is_undo {
             true => all.retain(|erasure| erasure.paths != paths),
-            false => all.push(Erasure { paths, time: notice.time, is_final }),
+            false => {
+                // One erasure may leave several notices, and an undo takes back all.
+                all.iter_mut()
+                    .filter(|it| it.paths == paths)
+                    .for_each(|earlier| earlier.is_final &= is_final);
+                all.push(Erasure { paths, time: notice.time, is_final });
+            }
         }
     }
     Ok(all)

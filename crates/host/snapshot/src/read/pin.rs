@@ -101,11 +101,38 @@ impl Pinned {
         keys_of: impl FnOnce(&SnapshotRecord) -> Result<HostKeys>,
     ) -> Result<Self> {
         let lease = Lease::open(&cluster.ledger, Role::Reader { snapshot: Some(id) }).await?;
-        let parent = lease.opened().parent.clone();
-        if let Some(Err(lie)) = parent.as_ref().map(|parent| parent.snapshot.check_answers(&(id..=id), None))
-        {
+        let answer = lease.opened().parent.as_ref().map(|parent| &parent.snapshot);
+        if let Some(Err(lie)) = answer.map(|snapshot| snapshot.check_answers(&(id..=id), None)) {
             return lease.close().await.and(Err(lie));
         }
+        Self::under(cluster, lease, id, keys_of).await
+    }
+
+    /// The same for a version that an erasure has replaced, by its own id.
+    pub async fn open_former(
+        cluster: &Cluster,
+        id: SnapshotId,
+        keys_of: impl FnOnce(&SnapshotRecord) -> Result<HostKeys>,
+    ) -> Result<Self> {
+        let lease = Lease::read_on(&cluster.ledger, id).await?;
+        let keys_of = |record: &SnapshotRecord| {
+            ensure!(
+                record.former_id() == id,
+                Corrupt,
+                "the node that leads answered with another version than {id}; stop it"
+            );
+            keys_of(record)
+        };
+        Self::under(cluster, lease, id, keys_of).await
+    }
+
+    async fn under(
+        cluster: &Cluster,
+        lease: Lease,
+        id: SnapshotId,
+        keys_of: impl FnOnce(&SnapshotRecord) -> Result<HostKeys>,
+    ) -> Result<Self> {
+        let parent = lease.opened().parent.clone();
         let Some(snapshot) = parent.and_then(|parent| cluster.ledger.as_readable(parent.snapshot)) else {
             let refusal = error!(
                 Denied,
