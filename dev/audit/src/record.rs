@@ -221,8 +221,6 @@ pub enum Event {
         keep_last: usize,
         series: Vec<String>,
     },
-    /// The cluster called this order expired, a day before its time.
-    Lapsed(String),
     /// A host tried to forget a snapshot.
     Overstepped(Ending),
     Collecting,

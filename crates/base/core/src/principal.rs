@@ -35,8 +35,6 @@ pub enum OperatorRole {
     Support(u32),
     /// From level 5. As a monitor, and enrols new hosts into this group.
     Enrol(u32),
-    /// From level 7. As a monitor, and signs orders for hosts.
-    Order,
 }
 
 impl OperatorRole {
@@ -51,7 +49,6 @@ impl OperatorRole {
             Self::Manage => "manage",
             Self::Support(_) => "support",
             Self::Enrol(_) => "enrol",
-            Self::Order => "order",
         }
     }
 }
@@ -68,9 +65,8 @@ impl Principal {
 
     /// Whether it may list the snapshots and jobs of every host.
     pub fn sees_all_hosts(self) -> bool {
-        use OperatorRole::{Enrol, Manage, Monitor, Order, Support};
-        self.is_trusted()
-            || matches!(self.operator_role(), Some(Monitor | Manage | Support(_) | Enrol(_) | Order))
+        use OperatorRole::{Enrol, Manage, Monitor, Support};
+        self.is_trusted() || matches!(self.operator_role(), Some(Monitor | Manage | Support(_) | Enrol(_)))
     }
 
     /// The host that this principal backs up as, or restores for.

@@ -35,8 +35,6 @@ pub enum Access {
     Nodes,
     /// Operators who enrol, and the admin.
     Enrollers,
-    /// Operators who give orders, and the admin.
-    Orderers,
     Admin,
 }
 
@@ -60,7 +58,6 @@ impl Access {
             Self::Leader | Self::Trusted => peer.is_trusted(),
             Self::Nodes => is_node,
             Self::Enrollers => peer == Principal::Admin || matches!(role, Some(OperatorRole::Enrol(_))),
-            Self::Orderers => peer == Principal::Admin || role == Some(OperatorRole::Order),
             Self::Admin => peer == Principal::Admin,
         }
     }

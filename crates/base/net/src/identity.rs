@@ -139,7 +139,6 @@ pub(crate) fn principal_of(certificate: &CertificateDer<'_>) -> Option<Principal
         ["monitor", id] => operator(id, OperatorRole::Monitor)?,
         ["restore", id, host] => operator(id, OperatorRole::Restore(HostId(host.parse().ok()?)))?,
         ["manage", id] => operator(id, OperatorRole::Manage)?,
-        ["order", id] => operator(id, OperatorRole::Order)?,
         ["support", id, group] => operator(id, OperatorRole::Support(group.parse().ok()?))?,
         ["enrol", id, group] => operator(id, OperatorRole::Enrol(group.parse().ok()?))?,
         _ => return None,

@@ -28,7 +28,6 @@ mod mirror;
 mod mount;
 mod node;
 mod operator;
-mod order;
 mod policy;
 mod recover;
 mod restore;
@@ -116,9 +115,6 @@ pub enum Command {
     Status(status::Args),
     /// Enrol, list, limit, revoke and remove hosts
     Host(host::Args),
-    /// Have many hosts restore, run or test a job, without logging in to them
-    #[command(subcommand)]
-    Order(order::Args),
     /// Add, list and revoke limited credentials, so that the admin's can stay offline
     Operator(operator::Args),
     /// Show who enrolled, revoked, forgot, read or changed what, and when
@@ -186,7 +182,6 @@ impl Command {
             Self::Status(args) => status::run(args, context).await,
             Self::Host(args) => host::run(args, context).await,
             Self::Operator(args) => operator::run(args, context).await,
-            Self::Order(args) => Box::pin(order::run(args, context)).await,
             Self::Audit(args) => audit::run(args, context).await,
             Self::Node(args) => node::run(args, context).await,
             Self::Code(args) => code::run(args, context).await,
@@ -217,13 +212,7 @@ impl Command {
     }
 
     pub fn is_backup(&self) -> bool {
-        matches!(
-            self,
-            Self::Backup(_)
-                | Self::Run(_)
-                | Self::Order(order::Args::Take(_))
-                | Self::Vm(vm::Args::Backup(_) | vm::Args::Keep)
-        )
+        matches!(self, Self::Backup(_) | Self::Run(_) | Self::Vm(vm::Args::Backup(_) | vm::Args::Keep))
     }
 
     /// Whether the command runs a node or the API, which take every core and log what they do.

@@ -62,8 +62,6 @@ enum Role {
     Support,
     /// As a monitor, and enrols up to 1,000 new hosts into a group
     Enrol,
-    /// As a monitor, and orders hosts to restore, run or test their jobs. It reads no backup
-    Order,
 }
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
@@ -97,7 +95,6 @@ async fn add(
         (Role::Manage, None) => operators::Role::Manage { reads_reasons: read_reasons },
         (Role::Support, None) => operators::Role::Support { group: group.unwrap_or(0) },
         (Role::Enrol, None) => operators::Role::Enrol { group: group.unwrap_or(0) },
-        (Role::Order, None) => operators::Role::Order,
         _ => return Err(error!(Usage, "--host and --path limit only --role restore")),
     };
     let added = operators::add(context, operators::Add { name, role, valid_for, out }).await?;

@@ -43,7 +43,7 @@ pub struct Args {
     /// After a restart with seals, compare all the jobs' files with their last snapshots, and save nothing
     #[arg(long, conflicts_with_all = ["names", "check", "clean", "now", "nightly", "due", "tries"])]
     confirm_seals: bool,
-    /// Accept the jobs' losses and unfinished restores at or below PATH. May be repeated
+    /// Accept the jobs' losses at or below PATH. May be repeated
     #[arg(long, value_name = "PATH", conflicts_with_all = ["check", "clean", "due", "confirm_seals"])]
     accept_loss: Vec<PathBuf>,
     /// Note there which jobs are saved, and pass over those when run again
@@ -116,8 +116,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         return confirm_seals(&runner, &jobs).await;
     }
     let accepted = args.accept_loss.iter().map(std::path::absolute).collect::<io::Result<Vec<_>>>()?;
-    for job in jobs.iter_mut().filter(|_| !accepted.is_empty()) {
-        cairn_jobs::accept_half_restored(&args.state_dir, job.label(), &accepted)?;
+    for job in jobs.iter_mut() {
         job.options.accept_loss.extend(accepted.iter().cloned());
     }
     let timetable = args.due.then(|| runner.keys().map(|keys| Timetable::read(&args.state_dir, &keys)));

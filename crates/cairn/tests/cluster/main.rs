@@ -31,7 +31,6 @@ mod mirror;
 mod mistakes;
 mod old_copies;
 mod operations;
-mod orders;
 mod reading;
 mod readme;
 mod recovery;

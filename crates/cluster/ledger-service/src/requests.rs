@@ -12,7 +12,6 @@ use cairn_ledger::{
         Contend, GetReport, GetStatus, Heartbeat, LeaderRpc, Pulse, Report, Routed, Status, Submit,
         Submitted, Supersede, ToLeader, WhoLeads,
     },
-    ordering::{AskOrderTurn, FetchOrders, ListOrders, TimedQuery},
     queries::{
         Awaited, GetKeptSnapshot, GetLosses, GetMap, GetMirroring, GetPosition, GetRecovery, HoldsUpMoves,
         ListAwaited, ListHosts, ListSnapshots, Query, Summary, WhichOffered,
@@ -112,9 +111,6 @@ impl LedgerService {
         self.on_leader(router, Self::get_retention);
         self.on_leader(router, Self::query::<cairn_ledger::keeping::GetUsage>);
         self.on_leader(router, Self::get_lock);
-        self.on_leader(router, Self::timed_query::<FetchOrders>);
-        self.on_leader(router, Self::timed_query::<AskOrderTurn>);
-        self.on_leader(router, Self::timed_query::<ListOrders>);
     }
 
     /// Serves `R` while this node leads, and otherwise redirects the caller or passes the request on.
@@ -284,11 +280,6 @@ impl LedgerService {
             return read(&ledger);
         }
         self.env.blocking(move || read(&ledger)).await
-    }
-
-    async fn timed_query<Q: TimedQuery>(self: Arc<Self>, peer: Principal, query: Q) -> Result<Q::Reply> {
-        self.raft.confirm().await?;
-        query.answer(&self.replica.copy(), peer.host(), self.env.wall_clock())
     }
 
     async fn get_lock(self: Arc<Self>, _: Principal, _: GetLock) -> Result<(Lock, Age)> {

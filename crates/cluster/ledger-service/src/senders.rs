@@ -59,7 +59,6 @@ impl LedgerService {
                 | Command::NoteFailure { .. }
                 | Command::NoteRun { .. }
                 | Command::NoteTest(_)
-                | Command::NoteTask { .. }
         );
         ensure!(!is_hosts, Denied, "a node's certificate makes no backups; use a host's credential");
         let is_leaders = matches!(command.access(), Access::Leader | Access::ManagersAndLeader)

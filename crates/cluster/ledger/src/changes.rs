@@ -52,7 +52,7 @@ impl crate::messages::LeaderRpc for Change {
 
     fn access(&self) -> Access {
         match self.last.command.access() {
-            own @ (Access::Enrollers | Access::Orderers) => own,
+            Access::Enrollers => Access::Enrollers,
             _ => Access::ManagersAndLeader,
         }
     }

@@ -17,7 +17,6 @@ pub mod map_pieces;
 mod margin;
 pub mod messages;
 mod node_report;
-pub mod ordering;
 mod pack_list;
 pub mod queries;
 mod replica;

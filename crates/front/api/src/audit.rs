@@ -92,8 +92,6 @@ pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
         let (action, mut details) = describe(event, &map);
         let sealed = match &event.command {
             Command::NoteAccess { path, .. } => Some((path, details.len())),
-            Command::NoteTask { note, .. } => Some((&note.reason, details.len())),
-            Command::NoteTest(test) => test.failure.as_ref().map(|reason| (reason, details.len())),
             // The ids are many, and a table shows only the first details.
             Command::Revise(revisions) => Some((&revisions.paths, 0)),
             _ => None,
@@ -148,25 +146,6 @@ fn describe(event: &Event, map: &ClusterMap) -> (String, Vec<String>) {
         }
         Command::DismissJob { source, .. } => ("job dismiss", vec![cairn_format::series::short_id(*source)]),
         Command::ConfirmJob { source, .. } => ("job confirm", vec![cairn_format::series::short_id(*source)]),
-        Command::PlaceOrder(order) => {
-            let start = [order.terms.kind.name().into(), format!("{:08x}", order.terms.id)];
-            (
-                "order",
-                start
-                    .into_iter()
-                    .chain(crate::orders::options(&order.terms).into_iter().map(Into::into))
-                    .collect(),
-            )
-        }
-        Command::CancelOrder(id) => ("order cancel", vec![format!("{id:08x}")]),
-        Command::NoteTask { order, note } => (
-            "order take",
-            [vec![format!("{order:08x}"), format!("{:?}", note.stage).to_lowercase()], ids()].concat(),
-        ),
-        Command::NoteTest(test) => (
-            "job test",
-            [vec![if test.failure.is_some() { "failed" } else { "passed" }.into()], ids()].concat(),
-        ),
         Command::SetDailyFloor(days) => ("policy set", vec![format!("--daily-floor {days}")]),
         Command::DeclareGone(nodes) => ("declare nodes gone", nodes.iter().flat_map(node).collect()),
         Command::AddHosts(names) => ("host add", names.clone()),

@@ -33,7 +33,6 @@ pub mod mirrors;
 pub mod nodes;
 mod notice;
 pub mod operators;
-pub mod orders;
 pub mod policy;
 pub mod recover;
 pub mod restore;

@@ -50,8 +50,6 @@ pub enum Role {
     Enrol {
         group: u32,
     },
-    /// It decrypts jobs' names and reasons, since an order names a job.
-    Order,
 }
 
 #[derive(Serialize)]
@@ -90,15 +88,12 @@ pub async fn add(call: &Call, Add { name, role, valid_for, out }: Add) -> Result
     credential::check_is_not_admins(&out)?;
     let (own, cluster) = (call.credential()?, call.cluster()?);
     let (admin, ledger) = (own.admin()?, call.ledger()?);
-    let reads_notes = matches!(
-        role,
-        Role::Monitor { reads_reasons: true } | Role::Manage { reads_reasons: true } | Role::Order
-    );
+    let reads_notes =
+        matches!(role, Role::Monitor { reads_reasons: true } | Role::Manage { reads_reasons: true });
     settings_file::check_writable(&out)?;
     let (role, known, path) = match role {
         Role::Support { group } => (OperatorRole::Support(group), None, None),
         Role::Enrol { group } => (OperatorRole::Enrol(group), None, None),
-        Role::Order => (OperatorRole::Order, None, None),
         Role::Monitor { .. } => (OperatorRole::Monitor, None, None),
         Role::Manage { .. } => (OperatorRole::Manage, None, None),
         Role::Restore { host, path } => {

@@ -382,7 +382,6 @@ impl Credential {
         let others = match access {
             Access::Managers => "the admin may do that, or an operator who manages",
             Access::Monitors => "the admin may do that, or an operator who monitors or manages",
-            Access::Orderers => "the admin may do that, or an operator with the role `order`",
             _ => "a host may do that",
         };
         ensure!(self.may(access), Denied, "only {others}, and this is the credential of {}", self.owner());

@@ -188,7 +188,6 @@ fn describe(run: &Run<'_>, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> R
         command,
         doubt: None,
         accepted: accepted.chain(everything).chain(skipped_disks).collect::<Result<_>>()?,
-        acceptance: given.acceptance.clone(),
         time: given.time.unwrap_or_else(|| env.wall_clock()),
         is_import: given.time.is_some(),
         is_forced: given.force,

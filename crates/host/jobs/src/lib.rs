@@ -15,7 +15,6 @@ mod night;
 mod path_list;
 mod place;
 mod process;
-mod restoring;
 mod runner;
 mod save;
 mod script;
@@ -37,9 +36,6 @@ pub use self::{
     model::{Dump, Files, Input, Job, Options, Snapshot, Verbosity},
     night::{Night, NightReport, Verdict},
     process::Attendance,
-    restoring::{
-        Restoring, accept_half_restored, may_be_half_restored, note_saved_first, was_restored_after,
-    },
     runner::{Ending, Outcome, Runner},
     save::Report,
     script::Script,

@@ -97,15 +97,11 @@ pub struct Options {
     pub share_ends: Option<jiff::Timestamp>,
     /// Whether its run was asked to take the time that it needs. This is no option of a job's.
     pub ignores_hours: bool,
-    /// Whether the run is that of a [`Restoring`](crate::Restoring), and so mustn't wait for it.
-    pub precedes_restore: bool,
     /// For a dry run that compares every unchanged file with the last snapshot.
     pub checks_all: bool,
     /// The date of an import.
     pub time: Option<Timestamp>,
     pub accept_loss: Vec<PathBuf>,
-    /// What an order accepts. This is no option of the user's.
-    pub acceptance: Option<cairn_series::Acceptance>,
     pub allow_empty: bool,
     pub allow_empty_dump: bool,
     pub tags: Vec<String>,

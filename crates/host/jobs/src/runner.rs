@@ -16,7 +16,6 @@ use serde::Serialize;
 use crate::{
     Attendance, Input, Job, Listener, Notice, Report, Script, dumps, identity, place,
     process::{Child, Leash},
-    restoring,
     save::{self, Run},
     turn,
 };
@@ -127,12 +126,6 @@ impl Runner<'_> {
             job.scripts()
                 .try_for_each(Script::check_syntax)
                 .map_err(|problem| error!(Invalid, "not run, as {problem}"))?;
-            let may_be_restored = job.files().is_some() && !job.options.precedes_restore;
-            let restores = if may_be_restored {
-                restoring::keep_out(state_dir, job.label(), &*self.listener).await
-            } else {
-                None
-            };
             let folders = [state_dir.into(), self.connection.cache_dir()];
             let has_hooks = job.hooks().next().is_some();
             let turn = if has_hooks { turn::wait(job.label(), folders, &*self.listener).await } else { None };
@@ -145,7 +138,7 @@ impl Runner<'_> {
                     kept => kept.ok(),
                 };
             }
-            Ok((turn, restores))
+            Ok(turn)
         };
         let (saved, failures) = match unless_stopped(turn, &stop).await {
             Ok(_turn) => run.save_and_undo(state_dir, &stop).await,
@@ -173,11 +166,6 @@ impl Run<'_> {
         let doubts = self.job.doubts();
         self.doubt = doubts.first().map(|line| format!("may lack something, since {line}"));
         doubts.into_iter().for_each(|line| self.tell(Notice::Doubt { job: self.job.label().into(), line }));
-        if let Some(problem) = restoring::doubt(state_dir, self.job.label()) {
-            self.tell(Notice::Flaw { path: "/".into(), problem: problem.clone() });
-            self.doubt = Some(problem);
-        }
-        self.spared.extend(restoring::spared(state_dir, self.job.label()));
         // A bad setting fails the backup itself.
         let sources = cairn_backup::sources_of_changes(&self.runner.connection.cache_dir()).ok();
         let mut snapshots = Snapshots::new(state_dir).marked_in(sources);

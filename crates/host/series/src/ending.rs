@@ -40,26 +40,6 @@ impl Job {
         &self,
         keys: &HostKeys,
         series: &Series,
-        start: (WriterId, Timestamp),
-        details: &Details,
-        (survey, surroundings): (&Survey, Surroundings),
-        flaws: Vec<FlawedFile>,
-    ) -> (Public, Private) {
-        let Some(acceptance) = &self.acceptance else {
-            return self.record(keys, series, start, details, (survey, surroundings), flaws);
-        };
-        let found = self.record(keys, series, start, details, (survey, surroundings.clone()), flaws.clone());
-        if acceptance.exceeded_at(&found.1).is_some() {
-            return found;
-        }
-        let accepting = Self { accepted: [&self.accepted[..], &acceptance.paths].concat(), ..self.clone() };
-        accepting.record(keys, series, start, details, (survey, surroundings), flaws)
-    }
-
-    fn record(
-        &self,
-        keys: &HostKeys,
-        series: &Series,
         (writer, time): (WriterId, Timestamp),
         details: &Details,
         (survey, surroundings): (&Survey, Surroundings),

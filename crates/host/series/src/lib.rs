@@ -72,7 +72,6 @@ pub struct Job {
     pub doubt: Option<Doubt>,
     /// What has been lost at or below these paths is meant to be gone.
     pub accepted: Vec<PathBuf>,
-    pub acceptance: Option<Acceptance>,
     /// The date of an import's snapshot.
     pub time: Timestamp,
     pub is_import: bool,
@@ -85,21 +84,6 @@ pub struct Job {
     pub is_log: bool,
     /// Earlier snapshots of its series that must not expire while this one is the newest.
     pub spared: Vec<SnapshotId>,
-}
-
-/// Accepts the losses at or below some paths, unless the backup finds more lost there than someone has seen.
-#[derive(Clone, Debug)]
-pub struct Acceptance {
-    pub paths: Vec<PathBuf>,
-    /// The record of the snapshot that they have seen.
-    pub seen: Private,
-}
-
-impl Acceptance {
-    /// The first of its paths, or of those below them, that has lost more by the time of a `later` record.
-    pub fn exceeded_at<'a>(&'a self, later: &'a Private) -> Option<&'a Path> {
-        rewrites::lost_since(&self.seen, later).find(|lost| self.paths.iter().any(|it| lost.starts_with(it)))
-    }
 }
 
 /// A command that was given on the command line.

@@ -76,11 +76,6 @@ pub fn judge(record: &Record, facts: &Facts, verdict: &mut Verdict) {
                 judge_ending(command, ending, verdict);
                 judge_failure(command, ending, verdict);
             }
-            Event::Lapsed(order) => {
-                verdict
-                    .expect(Claim::FaultsAreBorne, facts.has_wrong_clocks, || format!("{order} has lapsed"));
-                verdict.count("order lapsed under a leader whose clock was ahead", 1);
-            }
             Event::Fault(what) => verdict.count(format!("fault: {what}"), 1),
             _ => {}
         }

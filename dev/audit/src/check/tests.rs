@@ -309,10 +309,3 @@ fn only_a_logs_snapshot_may_vanish_from_a_host_whose_content_is_unannounced() {
         assert_eq!(is_broken(Claim::ConfirmedStays, record), is_lost);
     }
 }
-
-#[test]
-fn only_a_wrong_clock_excuses_an_order_that_lapses() {
-    let lapsed = || Event::Lapsed("an order".into());
-    assert!(is_broken(Claim::FaultsAreBorne, vec![lapsed()]));
-    assert!(!is_broken(Claim::FaultsAreBorne, vec![Event::Fault("WrongClocks".into()), lapsed()]));
-}

@@ -62,8 +62,6 @@ claims! {
         PostgresqlRestores: "P1 a PostgreSQL database comes back as it was at a chosen second",
         MariadbRestores: "P1 so does one of MariaDB",
         DatabaseSwapIsAtomic: "P6 a killed restore leaves the old database or the new, and an undo the old",
-        OrderRestores: "P1 an ordered restore gives the snapshot's files, and first saves what was there",
-        OrdersBind: "P7 an order is listed as done once it is, and one that has ended changes nothing",
         MirrorRestores: "P1 what the mirror lists restores from it, and it passes its check",
         FillRestores: "P1 a cluster that was filled from the mirror lists and restores every snapshot",
         FillTakesBackups: "P1 a backup that was confirmed during a fill restores after it",

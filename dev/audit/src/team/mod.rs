@@ -10,7 +10,6 @@ mod guided;
 mod hypervisor;
 mod jobs;
 mod mirror;
-mod orders;
 mod pool;
 mod readers;
 mod roles;
@@ -32,11 +31,10 @@ use crate::{
 
 type Part = fn(&Team) -> Result<()>;
 
-const PARTS: [(&str, Part); 19] = [
+const PARTS: [(&str, Part); 18] = [
     ("guided", guided::run),
     ("postgresql", databases::postgresql),
     ("mariadb", databases::mariadb),
-    ("orders", orders::run),
     ("customers", customers::run),
     ("holds", guards::holds),
     ("quota", guards::quota),

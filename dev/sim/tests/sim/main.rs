@@ -17,7 +17,6 @@ mod majority;
 mod mirror;
 mod nodes_notes;
 mod old_programs;
-mod orders;
 mod outgrown;
 mod pack_pages;
 mod parity;

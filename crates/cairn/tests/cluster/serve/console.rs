@@ -7,39 +7,17 @@ use super::{
 };
 
 #[test]
-fn an_operator_sees_who_was_hit_and_follows_the_order() -> Result<()> {
+fn an_operator_searches_the_audit_record() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
-    let [hit, spared] = ["hit1", "spared1"].map(|name| crate::orders::Server::new(&cluster, name));
-    let (hit, spared, admin) = (hit?, spared?, cluster.admin());
-    hit.back_up().and(spared.back_up()).and(hit.encrypt("ann", 0..20, ".locked")).and(hit.back_up())?;
-    admin.run(&["host", "revoke", &spared.name])?.ok()?;
+    let admin = cluster.admin();
+    cluster.host("web1")?;
+    admin.run(&["host", "revoke", "web1"])?.ok()?;
     let server = console(&cluster)?;
     let browser = signed_in(&server, &server.staff_token(&["Olga"])?, "In the last hour")?;
-    let overview = browser.see("1 host has files that look encrypted")?;
-    let top = overview.split("Failed and late jobs").next().unwrap_or_default();
-    assert!(
-        top.contains("1 needs a look") && top.contains("2 complete") && top.contains("1 incomplete"),
-        "{top}"
-    );
-    browser.press("Show these hosts", ENTER)?;
-    assert!(!browser.see("Find a host")?.contains("spared1"));
-
-    let line = ["order", "restore", "--host=hit1", "--job=homes", "--before-loss"];
-    let id = word(&admin.json(&line)?["order"]);
-    browser.press("Orders", ENTER)?;
-    browser.see("0%: 1 unseen")?;
-    browser.press("restore homes", ENTER)?;
-    browser.see(&format!("Order {id}"))?;
-    hit.take()?.ok()?;
-    assert!(browser.see("Hosts: 1 done")?.contains("100%"));
-    assert_eq!(server.get(ROOT, "/v1/orders")?.json()?, admin.json(&["order", "list"])?);
-
     browser.press("Audit record", ENTER)?;
     browser.see("host revoke")?;
-    browser.press("Done by", &format!("hit1{ENTER}"))?;
-    wait_for("the search", || Ok((!browser.see("order take")?.contains("host revoke")).then_some(())))?;
-    browser.press("Jobs", ENTER)?;
-    browser.see("looks encrypted").map(drop)
+    browser.press("Done by", &format!("web1{ENTER}"))?;
+    wait_for("the search", || Ok((!browser.see("Done by")?.contains("host revoke")).then_some(())))
 }
 
 #[test]

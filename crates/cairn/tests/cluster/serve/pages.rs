@@ -69,7 +69,7 @@ fn a_customer_gets_a_deleted_folder_back_and_undoes_that() -> Result<()> {
         Answer::of(&mut curl, method, &Value::Null).map(|answer| answer.status)
     };
     assert_eq!((with_cookie("POST", "/restores")?, with_cookie("GET", "/v1/points")?), (403, 401));
-    for route in ["/jobs", "/orders", "/audit", "/hosts", "/hosts/web1", "/accounts", "/points?account=bob"] {
+    for route in ["/jobs", "/audit", "/hosts", "/hosts/web1", "/accounts", "/points?account=bob"] {
         assert_eq!(with_cookie("GET", route)?, 403, "{route}");
     }
     browser.press("Sign out", ENTER)?;

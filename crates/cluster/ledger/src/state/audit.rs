@@ -265,22 +265,6 @@ impl Ledger {
                 let touched = host.map(|host| (self.hosts.name_of(host).into(), Vec::from_iter(*snapshot)));
                 return vec![event(command.clone(), touched)];
             }
-            // Each host's ending is an event of its own, and names the snapshot.
-            Command::PlaceOrder(order) if self.orders.get(order.terms.id).is_none() => {
-                let mut brief = order.clone();
-                (brief.tasks, brief.proof, brief.terms.digests) = Default::default();
-                return vec![event(Command::PlaceOrder(brief), None)];
-            }
-            Command::PlaceOrder(_) => return Vec::new(),
-            Command::NoteTask { order, note } => {
-                let own = self.orders.assignment(*order, by.host());
-                let ends = own.filter(|own| note.stage.has_ended() && !own.note.stage.has_ended());
-                let of_host = |ids| event(command.clone(), Some((self.hosts.name_of(by.host()).into(), ids)));
-                return Vec::from_iter(ends.map(|own| of_host(Vec::from_iter(own.task.snapshot))));
-            }
-            Command::NoteTest(test) if self.level() >= Level::SEVENTH => {
-                (command.clone(), self.hosts_of(&[test.snapshot], false))
-            }
             // The nodes issue it too, and that is no person's doing.
             Command::Evacuate(_) if by == Principal::Admin && self.level() >= Level::FIFTH => {
                 return vec![event(command.clone(), None)];
@@ -299,10 +283,10 @@ impl Ledger {
                 return Vec::new();
             }
             _ => {
-                use Access::{Admin, Enrollers, Managers, ManagersAndHosts, ManagersAndLeader, Orderers};
+                use Access::{Admin, Enrollers, Managers, ManagersAndHosts, ManagersAndLeader};
                 let is_deed = matches!(
                     command.access(),
-                    Admin | Enrollers | Managers | ManagersAndHosts | ManagersAndLeader | Orderers
+                    Admin | Enrollers | Managers | ManagersAndHosts | ManagersAndLeader
                 );
                 return Vec::from_iter(is_deed.then(|| event(command.clone(), None)));
             }

@@ -401,15 +401,6 @@ pub enum Command {
     },
     /// From level 7. Ends one mirror's schedule, and leaves the others.
     EndMirrorSchedule(String),
-    /// From level 7.
-    PlaceOrder(Box<super::NewOrder>),
-    /// From level 7. The hosts that haven't begun the order never do, and those that are at work stop.
-    CancelOrder(super::OrderId),
-    /// From level 7. Says how far the caller has come with its part of an order.
-    NoteTask {
-        order: super::OrderId,
-        note: super::TaskNote,
-    },
 }
 
 impl Command {

@@ -5,7 +5,7 @@
 //! One that a node passes on counts only with its sender's signature. The leader's commands come only from its own
 //! process. Under a lock, every node's process confirms its commands. The ledger records what people change and read.
 
-use cairn_core::{Level, OperatorRole, Principal, Result, ensure};
+use cairn_core::{Level, Principal, Result, ensure};
 use cairn_env::Access;
 
 use super::{Command, Figures, Role, Scope};
@@ -71,8 +71,8 @@ impl Command {
     /// check of every host's data, needs the admin key.
     fn row(&self) -> Row {
         use Access::{
-            Admin, Enrollers, Leader, Managers, ManagersAndHosts, ManagersAndLeader, Orderers, Readers,
-            Trusted, Writers,
+            Admin, Enrollers, Leader, Managers, ManagersAndHosts, ManagersAndLeader, Readers, Trusted,
+            Writers,
         };
         use Subject::{Collection, Hosts, Jobs, Mirrors, Nodes, Recovery, Retention};
 
@@ -115,7 +115,6 @@ impl Command {
             Self::AllowImports { .. } => of(Hosts, Managers),
             Self::NoteBuild { .. } => of(Hosts, Leader),
             Self::NoteReach { .. } => of(Hosts, Leader).since(SEVENTH),
-            Self::AddOperator(spec) if spec.role == OperatorRole::Order => of(Hosts, Admin).since(SEVENTH),
             Self::AddOperator(spec) => {
                 of(Hosts, Admin).since(if spec.role.host_group().is_some() { FIFTH } else { THIRD })
             }
@@ -144,9 +143,6 @@ impl Command {
             Self::NoteFailure { .. } => of(Jobs, Writers),
             Self::NoteRun { figures, .. } => of(Jobs, Writers).since(figures.level()),
             Self::NoteTest(_) => of(Jobs, Writers),
-            Self::PlaceOrder(_) => of(Jobs, Orderers).since(SEVENTH).with(CHANGES_WHAT_IS_KEPT | BINDS_NODES),
-            Self::CancelOrder(_) => of(Jobs, Orderers).since(SEVENTH).with(PROTECTS | BINDS_NODES),
-            Self::NoteTask { .. } => of(Jobs, Writers).since(SEVENTH),
             Self::DismissJob { .. } => of(Jobs, ManagersAndHosts),
             Self::ConfirmJob { .. } => of(Jobs, ManagersAndHosts).since(FIFTH),
 
@@ -240,11 +236,7 @@ impl Command {
     pub fn is_change(&self) -> bool {
         let is_a_persons = matches!(
             self.access(),
-            Access::Admin
-                | Access::Enrollers
-                | Access::Managers
-                | Access::ManagersAndLeader
-                | Access::Orderers
+            Access::Admin | Access::Enrollers | Access::Managers | Access::ManagersAndLeader
         );
         is_a_persons && !self.has(IS_STEP)
     }

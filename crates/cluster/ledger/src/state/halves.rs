@@ -44,7 +44,7 @@ rows::rows!(Ledger {
         34 disowned: Rows,
         35 down_since: Rows,
     }
-    catalog { 25 audit: Rows, 33 used_tickets: Rows, 36 erasure_notices: Rows, 40 orders: Rows }
+    catalog { 25 audit: Rows, 33 used_tickets: Rows, 36 erasure_notices: Rows }
     unstored { lacks_catalog }
 });
 

@@ -43,7 +43,6 @@ mod members;
 mod mirror;
 mod namesakes;
 mod operators;
-mod orders;
 mod outcome;
 mod packed;
 mod packs;
@@ -117,7 +116,6 @@ pub use self::{
     members::HostMember,
     mirror::{Horizon, KnownMirror, KnownMirrors, MirrorLag, Mirroring, Uploaders},
     operators::{Operator, OperatorSpec, Operators},
-    orders::{Assignment, Lapse, NewOrder, Order, OrderId, OrderKind, Orders, Stage, Task, TaskNote, Terms},
     outcome::{Grant, Opened, Outcome, Parent, View},
     packs::{LivePacks, PackSet, Packs, WriterPacks},
     protections::Protections,
@@ -218,9 +216,6 @@ pub struct Ledger {
     #[n(36)]
     #[serde(with = "cautious")]
     erasure_notices: imbl::OrdMap<WriterId, ErasureNotice>,
-    /// From level 7.
-    #[n(40)]
-    orders: Orders,
 }
 
 impl Ledger {
@@ -320,9 +315,6 @@ impl Ledger {
                 self.note_failure(by, time, source, writer, label, reason)
             }
             Command::NoteRun { source, writer, figures } => self.note_run(by, source, writer, figures),
-            Command::PlaceOrder(order) => self.place_order(by, time, *order)?,
-            Command::CancelOrder(id) => self.cancel_order(id)?,
-            Command::NoteTask { order, note } => self.note_task(by, time, order, note)?,
             Command::NoteTest(test) => self.note_test(by, time, test)?,
             Command::DismissJob { host, source } => self.dismiss_job(by, host, source)?,
             Command::Grant { writer, avoid } => {

@@ -279,7 +279,6 @@ impl Ledger {
             single_voter_commits: _,
             used_tickets: _,
             erasure_notices: _,
-            orders: _,
             declared_gone: _,
             down_since: _,
             lacks_catalog: _,

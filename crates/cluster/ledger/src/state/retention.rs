@@ -132,7 +132,7 @@ pub struct Retention {
     pub holds: Holds,
     /// The series that haven't tried a backup for their `end_after`, by the ledger's age, which no clock can hasten.
     pub silent: BTreeSet<(HostId, SourceId)>,
-    /// The snapshots that running backups compare themselves with, and may ask to hold. Those that open orders name are among them.
+    /// The snapshots that running backups compare themselves with, and may ask to hold.
     #[serde(default)]
     pub parents: BTreeSet<SnapshotId>,
     /// The first snapshot of each of this many days stays, whatever the rules.
@@ -219,7 +219,7 @@ impl Ledger {
         let listed = |parent| self.snapshots.get(self.snapshots.get_kept(parent)?.lasting_id());
         let parents = open().filter_map(|writer| Some((writer.series()?, listed(writer.parent?)?)));
         let own = parents.filter(|((_, source), parent)| parent.record.source == *source);
-        retention.parents = own.map(|(_, parent)| parent.id).chain(self.ordered_snapshots()).collect();
+        retention.parents = own.map(|(_, parent)| parent.id).collect();
         for host in self.hosts.iter().map(|host| host.id).chain([HostId(0)]) {
             // A run that fails before it knows its paths may be noted under another series than its own. It has been tried,
             // also if its failure is dismissed.

@@ -3,10 +3,7 @@
 use std::collections::BTreeSet;
 
 use cairn_core::{Build, LedgerId, Level, NodeId, Principal, SourceId, Timestamp};
-use cairn_ledger::{
-    Command, Intent, Ledger, Link, NewOrder, NodeState, OrderKind, Proposal, SlotMove, Stage, Subject, Task,
-    TaskNote, Terms, changes::Ticket,
-};
+use cairn_ledger::{Command, Intent, Ledger, Link, NodeState, Proposal, SlotMove, Subject, changes::Ticket};
 use cairn_ledger_policy as policy;
 use cairn_world::Dice;
 
@@ -107,35 +104,6 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice, arms: usize) -> Option<(Pri
     let url = format!("file:///{}", dice.below(2));
     let period = std::time::Duration::from_millis(dice.below(3) as u64 * 30);
     let command = match dice.below(arms) {
-        110 | 111 => {
-            let snapshot = dice.pick(ledger.snapshots().iter())?;
-            let task =
-                Task { host: snapshot.host, snapshot: Some(snapshot.id), subject: "job".into(), bytes: 9 };
-            let terms = Terms {
-                ledger: ledger.id(),
-                id: dice.below(9) as u32,
-                kind: dice.pick(OrderKind::ALL)?,
-                expires: Timestamp(ledger.position().0 % 100_000 + 50),
-                deletes: true,
-                skips_saving: false,
-                overwrites_open_files: false,
-                digests: task.digest().to_vec().into(),
-            };
-            Command::PlaceOrder(
-                NewOrder { terms, proof: "proof".into(), at_once: 1, tasks: vec![task] }.into(),
-            )
-        }
-        112 => Command::CancelOrder(dice.pick(ledger.orders().iter())?.terms.id),
-        113 | 114 => {
-            let order = dice.pick(ledger.orders().iter())?.terms.id;
-            let host = ledger.hosts().get(ledger.orders().assignments(order).next()?.task.host)?;
-            let stage = dice.pick([Stage::Ready, Stage::Running, Stage::Done, Stage::Failed])?;
-            let note = TaskNote { stage, ..TaskNote::default() };
-            return Some((
-                Principal::Host { id: host.id, credential: host.credential },
-                Command::NoteTask { order, note },
-            ));
-        }
         70 => Command::SetRules {
             scope: cairn_ledger::Scope::Guest { host: own.owner.host(), job: source, subject: 7 },
             rules: dice.chance(0.7).then(|| cairn_ledger::Rules { keep_last: 2, ..Default::default() }),

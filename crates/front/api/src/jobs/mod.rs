@@ -15,7 +15,6 @@ use cairn_ledger::{Command, fleet::ListedJob};
 use serde::Serialize;
 
 use self::found::Found;
-pub(crate) use self::test::test_snapshot;
 pub use self::{
     found::means_fleet,
     periods::{Period, Periods, periods},

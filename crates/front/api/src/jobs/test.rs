@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use cairn_core::{ErrorKind, Result, SnapshotId, ensure, error};
+use cairn_core::{ErrorKind, Result, SnapshotId, ensure};
 use cairn_env::Access;
 use cairn_format::{keys::HostKeys, series::Totals, snapshot::seal_note};
 use cairn_ledger::{Command, TestRestore};
@@ -66,13 +66,6 @@ pub async fn test(call: &Call, host: Option<String>, request: &TestRequest) -> R
     }
     ensure!(!tests.is_empty(), NoSuchSnapshot, "there is no snapshot to test; see `cairn job list`");
     Ok(tests)
-}
-
-/// Tests one of the caller's own snapshots, with a sample of the usual size. It fails if the test does.
-pub(crate) async fn test_snapshot(call: &Call, snapshot: SnapshotId) -> Result<Totals> {
-    let (keys, sample) = (call.credential()?.keyring()?, TestRequest::USUAL_SAMPLE);
-    let TestRestore { restored, failure, .. } = restore_and_note(call, snapshot, &keys, sample).await?;
-    failure.map_or(Ok(restored), |note| Err(error!(Io, "{}", keys.open_note(&note).unwrap_or_default())))
 }
 
 async fn restore_and_note(

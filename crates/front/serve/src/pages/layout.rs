@@ -19,8 +19,6 @@ pub enum Reload {
     Soon,
     /// The same, but it has controls. For as long as it has a part called `news`, only that and the heading are renewed.
     News,
-    /// It follows something that takes hours, and asks the leader each time.
-    Often,
     /// People leave it open, to watch.
     EachMinute,
 }
@@ -30,7 +28,6 @@ impl Reload {
         match self {
             Self::Never => None,
             Self::Soon | Self::News => Some(3),
-            Self::Often => Some(10),
             Self::EachMinute => Some(60),
         }
     }
@@ -77,7 +74,6 @@ fn navigation(caller: &Caller) -> Html {
                 @if credential.may(Access::Monitors) {
                     a href="/hosts" { "Hosts" }
                     a href="/jobs" { "Jobs" }
-                    a href="/orders" { "Orders" }
                     a href="/audit" { "Audit record" }
                 } @else {
                     a href=(host_link(credential.name())) { "This host" }

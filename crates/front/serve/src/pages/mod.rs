@@ -7,7 +7,6 @@ mod files;
 mod form;
 mod hosts;
 mod layout;
-mod orders;
 mod overview;
 mod restores;
 mod selections;
@@ -34,8 +33,6 @@ pub fn all() -> Router<Arc<Shared>> {
         .route("/jobs", get(overview::troubled_jobs))
         .route("/hosts", get(hosts::list))
         .route("/hosts/{name}", get(hosts::show))
-        .route("/orders", get(orders::list))
-        .route("/orders/{id}", get(orders::show))
         .route("/audit", get(audit::list))
         .route("/accounts", get(hosts::accounts))
         .route("/points", get(files::points))

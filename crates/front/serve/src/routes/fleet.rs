@@ -7,7 +7,7 @@ use axum::{
     extract::{Path, Query},
     response::IntoResponse,
 };
-use cairn_api::{audit, hosts, jobs, orders, snapshots, status};
+use cairn_api::{audit, hosts, jobs, snapshots, status};
 use cairn_core::{Result, error};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -147,16 +147,6 @@ pub async fn list_snapshots(caller: Caller, Query(query): Query<SnapshotFilter>)
     let call = caller.fleet()?.another(drop);
     let listed = snapshots::list(&call, &request).await?;
     Ok((call.may_be_stale().then_some([("newer-may-exist", "true")]), Json(listed)))
-}
-
-/// Lists the orders for hosts, oldest first, with each host's progress.
-#[utoipa::path(
-    get,
-    path = "/v1/orders",
-    responses((status = OK, body = [orders::Listed]), (status = "default", body = Failed))
-)]
-pub async fn list_orders(caller: Caller) -> Reply<Json<Vec<orders::Listed>>> {
-    Ok(Json(orders::list(caller.fleet()?, None).await?))
 }
 
 /// Lists the audit record's recent events, oldest first.

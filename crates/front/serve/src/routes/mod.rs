@@ -65,7 +65,6 @@ pub fn all() -> Router<Arc<Shared>> {
         .routes(routes!(fleet::list_jobs))
         .routes(routes!(fleet::show_window))
         .routes(routes!(fleet::list_snapshots))
-        .routes(routes!(fleet::list_orders))
         .routes(routes!(fleet::list_events))
         .split_for_parts();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));

@@ -9,7 +9,6 @@ mod tests;
 use std::{collections::BTreeSet, ops::Range, path::Path, time::Duration};
 
 use cairn_core::{Context, Error, Result, error, escape_path};
-use cairn_ledger::OrderKind;
 use serde::Deserialize;
 use toml::Spanned;
 
@@ -38,18 +37,12 @@ enum OneOrMore {
 struct File {
     #[serde(default)]
     job: Vec<Spanned<Written>>,
-    /// Lets one signed command have a fleet restore itself. It is off because whoever may sign orders can then roll this host's
-    /// jobs back. Turn it on where a recovery by hand would take too long. See `journal/orders.md`.
-    #[serde(default)]
-    orders: Texts,
 }
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct Written {
     name: Text,
-    /// It belongs to the file, and is here only to be refused in plain words.
-    orders: Texts,
     paths: Texts,
     files_from: Texts,
     exclude: Texts,
@@ -102,24 +95,10 @@ pub fn check(path: &Path) -> Result<Vec<Job>> {
     read_with(path, true)
 }
 
-/// The kinds of order that the host takes.
-pub fn allowed_orders(path: &Path) -> Result<Vec<OrderKind>> {
-    parse_file(path, |text| each(&syntax_of(text)?.orders, order_kind))
-}
-
-fn order_kind(text: &str) -> Result<OrderKind, &'static str> {
-    let known = OrderKind::ALL.into_iter().find(|kind| kind.name() == text);
-    known.ok_or("the kinds of order are restore, run, test and accept-loss")
-}
-
 fn read_with(path: &Path, is_strict: bool) -> Result<Vec<Job>> {
-    parse_file(path, |text| parse(text, is_strict))
-}
-
-fn parse_file<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T, Mistake>) -> Result<T> {
     let text = std::fs::read_to_string(path)
         .context(|| format!("can't read {} as UTF-8 text", escape_path(path)))?;
-    parse(&text).map_err(|mistake| describe(path, &text, mistake))
+    parse(&text, is_strict).map_err(|mistake| describe(path, &text, mistake))
 }
 
 fn describe(path: &Path, text: &str, (span, problem): Mistake) -> Error {
@@ -132,18 +111,9 @@ fn describe(path: &Path, text: &str, (span, problem): Mistake) -> Error {
     error!(Invalid, "{}, line {line}: {problem}{hint}", escape_path(path))
 }
 
-fn syntax_of(text: &str) -> Result<File, Mistake> {
-    toml::from_str(text).map_err(|cause| (cause.span().unwrap_or_default(), cause.message().into()))
-}
-
 fn parse(text: &str, is_strict: bool) -> Result<Vec<Job>, Mistake> {
-    let file = syntax_of(text)?;
-    // Neither mistake may cost a night's backups.
-    if is_strict {
-        each(&file.orders, order_kind)?;
-        let misplaced = file.job.iter().flat_map(|job| &job.get_ref().orders);
-        refuse(spans(misplaced), "`orders` counts only at the top of the file, before the first [[job]]")?;
-    }
+    let file: File =
+        toml::from_str(text).map_err(|cause| (cause.span().unwrap_or_default(), cause.message().into()))?;
     if file.job.is_empty() {
         return Err((0..0, "the file has no job; begin each with [[job]]".into()));
     }

@@ -63,25 +63,6 @@ pub(crate) fn is_rewrite(loss: &Loss) -> bool {
     loss.rewritten_after.is_some()
 }
 
-/// The paths that have been lost, or have been hit again, between two snapshots of a job.
-pub(crate) fn lost_since<'a>(earlier: &'a Private, later: &'a Private) -> impl Iterator<Item = &'a Path> {
-    let suspicions = |private: &'a Private| private.surroundings.iter().flat_map(|it| &it.suspicions);
-    let is_hit_again = move |now: &&Suspicion| {
-        let spells = suspicions(earlier).filter(|then| then.path == now.path).flat_map(|then| &then.spells);
-        let known =
-            |spell: &Spell| spells.clone().find(|it| it.before == spell.before).map_or(0, |it| it.hit);
-        let more = now.spells.iter().map(|spell| spell.hit.saturating_sub(known(spell)));
-        more.fold(0, u64::saturating_add) > FEW_FILES / 2
-    };
-    let is_new = |loss: &&Loss| {
-        let is_same =
-            |it: &Loss| (&it.path, is_rewrite(it), it.hold) == (&loss.path, is_rewrite(loss), loss.hold);
-        !earlier.contents.losses.iter().any(is_same)
-    };
-    let lost = later.contents.losses.iter().filter(is_new).map(|loss| &loss.path);
-    lost.chain(suspicions(later).filter(is_hit_again).map(|it| &it.path)).map(|path| as_path(path))
-}
-
 /// The number of files below a folder, or `enough` if there are more. A listing that can't be read has none.
 fn count_files(nodes: Nodes, folder: Option<Kind>, enough: u64) -> u64 {
     let (mut open, mut count) = (vec![Pairs::of([None, folder.as_ref()], false)], 0);

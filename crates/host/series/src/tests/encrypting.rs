@@ -92,22 +92,6 @@ fn one_home_that_is_encrypted_keeps_the_snapshot_before_until_that_is_accepted()
 }
 
 #[test]
-fn a_backup_that_finds_a_second_attack_accepts_nothing_that_was_seen_before_it() {
-    for is_hit_again in [false, true] {
-        let (mut server, clean) = Server::new();
-        let sound = server.host.contents.clone();
-        server.encrypt("ann", 0..40, ".x");
-        server.after(1);
-        server.host.contents = sound;
-        server.after(1);
-        let seen = server.host.listed.last().unwrap().1.private.clone();
-        server.job.acceptance = Some(Acceptance { paths: vec!["/home/ann".into()], seen });
-        server.encrypt("ann", 0..if is_hit_again { 40 } else { 0 }, ".y");
-        assert_eq!(lost(&server.after(1)).first(), is_hit_again.then_some(&("/home/ann".into(), clean)));
-    }
-}
-
-#[test]
 fn encryption_over_five_backups_is_counted_from_the_first() {
     for (hours, suffix) in [(1, ""), (1, ".x"), (24, ""), (24, ".x"), (168, ".x")] {
         let (mut server, _) = Server::new();
