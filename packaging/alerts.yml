@@ -121,11 +121,6 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: '{{ or $labels.host "A host" }} has a job whose last snapshot lacks files, or is damaged. See `cairn job list{{ with $labels.host }} --host {{ . }}{{ end }}`.'
-      - alert: CairnHostEncrypted
-        expr: max by (host) (last_over_time(cairn_host_trouble{trouble="encrypted"}[15m])) > 0
-        labels: { severity: critical }
-        annotations:
-          summary: '{{ or $labels.host "A host" }} has files that look encrypted. See orders.md in the manual.'
       - alert: CairnHostNeverBackedUp
         expr: max by (host) (last_over_time(cairn_host_trouble{trouble="never"}[15m])) > 0
         for: 26h

@@ -387,15 +387,3 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: The mirror has fallen behind. See `cairn status`.
-  - name: a host's files look encrypted
-    interval: 5m
-    input_series:
-      - { series: 'cairn_host_trouble{host="web1",trouble="encrypted"}', values: 0x5 1x6 }
-    alert_rule_test:
-      - { eval_time: 20m, alertname: CairnHostEncrypted, exp_alerts: [] }
-      - eval_time: 40m
-        alertname: CairnHostEncrypted
-        exp_alerts:
-          - exp_labels: { severity: critical, host: web1 }
-            exp_annotations:
-              summary: web1 has files that look encrypted. See orders.md in the manual.

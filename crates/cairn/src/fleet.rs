@@ -11,13 +11,8 @@ pub fn describe(trouble: &Trouble) -> String {
         true => Some(
             "mixed: a job has held dumps that may differ, and expires nothing; see `cairn job confirm --help`",
         ),
-        false if trouble.is_rewritten => Some("files look encrypted"),
         false => trouble.is_incomplete.then_some("incomplete"),
     };
-    let others = [
-        incomplete,
-        trouble.has_jumped.then_some("sent far more than usual"),
-        trouble.is_old.then_some("old"),
-    ];
+    let others = [incomplete, trouble.is_old.then_some("old")];
     failed.as_deref().into_iter().chain(others.into_iter().flatten()).collect::<Vec<_>>().join(", ")
 }

@@ -19,23 +19,13 @@ pub struct Whose {
     /// Have `latest` mean the newest snapshot from this time or earlier, such as '2026-03-01 14:00'
     #[arg(long, value_name = "DATE", value_parser = cairn_units::parse_last_moment)]
     at: Option<cairn_core::Timestamp>,
-    /// Have `latest` mean the last snapshot from before the job's loss, as when files look encrypted
-    #[arg(long, conflicts_with = "at")]
-    before_loss: bool,
     #[command(flatten)]
     from: FromMirror,
 }
 
 impl Whose {
     pub fn which(self, snapshot: String) -> Which {
-        Which {
-            snapshot,
-            host: self.host,
-            job: self.job,
-            at: self.at,
-            before_loss: self.before_loss,
-            mirror: self.from.mirror,
-        }
+        Which { snapshot, host: self.host, job: self.job, at: self.at, mirror: self.from.mirror }
     }
 }
 

@@ -194,10 +194,6 @@ pub struct Loss {
     pub unmounted: Option<Vec<u8>>,
     /// The last snapshot that had it.
     pub hold: Hold,
-    /// From level 7. It is set if the files were replaced by bytes that don't compress, and is the time of the last snapshot
-    /// from before that. `has` then counts the files that were hit, and `had` those with the rest.
-    #[n(6)]
-    pub rewritten_after: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
@@ -218,11 +214,6 @@ impl std::fmt::Display for Loss {
         let path = cairn_core::escape(self.unmounted.as_ref().unwrap_or(&self.path));
         match self.unmounted {
             Some(_) => write!(f, "{path} is no longer mounted"),
-            None if self.rewritten_after.is_some() => write!(
-                f,
-                "{path} looks encrypted: {} of its {} files were replaced by data that doesn't compress",
-                has.files, had.files
-            ),
             None if *had == Self::UNNAMED => f.write_str("more paths have lost data than can be listed"),
             None if has.bytes == 0 => write!(f, "{path} has lost all its data"),
             None => write!(

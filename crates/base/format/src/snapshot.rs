@@ -84,9 +84,6 @@ pub struct Public {
     /// From level 7: it holds a database's log, with all that its parent had unless it spares that. The ledger keeps few of these.
     #[n(12)]
     pub is_log: bool,
-    /// From level 7, the oldest of the snapshots that it holds because files look encrypted.
-    #[n(15)]
-    pub before_rewrite: Option<SnapshotId>,
     /// Makes this a record of level 5. Any other lacks the fields that level 5 added, here and in [`Private`].
     #[serde(skip)]
     pub is_numbered: bool,

@@ -48,34 +48,6 @@ pub struct Surroundings {
     /// second, with an empty end.
     #[n(15)]
     pub followed: BTreeSet<u64>,
-    /// From level 7, when the job's first backup began that looked for rewrites.
-    #[n(20)]
-    pub watched_since: Option<Timestamp>,
-    /// From level 7.
-    #[n(21)]
-    pub suspicions: Vec<Suspicion>,
-}
-
-/// A named path or a home in which some files were lately replaced by bytes that don't compress, though not most of them.
-#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
-pub struct Suspicion {
-    pub path: Vec<u8>,
-    /// Oldest first.
-    pub spells: Vec<Spell>,
-}
-
-/// Up to a day of backups, the first of which showed rewrites.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Numbered)]
-pub struct Spell {
-    /// The snapshot before the first, and its time.
-    pub before: SnapshotId,
-    pub time: Timestamp,
-    /// How many backups have followed that snapshot, also in later spells.
-    pub backups: u32,
-    /// The files that were replaced in this way.
-    pub hit: u64,
-    /// The files that were written for any reason, each counted once.
-    pub written: u64,
 }
 
 /// Stands for the symlink at an absolute `path` that leads, through any others, to the real path `end`. It holds no name, so an

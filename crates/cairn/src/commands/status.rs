@@ -49,7 +49,6 @@ fn label(concern: Concern) -> Option<&'static str> {
         Concern::VotersMoving => "Voters",
         Concern::DiskFailed => "FAILED",
         Concern::LateSpotChecks => "Spot checks",
-        Concern::Encrypted => "ENCRYPTED",
         Concern::DiskWorn => "Worn",
         Concern::LostPacks => "Lost",
         Concern::Damage => "DAMAGE",
@@ -98,16 +97,11 @@ fn describe(health: &Health) -> String {
         ""
     };
     line("Formats", format!("level {level}, and {client_level} for hosts{hint}"));
-    if let Some(Attention { encrypted, jumped, failed, incomplete, old, never }) = &health.hosts {
+    if let Some(Attention { failed, incomplete, old, never }) = &health.hosts {
         line("Hosts", health.host_count.to_string());
-        for (label, names) in [
-            ("  encrypted", encrypted),
-            ("  jump", jumped),
-            ("  failed", failed),
-            ("  incomplete", incomplete),
-            ("  old", old),
-            ("  no backup", never),
-        ] {
+        for (label, names) in
+            [("  failed", failed), ("  incomplete", incomplete), ("  old", old), ("  no backup", never)]
+        {
             match names.len() {
                 0 => {}
                 count @ ..=NAMES_SHOWN => line(label, format!("{count}: {}", names.join(", "))),

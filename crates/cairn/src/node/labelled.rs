@@ -107,7 +107,7 @@ pub fn describe_disks(registry: &mut Registry, disks: &[DiskReport]) {
 /// Unless it `names_hosts`, it only counts the hosts with each trouble, which is enough for the alerts to fire.
 pub fn describe_fleet(registry: &mut Registry, ledger: &Ledger, now: Timestamp, names_hosts: bool) {
     let age = Age { now, old_after: OLD_AFTER };
-    let Attention { encrypted, jumped, failed, incomplete, old, never } = Attention::of(&ledger.fleet(age));
+    let Attention { failed, incomplete, old, never } = Attention::of(&ledger.fleet(age));
     let hosts: Vec<_> = ledger.hosts().iter().filter(|host| !host.revoked).collect();
     let share = (JOBS_SHOWN / hosts.len().max(1)).clamp(1, JOBS_SHOWN_OF_A_HOST);
     let (mut shown, mut left_out, mut test_failed) = (Vec::new(), 0, Vec::new());
@@ -156,8 +156,6 @@ pub fn describe_fleet(registry: &mut Registry, ledger: &Ledger, now: Timestamp, 
             "Hosts whose last snapshot is over 26 hours old, or with a job that has stopped",
             old,
         ),
-        ("encrypted", "hosts_encrypted", "Hosts whose files look encrypted", encrypted),
-        ("jumped", "hosts_jumped", "Hosts with a job that has sent far more than usual", jumped),
         ("never", "hosts_never_backed_up", "Hosts that have made no snapshot", never),
         ("test_failed", "hosts_test_failed", "Hosts with a job whose last test restore failed", test_failed),
     ] {

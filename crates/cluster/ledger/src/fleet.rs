@@ -24,12 +24,6 @@ pub struct Trouble {
     /// It expires nothing, as it has held [dumps that may differ](Doubt::Mixed).
     #[serde(default)]
     pub is_mixed: bool,
-    /// Its host says that files look encrypted. It is then incomplete too.
-    #[serde(default)]
-    pub is_rewritten: bool,
-    /// The nodes have lately received [far more](crate::Jump) for it than usual.
-    #[serde(default)]
-    pub has_jumped: bool,
 }
 
 /// When a backup counts as old.
@@ -55,8 +49,6 @@ impl Ledger {
                 sum.is_incomplete |= trouble.is_incomplete;
                 sum.is_old |= trouble.is_old;
                 sum.is_mixed |= trouble.is_mixed;
-                sum.is_rewritten |= trouble.is_rewritten;
-                sum.has_jumped |= trouble.has_jumped;
             }
             (host.clone(), sum, uploaded)
         };
@@ -102,10 +94,8 @@ impl Ledger {
         age: Age,
     ) -> Trouble {
         let job = self.hosts().jobs().get(host, source);
-        // A host may dismiss its own job, and so may an intruder.
-        let has_jumped = job.is_some_and(|job| job.intake.jump(age.now).is_some());
         if job.is_some_and(|job| job.is_dismissed) {
-            return Trouble { has_jumped, ..Trouble::default() };
+            return Trouble::default();
         }
         let lacks_something = |(snapshot, public): &(Snapshot, Public)| {
             // A loss is over once the snapshot that was held for it has been forgotten.
@@ -125,10 +115,6 @@ impl Ledger {
         Trouble {
             failed: job.and_then(Job::failure),
             is_mixed,
-            has_jumped,
-            is_rewritten: newest
-                .and_then(|(_, public)| public.before_rewrite)
-                .is_some_and(|held| self.snapshots().get(held).is_some()),
             is_incomplete: is_mixed || newest.is_some_and(lacks_something),
             is_old: newest.zip(job).is_some_and(|((newest, _), job)| {
                 job.is_overdue(age.now, age.old_after) && !self.runs_apart(newest, job, age)

@@ -32,7 +32,7 @@ pub async fn compare(call: &Call, request: &Request) -> Result<Vec<Difference>> 
     // The date belongs to the side that says `latest`.
     let side = |snapshot: &str, other: &str| {
         let at = request.old.at.filter(|_| snapshot == "latest" || other != "latest");
-        Which { snapshot: snapshot.into(), at, before_loss: false, ..request.old.clone() }
+        Which { snapshot: snapshot.into(), at, ..request.old.clone() }
     };
     let (old, new) = (&side(&request.old.snapshot, &request.new), &side(&request.new, &request.old.snapshot));
     // `latest` is read second, so that it means the latest of the other snapshot's series.

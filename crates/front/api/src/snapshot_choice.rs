@@ -2,17 +2,16 @@
 
 use std::sync::Arc;
 
-use cairn_core::{Result, SnapshotId, SourceId, Timestamp, ensure, error, escape};
-use cairn_format::series::{Contents, FlawedFile, is_called, short_id};
-use cairn_ledger::Snapshot;
+use cairn_core::{Result, SnapshotId, SourceId, Timestamp, ensure, escape};
+use cairn_format::series::{Contents, FlawedFile, short_id};
 use cairn_mirror::{Address, Mirror};
-use cairn_series::{before_loss, job_name, summary};
+use cairn_series::{job_name, summary};
 use cairn_snapshot::read::{Candidate, Choice, Latest, Pinned, SnapshotPath, Wanted};
 use cairn_units as units;
 
 use crate::{
     Call, Topic,
-    mirrors::{self, ANY_ID},
+    mirrors::{self},
 };
 
 /// How many other jobs a note names.
@@ -29,8 +28,6 @@ pub struct Which {
     pub job: Option<String>,
     /// Makes `latest` mean what it meant at this time.
     pub at: Option<Timestamp>,
-    /// Makes `latest` mean the last snapshot from before the job's loss.
-    pub before_loss: bool,
     /// Read this mirror instead of the cluster.
     pub mirror: Option<Address>,
 }
@@ -55,57 +52,7 @@ impl Which {
             Invalid,
             "an id and a date both choose the snapshot; write `latest` with the date"
         );
-        ensure!(!self.before_loss || choice == Choice::Latest, Invalid, "write `latest` with --before-loss");
         Ok(choice)
-    }
-
-    async fn find_before_loss(
-        &self,
-        call: &Call,
-        mirror: Option<&Arc<Mirror>>,
-        paths: &[SnapshotPath],
-    ) -> Result<SnapshotId> {
-        let (credential, host) = (call.credential()?, self.host.as_deref());
-        let listed: Vec<Snapshot> = match mirror {
-            None => {
-                call.doubt_list_unless_current().await?;
-                call.ledger()?
-                    .snapshots(self.host.clone(), ANY_ID)
-                    .await?
-                    .into_iter()
-                    .map(|(it, _)| it)
-                    .collect()
-            }
-            Some(mirror) => {
-                mirrors::snapshots(call, mirror, host, ANY_ID).await?.into_iter().map(Into::into).collect()
-            }
-        };
-        let mut all = Vec::from_iter(&listed);
-        all.sort_by_key(|it| it.record.source);
-        let open = |it: &Snapshot| it.record.open_all(&credential.keys_for(&it.record).ok()?).ok()?.1;
-        let paths = Vec::from_iter(paths.iter().map(|path| [b"/", path.relative()].concat()));
-        let series = all.chunk_by(|one, other| one.record.source == other.record.source);
-        let named = |it: &Snapshot| (it.id, it.record.source, open(it).and_then(|private| private.job));
-        let mut found =
-            Vec::from_iter(series.filter_map(|series| before_loss(series, open, &paths)).map(named));
-        found.retain(|(_, source, name)| {
-            self.job.as_ref().is_none_or(|job| is_called(job, name.as_deref(), *source))
-        });
-        let name = |(_, source, name): &(_, SourceId, Option<String>)| {
-            format!("{} ({})", short_id(*source), escape(name.as_deref().unwrap_or("unnamed")))
-        };
-        match found[..] {
-            [(id, ..)] => Ok(id),
-            [] => Err(error!(
-                NoSuchSnapshot,
-                "no job records a loss there, or it has been accepted; choose with --at"
-            )),
-            _ => Err(error!(
-                Invalid,
-                "several jobs have a loss; give --job one of {}",
-                Vec::from_iter(found.iter().map(name)).join(", ")
-            )),
-        }
     }
 
     async fn find_latest(
@@ -127,9 +74,6 @@ impl Which {
             Purpose::Browse(paths) | Purpose::Restore(paths) => wanted.paths = paths,
             Purpose::Guest(folder) => (wanted.paths, wanted.is_guest) = (std::slice::from_ref(folder), true),
             Purpose::Compare(series) => wanted.series = self.job.is_none().then_some(series),
-        }
-        if self.before_loss {
-            return self.find_before_loss(call, mirror, wanted.paths).await;
         }
         let Latest { chosen, is_older, others, rivals, fuller, namesake, stopped_copy } = match mirror {
             None => {

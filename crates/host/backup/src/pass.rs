@@ -300,9 +300,6 @@ impl passes::Source for Reading<'_> {
         let (pipes, progress) = (self.pipes.clone(), self.progress.clone());
         let pinned = attempt.session.parent().map(|parent| &parent.snapshot);
         let mut survey = self.request.series.survey(&keys, &self.request.job, source.layout(), pinned);
-        if source.as_files().is_some() && self.request.series.level >= Level::SEVENTH && !dry_run {
-            survey.watch_rewrites(&self.request.job.accepted, attempt.session.lease().opened().time);
-        }
         let (trust, days) = (self.trust(pinned)?, self.days(pinned));
         if self.request.checks_all && !trust.has_parents_privileges() {
             // This pass would compare nothing, while the job's own backups go on skipping files.

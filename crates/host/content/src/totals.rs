@@ -193,42 +193,6 @@ pub fn count(nodes: Nodes, mut totals: Totals, old: Option<Kind>, new: Option<Ki
     }
 }
 
-/// Is shown each file, symlink and special file that differs between two trees, from any thread and in no order.
-pub trait Onlooker: Sync {
-    /// The entries lack their xattrs. One that changes again during the backup may come a second time.
-    fn see(&self, folder: &Path, old: Option<&Entry>, new: Option<&Entry>);
-    /// All that it has seen will be shown again.
-    fn forget(&self);
-}
-
-/// What an [`Onlooker`] is shown of the entries with one name, if anything.
-pub fn differing_files(pair: [Option<&Entry>; 2]) -> Option<[Option<&Entry>; 2]> {
-    let files = pair.map(|entry| entry.filter(|entry| !matches!(entry.kind, Kind::Directory(_))));
-    (files[0] != files[1]).then_some(files)
-}
-
-pub fn show_changes(nodes: Nodes, roots: [ChunkRef; 2], onlooker: &dyn Onlooker) -> Option<()> {
-    let mut open = vec![Pairs::of(roots.map(Kind::Directory).each_ref().map(Some), true)];
-    let mut folder = PathBuf::from("/");
-    while let Some(pairs) = open.last_mut() {
-        let Some(pair) = pairs.next(nodes)? else {
-            open.pop();
-            folder.pop();
-            continue;
-        };
-        let pair = pair.each_ref().map(Option::as_ref);
-        if let Some([old, new]) = differing_files(pair) {
-            onlooker.see(&folder, old, new);
-        }
-        let listings = pair.map(|entry| Some(&entry?.kind).filter(|kind| matches!(kind, Kind::Directory(_))));
-        if let Some(entry) = pair[0].or(pair[1]).filter(|_| listings[0] != listings[1]) {
-            folder.push(OsStr::from_bytes(&entry.name));
-            open.push(Pairs::of(listings, true));
-        }
-    }
-    Some(())
-}
-
 /// Calls `visit` with each path of the tree `old` that `new` lacks, or where it has a folder that differs.
 pub fn each_diminished(
     nodes: Nodes,

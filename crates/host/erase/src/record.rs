@@ -38,7 +38,6 @@ pub fn without(
         private.disks.retain(|disk| !is_erased(&[folder, &b"/"[..], disk.name.as_bytes()].concat()));
     }
     if let Some(surroundings) = &mut private.surroundings {
-        surroundings.suspicions.retain(|suspicion| !is_erased(&suspicion.path));
         surroundings.views.retain(|view| !is_erased(&view.path));
         // The first view of an erased origin takes its place, so that a restore still makes only one copy.
         let mut heirs = BTreeMap::new();

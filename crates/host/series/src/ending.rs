@@ -59,15 +59,10 @@ impl Job {
                 && held.is_some_and(|it| survey.makes_up_for(it, as_path(&loss.path), details))
         };
         losses.retain(|loss| !is_accepted(&loss.path) && !is_made_up(loss));
-        let is_over = |loss: &Loss| is_accepted(&loss.path) || series.forgotten.contains(&loss.hold.snapshot);
-        let rewrites = survey.rewrites(is_over, is_accepted);
-        let oldest_rewrite = rewrites.losses.first().cloned();
-        // They come first, so that the record has room to name them.
-        losses.splice(..0, rewrites.losses);
         peaks.retain(|peak| !is_accepted(&peak.path) && !given_up.contains(&peak.path));
         let last_sound = survey.unsound.last_sound(|path| is_accepted(path.as_os_str().as_bytes()));
         let mut spared = series.imports.paired_with(&survey.parts());
-        spared.extend(last_sound.values().flatten().chain(&rewrites.spared).chain(&self.spared));
+        spared.extend(last_sound.values().flatten().chain(&self.spared));
         let declines = declines(&peaks, time);
         peaks.truncate(fitting(peaks.iter().map(|peak| peak.path.len()), PEAKS_BYTES));
         let mut covers = Vec::from_iter(covers);
@@ -81,7 +76,7 @@ impl Job {
         let sizes = flaws.iter().map(|flaw| flaw.path.len() + flaw.problem.len());
         flaws.truncate(self::fitting(sizes, FLAWS_BYTES));
 
-        let mut reasons = Vec::from_iter(oldest_rewrite.as_ref().or(losses.last()).map(ToString::to_string));
+        let mut reasons = Vec::from_iter(losses.last().map(ToString::to_string));
         reasons.extend((emptied_paths > 1).then(|| format!("{emptied_paths} paths have lost data")));
         reasons.extend((details.flawed_files > 0).then(|| format!("{} flawed files", details.flawed_files)));
         reasons.extend(flaws.iter().take(5).map(|flaw| format!("{}: {}", escape(&flaw.path), flaw.problem)));
@@ -108,7 +103,6 @@ impl Job {
             job: Some(self.mark(keys)),
             place: None,
             checked_until: None,
-            before_rewrite: oldest_rewrite.map(|loss| loss.hold.snapshot),
             is_log: self.is_log,
             is_numbered: true,
         };
@@ -130,10 +124,6 @@ impl Job {
             accepted: with_earlier(&accepted, writer, survey),
             lists: self.lists(keys),
             followed: if series.level >= Level::SEVENTH { surroundings.followed } else { Default::default() },
-            watched_since: (series.level >= Level::SEVENTH).then(|| {
-                survey.before.as_ref().map_or(time, |it| it.surroundings.watched_since.unwrap_or(it.time))
-            }),
-            suspicions: rewrites.suspicions,
             ..surroundings
         });
         let mut private = Private { mounts, emptied, contents, surroundings, ..self.private(keys) };

@@ -1,7 +1,6 @@
 //! Jobs and their series: the [`choice`] of series and parent, and then the [`survey`] of what was saved with its totals, the
-//! [`losses`] and [`rewrites`] that they show, and the record that tells of those ([`ending`]).
+//! [`losses`] that they show, and the record that tells of those ([`ending`]).
 
-mod before_loss;
 mod choice;
 mod ending;
 mod guests;
@@ -9,7 +8,6 @@ mod imports;
 mod inherited;
 mod losses;
 mod machine;
-mod rewrites;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -35,10 +33,8 @@ use cairn_ledger::{Intent, JobSchedule, Snapshot, Wholeness};
 use cairn_ledger_client::LedgerClient;
 
 pub use self::{
-    before_loss::before_loss,
     guests::GuestSeries,
     machine::this_machine,
-    rewrites::looks_encrypted,
     survey::{Layout, Survey},
 };
 

@@ -15,7 +15,7 @@ use cairn_format::{
     surroundings::{Cover, Descent, Peak},
 };
 
-use super::{Past, Survey, as_path, rewrites::is_rewrite, survey::is_within};
+use super::{Past, Survey, as_path, survey::is_within};
 
 /// A smaller output of a command may well halve from night to night.
 const LARGE_DUMP_BYTES: u64 = 64 << 10;
@@ -86,7 +86,6 @@ impl Survey {
         let Some(before) = &self.before else { return Judgement::default() };
         let (judge, hold) = (Judge::new(self, before), Hold { snapshot: before.id, since: now });
         let mut losses = before.private.contents.losses.clone();
-        losses.retain(|loss| !is_rewrite(loss));
         losses.extend(self.bypassed.iter().flat_map(|past| possible_losses(past, before, now)));
         losses.retain_mut(|loss| match &self.folder_of_disks {
             _ if loss.had == Loss::UNNAMED => true,
@@ -107,8 +106,7 @@ impl Survey {
             if had.files == 0 && earlier.is_empty() {
                 continue;
             }
-            let mut night =
-                Loss { path: bytes(path), had, has, unmounted: None, hold, rewritten_after: None };
+            let mut night = Loss { path: bytes(path), had, has, unmounted: None, hold };
             if judge.still_lacks(&mut night) && had.files > 0 {
                 judgement.losses.push(night.clone());
             }
@@ -146,7 +144,7 @@ impl Survey {
 
     /// Whether a loss may have come slowly, so that an earlier snapshot than the parent should be held.
     pub fn has_declined(&self, now: Timestamp) -> bool {
-        self.has_new_rewrite() || self.judge(Totals::default(), now).has_declined
+        self.judge(Totals::default(), now).has_declined
     }
 
     /// A command that stops early leaves nothing of use, so half counts for its output.
@@ -371,14 +369,7 @@ fn quarter(time: Timestamp) -> u64 {
 }
 
 fn unnamed(path: &Path, hold: Hold) -> Loss {
-    Loss {
-        path: bytes(path),
-        had: Loss::UNNAMED,
-        has: Totals::default(),
-        unmounted: None,
-        hold,
-        rewritten_after: None,
-    }
+    Loss { path: bytes(path), had: Loss::UNNAMED, has: Totals::default(), unmounted: None, hold }
 }
 
 fn combine(one: Totals, other: Totals, how: fn(u64, u64) -> u64) -> Totals {

@@ -20,7 +20,6 @@ use cairn_format::{
 
 use super::{
     Past, as_path,
-    rewrites::{Watch, is_rewrite},
     unsound::{Notes, Unsound},
 };
 
@@ -72,7 +71,6 @@ pub struct Survey {
     moved: BTreeMap<PathBuf, PathBuf>,
     /// The series' listed snapshots, oldest first. They are needed only if it [has declined](Self::has_declined).
     pub listed: Vec<(Timestamp, SnapshotId)>,
-    pub(super) watch: Option<Watch>,
     /// What the walk has counted already.
     pub differences: Differences,
 }
@@ -102,9 +100,7 @@ impl Survey {
             let named: BTreeSet<_> = details.paths.iter().map(|path| as_path(path)).collect();
             survey.parts.retain(|path, _| is_within(path, &named));
             // What was lost may come back as part of another path.
-            for loss in
-                private.contents.losses.iter().filter(|loss| loss.had != Loss::UNNAMED && !is_rewrite(loss))
-            {
+            for loss in private.contents.losses.iter().filter(|loss| loss.had != Loss::UNNAMED) {
                 survey.parts.entry(as_path(&loss.path).into()).or_default();
             }
             for Part { path, totals, is_passing } in &private.contents.parts {

@@ -18,7 +18,7 @@ use cairn_changes::{Ask, Changes, Follower, Inodes, Round, Source, Sources, Toke
 use cairn_content::{
     folder::{Folder, PathHash, PathKey},
     stages::Stages,
-    totals::{Differences, show_changes},
+    totals::Differences,
 };
 use cairn_core::{Error, Result, envelope, error};
 use cairn_env::limits::spare_memory_bytes;
@@ -116,8 +116,6 @@ pub struct Following<'a> {
     /// Each with its device, if that can be followed there.
     tops: Mutex<BTreeMap<PathKey, Option<u64>>>,
     pinned: Mutex<Ways>,
-    /// The tree up to which the onlooker has seen all changes.
-    shown: Option<ChunkRef>,
     is_first_look: bool,
     has_guided_first_look: AtomicBool,
 }
@@ -156,7 +154,6 @@ impl<'a> Following<'a> {
             volumes: Mutex::default(),
             tops: Mutex::default(),
             pinned: Mutex::default(),
-            shown: scope.onlooker.map(|(root, _)| root),
             is_first_look: true,
             has_guided_first_look: false.into(),
         };
@@ -443,13 +440,10 @@ impl<'a> Following<'a> {
         // The walk keeps only the new listings at hand, and not the nodes of files.
         self.stages.parent.reload_cache();
         let has_tree = index.tree.is_some();
-        let shown = self.shown.take().filter(|shown| index.tree.as_ref().is_some_and(|it| it.root == *shown));
-        let onlooker = shown.and(self.scope.onlooker).map(|(_, onlooker)| onlooker);
-        let advanced = index.advance(nodes, root, &tops, self.threads, onlooker);
-        self.shown = shown.filter(|_| advanced.is_ok()).map(|_| root);
+        let advanced = index.advance(nodes, root, &tops, self.threads);
         // The old tree may be the one that can't be read.
         advanced.or_else(|cause| match has_tree {
-            true => index.advance(nodes, root, &tops, self.threads, None),
+            true => index.advance(nodes, root, &tops, self.threads),
             false => Err(cause),
         })
     }
@@ -457,10 +451,6 @@ impl<'a> Following<'a> {
     /// Brings the index to the finished tree. The counters then have that tree's totals.
     pub fn take_in(&mut self, nodes: SharedNodes, root: ChunkRef) -> Result<Differences> {
         let advanced = self.advance(nodes, root);
-        if let Some((before, onlooker)) = self.scope.onlooker.filter(|_| self.shown != Some(root)) {
-            onlooker.forget();
-            show_changes(nodes, [before, root], onlooker);
-        }
         if *self.has_guided_first_look.get_mut() {
             let totals = self.with_index(|index| Ok(index.tree.as_ref().map(|tree| tree.totals())));
             let totals = advanced.ok().and(totals.ok().flatten()).ok_or_else(|| self.start_over())?;
@@ -529,7 +519,7 @@ impl<'a> Following<'a> {
         if !self.has_tried_parent.load(Relaxed) {
             let mut index = index.write();
             if !self.has_tried_parent.load(Relaxed) {
-                index.advance(&nodes, parent.root, &Tops::default(), self.threads, None).ok();
+                index.advance(&nodes, parent.root, &Tops::default(), self.threads).ok();
                 self.has_tried_parent.store(true, Relaxed);
             }
         }

@@ -5,8 +5,6 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use cairn_content::totals::Onlooker;
-use cairn_format::chunk::ChunkRef;
 use rustix::fs::OFlags;
 
 use super::names::Page;
@@ -30,8 +28,6 @@ pub struct Scope<'a> {
     pub settings: Option<u64>,
     /// Every path at which the snapshot may have a mount of this machine.
     pub mount_points: Vec<PathBuf>,
-    /// It is shown how the new tree differs from the one with this root. That costs least if the root is the parent's.
-    pub onlooker: Option<(ChunkRef, &'a dyn Onlooker)>,
 }
 
 /// Where a name stands to the paths asked for.

@@ -124,14 +124,6 @@ pub fn of_runs(job: &Job) -> String {
             (!lines.is_empty()).then(|| format!("more on {}:\n{lines}", units::local_time(run.time))),
         );
     }
-    parts.extend(job.jump.as_ref().map(|jump| {
-        let (time, [sent, usual]) =
-            (units::local_time(jump.time), [jump.bytes, jump.usual_bytes].map(units::bytes));
-        format!(
-            "at {time} it sent {sent}, against at most {usual} before; the snapshot before that is {}\n",
-            jump.before
-        )
-    }));
     parts.extend(
         job.test
             .as_ref()

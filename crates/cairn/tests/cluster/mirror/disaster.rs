@@ -48,10 +48,7 @@ fn every_mirrored_snapshot_outlives_killed_pushes_a_failing_s3_and_all_nodes() -
         for (number, host) in (0u64..).zip(&hosts) {
             let source = cluster.path(&format!("source{number}"));
             for file in (0..24).filter(|file| night == 0 || (file + night) % 3 == 0 && file % 8 > 0) {
-                // Without an archive's mark they would look encrypted, and retention would spare a snapshot.
-                let archive =
-                    [&b"\x1f\x8b\x08"[..], &noise(night << 16 | number << 8 | file, 40_000)].concat();
-                write(&source.join(file.to_string()), &archive)?;
+                write(&source.join(file.to_string()), &noise(night << 16 | number << 8 | file, 40_000))?;
             }
             write(
                 &source.join("shared"),

@@ -46,8 +46,6 @@ pub struct Job {
     /// As its last backup stated it.
     #[n(9)]
     pub schedule: Option<JobSchedule>,
-    #[n(10)]
-    pub intake: super::Intake,
 }
 
 /// How often a job is meant to run.
@@ -339,13 +337,6 @@ impl Ledger {
         if public.comparison.as_ref().is_some_and(|comparison| comparison.is_import) {
             return;
         }
-        if level >= Level::SEVENTH {
-            job.intake.note_snapshot(
-                snapshot,
-                is_readable && (public.place.is_some() || public.is_log),
-                time,
-            );
-        }
         let ending = if public.is_complete() { Ending::Complete } else { Ending::Incomplete };
         // The limits have passed a committed record's reason, but not that of one which a recovery found.
         let reason = Some(public.reason).filter(|reason| reason.len() <= MAX_NOTE_BYTES);
@@ -418,7 +409,6 @@ impl Ledger {
         ensure!(is_known, NoSuchJob, "there is no such job; see `cairn job list`");
         if let Some(job) = self.job_mut(host, source) {
             job.is_dismissed = true;
-            job.intake.jump.take_if(|_| by.sees_all_hosts());
         }
         // From here on the jobs alone say whether the host has failed.
         if let Some(host) = self.hosts.get_mut(host) {

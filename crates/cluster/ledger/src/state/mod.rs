@@ -32,7 +32,6 @@ mod hosts;
 mod imports;
 mod index_servers;
 mod inheritance;
-mod intake;
 mod jobs;
 mod lazy;
 mod level1_policy;
@@ -110,7 +109,6 @@ pub use self::{
     hosts::{Host, Hosts},
     imports::sort_by_age,
     inheritance::{LOST_LEDGER_HOLD, LOST_SNAPSHOTS_HOLD},
-    intake::{Intake, Jump},
     jobs::{Ending, Intent, Job, JobSchedule, Jobs, Run},
     map::{ClusterMap, Group, Node, NodeSpec, NodeState, Slot},
     members::HostMember,

@@ -377,7 +377,6 @@ impl Ledger {
 
     /// Commits a batch that has been checked. Its segments are those of writer `id`.
     pub(super) fn commit(&mut self, id: WriterId, batch: Batch) {
-        self.note_intake(id, &batch);
         for packs in batch.packs.chunk_by(|a, b| a.id.writer() == b.id.writer()) {
             let writer = &self.writers[&packs[0].id.writer()];
             let host = writer.is_backup().then(|| writer.owner.host());

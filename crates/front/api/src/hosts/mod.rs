@@ -51,8 +51,6 @@ pub struct Listed {
     #[schema(value_type = Option<String>)]
     pub last_failure: Option<Timestamp>,
     pub incomplete: bool,
-    pub encrypted: bool,
-    pub jumped: bool,
     pub old: bool,
     /// By the last backups of its jobs.
     #[schema(value_type = Object)]
@@ -109,8 +107,6 @@ pub async fn list(call: &Call) -> Result<Vec<Listed>> {
         last_success: host.last_success,
         last_failure: trouble.failed,
         incomplete: trouble.is_incomplete,
-        encrypted: trouble.is_rewritten,
-        jumped: trouble.has_jumped,
         old: trouble.is_old,
         uploaded,
         trouble,

@@ -18,7 +18,7 @@ use self::found::Found;
 pub use self::{
     found::means_fleet,
     periods::{Period, Periods, periods},
-    reply::{Job, Jump, Millis, Run, RunResult, Spent, Test, TestResult},
+    reply::{Job, Millis, Run, RunResult, Spent, Test, TestResult},
     test::{TestRequest, Tested, test},
     window::{SlowHost, Window, WindowRequest, window},
 };

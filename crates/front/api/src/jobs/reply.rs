@@ -22,9 +22,6 @@ pub struct Job {
     pub paths: String,
     pub failed: bool,
     pub incomplete: bool,
-    pub encrypted: bool,
-    /// A backup of the last week that sent far more than usual.
-    pub jump: Option<Jump>,
     pub mixed: bool,
     pub old: bool,
     pub dismissed: bool,
@@ -36,19 +33,6 @@ pub struct Job {
     pub name: Option<String>,
     #[serde(skip)]
     pub trouble: Trouble,
-}
-
-#[derive(Serialize, ToSchema)]
-pub struct Jump {
-    #[serde(serialize_with = "as_text")]
-    #[schema(value_type = String)]
-    pub time: Timestamp,
-    pub bytes: u64,
-    pub usual_bytes: u64,
-    /// The snapshot before it.
-    #[serde(serialize_with = "as_text")]
-    #[schema(value_type = String)]
-    pub before: SnapshotId,
 }
 
 /// A run that crashed has no figures.
@@ -166,15 +150,6 @@ impl Job {
             paths: found.label.paths.clone(),
             failed: trouble.failed.is_some(),
             incomplete: trouble.is_incomplete,
-            encrypted: trouble.is_rewritten,
-            jump: (job.intake.jump(Timestamp(0)).filter(|_| trouble.has_jumped)).map(
-                |cairn_ledger::Jump { time, bytes, usual_bytes, before }| Jump {
-                    time,
-                    bytes,
-                    usual_bytes,
-                    before,
-                },
-            ),
             mixed: trouble.is_mixed,
             old: trouble.is_old,
             dismissed: job.is_dismissed,

@@ -45,10 +45,7 @@ pub async fn follow(
         (Some((own, ..)), Some((named, ..))) if own == named => Ok(None),
         (Some((id, then, ..)), _) => {
             call.note(Topic::OtherSeries, format!("using snapshot {id}, which has this guest as {then}"));
-            Ok(Some((
-                Which { snapshot: id.to_string(), at: None, before_loss: false, ..which.clone() },
-                then,
-            )))
+            Ok(Some((Which { snapshot: id.to_string(), at: None, ..which.clone() }, then)))
         }
         (None, Some((id, .., its_tags))) if its_tags == tags => Err(error!(
             NoSuchSnapshot,

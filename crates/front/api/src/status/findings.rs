@@ -67,8 +67,6 @@ pub enum Concern {
     Unverified,
     /// Jobs have too little time to compare all their unchanged data in 28 days.
     LateSpotChecks,
-    /// Hosts have found most files of a path or a home encrypted.
-    Encrypted,
     /// The cluster needs more nodes or disks soon.
     LowSpace,
     /// The last push to the mirror failed.

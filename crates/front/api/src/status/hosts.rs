@@ -16,10 +16,6 @@ const JOBS_NAMED: usize = 5;
 /// Names of hosts. A host whose backups have been failing for long is in two lists.
 #[derive(Default, Serialize, ToSchema)]
 pub struct Attention {
-    /// Their files look encrypted. They are among the incomplete ones too.
-    pub encrypted: Vec<String>,
-    /// A job of theirs has lately sent far more than usual.
-    pub jumped: Vec<String>,
     pub failed: Vec<String>,
     pub incomplete: Vec<String>,
     pub old: Vec<String>,
@@ -33,21 +29,11 @@ impl Attention {
             named.map(|(host, ..)| host.name.clone()).collect()
         };
         Self {
-            encrypted: names(|_, trouble| trouble.is_rewritten),
-            jumped: names(|_, trouble| trouble.has_jumped),
             failed: names(|_, trouble| trouble.failed.is_some()),
             incomplete: names(|_, trouble| trouble.is_incomplete),
             old: names(|_, trouble| trouble.is_old),
             never: names(|host, _| host.last_success.is_none()),
         }
-    }
-
-    pub(super) fn finding(&self) -> Option<Finding> {
-        let count = self.encrypted.len();
-        let message = format!(
-            "files of {count} hosts look encrypted, and their last snapshots from before are kept; see orders.md in the manual"
-        );
-        (count > 0).then(|| Finding::new(Concern::Encrypted, message))
     }
 }
 

@@ -136,7 +136,6 @@ pub async fn status(call: &Call, request: Request) -> Result<Health> {
         healthy: status.is_healthy(),
         findings: findings::all(&redundancy, &outlook, &mirroring)
             .into_iter()
-            .chain(hosts.as_ref().and_then(Attention::finding))
             .chain(LateSpotCheck::finding(&late_spot_checks))
             .chain(missing.map(|it| Finding::new(Concern::NotSetUp, it.advice().into())))
             .collect(),

@@ -50,12 +50,10 @@ fn has_failed_test(job: &Job) -> bool {
 type IsIn = fn(&hosts::Listed, &[&Job]) -> bool;
 
 /// Each with its tone and its name.
-const STATES: [(IsIn, &str, &str); 9] = [
+const STATES: [(IsIn, &str, &str); 7] = [
     (|host, _| host.revoked, "", "revoked"),
-    (|host, _| host.encrypted, "bad", "encrypted"),
     (|host, _| host.last_failure.is_some(), "bad", "failed"),
     (|_, jobs| jobs.iter().any(|job| !job.dismissed && has_failed_test(job)), "bad", "test failed"),
-    (|host, _| host.jumped, "warn", "jump"),
     (|host, _| host.incomplete, "warn", "incomplete"),
     (|host, _| host.old, "warn", "late"),
     (|_, jobs| jobs.iter().any(|job| !job.dismissed && job.mixed), "warn", "mixed"),
@@ -68,9 +66,7 @@ fn host_badges(host: &hosts::Listed, jobs: &[&Job]) -> Html {
 
 pub fn job_badges(job: &Job) -> Html {
     badges([
-        (job.encrypted, "bad", "encrypted"),
         (job.failed, "bad", "failed"),
-        (job.jump.is_some(), "warn", "jump"),
         (has_failed_test(job), "bad", "test failed"),
         (job.incomplete, "warn", "incomplete"),
         (job.old, "warn", "late"),
@@ -94,14 +90,7 @@ pub fn why(job: &Job) -> String {
     let of_test = job.test.as_ref().and_then(|test| test.reason.as_deref());
     let late = job.old.then_some("it has not succeeded on time; check the host and its timer");
     let mixed = job.mixed.then_some("its dumps may differ; see `cairn job confirm`");
-    let jump = job.jump.as_ref().map(|jump| {
-        let (time, [sent, usual]) = (moment(jump.time), [jump.bytes, jump.usual_bytes].map(bytes));
-        format!(
-            "on {time} it sent {sent}, against at most {usual} before; the snapshot before that is {}",
-            jump.before
-        )
-    });
-    plain(&Vec::from_iter([of_run, of_test, late, mixed, jump.as_deref()].into_iter().flatten()).join("\n"))
+    plain(&Vec::from_iter([of_run, of_test, late, mixed].into_iter().flatten()).join("\n"))
 }
 
 pub async fn list(
@@ -122,7 +111,7 @@ pub async fn list(
     hosts.sort_by_cached_key(|host| {
         let is_well =
             !host.old && !host.incomplete && host.last_success.is_some() && jobs_of(host).is_empty();
-        (host.revoked, !host.encrypted, host.last_failure.is_none(), is_well, host.name.clone())
+        (host.revoked, host.last_failure.is_none(), is_well, host.name.clone())
     });
     let shown = window(skip, ROWS_SHOWN, hosts.len());
     let address = link(

@@ -137,14 +137,7 @@ fn words_of(finding: &Finding) -> String {
 /// `obstacles` says for the first nodes that are down what keeps them from being drained.
 fn summary(health: &Health, jobs: Option<&Jobs>, obstacles: &[Option<String>]) -> Html {
     let attention = health.hosts.iter().flat_map(|hosts| {
-        let have = if hosts.encrypted.len() == 1 {
-            "has files that look encrypted"
-        } else {
-            "have files that look encrypted"
-        };
         [
-            (&hosts.encrypted, have, "encrypted"),
-            (&hosts.jumped, "sent far more than usual", "jump"),
             (&hosts.failed, "failed", "failed"),
             (&hosts.incomplete, "made an incomplete backup", "incomplete"),
             (&hosts.old, "didn't back up on time", "late"),

@@ -2,8 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{File, Metadata},
-    io::Read,
+    fs::Metadata,
     os::unix::{
         ffi::OsStrExt,
         fs::{FileTypeExt, MetadataExt},
@@ -14,7 +13,6 @@ use std::{
 
 use cairn_changes::Follower;
 use cairn_content::{
-    read::HEAD_BYTES,
     report::{Counters, Report},
     stages::{Setup, Stages},
     thin_images::Recorded,
@@ -28,10 +26,9 @@ use cairn_format::{
     surroundings::{Link, Surroundings, View, link_hash},
     tree::Kind,
 };
-use cairn_series::{Layout, Survey, looks_encrypted};
+use cairn_series::{Layout, Survey};
 use cairn_source::{
     filter::Filter,
-    inspect,
     mounts::{Mounts, Role, Row, Table},
     selection::{Selection, follows},
     stand_ins::StandIns,
@@ -146,12 +143,7 @@ impl Files {
         });
         let guidance = self.guidance.lock().clone();
         self.volumes.lock().clear();
-        let tally = survey.tally();
-        if tally.is_some() {
-            stages.reader.heads.appoint(looks_encrypted);
-        }
         let scope = Scope {
-            onlooker: tally.as_ref().map(|(root, tally)| (*root, &**tally as _)),
             own_cache,
             guidance: guidance.as_ref(),
             settings: self.settings(),
@@ -180,21 +172,8 @@ impl Files {
             self.met.stubs().for_each(|path| survey.add_part(path));
             self.met.keys().for_each(|path| survey.pass_over(&path));
             super::conclude(&walked, stages, survey)?;
-            let is_encrypted = |path: &Path, content| {
-                let read = || self.head_of(path).is_some_and(|head| looks_encrypted(&head));
-                stages.reader.heads.of(content).unwrap_or_else(read)
-            };
-            survey.judge_rewrites(&|node| walked.node(node), walked.root, &is_encrypted);
         }
         Ok(walked.root)
-    }
-
-    /// The start of a regular file that the walk has just saved without reading that.
-    fn head_of(&self, path: &Path) -> Option<Vec<u8>> {
-        let (place, mut head) = (self.stand_ins.locate(path), Vec::with_capacity(HEAD_BYTES));
-        place.symlink_metadata().ok().filter(Metadata::is_file)?;
-        let file = inspect::open_file(rustix::fs::CWD, place.as_os_str().as_bytes(), false).ok()?;
-        File::from(file).take(HEAD_BYTES as u64).read_to_end(&mut head).ok().map(|_| head)
     }
 
     /// Adds up the files' sizes without reading them.
@@ -405,7 +384,6 @@ impl Files {
             guidance: None,
             settings: None,
             mount_points: Vec::new(),
-            onlooker: None,
         }
     }
 }

@@ -19,7 +19,7 @@ mod unchanged;
 
 pub use self::{
     file::{OpenFile, Part},
-    heads::{HEAD_BYTES, Verdicts, hash_of},
+    heads::HEAD_BYTES,
     pace::Pace,
     pipe::Pipes,
     reader::{Limits, Reader, Wanted},

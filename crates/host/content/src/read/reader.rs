@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::fs::FileType;
 
-use super::{content::Allowance, fetch::Fetcher, heads::Verdicts, pace::Pace};
+use super::{content::Allowance, fetch::Fetcher, pace::Pace};
 use crate::{cut::Cutter, folder::Folder, report::Report, resume::Resumption, thin_images::ThinImages};
 use cairn_source::{trust::Trust, unchanged::Lists};
 
@@ -22,7 +22,6 @@ pub struct Reader<'a> {
     pub(super) cores: usize,
     pub pace: Pace<'a>,
     pub thin_images: ThinImages,
-    pub heads: Verdicts,
     pub(super) allowance: LazyLock<Allowance>,
     /// Whether the spot check found a change, for each file with several names that it has read.
     pub(super) checked_links: Mutex<FxHashMap<(u64, u64), bool>>,
@@ -58,7 +57,6 @@ impl<'a> Reader<'a> {
             cores: limits.cores,
             pace,
             thin_images: ThinImages::default(),
-            heads: Verdicts::default(),
             allowance,
             checked_links: Mutex::default(),
         }

@@ -1,7 +1,6 @@
 //! A host without I/O: its trees, records and expiry are the real ones.
 
 mod choosing;
-mod encrypting;
 mod importing;
 mod inheriting;
 mod losing;
@@ -17,7 +16,7 @@ use cairn_format::{
     chunk::ChunkRef,
     keys::Key,
     series::{FlawedFile, Loss},
-    tree::{Content, DirectoryBuilder, Entry, Extent, Kind, Time},
+    tree::{Content, DirectoryBuilder, Entry, Extent, Kind},
 };
 use cairn_ledger::{Retention, Rules, Wholeness};
 use cairn_upkeep::retention;
@@ -56,8 +55,6 @@ struct Host {
     tamper: Tamper,
     /// How many of its flawed paths a record names.
     named_flaws: usize,
-    /// When some files were written, and their bytes. All others are holes.
-    contents: BTreeMap<PathBuf, (Timestamp, Vec<u8>)>,
 }
 
 type Tamper = Box<dyn Fn(&mut Public, &mut Private)>;
@@ -81,7 +78,6 @@ impl Host {
             nodes,
             tamper: Box::new(|_, _| {}),
             named_flaws: 0,
-            contents: BTreeMap::new(),
         }
     }
 
@@ -109,14 +105,6 @@ impl Host {
         survey.unmounted = found.unmounted.iter().cloned().collect();
         let unreadable = found.unreadable.iter().map(PathBuf::as_path).collect();
         survey.count(&|node| self.nodes.get(&node.id).cloned(), root, &unreadable);
-        if !self.contents.is_empty() {
-            survey.watch_rewrites(&job.accepted, self.now);
-            let nodes = |node: ChunkRef| self.nodes.get(&node.id).cloned();
-            if let Some((before, tally)) = survey.tally() {
-                cairn_content::totals::show_changes(&nodes, [before, root], &*tally);
-            }
-            survey.judge_rewrites(&nodes, root, &|_, _| false);
-        }
         let counters = cairn_content::report::Counters::default();
         let report = cairn_content::report::Report::new(&counters);
         found.torn.iter().for_each(|path| report.flaw(path, cairn_content::report::Flaw::ChangedWhileRead));
@@ -163,16 +151,10 @@ impl Host {
             let (path, &len) = below[0];
             let kind = match path.iter().nth(depth + 1) {
                 Some(_) => Kind::Directory(self.tree(below, depth + 1)),
-                None if let Some((_, bytes)) = self.contents.get(path) => {
-                    Kind::File(Content::Inline(bytes.clone()))
-                }
                 None => Kind::File(Content::from((len > 0).then_some(Extent { len, chunk: None }))),
             };
             let name = path.iter().nth(depth).expect("it is that deep").as_bytes().into();
-            let (permissions, uid, gid, xattrs, hard_link, stamp) = Default::default();
-            let millis = self.contents.get(path).map_or(0, |(time, _)| time.0);
-            let mtime =
-                Time { seconds: (millis / 1000) as i64, nanoseconds: (millis % 1000 * 1_000_000) as u32 };
+            let (permissions, uid, gid, mtime, xattrs, hard_link, stamp) = Default::default();
             builder.push(
                 &KEYS,
                 Entry { name, kind, permissions, uid, gid, mtime, xattrs, hard_link, stamp },

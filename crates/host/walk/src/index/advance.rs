@@ -3,10 +3,7 @@
 
 use std::{
     collections::BTreeSet,
-    ffi::OsStr,
     io, iter,
-    os::unix::ffi::OsStrExt,
-    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -17,7 +14,7 @@ use cairn_content::{
     folder::{PathHash, PathKey},
     limit::Limit,
     store::table::{Row, Table},
-    totals::{Nodes, Onlooker, Pairs, add_difference, differing_files, sum},
+    totals::{Nodes, Pairs, add_difference, sum},
 };
 use cairn_format::{
     chunk::ChunkRef,
@@ -44,32 +41,11 @@ const FOLDERS_PER_WAIT: Limit<usize> = Limit { usual: 64, small: 1 };
 /// A folder of either tree, or of both.
 struct Open {
     path: PathHash,
-    /// It is known only if there is an onlooker.
-    name: Option<Arc<Name>>,
     pairs: Pairs,
     /// The nearest top at or above it.
     top: Arc<Top>,
     /// Of the files in the folder itself, so far.
     difference: Totals,
-}
-
-/// A folder's name and those above it. Whole paths would take the square of a tree's depth.
-struct Name(Vec<u8>, Option<Arc<Name>>);
-
-impl Name {
-    fn path(&self) -> PathBuf {
-        let names = Vec::from_iter(iter::successors(Some(self), |name| name.1.as_deref()));
-        names.iter().rev().map(|name| OsStr::from_bytes(&name.0)).collect()
-    }
-}
-
-impl Drop for Name {
-    /// Dropping a deep chain by recursion would overflow the stack.
-    fn drop(&mut self) {
-        while let Some(mut above) = self.1.take().and_then(Arc::into_inner) {
-            self.1 = above.1.take();
-        }
-    }
 }
 
 struct Top {
@@ -86,7 +62,6 @@ struct Advance<'a> {
     stripe_bytes: u64,
     tops: &'a Tops,
     old: Option<&'a Tree>,
-    onlooker: Option<&'a dyn Onlooker>,
     /// These are read even where the trees are equal, to see which stamps are still lacking.
     again: Ways,
     table: Mutex<&'a mut Table>,
@@ -104,10 +79,9 @@ impl Index {
         root: ChunkRef,
         tops: &Tops,
         threads: Limits,
-        onlooker: Option<&dyn Onlooker>,
     ) -> io::Result<()> {
         let old = self.tree.take();
-        let tree = self.add_rows(nodes, (old.as_ref(), root), tops, threads, onlooker);
+        let tree = self.add_rows(nodes, (old.as_ref(), root), tops, threads);
         self.tree = Some(tree.inspect_err(|_| self.discard())?);
         if old.is_none() {
             self.note.first_rows = self.table.rows();
@@ -121,7 +95,6 @@ impl Index {
         (old, root): (Option<&Tree>, ChunkRef),
         tops: &Tops,
         threads: Limits,
-        onlooker: Option<&dyn Onlooker>,
     ) -> io::Result<Tree> {
         let [mut followed, unfollowed] = [true, false].map(|which| {
             BTreeSet::from_iter(tops.iter().filter(|(_, is)| **is == which).map(|(top, _)| *top))
@@ -139,23 +112,11 @@ impl Index {
         self.has_advanced |= !followed.is_empty();
         let (met, waiting, failure) = Default::default();
         let (stripe_bytes, table) = (self.note.stripe_bytes, Mutex::new(&mut self.table));
-        let advance = Advance {
-            nodes,
-            stripe_bytes,
-            tops,
-            old,
-            onlooker,
-            again,
-            table,
-            unstamped,
-            met,
-            waiting,
-            failure,
-        };
+        let advance =
+            Advance { nodes, stripe_bytes, tops, old, again, table, unstamped, met, waiting, failure };
         if let Some(first) = advance.enter(PathHash::root(), None, [old.map(|old| old.root), Some(root)]) {
             advance.waiting.store(1, Relaxed);
-            let name = onlooker.map(|_| Name(b"/".into(), None).into());
-            Pool::run(Open { name, ..first }, threads, |hand| advance.work(&hand));
+            Pool::run(first, threads, |hand| advance.work(&hand));
         }
         let (mut unstamped, met) = (advance.unstamped.into_inner(), advance.met.into_inner());
         advance.failure.into_inner().map_or_else(|| self.table.settle(), Err)?;
@@ -197,7 +158,6 @@ impl Advance<'_> {
         let pairs = || Pairs::of(kinds.each_ref().map(Option::as_ref), !reads_all);
         (reads_all || listings[0] != listings[1]).then(|| Open {
             path,
-            name: None,
             pairs: pairs(),
             top,
             difference: Totals::default(),
@@ -247,15 +207,10 @@ impl Advance<'_> {
         if self.failure.lock().is_some() {
             return Ok(None);
         }
-        let (key, mut path) = (folder.path.key(), None);
+        let key = folder.path.key();
         while let Some(pair) = folder.pairs.next(self.nodes).ok_or_else(unreadable)? {
             let [old, new] = pair.each_ref().map(Option::as_ref);
             add_difference(&mut folder.difference, [old, new].map(|entry| entry.map(|entry| &entry.kind)));
-            if let Some((onlooker, name)) = self.onlooker.zip(folder.name.as_ref())
-                && let Some([old, new]) = differing_files([old, new])
-            {
-                onlooker.see(path.get_or_insert_with(|| name.path()), old, new);
-            }
             match new {
                 Some(new) if new.stamp.is_some() => self.add_stamped(key, old, new, rows)?,
                 Some(_) if folder.top.is_followed => {
@@ -272,8 +227,7 @@ impl Advance<'_> {
                 let path = folder.path.of(&entry.name);
                 rows.extend(listings[0].is_none().then(|| rows::folder(path.key(), key)));
                 if let Some(below) = self.enter(path, Some(&folder.top), listings) {
-                    let name = folder.name.clone().map(|above| Name(entry.name.clone(), Some(above)).into());
-                    return Ok(Some(Open { name, ..below }));
+                    return Ok(Some(below));
                 }
             }
         }

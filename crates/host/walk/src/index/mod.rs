@@ -157,13 +157,7 @@ impl Index {
             return Ok(());
         }
         let (mut index, cache) = (Self::empty(Self::path(cache), note.stripe_bytes), cache.reload()?);
-        index.advance(
-            &|node| cache.get(&node),
-            root,
-            &Tops::default(),
-            Limits { busy: 1, waiting: 1 },
-            None,
-        )?;
+        index.advance(&|node| cache.get(&node), root, &Tops::default(), Limits { busy: 1, waiting: 1 })?;
         index.table.save(&Note { saved: note.saved, ..index.note })
     }
 

@@ -96,15 +96,6 @@ impl Part {
     /// One that was only added up, and not saved.
     fn summed(holes: Vec<Range<u64>>, range: Range<u64>, checksum: u64) -> Self {
         let (content, unread) = (Content::Inline(Vec::new()), Vec::new());
-        Self {
-            range,
-            content,
-            checksum,
-            holes,
-            is_recalled: false,
-            awaits_direct_write: false,
-            unread,
-            head_verdict: None,
-        }
+        Self { range, content, checksum, holes, is_recalled: false, awaits_direct_write: false, unread }
     }
 }

@@ -26,7 +26,7 @@ use rustix::{
 
 use super::{
     content::{FileContent, Span, without},
-    heads::{HEAD_BYTES, Head},
+    heads::Head,
     reader::{Reader, Wanted},
     unchanged::{self, Kept, Unchanged},
 };
@@ -95,8 +95,6 @@ pub struct Part {
     awaits_direct_write: bool,
     /// What was kept of the last version without being read.
     unread: Vec<Range<u64>>,
-    /// On the file's head, if that was read for this part.
-    head_verdict: Option<bool>,
 }
 
 impl<'a> OpenFile<'a> {
@@ -253,14 +251,13 @@ impl<'a> OpenFile<'a> {
                 checksum,
                 holes,
                 unread: Vec::new(),
-                head_verdict: None,
                 is_recalled: true,
                 awaits_direct_write,
             });
         }
         let mut sum = Digest::new(CrcAlgorithm::Crc64Nvme);
-        let (content, unread, head_verdict) = match range.end {
-            ..=INLINE_BYTES => (self.read_inline(range.end, &mut sum)?, Vec::new(), None),
+        let (content, unread) = match range.end {
+            ..=INLINE_BYTES => (self.read_inline(range.end, &mut sum)?, Vec::new()),
             _ => self.read_section(outbox, buffer, &range, &holes, &mut sum)?,
         };
         let checksum = sum.finalize();
@@ -273,16 +270,7 @@ impl<'a> OpenFile<'a> {
             });
             resumption.note(version, &range, content.extent(), checksum);
         }
-        Ok(Part {
-            range,
-            content,
-            checksum,
-            holes,
-            unread,
-            head_verdict,
-            is_recalled: false,
-            awaits_direct_write,
-        })
+        Ok(Part { range, content, checksum, holes, unread, is_recalled: false, awaits_direct_write })
     }
 
     fn read_inline(&self, size: u64, sum: &mut Digest) -> io::Result<Content> {
@@ -294,7 +282,7 @@ impl<'a> OpenFile<'a> {
         Ok(Content::Inline(all))
     }
 
-    /// Also returns what it kept of the last version without reading it, and the verdict on the head.
+    /// Also returns what it kept of the last version without reading it.
     fn read_section(
         &self,
         outbox: &mut Outbox<'a>,
@@ -302,7 +290,7 @@ impl<'a> OpenFile<'a> {
         range: &Range<u64>,
         holes: &[Range<u64>],
         sum: &mut Digest,
-    ) -> io::Result<(Content, Vec<Range<u64>>, Option<bool>)> {
+    ) -> io::Result<(Content, Vec<Range<u64>>)> {
         let unchanged = self.unchanged.as_ref().filter(|_| !self.content.is_read_whole);
         unchanged.inspect(|unchanged| unchanged.fetch_ahead(&self.content, range));
         let mut section = self.cut.section(outbox, range);
@@ -314,22 +302,19 @@ impl<'a> OpenFile<'a> {
         let unread = unchanged::unread(&kept);
         let stretches = stretches(range, holes, &unread);
         let is_at_start = stretches.first().is_some_and(|first| first.start == 0);
-        let has_head = is_at_start && stretches[0].end >= self.size.min(HEAD_BYTES as u64);
-        let mut head_verdict = None;
         let cut = |bytes: &mut dyn Read| {
             let mut head = Head::new(bytes, is_at_start);
             self.cut_around(&mut section, buffer, range.end, holes, &kept, Summed(&mut head, sum))?;
             if is_at_start {
                 self.reader.thin_images.note(|| self.folder.path_of(&self.name), &head.bytes);
             }
-            head_verdict = has_head.then(|| self.reader.heads.judge(&head.bytes)).flatten();
             Ok(())
         };
         self.content.read(&stretches, || self.seems_to_grow(), cut)?;
         unchanged.inspect(|_| {
             self.content.release(range.start..range.end.next_multiple_of(self.content.file.alignment()))
         });
-        Ok((section.finish().into(), unread, head_verdict))
+        Ok((section.finish().into(), unread))
     }
 
     fn recall(&self, range: &Range<u64>) -> Option<(Extent, u64)> {
@@ -385,11 +370,6 @@ impl<'a> OpenFile<'a> {
         // After a miss, nothing that was kept of the file can be believed.
         let whole = miss.as_ref().map(|_| self.read_all(outbox, 0..self.size)).transpose()?;
         let (content, verdict) = self.judge(outbox, whole.as_deref().unwrap_or(parts))?;
-        if let Some(head_verdict) =
-            whole.as_deref().unwrap_or(parts).first().and_then(|first| first.head_verdict)
-        {
-            self.reader.heads.note(&content, head_verdict);
-        }
         // What an earlier backup read may be older than a write that came just before the comparison.
         let is_current = verdict == Verdict::Untouched || !parts.iter().any(|part| part.is_recalled);
         let is_sound = |unchanged: &&Unchanged| {

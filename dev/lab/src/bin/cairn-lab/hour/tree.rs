@@ -89,7 +89,6 @@ impl Tree {
 }
 
 fn write(path: &Path, random: &mut Rng) -> Result<()> {
-    // Random bytes would be taken for the work of ransomware.
     let mut bytes = vec![0; random.usize(300..700)];
     random.fill(&mut bytes);
     bytes.iter_mut().for_each(|byte| *byte = b'0' + *byte % 64);
