@@ -66,9 +66,6 @@ pub struct Whose {
     /// This job's own rules, which begin as a copy of its host's
     #[arg(long, value_name = "NAME", requires = "host")]
     job: Option<String>,
-    /// This guest's own rules, which begin as a copy of its job's. Give its name, or its id in `cairn job list`
-    #[arg(long, value_name = "NAME", requires = "host")]
-    guest: Option<String>,
 }
 
 #[derive(Clone, Copy)]
@@ -84,8 +81,8 @@ fn parse_hours(text: &str) -> Result<CollectAt, &'static str> {
 }
 
 impl From<Whose> for policy::Whose {
-    fn from(Whose { host, job, guest }: Whose) -> Self {
-        Self { host, job, guest }
+    fn from(Whose { host, job }: Whose) -> Self {
+        Self { host, job }
     }
 }
 
@@ -119,9 +116,8 @@ fn text(policy: &Shown) -> String {
     let [period, in_force, wait] =
         [policy.lock, policy.lock_in_force, policy.lock_changes_in].map(units::period);
     let (every, grace) = (policy.collect_every.map(units::duration), units::duration(policy.grace));
-    let own = policy.own_rules.iter().map(|OwnRules { host, job, is_guest, rules }| {
-        let kind = if *is_guest { "guest" } else { "job" };
-        let job = job.as_ref().map_or(String::new(), |job| format!(", {kind} {job}"));
+    let own = policy.own_rules.iter().map(|OwnRules { host, job, rules }| {
+        let job = job.as_ref().map_or(String::new(), |job| format!(", job {job}"));
         format!("host {host}{job}: {}", describe(rules))
     });
     let is_paused = policy.can_expire && every.is_none();

@@ -10,6 +10,5 @@ mod libvirt;
 mod moving;
 mod places;
 mod restoring;
-mod retention;
 mod rig;
 mod stores;

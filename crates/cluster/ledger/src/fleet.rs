@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use cairn_core::{HostId, Principal, Result, SourceId, Timestamp};
 use cairn_format::{
-    series::{Doubt, JobMark},
+    series::Doubt,
     snapshot::{Public, Uploaded},
 };
 use itertools::Itertools;
@@ -63,10 +63,8 @@ impl Ledger {
 
     pub(crate) fn listed_job(&self, host: HostId, source: SourceId, age: Age) -> ListedJob {
         let job = self.hosts().jobs().get(host, source).cloned().unwrap_or_default();
-        let last = self.last_begun(host, source);
-        let (trouble, mark) =
-            (self.trouble(host, source, last.as_ref(), age), last.and_then(|(_, public)| public.job));
-        ListedJob { host, source, job, trouble, mark }
+        let trouble = self.trouble(host, source, self.last_begun(host, source).as_ref(), age);
+        ListedJob { host, source, job, trouble }
     }
 
     /// Decoding a record is most of what a job costs a listing, so it is done once.
@@ -204,9 +202,6 @@ pub struct ListedJob {
     pub source: SourceId,
     pub job: Job,
     pub trouble: Trouble,
-    /// That of its last snapshot. A leader of 0.6.0 doesn't say.
-    #[serde(default)]
-    pub mark: Option<JobMark>,
 }
 
 /// A job takes 7 KiB at most.

@@ -177,15 +177,10 @@ fn describe(event: &Event, map: &ClusterMap) -> (String, Vec<String>) {
         ),
         Command::ReleaseHold(name) => ("hold release", vec![name.clone()]),
         Command::SetRules { scope, rules } => {
-            let short_id = cairn_format::series::short_id;
-            let job = match *scope {
-                cairn_ledger::Scope::Job(_, job) => Some(format!("--job {}", short_id(job))),
-                cairn_ledger::Scope::Guest { job, subject, .. } => Some(format!(
-                    "--job {} --guest {}",
-                    short_id(job),
-                    short_id(cairn_core::SourceId(subject))
-                )),
-                _ => None,
+            let job = if let cairn_ledger::Scope::Job(_, job) = *scope {
+                Some(format!("--job {}", cairn_format::series::short_id(job)))
+            } else {
+                None
             };
             (
                 if rules.is_some() { "policy set" } else { "policy clear" },

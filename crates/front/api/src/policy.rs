@@ -48,13 +48,11 @@ pub struct Settings {
     pub max_backups: Option<u32>,
 }
 
-/// Whose rules are meant: the fleet's, a host's, a job's or a guest's.
+/// Whose rules are meant: the fleet's, a host's, or those of one of its jobs.
 #[derive(Clone, Default)]
 pub struct Whose {
     pub host: Option<String>,
     pub job: Option<String>,
-    /// Its name, or the id of its series. It needs a `job` only if several save it.
-    pub guest: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -91,8 +89,6 @@ pub struct OwnRules {
     pub host: String,
     /// An id. `None` for the rules of the whole host.
     pub job: Option<String>,
-    /// Whether these are the rules of the one guest whose series has that id.
-    pub is_guest: bool,
     #[serde(serialize_with = "rules::serialize")]
     pub rules: Rules,
 }
@@ -108,21 +104,11 @@ pub async fn show(call: &Call) -> Result<Shown> {
     let own = |(&scope, rules): (&Scope, &Rules)| OwnRules {
         host: names.get(&scope.host()).copied().unwrap_or(Hosts::ADMIN).into(),
         job: if let Scope::Job(_, source) = scope { Some(short_id(source)) } else { None },
-        is_guest: false,
         rules: rules.clone(),
     };
-    let of_guest =
-        |(&(host, source), rules)| OwnRules { is_guest: true, ..own((&Scope::Job(host, source), rules)) };
-    let counts = |(scope, _): &(&Scope, _)| !matches!(**scope, Scope::Job(host, source) if retention.of_guests.contains_key(&(host, source)));
     Ok(Shown {
         rules: retention.fleet.clone(),
-        own_rules: retention
-            .own
-            .iter()
-            .filter(counts)
-            .map(own)
-            .chain(retention.of_guests.iter().map(of_guest))
-            .collect(),
+        own_rules: retention.own.iter().map(own).collect(),
         daily_floor: retention.daily_floor,
         collect_every: policy.collect_every,
         collect_at: policy.collect_at,
@@ -184,7 +170,6 @@ impl Whose {
     /// Otherwise a request about one job would change the whole fleet's policy.
     fn check(&self) -> Result<()> {
         ensure!(self.host.is_some() || self.job.is_none(), Invalid, "say whose job that is with --host");
-        ensure!(self.host.is_some() || self.guest.is_none(), Invalid, "say whose guest that is with --host");
         Ok(())
     }
 
@@ -196,18 +181,6 @@ impl Whose {
         let host = host.or((name == Hosts::ADMIN).then(Default::default));
         let host =
             host.ok_or_else(|| error!(NoSuchHost, "no host is called {name:?}; see `cairn host list`"))?;
-        if let Some(guest) = &self.guest {
-            let listed = jobs::series_of_guest(call, name, self.job.as_deref(), guest).await?;
-            let series = Scope::Job(host, listed.source);
-            // A job without a name shares its rules with no other series.
-            let Some((job, subject)) = listed.mark.and_then(|mark| Some((mark.name?, mark.subject))) else {
-                return Ok(vec![(series, series)]);
-            };
-            // By the subject, longer rules follow the guest to a new series. Shorter ones hold only for the series that is named.
-            return Ok([subject, listed.source.0]
-                .map(|subject| (Scope::Guest { host, job, subject }, series))
-                .into());
-        }
         let Some(job) = &self.job else { return Ok(vec![(Scope::Host(host), Scope::Host(host))]) };
         let (series, name) = jobs::series_called(call, name, job).await?;
         // The ledger may not know yet that these series have that name, which their successors will go by.
@@ -265,10 +238,7 @@ fn plan_set(
     let has_hours = matches!(collect_at, Some(Some(_)));
     let (mut policy, mut can_expire, mut new_rules) = (stored, false, Vec::new());
     for (scope, base) in scopes {
-        let old = match (scope, base) {
-            (Scope::Guest { .. }, Scope::Job(host, source)) => before.rules_of_series(host, source),
-            _ => before.rules_for(base),
-        };
+        let old = before.rules_for(base);
         // A host whose removal was taken back has no rules. Its first ones begin as the fleet's, like any host's.
         let are_first = *old == Rules::default() && rules.over(old.clone()).has_keep_rule();
         let start = if are_first && !before.rules_for(base.host().map_or(base, Scope::Host)).has_keep_rule() {

@@ -8,7 +8,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cairn_core::{ChunkId, Result, SnapshotId, Timestamp};
-use cairn_ledger::{Ledger, Retention, View};
+use cairn_ledger::{Ledger, Retention, Scope, View};
 use cairn_mark::{LAYERS, Share, Step};
 use cairn_upkeep::retention::{self, Reason, Verdict};
 use rustc_hash::FxHashMap;
@@ -48,7 +48,7 @@ pub fn roots_by_layer(ledger: &Ledger, view: &View, now: Timestamp) -> Vec<Roots
 
 /// If its series goes on with a backup a day.
 fn days_left(retention: &Retention, verdict: &Verdict, now: Timestamp) -> u64 {
-    let policy = retention.rules_of_series(verdict.snapshot.host, verdict.snapshot.record.source);
+    let policy = retention.rules_for(Scope::Job(verdict.snapshot.host, verdict.snapshot.record.source));
     let days_kept = verdict.reasons.iter().map(|reason| match reason {
         Reason::Last | Reason::Pace => u64::from(policy.keep_last),
         Reason::Daily => policy.keep_daily.into(),

@@ -8,7 +8,7 @@
 use cairn_core::{Level, Principal, Result, ensure};
 use cairn_env::Access;
 
-use super::{Command, Figures, Role, Scope};
+use super::{Command, Figures, Role};
 
 /// What a command is about. Each has a golden log of its own.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -147,9 +147,7 @@ impl Command {
             Self::ConfirmJob { .. } => of(Jobs, ManagersAndHosts).since(FIFTH),
 
             Self::SetPolicy(_) => of(Retention, Managers).with(PROTECTS | CHANGES_WHAT_IS_KEPT),
-            Self::SetRules { scope, .. } => of(Retention, Managers)
-                .since(if matches!(scope, Scope::Guest { .. }) { SEVENTH } else { THIRD })
-                .with(PROTECTS | CHANGES_WHAT_IS_KEPT),
+            Self::SetRules { .. } => of(Retention, Managers).with(PROTECTS | CHANGES_WHAT_IS_KEPT),
             // A hold and the floor must outlast a leak of an operator's credential.
             Self::SetDailyFloor(_) => of(Retention, Admin).since(FIFTH).with(PROTECTS | CHANGES_WHAT_IS_KEPT),
             Self::SetLock(_) => of(Retention, Managers).with(PROTECTS | CHANGES_WHAT_IS_KEPT),

@@ -95,9 +95,6 @@ impl Ledger {
             Scope::Fleet => Some(scope),
             Scope::Host(host) => hosts.get(&host).map(|&host| Scope::Host(host)),
             Scope::Job(host, job) => hosts.get(&host).map(|&host| Scope::Job(host, job)),
-            Scope::Guest { host, job, subject } => {
-                hosts.get(&host).map(|&host| Scope::Guest { host, job, subject })
-            }
         };
         let mut theirs = other.keeping.clone();
         theirs.rules =
@@ -318,7 +315,6 @@ impl super::Holds {
 impl Keeping {
     /// The rules that count in `scope`: its own, those under its job's `name`, or else the next wider one's.
     pub(super) fn rules_in(&self, scope: Scope, name: Scope, policy: &Policy) -> Rules {
-        let name = scope.job_of_guest().unwrap_or(name);
         let narrow = scope
             .host()
             .and_then(|host| [scope, name, Scope::Host(host)].iter().find_map(|it| self.rules.get(it)));

@@ -78,17 +78,6 @@ impl Ledger {
         all
     }
 
-    /// The rules that the series' guest has within its job. They are stored under its subject, and under the series that was named.
-    /// Guests without UUIDs may share a subject, so a series keeps less than `of_job` only if both say so.
-    pub(super) fn rules_of_guest(&self, host: HostId, series: &KnownSeries, of_job: &Rules) -> Option<Rules> {
-        let (Name::Hashed(job), Some(subject)) = (series.name, series.subject) else { return None };
-        let under = |subject| self.keeping.rules.get(&Scope::Guest { host, job, subject });
-        let (named, shared) = (under(series.source.0), under(subject));
-        named.or(shared)?;
-        let (named, shared) = (named.unwrap_or(of_job).clone(), shared.unwrap_or(of_job).clone());
-        Some(if named == shared { named } else { named.or_longer(shared) })
-    }
-
     /// The rules of the series' job. If it can't be told which job that is, they keep all that any may, or the `host_rules`.
     pub(super) fn rules_of(&self, host: HostId, series: &KnownSeries, host_rules: &Rules) -> Option<Rules> {
         let under = |key| self.keeping.rules.get(&Scope::Job(host, key)).cloned();

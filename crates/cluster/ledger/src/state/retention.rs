@@ -68,25 +68,12 @@ pub enum Scope {
     Fleet,
     Host(HostId),
     Job(HostId, SourceId),
-    /// From level 7, one guest of the job with this hashed name. The [mark](cairn_format::series::JobMark) in each of its
-    /// records has both numbers, so the rules follow it to a new series, and outlast the ledger's entry for the job.
-    Guest {
-        host: HostId,
-        job: SourceId,
-        subject: u64,
-    },
 }
 
 impl Scope {
     pub fn host(self) -> Option<HostId> {
-        let (Self::Host(host) | Self::Job(host, _) | Self::Guest { host, .. }) = self else { return None };
+        let (Self::Host(host) | Self::Job(host, _)) = self else { return None };
         Some(host)
-    }
-
-    /// The scope of a guest's job.
-    pub(super) fn job_of_guest(self) -> Option<Self> {
-        let Self::Guest { host, job, .. } = self else { return None };
-        Some(Self::Job(host, job))
     }
 }
 
@@ -144,9 +131,6 @@ pub struct Retention {
     /// These may yet turn out to be damaged.
     #[n(8)]
     pub unverified: BTreeSet<SnapshotId>,
-    /// The series whose guests have rules of their own, which count in place of those in `own`.
-    #[n(9)]
-    pub of_guests: BTreeMap<(HostId, SourceId), Rules>,
 }
 
 impl Retention {
@@ -155,19 +139,14 @@ impl Retention {
         Self { fleet, ..Self::default() }
     }
 
-    /// The rules that expiry goes by. The narrowest count, and those alone.
-    pub fn rules_of_series(&self, host: HostId, source: SourceId) -> &Rules {
-        self.of_guests.get(&(host, source)).unwrap_or_else(|| self.rules_for(Scope::Job(host, source)))
-    }
-
-    /// The rules of the fleet, a host or a job, for all its guests that have none of their own.
+    /// The narrowest rules count, and those alone.
     pub fn rules_for(&self, scope: Scope) -> &Rules {
         let of_host = || self.own.get(&Scope::Host(scope.host()?));
         self.own.get(&scope).or_else(of_host).unwrap_or(&self.fleet)
     }
 
     pub fn can_expire(&self) -> bool {
-        self.own.values().chain(self.of_guests.values()).chain([&self.fleet]).any(Rules::can_expire)
+        self.own.values().chain([&self.fleet]).any(Rules::can_expire)
     }
 }
 
@@ -238,9 +217,7 @@ impl Ledger {
                 let scope = Scope::Job(host, series.source);
                 let own = self.rules_of(host, series, retention.rules_for(Scope::Host(host)));
                 retention.own.extend(own.map(|own| (scope, own)));
-                let of_guest = self.rules_of_guest(host, series, retention.rules_for(scope));
-                retention.of_guests.extend(of_guest.map(|own| ((host, series.source), own)));
-                let end_after = retention.rules_of_series(host, series.source).end_after;
+                let end_after = retention.rules_for(scope).end_after;
                 if !end_after.is_zero()
                     && !is_shut_out
                     && last_stray.is_none_or(|tried| self.age >= tried.after(end_after))
@@ -296,7 +273,7 @@ impl Ledger {
         ensure!(zone.is_none_or(|zone| zone.len() <= MAX_ZONE_BYTES), Invalid, "that is no time zone");
         let is_known = match scope {
             Scope::Fleet => true,
-            Scope::Host(host) | Scope::Guest { host, .. } => self.hosts.knows(host),
+            Scope::Host(host) => self.hosts.knows(host),
             // It may be the hash of a name that no backup has given yet.
             Scope::Job(host, _) if self.level() >= Level::FOURTH => self.hosts.knows(host),
             Scope::Job(host, source) => self.sources(host).contains(&source),

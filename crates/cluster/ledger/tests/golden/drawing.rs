@@ -104,10 +104,6 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice, arms: usize) -> Option<(Pri
     let url = format!("file:///{}", dice.below(2));
     let period = std::time::Duration::from_millis(dice.below(3) as u64 * 30);
     let command = match dice.below(arms) {
-        70 => Command::SetRules {
-            scope: cairn_ledger::Scope::Guest { host: own.owner.host(), job: source, subject: 7 },
-            rules: dice.chance(0.7).then(|| cairn_ledger::Rules { keep_last: 2, ..Default::default() }),
-        },
         69 => Command::EndMirrorSchedule(url),
         68 => Command::NoteReach {
             host: dice.pick(ledger.hosts().iter())?.id,

@@ -15,7 +15,7 @@ mod unproven;
 use cairn_core::{Result, SnapshotId, Timestamp, ensure};
 use cairn_format::snapshot::Public;
 use cairn_ledger::{
-    Command, Replica, Retention, Snapshot, Wholeness, keeping::GetRetention, queries::GetPosition,
+    Command, Replica, Retention, Scope, Snapshot, Wholeness, keeping::GetRetention, queries::GetPosition,
     sort_by_age,
 };
 use cairn_ledger_client::LedgerClient;
@@ -125,7 +125,7 @@ pub fn plan(
         });
         let dated = Vec::from_iter(dated);
         let (host, source) = history_of(&history[0].0);
-        let rules = retention.rules_of_series(host, source);
+        let rules = retention.rules_for(Scope::Job(host, source));
         // The dates must agree, since the series may have run again after the ledger was asked.
         let has_ended = retention.silent.contains(&(host, source))
             && history.last().is_some_and(|(newest, _)| now.since(newest.record.time) >= rules.end_after);

@@ -138,7 +138,7 @@ pub(crate) async fn series_called(
         namesakes <= called.len(),
         Invalid,
         "{job} is one of {namesakes} series of one name, and those share their rules. To change them all, the admin \
-         gives that name; if this one is a guest's, give it rules of its own with --guest {job}"
+         gives that name; to thin out only this one, use `cairn forget --job {job}`"
     );
     // From level 7 the ledger finds by itself all the series whose name it knows.
     let knows_names = call.ledger()?.map().await?.level >= cairn_core::Level::SEVENTH;
@@ -147,44 +147,6 @@ pub(crate) async fn series_called(
         !knows_names || job.listed.job.name != name || name.is_none() || Some(job.listed.source) == last
     };
     Ok((called.iter().filter(needs_own_command).map(|job| job.listed.source).collect(), name))
-}
-
-/// The series of the guest that was last saved under this name, or the series with this id.
-pub(crate) async fn series_of_guest(
-    call: &Call,
-    host: String,
-    job: Option<&str>,
-    guest: &str,
-) -> Result<ListedJob> {
-    let mut jobs = found::fetch(call, Some(host), LAST_RUN_ONLY).await?;
-    let folder = cairn_series::summary(&[format!("/{guest}").into_bytes()]);
-    let has_id = |it: &Found| cairn_format::series::is_called(guest, None, it.listed.source);
-    jobs.retain(|it| (it.label.paths == folder || has_id(it)) && job.is_none_or(|job| it.is_called(job)));
-    jobs.retain(|it| it.listed.mark.is_some());
-    let names = std::collections::BTreeSet::from_iter(jobs.iter().map(Found::name));
-    ensure!(
-        names.len() < 2,
-        Invalid,
-        "{guest} is saved by the jobs {}; say which with --job",
-        Vec::from_iter(names).join(" and ")
-    );
-    let watched = Vec::from_iter(jobs.iter().filter(|it| !it.listed.job.is_dismissed));
-    let place =
-        |it: &&Found| format!("{} on {}", cairn_format::series::short_id(it.listed.source), it.label.machine);
-    ensure!(
-        watched.iter().all(|it| it.label.machine == watched[0].label.machine),
-        Invalid,
-        "several machines have saved a guest called {guest}; give --guest the id of one: {}",
-        Vec::from_iter(watched.iter().map(place)).join(", ")
-    );
-    let last = jobs.into_iter().max_by_key(|it| it.last_run().map(|run| run.time)).map(|it| it.listed);
-    last.ok_or_else(|| {
-        cairn_core::error!(
-            NoSuchJob,
-            "no guest {guest:?} has a snapshot from release 0.6.0 or later; see `cairn job list`. A credential that can't read \
-             guests' names gives the id that stands there"
-        )
-    })
 }
 
 /// The series of that name, or the one with that id.

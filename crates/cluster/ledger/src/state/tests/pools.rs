@@ -52,21 +52,6 @@ fn save(
     apply(ledger, 0, command).map(|_| id)
 }
 
-fn set_keep_last(ledger: &mut Ledger, scope: Scope, count: Option<u32>) {
-    as_admin(
-        ledger,
-        Command::SetRules { scope, rules: count.map(|keep_last| Rules { keep_last, ..Rules::default() }) },
-    );
-}
-
-fn guest(subject: u64) -> Scope {
-    Scope::Guest { host: POOL, job: JOB, subject }
-}
-
-fn keep_last<const N: usize>(ledger: &Ledger, sources: [u64; N]) -> [u32; N] {
-    sources.map(|source| ledger.retention().rules_of_series(POOL, SourceId(source)).keep_last)
-}
-
 #[test]
 fn each_member_gives_its_pool_room_for_more_records_from_level_7() {
     for (level, fitting) in [(Level::SIXTH, 31), (Level::SEVENTH, 95)] {
@@ -105,58 +90,4 @@ fn a_guest_is_told_only_of_the_series_that_may_be_its_own() {
     assert_eq!(listed(None), [true; 5]);
     assert_eq!(listed(Some(Only::Subject(7))), [true, true, false, true, true]);
     assert_eq!(listed(Some(Only::Series(SourceId(2)))), [false, false, true, false, false]);
-}
-
-#[test]
-fn a_guests_longer_rules_follow_its_subject_and_shorter_ones_reach_no_other_series() {
-    let mut ledger = at_level(Level::SEVENTH);
-    [(1, 7), (2, 8)]
-        .into_iter()
-        .for_each(|(source, subject)| _ = save(&mut ledger, source, Some(subject), 0).unwrap());
-    let set_own = |ledger: &mut Ledger, source, count| {
-        [7, source].into_iter().for_each(|key| set_keep_last(ledger, guest(key), count));
-    };
-    set_own(&mut ledger, 1, Some(2));
-    [(1, 7), (3, 7)]
-        .into_iter()
-        .for_each(|(source, subject)| _ = save(&mut ledger, source, Some(subject), 0).unwrap());
-    assert_eq!(keep_last(&ledger, [1, 2, 3]), [2, 0, 0]);
-    assert!(ledger.retention().can_expire());
-    set_keep_last(&mut ledger, Scope::Job(POOL, SourceId(1)), Some(30));
-    assert_eq!(keep_last(&ledger, [1, 2, 3]), [2, 30, 30]);
-    set_own(&mut ledger, 1, Some(90));
-    assert_eq!(keep_last(&ledger, [1, 2, 3]), [90, 30, 90]);
-    set_own(&mut ledger, 3, Some(2));
-    assert_eq!(keep_last(&ledger, [1, 2, 3]), [90, 30, 2]);
-    set_own(&mut ledger, 3, None);
-    assert_eq!(keep_last(&ledger, [1, 2, 3]), [90, 30, 30]);
-    set_own(&mut ledger, 1, None);
-    assert_eq!(keep_last(&ledger, [1, 2, 3]), [30; 3]);
-    let setting =
-        Proposal::new(Principal::Admin, Timestamp(0), Command::SetRules { scope: guest(7), rules: None });
-    assert_eq!(setting.level(), Level::SEVENTH);
-}
-
-#[test]
-fn a_guests_rules_outlast_the_ledger_and_a_merge_keeps_what_either_side_keeps() {
-    let mut old = at_level(Level::SEVENTH);
-    [7, 8, 9].into_iter().for_each(|subject| _ = save(&mut old, subject, Some(subject), 0).unwrap());
-    set_keep_last(&mut old, Scope::Job(POOL, JOB), Some(30));
-    let without_guests = old.remnant();
-    set_keep_last(&mut old, guest(7), Some(2));
-    set_keep_last(&mut old, guest(8), Some(100));
-    let mut remnant = old.remnant();
-    old.add_rules_by_series(&mut remnant);
-    let inventory = Inventory { jobs: remnant.hosts.jobs.clone(), ..old.inventory() };
-    let mut new = Ledger::succeeding(remnant, &inventory, old.last_writer).unwrap();
-    assert_eq!(keep_last(&new, [7, 8, 9]), [2, 100, 30]);
-    let mut changed = new.clone();
-    changed.set_rules(Scope::Job(POOL, JOB), Some(Rules { keep_last: 40, ..Rules::default() })).unwrap();
-    assert_eq!(
-        keep_last(&changed, [7, 8, 9]),
-        [2, 100, 40],
-        "one command replaces the copies under each series"
-    );
-    new.inherit(&without_guests, &Inventory::default(), Timestamp(0));
-    assert_eq!(keep_last(&new, [7, 8, 9]), [30, 100, 30]);
 }
