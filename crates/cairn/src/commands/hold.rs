@@ -3,12 +3,12 @@
 use cairn_api::holds::{self, Add, Hold};
 use cairn_core::Result;
 
-use crate::{context::Context, exit::Exit, host_list, output, units};
+use crate::{context::Context, exit::Exit, output, units};
 
 #[derive(clap::Subcommand)]
 pub enum Args {
     /// Keep snapshots from being forgotten or expired. For a known name, add to that hold
-    #[command(group = clap::ArgGroup::new("what").required(true).multiple(true).args(["ids", "host", "hosts"]))]
+    #[command(group = clap::ArgGroup::new("what").required(true).multiple(true).args(["ids", "host"]))]
     Add {
         /// What to call the hold, such as the number of a case
         #[arg(value_parser = units::parse_name)]
@@ -18,9 +18,6 @@ pub enum Args {
         /// All snapshots of this host: also its later ones, and those that were forgotten and are still stored
         #[arg(long, value_name = "NAME")]
         host: Option<String>,
-        /// The same for each host in this file, one a line
-        #[arg(long, value_name = "FILE")]
-        hosts: Option<std::path::PathBuf>,
     },
     /// List the holds
     List,
@@ -30,10 +27,7 @@ pub enum Args {
 
 pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let holds = match args {
-        Args::Add { name, ids, host, hosts } => {
-            let hosts = hosts.as_deref().map(host_list::read).transpose()?.unwrap_or_default();
-            holds::add(context, Add { name, ids, host, hosts }).await?
-        }
+        Args::Add { name, ids, host } => holds::add(context, Add { name, ids, host }).await?,
         Args::Release { name } => holds::release(context, name).await?,
         Args::List => holds::list(context).await?,
     };

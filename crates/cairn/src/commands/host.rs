@@ -1,15 +1,17 @@
 //! `cairn host`
 
 use std::{
+    collections::BTreeSet,
+    fs,
     io::{self, IsTerminal},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use cairn_api::hosts::{self, Enrolled, HostUsage, Listed, Settings, Written};
-use cairn_core::{Result, ensure};
+use cairn_core::{Context as _, Result, check_name, ensure};
 use cairn_format::snapshot::Uploaded;
 
-use crate::{context::Context, exit::Exit, fleet::describe, host_list, output, running, units};
+use crate::{context::Context, exit::Exit, fleet::describe, output, running, units};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,17 +36,10 @@ enum Action {
     },
     /// Give a host a new key for its later snapshots, and revoke its credentials. The new credential opens the earlier ones too
     Rotate {
-        #[arg(required_unless_present = "hosts", requires = "out")]
-        name: Option<String>,
+        name: String,
         /// Where to write the credential
         #[arg(long, value_name = "FILE")]
-        out: Option<PathBuf>,
-        /// Rotate each host in this file, one a line
-        #[arg(long, value_name = "FILE", conflicts_with_all = ["name", "out"], requires = "out_dir")]
-        hosts: Option<PathBuf>,
-        /// Where to write their credentials, as NAME.toml
-        #[arg(long, value_name = "DIR", conflicts_with = "name")]
-        out_dir: Option<PathBuf>,
+        out: PathBuf,
         #[command(flatten)]
         group: Group,
     },
@@ -62,11 +57,7 @@ enum Action {
     List,
     /// Refuse every credential that a host has been given. Its snapshots stay
     Revoke {
-        #[arg(required_unless_present = "hosts")]
-        name: Option<String>,
-        /// Revoke each host in this file, one a line
-        #[arg(long, value_name = "FILE", conflicts_with_all = ["name", "member"])]
-        hosts: Option<PathBuf>,
+        name: String,
         /// Refuse only this member's
         #[arg(long, value_name = "NAME")]
         member: Option<String>,
@@ -127,18 +118,11 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             }
             return print_enrolled(context, &plan.carry_out(context, out, group.number).await?);
         }
-        Action::Rotate { hosts: Some(list), out_dir: Some(out_dir), group, .. } => {
-            return print_enrolled(
-                context,
-                &hosts::rotate_all(context, host_list::read(&list)?, &out_dir, group.number).await?,
-            );
-        }
-        Action::Rotate { name, out, group, .. } => {
-            let (name, out) = name.zip(out).expect("the parser requires both");
+        Action::Rotate { name, out, group } => {
             return print_enrolled(context, &hosts::rotate(context, name, out, group.number).await?);
         }
         Action::Import { names, out_dir, group } => {
-            let names = host_list::read(&names)?.into_iter().collect();
+            let names = read_names(&names).context(|| output::path(&names))?;
             return print_enrolled(context, &hosts::import(context, names, &out_dir, group.number).await?);
         }
         Action::List => {
@@ -166,13 +150,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         }
         Action::Usage => print_usage(context, &hosts::usage(context, None).await?)?,
         Action::Remove { name, yes } => return remove(context, &name, yes).await,
-        Action::Revoke { hosts: Some(list), .. } => {
-            let all = hosts::revoke_all(context, host_list::read(&list)?).await?;
-            context.print(&all, || format!("revoked {} hosts", all.len()))?;
-            return Ok(Exit::complete_if(all.iter().all(|it| it.is_complete)));
-        }
-        Action::Revoke { name, member, .. } => {
-            let name = name.expect("the parser requires it");
+        Action::Revoke { name, member } => {
             let reply = match member {
                 Some(member) => hosts::revoke_member(context, name, member).await?,
                 None => hosts::revoke(context, name).await?,
@@ -182,6 +160,19 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         }
     }
     Ok(Exit::Complete)
+}
+
+fn read_names(path: &Path) -> Result<BTreeSet<String>> {
+    let text = if path == "-" { io::read_to_string(io::stdin())? } else { fs::read_to_string(path)? };
+    let mut names = BTreeSet::new();
+    for (index, line) in text.trim_start_matches('\u{feff}').lines().map(str::trim).enumerate() {
+        if !line.is_empty() && !line.starts_with('#') {
+            check_name(line).context(|| format!("line {}", index + 1))?;
+            names.insert(line.to_owned());
+        }
+    }
+    ensure!(!names.is_empty(), Invalid, "it names no host");
+    Ok(names)
 }
 
 fn print_enrolled(context: &Context, enrolled: &Enrolled) -> Result<Exit> {

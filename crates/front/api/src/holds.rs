@@ -15,8 +15,6 @@ pub struct Add {
     pub ids: Vec<String>,
     /// All snapshots of this host: also its later ones, and those that were forgotten and are still stored.
     pub host: Option<String>,
-    /// The same for more hosts.
-    pub hosts: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -29,13 +27,9 @@ pub struct Hold {
     pub snapshots: Vec<SnapshotId>,
 }
 
-pub async fn add(call: &Call, Add { name, ids, host, hosts }: Add) -> Result<Vec<Hold>> {
+pub async fn add(call: &Call, Add { name, ids, host }: Add) -> Result<Vec<Hold>> {
     check_name(&name)?;
-    ensure!(
-        !ids.is_empty() || host.is_some() || !hosts.is_empty(),
-        Invalid,
-        "name a snapshot or a host to hold"
-    );
+    ensure!(!ids.is_empty() || host.is_some(), Invalid, "name a snapshot or a host to hold");
     let ledger = call.ledger()?;
     let mut snapshots = Vec::new();
     for id in ids {
@@ -43,13 +37,7 @@ pub async fn add(call: &Call, Add { name, ids, host, hosts }: Add) -> Result<Vec
         ensure!(choice != Choice::Latest, Invalid, "give an id from `cairn snapshots`");
         snapshots.push(choice.find(&ledger, None).await?);
     }
-    if !hosts.is_empty() {
-        let hold = |host| Command::AddHold { name: name.clone(), host: Some(host), snapshots: Vec::new() };
-        crate::hosts::change_hosts(&ledger, &hosts, hold).await?;
-    }
-    if host.is_some() || !snapshots.is_empty() {
-        ledger.submit(Command::AddHold { name, host, snapshots }).await?;
-    }
+    ledger.submit(Command::AddHold { name, host, snapshots }).await?;
     list(call).await
 }
 

@@ -15,7 +15,7 @@ use cairn_ledger_client::LedgerClient;
 use cairn_units as units;
 use serde::Serialize;
 
-use super::find_all;
+use super::find;
 use crate::{
     Call, Topic,
     mirrors::{ANY_ID, pass_on_revocation},
@@ -81,32 +81,11 @@ impl AddPlan {
 
 /// Gives a host a new key for its later snapshots, and revokes its credentials.
 pub async fn rotate(call: &Call, name: String, out: PathBuf, group: Option<u32>) -> Result<Enrolled> {
-    rotate_into(call, vec![(name, out)], group).await
-}
-
-/// The same for several hosts. Each credential goes to `NAME.toml` in `out_dir`. If a name is unknown, nothing is changed.
-pub async fn rotate_all(
-    call: &Call,
-    names: Vec<String>,
-    out_dir: &Path,
-    group: Option<u32>,
-) -> Result<Enrolled> {
-    rotate_into(call, files_in(out_dir, names)?, group).await
-}
-
-async fn rotate_into(call: &Call, files: Vec<(String, PathBuf)>, group: Option<u32>) -> Result<Enrolled> {
     call.credential()?.require(Access::Monitors)?;
-    let hosts =
-        find_all(&call.ledger()?, &Vec::from_iter(files.iter().map(|(name, _)| name.clone()))).await?;
-    let written = enrol(call, files, Purpose::Rotate, group).await?;
-    warn_of_restorers(call, &hosts).await?;
+    let host = find(&call.ledger()?, &name).await?;
+    let written = enrol(call, vec![(name, out)], Purpose::Rotate, group).await?;
+    warn_of_restorers(call, &host).await?;
     Ok(Enrolled { written, is_complete: pass_on_revocation(call).await })
-}
-
-fn files_in(out_dir: &Path, names: impl IntoIterator<Item = String>) -> Result<Vec<(String, PathBuf)>> {
-    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(out_dir);
-    made.context(|| format!("can't create {}", escape_path(out_dir)))?;
-    Ok(names.into_iter().map(|name| (name.clone(), out_dir.join(name + ".toml"))).collect())
 }
 
 /// Writes each host's credential to `NAME.toml` in `out_dir`. It leaves out hosts that were revoked.
@@ -140,7 +119,10 @@ pub async fn import(
             format!("{name} has backed up before, and the new credential reads those backups"),
         );
     }
-    let written = enrol(call, files_in(out_dir, names)?, Purpose::Add, group).await?;
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(out_dir);
+    made.context(|| format!("can't create {}", escape_path(out_dir)))?;
+    let with_file = |name: String| (name.clone(), out_dir.join(name + ".toml"));
+    let written = enrol(call, names.into_iter().map(with_file).collect(), Purpose::Add, group).await?;
     Ok(Enrolled { written, is_complete: revoked.is_empty() })
 }
 
@@ -211,18 +193,19 @@ async fn enrol(
         }
         written?;
         if purpose == Purpose::Readmit && !host.enrolment.later_keys.is_empty() {
-            warn_of_restorers(call, &[host]).await?;
+            warn_of_restorers(call, &host).await?;
         }
     }
     Ok(hosts.into_iter().map(|(name, file)| Written { name, file }).collect())
 }
 
 /// Their credentials have only the keys that the host had when they were written.
-async fn warn_of_restorers(call: &Call, hosts: &[Host]) -> Result<()> {
+async fn warn_of_restorers(call: &Call, host: &Host) -> Result<()> {
     let (operators, _) = call.ledger()?.ask(ListOperators).await?;
-    let restorers = operators.iter().map(|(it, _)| it).filter(|it| !it.revoked && it.spec.folder.is_none());
+    let restorers = operators.iter().map(|(operator, _)| operator).filter(|operator| {
+        operator.principal().host() == host.id && !operator.revoked && operator.spec.folder.is_none()
+    });
     for operator in restorers {
-        let Some(host) = hosts.iter().find(|host| host.id == operator.principal().host()) else { continue };
         call.warn(Topic::KeyRotated, format!("operator {} lacks the new key of {}, and can't open its later snapshots; revoke and add them again",
             escape(&operator.spec.name),
             host.name

@@ -20,7 +20,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 pub use self::{
-    enrol::{AddPlan, Enrolled, Written, import, plan_add, rotate, rotate_all},
+    enrol::{AddPlan, Enrolled, Written, import, plan_add, rotate},
     members::{add_member, revoke_member},
 };
 use crate::{
@@ -144,27 +144,6 @@ pub async fn revoke(call: &Call, name: String) -> Result<Revoked> {
     Ok(Revoked { revoked: name, is_complete: pass_on_revocation(call).await })
 }
 
-/// The same for several hosts. If a name is unknown, none is revoked.
-pub async fn revoke_all(call: &Call, names: Vec<String>) -> Result<Vec<Revoked>> {
-    call.credential()?.require(Access::Monitors)?;
-    change_hosts(&call.ledger()?, &names, Command::RevokeHost).await?;
-    let is_complete = pass_on_revocation(call).await;
-    Ok(names.into_iter().map(|revoked| Revoked { revoked, is_complete }).collect())
-}
-
-/// Checks every name first. The leader takes changes one at a time, so the commands go in parts that keep nobody waiting.
-pub(crate) async fn change_hosts(
-    ledger: &LedgerClient,
-    names: &[String],
-    command: impl Fn(String) -> Command,
-) -> Result<()> {
-    find_all(ledger, names).await?;
-    for names in names.chunks(100) {
-        ledger.change(names.iter().cloned().map(&command).collect()).await?;
-    }
-    Ok(())
-}
-
 pub async fn plan_removal(call: &Call, name: String) -> Result<RemovalPlan> {
     call.credential()?.require(Access::Monitors)?;
     let snapshots = call.ledger()?.snapshots(Some(name.clone()), ANY_ID).await?.len();
@@ -189,12 +168,6 @@ impl RemovalPlan {
 }
 
 pub(crate) async fn find(ledger: &LedgerClient, name: &str) -> Result<Host> {
-    Ok(find_all(ledger, &[name.into()]).await?.remove(0))
-}
-
-pub(crate) async fn find_all(ledger: &LedgerClient, names: &[String]) -> Result<Vec<Host>> {
-    let known: HashMap<_, _> =
-        ledger.ask(ListHosts).await?.into_iter().map(|host| (host.name.clone(), host)).collect();
-    let unknown = |name| error!(NoSuchHost, "no host is called {name:?}; see `cairn host list`");
-    names.iter().map(|name| known.get(name).cloned().ok_or_else(|| unknown(name))).collect()
+    let known = ledger.ask(ListHosts).await?.into_iter().find(|host| host.name == name);
+    known.ok_or_else(|| error!(NoSuchHost, "no host is called {name:?}; see `cairn host list`"))
 }
