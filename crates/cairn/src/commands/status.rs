@@ -54,7 +54,6 @@ fn label(concern: Concern) -> Option<&'static str> {
         Concern::Damage => "DAMAGE",
         Concern::Unverified => "UNVERIFIED",
         Concern::MirrorNotTakenOver => "NO MIRROR",
-        Concern::NotSetUp => "Note",
         Concern::LowSpace | Concern::MirrorFailed => return None,
     })
 }

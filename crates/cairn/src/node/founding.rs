@@ -2,10 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use cairn_api::policy;
 use cairn_core::{LedgerId, Principal, Result, WriterId, ensure};
 use cairn_env::{OsRuntime, Runtime};
-use cairn_ledger::{Ledger, NodeSpec, Remnant, Settings};
+use cairn_ledger::{NodeSpec, Remnant, Settings};
 use cairn_mirror::SnapshotRow;
 use futures::TryStreamExt;
 
@@ -138,19 +137,18 @@ impl Shape {
     }
 }
 
-/// Writes the admin's credential and each first node's folder, and returns the ledger's first state. A cluster that has a `predecessor` takes that one's policy.
+/// Writes the admin's credential and each first node's folder.
 pub fn found(
     settings: Settings,
-    policy: &policy::Settings,
     nodes: &[(NodeSpec, PathBuf)],
     admin_file: &Path,
     predecessor: Option<Predecessor>,
-) -> Result<Ledger> {
+) -> Result<()> {
     let taken = admin_file.symlink_metadata().is_ok();
     ensure!(!taken, Invalid, "{} exists already; choose another file", output::path(admin_file));
     let specs: Vec<NodeSpec> = nodes.iter().map(|(spec, _)| spec.clone()).collect();
     let seeds: Vec<Address> = specs.iter().take(SEEDS).map(|spec| Address(spec.address.clone())).collect();
-    let mut genesis = cairn_node::genesis(LedgerId(OsRuntime::current().random().max(1)), settings, specs)?;
+    let genesis = cairn_node::genesis(LedgerId(OsRuntime::current().random().max(1)), settings, specs)?;
     // The old cluster's nodes have certificates of the same authority, and may be in the wrong hands.
     let founding = if predecessor.is_some() { genesis.id().0 } else { 0 };
     let (genesis, credential) = match predecessor {
@@ -158,10 +156,7 @@ pub fn found(
             genesis.awaiting_fill(old.remnant, old.last_writer)?.made_for(old.url, old.is_rehearsal),
             old.admin.moved_to(seeds.clone()),
         ),
-        None => {
-            policy::set_at_founding(policy, &mut genesis, OsRuntime::current().wall_clock())?;
-            (genesis, Credential::generate(seeds.clone()))
-        }
+        None => (genesis, Credential::generate(seeds.clone())),
     };
     nodes.iter().try_for_each(|(_, dir)| settings::claim_folder(dir))?;
 
@@ -174,5 +169,5 @@ pub fn found(
             NodeSettings::new(spec.clone(), seeds.clone(), authority.issue_in(founding, Principal::Node(id)));
         settings_file::write_private(&dir.join(SETTINGS_FILE), &node.render())?;
     }
-    Ok(genesis)
+    Ok(())
 }

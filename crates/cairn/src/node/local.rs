@@ -94,7 +94,7 @@ impl LocalCluster {
             };
             ports = free_ports(count, OsRuntime::current().random())?;
             let nodes: Vec<_> = ports.iter().map(|reserved| reserved.port).enumerate().map(node).collect();
-            founding::found(settings, &Default::default(), &nodes, &admin_file, predecessor)?;
+            founding::found(settings, &nodes, &admin_file, predecessor)?;
         }
         let names: Vec<_> =
             (1..).map(node_name).take_while(|name| dir.join(name).join(SETTINGS_FILE).exists()).collect();

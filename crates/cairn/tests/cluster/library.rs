@@ -101,9 +101,7 @@ async fn a_request_that_the_command_line_could_not_make_is_refused() -> Result<(
         policy::clear(&call, &job_of_nobody).await.err(),
         hosts::set(&call, "web", no_room).await.err(),
         hosts::import(&call, ["../web".into()].into(), &cluster.path("out"), None).await.err(),
-        holds::add(&call, holds::Add { name: "case".into(), ids: Vec::new(), host: None, hosts: Vec::new() })
-            .await
-            .err(),
+        holds::add(&call, holds::Add { name: "case".into(), ids: Vec::new(), host: None }).await.err(),
         cairn_api::undelete::undelete(&call, everything).await.err(),
     ];
     assert_eq!(refusals.map(|error| error.map(|error| error.code)), [Some(ErrorCode::Invalid); 5]);

@@ -46,21 +46,15 @@ struct Site {
 
 impl Site {
     fn init(nodes: &str) -> Result<Self> {
-        Ok(Self::init_with(nodes, &[])?.0)
-    }
-
-    /// It also returns what the command has printed.
-    fn init_with(nodes: &str, options: &[&str]) -> Result<(Self, String)> {
         let root = tempfile::tempdir()?;
         let admin =
             Client::new(env!("CARGO_BIN_EXE_cairn").as_ref(), &root.path().join("admin.toml"), root.path());
         let mut init = admin.command(&["init", "a", "--nodes", nodes, "--address", &free_address()?]);
-        let made = Process::run(
-            init.args(options).arg("--dir").arg(root.path().join("a")).arg("--out").arg(&admin.config),
-        )?
-        .ok()?;
+        let made =
+            Process::run(init.arg("--dir").arg(root.path().join("a")).arg("--out").arg(&admin.config))?
+                .ok()?;
         assert!(made.stdout.contains(&format!("KEEP {} SAFE", text(&admin.config))), "{made:?}");
-        Ok((Self { admin, root }, made.stdout))
+        Ok(Self { admin, root })
     }
 
     fn dir(&self, name: &str) -> PathBuf {
@@ -115,72 +109,6 @@ impl Site {
         let file = self.dir(name).join("node.toml");
         Ok(fs::write(&file, edit(fs::read_to_string(&file)?))?)
     }
-}
-
-const ADVICE: [&str; 3] = ["cairn policy set --keep-daily", "cairn policy set --lock", "cairn job test"];
-
-#[test]
-fn a_new_cluster_gets_no_policy_unasked_and_is_told_what_it_lacks() -> Result<()> {
-    let (site, printed) = Site::init_with("1", &[])?;
-    assert_eq!(ADVICE.map(|it| printed.contains(it)), [true, true, false]);
-    let _node = site.start("a")?;
-    site.settle(&["a"])?;
-    let policy = site.admin.json(&["policy"])?;
-    assert!(
-        policy["keep_daily"] == 0 && policy["collect_every"].is_null() && policy["lock"] == "0s",
-        "{policy}"
-    );
-    let noted = || {
-        let status = site.admin.run(&["status"])?.ok()?.stdout;
-        anyhow::Ok(ADVICE.map(|it| status.contains(it)))
-    };
-    assert_eq!(noted()?, [true, true, false]);
-    let (host, source) = (site.admin.add_host("web")?, site.dir("source"));
-    write(&source.join("file"), b"text")?;
-    host.snapshot(&source)?;
-    assert_eq!(noted()?, [true; 3]);
-    site.settle(&["a"])?;
-    // The advice is followed as it is printed.
-    for command in printed.split('`').filter_map(|it| it.strip_prefix("cairn policy ")) {
-        site.admin.run(&Vec::from_iter(["policy"].into_iter().chain(command.split(' '))))?.ok()?;
-    }
-    assert_eq!(noted()?, [false, false, true]);
-    host.run(&["job", "test"])?.ok()?;
-    assert_eq!(noted()?, [false; 3]);
-    Ok(())
-}
-
-#[test]
-fn a_policy_that_was_given_at_founding_holds_until_it_is_changed_and_never_comes_back() -> Result<()> {
-    let (site, printed) =
-        Site::init_with("1", &["--keep-daily", "3", "--keep-yearly", "2", "--lock", "14d"])?;
-    assert_eq!(ADVICE.map(|it| printed.contains(it)), [false; 3]);
-    let policy = || {
-        let policy = site.admin.json(&["policy"])?;
-        anyhow::Ok(
-            ["keep_daily", "keep_yearly", "lock", "collect_every"].map(|it| policy[it].to_string()).join(" "),
-        )
-    };
-    let node = site.start("a")?;
-    site.settle(&["a"])?;
-    assert_eq!(policy()?, r#"3 2 "14d" "1day""#);
-    site.admin.run(&["policy", "clear"])?.ok()?;
-    site.admin.run(&["policy", "set", "--lock", "0s"])?.ok()?;
-    drop(node);
-    let _node = site.start("a")?;
-    site.settle(&["a"])?;
-    assert_eq!(policy()?, r#"0 0 "0s" null"#);
-    site.admin.run(&["recover", "--anew", "--yes"])?.ok()?;
-    assert_eq!(policy()?, r#"0 0 "0s" null"#);
-
-    for option in ["--keep-daily=3", "--lock=14d"] {
-        let mut filling =
-            site.admin.command(&["init", "b", "--address=127.0.0.1:1", "--dir=b", "--out=b.toml", option]);
-        let refused =
-            Process::run(filling.arg("--mirror").arg(format!("file://{}", text(&site.dir("mirror")))))?;
-        assert!(refused.code == Some(2) && refused.stderr.contains("cannot be used with"), "{refused:?}");
-    }
-    Ok(())
 }
 
 #[test]

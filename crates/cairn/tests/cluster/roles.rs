@@ -74,7 +74,6 @@ async fn a_node_refuses_each_role_all_that_it_does_not_need() -> Result<()> {
             &[
                 "ledger.fleet",
                 "ledger.late_checks",
-                "ledger.safeguards",
                 "ledger.audit",
                 "ledger.operators",
                 "ledger.forgotten",

@@ -92,7 +92,6 @@ impl LedgerService {
         self.on_leader(router, Self::query::<ListHosts>);
         self.on_leader(router, Self::query::<GetFleet>);
         self.on_leader(router, Self::query::<ListLateChecks>);
-        self.on_leader(router, Self::query::<cairn_ledger::keeping::GetSafeguards>);
         self.on_leader(router, Self::query::<ListJobs>);
         self.on_leader(router, Self::query::<ListFleetJobs>);
         self.on_leader(router, Self::query::<GetSeries>);

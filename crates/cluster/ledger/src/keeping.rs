@@ -15,43 +15,6 @@ impl Query for GetRetention {
     }
 }
 
-/// A leader of 0.6.0 doesn't know this question.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct GetSafeguards;
-leader_rpc!(GetSafeguards, "ledger.safeguards", Monitors, Safeguards);
-
-/// Which of the things that every cluster should have are in place.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Safeguards {
-    /// Some rule lets snapshots expire.
-    pub has_rules: bool,
-    /// Without a schedule of collection the rules are paused.
-    pub has_schedule: bool,
-    pub has_lock: bool,
-    /// Some job has had a test restore, whether or not that passed.
-    pub has_test: bool,
-}
-
-impl Safeguards {
-    pub fn of(ledger: &Ledger) -> Self {
-        let hosts = ledger.hosts();
-        Self {
-            has_rules: ledger.retention().can_expire(),
-            has_schedule: ledger.settings().policy.collect_every.is_some(),
-            has_lock: !ledger.lock().period.is_zero(),
-            has_test: hosts
-                .iter()
-                .any(|host| hosts.jobs().of_host(host.id).any(|(_, job)| job.test.is_some())),
-        }
-    }
-}
-
-impl Query for GetSafeguards {
-    fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Safeguards> {
-        Ok(Safeguards::of(ledger))
-    }
-}
-
 /// Asks whether a recovery has listed this snapshot without knowing whether it was in the trash.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct MayHaveBeenForgotten(pub SnapshotId);

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cairn_core::{Position, Principal, Result, Timestamp, ensure, error};
+use cairn_core::{Result, ensure, error};
 use cairn_env::Access;
 use cairn_format::series::short_id;
 use cairn_ledger::{
-    Command, Hosts, Hours, Ledger, Policy, Proposal, Retention, Rules, Scope,
+    Command, Hosts, Hours, Policy, Retention, Rules, Scope,
     queries::{GetMirroring, ListHosts},
     team::GetLock,
 };
@@ -126,19 +126,7 @@ pub async fn show(call: &Call) -> Result<Shown> {
 /// Changes the settings that are given, and keeps the others.
 pub async fn set(call: &Call, settings: &Settings) -> Result<Shown> {
     settings.whose.check()?;
-    let plan = |stored, before| async move {
-        plan_set(settings, stored, &before, settings.whose.scopes(call).await?)
-    };
-    change(call, plan).await
-}
-
-/// Gives the first state of a new cluster the fleet's settings. They are stored nowhere else, so nothing can set them a second time.
-pub fn set_at_founding(settings: &Settings, genesis: &mut Ledger, now: Timestamp) -> Result<()> {
-    let fleet = vec![(Scope::Fleet, Scope::Fleet)];
-    for command in plan_set(settings, genesis.settings().policy, &genesis.retention(), fleet)? {
-        genesis.apply(Position(genesis.position().0 + 1), Proposal::new(Principal::Admin, now, command))?;
-    }
-    Ok(())
+    change(call, |stored, before| async move { plan_set(settings, stored, &before, call).await }).await
 }
 
 /// Drops a host's or job's own rules. For the fleet it stops expiry and collection, but keeps what protects snapshots.
@@ -205,11 +193,11 @@ async fn plan_clear(whose: &Whose, stored: Policy, before: &Retention, call: &Ca
 }
 
 /// A leader can die between two commands. So what protects comes first, and what starts the schedule last.
-fn plan_set(
+async fn plan_set(
     settings: &Settings,
     stored: Policy,
     before: &Retention,
-    scopes: Vec<(Scope, Scope)>,
+    call: &Call,
 ) -> Result<Vec<Command>> {
     let &Settings {
         ref rules,
@@ -237,7 +225,7 @@ fn plan_set(
     );
     let has_hours = matches!(collect_at, Some(Some(_)));
     let (mut policy, mut can_expire, mut new_rules) = (stored, false, Vec::new());
-    for (scope, base) in scopes {
+    for (scope, base) in whose.scopes(call).await? {
         let old = before.rules_for(base);
         // A host whose removal was taken back has no rules. Its first ones begin as the fleet's, like any host's.
         let are_first = *old == Rules::default() && rules.over(old.clone()).has_keep_rule();

@@ -3,7 +3,7 @@
 mod enrol;
 mod members;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
 use cairn_core::{Level, Result, Timestamp, ensure, error};
 use cairn_env::Access;

@@ -73,18 +73,12 @@ pub enum Concern {
     MirrorFailed,
     /// The cluster was filled from a mirror, and has none of its own yet.
     MirrorNotTakenOver,
-    /// The cluster has no retention policy or no lock, or has had no test restore.
-    NotSetUp,
 }
 
 impl Finding {
     pub(super) fn new(concern: Concern, message: String) -> Self {
         let severity = match concern {
-            Concern::Redundancy
-            | Concern::Sites
-            | Concern::Waiting
-            | Concern::MoreWaiting
-            | Concern::NotSetUp => Severity::Info,
+            Concern::Redundancy | Concern::Sites | Concern::Waiting | Concern::MoreWaiting => Severity::Info,
             Concern::LedgerMargin
             | Concern::LateSpotChecks
             | Concern::GoneNodes

@@ -6,7 +6,6 @@ mod mirror;
 mod node_row;
 mod outlook;
 mod redundancy;
-mod safeguards;
 mod sites;
 
 use std::time::Duration;
@@ -16,7 +15,6 @@ use cairn_env::Access;
 use cairn_ledger::{
     Node,
     fleet::{Age, GetFleet, ListLateChecks},
-    keeping::GetSafeguards,
     messages::{GetStatus, Status},
     queries::{GetMirroring, ListAwaited, ListOtherMirrors},
 };
@@ -34,7 +32,6 @@ pub use self::{
     node_row::NodeRow,
     outlook::{Addition, Outlook, Transfer, TransferKind},
     redundancy::{Losses, Resilience, Wait},
-    safeguards::Safeguard,
     sites::SiteRow,
 };
 use crate::{Call, jobs::OLD_AFTER, json::as_text};
@@ -125,8 +122,6 @@ pub async fn status(call: &Call, request: Request) -> Result<Health> {
     let (mirroring, lag) = if hosts.is_some() { ledger.ask(GetMirroring).await? } else { Default::default() };
     let knows_checks = hosts.is_some() && status.map.level >= cairn_core::Level::SEVENTH;
     let late_checks = if knows_checks { ledger.ask(ListLateChecks).await? } else { Vec::new() };
-    let safeguards = if knows_checks { Some(ledger.ask(GetSafeguards).await?) } else { None };
-    let missing = safeguards.into_iter().flat_map(|it| Safeguard::missing(it, status.summary.snapshots > 0));
     let late_spot_checks = Vec::from_iter(late_checks.into_iter().map(LateSpotCheck::of));
     let others = if mirroring.others.is_empty() { Vec::new() } else { ledger.ask(ListOtherMirrors).await? };
     let now = ledger.env().wall_clock();
@@ -137,7 +132,6 @@ pub async fn status(call: &Call, request: Request) -> Result<Health> {
         findings: findings::all(&redundancy, &outlook, &mirroring)
             .into_iter()
             .chain(LateSpotCheck::finding(&late_spot_checks))
-            .chain(missing.map(|it| Finding::new(Concern::NotSetUp, it.advice().into())))
             .collect(),
         leader: map.node(status.leader).map(|node| node.spec.name.clone()),
         code: map.settings.code,
