@@ -21,12 +21,14 @@ impl Level {
     pub const FIFTH: Self = Self(5);
     /// What 0.6.0 wrote. It adds numbered fields to level 5's encodings.
     pub const SIXTH: Self = Self(6);
-    /// It adds more numbered fields, and may change until 0.7.0 is released.
+    /// What 0.7.0 wrote. It adds more numbered fields.
     pub const SEVENTH: Self = Self(7);
+    /// It stores the ledger's largest tables packed, and may change until 0.8.0 is released.
+    pub const EIGHTH: Self = Self(8);
     /// The lowest level at which this build serves a store. It migrates an older one first.
     pub const FLOOR: Self = Self::SIXTH;
     /// The highest level that this build supports.
-    pub const NEWEST: Self = Self::SEVENTH;
+    pub const NEWEST: Self = Self::EIGHTH;
 }
 
 /// Data that names no level is from the first release.

@@ -189,7 +189,7 @@ impl LedgerService {
 
     async fn submit(self: Arc<Self>, peer: Principal, request: Submit) -> Result<Submitted> {
         let Submit { command, map_version, build, link, held_pieces, omits_lists } = request;
-        let takes_pages = build.level >= cairn_core::Level::SEVENTH;
+        let takes_pages = build.level >= cairn_core::Level::EIGHTH;
         command.check_access(peer)?;
         // Without a ticket, a copy that the network delivers late would act again.
         if command.is_change() {

@@ -50,7 +50,7 @@ impl Query for ListHosts {
 pub struct ListSnapshots {
     pub host: Option<String>,
     pub ids: std::ops::RangeInclusive<SnapshotId>,
-    /// It counts only within one host. A leader of 0.6.0 passes over it, so the caller must bear a page that has more.
+    /// It counts only within one host. A leader of 0.7.0 or earlier passes over it, so the caller must bear a page that has more.
     #[serde(default)]
     pub only: Option<Only>,
 }

@@ -23,7 +23,7 @@ pub struct ListFleetJobs {
     /// The first host that isn't wanted.
     #[serde(default)]
     pub end: Option<HostId>,
-    /// Whether the revoked hosts come too. A leader of 0.6.0 passes over it.
+    /// Whether the revoked hosts come too. A leader of 0.7.0 or earlier passes over it.
     #[serde(default)]
     pub with_revoked: bool,
 }

@@ -113,7 +113,7 @@ impl Objects {
         let ask = |to| async move { self.env.call(&to, request).await };
         let rebuilding = self.ask_a_holder(object, REBUILD_PATIENCE, false, "rebuild a part of", ask);
         group.data_shards > 1
-            && map.level >= Level::SEVENTH
+            && map.level >= Level::EIGHTH
             && rebuilding.await.is_ok_and(|digest| digest == expected)
     }
 }

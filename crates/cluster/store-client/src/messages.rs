@@ -144,7 +144,7 @@ pub struct GetDigest {
 }
 rpc!(GetDigest, "store.digest", Writers, Digest);
 
-/// The same for a data shard that another node of the pack rebuilds from the rest. It is from level 7.
+/// The same for a data shard that another node of the pack rebuilds from the rest. It is from level 8.
 #[derive(Serialize, Deserialize)]
 pub struct GetRebuiltDigest(pub GetDigest);
 rpc!(GetRebuiltDigest, "store.rebuilt_digest", Writers, Digest);

@@ -235,7 +235,7 @@ impl passes::Source for Reading<'_> {
         let (spent, bytes_read) =
             (self.stopwatch.spent(Duration::from_millis(paced)), counters.bytes_read.load(Relaxed));
         let lines = Vec::from_iter(request.source.volume_reports().iter().map(ToString::to_string));
-        let changes = (!lines.is_empty() && request.series.level >= Level::SEVENTH)
+        let changes = (!lines.is_empty() && request.series.level >= Level::EIGHTH)
             .then(|| seal_note(&request.keys, self.cluster.env.random(), &lines.join("\n")));
         // An import is no run of its job.
         (!request.job.is_import).then(|| Figures {

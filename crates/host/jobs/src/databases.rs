@@ -363,9 +363,9 @@ impl Visit<'_> {
                     .await;
             let level = connection.ledger()?.level_to_write().await?;
             ensure!(
-                level >= Level::SEVENTH,
+                level >= Level::EIGHTH,
                 LevelTooLow,
-                "a database's log needs format level 7; see `cairn level`"
+                "a database's log needs format level 8; see `cairn level`"
             );
             let (state, own) = (self.state(server)?, server.clone());
             let log = log::Log::new(server, bases, state.bases(bases)?.unwrap_or_default());

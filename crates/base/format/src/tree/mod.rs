@@ -60,7 +60,7 @@ enum Tag {
     Sections = b'S' as isize,
     /// Some blocks of one such section.
     Layer = b'L' as isize,
-    /// The same, with a [`Sweep`] for each data chunk. This needs level 7.
+    /// The same, with a [`Sweep`] for each data chunk. This needs level 8.
     SweptLayer = b'W' as isize,
 }
 

@@ -229,9 +229,23 @@ fn the_same_holds_for_a_cluster_of_level_6() -> Result<()> {
 }
 
 #[test]
+fn the_same_holds_for_a_cluster_of_level_7() -> Result<()> {
+    expect_guards_outlast_the_rise("level7-noted", 6)
+}
+
+#[test]
 fn a_store_of_level_6_stays_there_while_it_is_held() -> Result<()> {
+    expect_stays_while_held("level6-noted", 6)
+}
+
+#[test]
+fn a_store_of_level_7_stays_there_while_it_is_held() -> Result<()> {
+    expect_stays_while_held("level7-noted", 7)
+}
+
+fn expect_stays_while_held(fixture: &str, level: u8) -> Result<()> {
     let hold = |node: &Path| Ok(fs::write(node.join("data/ledger/held-level"), "?")?);
-    let mut released = Released::open_after("level6-noted", hold)?;
+    let mut released = Released::open_after(fixture, hold)?;
     released.expected.remove("trashed");
     let admin = released.cluster.admin().clone();
     admin.run(&["level", "hold"])?.ok()?;
@@ -240,20 +254,21 @@ fn a_store_of_level_6_stays_there_while_it_is_held() -> Result<()> {
     admin.wait_healthy()?;
     // This byte is what makes the release before refuse a disk.
     for node in 0..released.cluster.node_count() {
-        assert_eq!(fs::read(released.cluster.node_dir(node).join("data/ledger/identity"))?[4], 6);
+        assert_eq!(fs::read(released.cluster.node_dir(node).join("data/ledger/identity"))?[4], level);
     }
     admin.run(&["level", "release"])?.ok()?;
     admin.wait_upgraded()
 }
 
 /// The fixtures that have lost no data, with their levels.
-const WHOLE: [(&str, u8); 6] = [
+const WHOLE: [(&str, u8); 7] = [
     ("level1-recovered", 1),
     ("level2-moving", 2),
     ("level3-guarded", 3),
     ("level4-dumps", 4),
     ("level5-erased", 5),
     ("level6-noted", 6),
+    ("level7-noted", 7),
 ];
 const NEVER_AT_LEVEL_6: &str = "Nothing shows that this store has run at format level 6";
 
@@ -366,7 +381,7 @@ fn expect_guards_outlast_the_rise(fixture: &str, mirrored: usize) -> Result<()> 
     assert_eq!(crate::hosts::ids(filled.admin(), &["undelete", "--list"])?, [trashed]);
 
     let is_named = || anyhow::Ok(admin.json(&["level"])?["old_hosts"].to_string().contains(r#""web""#));
-    assert_eq!(is_named()?, !fixture.starts_with("level6"));
+    assert_eq!(is_named()?, fixture < "level6");
     // A host says what it runs when it opens a snapshot, or makes one.
     released.host.run(&["ls", held])?.ok()?;
     admin.wait_upgraded()?;

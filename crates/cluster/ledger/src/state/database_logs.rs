@@ -17,7 +17,7 @@ impl Ledger {
     /// stays for the daily floor. Those then go to the trash,
     /// where the lock covers them. The others are dropped at once, since the trash of a fleet would have no room for them.
     pub(super) fn thin_log(&mut self, time: Timestamp, host: HostId, source: SourceId) {
-        if self.level() < Level::SEVENTH {
+        if self.level() < Level::EIGHTH {
             return;
         }
         let series = self.snapshots.series(host, source);

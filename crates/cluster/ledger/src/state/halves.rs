@@ -62,7 +62,7 @@ impl Ledger {
     /// The rows that turn the placement of `earlier` into this one. Without `earlier`, they are all of it.
     pub fn placement_changes(&self, earlier: Option<&Self>) -> Vec<u8> {
         let mut changes = Vec::new();
-        let is_packed = earlier.is_none() && self.level() >= Level::SEVENTH;
+        let is_packed = earlier.is_none() && self.level() >= Level::EIGHTH;
         let output = if is_packed { Output::Pieces(&mut changes) } else { Output::Changes(&mut changes) };
         Comparison::run(earlier, self, output);
         changes

@@ -11,7 +11,7 @@ use super::{Batch, Command, Ledger, Role, Writer};
 
 /// The records of one host's snapshots. That is 50,000 of a few paths, or 600 of 10,000 paths.
 const MAX_HOST_BYTES: u64 = 32 << 20;
-/// What each member adds to that from level 7: a snapshot a day for a year, of 200 guests.
+/// What each member adds to that from level 8: a snapshot a day for a year, of 200 guests.
 const MAX_MEMBER_BYTES: u64 = 64 << 20;
 /// Allows a job for each customer of a shared server. Past this, the job that ran longest ago makes room.
 pub(super) const MAX_JOBS_PER_MACHINE: usize = 4096;
@@ -102,7 +102,7 @@ impl Ledger {
 
     /// How many members raise the host's limits. One that was revoked still does, since its snapshots stay.
     fn counted_members(&self, host: HostId) -> usize {
-        let host = self.hosts.get(host).filter(|_| self.level() >= Level::SEVENTH);
+        let host = self.hosts.get(host).filter(|_| self.level() >= Level::EIGHTH);
         let names = host.iter().flat_map(|host| host.enrolment.members.values()).map(|member| &member.name);
         names.unique().take(MAX_COUNTED_MEMBERS).count()
     }

@@ -1,4 +1,4 @@
-//! How the rows of a [`Table`](super::table::Table) are packed. From level 7 a stored state has these very bytes.
+//! How the rows of a [`Table`](super::table::Table) are packed. From level 8 a stored state has these very bytes.
 
 use cairn_core::Result;
 use roaring::RoaringBitmap;

@@ -8,7 +8,7 @@ use super::table::{Stored, Table};
 /// A record's id and group, and its snapshot.
 type Entry = (ObjectId, GroupId, SnapshotId);
 
-/// A copy shares its memory with the ledger. Below level 7 only the ids are stored, and the rest is filled in from the snapshots.
+/// A copy shares its memory with the ledger. Below level 8 only the ids are stored, and the rest is filled in from the snapshots.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct KeptRecords {
     entries: Table<Entry, ()>,

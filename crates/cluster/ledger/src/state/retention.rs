@@ -287,7 +287,7 @@ impl Ledger {
         self.keeping.rules.remove(&scope);
         self.keeping.rules.remove(&key);
         if let Scope::Job(host, name) = key
-            && self.level() >= Level::SEVENTH
+            && self.level() >= Level::EIGHTH
         {
             // A fill copies a job's rules to each of its series. One command replaces those too, however many guests it has.
             let namesakes = self.hosts.jobs.of_host(host).filter(|(_, job)| job.name == Some(name));

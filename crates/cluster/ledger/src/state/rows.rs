@@ -29,7 +29,7 @@ pub(super) enum Output<'a> {
     Sums(&'a mut Sums),
     /// The placement's new rows, for [`put_all`].
     Changes(&'a mut Vec<u8>),
-    /// The same for a whole placement of level 7, whose tables go in pieces, with their rows still packed.
+    /// The same for a whole placement of level 8, whose tables go in pieces, with their rows still packed.
     Pieces(&'a mut Vec<u8>),
 }
 

@@ -28,7 +28,7 @@ impl Figures {
     /// The first level that has all of these.
     pub(super) fn level(&self) -> Level {
         match &self.profile {
-            Some(profile) if profile.changes.is_some() => Level::SEVENTH,
+            Some(profile) if profile.changes.is_some() => Level::EIGHTH,
             _ if self.is_sequel => Level::SIXTH,
             _ => Level::THIRD,
         }
@@ -53,7 +53,7 @@ pub struct Profile {
     pub spent: Spent,
     pub bytes_read: u64,
     pub read: WhyRead,
-    /// From level 7. How the backup found its changes on each volume, as an encrypted note.
+    /// From level 8. How the backup found its changes on each volume, as an encrypted note.
     #[n(4)]
     pub changes: Option<Bytes>,
 }

@@ -1,4 +1,4 @@
-//! A summary of each series, so that neither a backup nor a question about the fleet reads every snapshot. It is stored only from level 7.
+//! A summary of each series, so that neither a backup nor a question about the fleet reads every snapshot. It is stored only from level 8.
 
 use cairn_core::{HostId, SnapshotId, SourceId};
 use serde::{Deserialize, Serialize};

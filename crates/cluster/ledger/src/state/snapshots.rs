@@ -345,7 +345,7 @@ impl Snapshots {
         self.totals.update(host, |sum| *sum = sum.unwrap_or_default().after(old, summary));
     }
 
-    /// Call it once a state from below level 7 has been decoded.
+    /// Call it once a state from below level 8 has been decoded.
     pub(super) fn fill_in_unstored(&mut self) {
         let mut series = Vec::from_iter(self.by_source.keys().map(|(host, source, _)| (host, source)));
         series.dedup();

@@ -4,7 +4,7 @@
 //!
 //! At level 2 both are written in that level's frozen types, so that the release that wrote them can still read them. Level 3 has the
 //! original fields of the types in memory. Level 4 adds commands at the end, and its state is level 3's followed by its [`Additions`].
-//! From level 5, every field is written under its number. From level 7 the largest tables follow apart, with their rows still packed.
+//! From level 5, every field is written under its number. From level 8 the largest tables follow apart, with their rows still packed.
 
 use cairn_core::{
     Level, Result, ensure,
@@ -47,12 +47,12 @@ impl Ledger {
             Level::SECOND => format.encode(&convert::<_, level2::Ledger>(self).expect(FITS)),
             Level::THIRD => format.encode(self),
             Level::FOURTH => format.encode(&(self, Additions::of(self))),
-            Level::FIFTH | Level::SIXTH => format.wrap(&numbered::encode(self)),
+            Level::FIFTH | Level::SIXTH | Level::SEVENTH => format.wrap(&numbered::encode(self)),
             _ => format.wrap_with(|bytes| self.write_sections(bytes)),
         }
     }
 
-    /// The tables that level 7 stores apart, in their order. A new one goes last.
+    /// The tables that level 8 stores apart, in their order. A new one goes last.
     fn tables(&mut self) -> Vec<&mut dyn Stored> {
         let mut tables = vec![self.packs.table(), self.garbage.table(), self.charges.table()];
         tables.extend(self.snapshots.tables());
@@ -84,15 +84,14 @@ impl Ledger {
         };
         let mut ledger: Self = numbered::decode(section().ok_or_else(rows::malformed)?, name)?;
         for table in ledger.tables() {
-            // A state from before a table was set apart has it among the other fields.
-            table.append(section().unwrap_or_default())?;
+            table.append(section().ok_or_else(rows::malformed)?)?;
         }
         ensure!(bytes.is_empty(), Corrupt, "{name} has stray bytes at its end");
         Ok(ledger)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        if Self::level_of(bytes) >= Level::SEVENTH {
+        if Self::level_of(bytes) >= Level::EIGHTH {
             let format = state_format(Level::NEWEST);
             return Self::from_sections(format.open_versioned(bytes)?.1, format.name);
         }
@@ -126,10 +125,10 @@ impl Proposal {
 
     /// The lowest level at which this can be written.
     pub fn level(&self) -> Level {
-        [Level::SECOND, Level::THIRD, Level::FOURTH, Level::FIFTH, Level::SIXTH]
+        [Level::SECOND, Level::THIRD, Level::FOURTH, Level::FIFTH, Level::SIXTH, Level::SEVENTH]
             .into_iter()
             .find(|&level| self.try_encode(level).is_some())
-            .unwrap_or(Level::SEVENTH)
+            .unwrap_or(Level::EIGHTH)
     }
 
     /// The entry for the log of a cluster at `level`.

@@ -307,7 +307,7 @@ impl<'a, V: Packed> Row<'a, V> {
     }
 }
 
-/// A table's rows as a stored state has them from level 7. They are read without being unpacked.
+/// A table's rows as a stored state has them from level 8. They are read without being unpacked.
 pub(super) trait Stored {
     fn write(&self, out: &mut Vec<u8>);
 
@@ -436,7 +436,7 @@ impl<K: Key + fmt::Debug, V: Packed + fmt::Debug> fmt::Debug for Table<K, V> {
     }
 }
 
-/// On the wire, and below level 7, it is a plain map.
+/// On the wire, and below level 8, it is a plain map.
 impl<K: Key, V: Packed> Serialize for Table<K, V> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut map = serializer.serialize_map(Some(self.len))?;

@@ -1,7 +1,7 @@
 //! Logs that pin the state that each command gives. If one fails, replicas of two builds would disagree.
 //!
 //! A line is `state HEX`, or `COMMAND VERDICT DIGEST HEX` for an entry and the state after it. The releases wrote
-//! `level1.log` to `level6.log`, which must never change. The newest level has a folder, with a log for each subject and one
+//! `level1.log` to `level7.log`, which must never change. The newest level has a folder, with a log for each subject and one
 //! that mixes them. Those may change until it is released: with `CAIRN_REWRITE_GOLDEN=1`, each test that is run writes its own.
 
 mod database_logs;
@@ -78,6 +78,11 @@ fn the_sixth_releases_log_gives_the_states_that_it_gave_then() {
     assert_eq!(replay(include_str!("level6.log"), Level::SIXTH).len(), 93, "level 6 has 93 commands");
 }
 
+#[test]
+fn the_seventh_releases_log_gives_the_states_that_it_gave_then() {
+    assert_eq!(replay(include_str!("level7.log"), Level::SEVENTH).len(), 95, "level 7 has 95 commands");
+}
+
 /// `None` is the log that mixes all subjects.
 fn newest_log(subject: Option<Subject>) -> String {
     let name = subject.map_or("mixed".into(), |subject| format!("{subject:?}").to_lowercase());
@@ -145,6 +150,7 @@ fn released_levels_refuse_the_commands_that_they_lack() {
         (Level::FOURTH, include_str!("level4.log")),
         (Level::FIFTH, include_str!("level5.log")),
         (Level::SIXTH, include_str!("level6.log")),
+        (Level::SEVENTH, include_str!("level7.log")),
     ] {
         let known = BTreeSet::from_iter(released.lines().flat_map(|it| it.split(' ').next()));
         for line in log.lines().filter(|line| !known.contains(line.split(' ').next().unwrap())) {

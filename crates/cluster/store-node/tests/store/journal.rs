@@ -98,9 +98,9 @@ async fn flood(shard_store: &Arc<ShardStore>) -> Vec<u32> {
 #[test]
 fn a_flood_is_synced_in_long_stretches_from_level_7_and_outlasts_a_power_cut() {
     let seeds = std::env::var("CAIRN_SEEDS").map_or(2, |count| count.parse().unwrap());
-    let cuts = (0..seeds).map(|seed| (seed, Level::SEVENTH, true));
+    let cuts = (0..seeds).map(|seed| (seed, Level::EIGHTH, true));
     for (seed, level, is_cut) in
-        [(0, Level::SIXTH, false), (0, Level::SEVENTH, false)].into_iter().chain(cuts)
+        [(0, Level::SEVENTH, false), (0, Level::EIGHTH, false)].into_iter().chain(cuts)
     {
         World::run(seed, async |world| {
             let drives = [world.drive(), world.drive()];
@@ -111,7 +111,7 @@ fn a_flood_is_synced_in_long_stretches_from_level_7_and_outlasts_a_power_cut() {
             }
             let acknowledged = flood(&shard_store).await;
             let longest = drives[1].files().into_iter().map(|(_, size)| size).max().unwrap();
-            assert!(is_cut || (longest > 90 << 20) == (level == Level::SEVENTH), "{longest} at {level:?}");
+            assert!(is_cut || (longest > 90 << 20) == (level == Level::EIGHTH), "{longest} at {level:?}");
             process.lose_power();
             let (_process, shard_store) = open(&world, &drives, level).await;
             assert!(acknowledged.len() == 40 || (is_cut && !acknowledged.is_empty()));

@@ -9,7 +9,7 @@
 //! at full width, and settles the writer. While silent nodes could hold more, it commits only the packs. A node that has
 //! restarted, or has gained or lost a disk, since the writer opened can't vouch that it never had a shard.
 //!
-//! A pack that lacks a shard is copied. If the store has no room for that, then from level 7 it is indexed where it lies, and
+//! A pack that lacks a shard is copied. If the store has no room for that, then from level 8 it is indexed where it lies, and
 //! repair completes it like any pack that has lost a shard.
 
 mod verdict;
@@ -124,7 +124,7 @@ impl Salvager {
             // Of two packs with one name, only one can keep it (rule 26).
             let mut names = BTreeSet::from_iter(adopt.iter().map(|pack| pack.id));
             let may_stay = |pack: &mut ObjectRef| {
-                ledger.level() >= Level::SEVENTH && !ledger.packs().is_live(pack.id) && names.insert(pack.id)
+                ledger.level() >= Level::EIGHTH && !ledger.packs().is_live(pack.id) && names.insert(pack.id)
             };
             incomplete.extend(copy.extract_if(.., may_stay));
         }

@@ -140,8 +140,8 @@ pub(crate) async fn series_called(
         "{job} is one of {namesakes} series of one name, and those share their rules. To change them all, the admin \
          gives that name; to thin out only this one, use `cairn forget --job {job}`"
     );
-    // From level 7 the ledger finds by itself all the series whose name it knows.
-    let knows_names = call.ledger()?.map().await?.level >= cairn_core::Level::SEVENTH;
+    // From level 8 the ledger finds by itself all the series whose name it knows.
+    let knows_names = call.ledger()?.map().await?.level >= cairn_core::Level::EIGHTH;
     let last = called.last().map(|job| job.listed.source);
     let needs_own_command = |job: &&Found| {
         !knows_names || job.listed.job.name != name || name.is_none() || Some(job.listed.source) == last

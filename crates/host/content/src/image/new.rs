@@ -42,7 +42,7 @@ impl<'a> NewImage<'a> {
                 parent,
                 old,
                 outbox,
-                new_sweep: if pass.level >= Level::SEVENTH { Sweep::Unplanned } else { Sweep::default() },
+                new_sweep: if pass.level >= Level::EIGHTH { Sweep::Unplanned } else { Sweep::default() },
                 is_hurried: pass.holder.is_hurried(),
                 bytes_changed: 0,
             },

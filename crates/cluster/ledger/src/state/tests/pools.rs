@@ -53,8 +53,8 @@ fn save(
 }
 
 #[test]
-fn each_member_gives_its_pool_room_for_more_records_from_level_7() {
-    for (level, fitting) in [(Level::SIXTH, 31), (Level::SEVENTH, 95)] {
+fn each_member_gives_its_pool_room_for_more_records_from_level_8() {
+    for (level, fitting) in [(Level::SEVENTH, 31), (Level::EIGHTH, 95)] {
         let mut ledger = at_level(level);
         // A machine that gets a new credential counts once, and one that has gone still counts.
         (0..2).for_each(|number| add_member(&mut ledger, "hv1", number));
@@ -66,7 +66,7 @@ fn each_member_gives_its_pool_room_for_more_records_from_level_7() {
 
 #[test]
 fn a_pool_remembers_the_runs_of_more_guests_than_one_machine_may_have() {
-    let mut ledger = at_level(Level::SEVENTH);
+    let mut ledger = at_level(Level::EIGHTH);
     add_member(&mut ledger, "hv1", 0);
     for source in (0..4200).map(SourceId) {
         let failure =
@@ -78,7 +78,7 @@ fn a_pool_remembers_the_runs_of_more_guests_than_one_machine_may_have() {
 
 #[test]
 fn a_guest_is_told_only_of_the_series_that_may_be_its_own() {
-    let mut ledger = at_level(Level::SEVENTH);
+    let mut ledger = at_level(Level::EIGHTH);
     let saved = [(1, Some(7)), (1, Some(7)), (2, Some(8)), (3, Some(7)), (4, None)];
     let ids = saved.map(|(source, subject)| save(&mut ledger, source, subject, 0).unwrap());
     let listed = |only| {

@@ -42,7 +42,7 @@ const ENTRY_BYTES: usize = Envelope::OVERHEAD + size_of::<u64>() + PREFIX_BYTES;
 const FOLDER: &str = "journal";
 /// The volume is synced once this much waits, which keeps four fifths of a spinning disk's time for the bytes.
 const LEAST_DUE_BYTES: u64 = 28 << 20;
-/// A disk that keeps up waits for as much as this, which keeps over nine tenths. Before level 7, a start doubted too little for it.
+/// A disk that keeps up waits for as much as this, which keeps over nine tenths. Before level 8, a start doubted too little for it.
 const MOST_DUE_BYTES: u64 = 96 << 20;
 /// No batch that goes through the journal is larger. A file is at most this much beyond what is due.
 pub(super) const LARGEST_BATCH_BYTES: u64 = 24 << 20;

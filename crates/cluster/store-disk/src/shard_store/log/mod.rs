@@ -131,7 +131,7 @@ impl Log {
         self.allows_journal.store(level >= Level::FIFTH, Relaxed);
         self.journal
             .iter()
-            .for_each(|journal| journal.allows_long_files.store(level >= Level::SEVENTH, Relaxed));
+            .for_each(|journal| journal.allows_long_files.store(level >= Level::EIGHTH, Relaxed));
     }
 
     fn journal_for(&self, batch_bytes: u64) -> Option<&Journal> {

@@ -30,7 +30,7 @@ fn no_history_keeps_an_overwritten_block_for_more_than_56_days() {
         while day < last_day {
             let parent_day = day;
             day += fastrand::choice([1, 1, 2, 3, 3, 5, 9, 20, 30]).unwrap();
-            guest.level = if day < upgraded { Level::SIXTH } else { Level::SEVENTH };
+            guest.level = if day < upgraded { Level::SEVENTH } else { Level::EIGHTH };
             let mut drive = guest.drive.lock();
             for _ in 0..fastrand::u32(..4) {
                 let start = fastrand::usize(900..1100);
@@ -44,7 +44,7 @@ fn no_history_keeps_an_overwritten_block_for_more_than_56_days() {
             back_up_between(&mut guest, parent_day, day);
             guest.collect();
             for chunk in guest.store.chunks.lock().values() {
-                assert!(guest.level == Level::SEVENTH || !chunk.content.starts_with(b"\x02W"), "seed {seed}");
+                assert!(guest.level == Level::EIGHTH || !chunk.content.starts_with(b"\x02W"), "seed {seed}");
                 let blocks = chunk.content.chunks_exact(BLOCK_BYTES);
                 let oldest = blocks.filter_map(|block| gone.get(&name(block))).min();
                 assert!(oldest.is_none_or(|since| day < since + 56), "seed {seed}: {oldest:?} on day {day}");
