@@ -1,7 +1,7 @@
 # Databases
 
 MariaDB and PostgreSQL are kinds of job: a base each hour, a log each minute, and restores of one database to any second.
-The code is `crates/host/databases`, and the guide is [Backing up databases](../docs/databases.md).
+They were [taken out](taking-features-out.md) before any release had them.
 
 ## What was chosen
 

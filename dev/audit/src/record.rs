@@ -22,11 +22,6 @@ pub fn is_solo(host: &str) -> bool {
     host.starts_with("solo-")
 }
 
-/// Whether Cairn decides what this host's snapshots hold, so that no digest is noted before them. Its actor judges their content.
-pub fn is_unannounced(host: &str) -> bool {
-    host.starts_with("solo-unannounced-")
-}
-
 /// How a command ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ending {

@@ -79,8 +79,7 @@ pub struct Comparison {
     /// The writers of the listed snapshots that were [`bypassed`], and that it or a forebear has been compared with since.
     #[n(6)]
     pub also_with: Vec<WriterId>,
-    /// The last snapshots with sound copies of its flawed files, the bases that a database's log needs, and the last copies of
-    /// dropped databases. Expiry spares them.
+    /// The last snapshots with sound copies of its flawed files. Expiry spares them.
     ///
     /// An import names other imports instead. The later of such a pair lacks a part of the earlier, which stays while it does.
     #[n(7)]

@@ -81,9 +81,6 @@ pub struct Public {
     /// From level 7, the position of its job's spot check, if that is behind the snapshot's own time.
     #[n(11)]
     pub checked_until: Option<Timestamp>,
-    /// From level 7: it holds a database's log, with all that its parent had unless it spares that. The ledger keeps few of these.
-    #[n(12)]
-    pub is_log: bool,
     /// Makes this a record of level 5. Any other lacks the fields that level 5 added, here and in [`Private`].
     #[serde(skip)]
     pub is_numbered: bool,

@@ -7,7 +7,6 @@ mod check_mirror;
 mod code;
 mod completions;
 mod convert_backup_conf;
-mod db;
 mod demo;
 mod dev;
 mod diff;
@@ -55,9 +54,6 @@ pub enum Command {
     /// Back up and restore virtual machines
     #[command(subcommand)]
     Vm(vm::Args),
-    /// List and restore the databases of MariaDB and PostgreSQL
-    #[command(subcommand)]
-    Db(db::Args),
     /// Recreate a snapshot's files beneath a folder
     Restore(restore::Args),
     /// List snapshots, oldest first
@@ -153,7 +149,6 @@ impl Command {
             Self::Backup(args) => backup::run(*args, context).await,
             Self::Run(args) => run::run(args, context).await,
             Self::Vm(args) => vm::run(args, context).await,
-            Self::Db(args) => db::run(args, context).await,
             Self::Restore(args) => restore::run(args, context).await,
             Self::Snapshots(args) => snapshots::run(args, context).await,
             Self::Job(args) => job::run(args, context).await,

@@ -7,7 +7,7 @@ use std::{
 
 use cairn_core::{Result, ensure};
 use cairn_jobs::{
-    FileOfJobs, Input, Job, Listener, Night, NightReport, Notice, Options, Runner, Timetable, Verdict, file,
+    FileOfJobs, Job, Listener, Night, NightReport, Notice, Options, Runner, Timetable, Verdict, file,
 };
 use cairn_source::seal;
 
@@ -34,18 +34,12 @@ pub struct Args {
     /// Run only the jobs with `every` whose turn has come
     #[arg(long, conflicts_with_all = ["check", "clean", "nightly", "now", "tries"])]
     due: bool,
-    /// Run only the jobs with `log_of`
-    #[arg(long, conflicts_with_all = ["check", "clean", "nightly", "due", "tries", "confirm_seals"])]
-    logs: bool,
     /// Only release the guests, and remove the snapshots of volumes, that a killed run has left. Every run begins with that
     #[arg(long, conflicts_with_all = ["names", "check"])]
     clean: bool,
     /// After a restart with seals, compare all the jobs' files with their last snapshots, and save nothing
     #[arg(long, conflicts_with_all = ["names", "check", "clean", "now", "nightly", "due", "tries"])]
     confirm_seals: bool,
-    /// Accept the jobs' losses at or below PATH. May be repeated
-    #[arg(long, value_name = "PATH", conflicts_with_all = ["check", "clean", "due", "confirm_seals"])]
-    accept_loss: Vec<PathBuf>,
     /// Note there which jobs are saved, and pass over those when run again
     #[arg(long, value_name = "FILE")]
     tries: Option<PathBuf>,
@@ -95,18 +89,13 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         Err(cause) => {
             logging::report_failure(&cause);
             // The timer for `--due` also runs on hosts that make their backups in another way.
-            if is_unattended
-                && !args.check
-                && !args.confirm_seals
-                && !args.logs
-                && (!args.due || args.jobs.exists())
-            {
+            if is_unattended && !args.check && !args.confirm_seals && (!args.due || args.jobs.exists()) {
                 file.note_unread(&runner, &cause).await;
             }
             return Ok(Exit::WrongUsage);
         }
     };
-    let Ok(mut jobs) = chosen_jobs(jobs, &args).inspect_err(logging::report_failure) else {
+    let Ok(jobs) = chosen_jobs(jobs, &args).inspect_err(logging::report_failure) else {
         return Ok(Exit::WrongUsage);
     };
     if args.check {
@@ -114,10 +103,6 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     }
     if args.confirm_seals {
         return confirm_seals(&runner, &jobs).await;
-    }
-    let accepted = args.accept_loss.iter().map(std::path::absolute).collect::<io::Result<Vec<_>>>()?;
-    for job in jobs.iter_mut() {
-        job.options.accept_loss.extend(accepted.iter().cloned());
     }
     let timetable = args.due.then(|| runner.keys().map(|keys| Timetable::read(&args.state_dir, &keys)));
     let night = Night {
@@ -168,7 +153,6 @@ fn chosen_jobs(mut jobs: Vec<Job>, args: &Args) -> Result<Vec<Job>> {
     }
     jobs.retain(|job| args.names.is_empty() || args.names.iter().any(|name| name == job.label()));
     jobs.retain(|job| !args.nightly || job.every.is_none());
-    jobs.retain(|job| if matches!(job.input, Input::DatabaseLog(..)) { !args.due } else { !args.logs });
     jobs.iter_mut().for_each(|job| args.host.fill_in(&mut job.options));
     Ok(jobs)
 }

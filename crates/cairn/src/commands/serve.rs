@@ -35,9 +35,6 @@ pub struct Args {
     /// A name that this machine's backups have or had, as from their --machine. Accounts open no other machine's
     #[arg(long, value_name = "NAME", env = "CAIRN_MACHINE", value_delimiter = ',', value_parser = units::parse_name)]
     machine: Vec<String>,
-    /// The state folder of `cairn run`, where databases are registered
-    #[arg(long, value_name = "DIR", env = "CAIRN_STATE_DIR", default_value = "/var/lib/cairn-jobs")]
-    jobs_state_dir: PathBuf,
     /// The largest folder that may be downloaded as an archive
     #[arg(long, env = "CAIRN_SERVE_MAX_ARCHIVE", value_name = "SIZE", default_value = "4GiB", value_parser = units::parse_bytes)]
     max_archive: u64,
@@ -99,9 +96,7 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
                 machines: args.machine,
                 max_archive_bytes: args.max_archive,
                 undo: UndoLimits { bytes_each: args.max_undo, bytes_in_all: args.undo_space },
-                worker_arguments: arguments_for(["serve", "worker"], context),
-                errand_arguments: arguments_for(["db", "errand"], context),
-                jobs_state_dir: args.jobs_state_dir,
+                worker_arguments: worker_arguments(context),
             };
             let (stop, server) = (stop_signal()?, Server::open(context.heard_by(drop), settings).await?);
             let (url, socket) = (server.url(), socket.as_deref().map(cairn_core::escape_path));
@@ -116,8 +111,8 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     Ok(Exit::Complete)
 }
 
-fn arguments_for([command, action]: [&str; 2], context: &Context) -> Vec<OsString> {
-    let mut words = vec![command.into(), action.into(), "--cache-dir".into(), context.cache_dir().into()];
+fn worker_arguments(context: &Context) -> Vec<OsString> {
+    let mut words = vec!["serve".into(), "worker".into(), "--cache-dir".into(), context.cache_dir().into()];
     words.extend(context.config().into_iter().flat_map(|file| ["--config".into(), file.into()]));
     words
 }

@@ -46,6 +46,12 @@ impl Page {
         block.unwrap_or_else(|| panic!("no block on the page has {words:?}")).1
     }
 
+    /// The first span of code outside the blocks that has these words.
+    pub fn code_with(&self, words: &str) -> &str {
+        let mut spans = self.0.split("```").step_by(2).flat_map(|prose| prose.split('`').skip(1).step_by(2));
+        spans.find(|span| span.contains(words)).unwrap_or_else(|| panic!("no code on the page has {words:?}"))
+    }
+
     /// The page's commands in order: all of each `sh` block, and the lines of `console` blocks that begin with `$`.
     ///
     /// A command that is marked `# refused` must exit with 1. After `cairn dev ... &`, the script waits until the

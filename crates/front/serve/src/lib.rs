@@ -6,7 +6,6 @@
 
 mod accounts;
 mod caller;
-mod databases;
 mod failure;
 mod listening;
 mod pages;
@@ -46,10 +45,6 @@ pub struct Settings {
     pub undo: UndoLimits,
     /// The arguments that make this program call [`worker::run`] with the same credential.
     pub worker_arguments: Vec<OsString>,
-    /// Likewise, for one that carries out a [`cairn_databases::restore::Errand`].
-    pub errand_arguments: Vec<OsString>,
-    /// The jobs read there which databases the panel has unregistered.
-    pub jobs_state_dir: PathBuf,
 }
 
 /// What all requests share.
@@ -59,7 +54,6 @@ struct Shared {
     accounts: Accounts,
     tokens: Tokens,
     tasks: Tasks,
-    databases: databases::Databases,
     places: Places,
     jobs: pages::JobsCache,
     selections: pages::Selections,
@@ -111,7 +105,6 @@ impl Server {
         let _ = cairn_env::OsDisk::at(call.cache_dir());
         let (tasks, listeners) = (Tasks::open(state, settings.undo)?, Listeners::open(&settings).await?);
         let shared = Arc::new(Shared {
-            databases: databases::Databases::open(state)?,
             call,
             settings,
             accounts,
@@ -141,12 +134,7 @@ impl Server {
             .with_state(shared.clone());
         let sweep = async {
             loop {
-                if let Err(error) = shared
-                    .tokens
-                    .sweep()
-                    .and(shared.tasks.sweep(&shared.accounts))
-                    .and(shared.databases.sweep())
-                {
+                if let Err(error) = shared.tokens.sweep().and(shared.tasks.sweep(&shared.accounts)) {
                     tracing::warn!(%error, "can't remove what has expired");
                 }
                 shared.call.finish();

@@ -22,5 +22,5 @@ pub use cairn_source::{
 
 pub use self::{
     run::{Request, backup, sources_of_changes},
-    source::{Contents, Source},
+    source::Source,
 };

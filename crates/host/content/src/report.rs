@@ -64,8 +64,6 @@ pub enum Flaw {
     CameAfterSnapshot,
     /// The snapshot of its volume couldn't be made, or broke while it was read.
     VolumeSnapshot(Error),
-    /// Its source says what it lacks.
-    Lacking(String),
     /// It is saved, and holds what an unfinished restore has taken from the folder above.
     SetAside,
 }
@@ -118,7 +116,6 @@ impl fmt::Display for Flaw {
                  folder; run it again, which first puts them back, or rename the folder to keep them there",
             ),
             Self::VolumeSnapshot(cause) => cause.fmt(f),
-            Self::Lacking(problem) => f.write_str(problem),
             Self::ChangedWhileRead => f.write_str("changed while it was read"),
             Self::XattrsUnreadable(cause) => write!(f, "its extended attributes can't be read: {cause}"),
         }

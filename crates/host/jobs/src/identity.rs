@@ -192,8 +192,6 @@ fn describe(run: &Run<'_>, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> R
         is_import: given.time.is_some(),
         is_forced: given.force,
         prepared: run.prepared,
-        is_log: run.is_log,
-        spared: run.spared.clone(),
         schedule: run.job.every.map(|period| period.within(run.job.hours)),
     })
 }
@@ -218,16 +216,6 @@ pub async fn wait_for_place(run: &Run<'_>) -> Result<Cluster> {
 pub fn first_series_id(run: &Run<'_>) -> Result<cairn_core::SourceId> {
     let keys = run.runner.keys()?;
     Ok(as_given(run, run.runner.connection.ledger()?.env(), &keys)?.source(&keys))
-}
-
-/// The snapshot that the run's backup will follow.
-pub async fn newest_of(run: &Run<'_>) -> Result<Option<cairn_core::SnapshotId>> {
-    let (keys, ledger) = (run.runner.keys()?, run.runner.connection.ledger()?);
-    Ok(run.series.find(&as_given(run, ledger.env(), &keys)?, &ledger, &keys).await?.newest())
-}
-
-pub fn machine_of(run: &Run<'_>) -> Result<String> {
-    Ok(as_given(run, run.runner.connection.ledger()?.env(), &*run.runner.keys()?)?.machine)
 }
 
 /// This machine, if the run's series is that of a guest which may move among the host's members.
@@ -272,8 +260,6 @@ pub async fn note_failure(run: &Run<'_>, cause: &Error) {
         if note_failure_of_guests(run, cause).await.is_some_and(|series| series == 0 || is_member) {
             unlisted::note_failure(run, cause).await;
         }
-    } else if let Input::Databases(_) | Input::DatabaseLog(..) = run.job.input {
-        unlisted::note_failure(run, cause).await;
     } else {
         note_own_failure(run, cause).await;
     }

@@ -4,7 +4,6 @@
 
 mod clock;
 mod compare;
-mod databases;
 mod dumps;
 pub mod file;
 mod guests;
@@ -29,7 +28,6 @@ mod watcher;
 
 pub use self::{
     clock::{Hours, StopTime, stop_at},
-    databases::{Databases, LogOf, ServerOutcome},
     dumps::Names,
     guests::{GuestOutcome, Guests, Holding},
     listener::{Listener, Notice, Progress},

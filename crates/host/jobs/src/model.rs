@@ -41,10 +41,6 @@ pub enum Input {
     Guest(cairn_guests::Guest, crate::Holding),
     /// It saves one snapshot of each guest.
     Guests(crate::Guests),
-    /// It saves one snapshot of each server.
-    Databases(crate::Databases),
-    /// It saves the log of each server of another job.
-    DatabaseLog(Box<Job>, crate::LogOf),
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

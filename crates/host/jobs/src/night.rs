@@ -78,7 +78,6 @@ impl Night<'_> {
                 reason: Some(cause.message),
                 backup: None,
                 guests: Vec::new(),
-                servers: Vec::new(),
             }
         };
         let (mut outcomes, mut may_mend, run_began) = (Vec::new(), false, Timestamp::now());
@@ -102,14 +101,7 @@ impl Night<'_> {
                 // A late `after` might clear away what has come since the snapshot.
                 (Some(Some(failure)), _) => {
                     let reason = Some(format!("an earlier try saved it, but then {failure}"));
-                    Outcome {
-                        job: name,
-                        result: Ending::Failed,
-                        reason,
-                        backup: None,
-                        guests: Vec::new(),
-                        servers: Vec::new(),
-                    }
+                    Outcome { job: name, result: Ending::Failed, reason, backup: None, guests: Vec::new() }
                 }
                 (None, _) if is_signalled() => {
                     may_mend = true;

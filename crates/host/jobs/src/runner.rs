@@ -39,9 +39,6 @@ pub struct Outcome {
     /// A job of guests has these in place of a backup of its own.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub guests: Vec<crate::GuestOutcome>,
-    /// Likewise for a job of databases.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub servers: Vec<crate::ServerOutcome>,
 }
 
 impl Outcome {
@@ -53,7 +50,7 @@ impl Outcome {
             Err(_) => Ending::Failed,
         };
         let reason = saved.as_ref().err().map(|cause| cause.message.clone());
-        Self { job, result, reason, backup: saved.ok(), guests: Vec::new(), servers: Vec::new() }
+        Self { job, result, reason, backup: saved.ok(), guests: Vec::new() }
     }
 
     /// Whether the job has made all its snapshots.
@@ -88,7 +85,7 @@ impl Runner<'_> {
     pub async fn back_up(&self, job: &Job, stop: impl Future<Output = Error>) -> Result<Report> {
         let is_plain = job.scripts().next().is_none()
             && job.snapshot().is_none()
-            && !matches!(job.input, Input::Guests(_) | Input::Databases(_) | Input::DatabaseLog(..));
+            && !matches!(job.input, Input::Guests(_));
         ensure!(
             is_plain,
             Invalid,
@@ -115,9 +112,6 @@ impl Runner<'_> {
         let (mut run, stop) = (Run::new(self, job), stop.boxed().shared());
         match &job.input {
             Input::Guests(guests) => return self.run_guests(job, guests, &stop).await,
-            Input::Databases(_) | Input::DatabaseLog(..) => {
-                return Box::pin(self.run_databases(job, state_dir, &stop)).await;
-            }
             Input::Guest(..) => return Outcome::of(job.label().into(), self.back_up(job, stop).await),
             _ => {}
         }

@@ -110,9 +110,6 @@ pub struct Run<'a> {
     pub prepared: Option<cairn_core::Timestamp>,
     /// Whether its snapshot is committed, so that the cluster knows of this run already.
     pub is_saved: bool,
-    /// See [`cairn_series::Job`] for these two.
-    pub is_log: bool,
-    pub spared: Vec<cairn_core::SnapshotId>,
 }
 
 impl<'a> Run<'a> {
@@ -129,8 +126,6 @@ impl<'a> Run<'a> {
             doubt,
             prepared,
             is_saved,
-            is_log: false,
-            spared: Vec::new(),
         }
     }
 
@@ -146,7 +141,7 @@ impl<'a> Run<'a> {
             Input::Command { save_as, .. } => vec![Path::new("/").join(save_as)],
             Input::Dump(dump) => vec![dump.names.path().into()],
             Input::Guest(guest, _) => vec![Path::new("/").join(&guest.name)],
-            Input::Guests(_) | Input::Databases(_) | Input::DatabaseLog(..) => Vec::new(),
+            Input::Guests(_) => Vec::new(),
         };
         let absolute = |path| Some(std::path::absolute(path).ok()?.components().collect());
         paths.iter().filter_map(absolute).collect::<BTreeSet<_>>().into_iter().collect()

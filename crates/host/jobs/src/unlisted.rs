@@ -12,15 +12,10 @@ use cairn_ledger::{
 use crate::{Files, Input, Job, Options, identity, save::Run};
 
 fn stand_in(job: &Job) -> Job {
-    let (name, tag) = match &job.input {
-        Input::Databases(_) => ("list-of-database-servers", job.label()),
-        Input::DatabaseLog(bases, _) => ("list-of-database-servers", bases.label()),
-        _ => ("list-of-guests", job.label()),
-    };
     Job {
-        name: Some(name.into()),
+        name: Some("list-of-guests".into()),
         input: Input::Files(Files::default()),
-        options: Options { tags: vec![tag.into()], ..job.options.clone() },
+        options: Options { tags: vec![job.label().into()], ..job.options.clone() },
         every: None,
         has_unnamed_series: false,
         ..job.clone()

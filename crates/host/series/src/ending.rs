@@ -62,7 +62,7 @@ impl Job {
         peaks.retain(|peak| !is_accepted(&peak.path) && !given_up.contains(&peak.path));
         let last_sound = survey.unsound.last_sound(|path| is_accepted(path.as_os_str().as_bytes()));
         let mut spared = series.imports.paired_with(&survey.parts());
-        spared.extend(last_sound.values().flatten().chain(&self.spared));
+        spared.extend(last_sound.values().flatten());
         let declines = declines(&peaks, time);
         peaks.truncate(fitting(peaks.iter().map(|peak| peak.path.len()), PEAKS_BYTES));
         let mut covers = Vec::from_iter(covers);
@@ -103,7 +103,6 @@ impl Job {
             job: Some(self.mark(keys)),
             place: None,
             checked_until: None,
-            is_log: self.is_log,
             is_numbered: true,
         };
         let emptied = losses.iter().filter(|loss| loss.unmounted.is_some() || survey.is_empty(&loss.path));

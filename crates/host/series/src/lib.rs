@@ -76,10 +76,6 @@ pub struct Job {
     /// See [`Private::prepared`].
     pub prepared: Option<Timestamp>,
     pub schedule: Option<JobSchedule>,
-    /// See [`Public::is_log`].
-    pub is_log: bool,
-    /// Earlier snapshots of its series that must not expire while this one is the newest.
-    pub spared: Vec<SnapshotId>,
 }
 
 /// A command that was given on the command line.

@@ -69,16 +69,6 @@ impl Plan {
         Self::among(&paths, filter, &Table::read())
     }
 
-    /// Whether one snapshot would show all of the paths as they are.
-    pub fn is_one_sound_volume(&self) -> bool {
-        let sound = |(_, within): &(PathBuf, Result<Within>)| {
-            within.as_ref().ok().filter(|it| it.doubt.is_none()).map(|it| (it.volume.clone(), it.top.clone()))
-        };
-        let volumes = Vec::from_iter(self.named.values().map(sound));
-        self.inner.is_empty()
-            && volumes.first().is_some_and(|first| first.is_some() && volumes.iter().all(|it| it == first))
-    }
-
     fn among(paths: &[PathBuf], filter: &Filter, table: &Table) -> Result<Self> {
         let (mut named, mut inner) = (BTreeMap::new(), BTreeMap::new());
         let mut logical = LogicalVolumes::new();

@@ -14,7 +14,6 @@ pub mod coverage;
 mod crossings;
 mod departures;
 mod directory;
-mod feed;
 mod files;
 mod following;
 mod forerunner;
@@ -89,7 +88,6 @@ use self::{
     worker::{Step, Worker},
 };
 pub use self::{
-    feed::{Fed, Feed, Pass},
     following::{Guidance, VolumeReport},
     index::Index,
     scope::Scope,

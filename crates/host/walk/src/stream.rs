@@ -15,7 +15,6 @@ use rustix::process::{getegid, geteuid};
 
 use super::{
     Walked,
-    feed::{self, Feed},
     old::{OldListing, OldTrees},
 };
 
@@ -23,8 +22,6 @@ pub enum Streams {
     One(Box<dyn Read + Send>),
     /// By the names of their files. One that fails is a flaw, so that a broken database doesn't cost the others their backup.
     Many(BTreeMap<Vec<u8>, Box<dyn Read + Send>>),
-    /// A folder whose files are decided on one after another.
-    Fed(Box<dyn Feed>),
 }
 
 /// Builds a tree in which the absolute `path` holds what the `streams` gave.
@@ -61,11 +58,6 @@ pub fn save_streams<'a>(stages: &'a Stages<'a>, path: &Path, streams: &mut Strea
                 }
             }
             Kind::Directory(folder(stages, &trees, &mut outbox, files))
-        }
-        Streams::Fed(feed) => {
-            let entries =
-                feed::save(stages, &trees, old, &mut **feed, |old, stream| read(&mut outbox, old, stream))?;
-            Kind::Directory(listing(stages, &trees, &mut outbox, entries))
         }
     };
     Ok(Walked { dumps, ..save_at(stages, trees, outbox, path, kind) })

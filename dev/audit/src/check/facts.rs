@@ -1,17 +1,11 @@
 //! What holds across records, whatever their order.
 
-use std::{
-    collections::{HashMap, HashSet},
-    path::Path,
-};
+use std::collections::{HashMap, HashSet};
 
 use crate::{
     manifest::Manifest,
-    record::{Ending, Event, Lack, Record, is_unannounced},
+    record::{Ending, Event, Lack, Record},
 };
-
-/// The cluster drops a snapshot of a database's log once the next one carries it.
-const LOG_PATH: &str = "/database-log";
 
 pub struct Sent<'a> {
     pub host: &'a str,
@@ -29,8 +23,6 @@ pub struct Facts<'a> {
     pub snapshots_by_tag: HashMap<&'a str, HashSet<&'a str>>,
     pub lack_by_tag: HashMap<&'a str, Lack>,
     pub undeleted: HashSet<&'a str>,
-    /// The snapshots whose content only their host's actor can judge.
-    pub unannounced: HashSet<&'a str>,
     pub has_wrong_clocks: bool,
     /// By tag, the digest of a guest's disk after a write during that backup.
     overwritten: HashMap<&'a str, &'a str>,
@@ -60,11 +52,6 @@ impl<'a> Facts<'a> {
                 Event::Listed { snapshots, .. } => {
                     for snapshot in snapshots {
                         snapshot.tags.iter().for_each(|tag| facts.link(&snapshot.id, tag));
-                        if is_unannounced(&snapshot.host) {
-                            facts.unannounced.insert(&snapshot.id);
-                            let is_log = snapshot.paths == [Path::new(LOG_PATH)];
-                            facts.expired.extend(is_log.then_some(snapshot.id.as_str()));
-                        }
                     }
                 }
                 Event::Restored { snapshot, ending: Ending::Succeeded, digest, .. } => {
@@ -109,9 +96,6 @@ impl<'a> Facts<'a> {
     }
 
     pub fn is_exact(&self, snapshot: &str, digest: Option<&str>) -> bool {
-        if self.unannounced.contains(snapshot) {
-            return digest.is_some();
-        }
         let tag = self.tag_by_snapshot.get(snapshot).filter(|&tag| !self.straight.contains(tag));
         let later = tag.and_then(|tag| self.overwritten.get(tag).copied());
         let sent = self.sent_as(snapshot).map(|sent| sent.manifest.digest.as_str());

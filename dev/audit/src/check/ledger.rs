@@ -6,7 +6,7 @@ use super::{
     facts::Facts,
     verdict::{Claim, Verdict},
 };
-use crate::record::{Ending, Event, Record, Snapshot, Status, is_solo, is_unannounced};
+use crate::record::{Ending, Event, Record, Snapshot, Status, is_solo};
 
 /// What one actor has learnt so far.
 #[derive(Default)]
@@ -73,8 +73,7 @@ impl<'a> Knowledge<'a> {
         verdict.expect(Claim::ForgottenStaysGone, revived.is_empty(), || format!("{revived:?}"));
         // A host can't know when the keeper forgot a snapshot. But one that it has missed must not come back.
         // Nor can the keeper know when a host that it leaves alone forgot one, or brought it back.
-        let is_left_alone =
-            |id| facts.unannounced.contains(id) || facts.sent_as(id).is_some_and(|sent| is_solo(sent.host));
+        let is_left_alone = |id| facts.sent_as(id).is_some_and(|sent| is_solo(sent.host));
         let expired = |id| if is_keeper && !is_left_alone(id) { &self.expired } else { &facts.expired };
         let missing: Vec<&str> = self.existing.difference(&listed).copied().collect();
         let lost: Vec<_> = missing.iter().filter(|id| !expired(id).contains(*id)).collect();
@@ -88,9 +87,7 @@ fn judge_row(snapshot: &Snapshot, asker: Option<&str>, facts: &Facts, verdict: &
     let describe = || format!("{snapshot:?}");
     let is_only = |tag: &String| facts.snapshots_by_tag[tag.as_str()].len() == 1;
     let was_sent = facts.sent_as(&snapshot.id).is_some_and(|sent| sent.host == snapshot.host);
-    if !is_unannounced(&snapshot.host) {
-        verdict.expect(Claim::ListedWasSent, was_sent && snapshot.tags.iter().all(is_only), describe);
-    }
+    verdict.expect(Claim::ListedWasSent, was_sent && snapshot.tags.iter().all(is_only), describe);
     verdict.expect(Claim::NothingLost, !snapshot.damaged, describe);
     if let Some(asker) = asker {
         verdict.expect(Claim::HostsAreConfined, snapshot.host == asker, describe);

@@ -294,18 +294,3 @@ fn each_claim_can_fail() {
         assert!(verdict.violations.contains_key(&claim) && !verdict.passed(), "{claim:?}\n{verdict}");
     }
 }
-
-fn is_broken(claim: Claim, record: Record) -> bool {
-    judge(&[record]).violations.contains_key(&claim)
-}
-
-#[test]
-fn only_a_logs_snapshot_may_vanish_from_a_host_whose_content_is_unannounced() {
-    for (path, is_lost) in [("/database-log", false), ("/databases", true)] {
-        let host = "solo-unannounced-db".into();
-        let snapshots = vec![Snapshot { host, paths: vec![path.into()], ..row("s", "t", false) }];
-        let record = vec![Event::Listed { host: None, snapshots }, nothing_listed()];
-        assert!(!is_broken(Claim::ListedWasSent, record.clone()));
-        assert_eq!(is_broken(Claim::ConfirmedStays, record), is_lost);
-    }
-}

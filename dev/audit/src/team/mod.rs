@@ -2,7 +2,6 @@
 //! knows what the documents say must come back, and notes that beside what did.
 
 mod customers;
-mod databases;
 mod erasure;
 pub mod fill;
 mod guards;
@@ -31,10 +30,8 @@ use crate::{
 
 type Part = fn(&Team) -> Result<()>;
 
-const PARTS: [(&str, Part); 18] = [
+const PARTS: [(&str, Part); 16] = [
     ("guided", guided::run),
-    ("postgresql", databases::postgresql),
-    ("mariadb", databases::mariadb),
     ("customers", customers::run),
     ("holds", guards::holds),
     ("quota", guards::quota),

@@ -93,8 +93,8 @@ fn a_failed_job_prints_its_whole_reason() -> Result<()> {
 #[test]
 fn the_manuals_recipes_pass_the_check() -> Result<()> {
     let host = Host::new()?;
-    let pages = ["docs/jobs.md", "docs/databases.md", "docs/volumes.md", "docs/guests.md"]
-        .map(crate::manual::Page::read);
+    let pages =
+        ["docs/jobs.md", "docs/run.md", "docs/volumes.md", "docs/guests.md"].map(crate::manual::Page::read);
     let recipes = Vec::from_iter(pages.iter().flat_map(|page| page.blocks("toml")));
     assert!(recipes.len() >= 3);
     recipes

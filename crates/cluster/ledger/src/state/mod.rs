@@ -10,7 +10,6 @@ mod cautious;
 mod collection;
 mod command;
 mod command_table;
-mod database_logs;
 mod decision;
 mod departure;
 mod disowned;

@@ -436,9 +436,7 @@ impl Ledger {
         self.commit(id, batch);
         self.note_reliance(&snapshot, reliance);
         self.note_snapshot(&snapshot, time);
-        let log = snapshot.public().is_log.then_some(snapshot.record.source);
         self.snapshots.list(snapshot);
-        log.into_iter().for_each(|source| self.thin_log(time, by.host(), source));
         if let Some(host) = self.hosts.get_mut(by.host()).filter(|_| !is_import) {
             (host.last_success, host.last_failure) = (Some(time), None);
         }

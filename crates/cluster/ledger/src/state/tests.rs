@@ -1,7 +1,6 @@
 //! The rules that the state machine enforces by itself. The model check in `cairn-sim` explores their
 //! interleavings.
 
-mod database_logs;
 mod enrolments;
 mod erasure;
 mod fourth;

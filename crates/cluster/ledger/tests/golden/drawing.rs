@@ -79,7 +79,6 @@ pub fn log_of(subject: Option<Subject>) -> String {
     lines.extend(subject.is_none_or(|it| it == Subject::Hosts).then(roles::lines).into_iter().flatten());
     lines
         .extend(subject.is_none_or(|it| it == Subject::Retention).then(erasure::lines).into_iter().flatten());
-    lines.extend((subject == Some(Subject::Writers)).then(crate::database_logs::lines).into_iter().flatten());
     lines.join("\n") + "\n"
 }
 

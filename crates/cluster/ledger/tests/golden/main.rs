@@ -4,7 +4,6 @@
 //! `level1.log` to `level7.log`, which must never change. The newest level has a folder, with a log for each subject and one
 //! that mixes them. Those may change until it is released: with `CAIRN_REWRITE_GOLDEN=1`, each test that is run writes its own.
 
-mod database_logs;
 mod drawing;
 mod erasure;
 mod roles;

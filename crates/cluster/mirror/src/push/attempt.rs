@@ -524,8 +524,6 @@ impl Attempt<'_> {
             return Ok(());
         }
         let in_doubt = rows.iter().filter(|row| row.forgotten.is_none() || old.ledger != ledger.id());
-        // The ledger doesn't remember the minutes of a database's log that it has dropped. The log's bases stand for them.
-        let in_doubt = in_doubt.filter(|row| !matches!(row.record.public(), Ok(Some(it)) if it.is_log));
         let (url, ids) = (self.options.name(), in_doubt.map(|row| row.record.id()));
         let unknown = ledger.never_had_of(&url, (old.ledger, old.number), ids);
         let Some(example) = unknown.first() else { return Ok(()) };

@@ -45,7 +45,6 @@ pub async fn points(caller: Caller, Query(query): Query<ForAccount>) -> Reply<Pa
     let content = html! {
         @if tasks.first().is_some_and(|task| !task.progress.has_ended()) { (restores::list(&scope, &tasks[..1])) }
         @if scope.may_be_stale() { p.note.warn { (sentence(STALE)) } }
-        (super::databases::offer(&scope)?)
         @if points.is_empty() {
             p.empty { "There is no backup of this folder yet. It will be listed here once the next backup has run." }
         } @else {

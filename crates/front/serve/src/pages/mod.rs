@@ -2,7 +2,6 @@
 
 mod audit;
 mod chart;
-mod databases;
 mod files;
 mod form;
 mod hosts;
@@ -43,10 +42,6 @@ pub fn all() -> Router<Arc<Shared>> {
         .route("/restores/new", post(restores::select))
         .route("/snapshots/{snapshot}/restore/{selection}", get(restores::confirm))
         .route("/restores", post(restores::begin))
-        .route("/databases", get(databases::list))
-        .route("/databases/restore", post(databases::begin))
-        .route("/databases/tasks/{id}", get(databases::task))
-        .route("/databases/tasks/{id}/undo", post(databases::undo))
         .route("/tasks/{id}", get(restores::task))
         .route("/tasks/{id}/cancel", post(restores::cancel))
         .route("/tasks/{id}/undo", post(restores::undo))

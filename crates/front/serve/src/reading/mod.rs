@@ -7,7 +7,6 @@ mod listing;
 mod points;
 pub mod rights;
 mod search;
-mod usage;
 
 use std::{ops::Deref, sync::Arc};
 
@@ -30,7 +29,6 @@ pub use self::{
     listing::{Folder, MAX_PAGE},
     points::Point,
     search::Matches,
-    usage::AccountUsage,
 };
 use crate::{
     accounts::{Account, Owner},

@@ -97,7 +97,6 @@ pub async fn register_account(
 )]
 pub async fn remove_account(caller: Caller, Path(name): Path<String>) -> Reply<StatusCode> {
     caller.check_is_panel()?;
-    caller.server.unregister_databases(&name, None)?;
     caller.server.accounts.remove(&name)?;
     tracing::info!(person = caller.grant.person, account = name, "an account is removed");
     caller.server.tasks.sweep(&caller.server.accounts)?;

@@ -1,7 +1,6 @@
 //! The JSON API. Its description is made from the same functions and types that answer.
 
 mod accounts;
-mod databases;
 pub mod files;
 mod fleet;
 mod restores;
@@ -53,12 +52,6 @@ pub fn all() -> Router<Arc<Shared>> {
         .routes(routes!(restores::show_task))
         .routes(routes!(restores::cancel_task))
         .routes(routes!(restores::undo_task))
-        .routes(routes!(databases::register_database, databases::unregister_database))
-        .routes(routes!(databases::show_account_usage))
-        .routes(routes!(databases::list_databases))
-        .routes(routes!(databases::restore_database, databases::list_database_restores))
-        .routes(routes!(databases::show_database_restore))
-        .routes(routes!(databases::undo_database_restore))
         .routes(routes!(fleet::show_status))
         .routes(routes!(fleet::list_hosts))
         .routes(routes!(fleet::show_usage))

@@ -12,7 +12,7 @@ use std::{
 use cairn_changes::Miss;
 use cairn_content::{
     image::{DiskReport, Disks, Images},
-    report::{Counters, Flaw},
+    report::Counters,
     stages::Stages,
     store::{Inventory, Outboxes, ParentSnapshot},
 };
@@ -36,15 +36,6 @@ use self::files::Files;
 pub struct Source {
     pub(crate) paths: Vec<PathBuf>,
     kind: Kind,
-    contents: Option<Arc<dyn Contents>>,
-}
-
-/// What a source holds, where its files don't show that: the databases of a server, for example.
-pub trait Contents: Send + Sync {
-    /// The folder that the parts are named in, and the size of each part that was saved. Losses are judged by these alone.
-    fn parts(&self) -> (PathBuf, Vec<(PathBuf, u64)>);
-    /// What the snapshot lacks, and why.
-    fn flaws(&self) -> Vec<(PathBuf, String)>;
 }
 
 enum Kind {
@@ -69,7 +60,7 @@ impl Source {
         filter: Filter,
     ) -> Result<Self> {
         let (files, paths) = Files::new(mounts, stand_ins, paths, filter)?;
-        Ok(Self { kind: Kind::Files(files.into()), paths, contents: None })
+        Ok(Self { kind: Kind::Files(files.into()), paths })
     }
 
     /// A file at `path`, counted from `/`, with what `stream` gives. If that fails, no snapshot is saved.
@@ -95,12 +86,7 @@ impl Source {
             Invalid,
             "{path:?} can't name a file in a snapshot; use a name such as dump.sql"
         );
-        Ok(Self { paths: vec![absolute], kind, contents: None })
-    }
-
-    /// `contents` is asked once all has been read.
-    pub fn holding(self, contents: Arc<dyn Contents>) -> Self {
-        Self { contents: Some(contents), ..self }
+        Ok(Self { paths: vec![absolute], kind })
     }
 
     /// What the backup's last pass did with each disk.
@@ -155,24 +141,6 @@ impl Source {
 
     /// Returns the snapshot's root. `survey` then has its totals.
     pub(crate) fn read(
-        &self,
-        stages: &Stages,
-        cache_folder: Option<&Path>,
-        cores: usize,
-        survey: &mut Survey,
-    ) -> Result<ChunkRef> {
-        let root = self.read_tree(stages, cache_folder, cores, survey)?;
-        if let Some(contents) = &self.contents {
-            for (path, problem) in contents.flaws() {
-                stages.report.flaw(&path, Flaw::Lacking(problem));
-            }
-            let (folder, parts) = contents.parts();
-            survey.weigh_disks(&folder, [Vec::new(), parts]);
-        }
-        Ok(root)
-    }
-
-    fn read_tree(
         &self,
         stages: &Stages,
         cache_folder: Option<&Path>,

@@ -1,6 +1,5 @@
 //! Reads the file of jobs. Every mistake that can be seen in it is found here, with its line, before anything runs.
 
-mod databases;
 mod guests;
 mod options;
 #[cfg(test)]
@@ -76,13 +75,6 @@ struct Written {
     skip: Texts,
     scratch: Text,
     freeze: Option<Spanned<bool>>,
-    databases: Text,
-    servers: Texts,
-    volume: Option<Spanned<bool>>,
-    ignore_unlogged: Option<Spanned<bool>>,
-    log_of: Text,
-    window: Text,
-    max_unsaved: Text,
 }
 
 /// Fails if the file has a mistake that leaves its meaning in doubt.
@@ -123,8 +115,7 @@ fn parse(text: &str, is_strict: bool) -> Result<Vec<Job>, Mistake> {
         let is_new = names.insert(job.name.clone());
         is_new.then_some(job).ok_or((written.span(), "an earlier job has the same name".into()))
     };
-    let mut jobs = file.job.iter().map(job).collect::<Result<Vec<_>, _>>()?;
-    databases::pair(&mut jobs, &file.job).map(|()| jobs)
+    file.job.iter().map(job).collect()
 }
 
 fn value<T, E: ToString>(text: &Text, parse: impl Fn(&str) -> Result<T, E>) -> Result<Option<T>, Mistake> {
@@ -181,7 +172,6 @@ impl Written {
             )?;
         }
         let input = match &self.dump {
-            _ if let Some(databases) = self.databases(&files, &header)? => databases,
             _ if let Some(guests) = self.guests(&files, &header)? => guests,
             Some(_) if self.snapshot => return Err(lacks("either `dump` or `snapshot`, not both")),
             Some(_) if self.unnamed_series => {

@@ -116,7 +116,6 @@ impl Runner<'_> {
                 .then(|| format!("guests that weren't saved: {unsaved} of {}", guests.len())),
             backup: None,
             guests,
-            servers: Vec::new(),
         }
     }
 }

@@ -1,24 +1,18 @@
-//! The jobs for databases and `cairn db`, on real servers.
+//! The manual's recipes for databases, run as they are printed, on real servers.
 
-mod customers;
-mod either;
-mod known_issues;
 mod mariadb;
 mod postgres;
-mod seeded;
-mod swaps;
 
 use std::{
     fs,
     io::Write,
+    os::unix::process::CommandExt,
     process::{Child, Command, Output, Stdio},
     thread,
 };
 
 use anyhow::{Result, ensure};
-use cairn_lab::harness::{ClusterSpec, wait_for};
-use rustix::process::Signal;
-use serde_json::Value;
+use cairn_lab::harness::wait_for;
 
 use super::Host;
 use crate::manual::Page;
@@ -26,27 +20,18 @@ use crate::manual::Page;
 /// Runs its arguments where the servers' usual folders are the test's own. `/var/lib` is `$W/disk`.
 const ENTER: &str = r#"mount --bind "$W/disk" /var/lib
     for path in /run /etc/mysql /etc/postgresql /var/log; do mount --bind "$W/apart$path" $path; done
-    export TMPDIR=/run/tmp; unset PGHOST; cd /; exec "$@""#;
+    unset PGHOST; cd /; exec "$@""#;
 
 /// A host with Debian's layout, whose commands can't reach any server but the test's.
 struct Machine(Host);
 
 impl Machine {
     fn with(programs: &str) -> Result<Option<Self>> {
-        Self::on_clock(programs, Vec::new())
-    }
-
-    /// The cluster, Cairn and the servers get these `variables`. The servers read them from the file `clock`.
-    fn on_clock(programs: &str, variables: Vec<(String, String)>) -> Result<Option<Self>> {
-        let lines = String::from_iter(variables.iter().map(|(name, value)| format!("{name}={value}\n")));
-        let host = Host::of(ClusterSpec { variables, ..ClusterSpec::nodes(1).lease("8s") })?;
-        let Some(host) = host.if_root_with(&format!("unshare {programs}"))? else { return Ok(None) };
-        fs::write(host.path("clock"), lines)?;
-        host.sh("mkdir -p bin disk apart/{run/tmp,etc/mysql,etc/postgresql,var/log}")?;
+        let Some(host) = Host::as_root_with(&format!("unshare {programs}"))? else { return Ok(None) };
+        host.sh("mkdir -p bin disk apart/{run,etc/mysql,etc/postgresql,var/log}")?;
         let cairn = host.client.command(&[]);
-        let settings = cairn
-            .get_envs()
-            .filter_map(|(name, value)| Some(format!("{}='{}'", name.display(), value?.display())));
+        let settings =
+            cairn.get_envs().filter_map(|(name, value)| Some(format!("{}={:?}", name.display(), value?)));
         let words = [cairn.get_program()].into_iter().chain(cairn.get_args()).map(|word| format!("{word:?}"));
         let machine = Self(host);
         let line = Vec::from_iter(settings.chain(words)).join(" ");
@@ -77,8 +62,7 @@ impl Machine {
     }
 
     fn spawn(&self, lines: &str) -> Result<Process> {
-        let signal = if lines.contains("bin/postgres") { Signal::INT } else { Signal::TERM };
-        Ok(Process(self.shell(&format!("exec >>$W/log 2>&1; exec {lines}")).spawn()?, signal))
+        Ok(Process(self.shell(&format!("exec >>$W/log 2>&1; exec {lines}")).spawn()?))
     }
 
     /// Starts a server, and returns once `client` gets an answer from it.
@@ -98,91 +82,26 @@ impl Machine {
         succeeded(self.shell(client).stdin(input.reopen()?).output()?)
     }
 
-    fn job(&self, name: &str) -> Command {
-        let mut command = self.shell(&format!("exec cairn run --jobs=$W/jobs.toml {name}"));
+    fn job(&self) -> Command {
+        let mut command = self.shell("exec cairn run --jobs=$W/jobs.toml");
         command.stdout(Stdio::piped()).stderr(Stdio::piped());
         command
     }
 
     fn back_up(&self) -> Result<()> {
-        succeeded(self.job("bases").output()?).map(drop)
+        succeeded(self.job().output()?).map(drop)
     }
 
-    fn save_log(&self) -> Result<()> {
-        succeeded(self.job("--logs").output()?).map(drop)
-    }
-
-    /// Runs lines that must exit with 3, and returns what they say.
-    fn lacks(&self, lines: &str) -> Result<String> {
-        incomplete(self.shell(lines).output()?)
-    }
-
-    /// `more` are further keys for the job that saves the bases.
-    fn write_jobs(&self, engine: &Engine, more: &str) -> Result<()> {
-        let volume = self.0.path("image").exists();
-        self.0.write_jobs(&format!(
-            "[[job]]\nname = 'log'\nlog_of = 'bases'\n[[job]]\nname = 'bases'\ndatabases = '{}'\nvolume = {volume}\n{more}",
-            engine.kind
-        ))
-    }
-
-    /// Puts the servers' files on Btrfs.
-    fn add_volume(&self) -> Result<()> {
-        self.0.sh("rmdir disk")?;
-        self.0.mount("btrfs")
-    }
-
-    /// Whether the newest backup was read from a volume's snapshot.
-    fn used_volume(&self) -> Result<bool> {
-        Ok(self.sh("cairn ls latest / --job bases")?.contains("var"))
-    }
-
-    /// The id of the restore.
-    fn restore(&self, words: &str) -> Result<String> {
-        let restored: Value = serde_json::from_str(&self.sh(&format!("cairn db restore --json {words}"))?)?;
-        Ok(restored["id"].as_str().unwrap_or_default().into())
-    }
-
-    /// Runs `cairn` with `words`. The `options` tell strace at which system call to kill it.
-    fn run_until_killed(&self, options: &str, words: &str) -> Result<Output> {
-        let cairn = self.0.sh("sed -n 's/^exec env//p' bin/real-cairn | sed 's/\"$@\"//'")?;
-        let (settings, program) = cairn.split_at(cairn.find(" \"/").unwrap());
-        Ok(self
-            .shell(&format!(
-                "exec env {settings} strace -f -b execve -o /dev/null {options} {program} {words}"
-            ))
-            .output()?)
-    }
-
-    /// Starts the job, and returns once the cluster has stalled under it. [`Self::resume`] ends the stall.
-    fn stalled_job(&self, name: &str) -> Result<Child> {
-        let (cluster, step) = (&self.0._cluster, "backup.pack_stored");
-        cluster.hooks().arm(step)?;
-        let job = self.job(name).spawn()?;
-        cluster.hooks().reached(step)?;
-        cluster.freeze(0);
-        cluster.hooks().release(step).map(|()| job)
-    }
-
-    fn resume(&self, job: Child) -> Result<Output> {
-        self.0._cluster.thaw(0);
-        Ok(job.wait_with_output()?)
+    /// From now on `cairn dump` ends as at damaged data, after the bytes that `filter` lets through.
+    fn break_dumps(&self, filter: &str) -> Result<()> {
+        self.install("cairn", &format!("real-cairn \"$@\" | {filter}; exit 1"))
     }
 }
 
-/// A time that lies after all that has been committed, and before all that will be.
-fn between_seconds() -> Result<String> {
-    let second = jiff::Timestamp::now().as_second() + 1;
-    wait_for("the next second", || {
-        Ok((jiff::Timestamp::now().as_millisecond() > second * 1000 + 20).then_some(()))
-    })?;
-    Ok(jiff::Timestamp::from_second(second)?.to_string())
-}
-
-fn incomplete(ended: Output) -> Result<String> {
-    let said = String::from_utf8_lossy(&ended.stderr).into_owned();
-    ensure!(ended.status.code() == Some(3), "{}: {said}", ended.status);
-    Ok(said)
+/// A known issue's test must panic even where it can't run.
+fn known_issue(programs: &str, test: impl FnOnce(&Machine) -> Result<()>) {
+    let Some(machine) = Machine::with(programs).unwrap() else { panic!("known issue: not tried") };
+    test(&machine).unwrap();
 }
 
 fn succeeded(ended: Output) -> Result<String> {
@@ -192,75 +111,108 @@ fn succeeded(ended: Output) -> Result<String> {
 
 fn failed(ended: Output) -> Result<String> {
     let said = String::from_utf8_lossy(&ended.stderr).into_owned();
-    ensure!(ended.status.code() == Some(1), "{}: {said}", ended.status);
+    ensure!(!ended.status.success(), "it exits 0: {said}");
     Ok(said)
 }
 
-/// It has the signal that ends it cleanly.
-struct Process(Child, Signal);
+/// A section of the guide to databases, whose steps restore the newest snapshot.
+fn guide(heading: &str) -> Page {
+    Page::read("docs/run.md").section(heading).replace("SNAPSHOT", "latest")
+}
+
+struct Process(Child);
 
 impl Process {
     fn stop(mut self) -> Result<()> {
-        rustix::process::kill_process(rustix::process::Pid::from_child(&self.0), self.1)?;
+        rustix::process::kill_process(
+            rustix::process::Pid::from_child(&self.0),
+            rustix::process::Signal::TERM,
+        )?;
         Ok(self.0.wait().map(drop)?)
     }
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
-        // PostgreSQL would leave its shared memory behind if it were killed.
-        let signal = if self.1 == Signal::INT { Signal::QUIT } else { Signal::KILL };
-        if let Ok(None) = self.0.try_wait() {
-            let _ = rustix::process::kill_process(rustix::process::Pid::from_child(&self.0), signal);
-        }
+        let _ = self.0.kill();
         let _ = self.0.wait();
     }
 }
 
-/// What the tests of both kinds of server need to know of one.
-struct Engine {
-    kind: &'static str,
-    programs: &'static str,
+/// What the test under a write load needs to know of a kind of server.
+struct Database {
+    heading: &'static str,
     folder: &'static str,
     /// It reads SQL, in the database that follows it if there is one.
     client: &'static str,
     create: fn(&Machine) -> Result<Process>,
     start: fn(&Machine) -> Result<Process>,
-    /// A query for the databases' names.
-    databases: &'static str,
+    /// Brings `shop` back from the recipe's snapshot, as the guide says.
+    restore: fn(&Machine, Process) -> Result<Process>,
 }
 
-impl Engine {
-    /// `None` where the test can't run.
-    fn machine(&self, has_volume: bool) -> Result<Option<(Machine, Process)>> {
-        let Some(machine) = Machine::with(&format!("mkfs.btrfs {}", self.programs))? else { return Ok(None) };
-        if has_volume {
-            machine.add_volume()?;
-        }
-        machine.write_jobs(self, "")?;
-        let server = (self.create)(&machine)?;
-        Ok(Some((machine, server)))
+impl Database {
+    /// Each transaction adds the next row to both tables. This fails if a row is missing, or a transaction is torn.
+    fn transactions(&self, machine: &Machine) -> Result<u64> {
+        let counts = "select count(*), max(id), (select count(*) from b), (select max(id) from b) from a;";
+        let counts = machine.ask(&format!("{} shop", self.client), counts)?;
+        let counts = counts.split_whitespace().map(str::parse).collect::<Result<Vec<u64>, _>>()?;
+        ensure!(counts == [counts[0]; 4], "the tables disagree: {counts:?}");
+        Ok(counts[0])
     }
 
-    fn sql(&self, machine: &Machine, database: &str, text: &str) -> Result<String> {
-        machine.ask(&format!("{} {database}", self.client), text)
-    }
+    fn survives(&self, machine: &Machine) -> Result<()> {
+        machine.0.sh("rmdir disk")?;
+        machine.0.mount("btrfs")?;
+        machine.sh("mkdir /var/lib/{mysql,postgresql}")?;
+        let (server, in_shop) = ((self.create)(machine)?, format!("{} shop", self.client));
+        machine.ask(self.client, "create database shop")?;
+        machine.ask(
+            &in_shop,
+            "create table a (id int primary key, pad text); create table b (id int primary key);",
+        )?;
+        let mut load = machine.shell(&in_shop).stdin(Stdio::piped()).spawn()?;
+        let (mut sql, pad) = (load.stdin.take().unwrap(), "x".repeat(500));
+        let mut transact = move |id| {
+            writeln!(sql, "begin; insert into a values ({id}, '{pad}'); insert into b values ({id}); commit;")
+        };
+        let (stop, stopped) = std::sync::mpsc::channel::<()>();
+        let writer = thread::spawn(move || {
+            let goes_on = |_: &u64| stopped.try_recv() == Err(std::sync::mpsc::TryRecvError::Empty);
+            (1..).take_while(goes_on).try_for_each(&mut transact)
+        });
+        let mut last = 200;
+        let mut back_up = |jobs: &str| -> Result<u64> {
+            let committed =
+                wait_for("writes", || Ok(self.transactions(machine).ok().filter(|now| *now > last)))?;
+            machine.0.write_jobs(jobs)?;
+            machine.back_up()?;
+            last = self.transactions(machine)?;
+            Ok(committed)
+        };
+        let (volumes, dumps) = (Page::read("docs/volumes.md"), guide(self.heading));
+        let (of_volume, of_dumps) = (volumes.block_with("/var/lib/postgresql"), dumps.blocks("toml")[0]);
+        // The second of the volume takes what is unchanged from the first.
+        let (_, in_dump, in_volume) = (back_up(of_volume)?, back_up(of_dumps)?, back_up(of_volume)?);
+        drop(stop);
+        writer.join().unwrap()?;
+        assert!(load.wait()?.success() && self.transactions(machine)? > in_volume);
+        machine.ask(&in_shop, "drop table b")?;
+        server.stop()?;
 
-    /// Each gets a table `t` with the row 1.
-    fn add_databases(&self, machine: &Machine, names: &[&str]) -> Result<()> {
-        names.iter().try_for_each(|name| {
-            self.sql(machine, "", &format!("create database {name}"))?;
-            self.sql(machine, name, "create table t (a int primary key); insert into t values (1)").map(drop)
-        })
-    }
+        let steps = volumes.replace("data=/var/lib/mysql", &format!("data={}", self.folder));
+        let steps = steps.replace("SNAPSHOT", "latest");
+        // The first run ends between its two moves.
+        machine.install("mv", "/bin/mv \"$@\"; exit 1")?;
+        machine.fails(steps.block_with("mv -T"))?;
+        machine.0.sh("rm bin/mv")?;
+        machine.sh(steps.block_with("mv -T"))?;
+        let server = (self.start)(machine)?;
+        assert!(self.transactions(machine)? >= in_volume);
+        machine.ask(&in_shop, "drop table b")?;
 
-    fn rows(&self, machine: &Machine, database: &str) -> Result<String> {
-        Ok(self.sql(machine, database, "select a from t order by a")?.replace('\n', " "))
-    }
-
-    /// Those that restores have made.
-    fn copies(&self, machine: &Machine) -> Result<Vec<String>> {
-        let all = self.sql(machine, "", self.databases)?;
-        Ok(all.lines().filter(|name| name.starts_with("cairn-")).map(String::from).collect())
+        let server = (self.restore)(machine, server)?;
+        assert!(self.transactions(machine)? >= in_dump);
+        server.stop()
     }
 }

@@ -1,300 +1,302 @@
-//! What only PostgreSQL has: databases' own settings, tablespaces, the slot, and standbys.
+//! The recipe for PostgreSQL, and its ways back.
 
 use super::*;
 
-pub const CLIENT: &str = "runuser -u postgres -- psql -XAtq -F ' ' -v ON_ERROR_STOP=1";
+const PROGRAMS: &str = "pg_dump pg_createcluster /usr/lib/postgresql/*/bin/initdb";
+const CLIENT: &str = "runuser -u postgres -- psql -XAtq -F ' ' -v ON_ERROR_STOP=1";
 const VERSION: &str = "$(ls /usr/lib/postgresql | sort -n | tail -1)";
-pub const POSTGRES: Engine = Engine {
-    kind: "postgresql",
-    programs: "pg_dump pg_createcluster /usr/lib/postgresql/*/bin/initdb",
-    folder: "/var/lib/postgresql/main",
-    client: CLIENT,
-    create: |machine| add_cluster(machine, "main", 5432),
-    start: |machine| start_cluster(machine, "main", 5432),
-    databases: "select datname from pg_database",
-};
 
-fn make_cluster(machine: &Machine, name: &str, port: u16) -> Result<()> {
-    machine
-        .sh(&format!(
-            "install -d -o postgres {{/run,/var/lib,/var/log}}/postgresql &&
-         pg_createcluster {VERSION} {name} -d /var/lib/postgresql/{name} -p {port} -o ssl=off -o fsync=off \
-             -o dynamic_shared_memory_type=mmap -- -N --wal-segsize=1 &&
-         sed -i '/^local *all *all/s/peer/scram-sha-256/' /etc/postgresql/*/{name}/pg_hba.conf"
-        ))
-        .map(drop)
+fn steps() -> Page {
+    guide("### PostgreSQL")
 }
 
 fn add_cluster(machine: &Machine, name: &str, port: u16) -> Result<Process> {
-    make_cluster(machine, name, port)?;
+    machine.sh(&format!(
+        "install -d -o postgres {{/run,/var/lib,/var/log}}/postgresql &&
+         pg_createcluster {VERSION} {name} -p {port} -o ssl=off \
+             -o dynamic_shared_memory_type=mmap -- -N"
+    ))?;
     start_cluster(machine, name, port)
 }
 
 fn start_cluster(machine: &Machine, name: &str, port: u16) -> Result<Process> {
     let server = format!(
-        "setpriv --reuid postgres --regid postgres --init-groups env $(cat $W/clock) \
+        "setpriv --reuid postgres --regid postgres --init-groups \
          /usr/lib/postgresql/{VERSION}/bin/postgres -D /etc/postgresql/{VERSION}/{name} -h ''"
     );
     machine.serve(&server, &format!("{CLIENT} -p {port}"))
 }
 
-/// It listens at port 5433.
-pub fn add_standby(machine: &Machine) -> Result<Process> {
-    make_cluster(machine, "standby", 5433)?;
-    machine.sh("cd /var/lib/postgresql; rm -r standby; runuser -u postgres -- pg_basebackup -D standby -c fast -NR -CS replica")?;
-    start_cluster(machine, "standby", 5433)
+fn create(machine: &Machine) -> Result<Process> {
+    machine.0.write_jobs(steps().blocks("toml")[0])?;
+    add_cluster(machine, "main", 5432)
 }
 
 fn sql(machine: &Machine, database: &str, text: &str) -> Result<String> {
-    POSTGRES.sql(machine, database, text)
+    machine.ask(&format!("{CLIENT} {database}"), text)
 }
 
 #[test]
-fn a_database_comes_back_with_its_own_settings_and_no_text_in_it_is_changed() -> Result<()> {
-    let Some((machine, _server)) = POSTGRES.machine(false)? else { return Ok(()) };
-    machine.sh("install -d -o postgres /var/lib/space")?;
-    sql(&machine, "", "create role clerk; create tablespace space location '/var/lib/space'")?;
-    let name = "My DATABASE \"shop\"; a=b \\ é";
-    let (quoted, word) = (format!("\"{}\"", name.replace('"', "\"\"")), format!("'{name}'"));
-    let grant = format!("GRANT CREATE ON DATABASE {quoted} TO clerk;");
-    sql(
-        &machine,
-        "",
-        &format!(
-            "create database {quoted} owner clerk connection limit 9 encoding 'WIN1251' locale 'C' template template0"
-        ),
-    )?;
-    let settings = format!(
-        "comment on database {quoted} is 'the DATABASE shop'; revoke connect on database {quoted} from public; {grant}
-        alter role clerk in database {quoted} set work_mem = '6MB'; alter database {quoted} set default_transaction_read_only = on;"
+fn it_starts_from_a_dump_and_from_a_snapshot() -> Result<()> {
+    let Some(machine) = Machine::with(&format!("mkfs.btrfs {PROGRAMS}"))? else { return Ok(()) };
+    let postgres = Database {
+        heading: "### PostgreSQL",
+        folder: "/var/lib/postgresql",
+        client: CLIENT,
+        create,
+        start: |machine| start_cluster(machine, "main", 5432),
+        restore: |machine, server| machine.sh(steps().block_with("rename")).map(|_| server),
+    };
+    postgres.survives(&machine)
+}
+
+#[test]
+fn the_recipe_saves_or_names_every_database() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    machine.0.sh("printf '[local]\\ndbname=postgres\\n' >service.conf; chmod 644 service.conf")?;
+    let (server, odd) = (create(&machine)?, r"it's a=b \ c");
+    let databases = format!(
+        "create database \"{odd}\"; create database model is_template true; create database closed allow_connections false;"
     );
-    sql(&machine, "", "create database plain; create database closed allow_connections false")?;
-    let contents = "create table t (line text, x real) tablespace space; create function f() returns text language sql as 'select ''\nCREATE ROLE clerk;\n''';
-        insert into t values ('-- Name: DATABASE shop; Type: ACL', 1.2345678), ('\\.', 'nan'); select lo_from_bytea(7, 'x'); create extension hstore";
-    sql(
-        &machine,
-        "",
-        &format!("alter database plain rename to other; alter database {quoted} rename to plain"),
-    )?;
-    sql(&machine, "plain", contents)?;
-    sql(&machine, "", &format!("alter database plain rename to {quoted}; {settings}"))?;
-    let dump = format!(
-        "PGDATABASE={word} runuser -u postgres -- pg_dump --create | grep -av '^.\\(un\\)*restrict ' | iconv -f latin1 -t utf8; test ${{PIPESTATUS[0]}} = 0"
-    );
-    let before = machine.sh(&dump)?;
+    sql(&machine, "", &databases)?;
+    let ended = machine
+        .job()
+        .env("PGSERVICE", "local")
+        .env("PGSERVICEFILE", machine.0.path("service.conf"))
+        .output()?;
+    let said = String::from_utf8(ended.stderr)?;
+    assert!(ended.status.code() == Some(3) && said.contains("/postgres/closed.sql"), "{said}");
+    for (name, quoted) in [(odd, format!("\"{odd}\"")), ("model", "model".into())] {
+        let dump = machine.0.cairn(&["dump", "latest", &format!("/postgres/{name}.sql")])?;
+        assert!(dump.contains(&format!("CREATE DATABASE {quoted} ")), "{dump}");
+    }
+    server.stop()
+}
+
+#[test]
+fn a_second_server_fails_the_job_until_it_has_jobs_of_its_own() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    let (first, second) = (create(&machine)?, add_cluster(&machine, "second", 5433)?);
+    sql(&machine, "-p 5433", "create database shop")?;
+    let said = failed(machine.job().output()?)?;
+    assert!(said.contains("no job saves the server") && said.contains("second"), "{said}");
+    machine.sh("cairn dump latest /postgres/postgres.sql")?;
+
+    let steps = steps();
+    let (jobs, after) = steps.blocks("toml")[0].split_once("after = ").unwrap();
+    let export = steps.code_with("export PGPORT");
+    let copy = jobs
+        .replace("\"postgres", "\"second")
+        .replace("\"/postgres", "\"/second")
+        .replace("'runuser", &format!("'{export} runuser"))
+        .replace("\nname=", &format!("\n{export} name="));
+    let after = after.replace(after.lines().nth(1).unwrap(), steps.code_with("ports=\""));
+    machine.0.write_jobs(&format!("{jobs}after = {after}\n{copy}"))?;
     machine.back_up()?;
-    sql(&machine, "", &format!("alter database {quoted} reset all; comment on database {quoted} is null"))?;
-    machine.restore(&word)?;
-    assert_eq!(machine.sh(&dump)?, before);
-    sql(&machine, "", "drop database closed")?;
-    machine.restore("closed")?;
-    assert!(sql(&machine, "closed", "select").unwrap_err().to_string().contains("not currently accepting"));
-    Ok(())
+    assert!(machine.sh("cairn dump latest /second/shop.sql")?.contains("CREATE DATABASE shop"));
+    first.stop().and(second.stop())
 }
 
 #[test]
-fn the_servers_own_databases_come_back_and_a_missing_role_is_made() -> Result<()> {
-    let Some((machine, _server)) = POSTGRES.machine(false)? else { return Ok(()) };
-    sql(&machine, "", "create role reader; create table own as select 7; grant select on own to reader")?;
+fn a_new_server_gets_every_role_and_database_even_one_that_is_read_only() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    let server = create(&machine)?;
+    // The owner's name sorts after `postgres`, which every server has.
+    sql(&machine, "", "create role shop; create database shop owner shop; create table own as select 7")?;
+    sql(
+        &machine,
+        "shop",
+        "create table t as select 42; alter database shop set default_transaction_read_only = on",
+    )?;
     sql(&machine, "template1", "create table seed as select 3")?;
     machine.back_up()?;
-    sql(&machine, "", "drop table own; drop role reader")?;
-    sql(&machine, "template1", "drop table seed")?;
-    machine.restore("postgres")?;
-    machine.restore("template1")?;
+    server.stop()?;
+    machine.sh(&format!("pg_dropcluster {VERSION} main"))?;
+
+    let server = create(&machine)?;
+    machine.sh(steps().code_with("/postgres-roles.sql >"))?;
+    machine.sh(steps().code_with("/postgres/shop.sql >"))?;
+    machine.sh(steps().replace("name=shop", "name=postgres").block_with("rename"))?;
+    machine.sh(steps().replace("name=shop", "name=template1").block_with("rename"))?;
+    assert_eq!([sql(&machine, "shop", "table t")?, sql(&machine, "postgres", "table own")?], ["42", "7"]);
     sql(&machine, "", "create database later")?;
-    assert_eq!(
-        [sql(&machine, "later", "table seed")?, sql(&machine, "", "set role reader; table own")?],
-        ["3", "7"]
-    );
-    Ok(())
-}
-
-/// A customer's transaction in `shop`, which stays open until this is dropped.
-fn transaction(machine: &Machine, statements: &str) -> Result<Child> {
-    let mut client =
-        machine.shell(&format!("{CLIENT} shop")).stdin(Stdio::piped()).stderr(Stdio::null()).spawn()?;
-    writeln!(client.stdin.as_mut().unwrap(), "begin; {statements}; set application_name = 'ready';")?;
-    let query = "select pid from pg_stat_activity where application_name = 'ready'";
-    wait_for("the transaction", || Ok((!sql(machine, "", query)?.is_empty()).then_some(()))).map(|()| client)
+    assert_eq!(sql(&machine, "later", "table seed")?, "3");
+    server.stop()
 }
 
 #[test]
-fn no_lock_or_change_of_schema_meets_the_job_and_unlogged_rows_are_named() -> Result<()> {
-    let Some((machine, _server)) = POSTGRES.machine(false)? else { return Ok(()) };
-    POSTGRES.add_databases(&machine, &["shop"])?;
-    let large = "create table large as select gen_random_uuid()::text || gen_random_uuid() a from generate_series(1, 500000)";
-    sql(&machine, "", large)?;
-    sql(&machine, "shop", "create table a as select 1 n; create table z as select 1 n")?;
-    let _holder = transaction(&machine, "truncate t; insert into t values (9)")?;
-    let job = machine.stalled_job("bases")?;
+fn a_way_back_that_fails_says_so_and_leaves_the_live_database() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    let (server, steps) = (create(&machine)?, steps());
+    let (load, replace) = (steps.code_with("/postgres/shop.sql >"), steps.block_with("rename"));
+    sql(&machine, "", "create role reader; create database shop")?;
     sql(
         &machine,
         "shop",
-        "begin; lock a, z nowait; truncate a; insert into a values (2); alter table z alter n type bigint; commit",
+        "create table t as select generate_series(1, 20000) a; grant select on t to reader",
     )?;
-    succeeded(machine.resume(job)?)?;
-    // The switch ends the sessions in its way.
-    machine.restore("shop")?;
-    assert_eq!(sql(&machine, "shop", "select t.a, z.n from t, a, z")?, "1 1");
-
-    sql(&machine, "shop", "create unlogged table cache as select 1")?;
-    assert!(
-        incomplete(machine.job("bases").output()?)?
-            .contains("/databases/shop: it is saved without the rows of its unlogged tables")
-    );
-    machine.write_jobs(&POSTGRES, "ignore_unlogged = true")?;
-    machine.back_up()
-}
-
-#[test]
-fn a_second_server_is_saved_too_and_a_stopped_one_is_named() -> Result<()> {
-    let Some((machine, _server)) = POSTGRES.machine(false)? else { return Ok(()) };
-    make_cluster(&machine, "second", 5433)?;
-    assert!(incomplete(machine.job("bases").output()?)?.contains(".s.PGSQL.5433"));
-    let _second = start_cluster(&machine, "second", 5433)?;
-    sql(&machine, "-p 5433", "create database shop")?;
-    sql(&machine, "-p 5433 shop", "create table t as select 2 a")?;
     machine.back_up()?;
-    machine.restore("shop --into /run/postgresql/.s.PGSQL.5432")?;
-    assert_eq!(POSTGRES.rows(&machine, "shop")?, "2");
-    Ok(())
-}
-
-#[test]
-fn a_database_whose_files_have_rested_is_not_read_again() -> Result<()> {
-    let Some((machine, _server)) = POSTGRES.machine(true)? else { return Ok(()) };
-    machine.0.sh("sed -i 's/volume = true/volume = false/' jobs.toml")?;
-    POSTGRES.add_databases(&machine, &["shop", "blog"])?;
-    let read = || -> Result<u64> {
-        let ended: Value = serde_json::from_str(
-            &machine.sh("CAIRN_SETTLE_SECONDS=0 cairn run --json --jobs=$W/jobs.toml bases")?,
-        )?;
-        Ok(ended[0]["servers"][0]["backup"]["bytes_read"].as_u64().unwrap())
+    sql(&machine, "shop", "delete from t where a > 5; revoke all on t from reader; drop role reader")?;
+    let fails_harmlessly = |lines: &str| -> Result<String> {
+        let said = machine.fails(lines)?;
+        assert_eq!(sql(&machine, "shop", "select count(*) from t")?, "5");
+        Ok(said)
     };
-    let (all, _) = (read()?, read()?);
-    sql(&machine, "shop", "update t set a = 2")?;
-    assert!(read()? < all / 2);
-    machine.restore("shop --as a").and(machine.restore("blog --as b"))?;
-    assert_eq!([POSTGRES.rows(&machine, "a")?, POSTGRES.rows(&machine, "b")?], ["2", "1"]);
-    Ok(())
+    assert!(fails_harmlessly(load)?.contains("already exists"));
+    // The grant is the last line of the dump, so all the rows have been loaded by then.
+    assert!(fails_harmlessly(replace)?.contains("role \"reader\" does not exist"));
+    machine.break_dumps("head -n 10000")?;
+    fails_harmlessly(replace)?;
+
+    sql(&machine, "", "drop database shop")?;
+    machine.fails(load)?;
+    assert_eq!(sql(&machine, "", "select count(*) from pg_database where datname = 'shop'")?, "0");
+    server.stop()
 }
 
-#[test]
-fn past_its_cap_a_stalled_job_gives_up_only_its_own_slot_and_records_a_gap() -> Result<()> {
-    let Some((machine, _server)) = POSTGRES.machine(false)? else { return Ok(()) };
-    machine.0.sh("sed -i '/^log_of/a max_unsaved = \"8MiB\"' jobs.toml")?;
-    POSTGRES.add_databases(&machine, &["shop"])?;
-    sql(&machine, "", "select pg_create_physical_replication_slot('replica', true)")?;
-    let slots =
-        || sql(&machine, "", "select left(slot_name, 7), restart_lsn from pg_replication_slots order by 1");
-    machine.save_log()?;
-    sql(&machine, "shop", "insert into t values (2)")?;
-    let before = between_seconds()?;
-    machine.save_log()?;
-    let kept = slots()?;
+fn wait_for_session(machine: &Machine, condition: &str) -> Result<()> {
+    let query = format!("select pid from pg_stat_activity where {condition}");
+    wait_for(condition, || Ok((!sql(machine, "", &query)?.is_empty()).then_some(())))
+}
 
-    machine.0._cluster.freeze(0);
-    let mut stalled = machine.job("--logs").spawn()?;
-    sql(&machine, "shop", "insert into t values (3); select pg_switch_wal()")?;
-    assert_eq!(slots()?, kept, "nothing is freed before its commit");
-    sql(&machine, "shop", "create table big as select generate_series(1, 300000)")?;
-    wait_for("the cap", || Ok((!slots()?.contains("cairn")).then_some(())))?;
-    assert!(kept.ends_with(&slots()?));
-    let within = between_seconds()?;
-    stalled.kill().and_then(|()| stalled.wait())?;
-    machine.0._cluster.thaw(0);
-    assert!(incomplete(machine.job("--logs").output()?)?.contains("the log has a gap"));
-    let after = between_seconds()?;
-    machine.save_log()?;
-    assert!(
-        machine.fails(&format!("cairn db restore shop --to {within}"))?.contains("the log has a gap from")
-    );
-    for (time, name, rows) in [(before, "a", "1 2"), (after, "b", "1 2 3")] {
-        machine.restore(&format!("shop --to {time} --as {name}"))?;
-        assert_eq!(POSTGRES.rows(&machine, name)?, rows);
+/// A customer's transaction in `shop`, which stays open until [`Transaction::commit`].
+struct Transaction(Child);
+
+impl Transaction {
+    fn begin(machine: &Machine, statements: &str) -> Result<Self> {
+        let mut client = machine.shell(&format!("{CLIENT} shop")).stdin(Stdio::piped()).spawn()?;
+        writeln!(client.stdin.as_mut().unwrap(), "begin; {statements}; set application_name = 'ready';")?;
+        wait_for_session(machine, "application_name = 'ready'").map(|()| Self(client))
     }
-    // A job that no longer has a job for its log gives its slot back.
-    machine.0.sh("sed -i 1,4d jobs.toml")?;
-    machine.back_up()?;
-    assert!(kept.ends_with(&slots()?));
-    Ok(())
-}
 
-#[test]
-fn a_standbys_log_runs_on_through_its_promotion() -> Result<()> {
-    let Some((machine, primary)) = POSTGRES.machine(false)? else { return Ok(()) };
-    POSTGRES.add_databases(&machine, &["shop"])?;
-    let _standby = add_standby(&machine)?;
-    machine.write_jobs(&POSTGRES, "servers = ['/run/postgresql/.s.PGSQL.5433']")?;
-    machine.save_log()?;
-    sql(&machine, "shop", "insert into t values (2)")?;
-    let before = between_seconds()?;
-    sql(&machine, "shop", "insert into t values (3)")?;
-    wait_for("the standby", || Ok((POSTGRES.rows(&machine, "-p 5433 shop")? == "1 2 3").then_some(())))?;
-    machine.save_log()?;
-    primary.stop()?;
-    sql(&machine, "-p 5433 shop", "select pg_promote(); insert into t values (4)")?;
-    let after = between_seconds()?;
-    sql(&machine, "-p 5433 shop", "delete from t")?;
-    machine.save_log()?;
-    for (time, name, rows) in [(before, "a", "1 2"), (after, "b", "1 2 3 4")] {
-        machine.restore(&format!("shop --to {time} --as {name}"))?;
-        assert_eq!(POSTGRES.rows(&machine, &format!("-p 5433 {name}"))?, rows);
+    fn commit(mut self) -> Result<()> {
+        writeln!(self.0.stdin.take().unwrap(), "commit;")?;
+        ensure!(self.0.wait()?.success(), "the transaction failed");
+        Ok(())
     }
-    machine.restore("shop --as c")?;
-    assert_eq!(POSTGRES.rows(&machine, "-p 5433 c")?, "1");
-    Ok(())
+}
+
+/// Returns once the job has locked the table `a`, and waits for `z`, on which the transaction has run `statements`.
+fn job_behind(machine: &Machine, statements: &str) -> Result<(Transaction, Child)> {
+    sql(machine, "", "drop database if exists shop; create database shop")?;
+    sql(machine, "shop", "create table a as select 1 n; create table z as select 1 n")?;
+    let transaction = Transaction::begin(machine, statements)?;
+    let job = machine.job().spawn()?;
+    wait_for_session(machine, "wait_event_type = 'Lock'").map(|()| (transaction, job))
 }
 
 #[test]
-fn a_function_may_rely_on_the_search_path_and_a_database_that_wont_load_costs_no_other() -> Result<()> {
-    let Some((machine, _server)) = POSTGRES.machine(false)? else { return Ok(()) };
-    POSTGRES.add_databases(&machine, &["shop", "broken"])?;
-    let function = |name, body| {
-        format!(
-            "create or replace function {name}(int) returns int immutable language sql as 'select {body}';"
-        )
+fn a_table_that_is_rewritten_before_the_dump_has_locked_it_fails_its_database() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    let server = create(&machine)?;
+    let job_during = |change| -> Result<Output> {
+        let (transaction, job) = job_behind(&machine, change)?;
+        transaction.commit()?;
+        Ok(job.wait_with_output()?)
     };
-    sql(
-        &machine,
-        "shop",
-        &format!(
-            "{} {} create index on t (f(a)); alter table t add check (f(a) > 0)",
-            function("g", "$1"),
-            function("f", "g($1)")
-        ),
-    )?;
-    sql(
-        &machine,
-        "broken",
-        &format!("{} alter table t add check (f(a) > 0); {}", function("f", "1"), function("f", "0")),
-    )?;
-    machine.back_up()?;
-    sql(&machine, "shop", "delete from t")?;
-    let said = machine.lacks("cairn db restore --all")?;
-    assert!(
-        said.contains("\"broken\", which is left as it is") && said.contains("violates check constraint"),
-        "{said}"
-    );
-    assert_eq!([POSTGRES.rows(&machine, "shop")?, POSTGRES.rows(&machine, "broken")?], ["1", "1"]);
-    Ok(())
+    for change in [
+        "truncate z; insert into z values (2)",
+        "alter table z alter n type bigint",
+        "create table y as select 2 n; alter table z rename to x; alter table y rename to z",
+    ] {
+        let said = failed(job_during(change)?)?;
+        assert!(said.contains("may lack the rows of \"z\""), "{change}: {said}");
+        machine.fails("cairn dump latest /postgres/shop.sql")?;
+    }
+    succeeded(job_during("lock z; update z set n = 2")?)?;
+    assert!(machine.sh("cairn dump latest /postgres/shop.sql")?.contains("z (n) FROM stdin;\n1\n"));
+    server.stop()
 }
 
 #[test]
-fn what_lies_outside_the_volume_is_saved_too() -> Result<()> {
-    let Some((machine, _server)) = POSTGRES.machine(true)? else { return Ok(()) };
-    POSTGRES.add_databases(&machine, &["shop"])?;
-    machine.sh("install -d -o postgres /run/postgresql/far")?;
-    sql(&machine, "shop", "create tablespace far location '/run/postgresql/far'")?;
-    sql(&machine, "shop", "alter table t set tablespace far")?;
-    machine.back_up()?;
-    sql(&machine, "shop", "drop table t")?;
-    machine.restore("shop")?;
-    assert_eq!(POSTGRES.rows(&machine, "shop")?, "1");
+fn the_job_gives_way_to_a_session_that_waits_for_it() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    let server = create(&machine)?;
+    let (transaction, job) = job_behind(&machine, "lock z")?;
+    let answer = sql(&machine, "shop", "set lock_timeout = '25s'; truncate a");
+    transaction.commit()?;
+    let said = failed(job.wait_with_output()?);
+    answer?;
+    assert!(said?.contains("waiting for its locks"));
+    server.stop()
+}
 
-    let subscribe = "create subscription s connection 'host=/run/postgresql dbname=none' publication p with (connect = false)";
-    sql(&machine, "shop", &format!("{subscribe}; alter subscription s enable"))?;
-    assert!(machine.sh("cairn db restore shop 2>&1 || :")?.contains("disable or drop it first"));
-    Ok(())
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_change_of_schema_during_the_dump_leaves_its_database_saved() {
+    known_issue(PROGRAMS, |machine| {
+        let server = create(machine)?;
+        let (transaction, job) = job_behind(machine, "truncate z")?;
+        transaction.commit()?;
+        let saved = succeeded(job.wait_with_output()?);
+        server.stop()?;
+        let is_known = saved.as_ref().is_err_and(|error| error.to_string().contains("may lack the rows"));
+        assert!(!is_known, "known issue: the database isn't saved");
+        saved.map(drop)
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_dump_keeps_no_change_of_schema_waiting() {
+    known_issue(PROGRAMS, |machine| {
+        let server = create(machine)?;
+        let (transaction, job) = job_behind(machine, "lock z")?;
+        let answer = sql(machine, "shop", "begin; lock a nowait");
+        transaction.commit()?;
+        job.wait_with_output()?;
+        server.stop()?;
+        let has_to_wait =
+            answer.as_ref().is_err_and(|error| error.to_string().contains("could not obtain lock"));
+        assert!(!has_to_wait, "known issue: it has to wait");
+        answer.map(drop)
+    });
+}
+
+#[test]
+fn a_replacement_that_is_killed_leaves_the_live_database_and_can_be_run_again() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    let (server, steps) = (create(&machine)?, steps());
+    sql(&machine, "", "create database shop")?;
+    sql(&machine, "shop", "create table t as select 1 n; alter table t add primary key (n)")?;
+    machine.back_up()?;
+    sql(&machine, "shop", "insert into t values (2)")?;
+    // The load ends before the key, and no trap gets to run.
+    let cut = r#"sed '/Type: CONSTRAINT/,$d' | /usr/sbin/runuser "$@" | tee $W/loaded
+        if grep -q COPY $W/loaded; then kill -KILL 0; fi"#;
+    machine.install("runuser", cut)?;
+    machine.shell(steps.block_with("rename")).process_group(0).output()?;
+    machine.0.sh("grep COPY loaded; rm bin/runuser")?;
+    assert_eq!(sql(&machine, "shop", "table t")?, "1\n2");
+
+    machine.sh(steps.block_with("rename"))?;
+    assert_eq!(sql(&machine, "shop", "table t")?, "1");
+    server.stop()
+}
+
+#[test]
+fn a_replacement_has_the_databases_own_settings_and_no_text_in_it_is_changed() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    let server = create(&machine)?;
+    sql(&machine, "", "create role clerk")?;
+    for name in ["shop", "My DATABASE \"shop\"; é"] {
+        let (quoted, word) = (format!("\"{}\"", name.replace('"', "\"\"")), format!("'{name}'"));
+        sql(&machine, "", &format!("create database {quoted} owner clerk connection limit 9"))?;
+        let grant = format!("GRANT CREATE ON DATABASE {quoted} TO clerk;");
+        let contents = format!(
+            "comment on database {quoted} is 'the DATABASE shop'; revoke connect on database {quoted} from public;
+            alter database {quoted} set work_mem = '5MB'; alter role clerk in database {quoted} set work_mem = '6MB';
+            create function f() returns void language sql as '\n{grant}\n';
+            create table t (line text);
+            insert into t values ('-- Name: DATABASE shop; Type: ACL; Schema: -; Owner: clerk'), ('--'), ('{grant}');"
+        );
+        sql(&machine, &word, &contents)?;
+        let dump = format!("runuser -u postgres -- pg_dump --create {word} | grep -v '^.\\(un\\)*restrict '");
+        let before = machine.sh(&dump)?;
+        machine.back_up()?;
+        sql(&machine, &word, &format!("drop table t; alter database {quoted} reset all"))?;
+        machine.sh(steps().replace("name=shop", &format!("name={word}")).block_with("rename"))?;
+        assert_eq!(machine.sh(&dump)?, before);
+    }
+    server.stop()
 }
