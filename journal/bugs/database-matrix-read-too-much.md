@@ -19,7 +19,7 @@ The first guess for the reserved space was that the test's checksums had cached 
 **Fix.** The rows are random, and have an index. The tables leave the cache after the checksums. The limit is derived from the pages that differ between two restores: those, 64 KiB on each side, and one stripe of the rotating check. That comes to about 0.25, and is never above 0.6.
 A unit runs `mdadm --run` at each boot, as the admin would.
 
-**Still open.** In one run each by an independent test, by a model, the encrypted and the thin stack passed. `from_thick_snapshots_on_a_mirror` had every restore exact, but its last backup read 0.251 of the tables, where 0.249 was allowed.
+**A limit from the mean fails by chance.** In one run each by an independent test, by a model, the encrypted and the thin stack passed. `from_thick_snapshots_on_a_mirror` had every restore exact, but its last backup read 0.251 of the tables, where 0.249 was allowed.
 Its backups before the restarts had read 0.186 to 0.195.
 
 Two more runs of that stack, without its upheavals, had each read traced. The four backups that used the record showed two causes.
@@ -29,4 +29,10 @@ Two more runs of that stack, without its upheavals, had each read traced. The fo
 - **The rotating check uses up the rest.** A table fills 18 of the 28 turns, so a backup checks no stripe, one or two, each 0.025 of the tables. Backups that follow each other mostly check as many, and a restart draws the turns anew.
   With one stripe they read 0.206 and 0.216, and with two 0.233 (where 0.237 was allowed) and 0.239.
 
-No unchanged small file was read. So the test can fail by chance whenever both tables have a turn. Fuller pages for PostgreSQL should restore the slack; that wasn't tried, and the limit is as it was.
+No unchanged small file was read. So the test can fail by chance whenever both tables have a turn.
+
+A second limit, from the parent's real chunks, still failed CI once on the thin stack: 0.254 was read, and a hair less allowed. That stack's small ext4 has blocks of 1 KiB, and the record's grains of 4 KiB
+reach into the neighbouring chunks, which that limit left out.
+
+**The last fix.** One limit counts exactly what the design reads: each chunk of the parent that a changed page or its grain touches, those that are short or have unwritten space, and the largest turn of the
+check. An independent test, by a model, proposed it, and found none of 38 backups over it, against 2 over the limit from the mean. The cap of 0.6 and the bound on the chunks' mean length stay.
