@@ -98,10 +98,13 @@ impl Machine {
     }
 }
 
-/// A known issue's test must panic even where it can't run.
+/// Fails unless `test` panics with "known issue". Unlike `should_panic`, this can be skipped where it can't run.
 fn known_issue(programs: &str, test: impl FnOnce(&Machine) -> Result<()>) {
-    let Some(machine) = Machine::with(programs).unwrap() else { panic!("known issue: not tried") };
-    test(&machine).unwrap();
+    let Some(machine) = Machine::with(programs).unwrap() else { return };
+    let ended = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| test(&machine)));
+    let panic = ended.expect_err("the bug didn't show");
+    let said = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+    assert!(said.is_some_and(|said| said.contains("known issue")), "it failed for another cause: {said:?}");
 }
 
 fn succeeded(ended: Output) -> Result<String> {

@@ -222,7 +222,6 @@ fn the_job_gives_way_to_a_session_that_waits_for_it() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_change_of_schema_during_the_dump_leaves_its_database_saved() {
     known_issue(PROGRAMS, |machine| {
         let server = create(machine)?;
@@ -237,7 +236,6 @@ fn a_change_of_schema_during_the_dump_leaves_its_database_saved() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn the_dump_keeps_no_change_of_schema_waiting() {
     known_issue(PROGRAMS, |machine| {
         let server = create(machine)?;

@@ -194,13 +194,11 @@ fn expect_a_backup(job: Output, reasons: &[&str]) -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_slow_update_keeps_no_other_writer_waiting() {
     known_issue(PROGRAMS, |machine| expect_no_wait(machine, SLOW_UPDATE, WRITE));
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_locked_table_keeps_no_other_change_of_schema_waiting() {
     known_issue(PROGRAMS, |machine| expect_no_wait(machine, HELD_LOCK, CREATION));
 }
@@ -213,7 +211,6 @@ fn expect_no_wait(machine: &Machine, first: &str, second: &str) -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_locked_table_leaves_the_others_saved() {
     known_issue(PROGRAMS, |machine| {
         let _server = create(machine, "")?;
@@ -225,7 +222,6 @@ fn a_locked_table_leaves_the_others_saved() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_damaged_table_leaves_the_others_saved() {
     known_issue(PROGRAMS, |machine| {
         let server = create(machine, "innodb_buffer_pool_load_at_startup=0")?;
@@ -238,7 +234,6 @@ fn a_damaged_table_leaves_the_others_saved() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn the_job_outlasts_a_stalled_upload_on_a_busy_server() {
     known_issue(PROGRAMS, |machine| {
         let _server = create(machine, "")?;
