@@ -11,14 +11,12 @@ use cairn_format::snapshot::MAX_NOTE_BYTES;
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
-use super::{Command, Ledger, Role};
+use super::{Command, Ledger, Role, audit_room::Room};
 
-/// About 80,000 events. The nightly expiry of 2,000 hosts takes 200 KB.
-const MAX_BYTES: u64 = 4 << 20;
+/// About 130,000 events. The nightly expiry of 2,000 hosts takes 200 KB.
+pub(super) const MAX_BYTES: u64 = 4 << 20;
 /// Of the person and the action in a [`Command::NoteAccess`].
 const MAX_WORD_BYTES: usize = 128;
-/// At how many places a trail is sampled.
-const SAMPLED_RUNS: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Actor {
@@ -49,41 +47,9 @@ pub struct Trail {
     bytes: u64,
 }
 
-impl Event {
-    /// The person and the action, if a server has named them.
-    fn reader(&self) -> Option<(&str, &str)> {
-        if let Command::NoteAccess { person, action, .. } = &self.command {
-            Some((person, action))
-        } else {
-            None
-        }
-    }
-}
-
 impl Trail {
-    /// A server reads under one credential for many people, who mustn't push out what its holder has done. So from level 5
-    /// the reads make room while they are the greater number.
-    fn take_one_to_drop(&mut self, level: Level) -> Option<Event> {
-        let is_read =
-            |event: &Event| matches!(event.command, Command::Open { .. } | Command::NoteAccess { .. });
-        let has_more_reads =
-            || 2 * self.events.iter().filter(|event| is_read(event)).count() > self.events.len();
-        if level >= Level::SIXTH && (is_read(self.events.front()?) || has_more_reads()) {
-            // Whoever has read most in one way makes room. A sample tells that, and costs the same however long the trail is.
-            let mut counts = BTreeMap::<_, usize>::new();
-            let sample = (0..self.events.len()).step_by(self.events.len().div_ceil(SAMPLED_RUNS));
-            // Neighbours count too, since a person's events alternate with those of the pins.
-            let sample = sample.flat_map(|at| at..at + 4).filter_map(|at| self.events.get(at));
-            sample.filter(|it| is_read(it)).for_each(|it| *counts.entry(it.reader()).or_default() += 1);
-            let busiest = counts.into_iter().max_by_key(|&(_, count)| count).map(|(reader, _)| reader);
-            let is_due = |it: &Event| is_read(it) && busiest.is_none_or(|busiest| it.reader() == busiest);
-            let oldest = self.events.iter().position(is_due)?;
-            return Some(self.events.remove(oldest));
-        }
-        if level >= Level::FIFTH && !is_read(self.events.front()?) && has_more_reads() {
-            return Some(self.events.remove(self.events.iter().position(is_read)?));
-        }
-        self.events.pop_front()
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
     }
 }
 
@@ -93,9 +59,11 @@ pub struct Audit {
     #[serde(with = "super::cautious")]
     pub trails: OrdMap<Actor, Trail>,
     bytes: u64,
+    #[serde(skip)]
+    room: Room,
 }
 
-super::rows::rows!(Audit { placement {} catalog { 1 trails: Rows, 2 bytes: OneRow } });
+super::rows::rows!(Audit { placement {} catalog { 1 trails: Rows, 2 bytes: OneRow } unstored { room } });
 
 impl Audit {
     /// Whether this is a later record of the same history, and no admin or operator has done anything in `other` since.
@@ -121,6 +89,7 @@ impl Audit {
         for (actor, theirs) in &other.trails {
             let own = self.trails.remove(actor).unwrap_or_default();
             self.bytes = self.bytes.saturating_sub(own.bytes);
+            self.room.empty(actor, own.bytes);
             let known = BTreeSet::from_iter(own.events.iter().map(|event| (event.position, event.time)));
             let news = theirs.events.iter().filter(|event| !known.contains(&(event.position, event.time)));
             let mut events = Vec::from_iter(own.events.iter().chain(news).cloned());
@@ -144,31 +113,21 @@ impl Audit {
     pub(super) fn add(&mut self, actor: &Actor, event: Event, level: Level) {
         let size = |event: &Event| numbered::canonical(event).len() as u64;
         let (trail, bytes) = (self.trails.entry(actor.clone()).or_default(), size(&event));
+        self.room.push(actor, &event);
+        self.room.resize(actor, trail.bytes, trail.bytes + bytes);
         trail.events.push_back(event);
         trail.bytes += bytes;
         self.bytes += bytes;
         while self.bytes > MAX_BYTES
-            && let Some(largest) = self.largest(level)
+            && let Some(largest) = self.room.largest(&self.trails, level)
         {
             let trail = &mut self.trails[&largest];
-            let Some(oldest) = trail.take_one_to_drop(level) else { return };
-            (trail.dropped, trail.bytes) = (trail.dropped + 1, trail.bytes.saturating_sub(size(&oldest)));
-            self.bytes = self.bytes.saturating_sub(size(&oldest));
+            let Some(oldest) = self.room.take_one(&largest, &mut trail.events, level) else { return };
+            let (before, freed) = (trail.bytes, size(&oldest));
+            (trail.dropped, trail.bytes) = (trail.dropped + 1, before.saturating_sub(freed));
+            self.room.resize(&largest, before, trail.bytes);
+            self.bytes = self.bytes.saturating_sub(freed);
         }
-    }
-
-    /// Hosts are many, and an equal share for everyone would leave a person next to nothing. So from level 4, people, the
-    /// cluster and the hosts are compared as three groups first.
-    fn largest(&self, level: Level) -> Option<Actor> {
-        let group_of = |actor: &Actor| match actor {
-            Actor::Host(_) if level >= Level::FOURTH => 2,
-            Actor::Cluster if level >= Level::FOURTH => 1,
-            _ => 0,
-        };
-        let mut sums = [0; 3];
-        self.trails.iter().for_each(|(actor, trail)| sums[group_of(actor)] += trail.bytes);
-        let largest = self.trails.iter().max_by_key(|(actor, trail)| (sums[group_of(actor)], trail.bytes));
-        largest.map(|(actor, _)| actor.clone())
     }
 }
 
@@ -354,7 +313,8 @@ fn a_persons_listings_push_out_no_other_reads_of_the_same_server() {
             let event = Event { position: Position(1), time: Timestamp(1), command, snapshots: None };
             audit.add(&Actor::Admin, event, level);
         }
-        audit.trails[&Actor::Admin].events.iter().filter(|it| it.reader() != Some(("bob", "browse"))).count()
+        let is_flood = |it: &Event| matches!(&it.command, Command::NoteAccess { person, action, .. } if person == "bob" && action == "browse");
+        audit.trails[&Actor::Admin].events.iter().filter(|it| !is_flood(it)).count()
     };
     assert_eq!([Level::FIFTH, Level::SIXTH].map(others_kept), [0, 2]);
 }

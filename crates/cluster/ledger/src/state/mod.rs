@@ -6,6 +6,7 @@ mod absences;
 mod admission;
 mod age;
 mod audit;
+mod audit_room;
 mod cautious;
 mod collection;
 mod command;

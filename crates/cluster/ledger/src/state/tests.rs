@@ -1,6 +1,7 @@
 //! The rules that the state machine enforces by itself. The model check in `cairn-sim` explores their
 //! interleavings.
 
+mod audit_room;
 mod enrolments;
 mod erasure;
 mod fourth;
