@@ -193,6 +193,9 @@ pub struct Loss {
     pub unmounted: Option<Vec<u8>>,
     /// The last snapshot that had it.
     pub hold: Hold,
+    /// From level 8, the time of the snapshot that `had` so much, if that was gone by then and a later one is held instead.
+    #[n(6)]
+    pub expired_peak: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]

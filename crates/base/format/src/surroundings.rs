@@ -48,6 +48,9 @@ pub struct Surroundings {
     /// second, with an empty end.
     #[n(15)]
     pub followed: BTreeSet<u64>,
+    /// From level 8: the backup has left out the cluster's credentials, also those that its parent had.
+    #[n(16)]
+    pub has_no_credentials: bool,
 }
 
 /// Stands for the symlink at an absolute `path` that leads, through any others, to the real path `end`. It holds no name, so an

@@ -106,7 +106,7 @@ impl Survey {
             if had.files == 0 && earlier.is_empty() {
                 continue;
             }
-            let mut night = Loss { path: bytes(path), had, has, unmounted: None, hold };
+            let mut night = Loss { path: bytes(path), had, has, unmounted: None, hold, expired_peak: None };
             if judge.still_lacks(&mut night) && had.files > 0 {
                 judgement.losses.push(night.clone());
             }
@@ -369,7 +369,14 @@ fn quarter(time: Timestamp) -> u64 {
 }
 
 fn unnamed(path: &Path, hold: Hold) -> Loss {
-    Loss { path: bytes(path), had: Loss::UNNAMED, has: Totals::default(), unmounted: None, hold }
+    Loss {
+        path: bytes(path),
+        had: Loss::UNNAMED,
+        has: Totals::default(),
+        unmounted: None,
+        hold,
+        expired_peak: None,
+    }
 }
 
 fn combine(one: Totals, other: Totals, how: fn(u64, u64) -> u64) -> Totals {
