@@ -121,6 +121,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [Booting a dead server](booting-a-dead-server.md)
 - [Noticing ransomware](noticing-ransomware.md)
 - [Orders that bring a fleet back](orders.md)
+- [Taking features out of 0.8.0](taking-features-out.md)
 - [Which snapshot may take another's place](expiry-and-losses.md)
 - [Importing another program's snapshots](imports.md)
 - [Backups take turns](admission.md)
