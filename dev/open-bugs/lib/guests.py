@@ -91,12 +91,12 @@ def drive(path: str, target: str, kind: str | None = None) -> str:
     return f"<disk type='file'><driver name='qemu' type='{kind or path.rsplit('.', 1)[1]}'/><source file='{W}/{path}'/><target dev='{target}'/></disk>"
 
 
-def define(name: str, devices: str, *options: str) -> None:
-    """QEMU gets the `options` besides libvirt's."""
+def define(name: str, devices: str, *options: str, boot: str = "") -> None:
+    """QEMU gets the `options` besides libvirt's, and `boot` goes into the element `os`."""
     words = "".join(f"<qemu:arg value='{word}'/>" for word in options)
     definition = (
         f"<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'><name>{name}</name><memory unit='MiB'>32</memory>"
-        f"<os><type arch='x86_64'>hvm</type></os><features><acpi/></features><devices>{devices}</devices><qemu:commandline>{words}</qemu:commandline></domain>"
+        f"<os><type arch='x86_64'>hvm</type>{boot}</os><features><acpi/></features><devices>{devices}</devices><qemu:commandline>{words}</qemu:commandline></domain>"
     )
     put("guest.xml", definition.encode())
     sh("virsh define guest.xml")

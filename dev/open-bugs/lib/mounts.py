@@ -29,3 +29,9 @@ def loop_device(image: str) -> str:
     os.open(device, os.O_RDONLY)
     call("losetup", "--detach", device)
     return device
+
+
+def fuse(folder: str, point: str) -> None:
+    """Shows the folder as a share does."""
+    os.makedirs(point, exist_ok=True)
+    call("bindfs", "-o", "attr_timeout=0", folder, point)

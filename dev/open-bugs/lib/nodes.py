@@ -8,6 +8,7 @@ import re
 import shutil
 import subprocess
 import tempfile
+import urllib.request
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -16,6 +17,8 @@ from lib.case import Ended, Started, W, call, finish, put, until, wait_for
 BIN = os.environ["CAIRN_BIN"]
 NODE: dict[str, subprocess.Popen[bytes]] = {}
 PORTS = itertools.count(7441)
+# The setting that lets `metric` ask a node.
+METRICS = 'metrics = "127.0.0.1:9440"'
 
 
 def argv(who: str, *words: object) -> list[str]:
@@ -85,6 +88,12 @@ def status() -> dict[str, Any]:
     return run("admin", "--json", "status").json or {}
 
 
+def metric(pattern: str) -> float:
+    """The sum of the samples whose lines begin with the pattern."""
+    page = urllib.request.build_opener(urllib.request.ProxyHandler({})).open("http://127.0.0.1:9440/metrics").read().decode()
+    return sum(float(line.split()[-1]) for line in page.splitlines() if re.match(pattern, line))
+
+
 def healthy(limit: float = 90) -> bool:
     return bool(until(lambda: (said := status()).get("healthy") and all(node["state"] != "invited" for node in said["nodes"]), limit, 0.3))
 
@@ -141,3 +150,8 @@ def restore_afresh(snapshot: str, source: str, *options: str, limit: float = 120
     files = manifest(f"{out}/to{source}")
     shutil.rmtree(out)
     return done, files
+
+
+def in_place(*options: str) -> list[str]:
+    """The host's command that restores its newest snapshot to where it came from."""
+    return argv("h", "restore", "latest", W, "--strip-prefix", W, *options)

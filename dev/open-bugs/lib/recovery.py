@@ -2,10 +2,10 @@
 
 import signal
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
-from lib.case import W, put, sh
-from lib.nodes import NODE, down, healthy, list_disks, run, up, wait_until_listening
+from lib.case import W, put, sh, wait_for
+from lib.nodes import NODE, down, healthy, list_disks, must, run, status, up, wait_until_listening
 
 
 def only(side: Iterable[str]) -> None:
@@ -49,3 +49,52 @@ def lose_ledger(name: str) -> None:
     sh(f"rm -r {name}/data")
     up(name)
     wait_until_listening(name)
+
+
+def wait_until_down(*names: str) -> None:
+    """Waits until a leader answers, and `status` shows those nodes as down."""
+    wait_for("a leader", lambda: {node["name"] for node in status().get("nodes", []) if node["state"] == "down"} >= set(names), 180)
+
+
+def list_snapshots() -> str:
+    """Waits until the cluster gives its list, with a doubt or without."""
+    return wait_for("a listing", lambda: (listing := run("admin", "snapshots")).code in (0, 3) and listing.out or None, 180)
+
+
+def drop_a_backup(make: Callable[[], str], old: Iterable[str] = ("n2", "n3")) -> str:
+    """Of five voters, n0 and n1 miss the backup that `make` confirms. The `old` ones then return with disks from before it, while n4 is away."""
+    for name in old:
+        take_image(name)
+        assert healthy()
+    down("n0")
+    down("n1")
+    wait_until_down("n0", "n1")
+    snapshot = make()
+    only([])
+    for name in old:
+        go_back(name)
+    only(["n0", "n1", "n2", "n3"])
+    wait_until_down("n4")
+    assert (snapshot in list_snapshots()) == (not old)
+    return snapshot
+
+
+def take_back_fifth_voter() -> None:
+    """It halts the ledger if it knows of a dropped backup."""
+    up("n4")
+    wait_for("the halt", lambda: status().get("halted"), 180)
+    recovery = run("admin", "recover", "--yes")
+    assert not status()["halted"], recovery.err
+
+
+def split() -> list[str]:
+    """Of seven nodes, three recover the ledger without four of the voters, and end the hold that follows. Returns those four, which still have the old one."""
+    assert healthy()
+    gone = [node["name"] for node in status()["nodes"] if node["role"] in ("leader", "voter")][:4]
+    only([name for name in NODE if name not in gone])
+    recover("--gone", ",".join(gone))
+    if "lost-ledger" in must("admin", "hold", "list").out:
+        must("admin", "hold", "release", "lost-ledger")
+    if status()["recovering"]:
+        recover("--gone", ",".join(gone))
+    return gone

@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import socket
+import urllib.parse
 from typing import Any
 
 from lib.case import Started, W, wait_for
@@ -35,6 +36,21 @@ def api(method: str, path: str, body: object = None, **headers: str) -> tuple[in
 def register(home: str, account: str = "ann", uid: int = 2001) -> None:
     status, said = api("PUT", f"accounts/{account}", {"uid": uid, "gid": uid, "folder": home, "since": "2020-01-01T00:00:00Z"})
     assert status == 200, said
+
+
+def ask_for_token(account: str = "ann") -> tuple[int, Any]:
+    return api("POST", "tokens", {"request_id": str(next(REQUESTS)), "person": account, "account": account})
+
+
+def new_token() -> str:
+    status, said = ask_for_token()
+    assert status == 201, said
+    return str(said["token"])
+
+
+def get(route: str, token: str, **query: str) -> tuple[int, Any]:
+    """Asks as a customer. A route that begins with a slash is a page."""
+    return api("GET", f"{route}?{urllib.parse.urlencode(query)}", Authorization=f"Bearer {token}", Cookie=f"cairn_token={token}")
 
 
 def begin(path: str, account: str = "ann", **body: object) -> str:

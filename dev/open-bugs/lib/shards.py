@@ -19,3 +19,13 @@ def shards(pattern: str = "n*/data/store") -> Iterator[types.SimpleNamespace]:
             yield types.SimpleNamespace(
                 node=volume.split("/")[0], volume=volume, body=found.start() + 45, id=id, group=group, size=size, kind=kind, k=k, slot=slot
             )
+
+
+def rot(pattern: str = "n*/data/store") -> None:
+    """Damages every pack's shards there."""
+    packs = [shard for shard in shards(pattern) if shard.kind in (PACK, PACK_OF_TREES)]
+    assert packs
+    for shard in packs:
+        with open(shard.volume, "r+b") as volume:
+            volume.seek(shard.body + shard.size // 2)
+            volume.write(b"rot in a shard")

@@ -118,3 +118,22 @@ impl LongReplies {
         self.views.retain(|view| view.used.elapsed() <= LIFE);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a reply was dropped while it was being fetched")]
+    fn long_replies_that_are_being_fetched_do_not_drop_each_other() {
+        let (mut replies, caller) = (LongReplies::new(1 << 20), Principal::Admin);
+        // The replies share their memory here.
+        let bytes = Bytes::from(vec![0; MAX_KEPT_BYTES / 64]);
+        for ticket in 0..=64 {
+            let _: Routed<()> = replies.keep(ticket, caller, bytes.clone());
+            replies.part(caller, GetPart { ticket, offset: 0 }).unwrap();
+        }
+        let rest = replies.part(caller, GetPart { ticket: 0, offset: 1 << 20 });
+        assert!(rest.is_ok(), "a reply was dropped while it was being fetched");
+    }
+}

@@ -3,6 +3,7 @@
 mod claiming;
 mod consolidating;
 mod damage;
+mod known_issues;
 mod serving;
 mod split;
 mod support;

@@ -9,6 +9,7 @@ mod group_use;
 mod halves;
 mod history;
 mod jobs;
+mod known_issues;
 mod notes;
 mod pools;
 mod table;
