@@ -76,6 +76,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [Keeping hard links one file](hard-links.md)
 - [Names that move during the walk](moving-names.md)
 - [One last look at every saved file](recheck.md)
+- [Saving an SQLite database with its logs](saving-sqlite.md)
 - [Sweeps pass by the folders that are still](guarded-folders.md)
 - [One mark for a volume, in place of a watch for each folder](marked-volumes.md)
 - [Comparing a stored leaf where it lies](leaves-in-place.md)

@@ -83,7 +83,11 @@ pub fn holds_data(folder: BorrowedFd, database: &[u8], part: usize) -> bool {
 }
 
 pub fn may_be_database(file: &Status) -> bool {
-    file.file_type.is_file() && file.size > 0 && file.size.is_multiple_of(PAGE_UNIT)
+    file.file_type.is_file() && has_whole_pages(file.size)
+}
+
+pub fn has_whole_pages(size: u64) -> bool {
+    size > 0 && size.is_multiple_of(PAGE_UNIT)
 }
 
 /// What has the name of each part now. A folder is no part.

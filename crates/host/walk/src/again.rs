@@ -40,6 +40,9 @@ impl<'a> Worker<'_, 'a> {
         hint: Hint,
         old: Option<Entry>,
     ) -> Verdict<'a> {
+        if let Some(entry) = self.moves.databases.take_replacement(site.folder, name) {
+            return Verdict::Settled(entry);
+        }
         if old.as_ref().is_some_and(|old| self.keeps(site, old, hint)) {
             return Verdict::Settled(old);
         }

@@ -414,6 +414,14 @@ impl<'a> Worker<'_, 'a> {
         let wants_sketches = guided.as_ref().is_some_and(|guided| !guided.is_pinned)
             && !standing.is_asked_for()
             && self.moves.look != Look::Finish;
+        let parts = self.moves.databases.names_in(&folder);
+        if let Some(Ok(descriptor)) = parts.as_ref().map(|_| folder.descriptor()) {
+            let (folder, progress, directory) = (&folder, &progress, descriptor.as_fd());
+            let site =
+                Site { folder, descriptor: &descriptor, directory, standing, progress, was_saved: true, guided: None };
+            self.settle_databases(&site, old);
+        }
+        let (names, is_listed) = parts.map_or((names, is_listed), |parts| (parts, true));
         self.take_run(Box::new(Listing {
             territory: self.territory.clone(),
             guided,

@@ -120,8 +120,12 @@ impl<'a> Worker<'_, 'a> {
         {
             return Some(last);
         }
+        let is_torn = matches!(flaw, Some(Flaw::ChangedWhileRead));
+        let may_be_mended = (is_torn || file.has_changed()) && self.note_database_that_changed(found, is_torn);
         if let Some(flaw) = flaw {
-            self.flaw(folder, name, flaw);
+            if !(is_torn && may_be_mended) {
+                self.flaw(folder, name, flaw);
+            }
         } else if file.status().has_other_names && !found.standing.follows_symlink {
             self.readings.keep(folder, file.status(), &entry);
         }
@@ -154,8 +158,10 @@ impl<'a> Worker<'_, 'a> {
     }
 
     /// The entry of a file that this pass has read already. What a symlink leads to may have to be more private.
-    pub fn read_before(&self, Found { folder, name, status, standing, .. }: &Found) -> Option<Entry> {
+    pub fn read_before(&self, found: &Found) -> Option<Entry> {
+        let Found { folder, name, status, standing, .. } = found;
         let entry = (!standing.follows_symlink).then(|| self.readings.take(folder, name, status))??;
+        self.note_database_if_fresh(found, status);
         self.stages.report.count(1, entry.size());
         self.note_saved(folder, status, &entry);
         Some(self.with_stamp_to_keep(self.with_link_device(folder, entry), status, None))
@@ -176,6 +182,7 @@ impl<'a> Worker<'_, 'a> {
         let file = file.map_err(|cause| self.unreadable(folder, name, *standing, status, cause)).ok()?;
         self.stages.report.observer.counters().gauges.note_opened(status, found.old.as_ref());
         self.moves.rounds.note_opened(file.status(), before);
+        self.note_database_if_fresh(found, file.status());
         if file.status().stamp.inode != status.stamp.inode {
             self.moves.note_escape(folder, name, status.stamp.inode);
         } else if file.status().stamp != status.stamp
@@ -230,6 +237,32 @@ impl<'a> Worker<'_, 'a> {
         self.hand.expect(FILE_NANOSECONDS + file.size() / BYTES_PER_NANOSECOND);
         let part = self.read_part(&found, &file, 0..file.size());
         self.finish(&found, &file, vec![part])
+    }
+
+    /// Reads a file on this thread, adds its size to `bytes`, and counts nothing in the snapshot's totals. `None` if it was torn,
+    /// or `must_be_as_found` and isn't.
+    pub fn read_whole(&mut self, found: &Found, must_be_as_found: bool, bytes: &mut u64) -> io::Result<Option<Entry>> {
+        let Found { folder, name, status, .. } = found;
+        let _subject = self.attend(folder, name);
+        let file = self.open_as_it_is(found)?;
+        if must_be_as_found && !file.status().is_unchanged_since(status) {
+            return Ok(None);
+        }
+        *bytes += file.size();
+        let mut parts = vec![file.read(&mut self.outbox, &mut self.buffer, file.range_from(0))?];
+        while let Some(offset) = parts.last().map(|part| part.range.end).filter(|&end| end < file.size()) {
+            if self.stages.report.is_stopped() || must_be_as_found && file.has_changed_by_now() {
+                return Ok(None);
+            }
+            parts.push(file.read(&mut self.outbox, &mut self.buffer, file.range_from(offset))?);
+        }
+        let (entry, flaw) = file.finish(&mut self.outbox, &parts)?;
+        match flaw {
+            Some(Flaw::ChangedWhileRead) => return Ok(None),
+            flaw => flaw.into_iter().for_each(|flaw| self.flaw(folder, name, flaw)),
+        }
+        self.note_saved(folder, file.status(), &entry);
+        Ok(Some(self.with_stamp_to_keep(self.with_link_device(folder, entry), file.status(), None)))
     }
 
     pub fn open_big_file(&mut self, slot: Slot<'a>, found: Found<'a>) {

@@ -6,12 +6,14 @@
 //!
 //! If folders changed meanwhile, more [`looks`] follow, each over the tree that the last one built. They are [`rounds`] where that
 //! can be, and else a search, which judges the changed folders' names [`again`] with what the pass remembers of [`moves`].
+//! A last look reads busy [`databases`] together with their logs.
 
 mod again;
 mod archives;
 mod assembly;
 pub mod coverage;
 mod crossings;
+mod databases;
 mod departures;
 mod directory;
 mod files;
@@ -179,6 +181,8 @@ pub fn walk<'a>(stages: &'a Stages<'a>, scope: &'a Scope<'a>, cores: usize) -> R
             None => break or_root(restless),
         }
     };
+    let with_databases = walk.settle_databases(root)?;
+    root = with_databases.unwrap_or(root);
     unsettled.sort();
     unsettled.dedup();
     unsettled.iter().for_each(|path| stages.report.flaw(path, Flaw::KeptMoving));
@@ -187,6 +191,7 @@ pub fn walk<'a>(stages: &'a Stages<'a>, scope: &'a Scope<'a>, cores: usize) -> R
     let differences = walk.following.take_in(&|node| walk.old_trees.chunk(node), root)?;
     let (held_still, dumps, volumes) = (look == Look::First, Vec::new(), Vec::new());
     let walked = Walked { root, held_still, dumps, volumes, differences, trees: walk.old_trees };
+    std::mem::take(&mut walk.moves.databases).report(&walked, with_databases.is_some(), stages.report);
     walk.moves.crossings.name_missing(stages, scope, &walked);
     walk.moves.links.name_split_files(&walked, &walk.following, stages.report);
     Ok(Walked { volumes: walk.following.finish(), ..walked })
@@ -302,6 +307,17 @@ impl Walk<'_> {
         }
     }
 
+    /// `None` if there are none, or the tree couldn't be read back.
+    fn settle_databases(&mut self, last: ChunkRef) -> Result<Option<ChunkRef>> {
+        let folders = self.moves.databases.folders();
+        if folders.is_empty() || self.old_trees.has_lost_node() {
+            return Ok(None);
+        }
+        self.moves.lead_only_to(&folders);
+        self.moves.databases.are_due = true;
+        self.look_again(Look::Finish, last)
+    }
+
     /// `None` if the tree at `last` couldn't be read back, for want of room in the cache.
     fn look_again(&mut self, look: Look, last: ChunkRef) -> Result<Option<ChunkRef>> {
         self.old_trees.begin_later_look();
@@ -315,7 +331,7 @@ impl Walk<'_> {
         thread::sleep(Duration::from_micros(u64::from(self.moves.number) * 1237 % 3000));
         self.moves.begin(look, self.following.may_guide());
         self.guide_again(last);
-        if look == Look::Recheck {
+        if look == Look::Recheck || self.moves.databases.are_due {
             // It compares each file that it reads with the version that is saved.
             self.stages.parent.reload_cache();
         }

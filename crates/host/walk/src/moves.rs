@@ -15,13 +15,14 @@ use std::{
     },
 };
 
-use cairn_content::folder::Folder;
+use cairn_content::folder::{Folder, PathHash};
 use cairn_format::tree::{Entry, Kind, Stamp, Time};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::{
     crossings::Crossings,
+    databases::Databases,
     departures::{Allowance, Departures, Visit},
     identity::{Border, Identity, Saved},
     itinerary::Itinerary,
@@ -65,6 +66,7 @@ pub struct Moves {
     pub links: Links,
     pub crossings: Crossings,
     pub rounds: Rounds,
+    pub databases: Databases,
     look_start: Moment,
     /// A local folder has disturbed a look, so sweeps will follow, and the still folders are watched too.
     watches_all: AtomicBool,
@@ -152,6 +154,7 @@ impl Moves {
             links: Links::default(),
             crossings: Crossings::default(),
             rounds: Rounds::default(),
+            databases: Databases::default(),
             look_start: now,
             watches_all: false.into(),
             hasher,
@@ -567,6 +570,13 @@ impl Moves {
         let (above, successors) =
             (folder.chain().map(|it| self.place_of(it)), &mut self.state.lock().successors);
         above.chain([self.place(folder, name)]).for_each(|place| successors.set(place, ()));
+    }
+
+    /// Has the next [`Look::Finish`] enter these folders, and read no successor.
+    pub fn lead_only_to(&mut self, folders: &[PathBuf]) {
+        let places = folders.iter().flat_map(|path| PathHash::along(path));
+        let rows = places.map(|hash| (self.hasher.hash_one(hash), ())).collect();
+        self.state.get_mut().successors = Table { rows, has_overflowed: false };
     }
 
     /// Only once, since a file may be replaced all the time.

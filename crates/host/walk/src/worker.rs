@@ -155,6 +155,8 @@ impl<'w, 'a> Worker<'w, 'a> {
         let is_flaw = cause.kind() != io::ErrorKind::NotFound || is_missed;
         if is_flaw {
             self.flaw(folder, name, Flaw::Unreadable(cause));
+        } else {
+            self.moves.databases.note_gone(folder, name);
         }
         is_flaw
     }

@@ -1,6 +1,7 @@
 //! Passes over real folders, into a store in memory.
 
 mod changes;
+mod databases;
 mod displacing;
 mod following;
 mod guarding;

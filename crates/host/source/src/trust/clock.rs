@@ -12,6 +12,8 @@ pub(super) const MILLISECOND: i128 = 1_000_000;
 const SECOND: i128 = 1000 * MILLISECOND;
 /// In milliseconds. The kernel's longest tick is 10, but a busy virtual machine can miss many.
 const MOST_WAITS: usize = 1000;
+/// That of Windows, which may be the server of a share.
+const LONGEST_TICK: i128 = 16 * MILLISECOND;
 /// Linux writes a page back after about 30 s, and after ten minutes in laptop mode.
 const LONGEST_DIRTY: i128 = 3600 * SECOND;
 /// A ctime that is further ahead than this wasn't set by the clock as it runs now.
@@ -48,7 +50,14 @@ impl Clock {
         is_over()
     }
 
-    /// Whether that was so already when the clock was read.
+    /// Returns once a write would move this `ctime`, which has been seen already. A server's clock can't be read, but runs as fast.
+    pub fn wait_out_tick(ctime: Time, is_on_server: bool) {
+        if is_on_server || !Self::default().has_left(ctime) {
+            thread::sleep(Duration::from_nanos((resolution(ctime) + LONGEST_TICK) as u64));
+        }
+    }
+
+    /// Whether [`Self::has_left`] was so already when the clock was read.
     pub fn had_left(&self, ctime: Time) -> bool {
         nanoseconds(ctime) + resolution(ctime) <= self.start_tick
     }

@@ -11,7 +11,10 @@ use std::{
         unix::ffi::OsStrExt,
     },
     path::PathBuf,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Instant,
 };
 
@@ -77,6 +80,7 @@ pub struct OpenFile<'a> {
     old: Option<Extent>,
     unchanged: Option<Unchanged<'a>>,
     cut: FileCut<'a>,
+    has_changed: AtomicBool,
 }
 
 /// A range of a file, and what was read there.
@@ -170,11 +174,21 @@ impl<'a> OpenFile<'a> {
             old,
             unchanged,
             cut,
+            has_changed: false.into(),
         })
     }
 
     pub fn status(&self) -> &Status {
         &self.status
+    }
+
+    /// Whether [`Self::finish`] found another status than it was opened with.
+    pub fn has_changed(&self) -> bool {
+        self.has_changed.load(Relaxed)
+    }
+
+    pub fn has_changed_by_now(&self) -> bool {
+        status_of(&self.folder, self.content.file.as_fd()).is_ok_and(|now| !now.is_unchanged_since(&self.status))
     }
 
     /// Has the disk begin on a small file, unless a stopped backup has read it. Its pages go when the result does.
@@ -403,6 +417,7 @@ impl<'a> OpenFile<'a> {
             || (!self.assurance.size
                 && self.content.file.read_at(&mut [0], self.size).is_ok_and(|read| read > 0));
         let after = status_of(&self.folder, self.content.file.as_fd())?;
+        self.has_changed.store(!after.is_unchanged_since(&self.status), Relaxed);
         if has_more && after.size == self.status.size {
             // Its size is made up, or else is one that a share has cached.
             let (file, mut sums) = (&self.content.file, [0, 1].map(|_| Digest::new(CrcAlgorithm::Crc64Nvme)));
